@@ -1,0 +1,42 @@
+#include "base/compression.h"
+
+#include <zstd.h>
+
+#include <memory>
+
+namespace wakedb {
+
+std::string CompressBytes(std::string_view bytes, int level) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  const size_t capacity = ZSTD_compressBound(bytes.size());
+  std::string frame;
+  frame.resize_and_overwrite(capacity, [&](char* output, size_t) {
+    const size_t size =
+        ZSTD_compressCCtx(context.get(), output, capacity, bytes.data(), bytes.size(), level);
+    WAKEDB_CHECK(!ZSTD_isError(size));
+    return size;
+  });
+  return frame;
+}
+
+Result<std::string> DecompressBytes(std::string_view frame, size_t max_size) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  const uint64_t declared_size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (declared_size >= ZSTD_CONTENTSIZE_ERROR || declared_size > max_size) {
+    return MakeError(ErrorCode::kCorrupt, "zstd frame is invalid or exceeds {} bytes", max_size);
+  }
+  size_t size = 0;
+  std::string bytes;
+  bytes.resize_and_overwrite(declared_size, [&](char* output, size_t) {
+    size = ZSTD_decompressDCtx(context.get(), output, declared_size, frame.data(), frame.size());
+    return ZSTD_isError(size) ? 0 : size;
+  });
+  if (ZSTD_isError(size)) {
+    return MakeError(ErrorCode::kCorrupt, "zstd frame is invalid: {}", ZSTD_getErrorName(size));
+  }
+  return bytes;
+}
+
+}  // namespace wakedb

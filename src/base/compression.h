@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace wakedb {
+
+// Returns one zstd frame.
+std::string CompressBytes(std::string_view bytes, int level = 1);
+
+// Fails with kCorrupt if `frame` is invalid or expands to more than `max_size` bytes.
+Result<std::string> DecompressBytes(std::string_view frame, size_t max_size);
+
+}  // namespace wakedb

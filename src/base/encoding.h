@@ -1,0 +1,81 @@
+#pragma once
+
+#include <bit>
+#include <concepts>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+namespace wakedb {
+
+static_assert(std::endian::native == std::endian::little, "stored integers are little-endian");
+
+template <std::unsigned_integral T>
+void AppendFixed(std::string& output, T value) {
+  output.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+// Appends `value` as unsigned LEB128.
+inline void AppendVarint(std::string& output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
+  output.push_back(static_cast<char>(value));
+}
+
+inline void AppendLengthPrefixed(std::string& output, std::string_view bytes) {
+  AppendVarint(output, bytes.size());
+  output.append(bytes);
+}
+
+// Bounds-checked reader of untrusted bytes, which must outlive it. After a failure every read
+// returns zero or an empty view, so a decoder checks HasFailed() once at the end.
+class ByteReader {
+ public:
+  explicit ByteReader(std::string_view input) : input_(input) {}
+
+  std::string_view ReadBytes(uint64_t size) {
+    if (size > input_.size()) {
+      MarkFailed();
+      return {};
+    }
+    const std::string_view bytes = input_.substr(0, size);
+    input_.remove_prefix(size);
+    return bytes;
+  }
+
+  template <std::unsigned_integral T>
+  T ReadFixed() {
+    T value = 0;
+    const std::string_view bytes = ReadBytes(sizeof(T));
+    if (!bytes.empty()) std::memcpy(&value, bytes.data(), bytes.size());
+    return value;
+  }
+
+  uint64_t ReadVarint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      const uint64_t byte = ReadFixed<uint8_t>();
+      value |= (byte & 0x7f) << shift;
+      if (byte < 0x80) return failed_ ? 0 : value;
+    }
+    MarkFailed();
+    return 0;
+  }
+
+  std::string_view ReadLengthPrefixed() { return ReadBytes(ReadVarint()); }
+
+  void MarkFailed() {
+    failed_ = true;
+    input_ = {};
+  }
+
+  std::string_view GetRemaining() const { return input_; }
+  bool IsAtEnd() const { return input_.empty(); }
+  bool HasFailed() const { return failed_; }
+
+ private:
+  std::string_view input_;
+  bool failed_ = false;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,1 @@
+add_wakedb_library(cluster wakedb_store)

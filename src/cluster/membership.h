@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "cluster/peer_network.h"
+#include "store/regional_stores.h"
+
+namespace wakedb {
+
+enum class NodeState : uint8_t { kActive, kDraining, kDown, kMaxValue = kDown };
+
+struct NodeStatus {
+  NodeRef node;
+  NodeState state = NodeState::kActive;
+};
+
+struct MembershipOptions {
+  Duration heartbeat_interval = 500ms;
+  // A node is down when its heartbeat is seen unchanged for this long on the observer's clock.
+  Duration failure_timeout = 2s;
+};
+
+// This node's view of the cluster, built from heartbeats in the store. The view steers routing and
+// takeover policy; safety never depends on it. It lives as long as the process. Thread-safe.
+// Only the functions that take a deadline suspend.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  // Sorted by node id.
+  virtual std::vector<NodeStatus> ListNodes() = 0;
+
+  // Returns the active node of `region` with the highest rendezvous hash for the database, or null.
+  virtual NodeRef GetPlacement(std::string_view region, std::string_view database_name) = 0;
+
+  // Returns the node's newest known incarnation, reading its heartbeat if the view lacks it.
+  virtual Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
+                                   TimePoint deadline) = 0;
+
+  // Takeover policy: whether the node's heartbeat has stopped, or a heartbeat read during this call
+  // no longer names `stream_id`, or its region agrees that it is unreachable. False when in doubt.
+  // Makes no request while the view shows the node alive with that stream.
+  virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
+                                 StreamId stream_id, TimePoint deadline) = 0;
+
+  // Names this node's live streams in its heartbeat, and waits until the store has it.
+  virtual Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) = 0;
+
+  // Announces a graceful shutdown: kDraining removes this node from placement, and kDown is final.
+  virtual Status PublishState(NodeState state, TimePoint deadline) = 0;
+};
+
+// Writes the first heartbeat, loads the view and announces the node to its peers.
+Result<std::unique_ptr<Membership>> JoinCluster(const RegionalStores& stores, PeerNetwork& peers,
+                                                const MembershipOptions& options,
+                                                TimePoint deadline);
+
+}  // namespace wakedb

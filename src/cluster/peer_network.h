@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "cluster/node_info.h"
+#include "runtime/tls.h"
+
+namespace wakedb {
+
+// The values travel between nodes: add new ones at the end.
+enum class PeerMethod : uint8_t {
+  kMembership,
+  kExecuteProgram,
+  kControlDatabase,
+  kForwardHranaRequest,
+  kMaxValue = kForwardHranaRequest,
+};
+
+// A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails
+// with kUnavailable once it is closed or the peer has been silent for the liveness timeout.
+class PeerChannel {
+ public:
+  virtual ~PeerChannel() = default;
+
+  virtual const NodeInfo& GetPeer() const = 0;
+  // Queues `message`, suspending while the bounded send queue is full.
+  virtual Status SendMessage(std::string message) = 0;
+  virtual Result<std::string> ReceiveMessage() = 0;
+  // Never suspends. Destroying the channel closes it too.
+  virtual void Close() = 0;
+};
+
+struct PeerNetworkOptions {
+  Address listen_address;
+  // Both sides of a connection prove that they know it.
+  std::string cluster_secret;
+  // Null leaves peer traffic unencrypted.
+  std::shared_ptr<TlsContext> tls;
+  // A connection fails when the peer answers no ping for this long, plus the round trip.
+  Duration liveness_timeout = 1500ms;
+  // For `wakedb dev` and tests: round trip added to connections that this node opens, by region.
+  std::map<std::string, Duration, std::less<>> simulated_round_trips;
+};
+
+// Authenticated, multiplexed calls between nodes. It lives as long as the process. Thread-safe.
+class PeerNetwork {
+ public:
+  // Runs on its own fiber. Each call of `chunk_sink` delivers one chunk to the caller before the
+  // response, with flow control per call, and fails once the caller is gone.
+  using CallHandler =
+      std::function<Result<std::string>(std::string_view request, const ByteSink& chunk_sink)>;
+  // Runs on its own fiber for each channel that a peer opens.
+  using ChannelHandler = std::function<void(std::shared_ptr<PeerChannel>)>;
+
+  virtual ~PeerNetwork() = default;
+
+  virtual const NodeRef& GetLocalNode() const = 0;
+
+  // Calls and channels that arrive before their handler is set are refused with kUnavailable.
+  virtual void SetCallHandler(PeerMethod method, CallHandler handler) = 0;
+  virtual void SetChannelHandler(ChannelHandler handler) = 0;
+
+  // Returns the handler's response or error. A transport failure or timeout is kUnavailable if the
+  // handler did not and will not run, and otherwise kOutcomeUnknown. Never sends a request twice.
+  virtual Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method,
+                                       std::string_view request, TimePoint deadline,
+                                       const ByteSink* chunk_sink) = 0;
+
+  virtual Result<std::shared_ptr<PeerChannel>> OpenChannel(const NodeInfo& node,
+                                                           TimePoint deadline) = 0;
+
+  // For a graceful shutdown: tells peers to send no further call, and answers those already sent.
+  virtual void DrainCalls(TimePoint deadline) = 0;
+};
+
+// If the port of `local_node.peer_address` is 0, it is replaced by the listener's.
+Result<std::unique_ptr<PeerNetwork>> StartPeerNetwork(NodeInfo local_node,
+                                                      PeerNetworkOptions options);
+
+}  // namespace wakedb

@@ -1,0 +1,1 @@
+add_wakedb_library(database wakedb_cluster wakedb_sql)

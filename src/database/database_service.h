@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/membership.h"
+#include "database/administration.h"
+#include "database/options.h"
+#include "database/session.h"
+
+namespace wakedb {
+
+// Everything that one node does with databases, below the client protocols. It lives as long as
+// the process. Thread-safe.
+class DatabaseService {
+ public:
+  virtual ~DatabaseService() = default;
+
+  // Makes no request: an unknown database is reported by the first query.
+  virtual std::unique_ptr<Session> OpenSession(std::string database_name) = 0;
+
+  virtual Administration& GetAdministration() = 0;
+
+  // Whether the node has a live log stream and is not draining.
+  virtual bool IsReady() = 0;
+
+  // Leaves placement and releases every database. Sessions keep working by forwarding.
+  virtual void DrainDatabases(TimePoint deadline) = 0;
+};
+
+// Opens the node's log stream and registers its peer handlers. The references must outlive it.
+Result<std::unique_ptr<DatabaseService>> StartDatabaseService(const RegionalStores& stores,
+                                                              PeerNetwork& peers,
+                                                              Membership& membership,
+                                                              const DatabaseOptions& options,
+                                                              TimePoint deadline);
+
+}  // namespace wakedb

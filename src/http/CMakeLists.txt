@@ -1,0 +1,1 @@
+add_wakedb_library(http wakedb_runtime llhttp)

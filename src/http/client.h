@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "http/message.h"
+#include "http/url.h"
+#include "runtime/tls.h"
+
+namespace wakedb {
+
+struct HttpRequest {
+  std::string_view method = "GET";
+  // Encoded path and query.
+  std::string target;
+  // The client adds Content-Length, and Host unless it is present.
+  HttpHeaders headers;
+  std::string_view body;
+  // If set, replaces `body`. It is sent chunked unless `body_source_size` is given.
+  ByteSource body_source;
+  std::optional<uint64_t> body_source_size;
+  // If set, receives the body of a 2xx response instead of HttpResponse::body.
+  ByteSink response_sink;
+};
+
+struct HttpResponse {
+  int status = 0;
+  HttpHeaders headers;
+  std::string body;
+};
+
+struct HttpClientOptions {
+  // For an https origin. Null trusts the system's authorities.
+  std::shared_ptr<TlsContext> tls;
+  size_t max_idle_connections_per_worker = 512;
+  size_t max_response_bytes = 512 * kMiB;
+};
+
+// HTTP/1.1 client for one origin, with a connection pool per worker. Callable from any worker.
+class HttpClient {
+ public:
+  virtual ~HttpClient() = default;
+
+  // Any complete response is a success. Fails with kUnavailable if no byte of the request was
+  // sent, and otherwise with kOutcomeUnknown. Only a GET or HEAD is ever sent a second time.
+  virtual Result<HttpResponse> SendRequest(const HttpRequest& request, TimePoint deadline) = 0;
+};
+
+Result<std::unique_ptr<HttpClient>> CreateHttpClient(const HttpUrl& origin,
+                                                     HttpClientOptions options = {});
+
+}  // namespace wakedb

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "http/message.h"
+#include "runtime/network.h"
+#include "runtime/tls.h"
+
+namespace wakedb {
+
+// The views stay valid until the handler returns.
+struct HttpRequestHead {
+  std::string_view method;
+  // Still percent-encoded.
+  std::string_view path;
+  std::string_view query;
+  std::span<const HttpHeaderView> headers;
+  // Absent for a chunked body.
+  std::optional<uint64_t> content_length;
+};
+
+// One HTTP/1.1 request and its response, used from the handler's worker.
+class HttpExchange {
+ public:
+  virtual const HttpRequestHead& GetRequest() const = 0;
+
+  // Reads the whole body, or fails with kLimitExceeded as soon as it is known to exceed
+  // `max_size`. kBodyPadding readable bytes follow the view, as simdjson requires.
+  virtual Result<std::string_view> ReadBody(size_t max_size) = 0;
+  static constexpr size_t kBodyPadding = 64;
+  // Streams the body instead. Returns 0 at its end, and an error if the client stopped early.
+  virtual Result<size_t> ReadBodyChunk(std::span<char> buffer) = 0;
+
+  // Adds Content-Length. A write failure closes the connection.
+  virtual void SendResponse(int status, std::span<const HttpHeaderView> headers,
+                            std::string_view body) = 0;
+
+  // Streams a response, chunked unless `content_length` is given. If the handler returns without
+  // FinishResponse(), the connection is closed, so that the client detects the truncation.
+  virtual Status BeginResponse(int status, std::span<const HttpHeaderView> headers,
+                               std::optional<uint64_t> content_length) = 0;
+  virtual Status WriteResponseChunk(std::string_view bytes) = 0;
+  virtual Status FinishResponse() = 0;
+
+  // Sends 101 with `headers` and hands over the connection, including bytes already buffered.
+  virtual Result<std::unique_ptr<Socket>> UpgradeConnection(
+      std::span<const HttpHeaderView> headers) = 0;
+
+ protected:
+  ~HttpExchange() = default;
+};
+
+// Runs on the connection's fiber. Returning without a response closes the connection.
+using HttpHandler = std::function<void(HttpExchange&)>;
+
+struct HttpServerOptions {
+  Address address;
+  // Null serves plain HTTP.
+  std::shared_ptr<TlsContext> tls;
+  size_t max_connection_count = 16000;
+  size_t max_head_bytes = 32 * kKiB;
+  Duration idle_timeout = 120s;
+  // Limit on each read or write inside a request.
+  Duration io_timeout = 30s;
+};
+
+class HttpServer {
+ public:
+  virtual ~HttpServer() = default;
+
+  virtual Address GetAddress() const = 0;
+  // Stops accepting, adds "Connection: close" to responses, and waits for running handlers.
+  virtual void DrainConnections(TimePoint deadline) = 0;
+};
+
+Result<std::unique_ptr<HttpServer>> StartHttpServer(HttpServerOptions options, HttpHandler handler);
+
+}  // namespace wakedb

@@ -1,0 +1,1 @@
+add_wakedb_library(localstore wakedb_store nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+add_wakedb_library(log wakedb_store)

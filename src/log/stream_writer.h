@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "log/record.h"
+#include "store/object_store.h"
+
+namespace wakedb {
+
+struct StreamOptions {
+  // W: slot n is attempted only when every slot up to n - W is confirmed (A1).
+  uint32_t window = 64;
+  // L: how long a confirmed slot or a probe lets the owner vouch for its state (F1).
+  Duration lease_duration = 1s;
+  // Least time between the first attempts of two slots, unless a segment is full.
+  Duration batch_interval = 12ms;
+  size_t target_segment_bytes = 512 * kKiB;
+  size_t max_unconfirmed_bytes = 128 * kMiB;
+};
+
+// Appends the records of one database in one epoch to a stream. Thread-safe.
+//
+// It holds the trim mark at its oldest record that no snapshot covers (G1). Destroying it
+// releases nothing: only ReleaseRecords() does.
+class LogAppender {
+ public:
+  virtual ~LogAppender() = default;
+
+  // Queues the next record without suspending or calling back. Fails with kFenced, having queued
+  // nothing, if the stream has stopped.
+  virtual Status AppendRecord(RecordRef record) = 0;
+
+  // Reports that a confirmed manifest covers the records up to `lsn`.
+  virtual void ReleaseRecords(Lsn lsn) = 0;
+};
+
+// Writes one log stream with pipelined group commit (A1 to A5), keeps its lease (F1), raises its
+// trim mark and deletes the slots below the mark (G1, G2). Thread-safe.
+class StreamWriter {
+ public:
+  // Reports that every record of the appender up to `lsn` is confirmed (A3). Calls for one appender
+  // are serial, with increasing LSNs, and hold no lock of the writer. It must not suspend.
+  using ConfirmationHandler = std::function<void(Lsn lsn)>;
+
+  virtual ~StreamWriter() = default;
+
+  virtual StreamId GetId() const = 0;
+  // The `start_slot` of a claim (C1).
+  virtual SlotNumber GetNextUnattemptedSlot() = 0;
+
+  virtual std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed) = 0;
+
+  // Backpressure for AppendRecord(): waits while max_unconfirmed_bytes are unconfirmed. Fails with
+  // kOverloaded at `deadline`, or with kFenced.
+  virtual Status WaitForCapacity(TimePoint deadline) = 0;
+
+  // Whether the lease holds now. Lock-free. The writer renews it in the background.
+  virtual bool HasLease() = 0;
+  // Fails with kUnavailable at `deadline`, or with kFenced.
+  virtual Status WaitForLease(TimePoint deadline) = 0;
+
+  // True once the writer has read a seal (A5) or was closed. It then holds no lease. Lock-free.
+  virtual bool IsStopped() = 0;
+  virtual void WaitUntilStopped() = 0;
+
+  // For a graceful shutdown: trims the released slots and stops.
+  virtual void CloseStream(TimePoint deadline) = 0;
+};
+
+// Creates a stream with a new id and its trim mark. `store` must outlive the writer's fibers.
+Result<std::shared_ptr<StreamWriter>> CreateStream(ObjectStore& store, const StreamOptions& options,
+                                                   TimePoint deadline);
+
+}  // namespace wakedb

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/serialization.h"
+#include "base/time.h"
+
+namespace wakedb {
+
+struct Address {
+  std::string host;
+  uint16_t port = 0;
+
+  // Accepts "host:port" and "[ipv6]:port".
+  static Result<Address> ParseHostPort(std::string_view text);
+  std::string ToString() const;
+
+  auto operator<=>(const Address&) const = default;
+  WAKEDB_FIELDS(host, port)
+};
+
+// An ordered byte stream. It belongs to the worker that connected or accepted it: only that
+// worker's fibers use or destroy it, at most one reading and one writing at a time.
+// Calls fail with kTimeout at their deadline and with kUnavailable on a broken connection.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+
+  // Returns 0 at end of stream. The socket stays usable after kTimeout.
+  virtual Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) = 0;
+  // Writes all of `buffers` in order. After an error, any prefix may have been sent.
+  virtual Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) = 0;
+  // Makes pending and later calls fail. Bytes already written are still delivered.
+  virtual void Close() = 0;
+
+  Status WriteBytes(std::string_view bytes, TimePoint deadline) {
+    return WriteBuffers({&bytes, 1}, deadline);
+  }
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Has the assigned port if the requested one was 0.
+  virtual Address GetAddress() const = 0;
+};
+
+class Network {
+ public:
+  using ConnectionHandler = std::function<void(std::unique_ptr<Socket>)>;
+
+  virtual ~Network() = default;
+
+  virtual Result<std::unique_ptr<Socket>> Connect(const Address& address, TimePoint deadline) = 0;
+  // Runs `handler` on a new fiber for each connection, spreading connections over the workers.
+  virtual Result<std::unique_ptr<Listener>> Listen(const Address& address,
+                                                   ConnectionHandler handler) = 0;
+};
+
+}  // namespace wakedb

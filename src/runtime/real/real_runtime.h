@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/runtime.h"
+
+namespace wakedb {
+
+struct RealRuntimeOptions {
+  size_t worker_count = 1;
+  // Holds the unnamed temporary files.
+  std::filesystem::path scratch_directory = std::filesystem::temp_directory_path();
+};
+
+// Runs `main_task` on a fiber of worker 0, which is the calling thread. When `main_task` returns,
+// stops every worker and abandons the remaining fibers. With several workers, an object that
+// background fibers use must outlive this call.
+void RunOnRealRuntime(const RealRuntimeOptions& options, Task main_task);
+
+}  // namespace wakedb

@@ -1,0 +1,96 @@
+#pragma once
+
+// The clock, scheduler, randomness, network and disk of one process. Product code reaches the
+// operating system only through this interface, so a whole cluster also runs in the deterministic
+// simulation (runtime/simulation/).
+//
+// All product code runs on fibers. A fiber stays on the worker thread where it started and runs
+// until it suspends. A std::mutex is never held across a suspension.
+//
+// Shutdown is crash-only: when a runtime stops, its fibers are abandoned without unwinding. An
+// object that lives as long as the process therefore does not stop its background fibers. A fiber
+// that uses a shorter-lived object holds a shared_ptr to it or is joined by a TaskGroup.
+
+#include <cstdint>
+#include <functional>
+
+#include "base/identifiers.h"
+#include "base/time.h"
+
+namespace wakedb {
+
+class Disk;
+class Network;
+
+using Task = std::move_only_function<void()>;
+
+// The primitive below runtime/sync.h. Other code uses the classes there.
+class Fiber {
+ public:
+  // Suspends this fiber, which must be the caller, until Resume() or `deadline`. It can return
+  // spuriously. A Resume() that arrives before the suspension is not lost.
+  virtual void Suspend(TimePoint deadline) = 0;
+  // Callable from any worker while the fiber has not finished. Never suspends the caller.
+  virtual void Resume() = 0;
+
+ protected:
+  ~Fiber() = default;
+};
+
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual TimePoint GetTime() = 0;
+  virtual WallTime GetWallTime() = 0;
+  // Cryptographically secure in production, seeded in the simulation.
+  virtual uint64_t GenerateRandom() = 0;
+
+  virtual size_t GetWorkerCount() = 0;
+  virtual size_t GetWorkerIndex() = 0;
+  virtual Fiber& GetCurrentFiber() = 0;
+  // Queues `task` on a new fiber. Never suspends the caller or runs `task` inline.
+  virtual void SpawnFiber(size_t worker_index, Task task) = 0;
+  // Lets the worker poll the network and run its other fibers.
+  virtual void YieldFiber() = 0;
+  // Runs blocking or CPU-heavy `task` on a thread pool and suspends the caller until it returns.
+  // `task` must not use the runtime.
+  virtual void RunBlocking(Task task) = 0;
+
+  virtual Network& GetNetwork() = 0;
+  virtual Disk& GetDisk() = 0;
+};
+
+// Set by a runtime before it switches to one of its fibers.
+inline thread_local constinit Runtime* current_runtime = nullptr;
+
+inline Runtime& GetRuntime() { return *current_runtime; }
+inline TimePoint GetTime() { return GetRuntime().GetTime(); }
+inline WallTime GetWallTime() { return GetRuntime().GetWallTime(); }
+inline uint64_t GenerateRandom() { return GetRuntime().GenerateRandom(); }
+inline UniqueId GenerateUniqueId() { return {GenerateRandom(), GenerateRandom()}; }
+inline void YieldFiber() { GetRuntime().YieldFiber(); }
+inline void RunBlocking(Task task) { GetRuntime().RunBlocking(std::move(task)); }
+
+// Starts a detached fiber on the caller's worker.
+inline void SpawnFiber(Task task) {
+  GetRuntime().SpawnFiber(GetRuntime().GetWorkerIndex(), std::move(task));
+}
+
+// Starts a detached fiber on a random worker, to spread background work.
+inline void SpawnFiberOnAnyWorker(Task task) {
+  GetRuntime().SpawnFiber(GenerateRandom() % GetRuntime().GetWorkerCount(), std::move(task));
+}
+
+inline void SleepUntil(TimePoint deadline) {
+  while (GetTime() < deadline) GetRuntime().GetCurrentFiber().Suspend(deadline);
+}
+
+inline void SleepFor(Duration duration) { SleepUntil(GetTime() + duration); }
+
+// Returns a uniformly random duration between 0.5 and 1.5 times `duration`.
+inline Duration AddJitter(Duration duration) {
+  return duration / 2 + Duration(GenerateRandom() % (duration.count() + 1));
+}
+
+}  // namespace wakedb

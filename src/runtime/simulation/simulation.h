@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "runtime/runtime.h"
+
+namespace wakedb {
+
+// A simulated process with one worker and its own clocks, sockets and disk.
+class SimulatedProcess {
+ public:
+  // Abandons its fibers and resets its connections, like SIGKILL.
+  virtual void Kill() = 0;
+  // Like SIGSTOP and SIGCONT: its clock keeps running and its sockets stay open.
+  virtual void SetPaused(bool paused) = 0;
+  // From now on its monotonic clock runs at `rate` times simulated time.
+  virtual void SetClockRate(double rate) = 0;
+  virtual void ShiftWallClock(Duration offset) = 0;
+  virtual void SetDiskFull(bool full) = 0;
+
+ protected:
+  ~SimulatedProcess() = default;
+};
+
+// Runs any number of processes on one thread in virtual time. The seed decides every random
+// value, network delay and scheduling order, so a run replays exactly.
+class Simulation {
+ public:
+  // Runs `main_task` in a new process whose network address is `host`. The process continues after
+  // `main_task` returns. A killed process's host can be started again.
+  virtual SimulatedProcess& StartProcess(const std::string& host, Task main_task) = 0;
+  // Holds back what `source_host` sends to `destination_host`: a one-way partition.
+  virtual void SetLinkBlocked(const std::string& source_host, const std::string& destination_host,
+                              bool blocked) = 0;
+  // Returns a hash of every scheduling decision so far, to check that a seed replays.
+  virtual uint64_t GetTraceHash() const = 0;
+
+ protected:
+  ~Simulation() = default;
+};
+
+// Runs `main_task` in a process on host "main", and abandons all other fibers when it returns.
+void RunSimulation(uint64_t seed, const std::function<void(Simulation&)>& main_task);
+
+}  // namespace wakedb

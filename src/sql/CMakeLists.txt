@@ -1,0 +1,1 @@
+add_wakedb_library(sql wakedb_storage sqlite)

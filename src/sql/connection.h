@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/program.h"
+#include "storage/snapshot.h"
+
+namespace wakedb {
+
+// Supplies the snapshots and the write lock for one ExecuteProgram() call. A transaction that spans
+// several calls sees an equivalent host in each.
+class TransactionHost {
+ public:
+  // `may_write` is true for an explicit deferred transaction, which may be upgraded later.
+  virtual SnapshotRef BeginRead(bool may_write) = 0;
+
+  // Waits for the database's write lock. The pointer holds the lock until it is destroyed. To
+  // upgrade a read transaction, the caller compares its LSN with that of the write set's base, and
+  // reports SQLITE_BUSY_SNAPSHOT if they differ.
+  virtual Result<std::shared_ptr<WriteSet>> BeginWrite() = 0;
+
+  // Appends the commit to the log without waiting for its confirmation: the host holds the results
+  // back instead (A4). After an error the connection must be discarded.
+  virtual Status CommitWrite(WriteSet& write_set) = 0;
+
+ protected:
+  ~TransactionHost() = default;
+};
+
+// The part of a session's connection state that can move to another connection or node.
+struct PortableState {
+  int64_t last_insert_rowid = 0;
+  int64_t change_count = 0;
+  int64_t total_change_count = 0;
+  // Connection-scoped PRAGMAs that the session has set, such as foreign_keys.
+  std::vector<std::pair<std::string, std::string>> pragmas;
+
+  WAKEDB_FIELDS(last_insert_rowid, change_count, total_change_count, pragmas)
+};
+
+struct SqlOptions {
+  // Limits on one statement's run time, including its page misses.
+  Duration read_statement_timeout = 60s;
+  Duration write_statement_timeout = 30min;
+  // Limit on the encoded results of a program that is not streamed.
+  size_t max_result_bytes = 32 * kMiB;
+};
+
+struct ExecutionContext {
+  TransactionHost& host;
+  // The connection sets its deadline for each statement.
+  ReadContext& read_context;
+  // Applied before the first step and updated after the last.
+  PortableState& state;
+  // Receives the encoded events (sql/results.h).
+  std::string& results;
+  // If not null, `results` is passed to it and cleared whenever it holds about 64 KiB.
+  const ByteSink* result_sink = nullptr;
+  // Makes every write a step error.
+  bool is_read_only = false;
+};
+
+// A SQLite connection to one database, with its prepared statements. One fiber uses it at a time,
+// on any worker. Snapshots with the same LSN must have the same content during its lifetime.
+// Destroying it rolls back its transaction without suspending.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // SQL errors and exceeded limits are step errors inside the results. An error of the host, the
+  // storage or the result sink stops the program and is returned; the connection must then be
+  // discarded.
+  virtual Status ExecuteProgram(const Program& program, ExecutionContext& context) = 0;
+
+  virtual bool IsInTransaction() const = 0;
+
+  // Whether it holds session state outside PortableState: an open transaction or temporary
+  // objects. If not, any other session can use it next and observes nothing of this one.
+  virtual bool IsBoundToSession() const = 0;
+};
+
+// Reads no page and never suspends. Writes past `max_size_bytes` fail with SQLITE_FULL.
+Result<std::unique_ptr<Connection>> OpenConnection(uint32_t page_size, uint64_t max_size_bytes,
+                                                   const SqlOptions& options);
+
+}  // namespace wakedb

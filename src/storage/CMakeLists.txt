@@ -1,0 +1,1 @@
+add_wakedb_library(storage wakedb_log roaring)

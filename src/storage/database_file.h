@@ -1,0 +1,20 @@
+#pragma once
+
+// Converts between SQLite database files and layers, streaming in bounded memory.
+
+#include "storage/storage_engine.h"
+
+namespace wakedb {
+
+// Uploads the file as layers of epoch 0 and returns them as a snapshot at LSN 0. A truncated or
+// non-SQLite file is kInvalidArgument, and one above `max_size_bytes` is kLimitExceeded. After a
+// failure, the uploaded layers are deleted.
+Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId database_id,
+                                          const ByteSource& source, uint64_t max_size_bytes,
+                                          const StorageOptions& options);
+
+// Writes snapshot.GetSizeBytes() bytes, read from the store and from no cache. It verifies every
+// checksum, and that of the whole database before it writes the last bytes.
+Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink);
+
+}  // namespace wakedb

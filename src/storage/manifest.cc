@@ -1,0 +1,32 @@
+#include "storage/manifest.h"
+
+#include "runtime/runtime.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+
+std::string MakeManifestKey(std::string_view database_name) {
+  return MakePartitionedKey(fmt::format("manifests/{}", database_name));
+}
+
+Result<VersionedManifest> ReadManifest(ObjectStore& store, std::string_view database_name,
+                                       const StoreContext& context) {
+  const std::string key = MakeManifestKey(database_name);
+  ASSIGN_OR_RETURN(StoredObject object, store.GetObject(key, std::nullopt, context));
+  ASSIGN_OR_RETURN(Manifest manifest, DecodeObject<Manifest>(object.bytes, key));
+  return VersionedManifest{std::move(manifest), std::move(object.etag)};
+}
+
+Result<VersionedManifest> SwapManifest(ObjectStore& store, std::string_view database_name,
+                                       VersionedManifest update, const StoreContext& context) {
+  ++update.manifest.revision;
+  update.manifest.nonce = GenerateUniqueId();
+  const PutCondition condition =
+      update.etag.empty() ? PutCondition::RequireAbsent() : PutCondition::RequireEtag(update.etag);
+  ASSIGN_OR_RETURN(update.etag,
+                   store.PutObject(MakeManifestKey(database_name),
+                                   ShareBytes(EncodeObject(update.manifest)), condition, context));
+  return update;
+}
+
+}  // namespace wakedb

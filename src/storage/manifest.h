@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/envelope.h"
+#include "storage/stored_snapshot.h"
+#include "store/object_store.h"
+
+namespace wakedb {
+
+struct Owner {
+  std::string node_id;
+  // The owner's region, whose bucket holds the stream.
+  std::string region;
+  StreamId stream_id;
+  SlotNumber start_slot = 0;
+
+  bool operator==(const Owner&) const = default;
+  WAKEDB_FIELDS(node_id, region, stream_id, start_slot)
+};
+
+// The authority on one database's ownership and snapshot. It is written only by compare-and-swap
+// and never deleted (G3). While it has an owner, other nodes may change only the settings.
+struct Manifest {
+  static constexpr ObjectFormat kFormat = {"WKMF", 1};
+
+  DatabaseId database_id;
+  uint64_t revision = 0;
+  // Identifies the compare-and-swap that wrote this revision (C4).
+  UniqueId nonce;
+  bool is_tombstone = false;
+  Epoch epoch = 0;
+  std::optional<Owner> owner;
+  StoredSnapshot snapshot;
+  // The region whose bucket holds this manifest and the layers.
+  std::string home_region;
+
+  // Settings.
+  std::string primary_region;
+  uint64_t max_size_bytes = 64 * kGiB;
+
+  WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
+                primary_region, max_size_bytes)
+};
+
+struct VersionedManifest {
+  Manifest manifest;
+  // Empty for a manifest that does not exist yet.
+  std::string etag;
+};
+
+std::string MakeManifestKey(std::string_view database_name);
+
+// Returns tombstones too. Fails with kNotFound if the bucket never held the name.
+Result<VersionedManifest> ReadManifest(ObjectStore& store, std::string_view database_name,
+                                       const StoreContext& context);
+
+// Writes `update.manifest` with the next revision and a new nonce if the stored ETag is still
+// `update.etag`. Has the three outcomes of ObjectStore::PutObject().
+Result<VersionedManifest> SwapManifest(ObjectStore& store, std::string_view database_name,
+                                       VersionedManifest update, const StoreContext& context);
+
+}  // namespace wakedb

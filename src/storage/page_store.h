@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/snapshot.h"
+#include "storage/stored_snapshot.h"
+
+namespace wakedb {
+
+// A kPageChanges record with the images that it produces, in payload order. The images are
+// optional: they save the primary from applying its own deltas.
+struct PageCommit {
+  RecordRef record;
+  std::vector<PageRef> images;
+};
+
+// Replaces `inputs` by `outputs` without changing any page.
+struct Compaction {
+  std::vector<LayerId> inputs;
+  std::vector<LayerInfo> outputs;
+};
+
+// The pages of one open database, on a primary or a replica: a stored snapshot (the base) and the
+// log tail after it. It reads and writes layers, but never the manifest or the log.
+// Thread-safe. Only the functions that take a ReadContext suspend.
+//
+//   base LSN <= visible LSN <= head LSN
+class PageStore {
+ public:
+  virtual ~PageStore() = default;
+
+  virtual std::shared_ptr<const StoredSnapshot> GetBase() = 0;
+  // The newest confirmed state.
+  virtual SnapshotRef GetVisibleSnapshot() = 0;
+  // The newest state, unconfirmed commits included (A4).
+  virtual SnapshotRef GetHeadSnapshot() = 0;
+
+  // Size of the records after the base.
+  virtual uint64_t GetTailBytes() = 0;
+  // Returns the visible records after `lsn`, stopping once they exceed `max_bytes`, or nothing if
+  // `lsn` is before the base.
+  virtual std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) = 0;
+
+  // Starts a transaction on the head snapshot. The caller allows one at a time.
+  virtual std::unique_ptr<WriteSet> CreateWriteSet() = 0;
+  // Encodes a write set that is not bulk as the record after its base. Changes no state.
+  virtual Result<PageCommit> EncodeCommit(WriteSet& write_set, Epoch epoch,
+                                          ReadContext& context) = 0;
+  // Uploads a bulk write set and returns the database after its commit. The tail must be empty.
+  // Changes no state.
+  virtual Result<StoredSnapshot> UploadBulkCommit(WriteSet& write_set, Epoch epoch,
+                                                  ReadContext& context) = 0;
+
+  // Advances the head by one record, without needing the pages that its deltas apply to.
+  // Fails with kCorrupt if the record is malformed or does not follow the head.
+  virtual Status AppendCommit(PageCommit commit) = 0;
+  // Raises the visible LSN to `lsn`, which is at most the head LSN.
+  virtual void PublishCommits(Lsn lsn) = 0;
+
+  // Uploads the pages changed between the base and the visible LSN (C2), and returns the base
+  // extended by them. Changes no state.
+  virtual Result<StoredSnapshot> UploadTail(Epoch epoch, ReadContext& context) = 0;
+
+  // Adopts a committed snapshot of this database as the base, and drops the tail records that it
+  // covers. Raises the visible and head LSNs to its LSN if they are lower. Cached pages that did
+  // not change stay cached. Ignores a snapshot older than the base.
+  virtual void InstallBase(StoredSnapshot base) = 0;
+
+  // Whether the base has enough layers or superseded pages for a compaction to pay.
+  virtual bool NeedsCompaction() = 0;
+  // Merges some layers of the base into new ones. Changes no state, and may run beside flushes.
+  virtual Result<Compaction> UploadCompaction(Epoch epoch, ReadContext& context) = 0;
+};
+
+// Applies `compaction` to `snapshot`, which may have gained layers since the compaction started.
+// Returns false, changing nothing, if an input is no longer listed.
+bool ApplyCompaction(const Compaction& compaction, StoredSnapshot& snapshot);
+
+}  // namespace wakedb

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "log/record.h"
+#include "store/object_store.h"
+
+namespace wakedb {
+
+// An immutable page image of the database's page size.
+using PageRef = std::shared_ptr<const char[]>;
+
+// Store access on behalf of one request.
+struct ReadContext {
+  TimePoint deadline;
+  StorePriority priority = StorePriority::kQuery;
+
+  // Updated by each call: how often and how long it waited for the store, and the GETs it started.
+  uint32_t round_count = 0;
+  uint32_t request_count = 0;
+  Duration wait_time{};
+};
+
+// A database as of one LSN. It stays readable across later commits, flushes and compactions.
+// Thread-safe. Page numbers must be between 1 and the commit's page count.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  virtual uint32_t GetPageSize() const = 0;
+  virtual const CommitInfo& GetCommit() const = 0;
+
+  // Suspends on a cache miss. A damaged or missing object is kCorrupt with the object's key.
+  virtual Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const = 0;
+
+  // Returns null if the page is not available from memory. Never suspends.
+  virtual PageRef FindCachedPage(PageNumber page_number) const = 0;
+
+  // Brings the pages into memory with parallel requests, and waits for all of them.
+  virtual Status FetchPages(std::span<const PageNumber> page_numbers,
+                            ReadContext& context) const = 0;
+
+  // Starts the same requests without waiting. A later ReadPage() joins them.
+  virtual void PrefetchPages(std::span<const PageNumber> page_numbers,
+                             ReadContext& context) const = 0;
+};
+
+using SnapshotRef = std::shared_ptr<const Snapshot>;
+
+// The uncommitted pages of one write transaction, on top of a base snapshot. Past a memory limit
+// they spill to disk. Destroying it discards them. One fiber uses it at a time.
+class WriteSet {
+ public:
+  virtual ~WriteSet() = default;
+
+  virtual const SnapshotRef& GetBase() const = 0;
+  virtual PageNumber GetPageCount() const = 0;
+
+  // A page that neither this write set nor its base holds reads as zeros.
+  virtual Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) = 0;
+  // Extends the page count to `page_number` if necessary.
+  virtual Status WritePage(PageNumber page_number, std::string_view image) = 0;
+  virtual void TruncatePages(PageNumber page_count) = 0;
+
+  // Whether the changes are too large for a kPageChanges record.
+  virtual bool IsBulk() const = 0;
+};
+
+}  // namespace wakedb

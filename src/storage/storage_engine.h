@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/page_store.h"
+
+namespace wakedb {
+
+struct StorageOptions {
+  // Bounds the cached pages, blocks and layer indexes of all databases together.
+  size_t memory_cache_bytes = 1 * kGiB;
+  // A write set with more page bytes than this spills to disk and commits as layers.
+  size_t max_write_set_memory_bytes = 8 * kMiB;
+  // Uncompressed size of the unit that a ranged GET reads from a layer.
+  size_t block_bytes = 64 * kKiB;
+  // Uncompressed size of the page range that one base layer covers.
+  size_t base_layer_bytes = 64 * kMiB;
+};
+
+// One node's caches, shared by its open databases. It outlives them. Thread-safe.
+class StorageEngine {
+ public:
+  virtual ~StorageEngine() = default;
+
+  // Makes no store request. `store` is the database's home bucket.
+  virtual std::shared_ptr<PageStore> OpenPageStore(ObjectStore& store, DatabaseId database_id,
+                                                   StoredSnapshot base) = 0;
+
+  virtual void DropCachedData(DatabaseId database_id) = 0;
+};
+
+std::unique_ptr<StorageEngine> CreateStorageEngine(const StorageOptions& options);
+
+}  // namespace wakedb

@@ -1,0 +1,1 @@
+add_wakedb_library(store wakedb_http pugixml::pugixml)

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace wakedb {
+
+// Most urgent first.
+enum class StorePriority : uint8_t {
+  kCommit,      // Log slots, leases, heartbeats.
+  kQuery,       // A client is waiting for it.
+  kPrefetch,    // Speculation: refused with kOverloaded first under throttling.
+  kFlush,       // Has a guaranteed share, so that log tails stay bounded.
+  kBackground,  // Compaction, garbage collection, import, export.
+};
+
+struct StoreContext {
+  // Covers queueing and all retries.
+  TimePoint deadline;
+  StorePriority priority = StorePriority::kQuery;
+  // Requests of one priority are served fairly between tenants. 0 is the node itself.
+  uint64_t tenant = 0;
+};
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+struct StoredObject {
+  std::string bytes;
+  std::string etag;
+};
+
+struct PutCondition {
+  enum class Kind : uint8_t { kNone, kAbsent, kEtagMatches };
+
+  static PutCondition RequireAbsent() { return {Kind::kAbsent, {}}; }
+  static PutCondition RequireEtag(std::string etag) {
+    return {Kind::kEtagMatches, std::move(etag)};
+  }
+
+  Kind kind = Kind::kNone;
+  std::string etag;
+};
+
+struct ObjectInfo {
+  std::string key;
+  uint64_t size = 0;
+  std::string etag;
+  // On the store's clock.
+  WallTime modified_time;
+};
+
+struct ObjectListing {
+  std::vector<ObjectInfo> objects;
+  bool is_truncated = false;
+};
+
+// One bucket, or a prefix of one, with read-after-write consistency. Calls suspend the fiber and
+// may come from any worker. Error messages name the key.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // kNotFound means that the key did not exist at some instant during the call. A range that
+  // extends past the end of the object returns the bytes that exist, possibly none.
+  virtual Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
+                                         const StoreContext& context) = 0;
+
+  // There are three outcomes:
+  //   done     returns the new ETag.
+  //   refused  kPreconditionFailed: this call wrote nothing and never will.
+  //   unknown  any other error: the write may have landed, or may land later.
+  virtual Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
+                                        const PutCondition& condition,
+                                        const StoreContext& context) = 0;
+
+  virtual Status CopyObject(const std::string& source_key, const std::string& destination_key,
+                            const StoreContext& context) = 0;
+
+  // Succeeds if the key does not exist.
+  virtual Status DeleteObject(const std::string& key, const StoreContext& context) = 0;
+
+  // Returns keys that start with `prefix` and sort after `start_after`, in bytewise order.
+  virtual Result<ObjectListing> ListObjects(const std::string& prefix,
+                                            const std::string& start_after, size_t max_count,
+                                            const StoreContext& context) = 0;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,21 @@
+#pragma once
+
+// Stores limit the request rate per key prefix, so each key starts with one hexadecimal digit of
+// its path's hash: "manifests/shop" is stored as, for example, "7/manifests/shop".
+
+#include <string>
+#include <string_view>
+
+#include "store/object_store.h"
+
+namespace wakedb {
+
+std::string MakePartitionedKey(std::string_view path);
+
+// Lists all 16 partitions in parallel and merges them. The arguments and the returned
+// ObjectInfo::key values are paths, without the partition prefix.
+Result<ObjectListing> ListPartitionedPaths(ObjectStore& store, const std::string& path_prefix,
+                                           const std::string& start_after_path, size_t max_count,
+                                           const StoreContext& context);
+
+}  // namespace wakedb

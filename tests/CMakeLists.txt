@@ -1,0 +1,18 @@
+include(GoogleTest)
+
+# Builds the sources of the current directory as <name>_test. Further arguments are linked.
+function(add_wakedb_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+    DISCOVERY_TIMEOUT 60 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    PROPERTIES TIMEOUT 900 ENVIRONMENT RC_PARAMS=seed=1)
+endfunction()
+
+file(GLOB test_lists CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(test_list ${test_lists})
+  cmake_path(GET test_list PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()
