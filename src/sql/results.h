@@ -19,6 +19,8 @@ namespace wakedb {
 
 struct BlobView {
   std::string_view bytes;
+
+  WAKEDB_FIELDS(bytes)
 };
 
 // TEXT is whatever SQLite stored, so it can be invalid UTF-8.
@@ -27,6 +29,8 @@ using ValueView = std::variant<std::monostate, int64_t, double, std::string_view
 struct ColumnView {
   std::string_view name;
   std::optional<std::string_view> declared_type;
+
+  WAKEDB_FIELDS(name, declared_type)
 };
 
 struct StepSummary {
