@@ -11,6 +11,18 @@
 
 namespace wakedb {
 
+enum class StoreOperation : uint8_t { kGet, kPut, kCopy, kDelete, kList };
+inline constexpr size_t kStoreOperationCount = 5;
+
+constexpr bool IsWrite(StoreOperation operation) {
+  return operation != StoreOperation::kGet && operation != StoreOperation::kList;
+}
+
+constexpr std::string_view GetOperationName(StoreOperation operation) {
+  constexpr std::string_view kNames[] = {"GET", "PUT", "COPY", "DELETE", "LIST"};
+  return kNames[std::to_underlying(operation)];
+}
+
 // Most urgent first.
 enum class StorePriority : uint8_t {
   kCommit,      // Log slots, leases, heartbeats.
@@ -19,6 +31,7 @@ enum class StorePriority : uint8_t {
   kFlush,       // Has a guaranteed share, so that log tails stay bounded.
   kBackground,  // Compaction, garbage collection, import, export.
 };
+inline constexpr size_t kStorePriorityCount = 5;
 
 struct StoreContext {
   // Covers queueing and all retries.
@@ -32,6 +45,11 @@ struct ByteRange {
   uint64_t offset = 0;
   uint64_t size = 0;
 };
+
+// Returns the part of `bytes` that lies within `range`.
+inline std::string_view SliceBytes(std::string_view bytes, ByteRange range) {
+  return range.offset < bytes.size() ? bytes.substr(range.offset, range.size) : std::string_view();
+}
 
 struct StoredObject {
   std::string bytes;
@@ -60,6 +78,7 @@ struct ObjectInfo {
 
 struct ObjectListing {
   std::vector<ObjectInfo> objects;
+  // More keys follow. It is set only when `objects` has the requested `max_count` entries.
   bool is_truncated = false;
 };
 

@@ -1,0 +1,51 @@
+#include "store/partitioned_keys.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kPartitionCount = 16;
+constexpr size_t kPartitionPrefixSize = 2;
+
+std::string AddPartitionPrefix(size_t partition_index, std::string_view path) {
+  return fmt::format("{:x}/{}", partition_index, path);
+}
+
+}  // namespace
+
+std::string MakePartitionedKey(std::string_view path) {
+  return AddPartitionPrefix(ComputeChecksum(path) % kPartitionCount, path);
+}
+
+Result<ObjectListing> ListPartitionedPaths(ObjectStore& store, const std::string& path_prefix,
+                                           const std::string& start_after_path, size_t max_count,
+                                           const StoreContext& context) {
+  ObjectListing merged;
+  RETURN_IF_ERROR(RunConcurrently(kPartitionCount, kPartitionCount, [&](size_t index) -> Status {
+    const std::string start_after =
+        start_after_path.empty() ? "" : AddPartitionPrefix(index, start_after_path);
+    ASSIGN_OR_RETURN(
+        ObjectListing listing,
+        store.ListObjects(AddPartitionPrefix(index, path_prefix), start_after, max_count, context));
+    merged.is_truncated |= listing.is_truncated;
+    for (ObjectInfo& object : listing.objects) {
+      object.key.erase(0, kPartitionPrefixSize);
+      merged.objects.push_back(std::move(object));
+    }
+    return {};
+  }));
+  // A truncated partition returned `max_count` paths, so none is missing from the first
+  // `max_count`.
+  std::ranges::sort(merged.objects, {}, &ObjectInfo::key);
+  if (merged.objects.size() > max_count) {
+    merged.objects.resize(max_count);
+    merged.is_truncated = true;
+  }
+  return merged;
+}
+
+}  // namespace wakedb

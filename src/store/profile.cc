@@ -1,0 +1,151 @@
+#include "store/profile.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "base/checksum.h"
+#include "store/scale_duration.h"
+
+namespace wakedb {
+namespace {
+
+struct LognormalLatency {
+  double p50_ms = 0;
+  double p99_ms = 0;
+};
+
+struct FaultRates {
+  // Of each of 500 and 503.
+  double server_error = 0;
+  // Of each other fault that applies to the operation.
+  double other_fault = 0;
+  double stall = 0;
+};
+
+}  // namespace
+
+struct StoreProfile::Parameters {
+  std::string_view name;
+  LognormalLatency get_latency;
+  LognormalLatency write_latency;
+  LognormalLatency list_latency;
+  FaultRates fault_rates;
+  // 0 means no rate limit.
+  size_t partition_count = 0;
+};
+
+namespace {
+
+constexpr FaultRates kRareFaults = {.server_error = 0.0005, .stall = 0.0005};
+constexpr FaultRates kFrequentFaults = {.server_error = 0.01, .other_fault = 0.01};
+constexpr StoreProfile::Parameters kProfiles[] = {
+    {"local"},
+    {"standard", {25, 100}, {40, 150}, {100, 200}, kRareFaults, 16},
+    {"throttled", {25, 100}, {40, 150}, {100, 200}, kRareFaults, 1},
+    {"express", {4, 8}, {6, 10}, {50, 100}, kRareFaults, 0},
+    {"faulty", {60, 120}, {100, 275}, {100, 200}, kFrequentFaults, 16},
+};
+
+constexpr Duration kReadInterval = Duration(1s) / 5500;
+constexpr Duration kWriteInterval = Duration(1s) / 3500;
+// An idle partition accepts this much of its rate at once.
+constexpr Duration kBurstDuration = 250ms;
+constexpr Duration kStallDuration = 2s;
+constexpr Duration kMaxLateWriteDelay = 5s;
+constexpr double kGetBytesPerSecond = 80e6;
+constexpr double kPutBytesPerSecond = 40e6;
+
+// Returns a value in (0, 1]. Values with different `variable` names are independent.
+double SampleUniform(std::string_view variable, uint64_t seed) {
+  return static_cast<double>((ComputeChecksum(variable, seed) >> 11) + 1) * 0x1p-53;
+}
+
+Duration SampleLatency(LognormalLatency latency, uint64_t seed) {
+  if (latency.p50_ms == 0) return {};
+  constexpr double kStandardNormalP99 = 2.3263478740;
+  // Box-Muller, because std::normal_distribution differs between libraries and seeds must replay.
+  const double normal = std::sqrt(-2 * std::log(SampleUniform("radius", seed))) *
+                        std::cos(2 * std::numbers::pi * SampleUniform("angle", seed));
+  return ScaleDuration(
+      1ms, latency.p50_ms * std::pow(latency.p99_ms / latency.p50_ms, normal / kStandardNormalP99));
+}
+
+StoreFault SampleFault(const FaultRates& rates, StoreOperation operation, uint64_t seed) {
+  const double write_fault_rate = IsWrite(operation) ? rates.other_fault : 0;
+  const std::pair<StoreFault, double> probabilities[] = {
+      {StoreFault::kInternalError, rates.server_error},
+      {StoreFault::kSlowDown, rates.server_error},
+      {StoreFault::kConflict, operation == StoreOperation::kPut ? rates.other_fault : 0},
+      {StoreFault::kReplyLost, write_fault_rate},
+      {StoreFault::kLateWrite, write_fault_rate},
+      {StoreFault::kTruncatedBody, IsWrite(operation) ? 0 : rates.other_fault},
+  };
+  double sample = SampleUniform("fault", seed);
+  for (const auto& [fault, probability] : probabilities) {
+    sample -= probability;
+    if (sample <= 0) return fault;
+  }
+  return StoreFault::kNone;
+}
+
+// Maps each hexadecimal digit to its value.
+size_t GetPartitionIndex(std::string_view key) {
+  const unsigned char first_byte = key.empty() ? 0 : key.front();
+  return (first_byte > '9' ? first_byte + 9 : first_byte) % 16;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<StoreProfile>> StoreProfile::CreateFromName(std::string_view name) {
+  const auto* parameters = std::ranges::find(kProfiles, name, &Parameters::name);
+  if (parameters == std::end(kProfiles)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "unknown store profile \"{}\": expected local, standard, throttled, express or faulty",
+        name);
+  }
+  return std::make_shared<StoreProfile>(*parameters);
+}
+
+RequestBehavior StoreProfile::SampleRequest(StoreOperation operation, std::string_view key,
+                                            TimePoint now, uint64_t seed) {
+  const LognormalLatency latency = IsWrite(operation)                  ? parameters_.write_latency
+                                   : operation == StoreOperation::kGet ? parameters_.get_latency
+                                                                       : parameters_.list_latency;
+  RequestBehavior behavior{.first_byte_delay = SampleLatency(latency, seed)};
+  if (!ConsumeRateLimit(operation, key, now)) {
+    behavior.fault = StoreFault::kSlowDown;
+    return behavior;
+  }
+  if (SampleUniform("stall", seed) <= parameters_.fault_rates.stall) {
+    behavior.first_byte_delay += kStallDuration;
+  }
+  behavior.fault = SampleFault(parameters_.fault_rates, operation, seed);
+  if (behavior.fault == StoreFault::kLateWrite) {
+    behavior.late_write_delay =
+        ScaleDuration(kMaxLateWriteDelay, SampleUniform("late write", seed));
+  }
+  return behavior;
+}
+
+Duration StoreProfile::GetTransferTime(StoreOperation operation, uint64_t size_bytes) const {
+  if (parameters_.get_latency.p50_ms == 0) return {};
+  if (operation == StoreOperation::kGet) return ScaleDuration(1s, size_bytes / kGetBytesPerSecond);
+  if (operation == StoreOperation::kPut) return ScaleDuration(1s, size_bytes / kPutBytesPerSecond);
+  return {};
+}
+
+bool StoreProfile::ConsumeRateLimit(StoreOperation operation, std::string_view key, TimePoint now) {
+  if (parameters_.partition_count == 0) return true;
+  const bool is_write = IsWrite(operation);
+  auto& refill_time = refill_times_[GetPartitionIndex(key) % parameters_.partition_count][is_write];
+  TimePoint current = refill_time.load();
+  while (current <= now + kBurstDuration) {
+    const TimePoint next = std::max(current, now) + (is_write ? kWriteInterval : kReadInterval);
+    if (refill_time.compare_exchange_weak(current, next)) return true;
+  }
+  return false;
+}
+
+}  // namespace wakedb

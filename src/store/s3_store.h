@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdlib>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "store/object_store.h"
+
+namespace wakedb {
+
+// With an empty `access_key_id`, requests are not signed.
+struct S3Credentials {
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;
+};
+
+struct S3StoreOptions {
+  std::string bucket;
+  // Prepended to every key. Empty or ending in '/'.
+  std::string prefix;
+  // The URL of an S3-compatible server, addressed path-style. Empty selects Amazon S3.
+  std::string endpoint;
+  // Empty means us-east-1.
+  std::string region;
+  S3Credentials credentials;
+  // PEM file of trusted authorities. Empty selects the system's.
+  std::string ca_file;
+};
+
+// Parses s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION].
+Result<S3StoreOptions> ParseS3Url(std::string_view url);
+
+// Fills the empty fields of `options` from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY,
+// AWS_SESSION_TOKEN, AWS_REGION or AWS_DEFAULT_REGION, AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL,
+// and AWS_CA_BUNDLE. Nothing else reads the environment, and no metadata service is contacted.
+void ApplyAwsEnvironment(S3StoreOptions& options,
+                         const std::function<const char*(const char*)>& get_variable = std::getenv);
+
+// Returns a client that makes one attempt per call: wrap it with CreateScheduledStore(). Call it
+// on a fiber. It sends no request.
+Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options);
+
+}  // namespace wakedb
