@@ -1,1 +1,9 @@
 add_wakedb_library(cli wakedb_localstore wakedb_server CLI11::CLI11)
+
+add_executable(wakedb main.cc)
+target_compile_definitions(wakedb PRIVATE WAKEDB_VERSION="${PROJECT_VERSION}")
+# Sanitizers replace the allocator themselves.
+if(NOT WAKEDB_SANITIZE)
+  target_link_libraries(wakedb PRIVATE mimalloc)
+endif()
+target_link_libraries(wakedb PRIVATE wakedb_cli)

@@ -34,6 +34,8 @@ struct HttpClientOptions {
   // For an https origin. Null trusts the system's authorities.
   std::shared_ptr<TlsContext> tls;
   size_t max_idle_connections_per_worker = 512;
+  // Below the idle timeout of servers (S3: about 20 s), so a request rarely races with a close.
+  Duration idle_timeout = 15s;
   size_t max_response_bytes = 512 * kMiB;
 };
 
@@ -44,6 +46,7 @@ class HttpClient {
 
   // Any complete response is a success. Fails with kUnavailable if no byte of the request was
   // sent, and otherwise with kOutcomeUnknown. Only a GET or HEAD is ever sent a second time.
+  // A response that arrives before the whole body is sent ends the upload.
   virtual Result<HttpResponse> SendRequest(const HttpRequest& request, TimePoint deadline) = 0;
 };
 

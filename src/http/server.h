@@ -63,10 +63,11 @@ struct HttpServerOptions {
   size_t max_connection_count = 16000;
   size_t max_head_bytes = 32 * kKiB;
   Duration idle_timeout = 120s;
-  // Limit on each read or write inside a request.
+  // Limit on receiving a whole request head, and on each later read or write.
   Duration io_timeout = 30s;
 };
 
+// After destruction no further handler call starts: open connections get 503 and are closed.
 class HttpServer {
  public:
   virtual ~HttpServer() = default;

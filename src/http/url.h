@@ -20,6 +20,9 @@ using QueryParameters = std::map<std::string, std::string, std::less<>>;
 
 Result<HttpUrl> ParseHttpUrl(std::string_view text);
 
+// Returns the Host header that HttpClient sends: HOST:PORT, or HOST for the scheme's default port.
+std::string FormatHostHeader(const HttpUrl& url);
+
 // Parses the text after '?', decoding names and values.
 Result<QueryParameters> ParseQuery(std::string_view query);
 

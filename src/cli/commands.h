@@ -1,0 +1,17 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace wakedb {
+
+// Runs `action` after parsing if `command` was selected. An error is printed to stderr as
+// "wakedb: MESSAGE", and the exit code is 75 (EX_TEMPFAIL) if it is retryable and otherwise 1.
+// `action` outlives the caller, so it holds the command's options in a shared_ptr.
+void SetCommandAction(CLI::App& command, std::function<Status()> action);
+
+// Each is defined in <name>_command.cc and called from main.cc.
+
+}  // namespace wakedb

@@ -1,0 +1,26 @@
+#include <sys/resource.h>
+
+#include "cli/commands.h"
+
+namespace {
+
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  RaiseOpenFileLimit();
+
+  CLI::App app("SQLite databases that sleep in object storage and wake on demand.", "wakedb");
+  app.set_version_flag("--version", "wakedb " WAKEDB_VERSION);
+  app.require_subcommand(1);
+  // Subcommands inherit this. An option that collects a list sets take_all().
+  app.option_defaults()->take_last()->always_capture_default();
+
+  CLI11_PARSE(app, argc, argv);
+}

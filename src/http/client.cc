@@ -1,0 +1,247 @@
+#include "http/client.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "http/message_reader.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxResponseHeadBytes = 64 * kKiB;
+constexpr size_t kStreamBufferSize = 256 * kKiB;
+// A body of up to this size fits the socket buffers, so writing it cannot delay an early response.
+constexpr size_t kMaxInlineBodySize = 32 * kKiB;
+
+struct ClientConnection {
+  explicit ClientConnection(std::unique_ptr<Socket> connected_socket)
+      : socket(std::move(connected_socket)),
+        reader(*socket, HTTP_RESPONSE, kMaxResponseHeadBytes) {}
+
+  std::unique_ptr<Socket> socket;
+  MessageReader reader;
+  TimePoint idle_deadline;
+};
+
+// Least recently used first.
+using ConnectionPool = std::deque<std::unique_ptr<ClientConnection>>;
+
+bool IsReadMethod(std::string_view method) { return method == "GET" || method == "HEAD"; }
+
+// One attempt to send a request on one connection.
+class ClientExchange {
+ public:
+  ClientExchange(ClientConnection& connection, const HttpRequest& request, TimePoint deadline)
+      : socket_(*connection.socket),
+        reader_(connection.reader),
+        request_(request),
+        deadline_(deadline) {}
+
+  Result<HttpResponse> RunExchange(std::string_view head, size_t max_response_bytes) {
+    // A write error is not reported: the server may have responded and then closed, and otherwise
+    // the read fails too.
+    const auto upload = [&] { is_request_sent_ = WriteRequest(head).has_value(); };
+    TaskGroup uploader;
+    if (request_.body_source || request_.body.size() > kMaxInlineBodySize) {
+      uploader.SpawnTask(upload);
+    } else {
+      upload();
+    }
+    Result<HttpResponse> response = ReadResponse(max_response_bytes);
+    is_reusable_ = response && is_request_sent_ && reader_.GetHead().keep_alive &&
+                   reader_.GetBufferedBytes().empty();
+    if (!is_reusable_) socket_.Close();
+    uploader.JoinAll();
+    if (!response) RETURN_IF_ERROR(source_status_);
+    return response;
+  }
+
+  bool HasResponseHead() const { return has_response_head_; }
+  bool IsConnectionReusable() const { return is_reusable_; }
+
+ private:
+  Status WriteRequest(std::string_view head) {
+    if (!request_.body_source) {
+      const std::string_view buffers[] = {head, request_.body};
+      return socket_.WriteBuffers(buffers, deadline_);
+    }
+    RETURN_IF_ERROR(socket_.WriteBytes(head, deadline_));
+    const bool is_chunked = !request_.body_source_size;
+    std::vector<char> buffer(kStreamBufferSize);
+    for (uint64_t remaining = request_.body_source_size.value_or(UINT64_MAX); remaining > 0;) {
+      Result<size_t> size =
+          request_.body_source({buffer.data(), std::min(buffer.size(), remaining)});
+      if (size && *size == 0) {
+        if (is_chunked) return WriteChunk(socket_, "", deadline_);
+        size = MakeError(ErrorCode::kInvalidArgument,
+                         "request body ended {} bytes before its declared size", remaining);
+      }
+      if (!size) {
+        source_status_ = std::unexpected(size.error());
+        socket_.Close();
+        return source_status_;
+      }
+      const std::string_view bytes(buffer.data(), *size);
+      RETURN_IF_ERROR(is_chunked ? WriteChunk(socket_, bytes, deadline_)
+                                 : socket_.WriteBytes(bytes, deadline_));
+      remaining -= *size;
+      YieldFiber();  // Lets the reader see an early response even if no write suspends.
+    }
+    return {};
+  }
+
+  Result<HttpResponse> ReadResponse(size_t max_response_bytes) {
+    const MessageHead& head = reader_.GetHead();
+    do {
+      RETURN_IF_ERROR(reader_.ReadHead(deadline_, std::nullopt));
+    } while (head.status < 200);
+    has_response_head_ = true;
+    HttpResponse response{head.status, HttpHeaders(head.headers.begin(), head.headers.end())};
+    if (request_.method == "HEAD" || !CanStatusHaveBody(head.status)) return response;
+    RETURN_IF_ERROR(
+        request_.response_sink && head.status < 300
+            ? CopyBodyToSink()
+            : reader_.ReadWholeBody(response.body, max_response_bytes, [&] { return deadline_; }));
+    return response;
+  }
+
+  Status CopyBodyToSink() {
+    std::vector<char> buffer(kStreamBufferSize);
+    while (true) {
+      ASSIGN_OR_RETURN(const size_t size, reader_.ReadBodyChunk(buffer, deadline_));
+      if (size == 0) return {};
+      RETURN_IF_ERROR(request_.response_sink({buffer.data(), size}));
+    }
+  }
+
+  Socket& socket_;
+  MessageReader& reader_;
+  const HttpRequest& request_;
+  const TimePoint deadline_;
+  Status source_status_;
+  bool is_request_sent_ = false;
+  bool has_response_head_ = false;
+  bool is_reusable_ = false;
+};
+
+class PooledClient final : public HttpClient {
+ public:
+  PooledClient(HttpUrl origin, HttpClientOptions options)
+      : origin_(std::move(origin)),
+        options_(std::move(options)),
+        host_header_(FormatHostHeader(origin_)),
+        pools_(GetRuntime().GetWorkerCount()) {}
+
+  // Only its own worker may destroy a socket while the runtime runs.
+  ~PooledClient() override {
+    if (current_runtime == nullptr) return;
+    for (size_t index = 0; index < pools_.size(); ++index) {
+      if (index == GetRuntime().GetWorkerIndex() || pools_[index].empty()) continue;
+      GetRuntime().SpawnFiber(index, [pool = std::move(pools_[index])]() mutable { pool.clear(); });
+    }
+  }
+
+  Result<HttpResponse> SendRequest(const HttpRequest& request, TimePoint deadline) override {
+    ASSIGN_OR_RETURN(const std::string head, FormatRequestHead(request));
+    const auto make_error = [&](ErrorCode code, std::string_view cause) {
+      return MakeError(code, "{} {}{} failed: {}", request.method, host_header_, request.target,
+                       cause);
+    };
+    if (GetTime() >= deadline) return make_error(ErrorCode::kUnavailable, "deadline exceeded");
+
+    std::unique_ptr<ClientConnection> connection = TakeIdleConnection();
+    // The server can close a pooled connection while the request is in flight.
+    bool can_retry = connection && IsReadMethod(request.method) && !request.body_source;
+    ErrorCode error_code = ErrorCode::kUnavailable;
+    while (true) {
+      if (!connection) {
+        auto socket = ConnectToOrigin(deadline);
+        if (!socket) return make_error(error_code, socket.error().message);
+        connection = std::make_unique<ClientConnection>(std::move(*socket));
+      }
+      error_code = ErrorCode::kOutcomeUnknown;
+      ClientExchange exchange(*connection, request, deadline);
+      Result<HttpResponse> response = exchange.RunExchange(head, options_.max_response_bytes);
+      if (response) {
+        if (exchange.IsConnectionReusable()) AddIdleConnection(std::move(connection));
+        return response;
+      }
+      if (!std::exchange(can_retry, false) || exchange.HasResponseHead() || GetTime() >= deadline) {
+        return make_error(error_code, response.error().message);
+      }
+      connection.reset();
+    }
+  }
+
+ private:
+  Result<std::string> FormatRequestHead(const HttpRequest& request) const {
+    if (!request.target.starts_with('/') ||
+        !std::ranges::all_of(request.target, absl::ascii_isgraph)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "HTTP request target '{}' must start with '/' and be percent-encoded",
+                       EncodePercent(request.target, "/?&=% "));
+    }
+    std::string head = fmt::format("{} {} HTTP/1.1\r\n", request.method, request.target);
+    if (!FindHeader(request.headers, "Host")) AppendHeader(head, "Host", host_header_);
+    for (const auto& [name, value] : request.headers) AppendHeader(head, name, value);
+    const std::optional<uint64_t> body_size =
+        request.body_source ? request.body_source_size : request.body.size();
+    if (!body_size) {
+      AppendHeader(head, "Transfer-Encoding", "chunked");
+    } else if (*body_size > 0 || !IsReadMethod(request.method)) {
+      AppendHeader(head, "Content-Length", std::to_string(*body_size));
+    }
+    head.append("\r\n");
+    return head;
+  }
+
+  Result<std::unique_ptr<Socket>> ConnectToOrigin(TimePoint deadline) const {
+    ASSIGN_OR_RETURN(auto socket, GetRuntime().GetNetwork().Connect(origin_.address, deadline));
+    if (!origin_.uses_tls) return socket;
+    return options_.tls->HandshakeAsClient(std::move(socket), origin_.address.host, deadline);
+  }
+
+  std::unique_ptr<ClientConnection> TakeIdleConnection() {
+    ConnectionPool& pool = pools_[GetRuntime().GetWorkerIndex()];
+    const TimePoint now = GetTime();
+    while (!pool.empty() && pool.front()->idle_deadline <= now) pool.pop_front();
+    while (!pool.empty()) {
+      std::unique_ptr<ClientConnection> connection = std::move(pool.back());
+      pool.pop_back();
+      // An open idle connection has nothing to read: no data, end of stream or reset.
+      char byte = 0;
+      if (connection->socket->ReadSome({&byte, 1}, now).HasError(ErrorCode::kTimeout)) {
+        return connection;
+      }
+    }
+    return nullptr;
+  }
+
+  void AddIdleConnection(std::unique_ptr<ClientConnection> connection) {
+    ConnectionPool& pool = pools_[GetRuntime().GetWorkerIndex()];
+    connection->idle_deadline = GetTime() + options_.idle_timeout;
+    pool.push_back(std::move(connection));
+    if (pool.size() > options_.max_idle_connections_per_worker) pool.pop_front();
+  }
+
+  const HttpUrl origin_;
+  const HttpClientOptions options_;
+  const std::string host_header_;
+  // Indexed by worker.
+  std::vector<ConnectionPool> pools_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpClient>> CreateHttpClient(const HttpUrl& origin,
+                                                     HttpClientOptions options) {
+  if (origin.uses_tls && !options.tls) {
+    ASSIGN_OR_RETURN(options.tls, CreateTlsContext({}));
+  }
+  return std::make_unique<PooledClient>(origin, std::move(options));
+}
+
+}  // namespace wakedb

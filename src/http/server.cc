@@ -1,0 +1,159 @@
+#include "http/server.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/metrics.h"
+#include "http/server_exchange.h"
+#include "runtime/runtime.h"
+
+namespace wakedb {
+namespace {
+
+// Connections past the limit that are being sent a 503. Further ones are closed at once.
+constexpr size_t kMaxRefusedConnectionCount = 1024;
+constexpr Duration kLingerIdleTimeout = 2s;
+
+// Closing a socket with unread input sends a reset, which can destroy the response before the
+// client reads it. Discarding input until the client closes avoids that.
+void LingerBeforeClose(ServerConnection& connection) {
+  const TimePoint deadline = GetTime() + connection.io_timeout;
+  std::vector<char> buffer(16 * kKiB);
+  for (TimePoint now = GetTime(); now < deadline; now = GetTime()) {
+    if (connection.socket->ReadSome(buffer, now + kLingerIdleTimeout).value_or(0) == 0) return;
+  }
+}
+
+// `message` is never client text, so it needs no JSON escaping.
+void RejectRequest(ServerConnection& connection, int status, ErrorCode code,
+                   std::string_view message) {
+  RegisterCounter("wakedb_http_rejected_requests_total", "Requests rejected before any handler.",
+                  {{"status", std::to_string(status)}})
+      .Increment();
+  const std::string body =
+      fmt::format(R"({{"code":"{}","message":"{}"}})", GetErrorCodeName(code), message);
+  std::string response;
+  FormatResponseHead(response, status,
+                     {{{"Content-Type", "application/json"},
+                       {"Content-Length", std::to_string(body.size())},
+                       {"Connection", "close"}}});
+  if (status == 503) AppendHeader(response, "Retry-After", "1");
+  response.append("\r\n").append(body);
+  if (connection.socket->WriteBytes(response, GetTime() + connection.io_timeout)) {
+    LingerBeforeClose(connection);
+  }
+}
+
+void RejectInvalidHead(ServerConnection& connection, const Error& error) {
+  if (error.code == ErrorCode::kInvalidArgument) {
+    RejectRequest(connection, 400, error.code, error.message);
+  } else if (error.code == ErrorCode::kLimitExceeded) {
+    RejectRequest(connection, 431, error.code, error.message);
+  } else if (error.code == ErrorCode::kTimeout && !connection.reader.GetBufferedBytes().empty()) {
+    RejectRequest(
+        connection, 408, error.code,
+        fmt::format("HTTP head is incomplete after {} s", ToSeconds(connection.io_timeout)));
+  }
+}
+
+// Shared with the connections' fibers, which can outlive the server.
+struct ServerState : std::enable_shared_from_this<ServerState> {
+  ServerState(HttpServerOptions options, HttpHandler handler)
+      : options(std::move(options)), handler(std::move(handler)) {}
+
+  // One cache line per worker, so that counting requests does not contend.
+  struct alignas(64) WorkerState {
+    std::atomic<size_t> running_handler_count = 0;
+  };
+
+  const HttpServerOptions options;
+  const HttpHandler handler;
+  std::vector<WorkerState> workers{GetRuntime().GetWorkerCount()};
+  std::atomic<size_t> connection_count = 0;
+  std::atomic<bool> is_draining = false;
+  std::atomic<bool> is_stopped = false;
+};
+
+void ServeRequests(ServerState& state, ServerConnection& connection) {
+  auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
+  auto next_action = ServerExchange::NextAction::kReadRequest;
+  while (next_action == ServerExchange::NextAction::kReadRequest) {
+    const Status status =
+        connection.reader.ReadHead(GetTime() + state.options.idle_timeout, connection.io_timeout);
+    if (!status) return RejectInvalidHead(connection, status.error());
+    if (state.is_stopped) {
+      return RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped");
+    }
+    ServerExchange exchange(connection, state.is_draining);
+    ++running_handler_count;
+    state.handler(exchange);
+    --running_handler_count;
+    next_action = exchange.FinishExchange();
+  }
+  if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
+}
+
+void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket, size_t connection_count) {
+  const HttpServerOptions& options = state.options;
+  if (connection_count > options.max_connection_count + kMaxRefusedConnectionCount) return;
+  if (options.tls) {
+    auto tls_socket =
+        options.tls->HandshakeAsServer(std::move(socket), GetTime() + options.io_timeout);
+    if (!tls_socket) return;
+    socket = std::move(*tls_socket);
+  }
+  ServerConnection connection(std::move(socket), options);
+  if (connection_count > options.max_connection_count) {
+    return RejectRequest(
+        connection, 503, ErrorCode::kOverloaded,
+        fmt::format("the server is at its limit of {} connections", options.max_connection_count));
+  }
+  ServeRequests(state, connection);
+}
+
+class ListeningServer final : public HttpServer {
+ public:
+  ListeningServer(std::shared_ptr<ServerState> state, std::unique_ptr<Listener> listener)
+      : state_(std::move(state)),
+        address_(listener->GetAddress()),
+        listener_(std::move(listener)) {}
+  ~ListeningServer() override { state_->is_stopped = true; }
+
+  Address GetAddress() const override { return address_; }
+
+  void DrainConnections(TimePoint deadline) override {
+    state_->is_draining = true;
+    listener_.reset();
+    const auto is_busy = [](const auto& worker) { return worker.running_handler_count > 0; };
+    while (GetTime() < deadline && std::ranges::any_of(state_->workers, is_busy)) {
+      SleepUntil(std::min(deadline, GetTime() + 5ms));
+    }
+  }
+
+ private:
+  const std::shared_ptr<ServerState> state_;
+  const Address address_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> StartHttpServer(HttpServerOptions options,
+                                                    HttpHandler handler) {
+  static auto& connection_gauge =
+      RegisterGauge("wakedb_http_connections", "Open inbound HTTP connections.");
+  auto state = std::make_shared<ServerState>(std::move(options), std::move(handler));
+  const auto accept_connection = [state](std::unique_ptr<Socket> socket) {
+    // The listener, and this closure with it, can be destroyed while the connection is open.
+    const std::shared_ptr<ServerState> owned_state = state->shared_from_this();
+    connection_gauge.Increment();
+    ServeConnection(*owned_state, std::move(socket), ++owned_state->connection_count);
+    --owned_state->connection_count;
+    connection_gauge.Decrement();
+  };
+  ASSIGN_OR_RETURN(auto listener,
+                   GetRuntime().GetNetwork().Listen(state->options.address, accept_connection));
+  return std::make_unique<ListeningServer>(std::move(state), std::move(listener));
+}
+
+}  // namespace wakedb

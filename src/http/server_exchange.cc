@@ -1,0 +1,213 @@
+#include "http/server_exchange.h"
+
+#include <fmt/format.h>
+
+#include <boost/beast/http/status.hpp>
+
+#include "runtime/runtime.h"
+
+namespace wakedb {
+namespace {
+
+static_assert(MessageReader::kPadding >= HttpExchange::kBodyPadding);
+
+// Discarding an unread body of up to this size is cheaper than a new connection.
+constexpr size_t kMaxDiscardedBodySize = 256 * kKiB;
+
+// Returns `prefix` before the bytes of `socket`.
+class PrefixedSocket final : public Socket {
+ public:
+  PrefixedSocket(std::string_view prefix, std::unique_ptr<Socket> socket)
+      : prefix_(prefix), socket_(std::move(socket)) {}
+
+  Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override {
+    if (prefix_.empty()) return socket_->ReadSome(buffer, deadline);
+    const size_t size = prefix_.copy(buffer.data(), buffer.size());
+    prefix_.erase(0, size);
+    return size;
+  }
+
+  Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override {
+    return socket_->WriteBuffers(buffers, deadline);
+  }
+
+  void Close() override {
+    prefix_.clear();
+    socket_->Close();
+  }
+
+ private:
+  std::string prefix_;
+  std::unique_ptr<Socket> socket_;
+};
+
+}  // namespace
+
+void FormatResponseHead(std::string& head, int status, std::span<const HttpHeaderView> headers) {
+  const auto reason = obsolete_reason(boost::beast::http::int_to_status(status));
+  head.assign("HTTP/1.1 ").append(fmt::format_int(status).c_str()).append(" ");
+  head.append(reason.data(), reason.size()).append("\r\n");
+  for (const auto& [name, value] : headers) AppendHeader(head, name, value);
+}
+
+ServerExchange::ServerExchange(ServerConnection& connection, const std::atomic<bool>& is_draining)
+    : connection_(connection),
+      is_draining_(is_draining),
+      keep_alive_(connection.reader.GetHead().keep_alive) {
+  const MessageHead& head = connection.reader.GetHead();
+  const size_t separator = head.target.find('?');
+  request_ = {.method = head.method,
+              .path = head.target.substr(0, separator),
+              .query = separator == head.target.npos ? "" : head.target.substr(separator + 1),
+              .headers = head.headers,
+              .content_length = head.content_length};
+}
+
+TimePoint ServerExchange::GetIoDeadline() const { return GetTime() + connection_.io_timeout; }
+
+bool ServerExchange::IsClientAwaitingContinue() const {
+  if (has_begun_body_read_ || request_.content_length == 0) return false;
+  return !connection_.reader.GetHead().is_http_1_0 &&
+         EqualsIgnoringCase(FindHeader(request_.headers, "Expect").value_or(""), "100-continue");
+}
+
+Status ServerExchange::BeginBodyRead() {
+  const bool sends_continue =
+      response_state_ == ResponseState::kNotStarted && IsClientAwaitingContinue();
+  has_begun_body_read_ = true;
+  if (!sends_continue) return {};
+  return RecordRead(
+      connection_.socket->WriteBytes("HTTP/1.1 100 Continue\r\n\r\n", GetIoDeadline()));
+}
+
+template <typename T>
+Result<T> ServerExchange::RecordRead(Result<T> result) {
+  if (!result) keep_alive_ = false;
+  return result;
+}
+
+Result<std::string_view> ServerExchange::ReadBody(size_t max_size) {
+  if (body_) return *body_;
+  MessageReader& reader = connection_.reader;
+  const bool is_too_large = request_.content_length > max_size;
+  if (!is_too_large) RETURN_IF_ERROR(BeginBodyRead());
+  if (!is_too_large && reader.CanReadBodyInPlace()) {
+    ASSIGN_OR_RETURN(body_, RecordRead(reader.ReadBodyInPlace(GetIoDeadline())));
+  } else {
+    RETURN_IF_ERROR(
+        RecordRead(reader.ReadWholeBody(large_body_, max_size, [&] { return GetIoDeadline(); })));
+    large_body_.reserve(large_body_.size() + kBodyPadding);
+    body_ = large_body_;
+  }
+  return *body_;
+}
+
+Result<size_t> ServerExchange::ReadBodyChunk(std::span<char> buffer) {
+  RETURN_IF_ERROR(BeginBodyRead());
+  return RecordRead(connection_.reader.ReadBodyChunk(buffer, GetIoDeadline()));
+}
+
+void ServerExchange::PrepareResponse(int status, std::span<const HttpHeaderView> headers,
+                                     std::optional<uint64_t> content_length) {
+  WAKEDB_CHECK(response_state_ == ResponseState::kNotStarted);
+  const bool is_http_1_0 = connection_.reader.GetHead().is_http_1_0;
+  if (is_draining_ || (is_http_1_0 && !content_length) || IsClientAwaitingContinue() ||
+      connection_.reader.GetRemainingBodySize().value_or(SIZE_MAX) > kMaxDiscardedBodySize) {
+    keep_alive_ = false;
+  }
+  response_has_body_ = CanStatusHaveBody(status) && request_.method != "HEAD";
+  is_response_chunked_ = response_has_body_ && !content_length && !is_http_1_0;
+  if (response_has_body_) remaining_response_size_ = content_length;
+
+  std::string& head = connection_.response_head;
+  FormatResponseHead(head, status, headers);
+  if (content_length && CanStatusHaveBody(status)) {
+    head.append("Content-Length: ").append(fmt::format_int(*content_length).c_str()).append("\r\n");
+  }
+  if (is_response_chunked_) head.append("Transfer-Encoding: chunked\r\n");
+  if (!keep_alive_) head.append("Connection: close\r\n");
+  if (keep_alive_ && is_http_1_0) head.append("Connection: keep-alive\r\n");
+  head.append("\r\n");
+}
+
+Status ServerExchange::RecordWrite(Status status, ResponseState state_on_success) {
+  response_state_ = status ? state_on_success : ResponseState::kAborted;
+  return status;
+}
+
+void ServerExchange::SendResponse(int status, std::span<const HttpHeaderView> headers,
+                                  std::string_view body) {
+  PrepareResponse(status, headers, body.size());
+  const std::string_view buffers[] = {connection_.response_head, response_has_body_ ? body : ""};
+  std::ignore = RecordWrite(connection_.socket->WriteBuffers(buffers, GetIoDeadline()),
+                            ResponseState::kComplete);
+}
+
+Status ServerExchange::BeginResponse(int status, std::span<const HttpHeaderView> headers,
+                                     std::optional<uint64_t> content_length) {
+  PrepareResponse(status, headers, content_length);
+  return RecordWrite(connection_.socket->WriteBytes(connection_.response_head, GetIoDeadline()),
+                     ResponseState::kStreaming);
+}
+
+Status ServerExchange::CheckStreaming() const {
+  if (response_state_ == ResponseState::kStreaming) return {};
+  return MakeError(ErrorCode::kUnavailable, "the HTTP response is not open for writing");
+}
+
+Status ServerExchange::WriteResponseChunk(std::string_view bytes) {
+  RETURN_IF_ERROR(CheckStreaming());
+  if (bytes.empty() || !response_has_body_) return {};
+  if (remaining_response_size_) {
+    if (bytes.size() > *remaining_response_size_) {
+      response_state_ = ResponseState::kAborted;
+      return MakeError(ErrorCode::kInternal, "the HTTP response exceeds its content_length");
+    }
+    *remaining_response_size_ -= bytes.size();
+  }
+  Socket& socket = *connection_.socket;
+  return RecordWrite(is_response_chunked_ ? WriteChunk(socket, bytes, GetIoDeadline())
+                                          : socket.WriteBytes(bytes, GetIoDeadline()),
+                     ResponseState::kStreaming);
+}
+
+Status ServerExchange::FinishResponse() {
+  RETURN_IF_ERROR(CheckStreaming());
+  Status status;
+  if (remaining_response_size_ > 0) {
+    status =
+        MakeError(ErrorCode::kInternal, "the HTTP response is {} bytes below its content_length",
+                  *remaining_response_size_);
+  } else if (is_response_chunked_) {
+    status = WriteChunk(*connection_.socket, "", GetIoDeadline());
+  }
+  return RecordWrite(std::move(status), ResponseState::kComplete);
+}
+
+Result<std::unique_ptr<Socket>> ServerExchange::UpgradeConnection(
+    std::span<const HttpHeaderView> headers) {
+  WAKEDB_CHECK(response_state_ == ResponseState::kNotStarted);
+  response_state_ = ResponseState::kAborted;
+  FormatResponseHead(connection_.response_head, 101, headers);
+  connection_.response_head.append("\r\n");
+  RETURN_IF_ERROR(connection_.socket->WriteBytes(connection_.response_head, GetIoDeadline()));
+  return std::make_unique<PrefixedSocket>(connection_.reader.GetBufferedBytes(),
+                                          std::move(connection_.socket));
+}
+
+ServerExchange::NextAction ServerExchange::FinishExchange() {
+  if (response_state_ != ResponseState::kComplete) return NextAction::kClose;
+  MessageReader& reader = connection_.reader;
+  const bool is_body_consumed = reader.GetRemainingBodySize() == 0;
+  if (!keep_alive_) {
+    return is_body_consumed && reader.GetBufferedBytes().empty() ? NextAction::kClose
+                                                                 : NextAction::kLinger;
+  }
+  if (is_body_consumed) return NextAction::kReadRequest;
+  const TimePoint deadline = GetIoDeadline();
+  return reader.ReadWholeBody(large_body_, kMaxDiscardedBodySize, [&] { return deadline; })
+             ? NextAction::kReadRequest
+             : NextAction::kClose;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+
+#include "http/message_reader.h"
+#include "http/server.h"
+
+namespace wakedb {
+
+// The state that a server keeps between the requests of one connection.
+struct ServerConnection {
+  ServerConnection(std::unique_ptr<Socket> accepted_socket, const HttpServerOptions& options)
+      : socket(std::move(accepted_socket)),
+        reader(*socket, HTTP_REQUEST, options.max_head_bytes),
+        io_timeout(options.io_timeout) {}
+
+  // Null after an upgrade.
+  std::unique_ptr<Socket> socket;
+  MessageReader reader;
+  Duration io_timeout;
+  // Reused, so that a response needs no allocation.
+  std::string response_head;
+};
+
+// Replaces `head` with the status line and `headers`, without the final empty line.
+void FormatResponseHead(std::string& head, int status, std::span<const HttpHeaderView> headers);
+
+// The exchange for the request whose head `connection.reader` has just read.
+class ServerExchange final : public HttpExchange {
+ public:
+  enum class NextAction : uint8_t { kReadRequest, kLinger, kClose };
+
+  ServerExchange(ServerConnection& connection, const std::atomic<bool>& is_draining);
+
+  const HttpRequestHead& GetRequest() const override { return request_; }
+  Result<std::string_view> ReadBody(size_t max_size) override;
+  Result<size_t> ReadBodyChunk(std::span<char> buffer) override;
+  void SendResponse(int status, std::span<const HttpHeaderView> headers,
+                    std::string_view body) override;
+  Status BeginResponse(int status, std::span<const HttpHeaderView> headers,
+                       std::optional<uint64_t> content_length) override;
+  Status WriteResponseChunk(std::string_view bytes) override;
+  Status FinishResponse() override;
+  Result<std::unique_ptr<Socket>> UpgradeConnection(
+      std::span<const HttpHeaderView> headers) override;
+
+  // Called after the handler returns. Discards a small unread body.
+  NextAction FinishExchange();
+
+ private:
+  enum class ResponseState : uint8_t { kNotStarted, kStreaming, kComplete, kAborted };
+
+  TimePoint GetIoDeadline() const;
+  bool IsClientAwaitingContinue() const;
+  Status BeginBodyRead();
+  void PrepareResponse(int status, std::span<const HttpHeaderView> headers,
+                       std::optional<uint64_t> content_length);
+  template <typename T>
+  Result<T> RecordRead(Result<T> result);
+  Status RecordWrite(Status status, ResponseState state_on_success);
+  Status CheckStreaming() const;
+
+  ServerConnection& connection_;
+  const std::atomic<bool>& is_draining_;
+  HttpRequestHead request_;
+  bool has_begun_body_read_ = false;
+  std::optional<std::string_view> body_;
+  // Holds a body that does not fit the reader's buffer.
+  std::string large_body_;
+
+  bool keep_alive_;
+  ResponseState response_state_ = ResponseState::kNotStarted;
+  bool response_has_body_ = false;
+  bool is_response_chunked_ = false;
+  std::optional<uint64_t> remaining_response_size_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,37 @@
+#pragma once
+
+// A directory-backed, path-style subset of S3 for development, tests and benchmarks. It checks no
+// credentials. docs/local-cluster.md lists the requests that it serves.
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/network.h"
+
+namespace wakedb {
+
+struct LocalStoreOptions {
+  // Created if it is missing. Only one store at a time can use it.
+  std::filesystem::path directory;
+  Address address = {"127.0.0.1", 0};
+  // A profile name of store/profile.h.
+  std::string profile = "local";
+  // Created if they are missing.
+  std::vector<std::string> buckets;
+};
+
+// Serves until it is destroyed.
+class LocalStore {
+ public:
+  virtual ~LocalStore() = default;
+
+  virtual Address GetAddress() const = 0;
+  std::string GetUrl() const { return "http://" + GetAddress().ToString(); }
+};
+
+// Must be called on a fiber of the real runtime. Requests are served on all its workers.
+Result<std::unique_ptr<LocalStore>> StartLocalStore(const LocalStoreOptions& options);
+
+}  // namespace wakedb
