@@ -25,6 +25,10 @@ struct Address {
   WAKEDB_FIELDS(host, port)
 };
 
+// The kUnavailable error of a Connect() that reached the host, where nothing listens on the port.
+std::unexpected<Error> MakeConnectionRefusedError(const Address& address);
+bool IsConnectionRefused(const Error& error);
+
 // An ordered byte stream. It belongs to the worker that connected or accepted it: only that
 // worker's fibers use or destroy it, at most one reading and one writing at a time.
 // Calls fail with kTimeout at their deadline and with kUnavailable on a broken connection.

@@ -15,6 +15,10 @@ struct RealRuntimeOptions {
 // Runs `main_task` on a fiber of worker 0, which is the calling thread. When `main_task` returns,
 // stops every worker and abandons the remaining fibers. With several workers, an object that
 // background fibers use must outlive this call.
+//
+// Before returning it waits for RunBlocking() tasks that have started, and closes every socket and
+// listener. Those objects and temporary files may be closed or destroyed afterwards, but not
+// otherwise used. Nothing may then notify a ConditionVariable that an abandoned fiber waited on.
 void RunOnRealRuntime(const RealRuntimeOptions& options, Task main_task);
 
 }  // namespace wakedb

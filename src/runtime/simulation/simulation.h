@@ -42,6 +42,8 @@ class Simulation {
 };
 
 // Runs `main_task` in a process on host "main", and abandons all other fibers when it returns.
+// What they own is leaked, so a long search over seeds starts a new process now and then. Sockets,
+// listeners and files may be destroyed afterwards. A deadlock aborts the program.
 void RunSimulation(uint64_t seed, const std::function<void(Simulation&)>& main_task);
 
 }  // namespace wakedb

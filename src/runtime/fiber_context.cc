@@ -1,0 +1,138 @@
+#include "runtime/fiber_context.h"
+
+#include <sys/mman.h>
+
+#include <vector>
+
+#include "base/bytes.h"
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#include <sanitizer/lsan_interface.h>
+#define IF_ASAN(...) __VA_ARGS__
+#else
+#define IF_ASAN(...)
+#endif
+
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#define IF_TSAN(...) __VA_ARGS__
+#else
+#define IF_TSAN(...)
+#endif
+
+namespace wakedb {
+namespace {
+
+namespace fcontext = boost::context::detail;
+
+// SQLite recurses on nested expressions. Only the pages that a fiber touches use memory.
+constexpr size_t kStackSize = kMiB;
+// Larger than any stack frame, so that an overflow cannot skip it.
+constexpr size_t kGuardSize = 132 * kKiB;
+constexpr size_t kMaxPooledStacks = 1024;
+// MADV_GUARD_INSTALL, from Linux 6.13.
+constexpr int kInstallGuardAdvice = 102;
+
+class StackPool {
+ public:
+  ~StackPool() {
+    for (char* stack : stacks_) UnmapStack(stack);
+  }
+
+  // Returns the lowest usable address.
+  char* AcquireStack() {
+    if (stacks_.empty()) return MapStack();
+    char* stack = stacks_.back();
+    stacks_.pop_back();
+    return stack;
+  }
+
+  void ReleaseStack(char* stack) {
+    if (stacks_.size() == kMaxPooledStacks) return UnmapStack(stack);
+    stacks_.push_back(stack);
+  }
+
+ private:
+  static char* MapStack() {
+    void* mapping = mmap(nullptr, kGuardSize + kStackSize, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+    WAKEDB_CHECK(mapping != MAP_FAILED && "cannot map a fiber stack: check vm.max_map_count");
+    // mprotect splits the mapping, which limits a process to vm.max_map_count / 2 fibers.
+    const bool has_guard = madvise(mapping, kGuardSize, kInstallGuardAdvice) == 0 ||
+                           mprotect(mapping, kGuardSize, PROT_NONE) == 0;
+    WAKEDB_CHECK(has_guard && "cannot protect a fiber stack: check vm.max_map_count");
+    return static_cast<char*>(mapping) + kGuardSize;
+  }
+
+  static void UnmapStack(char* stack) { munmap(stack - kGuardSize, kGuardSize + kStackSize); }
+
+  std::vector<char*> stacks_;
+};
+
+thread_local StackPool stack_pool;
+
+}  // namespace
+
+AbandonableTask::~AbandonableTask() {
+  if (!function) return;
+  [[maybe_unused]] const Task* abandoned_task = new Task(std::move(function));
+  IF_ASAN(__lsan_ignore_object(abandoned_task));
+}
+
+FiberContext::~FiberContext() {
+  if (stack_ == nullptr) return;
+  // A copy of the live frames keeps what they own reachable for LeakSanitizer.
+  IF_ASAN(__asan_unpoison_memory_region(stack_, kStackSize));
+  IF_ASAN(__lsan_ignore_object(
+      new std::vector<char>(static_cast<char*>(suspended_context_), stack_ + kStackSize)));
+  ReleaseStack();
+}
+
+bool FiberContext::SwitchIn() {
+  if (stack_ == nullptr) {
+    stack_ = stack_pool.AcquireStack();
+    suspended_context_ = fcontext::make_fcontext(stack_ + kStackSize, kStackSize, &RunTask);
+    finished_ = false;
+    IF_TSAN(sanitizer_.fiber = __tsan_create_fiber(0));
+  }
+  IF_ASAN(void* fake_stack = nullptr);
+  IF_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kStackSize));
+  IF_TSAN(sanitizer_.scheduler = __tsan_get_current_fiber());
+  const fcontext::fcontext_t target = suspended_context_;
+  IF_TSAN(__tsan_switch_to_fiber(sanitizer_.fiber, 0));
+  suspended_context_ = fcontext::jump_fcontext(target, this).fctx;
+  IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr));
+  if (finished_) ReleaseStack();
+  return finished_;
+}
+
+void FiberContext::SwitchOut() {
+  const fcontext::fcontext_t target = suspended_context_;
+  IF_ASAN(__sanitizer_start_switch_fiber(finished_ ? nullptr : &sanitizer_.fake_stack,
+                                         sanitizer_.scheduler_stack,
+                                         sanitizer_.scheduler_stack_size));
+  IF_TSAN(__tsan_switch_to_fiber(sanitizer_.scheduler, 0));
+  suspended_context_ = fcontext::jump_fcontext(target, nullptr).fctx;
+  IF_ASAN(__sanitizer_finish_switch_fiber(sanitizer_.fake_stack, &sanitizer_.scheduler_stack,
+                                          &sanitizer_.scheduler_stack_size));
+}
+
+void FiberContext::RunTask(fcontext::transfer_t transfer) noexcept {
+  FiberContext& self = *static_cast<FiberContext*>(transfer.data);
+  IF_ASAN(__sanitizer_finish_switch_fiber(nullptr, &self.sanitizer_.scheduler_stack,
+                                          &self.sanitizer_.scheduler_stack_size));
+  self.suspended_context_ = transfer.fctx;
+  std::exchange(self.task_.function, nullptr)();
+  self.finished_ = true;
+  self.SwitchOut();
+}
+
+void FiberContext::ReleaseStack() {
+  // The frames of RunTask() and SwitchOut() never return, so their red zones are still poisoned.
+  IF_ASAN(__asan_unpoison_memory_region(stack_ + kStackSize - 4 * kKiB, 4 * kKiB));
+  IF_TSAN(__tsan_destroy_fiber(sanitizer_.fiber));
+  stack_pool.ReleaseStack(std::exchange(stack_, nullptr));
+}
+
+}  // namespace wakedb

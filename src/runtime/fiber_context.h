@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/context/detail/fcontext.hpp>
+
+#include "runtime/runtime.h"
+
+namespace wakedb {
+
+// A task that is leaked instead of destroyed, because the destructors of its captures could need a
+// runtime that has stopped.
+struct AbandonableTask {
+  explicit AbandonableTask(Task task = nullptr) : function(std::move(task)) {}
+  AbandonableTask(AbandonableTask&& other) noexcept
+      : function(std::exchange(other.function, nullptr)) {}
+  ~AbandonableTask();
+
+  Task function;
+};
+
+// The stack and saved registers of one fiber, for the real and the simulated runtime. It takes a
+// stack from its thread's pool when it first runs, and returns it when its task ends.
+//
+// It uses Boost's fcontext layer because boost::context::fiber unwinds an unfinished stack on
+// destruction, and supports sanitizers only in a ucontext build of the library.
+class FiberContext {
+ public:
+  FiberContext() = default;
+  FiberContext(const FiberContext&) = delete;
+  // Abandons an unfinished task: none of its locals or captures is destroyed.
+  ~FiberContext();
+
+  // The previous task, if any, must have finished.
+  void AssignTask(Task task) { task_.function = std::move(task); }
+  // Called by the scheduler. Runs the task until it calls SwitchOut() (false) or finishes (true).
+  bool SwitchIn();
+  // Called by the task.
+  void SwitchOut();
+
+ private:
+  static void RunTask(boost::context::detail::transfer_t transfer) noexcept;
+  void ReleaseStack();
+
+  AbandonableTask task_;
+  char* stack_ = nullptr;
+  // The scheduler's registers while the task runs, and otherwise the task's.
+  boost::context::detail::fcontext_t suspended_context_ = nullptr;
+  bool finished_ = false;
+
+  struct {
+    void* fiber = nullptr;
+    void* scheduler = nullptr;
+    void* fake_stack = nullptr;
+    const void* scheduler_stack = nullptr;
+    size_t scheduler_stack_size = 0;
+  } sanitizer_ [[maybe_unused]];
+};
+
+}  // namespace wakedb

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "runtime/network.h"
+
+namespace wakedb {
+
+class Worker;
+
+// TCP on the workers' event loops. Destroy it after the workers have stopped and before they are
+// destroyed: that closes every socket and listener, which may themselves be destroyed later.
+std::unique_ptr<Network> CreateRealNetwork(std::deque<Worker>& workers);
+
+}  // namespace wakedb

@@ -1,0 +1,92 @@
+#include "runtime/real/real_runtime.h"
+
+#include <openssl/rand.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <thread>
+
+#include "runtime/real/real_disk.h"
+#include "runtime/real/real_network.h"
+#include "runtime/real/worker.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMinBlockingThreads = 8;
+
+class RealRuntime final : public Runtime {
+ public:
+  explicit RealRuntime(const RealRuntimeOptions& options)
+      : disk_(options.scratch_directory),
+        blocking_pool_(std::max(kMinBlockingThreads, 2 * options.worker_count)) {
+    for (size_t index = 0; index < options.worker_count; ++index) workers_.emplace_back(index);
+    network_ = CreateRealNetwork(workers_);
+  }
+
+  void RunMainTask(Task& main_task) {
+    workers_[0].SpawnFiber([&] {
+      main_task();
+      for (Worker& worker : workers_) worker.Stop();
+    });
+    std::vector<std::jthread> threads;
+    for (size_t index = 1; index < workers_.size(); ++index) {
+      threads.emplace_back([this, index] { workers_[index].RunEventLoop(*this); });
+    }
+    workers_[0].RunEventLoop(*this);
+  }
+
+  TimePoint GetTime() override { return ReadBootTime(); }
+
+  WallTime GetWallTime() override {
+    return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+  }
+
+  uint64_t GenerateRandom() override {
+    thread_local std::array<uint64_t, 512> values;
+    thread_local size_t remaining_count = 0;
+    if (remaining_count == 0) {
+      WAKEDB_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(values.data()), sizeof(values)) == 1);
+      remaining_count = values.size();
+    }
+    return values[--remaining_count];
+  }
+
+  size_t GetWorkerCount() override { return workers_.size(); }
+  size_t GetWorkerIndex() override { return current_worker->GetIndex(); }
+  Fiber& GetCurrentFiber() override { return current_worker->GetCurrentFiber(); }
+  void YieldFiber() override { current_worker->YieldFiber(); }
+
+  void SpawnFiber(size_t worker_index, Task task) override {
+    workers_[worker_index].SpawnFiber(std::move(task));
+  }
+
+  void RunBlocking(Task task) override {
+    Future<bool> finished;
+    boost::asio::post(blocking_pool_, [&] {
+      task();
+      finished.SetValue(true);
+    });
+    finished.WaitForValue();
+  }
+
+  Network& GetNetwork() override { return *network_; }
+  Disk& GetDisk() override { return disk_; }
+
+ private:
+  std::deque<Worker> workers_;
+  std::unique_ptr<Network> network_;
+  RealDisk disk_;
+  // Destroyed first, because its running tasks use the fibers' stacks.
+  boost::asio::thread_pool blocking_pool_;
+};
+
+}  // namespace
+
+void RunOnRealRuntime(const RealRuntimeOptions& options, Task main_task) {
+  WAKEDB_CHECK(options.worker_count > 0 && current_runtime == nullptr);
+  RealRuntime(options).RunMainTask(main_task);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,153 @@
+#include "runtime/simulation/simulation.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "runtime/disk.h"
+#include "runtime/simulation/scheduler.h"
+#include "runtime/simulation/simulated_network.h"
+
+namespace wakedb {
+namespace simulation {
+namespace {
+
+constexpr WallTime kInitialWallTime = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1);
+
+class SimulatedFile final : public TemporaryFile {
+ public:
+  explicit SimulatedFile(const bool& disk_full) : disk_full_(disk_full) {}
+
+  Status ReadAt(uint64_t offset, std::span<char> buffer) override {
+    YieldFiber();
+    while (!buffer.empty()) {
+      const std::span<char> range = GetBlockRange(offset, buffer.size());
+      std::ranges::copy(range, buffer.begin());
+      buffer = buffer.subspan(range.size());
+      offset += range.size();
+    }
+    return {};
+  }
+
+  Status WriteAt(uint64_t offset, std::string_view bytes) override {
+    YieldFiber();
+    if (disk_full_) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "writing a temporary file failed: No space left on device");
+    }
+    while (!bytes.empty()) {
+      const std::span<char> range = GetBlockRange(offset, bytes.size());
+      bytes.remove_prefix(bytes.copy(range.data(), range.size()));
+      offset += range.size();
+    }
+    return {};
+  }
+
+ private:
+  static constexpr size_t kBlockSize = 4 * kKiB;
+
+  std::span<char> GetBlockRange(uint64_t offset, size_t max_size) {
+    const auto range = std::span(blocks_[offset / kBlockSize]).subspan(offset % kBlockSize);
+    return range.first(std::min(range.size(), max_size));
+  }
+
+  const bool& disk_full_;
+  std::map<uint64_t, std::array<char, kBlockSize>> blocks_;
+};
+
+class Process final : public SimulatedProcess, public Runtime, public Disk {
+ public:
+  Process(Topology& topology, const std::string& host)
+      : scheduler_(topology.scheduler),
+        // Unrelated origins expose code that compares the clocks of two processes.
+        state_{.runtime = this,
+               .host = host,
+               .clock_origin = TimePoint(scheduler_.GenerateDelay(1h, 1000h)),
+               .clock_origin_simulated_time = scheduler_.GetSimulatedTime()},
+        network_(topology, state_) {}
+
+  void Kill() override {
+    state_.killed = true;
+    network_.ResetConnections();
+    // The scheduler never returns to a fiber of a killed process.
+    if (current_runtime == this) GetCurrentFiber().Suspend(kNoDeadline);
+  }
+  void SetPaused(bool paused) override { scheduler_.SetPaused(state_, paused); }
+  void SetClockRate(double rate) override { scheduler_.SetClockRate(state_, rate); }
+  void ShiftWallClock(Duration offset) override { wall_clock_offset_ += offset; }
+  void SetDiskFull(bool full) override { disk_full_ = full; }
+
+  TimePoint GetTime() override { return state_.ToLocalTime(scheduler_.GetSimulatedTime()); }
+  WallTime GetWallTime() override {
+    return kInitialWallTime + std::chrono::floor<WallTime::duration>(scheduler_.GetSimulatedTime() +
+                                                                     wall_clock_offset_);
+  }
+  uint64_t GenerateRandom() override { return scheduler_.GenerateRandom(); }
+  size_t GetWorkerCount() override { return 1; }
+  size_t GetWorkerIndex() override { return 0; }
+  Fiber& GetCurrentFiber() override { return scheduler_.GetCurrentFiber(); }
+  void SpawnFiber(size_t worker_index, Task task) override {
+    WAKEDB_CHECK(worker_index == 0);
+    scheduler_.SpawnFiber(state_, std::move(task));
+  }
+  void YieldFiber() override { SleepFor(scheduler_.GenerateDelay(10us, 100us)); }
+  void RunBlocking(Task task) override {
+    YieldFiber();
+    current_runtime = nullptr;  // As on a thread of the real pool.
+    task();
+    current_runtime = this;
+  }
+  Network& GetNetwork() override { return network_; }
+  Disk& GetDisk() override { return *this; }
+
+  Result<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override {
+    return std::make_unique<SimulatedFile>(disk_full_);
+  }
+
+ private:
+  Scheduler& scheduler_;
+  ProcessState state_;
+  HostNetwork network_;
+  Duration wall_clock_offset_{};
+  bool disk_full_ = false;
+};
+
+class Simulator final : public Simulation {
+ public:
+  explicit Simulator(uint64_t seed) : scheduler_(seed) {}
+
+  void RunMainTask(const std::function<void(Simulation&)>& main_task) {
+    StartProcess("main", [&] {
+      main_task(*this);
+      scheduler_.Stop();
+    });
+    scheduler_.RunUntilStopped();
+  }
+
+  SimulatedProcess& StartProcess(const std::string& host, Task main_task) override {
+    Process& process = processes_.emplace_back(topology_, host);
+    process.SpawnFiber(0, std::move(main_task));
+    return process;
+  }
+
+  void SetLinkBlocked(const std::string& source_host, const std::string& destination_host,
+                      bool blocked) override {
+    topology_.GetLink(source_host, destination_host).SetBlocked(blocked);
+  }
+
+  uint64_t GetTraceHash() const override { return scheduler_.GetTraceHash(); }
+
+ private:
+  Scheduler scheduler_;
+  Topology topology_{scheduler_};
+  std::deque<Process> processes_;
+};
+
+}  // namespace
+}  // namespace simulation
+
+void RunSimulation(uint64_t seed, const std::function<void(Simulation&)>& main_task) {
+  WAKEDB_CHECK(current_runtime == nullptr);
+  simulation::Simulator(seed).RunMainTask(main_task);
+}
+
+}  // namespace wakedb
