@@ -45,4 +45,15 @@ struct LogRecord {
 
 using RecordRef = std::shared_ptr<const LogRecord>;
 
+// The records of one database and epoch from `first_lsn` through `last_lsn`.
+struct RecordRange {
+  DatabaseId database_id;
+  Epoch epoch = 0;
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+
+  bool operator==(const RecordRange&) const = default;
+  WAKEDB_FIELDS(database_id, epoch, first_lsn, last_lsn)
+};
+
 }  // namespace wakedb

@@ -8,6 +8,10 @@
 
 namespace wakedb {
 
+// T4: leases are safe while no node's monotonic clock runs more than this much faster than
+// another's.
+inline constexpr int kClockRateMarginPercent = 10;
+
 // The retained records of a stream in which no further segment can land, and whose writer's lease
 // has expired. Immutable.
 class ClosedStream {
@@ -20,6 +24,15 @@ class ClosedStream {
   virtual Result<std::vector<RecordRef>> CollectCommittedRecords(DatabaseId database_id,
                                                                  Epoch epoch, SlotNumber start_slot,
                                                                  Lsn snapshot_lsn) const = 0;
+
+  // Returns the lowest and highest retained LSN of each database and epoch, uncommitted records
+  // included. Fails with kCorrupt if the databases of a damaged or lost slot are unknown.
+  virtual Result<std::vector<RecordRange>> ListRecordRanges() const = 0;
+
+  // Raises the trim mark to `e` and deletes the slots below it (G2). The caller must first check
+  // G1: for each of ListRecordRanges(), a manifest covers `last_lsn` or shows that the epoch has
+  // ended.
+  virtual Status TrimSegments(ObjectStore& store, TimePoint deadline) const = 0;
 };
 
 // T1 to T4: seals the stream, reads its retained segments once for all its databases, and waits

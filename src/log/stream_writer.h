@@ -17,6 +17,18 @@ struct StreamOptions {
   Duration batch_interval = 12ms;
   size_t target_segment_bytes = 512 * kKiB;
   size_t max_unconfirmed_bytes = 128 * kMiB;
+  // The threshold of LogAppender::IsHoldingBackTrim(). It bounds the slots that a recovery reads.
+  SlotNumber max_retained_slots = 3000;
+  // How often the trim mark is raised, if it can move.
+  Duration trim_interval = 3s;
+  // Least time from raising the mark to deleting the slots below it. Safety does not depend on it:
+  // it lets readers finish, and late duplicate PUTs land before the deletion instead of after it.
+  Duration delete_delay = 5s;
+  // Confirms a record only when all earlier slots of the stream are confirmed, which orders the
+  // acknowledgements of different databases. Off because no promise needs that order and every
+  // commit then waits for the slowest earlier PUT. Turn it on only to measure against A3
+  // (journal/group-commit.md).
+  bool acknowledge_in_stream_order = false;
 };
 
 // Appends the records of one database in one epoch to a stream. Thread-safe.
@@ -28,11 +40,16 @@ class LogAppender {
   virtual ~LogAppender() = default;
 
   // Queues the next record without suspending or calling back. Fails with kFenced, having queued
-  // nothing, if the stream has stopped.
+  // nothing, if the stream has stopped. It likewise refuses a payload above 64 MiB (kLimitExceeded)
+  // and a record that does not follow the previous one (kInvalidArgument).
   virtual Status AppendRecord(RecordRef record) = 0;
 
   // Reports that a confirmed manifest covers the records up to `lsn`.
   virtual void ReleaseRecords(Lsn lsn) = 0;
+
+  // Whether its oldest unreleased record is more than max_retained_slots behind the stream's end.
+  // The database should then flush. Other databases' writes make it true, so poll it when idle too.
+  virtual bool IsHoldingBackTrim() = 0;
 };
 
 // Writes one log stream with pipelined group commit (A1 to A5), keeps its lease (F1), raises its
@@ -41,6 +58,7 @@ class StreamWriter {
  public:
   // Reports that every record of the appender up to `lsn` is confirmed (A3). Calls for one appender
   // are serial, with increasing LSNs, and hold no lock of the writer. It must not suspend.
+  // Records in flight are still reported after their appender is destroyed.
   using ConfirmationHandler = std::function<void(Lsn lsn)>;
 
   virtual ~StreamWriter() = default;
@@ -64,11 +82,13 @@ class StreamWriter {
   virtual bool IsStopped() = 0;
   virtual void WaitUntilStopped() = 0;
 
-  // For a graceful shutdown: trims the released slots and stops.
+  // For a graceful shutdown: trims the released slots and stops. Unconfirmed records then have an
+  // unknown outcome.
   virtual void CloseStream(TimePoint deadline) = 0;
 };
 
-// Creates a stream with a new id and its trim mark. `store` must outlive the writer's fibers.
+// Creates a stream with a new id and its trim mark. `store` must outlive the writer's fibers, which
+// run until the stream stops. The first lease arrives one GET later.
 Result<std::shared_ptr<StreamWriter>> CreateStream(ObjectStore& store, const StreamOptions& options,
                                                    TimePoint deadline);
 

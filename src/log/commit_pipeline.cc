@@ -1,0 +1,121 @@
+#include "log/commit_pipeline.h"
+
+#include <algorithm>
+#include <unordered_map>
+#include <utility>
+
+namespace wakedb {
+namespace {
+
+size_t GetRecordSize(const LogRecord& record) { return sizeof(record) + record.payload.size(); }
+
+}  // namespace
+
+Status CommitPipeline::QueueRecord(const std::shared_ptr<AppenderState>& appender,
+                                   RecordRef record) {
+  if (record->payload.size() > kMaxRecordPayloadBytes) {
+    return MakeError(ErrorCode::kLimitExceeded, "log record of {} bytes exceeds the limit of {}",
+                     record->payload.size(), kMaxRecordPayloadBytes);
+  }
+  const Lsn lsn = record->commit.lsn;
+  std::optional<RecordRange>& range = appender->appended_range;
+  if (!range) {
+    range = {record->database_id, record->epoch, lsn, lsn};
+  } else if (range->database_id != record->database_id || range->epoch != record->epoch ||
+             range->last_lsn + 1 != lsn) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "log record (database {}, epoch {}, LSN {}) does not follow ({}, {}, {})",
+                     record->database_id.ToString(), record->epoch, lsn,
+                     range->database_id.ToString(), range->epoch, range->last_lsn);
+  }
+  range->last_lsn = lsn;
+  queued_bytes_ += GetRecordSize(*record);
+  unconfirmed_bytes_ += GetRecordSize(*record);
+  queue_.push_back({appender, std::move(record)});
+  return {};
+}
+
+SegmentBatch CommitPipeline::StartSlot() {
+  WAKEDB_CHECK(CanStartSlot());
+  SegmentBatch batch{.header = {.stream_id = stream_id_,
+                                .slot = GetNextSlot(),
+                                .confirmed_watermark = confirmed_watermark_,
+                                .previous_directory = std::exchange(last_directory_, {})}};
+  SlotState& state = slots_.emplace_back();
+  std::unordered_map<const AppenderState*, size_t> run_indexes;
+  for (; !queue_.empty() && batch.byte_count < options_.target_segment_bytes; queue_.pop_front()) {
+    auto& [appender, record] = queue_.front();
+    const auto [entry, is_new] = run_indexes.try_emplace(appender.get(), batch.runs.size());
+    if (is_new) {
+      batch.runs.emplace_back();
+      state.appenders.push_back(std::move(appender));
+    }
+    batch.byte_count += GetRecordSize(*record);
+    batch.runs[entry->second].push_back(std::move(record));
+  }
+  queued_bytes_ -= batch.byte_count;
+  state.byte_count = batch.byte_count;
+
+  for (size_t index = 0; index < batch.runs.size(); ++index) {
+    AppenderState& appender = *state.appenders[index];
+    last_directory_.push_back(GetRecordRange(batch.runs[index]));
+    const AppenderState::Run run{batch.header.slot, last_directory_.back().last_lsn};
+    appender.unconfirmed_runs.push_back(run);
+    if (run.last_lsn > appender.released_lsn) {
+      appender.unreleased_runs.push_back(run);
+      ++state.unreleased_run_count;
+    }
+  }
+  return batch;
+}
+
+std::vector<Confirmation> CommitPipeline::ConfirmSlot(SlotNumber slot) {
+  GetSlot(slot).is_confirmed = true;
+  unconfirmed_bytes_ -= GetSlot(slot).byte_count;
+  std::vector<Confirmation> confirmations;
+  if (CanAcknowledgeSlot(slot)) CollectConfirmations(slot, confirmations);
+  while (confirmed_watermark_ < GetNextSlot() && GetSlot(confirmed_watermark_).is_confirmed) {
+    CollectConfirmations(confirmed_watermark_++, confirmations);
+  }
+  return confirmations;
+}
+
+bool CommitPipeline::CanAcknowledgeSlot(SlotNumber slot) {
+  return slot < confirmed_watermark_ ||
+         (!options_.acknowledge_in_stream_order && GetSlot(slot).is_confirmed);
+}
+
+void CommitPipeline::CollectConfirmations(SlotNumber slot,
+                                          std::vector<Confirmation>& confirmations) {
+  for (std::shared_ptr<AppenderState>& appender : std::exchange(GetSlot(slot).appenders, {})) {
+    std::deque<AppenderState::Run>& runs = appender->unconfirmed_runs;
+    std::optional<Lsn> confirmed_lsn;
+    for (; !runs.empty() && CanAcknowledgeSlot(runs.front().slot); runs.pop_front()) {
+      confirmed_lsn = runs.front().last_lsn;
+    }
+    if (confirmed_lsn) confirmations.push_back({std::move(appender), *confirmed_lsn});
+  }
+}
+
+void CommitPipeline::ReleaseRecords(AppenderState& appender, Lsn lsn) {
+  appender.released_lsn = std::max(appender.released_lsn, lsn);
+  std::deque<AppenderState::Run>& runs = appender.unreleased_runs;
+  for (; !runs.empty() && runs.front().last_lsn <= lsn; runs.pop_front()) {
+    --GetSlot(runs.front().slot).unreleased_run_count;
+  }
+}
+
+SlotNumber CommitPipeline::AdvanceTrimSlot() {
+  while (first_slot_ < confirmed_watermark_ && slots_.front().unreleased_run_count == 0) {
+    slots_.pop_front();
+    ++first_slot_;
+  }
+  return first_slot_;
+}
+
+bool CommitPipeline::IsHoldingBackTrim(const AppenderState& appender) const {
+  return !appender.unreleased_runs.empty() &&
+         GetNextSlot() - appender.unreleased_runs.front().slot > options_.max_retained_slots;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "log/segment.h"
+#include "log/stream_writer.h"
+
+namespace wakedb {
+
+// The progress of one LogAppender.
+struct AppenderState {
+  // The appender's records in one slot.
+  struct Run {
+    SlotNumber slot = 0;
+    Lsn last_lsn = 0;
+  };
+
+  StreamWriter::ConfirmationHandler on_confirmed;
+  std::optional<RecordRange> appended_range;
+  Lsn released_lsn = 0;
+  std::deque<Run> unconfirmed_runs;
+  std::deque<Run> unreleased_runs;
+};
+
+// The arguments of EncodeSegment().
+struct SegmentBatch {
+  SlotHeader header;
+  std::vector<std::vector<RecordRef>> runs;
+  size_t byte_count = 0;
+};
+
+struct Confirmation {
+  std::shared_ptr<AppenderState> appender;
+  Lsn lsn = 0;
+};
+
+// The bookkeeping of a stream writer, without I/O or time: assigns records to slots (A1), and
+// decides which are confirmed (A3) and which slots can be trimmed (G1). Not thread-safe.
+class CommitPipeline {
+ public:
+  CommitPipeline(StreamId stream_id, const StreamOptions& options)
+      : stream_id_(stream_id), options_(options) {}
+
+  Status QueueRecord(const std::shared_ptr<AppenderState>& appender, RecordRef record);
+  // Assigns the oldest queued records to the next slot. Requires CanStartSlot().
+  SegmentBatch StartSlot();
+  // Returns the appenders whose confirmed LSN rose.
+  std::vector<Confirmation> ConfirmSlot(SlotNumber slot);
+  void ReleaseRecords(AppenderState& appender, Lsn lsn);
+  // Forgets the leading slots that are confirmed and released, and returns the first other slot.
+  SlotNumber AdvanceTrimSlot();
+
+  bool IsWindowOpen() const { return GetNextSlot() < confirmed_watermark_ + options_.window; }
+  bool CanStartSlot() const { return !queue_.empty() && IsWindowOpen(); }
+  bool HasFullSegment() const { return queued_bytes_ >= options_.target_segment_bytes; }
+  bool HasCapacity() const { return unconfirmed_bytes_ < options_.max_unconfirmed_bytes; }
+  bool IsHoldingBackTrim(const AppenderState& appender) const;
+  SlotNumber GetNextSlot() const { return first_slot_ + slots_.size(); }
+
+ private:
+  struct QueuedRecord {
+    std::shared_ptr<AppenderState> appender;
+    RecordRef record;
+  };
+
+  struct SlotState {
+    bool is_confirmed = false;
+    size_t byte_count = 0;
+    size_t unreleased_run_count = 0;
+    // Emptied when the slot's confirmation is reported.
+    std::vector<std::shared_ptr<AppenderState>> appenders;
+  };
+
+  SlotState& GetSlot(SlotNumber slot) { return slots_[slot - first_slot_]; }
+  bool CanAcknowledgeSlot(SlotNumber slot);
+  void CollectConfirmations(SlotNumber slot, std::vector<Confirmation>& confirmations);
+
+  const StreamId stream_id_;
+  const StreamOptions options_;
+  std::deque<QueuedRecord> queue_;
+  size_t queued_bytes_ = 0;
+  // Queued or in an unconfirmed slot.
+  size_t unconfirmed_bytes_ = 0;
+  // The attempted slots from `first_slot_` on.
+  std::deque<SlotState> slots_;
+  SlotNumber first_slot_ = 0;
+  // The first unconfirmed slot.
+  SlotNumber confirmed_watermark_ = 0;
+  std::vector<RecordRange> last_directory_;
+};
+
+}  // namespace wakedb

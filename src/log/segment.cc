@@ -1,0 +1,105 @@
+#include "log/segment.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/compression.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+// A segment exceeds its target size, which is at most one maximal record, by at most one record.
+constexpr size_t kMaxChunkBytes = 3 * kMaxRecordPayloadBytes;
+
+std::string EncodeHeader(const SlotHeader& header) { return SerializeValue(EncodeObject(header)); }
+
+Result<SlotHeader> DecodeHeader(std::string_view bytes, StreamId stream_id, SlotNumber slot) {
+  const std::string key = MakeSlotKey(stream_id, slot);
+  ASSIGN_OR_RETURN(SlotHeader header, DecodeObject<SlotHeader>(bytes, key));
+  if (header.stream_id != stream_id || header.slot != slot) {
+    return MakeError(ErrorCode::kCorrupt, "object {} holds slot {} of stream {}", key, header.slot,
+                     header.stream_id.ToString());
+  }
+  if (header.chunks.size() != header.directory.size() || header.confirmed_watermark > slot) {
+    return MakeError(ErrorCode::kCorrupt, "object {} has an inconsistent header", key);
+  }
+  return header;
+}
+
+}  // namespace
+
+std::string MakeSlotPathPrefix(StreamId stream_id) {
+  return fmt::format("log/{}/", stream_id.ToString());
+}
+
+std::string MakeSlotKey(StreamId stream_id, SlotNumber slot) {
+  return MakePartitionedKey(MakeSlotPathPrefix(stream_id) + std::to_string(slot));
+}
+
+RecordRange GetRecordRange(const std::vector<RecordRef>& records) {
+  const LogRecord& first = *records.front();
+  return {first.database_id, first.epoch, first.commit.lsn, records.back()->commit.lsn};
+}
+
+std::string EncodeSegment(SlotHeader header, const std::vector<std::vector<RecordRef>>& runs) {
+  std::string chunk_bytes;
+  std::string serialized;
+  for (const std::vector<RecordRef>& records : runs) {
+    serialized.clear();
+    for (const RecordRef& record : records) {
+      WriteFields(serialized, record->commit, record->kind, record->payload);
+    }
+    const std::string frame = CompressBytes(serialized);
+    header.directory.push_back(GetRecordRange(records));
+    header.chunks.push_back({chunk_bytes.size(), frame.size(), ComputeChecksum(frame)});
+    chunk_bytes += frame;
+  }
+  return EncodeHeader(header) + chunk_bytes;
+}
+
+std::string EncodeSeal(StreamId stream_id, SlotNumber slot) {
+  return EncodeHeader({.stream_id = stream_id, .slot = slot, .is_seal = true});
+}
+
+SlotContent DecodeSlot(std::string bytes, StreamId stream_id, SlotNumber slot) {
+  ByteReader reader(bytes);
+  Result<SlotHeader> header = DecodeHeader(reader.ReadLengthPrefixed(), stream_id, slot);
+  if (!header) return {.kind = SlotKind::kDamaged, .damage_description = header.error().message};
+  bytes.erase(0, bytes.size() - reader.GetRemaining().size());
+  return {.kind = header->is_seal ? SlotKind::kSeal : SlotKind::kSegment,
+          .header = std::move(*header),
+          .chunk_bytes = std::move(bytes)};
+}
+
+Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index) {
+  const RecordRange& range = segment.header.directory[index];
+  const ChunkInfo& chunk = segment.header.chunks[index];
+  const auto make_error = [&](std::string_view cause) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "object {} is damaged at LSNs {} to {} of database {}: {}",
+                     MakeSlotKey(segment.header.stream_id, segment.header.slot), range.first_lsn,
+                     range.last_lsn, range.database_id.ToString(), cause);
+  };
+
+  ByteReader chunk_reader(segment.chunk_bytes);
+  chunk_reader.ReadBytes(chunk.offset);
+  const std::string_view frame = chunk_reader.ReadBytes(chunk.size);
+  if (chunk_reader.HasFailed()) return make_error("the object is truncated");
+  if (ComputeChecksum(frame) != chunk.checksum) return make_error("checksum mismatch");
+  const Result<std::string> serialized = DecompressBytes(frame, kMaxChunkBytes);
+  if (!serialized) return make_error(serialized.error().message);
+
+  std::vector<RecordRef> records;
+  ByteReader reader(*serialized);
+  for (Lsn lsn = range.first_lsn; lsn <= range.last_lsn; ++lsn) {
+    LogRecord record{.database_id = range.database_id, .epoch = range.epoch};
+    ReadFields(reader, record.commit, record.kind, record.payload);
+    if (reader.HasFailed() || record.commit.lsn != lsn) return make_error("malformed record");
+    records.push_back(std::make_shared<const LogRecord>(std::move(record)));
+  }
+  if (!reader.IsAtEnd()) return make_error("trailing bytes after the last record");
+  return records;
+}
+
+}  // namespace wakedb

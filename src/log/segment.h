@@ -1,0 +1,73 @@
+#pragma once
+
+// The encoding of a log slot (docs/formats/log.md): a checksummed header, then one separately
+// compressed and checksummed chunk per database, so that damage to a chunk affects one database.
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/envelope.h"
+#include "log/record.h"
+
+namespace wakedb {
+
+inline constexpr size_t kMaxRecordPayloadBytes = 64 * kMiB;
+
+struct ChunkInfo {
+  // From the end of the header.
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+
+  WAKEDB_FIELDS(offset, size, checksum)
+};
+
+struct SlotHeader {
+  static constexpr ObjectFormat kFormat = {"WLOG", 1};
+
+  StreamId stream_id;
+  SlotNumber slot = 0;
+  bool is_seal = false;
+  // Every slot below it was confirmed before this one was attempted.
+  SlotNumber confirmed_watermark = 0;
+  std::vector<RecordRange> directory;
+  // The directory of `slot - 1`. If that object is lost, it tells which databases are affected.
+  std::vector<RecordRange> previous_directory;
+  // One per entry of `directory`.
+  std::vector<ChunkInfo> chunks;
+
+  WAKEDB_FIELDS(stream_id, slot, is_seal, confirmed_watermark, directory, previous_directory,
+                chunks)
+};
+
+enum class SlotKind : uint8_t { kEmpty, kSegment, kSeal, kDamaged };
+
+struct SlotContent {
+  SlotKind kind = SlotKind::kEmpty;
+  SlotHeader header;
+  // Still compressed, and not yet verified.
+  std::string chunk_bytes;
+  // For kDamaged: why the header is unreadable. It names the object.
+  std::string damage_description;
+
+  bool MayHoldSegment() const { return kind == SlotKind::kSegment || kind == SlotKind::kDamaged; }
+};
+
+std::string MakeSlotPathPrefix(StreamId stream_id);
+std::string MakeSlotKey(StreamId stream_id, SlotNumber slot);
+
+// `records` is a non-empty run of consecutive records of one database and epoch.
+RecordRange GetRecordRange(const std::vector<RecordRef>& records);
+
+// Fills in `header.directory` and `header.chunks` with one entry per element of `runs`.
+std::string EncodeSegment(SlotHeader header, const std::vector<std::vector<RecordRef>>& runs);
+std::string EncodeSeal(StreamId stream_id, SlotNumber slot);
+
+// An object whose header is invalid, or names another stream or slot, is kDamaged.
+SlotContent DecodeSlot(std::string bytes, StreamId stream_id, SlotNumber slot);
+
+// Returns the records of `segment.header.directory[index]`, or kCorrupt naming the object.
+Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index);
+
+}  // namespace wakedb

@@ -1,0 +1,116 @@
+#include "log/slot_index.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace wakedb {
+
+void SlotIndex::AddSlot(SlotNumber slot, SlotContent content) {
+  if (slots_.contains(slot)) return;
+  const SlotContent& stored = *(slots_[slot] = std::make_unique<SlotContent>(std::move(content)));
+  if (stored.kind != SlotKind::kSegment) {
+    non_segment_slots_.insert(slot);
+    return;
+  }
+  confirmed_watermark_ = std::max(confirmed_watermark_, stored.header.confirmed_watermark);
+  for (size_t index = 0; const RecordRange& range : stored.header.directory) {
+    chunks_[{range.database_id, range.epoch, range.last_lsn}] = {&stored, index++};
+  }
+}
+
+void SlotIndex::DropSlotsBelow(SlotNumber slot) {
+  while (!slots_.empty() && slots_.begin()->first < slot) {
+    for (const RecordRange& range : slots_.begin()->second->header.directory) {
+      chunks_.erase({range.database_id, range.epoch, range.last_lsn});
+    }
+    non_segment_slots_.erase(slots_.begin()->first);
+    slots_.erase(slots_.begin());
+  }
+}
+
+const SlotContent* SlotIndex::FindSlot(SlotNumber slot) const {
+  const auto entry = slots_.find(slot);
+  return entry == slots_.end() ? nullptr : entry->second.get();
+}
+
+bool SlotIndex::HasSealFrom(SlotNumber slot) const {
+  return std::any_of(non_segment_slots_.lower_bound(slot), non_segment_slots_.end(),
+                     [&](SlotNumber other) { return FindSlot(other)->kind == SlotKind::kSeal; });
+}
+
+const std::vector<RecordRange>* SlotIndex::FindLostRanges(SlotNumber slot) const {
+  static const std::vector<RecordRange> kNoRanges;
+  if (FindSlot(slot)->kind == SlotKind::kSeal && slot >= confirmed_watermark_) return &kNoRanges;
+  const SlotContent* successor = FindSlot(slot + 1);
+  if (successor == nullptr || successor->kind != SlotKind::kSegment) return nullptr;
+  return &successor->header.previous_directory;
+}
+
+std::unexpected<Error> SlotIndex::MakeUnreadableError(SlotNumber slot) const {
+  const SlotContent& content = *FindSlot(slot);
+  if (content.kind == SlotKind::kDamaged) {
+    return MakeError(ErrorCode::kCorrupt, "{}", content.damage_description);
+  }
+  return MakeError(ErrorCode::kCorrupt, "object {} held a confirmed log segment that is lost",
+                   MakeSlotKey(stream_id_, slot));
+}
+
+Result<std::vector<RecordRef>> SlotIndex::CollectRecords(DatabaseId database_id, Epoch epoch,
+                                                         SlotNumber start_slot,
+                                                         Lsn after_lsn) const {
+  const auto first_chunk = chunks_.lower_bound({database_id, epoch, 0});
+  const auto end_chunk = chunks_.upper_bound({database_id, epoch, std::numeric_limits<Lsn>::max()});
+  auto chunk = chunks_.upper_bound({database_id, epoch, after_lsn});
+
+  // LSNs rise with slots, so the record `next_lsn` can only be in [start_slot, end_slot).
+  Lsn next_lsn = after_lsn + 1;
+  SlotNumber end_slot = std::numeric_limits<SlotNumber>::max();
+  std::vector<RecordRef> records;
+  for (; chunk != end_chunk; ++chunk) {
+    const auto& [segment, index] = chunk->second;
+    const RecordRange& range = segment->header.directory[index];
+    if (range.first_lsn > next_lsn) {
+      end_slot = segment->header.slot;
+      break;
+    }
+    ASSIGN_OR_RETURN(std::vector<RecordRef> decoded, DecodeChunk(*segment, index));
+    std::move(decoded.begin() + (next_lsn - range.first_lsn), decoded.end(),
+              std::back_inserter(records));
+    next_lsn = range.last_lsn + 1;
+  }
+  if (chunk != first_chunk) {
+    start_slot = std::max(start_slot, std::prev(chunk)->second.segment->header.slot);
+  }
+
+  const auto holds_next_record = [&](const RecordRange& range) {
+    return range.database_id == database_id && range.epoch == epoch &&
+           range.first_lsn <= next_lsn && next_lsn <= range.last_lsn;
+  };
+  for (auto slot = non_segment_slots_.lower_bound(start_slot);
+       slot != non_segment_slots_.end() && *slot < end_slot; ++slot) {
+    const std::vector<RecordRange>* lost_ranges = FindLostRanges(*slot);
+    if (lost_ranges == nullptr || std::ranges::any_of(*lost_ranges, holds_next_record)) {
+      return MakeUnreadableError(*slot);
+    }
+  }
+  return records;
+}
+
+Result<std::vector<RecordRange>> SlotIndex::ListRecordRanges() const {
+  std::map<std::pair<DatabaseId, Epoch>, size_t> indexes;
+  std::vector<RecordRange> merged_ranges;
+  for (const auto& [slot, content] : slots_) {
+    const std::vector<RecordRange>* ranges =
+        content->kind == SlotKind::kSegment ? &content->header.directory : FindLostRanges(slot);
+    if (ranges == nullptr) return MakeUnreadableError(slot);
+    for (const RecordRange& range : *ranges) {
+      const auto [entry, is_new] =
+          indexes.try_emplace({range.database_id, range.epoch}, merged_ranges.size());
+      if (is_new) merged_ranges.push_back(range);
+      merged_ranges[entry->second].last_lsn = range.last_lsn;
+    }
+  }
+  return merged_ranges;
+}
+
+}  // namespace wakedb

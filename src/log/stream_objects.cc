@@ -1,0 +1,145 @@
+#include "log/stream_objects.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "runtime/sync.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+constexpr size_t kDeleteConcurrency = 64;
+constexpr size_t kListPageSize = 10000;
+
+template <typename Function>
+auto RetryUntilDeadline(TimePoint deadline, const Function& function) {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    auto result = function();
+    if (result) return result;
+    const bool is_transient =
+        IsRetryable(result.error().code) || result.HasError(ErrorCode::kOutcomeUnknown);
+    const TimePoint retry_time = GetTime() + AddJitter(delay);
+    if (!is_transient || retry_time >= deadline) return result;
+    SleepUntil(retry_time);
+  }
+}
+
+}  // namespace
+
+std::string MakeTrimMarkKey(StreamId stream_id) {
+  return MakePartitionedKey("streams/" + stream_id.ToString());
+}
+
+Result<std::optional<StoredObject>> StreamObjects::ReadObject(const std::string& key,
+                                                              const StoreContext& context) const {
+  Result<StoredObject> object = RetryUntilDeadline(
+      context.deadline, [&] { return store_.GetObject(key, std::nullopt, context); });
+  if (object) return std::move(*object);
+  if (object.HasError(ErrorCode::kNotFound)) return std::nullopt;
+  return std::unexpected(std::move(object).error());
+}
+
+Result<std::optional<std::string>> StreamObjects::CreateObject(const std::string& key,
+                                                               const SharedBytes& bytes,
+                                                               const StoreContext& context) const {
+  return RetryUntilDeadline(context.deadline, [&]() -> Result<std::optional<std::string>> {
+    const auto etag = store_.PutObject(key, bytes, PutCondition::RequireAbsent(), context);
+    if (etag) return std::nullopt;
+    if (!etag.HasError(ErrorCode::kPreconditionFailed) &&
+        !etag.HasError(ErrorCode::kOutcomeUnknown)) {
+      return std::unexpected(etag.error());
+    }
+    ASSIGN_OR_RETURN(std::optional<StoredObject> object, ReadObject(key, context));
+    if (!object) {
+      return MakeError(ErrorCode::kUnavailable, "object {} is absent after a failed PUT: {}", key,
+                       etag.error().message);
+    }
+    if (object->bytes == *bytes) return std::nullopt;
+    return std::move(object->bytes);
+  });
+}
+
+Result<SlotContent> StreamObjects::ReadSlot(SlotNumber slot, const StoreContext& context) const {
+  ASSIGN_OR_RETURN(auto object, ReadObject(MakeSlotKey(stream_id_, slot), context));
+  return object ? DecodeSlot(std::move(object->bytes), stream_id_, slot) : SlotContent{};
+}
+
+Result<std::optional<SlotContent>> StreamObjects::CreateSlot(SlotNumber slot,
+                                                             const SharedBytes& bytes,
+                                                             const StoreContext& context) const {
+  ASSIGN_OR_RETURN(auto other_bytes, CreateObject(MakeSlotKey(stream_id_, slot), bytes, context));
+  if (!other_bytes) return std::nullopt;
+  return DecodeSlot(std::move(*other_bytes), stream_id_, slot);
+}
+
+Status StreamObjects::DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline) const {
+  return RunConcurrently(slots.size(), kDeleteConcurrency, [&](size_t index) {
+    return RetryUntilDeadline(deadline, [&] {
+      return store_.DeleteObject(MakeSlotKey(stream_id_, slots[index]),
+                                 {deadline, StorePriority::kBackground});
+    });
+  });
+}
+
+Result<std::vector<SlotNumber>> StreamObjects::ListSlots(TimePoint deadline) const {
+  const std::string prefix = MakeSlotPathPrefix(stream_id_);
+  std::vector<SlotNumber> slots;
+  std::string last_path;
+  const auto list_page = [&] {
+    return ListPartitionedPaths(store_, prefix, last_path, kListPageSize,
+                                {deadline, StorePriority::kBackground});
+  };
+  while (true) {
+    ASSIGN_OR_RETURN(const ObjectListing listing, RetryUntilDeadline(deadline, list_page));
+    for (const ObjectInfo& object : listing.objects) {
+      SlotNumber slot = 0;
+      if (absl::SimpleAtoi(object.key.substr(prefix.size()), &slot)) slots.push_back(slot);
+      last_path = object.key;
+    }
+    if (!listing.is_truncated) return slots;
+  }
+}
+
+Status StreamObjects::CreateTrimMark(const TrimMark& mark, const StoreContext& context) const {
+  const std::string key = MakeTrimMarkKey(stream_id_);
+  ASSIGN_OR_RETURN(const auto other_bytes,
+                   CreateObject(key, ShareBytes(EncodeObject(mark)), context));
+  if (other_bytes) return MakeError(ErrorCode::kInternal, "object {} already exists", key);
+  return {};
+}
+
+Result<TrimMark> StreamObjects::ReadTrimMark(const StoreContext& context, std::string* etag) const {
+  const std::string key = MakeTrimMarkKey(stream_id_);
+  ASSIGN_OR_RETURN(const auto object, ReadObject(key, context));
+  if (!object) return MakeError(ErrorCode::kCorrupt, "trim mark {} is missing", key);
+  ASSIGN_OR_RETURN(const TrimMark mark, DecodeObject<TrimMark>(object->bytes, key));
+  if (mark.stream_id != stream_id_ || mark.window == 0) {
+    return MakeError(ErrorCode::kCorrupt, "trim mark {} has stream {} and window {}", key,
+                     mark.stream_id.ToString(), mark.window);
+  }
+  if (etag != nullptr) *etag = object->etag;
+  return mark;
+}
+
+Status StreamObjects::RaiseTrimMark(SlotNumber slot, const StoreContext& context) const {
+  const std::string key = MakeTrimMarkKey(stream_id_);
+  return RetryUntilDeadline(context.deadline, [&]() -> Status {
+    std::string etag;
+    ASSIGN_OR_RETURN(TrimMark mark, ReadTrimMark(context, &etag));
+    if (mark.first_retained_slot >= slot) return {};
+    mark.first_retained_slot = slot;
+    const auto new_etag = store_.PutObject(key, ShareBytes(EncodeObject(mark)),
+                                           PutCondition::RequireEtag(etag), context);
+    if (new_etag.HasError(ErrorCode::kPreconditionFailed)) {
+      return MakeError(ErrorCode::kUnavailable, "trim mark {} changed concurrently", key);
+    }
+    if (!new_etag) return std::unexpected(new_etag.error());
+    return {};
+  });
+}
+
+}  // namespace wakedb

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "log/segment.h"
+#include "store/object_store.h"
+
+namespace wakedb {
+
+struct TrimMark {
+  static constexpr ObjectFormat kFormat = {"WTRM", 1};
+
+  StreamId stream_id;
+  SlotNumber first_retained_slot = 0;
+  uint32_t window = 0;
+  Duration lease_duration{};
+
+  WAKEDB_FIELDS(stream_id, first_retained_slot, window, lease_duration)
+};
+
+std::string MakeTrimMarkKey(StreamId stream_id);
+
+// The slots and the trim mark of one stream. Each call repeats requests that decide nothing until
+// the deadline of `context`. Thread-safe. `store` must outlive it.
+class StreamObjects {
+ public:
+  StreamObjects(ObjectStore& store, StreamId stream_id) : store_(store), stream_id_(stream_id) {}
+
+  StreamId GetId() const { return stream_id_; }
+
+  Result<SlotContent> ReadSlot(SlotNumber slot, const StoreContext& context) const;
+  // A2: creates `slot` unless it exists. Returns nothing if the slot then holds `bytes`, and
+  // otherwise the content that it holds instead.
+  Result<std::optional<SlotContent>> CreateSlot(SlotNumber slot, const SharedBytes& bytes,
+                                                const StoreContext& context) const;
+  // G2: all of `slots` must be below the stored trim mark.
+  Status DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline) const;
+  // Uses LIST, so it is only for garbage collection.
+  Result<std::vector<SlotNumber>> ListSlots(TimePoint deadline) const;
+
+  Status CreateTrimMark(const TrimMark& mark, const StoreContext& context) const;
+  // A missing mark is kCorrupt, because marks are never deleted (G2).
+  Result<TrimMark> ReadTrimMark(const StoreContext& context, std::string* etag = nullptr) const;
+  // Succeeds once the stored mark is at least `slot`.
+  Status RaiseTrimMark(SlotNumber slot, const StoreContext& context) const;
+
+ private:
+  // Returns nothing for a missing key.
+  Result<std::optional<StoredObject>> ReadObject(const std::string& key,
+                                                 const StoreContext& context) const;
+  // Returns the bytes of `key` if they differ from `bytes`.
+  Result<std::optional<std::string>> CreateObject(const std::string& key, const SharedBytes& bytes,
+                                                  const StoreContext& context) const;
+
+  ObjectStore& store_;
+  StreamId stream_id_;
+};
+
+}  // namespace wakedb

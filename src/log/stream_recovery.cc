@@ -1,0 +1,211 @@
+#include "log/stream_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "log/slot_index.h"
+#include "log/stream_objects.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kScanConcurrency = 384;
+// The scan reads this far past the window of the last segment, to find segments behind lost slots.
+constexpr SlotNumber kScanLookahead = 256;
+// A longer scan than the writer's retention limit explains suggests that the writer outruns it.
+constexpr SlotNumber kSlotsPerFarSeal = 4096;
+
+class IndexedClosedStream final : public ClosedStream {
+ public:
+  IndexedClosedStream(StreamId stream_id, SlotIndex index, SlotNumber first_retained_slot,
+                      SlotNumber end_slot)
+      : stream_id_(stream_id),
+        index_(std::move(index)),
+        first_retained_slot_(first_retained_slot),
+        end_slot_(end_slot) {}
+
+  Result<std::vector<RecordRef>> CollectCommittedRecords(DatabaseId database_id, Epoch epoch,
+                                                         SlotNumber start_slot,
+                                                         Lsn snapshot_lsn) const override {
+    return index_.CollectRecords(database_id, epoch, std::max(start_slot, first_retained_slot_),
+                                 snapshot_lsn);
+  }
+
+  Result<std::vector<RecordRange>> ListRecordRanges() const override {
+    return index_.ListRecordRanges();
+  }
+
+  Status TrimSegments(ObjectStore& store, TimePoint deadline) const override {
+    const StreamObjects objects(store, stream_id_);
+    RETURN_IF_ERROR(objects.RaiseTrimMark(end_slot_, {deadline, StorePriority::kBackground}));
+    // LIST also finds slots below the old mark: not yet deleted, or re-created by a late PUT.
+    ASSIGN_OR_RETURN(std::vector<SlotNumber> slots, objects.ListSlots(deadline));
+    std::erase_if(slots, [&](SlotNumber slot) { return slot >= end_slot_; });
+    return objects.DeleteSlots(slots, deadline);
+  }
+
+ private:
+  StreamId stream_id_;
+  SlotIndex index_;
+  SlotNumber first_retained_slot_;
+  SlotNumber end_slot_;
+};
+
+// One run of T1 to T4. All its fibers are on the caller's worker, so its members need no lock.
+class StreamSealer {
+ public:
+  StreamSealer(ObjectStore& store, StreamId stream_id, TimePoint deadline)
+      : objects_(store, stream_id), context_{deadline, StorePriority::kQuery}, index_(stream_id) {}
+
+  Result<std::shared_ptr<const ClosedStream>> CloseStream() {
+    RETURN_IF_ERROR(RefreshTrimMark());
+    while (true) {
+      RETURN_IF_ERROR(ScanSlots());
+      ASSIGN_OR_RETURN(const std::optional<SlotNumber> end_slot, SealWindow());
+      if (end_slot) {
+        RETURN_IF_ERROR(ReadSkippedSlots(*end_slot));
+        RETURN_IF_ERROR(RefreshTrimMark());  // T3
+        if (mark_.first_retained_slot <= *end_slot) {
+          RETURN_IF_ERROR(WaitForLeaseExpiry());
+          return std::make_shared<const IndexedClosedStream>(objects_.GetId(), std::move(index_),
+                                                             mark_.first_retained_slot, *end_slot);
+        }
+      }
+      RETURN_IF_ERROR(PlaceFarSeal(FindEndSlot()));
+    }
+  }
+
+ private:
+  Status RefreshTrimMark() {
+    ASSIGN_OR_RETURN(mark_, objects_.ReadTrimMark(context_));
+    index_.DropSlotsBelow(mark_.first_retained_slot);
+    return {};
+  }
+
+  // The candidate for `e`. A hole below the confirmed watermark was trimmed or lost. A seal there
+  // would not stop the writer, so it is never the end.
+  SlotNumber FindEndSlot() const {
+    SlotNumber slot = std::max(mark_.first_retained_slot, index_.GetConfirmedWatermark());
+    while (index_.FindSlot(slot) != nullptr && index_.FindSlot(slot)->MayHoldSegment()) ++slot;
+    return slot;
+  }
+
+  // T1. A sliding window of GETs, so that a slow one does not delay the others.
+  Status ScanSlots() {
+    const SlotNumber lookahead = mark_.window + kScanLookahead;
+    SlotNumber limit = FindEndSlot() + lookahead;
+    Status status;
+    size_t in_flight_count = 0;
+    size_t started_count = 0;
+    std::mutex mutex;
+    ConditionVariable read_finished;
+    const auto read_slot = [&](SlotNumber slot) {
+      Result<SlotContent> content = objects_.ReadSlot(slot, context_);
+      const std::lock_guard lock(mutex);
+      if (!content) {
+        status = std::unexpected(content.error());
+      } else if (content->kind != SlotKind::kEmpty) {
+        if (content->MayHoldSegment()) limit = std::max(limit, slot + 1 + lookahead);
+        index_.AddSlot(slot, std::move(*content));
+      }
+      --in_flight_count;
+      read_finished.NotifyAll();
+    };
+
+    TaskGroup reads;
+    for (SlotNumber slot = mark_.first_retained_slot;; ++slot) {
+      if (index_.FindSlot(slot) != nullptr) continue;
+      {
+        std::unique_lock lock(mutex);
+        read_finished.WaitUntil(lock, kNoDeadline, [&] {
+          return in_flight_count == 0 || (slot < limit && in_flight_count < kScanConcurrency);
+        });
+        if (!status || slot >= limit) return status;
+        ++in_flight_count;
+      }
+      reads.SpawnTask([&read_slot, slot] { read_slot(slot); });
+      if (++started_count % kSlotsPerFarSeal == 0) RETURN_IF_ERROR(PlaceFarSeal(slot));
+    }
+  }
+
+  Status SealSlot(SlotNumber slot) {
+    if (index_.FindSlot(slot) != nullptr) return {};
+    const SharedBytes seal = ShareBytes(EncodeSeal(objects_.GetId(), slot));
+    ASSIGN_OR_RETURN(auto other_content, objects_.CreateSlot(slot, seal, context_));
+    index_.AddSlot(slot, std::move(other_content).value_or(SlotContent{.kind = SlotKind::kSeal}));
+    return {};
+  }
+
+  // T1 and T2 in one parallel round: a seal above `e` is harmless, like a far seal. Returns `e`, or
+  // nothing if the writer filled the whole window first.
+  Result<std::optional<SlotNumber>> SealWindow() {
+    while (true) {
+      const SlotNumber first_slot = FindEndSlot();
+      RETURN_IF_ERROR(RunConcurrently(mark_.window, kScanConcurrency,
+                                      [&](size_t index) { return SealSlot(first_slot + index); }));
+      const SlotNumber end_slot = FindEndSlot();
+      if (end_slot == first_slot) return end_slot;
+      if (end_slot >= first_slot + mark_.window) return std::nullopt;
+    }
+  }
+
+  // T1: stops a writer that outruns the scan, which has reached `scanned_slot`.
+  Status PlaceFarSeal(SlotNumber scanned_slot) {
+    while (!index_.HasSealFrom(scanned_slot)) {
+      far_seal_distance_ = 2 * std::max<SlotNumber>(far_seal_distance_, mark_.window);
+      RETURN_IF_ERROR(SealSlot(scanned_slot + far_seal_distance_));
+    }
+    return {};
+  }
+
+  // Reads again the slots that the scan found empty and a later segment shows as confirmed. One
+  // that is still empty was deleted: by the trim if the next mark is above it, and otherwise lost.
+  Status ReadSkippedSlots(SlotNumber end_slot) {
+    std::vector<SlotNumber> slots;
+    for (SlotNumber slot = mark_.first_retained_slot; slot < end_slot; ++slot) {
+      if (index_.FindSlot(slot) == nullptr) slots.push_back(slot);
+    }
+    return RunConcurrently(slots.size(), kScanConcurrency, [&](size_t index) -> Status {
+      ASSIGN_OR_RETURN(SlotContent content, objects_.ReadSlot(slots[index], context_));
+      index_.AddSlot(slots[index], std::move(content));
+      return {};
+    });
+  }
+
+  // T4.
+  Status WaitForLeaseExpiry() const {
+    const TimePoint expiry_time =
+        GetTime() + mark_.lease_duration * (100 + kClockRateMarginPercent) / 100;
+    if (expiry_time > context_.deadline) {
+      return MakeError(ErrorCode::kTimeout, "the lease of stream {} expires after the deadline",
+                       objects_.GetId().ToString());
+    }
+    SleepUntil(expiry_time);
+    return {};
+  }
+
+  const StreamObjects objects_;
+  const StoreContext context_;
+  SlotIndex index_;
+  TrimMark mark_;
+  SlotNumber far_seal_distance_ = 0;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, StreamId stream_id,
+                                                       TimePoint deadline) {
+  static auto& seal_latency = RegisterLatencyHistogram(
+      "wakedb_log_seal_seconds", "Time to seal and read a stream, including the lease wait.");
+  const TimePoint start_time = GetTime();
+  ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id, deadline).CloseStream());
+  const double elapsed_seconds = ToSeconds(GetTime() - start_time);
+  seal_latency.Observe(elapsed_seconds);
+  spdlog::info("stream_sealed stream={} seconds={:.3f}", stream_id.ToString(), elapsed_seconds);
+  return closed_stream;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,356 @@
+#include "log/stream_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+
+#include "base/metrics.h"
+#include "log/commit_pipeline.h"
+#include "log/stream_objects.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+namespace {
+
+constexpr uint32_t kMaxWindow = 4096;
+// Probes overlap, so the lease lapses only if this many minus one in a row are slow.
+constexpr int kProbesPerLease = 5;
+// Larger segments are compressed on the thread pool, so that they do not delay the worker.
+constexpr size_t kMaxInlineEncodingBytes = 64 * kKiB;
+constexpr Duration kStoreTimeout = 30s;
+constexpr Duration kFailedSlotRetryDelay = 200ms;
+constexpr SlotNumber kDeleteBatchSize = 1024;
+
+struct WriterMetrics {
+  prometheus::Counter& records =
+      RegisterCounter("wakedb_log_records_total", "Records appended to the log.");
+  prometheus::Counter& segment_bytes =
+      RegisterCounter("wakedb_log_segment_bytes_total", "Stored bytes of confirmed log segments.");
+  prometheus::Histogram& slot_latency = RegisterLatencyHistogram(
+      "wakedb_log_slot_seconds", "Time from the first attempt of a log slot to its confirmation.");
+  prometheus::Counter& lease_lapses =
+      RegisterCounter("wakedb_log_lease_lapses_total", "Leases that were renewed after expiry.");
+  prometheus::Counter& fenced_streams =
+      RegisterCounter("wakedb_log_fenced_streams_total", "Streams that a seal stopped.");
+  prometheus::Counter& deleted_slots =
+      RegisterCounter("wakedb_log_deleted_slots_total", "Log slots that their writer deleted.");
+};
+
+WriterMetrics& GetMetrics() {
+  static WriterMetrics metrics;
+  return metrics;
+}
+
+// All its fibers run on one worker and confirmation handlers do not suspend, so handler calls are
+// serial and ordered without a lock.
+class PipelinedWriter final : public StreamWriter,
+                              public std::enable_shared_from_this<PipelinedWriter> {
+ public:
+  PipelinedWriter(const StreamObjects& objects, const StreamOptions& options)
+      : objects_(objects), options_(options), pipeline_(objects.GetId(), options) {}
+
+  void StartFibers() {
+    SpawnFiber([self = shared_from_this()] { self->RunBatchLoop(); });
+    SpawnFiber([self = shared_from_this()] { self->RunProbeLoop(); });
+    SpawnFiber([self = shared_from_this()] { self->RunTrimLoop(); });
+    SpawnFiber([self = shared_from_this()] { self->RunDeleteLoop(); });
+  }
+
+  StreamId GetId() const override { return objects_.GetId(); }
+
+  SlotNumber GetNextUnattemptedSlot() override {
+    const std::lock_guard lock(mutex_);
+    return pipeline_.GetNextSlot();
+  }
+
+  std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed) override {
+    return std::make_shared<Appender>(shared_from_this(), std::move(on_confirmed));
+  }
+
+  Status WaitForCapacity(TimePoint deadline) override {
+    std::unique_lock lock(mutex_);
+    if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || pipeline_.HasCapacity(); })) {
+      return MakeError(ErrorCode::kOverloaded, "the log has {} or more unconfirmed bytes",
+                       options_.max_unconfirmed_bytes);
+    }
+    return CheckRunning();
+  }
+
+  bool HasLease() override { return GetTime() < lease_expiry_.load() && !stopped_; }
+
+  Status WaitForLease(TimePoint deadline) override {
+    if (HasLease()) return {};
+    std::unique_lock lock(mutex_);
+    if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || HasLease(); })) {
+      return MakeError(ErrorCode::kUnavailable, "the object store has not renewed the lease of {}",
+                       GetId().ToString());
+    }
+    return CheckRunning();
+  }
+
+  bool IsStopped() override { return stopped_; }
+  void WaitUntilStopped() override { WaitForStop(kNoDeadline); }
+
+  void CloseStream(TimePoint deadline) override {
+    StopStream();
+    RaiseTrimMark(deadline);
+    DeleteSlotsBelow(stored_mark_, deadline);
+  }
+
+ private:
+  class Appender final : public LogAppender {
+   public:
+    Appender(std::shared_ptr<PipelinedWriter> writer, ConfirmationHandler on_confirmed)
+        : writer_(std::move(writer)),
+          state_(std::make_shared<AppenderState>(AppenderState{std::move(on_confirmed)})) {}
+
+    Status AppendRecord(RecordRef record) override {
+      return writer_->QueueRecord(state_, std::move(record));
+    }
+
+    void ReleaseRecords(Lsn lsn) override {
+      const std::lock_guard lock(writer_->mutex_);
+      writer_->pipeline_.ReleaseRecords(*state_, lsn);
+    }
+
+    bool IsHoldingBackTrim() override {
+      const std::lock_guard lock(writer_->mutex_);
+      return writer_->pipeline_.IsHoldingBackTrim(*state_);
+    }
+
+   private:
+    const std::shared_ptr<PipelinedWriter> writer_;
+    const std::shared_ptr<AppenderState> state_;
+  };
+
+  Status CheckRunning() const {
+    if (!stopped_) return {};
+    return MakeError(ErrorCode::kFenced, "log stream {} has stopped", GetId().ToString());
+  }
+
+  // Returns false if the stream still runs at `deadline`.
+  bool WaitForStop(TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    return stop_requested_.WaitUntil(lock, deadline, [&] { return stopped_.load(); });
+  }
+
+  // Returns false if the stream had already stopped.
+  bool StopStream() {
+    const std::lock_guard lock(mutex_);
+    if (stopped_.exchange(true)) return false;
+    batch_ready_.NotifyAll();
+    progress_.NotifyAll();
+    stop_requested_.NotifyAll();
+    return true;
+  }
+
+  // A5.
+  void HandleSeal(SlotNumber slot) {
+    if (!StopStream()) return;
+    GetMetrics().fenced_streams.Increment();
+    spdlog::warn("stream_fenced stream={} slot={}", GetId().ToString(), slot);
+  }
+
+  Status QueueRecord(const std::shared_ptr<AppenderState>& appender, RecordRef record) {
+    const std::lock_guard lock(mutex_);
+    RETURN_IF_ERROR(CheckRunning());
+    const bool was_batching = pipeline_.CanStartSlot();
+    RETURN_IF_ERROR(pipeline_.QueueRecord(appender, std::move(record)));
+    if (pipeline_.CanStartSlot() && (!was_batching || pipeline_.HasFullSegment())) {
+      batch_ready_.NotifyAll();
+    }
+    GetMetrics().records.Increment();
+    return {};
+  }
+
+  void RunBatchLoop() {
+    TimePoint next_batch_time = GetTime();
+    std::unique_lock lock(mutex_);
+    while (true) {
+      batch_ready_.WaitUntil(lock, kNoDeadline,
+                             [&] { return stopped_ || pipeline_.CanStartSlot(); });
+      batch_ready_.WaitUntil(lock, next_batch_time, [&] {
+        return stopped_ || pipeline_.HasFullSegment() || GetTime() >= next_batch_time;
+      });
+      if (stopped_) return;
+      next_batch_time = GetTime() + options_.batch_interval;
+      SpawnFiber(
+          [self = shared_from_this(), batch = pipeline_.StartSlot()] { self->WriteSlot(batch); });
+    }
+  }
+
+  // A2: sends identical bytes until the slot is decided or the stream stops.
+  void WriteSlot(const SegmentBatch& batch) {
+    SharedBytes bytes;
+    const auto encode_batch = [&] { bytes = ShareBytes(EncodeSegment(batch.header, batch.runs)); };
+    if (batch.byte_count > kMaxInlineEncodingBytes) {
+      RunBlocking(encode_batch);
+    } else {
+      encode_batch();
+    }
+
+    const SlotNumber slot = batch.header.slot;
+    const TimePoint first_attempt_time = GetTime();
+    while (!stopped_) {
+      const auto other_content =
+          objects_.CreateSlot(slot, bytes, {GetTime() + kStoreTimeout, StorePriority::kCommit});
+      if (other_content) {
+        // Damaged bytes may be a seal's, and this slot can never be confirmed in either case.
+        if (other_content->has_value()) return HandleSeal(slot);
+        GetMetrics().segment_bytes.Increment(bytes->size());
+        return ConfirmSlot(slot, first_attempt_time);
+      }
+      spdlog::warn("log_slot_retry stream={} slot={} error={:?}", GetId().ToString(), slot,
+                   other_content.error().message);
+      WaitForStop(GetTime() + AddJitter(kFailedSlotRetryDelay));
+    }
+  }
+
+  void ConfirmSlot(SlotNumber slot, TimePoint first_attempt_time) {
+    GetMetrics().slot_latency.Observe(ToSeconds(GetTime() - first_attempt_time));
+    std::vector<Confirmation> confirmations;
+    {
+      const std::lock_guard lock(mutex_);
+      if (stopped_) return;
+      if (!pipeline_.IsWindowOpen()) batch_ready_.NotifyAll();
+      confirmations = pipeline_.ConfirmSlot(slot);
+      ExtendLeaseLocked(first_attempt_time);
+    }
+    for (const auto& [appender, lsn] : confirmations) appender->on_confirmed(lsn);
+  }
+
+  void ExtendLeaseLocked(TimePoint start_time) {
+    const TimePoint old_expiry = lease_expiry_;
+    lease_expiry_ = std::max(old_expiry, start_time + options_.lease_duration);
+    if (old_expiry != TimePoint::min() && old_expiry <= GetTime() && HasLease()) {
+      GetMetrics().lease_lapses.Increment();
+    }
+    progress_.NotifyAll();
+  }
+
+  // F1. A busy stream needs no probes, because its slots renew the lease.
+  void RunProbeLoop() {
+    const Duration interval = options_.lease_duration / kProbesPerLease;
+    do {
+      const std::lock_guard lock(mutex_);
+      // Read under the lock: the probed slot must be unattempted at this time.
+      const TimePoint now = GetTime();
+      if (pipeline_.IsWindowOpen() &&
+          lease_expiry_.load() <= now + options_.lease_duration - interval) {
+        SpawnFiber([self = shared_from_this(), slot = pipeline_.GetNextSlot(), now] {
+          self->ProbeSlot(slot, now);
+        });
+      }
+    } while (!WaitForStop(GetTime() + interval));
+  }
+
+  void ProbeSlot(SlotNumber slot, TimePoint start_time) {
+    const Result<SlotContent> content =
+        objects_.ReadSlot(slot, {start_time + options_.lease_duration, StorePriority::kCommit});
+    if (!content) return;
+    if (content->kind == SlotKind::kEmpty) {
+      const std::lock_guard lock(mutex_);
+      ExtendLeaseLocked(start_time);
+    } else if (content->kind != SlotKind::kSegment) {
+      HandleSeal(slot);
+    }
+  }
+
+  void RunTrimLoop() {
+    while (!WaitForStop(GetTime() + options_.trim_interval)) {
+      RaiseTrimMark(GetTime() + kStoreTimeout);
+    }
+  }
+
+  // Separate from the trim loop, so that slow deletions do not lengthen a recovery.
+  void RunDeleteLoop() {
+    while (true) {
+      const SlotNumber mark = stored_mark_;
+      if (WaitForStop(GetTime() + options_.delete_delay)) return;
+      DeleteSlotsBelow(mark, GetTime() + kStoreTimeout);
+    }
+  }
+
+  // G1.
+  void RaiseTrimMark(TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    const SlotNumber slot = pipeline_.AdvanceTrimSlot();
+    if (slot <= stored_mark_) return;
+    lock.unlock();
+    const Status status = objects_.RaiseTrimMark(slot, {deadline, StorePriority::kFlush});
+    if (!status) return LogTrimFailure(status.error());
+    lock.lock();
+    stored_mark_ = std::max(stored_mark_.load(), slot);
+  }
+
+  // G2.
+  void DeleteSlotsBelow(SlotNumber mark, TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    while (first_undeleted_slot_ < mark) {
+      std::vector<SlotNumber> slots(std::min(mark - first_undeleted_slot_, kDeleteBatchSize));
+      std::iota(slots.begin(), slots.end(), first_undeleted_slot_);
+      lock.unlock();
+      const Status status = objects_.DeleteSlots(slots, deadline);
+      if (!status) return LogTrimFailure(status.error());
+      GetMetrics().deleted_slots.Increment(slots.size());
+      lock.lock();
+      first_undeleted_slot_ = std::max(first_undeleted_slot_, slots.back() + 1);
+    }
+  }
+
+  void LogTrimFailure(const Error& error) const {
+    spdlog::warn("log_trim_failed stream={} error={:?}", GetId().ToString(), error.message);
+  }
+
+  const StreamObjects objects_;
+  const StreamOptions options_;
+
+  // Guards the members below. The atomics are written under it and may be read without it.
+  std::mutex mutex_;
+  CommitPipeline pipeline_;
+  ConditionVariable batch_ready_;
+  // Capacity or the lease may have become available.
+  ConditionVariable progress_;
+  ConditionVariable stop_requested_;
+  SlotNumber first_undeleted_slot_ = 0;
+  std::atomic<SlotNumber> stored_mark_ = 0;
+  std::atomic<bool> stopped_ = false;
+  std::atomic<TimePoint> lease_expiry_ = TimePoint::min();
+};
+
+Status ValidateOptions(const StreamOptions& options) {
+  if (options.window == 0 || options.window > kMaxWindow) {
+    return MakeError(ErrorCode::kInvalidArgument, "log window must be from 1 to {}, not {}",
+                     kMaxWindow, options.window);
+  }
+  if (options.target_segment_bytes == 0 || options.target_segment_bytes > kMaxRecordPayloadBytes) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "log target_segment_bytes must be from 1 to {}, not {}",
+                     kMaxRecordPayloadBytes, options.target_segment_bytes);
+  }
+  if (options.max_unconfirmed_bytes == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "log max_unconfirmed_bytes must not be 0");
+  }
+  if (std::min({options.lease_duration, options.trim_interval, options.delete_delay}) < 1ms) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "log lease_duration, trim_interval and delete_delay must be at least 1 ms");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<StreamWriter>> CreateStream(ObjectStore& store, const StreamOptions& options,
+                                                   TimePoint deadline) {
+  RETURN_IF_ERROR(ValidateOptions(options));
+  const StreamObjects objects(store, GenerateUniqueId());
+  const TrimMark mark{objects.GetId(), 0, options.window, options.lease_duration};
+  RETURN_IF_ERROR(objects.CreateTrimMark(mark, {deadline, StorePriority::kCommit}));
+  auto writer = std::make_shared<PipelinedWriter>(objects, options);
+  writer->StartFibers();
+  return writer;
+}
+
+}  // namespace wakedb
