@@ -1,1 +1,1 @@
-add_wakedb_library(store wakedb_http pugixml::pugixml)
+add_wakedb_library(store wakedb_http absl::time pugixml::pugixml)

@@ -9,17 +9,13 @@
 namespace wakedb {
 namespace {
 
-std::unexpected<Error> MakeRequestError(ErrorCode code, const InterceptedRequest& request,
-                                        std::string_view cause) {
-  return MakeError(code, "{} {}: {}", GetOperationName(request.operation), request.key, cause);
-}
-
 std::unexpected<Error> MakeFaultError(const InterceptedRequest& request, StoreFault fault) {
   if (fault == StoreFault::kSlowDown) {
-    return MakeRequestError(ErrorCode::kOverloaded, request, "503 SlowDown");
+    return MakeStoreError(ErrorCode::kOverloaded, request.operation, request.key, "503 SlowDown");
   }
-  return MakeRequestError(
-      IsWrite(request.operation) ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable, request,
+  return MakeStoreError(
+      IsWrite(request.operation) ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+      request.operation, request.key,
       fault == StoreFault::kInternalError ? "500 InternalError"
       : fault == StoreFault::kConflict    ? "409 ConditionalRequestConflict"
                                           : "connection reset");
@@ -137,9 +133,9 @@ class MemoryStoreImpl final : public MemoryStore,
                           reply->SetValue(self->ServeRequest(request, effect));
                         });
     if (Result<T>* result = reply->WaitForValue(context.deadline)) return std::move(*result);
-    return MakeRequestError(
-        IsWrite(request.operation) ? ErrorCode::kOutcomeUnknown : ErrorCode::kTimeout, request,
-        "no response before the deadline");
+    return MakeStoreError(
+        IsWrite(request.operation) ? ErrorCode::kOutcomeUnknown : ErrorCode::kTimeout,
+        request.operation, request.key, "no response before the deadline");
   }
 
   template <typename T>
@@ -147,7 +143,8 @@ class MemoryStoreImpl final : public MemoryStore,
     const auto [profile, interceptor, has_outage] = RecordArrival(request);
     if (has_outage) {
       SleepFor(1ms);
-      return MakeRequestError(ErrorCode::kUnavailable, request, "connection refused");
+      return MakeStoreError(ErrorCode::kUnavailable, request.operation, request.key,
+                            "connection refused");
     }
     RequestBehavior behavior =
         profile->SampleRequest(request.operation, request.key, GetTime(), GenerateRandom());

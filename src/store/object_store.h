@@ -23,6 +23,11 @@ constexpr std::string_view GetOperationName(StoreOperation operation) {
   return kNames[std::to_underlying(operation)];
 }
 
+inline std::unexpected<Error> MakeStoreError(ErrorCode code, StoreOperation operation,
+                                             std::string_view key, std::string_view cause) {
+  return MakeError(code, "{} {}: {}", GetOperationName(operation), key, cause);
+}
+
 // Most urgent first.
 enum class StorePriority : uint8_t {
   kCommit,      // Log slots, leases, heartbeats.
@@ -53,6 +58,7 @@ inline std::string_view SliceBytes(std::string_view bytes, ByteRange range) {
 
 struct StoredObject {
   std::string bytes;
+  // May be empty if the requested range starts at or past the end of the object.
   std::string etag;
 };
 
@@ -77,6 +83,12 @@ struct ObjectInfo {
 };
 
 struct ObjectListing {
+  void TruncateObjects(size_t max_count) {
+    if (objects.size() <= max_count) return;
+    objects.resize(max_count);
+    is_truncated = true;
+  }
+
   std::vector<ObjectInfo> objects;
   // More keys follow. It is set only when `objects` has the requested `max_count` entries.
   bool is_truncated = false;

@@ -41,10 +41,7 @@ Result<ObjectListing> ListPartitionedPaths(ObjectStore& store, const std::string
   // A truncated partition returned `max_count` paths, so none is missing from the first
   // `max_count`.
   std::ranges::sort(merged.objects, {}, &ObjectInfo::key);
-  if (merged.objects.size() > max_count) {
-    merged.objects.resize(max_count);
-    merged.is_truncated = true;
-  }
+  merged.TruncateObjects(max_count);
   return merged;
 }
 

@@ -1,0 +1,109 @@
+#include "store/s3_signer.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/chrono.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/runtime.h"
+
+namespace wakedb {
+namespace {
+
+using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
+
+// Hashing more than this would block the worker for over half a millisecond.
+constexpr size_t kMaxInlineHashBytes = 512 * kKiB;
+
+const EVP_MD* GetSha256() {
+  // EVP_sha256() would repeat the provider lookup, under a global lock, on every use.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  return algorithm;
+}
+
+std::string EncodeHex(const Digest& digest) {
+  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
+}
+
+std::string ComputeSha256Hex(std::string_view bytes) {
+  Digest digest;
+  WAKEDB_CHECK(
+      EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, GetSha256(), nullptr) == 1);
+  return EncodeHex(digest);
+}
+
+Digest ComputeHmac(const auto& key, std::string_view message) {
+  Digest digest;
+  WAKEDB_CHECK(HMAC(GetSha256(), key.data(), key.size(),
+                    reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                    digest.data(), nullptr) != nullptr);
+  return digest;
+}
+
+std::string HashPayload(std::string_view body) {
+  if (body.size() <= kMaxInlineHashBytes) return ComputeSha256Hex(body);
+  std::string hash;
+  RunBlocking([&] { hash = ComputeSha256Hex(body); });
+  return hash;
+}
+
+}  // namespace
+
+struct S3Signer::SigningKey {
+  // Starts with the date.
+  std::string scope;
+  Digest secret;
+};
+
+void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
+  const std::string timestamp =
+      fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+  const std::string payload_hash = HashPayload(request.body);
+  HttpHeaders& headers = request.headers;
+  headers.emplace_back("x-amz-content-sha256", payload_hash);
+  headers.emplace_back("x-amz-date", timestamp);
+  if (!credentials_.session_token.empty()) {
+    headers.emplace_back("x-amz-security-token", credentials_.session_token);
+  }
+  std::ranges::sort(headers);
+
+  std::string header_lines;
+  std::string header_names;
+  for (const auto& [name, value] : headers) {
+    header_lines.append(name).append(":").append(value).append("\n");
+    header_names.append(header_names.empty() ? "" : ";").append(name);
+  }
+  const std::string_view target = request.target;
+  const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
+  const std::string request_hash =
+      ComputeSha256Hex(fmt::format("{}\n{}\n{}\n{}\n{}\n{}", request.method, path, query,
+                                   header_lines, header_names, payload_hash));
+
+  const auto key = GetSigningKey(std::string_view(timestamp).substr(0, timestamp.find('T')));
+  const Digest signature =
+      ComputeHmac(key->secret,
+                  fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", timestamp, key->scope, request_hash));
+  headers.emplace_back(
+      "authorization",
+      fmt::format("AWS4-HMAC-SHA256 Credential={}/{},SignedHeaders={},Signature={}",
+                  credentials_.access_key_id, key->scope, header_names, EncodeHex(signature)));
+}
+
+std::shared_ptr<const S3Signer::SigningKey> S3Signer::GetSigningKey(std::string_view date) {
+  const std::lock_guard lock(mutex_);
+  if (!signing_key_ || !signing_key_->scope.starts_with(date)) {
+    Digest secret = ComputeHmac("AWS4" + credentials_.secret_access_key, date);
+    for (const char* part : {region_.c_str(), "s3", "aws4_request"})
+      secret = ComputeHmac(secret, part);
+    signing_key_ =
+        std::make_shared<SigningKey>(fmt::format("{}/{}/s3/aws4_request", date, region_), secret);
+  }
+  return signing_key_;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "http/client.h"
+#include "store/s3_store.h"
+
+namespace wakedb {
+
+// AWS Signature Version 4 for S3. Thread-safe.
+class S3Signer {
+ public:
+  S3Signer(S3Credentials credentials, std::string region)
+      : credentials_(std::move(credentials)), region_(std::move(region)) {}
+
+  // Adds the x-amz-* and authorization headers, signing the body and every header. Header names
+  // must be lowercase and include host. The target must be canonical: percent-encoded, with its
+  // query parameters sorted and each followed by '='.
+  void SignRequest(HttpRequest& request, WallTime time);
+
+ private:
+  struct SigningKey;
+
+  std::shared_ptr<const SigningKey> GetSigningKey(std::string_view date);
+
+  const S3Credentials credentials_;
+  const std::string region_;
+  std::mutex mutex_;
+  std::shared_ptr<const SigningKey> signing_key_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,166 @@
+#include "store/s3_store.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "http/client.h"
+#include "runtime/runtime.h"
+#include "store/s3_location.h"
+#include "store/s3_response.h"
+#include "store/s3_signer.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxKeysPerPage = 1000;
+
+// `range` is not empty.
+std::string FormatRange(ByteRange range) {
+  // Servers parse positions as signed 64-bit integers, so the sum must fit in one.
+  constexpr uint64_t kMaxValue = std::numeric_limits<int64_t>::max() / 2;
+  const uint64_t offset = std::min(range.offset, kMaxValue);
+  return fmt::format("bytes={}-{}", offset, offset + std::min(range.size, kMaxValue) - 1);
+}
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(const S3StoreOptions& options, S3Location location, std::unique_ptr<HttpClient> client)
+      : options_(options),
+        location_(std::move(location)),
+        client_(std::move(client)),
+        signer_(options.credentials, location_.region) {}
+
+  Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
+                                 const StoreContext& context) override {
+    if (range && range->size == 0) {
+      // HTTP cannot express an empty range.
+      ASSIGN_OR_RETURN(StoredObject object, GetObject(key, ByteRange{range->offset, 1}, context));
+      return StoredObject{.etag = std::move(object.etag)};
+    }
+    HttpRequest request{.target = location_.bucket_path + EncodeKey(key)};
+    if (range) request.headers.emplace_back("range", FormatRange(*range));
+    ASSIGN_OR_RETURN(HttpResponse response,
+                     SendRequest(StoreOperation::kGet, key, request, context));
+    return ParseGetResponse(std::move(response), key, range);
+  }
+
+  Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
+                                const PutCondition& condition,
+                                const StoreContext& context) override {
+    HttpRequest request{
+        .method = "PUT", .target = location_.bucket_path + EncodeKey(key), .body = *bytes};
+    if (condition.kind == PutCondition::Kind::kAbsent) {
+      request.headers.emplace_back("if-none-match", "*");
+    } else if (condition.kind == PutCondition::Kind::kEtagMatches) {
+      // A server may treat an empty If-Match as no condition.
+      if (condition.etag.empty()) {
+        return MakeStoreError(ErrorCode::kPreconditionFailed, StoreOperation::kPut, key,
+                              "an empty ETag matches no object");
+      }
+      request.headers.emplace_back("if-match", condition.etag);
+    }
+    ASSIGN_OR_RETURN(const HttpResponse response,
+                     SendRequest(StoreOperation::kPut, key, request, context));
+    return ParsePutResponse(response, key, condition);
+  }
+
+  Status CopyObject(const std::string& source_key, const std::string& destination_key,
+                    const StoreContext& context) override {
+    HttpRequest request{.method = "PUT",
+                        .target = location_.bucket_path + EncodeKey(destination_key)};
+    request.headers.emplace_back("x-amz-copy-source",
+                                 "/" + options_.bucket + EncodeKey(source_key));
+    const std::string keys = fmt::format("{} to {}", source_key, destination_key);
+    ASSIGN_OR_RETURN(const HttpResponse response,
+                     SendRequest(StoreOperation::kCopy, keys, request, context));
+    return ParseCopyResponse(response, keys);
+  }
+
+  Status DeleteObject(const std::string& key, const StoreContext& context) override {
+    HttpRequest request{.method = "DELETE", .target = location_.bucket_path + EncodeKey(key)};
+    ASSIGN_OR_RETURN(const HttpResponse response,
+                     SendRequest(StoreOperation::kDelete, key, request, context));
+    return ParseDeleteResponse(response, key);
+  }
+
+  Result<ObjectListing> ListObjects(const std::string& prefix, const std::string& start_after,
+                                    size_t max_count, const StoreContext& context) override {
+    ObjectListing listing;
+    S3ListPage page;
+    // A page may be short, or even empty, without being the last.
+    do {
+      const size_t page_size =
+          std::clamp<size_t>(max_count - listing.objects.size(), 1, kMaxKeysPerPage);
+      ASSIGN_OR_RETURN(
+          page, FetchListPage(prefix, start_after, page.continuation_token, page_size, context));
+      for (ObjectInfo& object : page.objects) {
+        object.key.erase(0, options_.prefix.size());
+        listing.objects.push_back(std::move(object));
+      }
+    } while (!page.continuation_token.empty() && listing.objects.size() < max_count);
+    listing.is_truncated = !page.continuation_token.empty();
+    listing.TruncateObjects(max_count);
+    return listing;
+  }
+
+ private:
+  std::string EncodeKey(const std::string& key) const {
+    return EncodePercent("/" + options_.prefix + key, "/");
+  }
+
+  Result<S3ListPage> FetchListPage(const std::string& prefix, const std::string& start_after,
+                                   const std::string& continuation_token, size_t page_size,
+                                   const StoreContext& context) {
+    const std::string full_prefix = options_.prefix + prefix;
+    // The signature needs the parameters in sorted order.
+    HttpRequest request{.target =
+                            location_.bucket_path.empty() ? "/?" : location_.bucket_path + "?"};
+    if (!continuation_token.empty()) {
+      request.target += fmt::format("continuation-token={}&", EncodePercent(continuation_token));
+    }
+    request.target += fmt::format("encoding-type=url&list-type=2&max-keys={}&prefix={}", page_size,
+                                  EncodePercent(full_prefix));
+    if (continuation_token.empty() && !start_after.empty()) {
+      request.target += "&start-after=" + EncodePercent(options_.prefix + start_after);
+    }
+    ASSIGN_OR_RETURN(const HttpResponse response,
+                     SendRequest(StoreOperation::kList, prefix, request, context));
+    return ParseListResponse(response, full_prefix);
+  }
+
+  Result<HttpResponse> SendRequest(StoreOperation operation, std::string_view key,
+                                   HttpRequest& request, const StoreContext& context) {
+    // Without a key, the request would read, create or delete the bucket itself.
+    if (key.empty() && operation != StoreOperation::kList) {
+      return MakeStoreError(ErrorCode::kInvalidArgument, operation, key, "the key is empty");
+    }
+    request.headers.emplace_back("host", location_.host_header);
+    if (!options_.credentials.access_key_id.empty()) signer_.SignRequest(request, GetWallTime());
+    Result<HttpResponse> response = client_->SendRequest(request, context.deadline);
+    if (response) return response;
+    ErrorCode code = response.error().code;
+    if (code == ErrorCode::kOutcomeUnknown && !IsWrite(operation)) {
+      code = GetTime() >= context.deadline ? ErrorCode::kTimeout : ErrorCode::kUnavailable;
+    }
+    return MakeStoreError(code, operation, key, response.error().message);
+  }
+
+  const S3StoreOptions options_;
+  const S3Location location_;
+  const std::unique_ptr<HttpClient> client_;
+  S3Signer signer_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options) {
+  ASSIGN_OR_RETURN(S3Location location, ResolveS3Location(options));
+  HttpClientOptions client_options;
+  if (location.origin.uses_tls) {
+    ASSIGN_OR_RETURN(client_options.tls, CreateTlsContext({.ca_file = options.ca_file}));
+  }
+  ASSIGN_OR_RETURN(auto client, CreateHttpClient(location.origin, std::move(client_options)));
+  return std::make_shared<S3Store>(options, std::move(location), std::move(client));
+}
+
+}  // namespace wakedb
