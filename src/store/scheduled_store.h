@@ -1,15 +1,23 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "store/object_store.h"
 
 namespace wakedb {
 
 struct StoreSchedulerOptions {
+  // Attempts in flight, for reads and for writes. kCommit has an allowance of this size to itself.
   size_t max_concurrency = 2048;
+  // Of each priority's queue, for reads and for writes.
   size_t max_queue_length = 16384;
   bool hedge_requests = true;
+  // Ascending. A request sends one more attempt each time its age passes one of these quantiles of
+  // recent latency; 0 means immediately. A hedge at quantile q adds at most 1 - q attempts per
+  // request. journal/hedging.md compares latency and cost.
+  std::vector<double> get_hedge_quantiles = {0.5, 0.9};
+  std::vector<double> put_hedge_quantiles = {0.9};
 };
 
 // Wraps `backend`, which makes one attempt per call, with priorities, fairness between tenants,
@@ -18,6 +26,14 @@ struct StoreSchedulerOptions {
 // If one attempt of a conditional PUT is refused while another has an unknown outcome, the object
 // is read back: identical bytes mean done, and anything else is kOutcomeUnknown. The bytes of a
 // conditional PUT must therefore be unique to their writer wherever authorship matters.
+//
+// A write fails with kOutcomeUnknown if any of its attempts is undecided. Even after a write is
+// done, an abandoned attempt can reach the store: an unconditional one then repeats the write, and
+// a create-only one recreates the object if it was deleted in between.
+//
+// Only GETs and conditional PUTs of priority kCommit, kQuery or kPrefetch are hedged. Under
+// overload, kQuery requests of tenants with no recent request are refused first, so give all the
+// requests of one wake the same `tenant`.
 std::shared_ptr<ObjectStore> CreateScheduledStore(std::shared_ptr<ObjectStore> backend,
                                                   const StoreSchedulerOptions& options = {});
 

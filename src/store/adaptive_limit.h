@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace wakedb {
+
+// A concurrency limit that settles where about 2% of attempts get a 503, however many nodes share
+// the store. Isolated 503s do not lower it noticeably. See journal/store-scheduler.md.
+// Not thread-safe.
+class AdaptiveLimit {
+ public:
+  explicit AdaptiveLimit(size_t max_limit) : max_limit_(max_limit), limit_(max_limit) {}
+
+  size_t GetLimit() const { return static_cast<size_t>(limit_); }
+
+  // Whether 503s are too frequent to be random faults or this controller's own probing.
+  bool IsOverrun() const { return slow_down_ratio_ > kOverrunRatio; }
+
+  void RecordResponse(TimePoint now) {
+    slow_down_ratio_ -= kSmoothingFactor * slow_down_ratio_;
+    limit_ =
+        now > reset_time_
+            ? max_limit_
+            : std::min(max_limit_, limit_ + kProportionalIncrease + kAdditiveIncrease / limit_);
+  }
+
+  void RecordSlowDown(TimePoint now, size_t in_flight_count) {
+    slow_down_ratio_ += kSmoothingFactor * (1 - slow_down_ratio_);
+    if (slow_down_ratio_ > kThrottledRatio) reset_time_ = now + kResetDelay;
+    if (IsOverrun()) limit_ = std::min<double>(limit_, in_flight_count + 1);
+    limit_ = std::max(1.0, limit_ - 1);
+  }
+
+ private:
+  static constexpr double kSmoothingFactor = 1.0 / 64;
+  // Above what one isolated 503 produces.
+  static constexpr double kThrottledRatio = 0.02;
+  static constexpr double kOverrunRatio = 0.12;
+  // Per round trip. It exceeds the rate of random 503s, which would otherwise drain the limit.
+  static constexpr double kProportionalIncrease = 0.015;
+  // Per round trip. It makes the limits of competing nodes converge.
+  static constexpr double kAdditiveIncrease = 0.1;
+  static constexpr Duration kResetDelay = 5s;
+
+  const double max_limit_;
+  double limit_;
+  double slow_down_ratio_ = 0;
+  TimePoint reset_time_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,80 @@
+#include "store/hedge_policy.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/bytes.h"
+
+namespace wakedb {
+namespace {
+
+// Until a size class has samples, only stalls are hedged.
+constexpr Duration kInitialDelay = 250ms;
+// Latency below this is mostly CPU time, which a hedge only adds to.
+constexpr Duration kMinDelay = 5ms;
+constexpr size_t kSamplesPerUpdate = 16;
+// The budget exceeds the expected hedge rate by this factor.
+constexpr double kBudgetMargin = 1.2;
+// The budget accumulates over at most this many requests.
+constexpr double kBudgetWindow = 256;
+
+// Class 0 is the unknown size, class 1 is below 128 KiB, and each further class doubles.
+size_t GetSizeClassIndex(std::optional<uint64_t> size_bytes) {
+  return size_bytes ? 1 + std::bit_width(*size_bytes / (128 * kKiB)) : 0;
+}
+
+}  // namespace
+
+HedgePolicy::HedgePolicy(std::vector<double> quantiles, uint64_t max_size_bytes)
+    : quantiles_(std::move(quantiles)), max_size_bytes_(max_size_bytes) {
+  SizeClass initial_class;
+  for (const double quantile : quantiles_) {
+    WAKEDB_CHECK(quantile >= 0 && quantile < 1);
+    budget_per_request_ += kBudgetMargin * (1 - quantile);
+    initial_class.hedge_delays.emplace_back(kInitialDelay *
+                                            (initial_class.hedge_delays.size() + 1));
+  }
+  size_classes_.assign(GetSizeClassIndex(max_size_bytes) + 1, initial_class);
+  budget_ = kBudgetWindow * budget_per_request_;
+}
+
+std::vector<Duration> HedgePolicy::PlanHedges(std::optional<uint64_t> size_bytes) {
+  const SizeClass* size_class = FindSizeClass(size_bytes);
+  if (size_class == nullptr) return {};
+  const std::lock_guard lock(mutex_);
+  budget_ = std::min(budget_ + budget_per_request_, kBudgetWindow * budget_per_request_);
+  return size_class->hedge_delays;
+}
+
+bool HedgePolicy::TryChargeHedge(const std::function<bool()>& acquire_permit) {
+  const std::lock_guard lock(mutex_);
+  if (budget_ < 1 || !acquire_permit()) return false;
+  --budget_;
+  return true;
+}
+
+void HedgePolicy::RecordLatency(std::optional<uint64_t> size_bytes, Duration latency) {
+  SizeClass* size_class = FindSizeClass(size_bytes);
+  if (size_class == nullptr) return;
+  std::unique_lock lock(mutex_);
+  size_class->samples[size_class->sample_count++ % size_class->samples.size()] = latency;
+  if (size_class->sample_count % kSamplesPerUpdate != 0) return;
+  auto samples = size_class->samples;
+  const size_t sample_count = std::min(size_class->sample_count, samples.size());
+  lock.unlock();
+
+  std::vector<Duration> delays;
+  for (const double quantile : quantiles_) {
+    const auto sample = samples.begin() + static_cast<size_t>(quantile * sample_count);
+    std::nth_element(samples.begin(), sample, samples.begin() + sample_count);
+    delays.push_back(quantile == 0 ? Duration() : std::max(*sample, kMinDelay));
+  }
+  lock.lock();
+  size_class->hedge_delays.swap(delays);
+}
+
+HedgePolicy::SizeClass* HedgePolicy::FindSizeClass(std::optional<uint64_t> size_bytes) {
+  return size_bytes > max_size_bytes_ ? nullptr : &size_classes_[GetSizeClassIndex(size_bytes)];
+}
+
+}  // namespace wakedb

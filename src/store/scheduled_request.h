@@ -1,0 +1,202 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "runtime/sync.h"
+#include "store/attempt_limiter.h"
+#include "store/hedge_policy.h"
+#include "store/scale_duration.h"
+#include "store/store_metrics.h"
+
+namespace wakedb {
+
+template <typename T>
+struct StoreRequestPlan {
+  StoreOperation operation;
+  std::string key;
+  StoreContext context;
+  // The bytes that an attempt moves, if known.
+  std::optional<uint64_t> size_bytes;
+  // Makes one attempt. Its captures keep `limiter` and `hedge_policy` alive.
+  std::function<Result<T>(const std::string& key, const StoreContext&)> send_attempt;
+  // For a conditional PUT: succeeds if the object holds this request's bytes.
+  std::function<Result<T>(const std::string& key, const StoreContext&)> read_back;
+  // Null if the operation must not be hedged.
+  HedgePolicy* hedge_policy = nullptr;
+  AttemptLimiter* limiter = nullptr;
+};
+
+// One call to the scheduled store: its attempts, hedges and retries. Attempts run on fibers of the
+// caller's worker and may outlive the call, so the object must be owned by a shared_ptr.
+template <typename T>
+class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>> {
+ public:
+  explicit ScheduledRequest(StoreRequestPlan<T> plan) : plan_(std::move(plan)) {}
+
+  Result<T> ExecuteRequest() {
+    const TimePoint start_time = GetTime();
+    Result<T> result = RetryUntilDecided();
+    if (!result && MayHaveWritten()) {
+      result.error().code = ErrorCode::kOutcomeUnknown;
+      result.error().message += " (an attempt may have taken effect)";
+    }
+    metrics_.requests[std::to_underlying(GetOutcome(result))]->Increment();
+    metrics_.latency->Observe(ToSeconds(GetTime() - start_time));
+    return result;
+  }
+
+ private:
+  static constexpr Duration kFirstRetryDelay = 2ms;
+  static constexpr Duration kMaxRetryDelay = 500ms;
+  static constexpr Duration kBaseTimeout = 1s;
+  static constexpr Duration kUnknownSizeTimeout = 5s;
+  static constexpr double kMinBytesPerSecond = 5e6;
+
+  struct Completion {
+    Result<T> result;
+    bool is_read_back = false;
+  };
+
+  Result<T> RetryUntilDecided() {
+    if (GetTime() >= plan_.context.deadline) return MakeTimeoutError();
+    for (Duration delay = kFirstRetryDelay;; delay = std::min(delay * 4, kMaxRetryDelay)) {
+      if (!plan_.limiter->AcquirePermit(plan_.context)) {
+        return MakeStoreError(ErrorCode::kOverloaded, plan_.operation, plan_.key,
+                              "the object store is overloaded");
+      }
+      Result<T> result = RunHedgedAttempts();
+      if (result) return result;
+      const TimePoint retry_time = GetTime() + AddJitter(delay);
+      if (!IsTransient(result.error()) || retry_time >= plan_.context.deadline) return result;
+      SleepUntil(retry_time);
+    }
+  }
+
+  // Sends one attempt, whose permit the caller has acquired, and its hedges.
+  Result<T> RunHedgedAttempts() {
+    const TimePoint start_time = GetTime();
+    std::vector<Duration> hedge_delays;
+    if (plan_.hedge_policy) hedge_delays = plan_.hedge_policy->PlanHedges(plan_.size_bytes);
+    size_t hedge_index = 0;
+    std::optional<Error> error;
+    StartAttempt();
+    while (pending_count_ > 0) {
+      const TimePoint hedge_time =
+          hedge_index < hedge_delays.size() ? start_time + hedge_delays[hedge_index] : kNoDeadline;
+      std::optional<Completion> completion =
+          WaitForCompletion(std::min(hedge_time, plan_.context.deadline));
+      if (!completion) {
+        if (GetTime() >= plan_.context.deadline) return MakeTimeoutError();
+        ++hedge_index;
+        TryStartHedge();
+        continue;
+      }
+      Result<T>& result = completion->result;
+      if (result) return std::move(result);
+      if (completion->is_read_back) continue;
+
+      const bool is_transient = IsTransient(result.error());
+      has_undecided_attempt_ |= is_transient;
+      if (error && !IsTransient(*error)) continue;
+      error = std::move(result).error();
+      if (is_transient) continue;
+      // A write waits for its other attempts: it is refused only if every one of them is.
+      if (!IsWrite(plan_.operation)) break;
+      hedge_delays.clear();
+      if (plan_.read_back && error->code == ErrorCode::kPreconditionFailed && MayHaveWritten()) {
+        StartReadBack();
+      }
+    }
+    return std::unexpected(std::move(*error));
+  }
+
+  void TryStartHedge() {
+    const auto acquire_permit = [this] {
+      return plan_.limiter->TryAcquireHedgePermit(plan_.context.priority);
+    };
+    if (!plan_.hedge_policy->TryChargeHedge(acquire_permit)) return;
+    metrics_.hedges->Increment();
+    StartAttempt();
+  }
+
+  void StartAttempt() {
+    ++pending_count_;
+    SpawnFiber([self = this->shared_from_this()] { self->PostCompletion({self->SendAttempt()}); });
+  }
+
+  // The 412 may have been caused by another attempt of this request (A2).
+  void StartReadBack() {
+    ++pending_count_;
+    SpawnFiber([this, self = this->shared_from_this()] {
+      PostCompletion({.result = plan_.read_back(plan_.key, plan_.context), .is_read_back = true});
+    });
+  }
+
+  Result<T> SendAttempt() {
+    const TimePoint start_time = GetTime();
+    StoreContext context = plan_.context;
+    context.deadline = std::min(context.deadline, start_time + attempt_timeout_);
+    Result<T> result = plan_.send_attempt(plan_.key, context);
+    const Duration latency = GetTime() - start_time;
+    // A link that is slower than assumed must still complete the request eventually.
+    attempt_timeout_ = std::max(attempt_timeout_, 2 * latency);
+
+    const StoreOutcome outcome = GetOutcome(result);
+    plan_.limiter->ReleasePermit(context, outcome);
+    if (plan_.hedge_policy && IsDecided(outcome)) {
+      plan_.hedge_policy->RecordLatency(plan_.size_bytes, latency);
+    }
+    metrics_.attempts[std::to_underlying(outcome)]->Increment();
+    if constexpr (std::is_same_v<T, StoredObject>) {
+      if (result) metrics_.bytes->Increment(result->bytes.size());
+    } else {
+      metrics_.bytes->Increment(plan_.size_bytes.value_or(0));
+    }
+    return result;
+  }
+
+  void PostCompletion(Completion completion) {
+    const std::lock_guard lock(mutex_);
+    completions_.push_back(std::move(completion));
+    completed_.NotifyOne();
+  }
+
+  std::optional<Completion> WaitForCompletion(TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    if (!completed_.WaitUntil(lock, deadline, [&] { return !completions_.empty(); })) return {};
+    Completion completion = std::move(completions_.front());
+    completions_.pop_front();
+    --pending_count_;
+    return completion;
+  }
+
+  static bool IsTransient(const Error& error) {
+    return IsRetryable(error.code) || error.code == ErrorCode::kOutcomeUnknown;
+  }
+
+  bool MayHaveWritten() const {
+    return IsWrite(plan_.operation) && (has_undecided_attempt_ || pending_count_ > 0);
+  }
+
+  std::unexpected<Error> MakeTimeoutError() const {
+    return MakeStoreError(ErrorCode::kTimeout, plan_.operation, plan_.key,
+                          "no response before the deadline");
+  }
+
+  const StoreRequestPlan<T> plan_;
+  const StoreMetrics& metrics_ = GetStoreMetrics(plan_.operation, plan_.context.priority);
+  Duration attempt_timeout_ =
+      plan_.size_bytes ? kBaseTimeout + ScaleDuration(1s, *plan_.size_bytes / kMinBytesPerSecond)
+                       : kUnknownSizeTimeout;
+  // Attempts and read-backs whose completion has not been consumed.
+  size_t pending_count_ = 0;
+  bool has_undecided_attempt_ = false;
+
+  std::mutex mutex_;
+  ConditionVariable completed_;
+  std::deque<Completion> completions_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,107 @@
+#include "store/scheduled_store.h"
+
+#include "store/scheduled_request.h"
+
+namespace wakedb {
+namespace {
+
+// Above these sizes the transfer takes longer than the first byte, so a hedge gains little.
+constexpr uint64_t kMaxHedgedGetBytes = 4 * kMiB;
+constexpr uint64_t kMaxHedgedPutBytes = 2 * kMiB;
+
+class ScheduledStore final : public ObjectStore,
+                             public std::enable_shared_from_this<ScheduledStore> {
+ public:
+  ScheduledStore(std::shared_ptr<ObjectStore> backend, const StoreSchedulerOptions& options)
+      : backend_(std::move(backend)),
+        hedge_requests_(options.hedge_requests),
+        read_limiter_(options, "read"),
+        write_limiter_(options, "write"),
+        get_hedge_policy_(options.get_hedge_quantiles, kMaxHedgedGetBytes),
+        put_hedge_policy_(options.put_hedge_quantiles, kMaxHedgedPutBytes) {}
+
+  Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
+                                 const StoreContext& context) override {
+    return ExecutePlan<StoredObject>(
+        {.operation = StoreOperation::kGet,
+         .key = key,
+         .context = context,
+         .size_bytes = range ? std::optional(range->size) : std::nullopt,
+         .send_attempt = BindBackend(&ObjectStore::GetObject, range),
+         .hedge_policy = &get_hedge_policy_});
+  }
+
+  Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
+                                const PutCondition& condition,
+                                const StoreContext& context) override {
+    StoreRequestPlan<std::string> plan{StoreOperation::kPut, key, context, bytes->size(),
+                                       BindBackend(&ObjectStore::PutObject, bytes, condition)};
+    // The losing attempt of an unconditional PUT could overwrite a later write.
+    if (condition.kind != PutCondition::Kind::kNone) {
+      plan.hedge_policy = &put_hedge_policy_;
+      plan.read_back = std::bind_front(&ScheduledStore::ReadBackEtag, shared_from_this(), bytes);
+    }
+    return ExecutePlan(std::move(plan));
+  }
+
+  Status CopyObject(const std::string& source_key, const std::string& destination_key,
+                    const StoreContext& context) override {
+    return ExecutePlan<void>({StoreOperation::kCopy, source_key, context, std::nullopt,
+                              BindBackend(&ObjectStore::CopyObject, destination_key)});
+  }
+
+  Status DeleteObject(const std::string& key, const StoreContext& context) override {
+    return ExecutePlan<void>({StoreOperation::kDelete, key, context, std::nullopt,
+                              BindBackend(&ObjectStore::DeleteObject)});
+  }
+
+  Result<ObjectListing> ListObjects(const std::string& prefix, const std::string& start_after,
+                                    size_t max_count, const StoreContext& context) override {
+    return ExecutePlan<ObjectListing>(
+        {StoreOperation::kList, prefix, context, std::nullopt,
+         BindBackend(&ObjectStore::ListObjects, start_after, max_count)});
+  }
+
+ private:
+  // Copies `arguments`, because an attempt can outlive the call.
+  template <typename T, typename... Parameters, typename... Arguments>
+  std::function<Result<T>(const std::string&, const StoreContext&)> BindBackend(
+      Result<T> (ObjectStore::*method)(Parameters...), const Arguments&... arguments) {
+    return [self = shared_from_this(), method, arguments...](const std::string& key,
+                                                             const StoreContext& context) {
+      return (*self->backend_.*method)(key, arguments..., context);
+    };
+  }
+
+  template <typename T>
+  Result<T> ExecutePlan(StoreRequestPlan<T> plan) {
+    plan.limiter = IsWrite(plan.operation) ? &write_limiter_ : &read_limiter_;
+    if (!hedge_requests_ || plan.context.priority >= StorePriority::kFlush)
+      plan.hedge_policy = nullptr;
+    return std::make_shared<ScheduledRequest<T>>(std::move(plan))->ExecuteRequest();
+  }
+
+  Result<std::string> ReadBackEtag(const SharedBytes& expected_bytes, const std::string& key,
+                                   const StoreContext& context) {
+    ASSIGN_OR_RETURN(StoredObject object, GetObject(key, std::nullopt, context));
+    if (object.bytes == *expected_bytes) return std::move(object.etag);
+    return MakeError(ErrorCode::kOutcomeUnknown, "object {} holds another writer's bytes", key);
+  }
+
+  const std::shared_ptr<ObjectStore> backend_;
+  const bool hedge_requests_;
+  // Stores limit reads and writes separately.
+  AttemptLimiter read_limiter_;
+  AttemptLimiter write_limiter_;
+  HedgePolicy get_hedge_policy_;
+  HedgePolicy put_hedge_policy_;
+};
+
+}  // namespace
+
+std::shared_ptr<ObjectStore> CreateScheduledStore(std::shared_ptr<ObjectStore> backend,
+                                                  const StoreSchedulerOptions& options) {
+  return std::make_shared<ScheduledStore>(std::move(backend), options);
+}
+
+}  // namespace wakedb
