@@ -31,7 +31,8 @@ bool IsConnectionRefused(const Error& error);
 
 // An ordered byte stream. It belongs to the worker that connected or accepted it: only that
 // worker's fibers use or destroy it, at most one reading and one writing at a time.
-// Calls fail with kTimeout at their deadline and with kUnavailable on a broken connection.
+// Calls fail with kTimeout at their deadline and with kUnavailable on a broken connection. With a
+// deadline that has passed they transfer what they can without suspending.
 class Socket {
  public:
   virtual ~Socket() = default;

@@ -23,10 +23,11 @@ using TcpSocket = asio::basic_stream_socket<tcp, asio::io_context::executor_type
 constexpr Duration kLingerTimeout = 2s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr size_t kMaxBuffersPerWrite = 64;
+// Not ETIMEDOUT, with which the kernel reports a broken connection.
+constexpr auto kDeadlineExceeded = asio::error::would_block;
 
 std::unexpected<Error> MakeSocketError(std::string_view operation, error_code error) {
-  // The kernel's ETIMEDOUT means a broken connection, so the caller's deadline is ETIME.
-  const bool is_timeout = error == boost::system::errc::stream_timeout;
+  const bool is_timeout = error == kDeadlineExceeded;
   return MakeError(is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{} failed: {}",
                    operation, is_timeout ? "deadline exceeded" : error.message());
 }
@@ -60,9 +61,10 @@ class RealSocket final
   }
 
   Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override {
-    const auto [error, byte_count] = AwaitOperation(deadline, [&](auto handler) {
-      socket_->async_read_some(asio::buffer(buffer.data(), buffer.size()), handler);
-    });
+    const asio::mutable_buffer target(buffer.data(), buffer.size());
+    auto [error, byte_count] =
+        AwaitOperation(deadline, [&](auto handler) { socket_->async_read_some(target, handler); });
+    if (error && error == kDeadlineExceeded) byte_count = socket_->read_some(target, error);
     if (!error) return byte_count;
     if (error != asio::error::eof) return MakeSocketError("socket read", error);
     needs_linger_ = false;
@@ -118,6 +120,7 @@ class RealSocket final
   template <typename Function>
   Completion AwaitOperation(TimePoint deadline, Function start_operation) {
     if (!socket_) return {asio::error::not_connected};
+    if (deadline <= ReadBootTime()) return {kDeadlineExceeded};
     WorkerFiber& fiber = current_worker->GetCurrentFiber();
     std::optional<Completion> completion;
     asio::cancellation_signal cancellation;
@@ -133,7 +136,7 @@ class RealSocket final
     while (!completion) fiber.Suspend(kNoDeadline);
     if (!socket_) return {asio::error::not_connected};
     if (completion->error && completion->error == asio::error::operation_aborted) {
-      return {make_error_code(boost::system::errc::stream_timeout)};
+      return {kDeadlineExceeded};
     }
     return *completion;
   }
@@ -142,9 +145,8 @@ class RealSocket final
     if (buffers.size() == 1) return socket_->write_some(asio::buffer(buffers[0]) + offset, error);
     boost::container::static_vector<asio::const_buffer, kMaxBuffersPerWrite> batch;
     for (const std::string_view bytes : buffers.first(std::min(buffers.size(), batch.capacity()))) {
-      batch.push_back(asio::buffer(bytes));
+      batch.push_back(asio::buffer(bytes) + std::exchange(offset, 0));
     }
-    batch[0] += offset;
     return socket_->write_some(batch, error);
   }
 
@@ -203,9 +205,8 @@ Result<std::vector<tcp::endpoint>> ResolveAddress(const Address& address, TimePo
                          });
   const auto* result = future->WaitForValue(deadline);
   if (result != nullptr && !result->first) return result->second;
-  return MakeSocketError(
-      fmt::format("resolving host {:?}", address.host),
-      result != nullptr ? result->first : make_error_code(boost::system::errc::stream_timeout));
+  return MakeSocketError(fmt::format("resolving host {:?}", address.host),
+                         result != nullptr ? result->first : kDeadlineExceeded);
 }
 
 class RealNetwork final : public Network {

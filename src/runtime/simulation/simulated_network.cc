@@ -75,6 +75,7 @@ constexpr uint64_t kSplitReadOneIn = 8;
 template <typename Predicate>
 bool WaitUntil(Fiber*& waiter, TimePoint deadline, Predicate predicate) {
   WAKEDB_CHECK(waiter == nullptr && "a socket allows one reader and one writer at a time");
+  if (predicate()) return true;
   waiter = &GetRuntime().GetCurrentFiber();
   while (!predicate() && GetTime() < deadline) waiter->Suspend(deadline);
   waiter = nullptr;

@@ -1,0 +1,201 @@
+#include "runtime/tls.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/bytes.h"
+
+namespace wakedb {
+namespace {
+
+template <typename T, auto Free>
+using OpenSslPointer = std::unique_ptr<T, std::integral_constant<decltype(Free), Free>>;
+using ContextPointer = OpenSslPointer<SSL_CTX, &SSL_CTX_free>;
+
+constexpr size_t kReadSize = 32 * kKiB;
+constexpr size_t kWriteSize = 64 * kKiB;
+
+// OpenSSL's error queue belongs to the thread, so it is read before any suspension.
+std::string TakeOpenSslError() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "connection closed";
+}
+
+class TlsSocket final : public Socket {
+ public:
+  TlsSocket(SSL_CTX* context, std::unique_ptr<Socket> transport)
+      : transport_(std::move(transport)), ssl_(SSL_new(context)) {
+    WAKEDB_CHECK(ssl_ != nullptr);
+    SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  }
+  ~TlsSocket() override { Close(); }
+
+  Status HandshakeAsClient(const std::string& host, TimePoint deadline) {
+    // Server name indication does not allow an IP address.
+    const bool is_host_valid =
+        X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host.c_str()) == 1 ||
+        (SSL_set1_host(ssl_.get(), host.c_str()) == 1 &&
+         SSL_set_tlsext_host_name(ssl_.get(), host.c_str()) == 1);
+    if (host.empty() || !is_host_valid) {
+      return MakeError(ErrorCode::kInvalidArgument, "host {:?} is not a TLS server name", host);
+    }
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+    return RunHandshake(&SSL_connect, deadline);
+  }
+
+  Status RunHandshake(int (*advance_handshake)(SSL*), TimePoint deadline) {
+    while (true) {
+      ERR_clear_error();
+      const int code = SSL_get_error(ssl_.get(), advance_handshake(ssl_.get()));
+      if (code != SSL_ERROR_NONE && code != SSL_ERROR_WANT_READ) return MakeTlsError("handshake");
+      RETURN_IF_ERROR(SendCiphertext(deadline));
+      if (code == SSL_ERROR_NONE) return {};
+      RETURN_IF_ERROR(ReceiveCiphertext(deadline));
+    }
+  }
+
+  // Never writes to the transport: a reply to a key update leaves with the next write.
+  Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override {
+    while (!closed_) {
+      ERR_clear_error();
+      size_t size = 0;
+      const int code =
+          SSL_get_error(ssl_.get(), SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size));
+      if (code == SSL_ERROR_NONE || code == SSL_ERROR_ZERO_RETURN) return size;
+      if (code != SSL_ERROR_WANT_READ) return MakeTlsError("read");
+      RETURN_IF_ERROR(ReceiveCiphertext(deadline));
+    }
+    return MakeError(ErrorCode::kUnavailable, "TLS read failed: the socket is closed");
+  }
+
+  Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override {
+    std::string plaintext;  // Small buffers share one record.
+    for (std::string_view bytes : buffers) {
+      while (!bytes.empty()) {
+        const std::string_view prefix = bytes.substr(0, kWriteSize - plaintext.size());
+        plaintext += prefix;
+        bytes.remove_prefix(prefix.size());
+        if (plaintext.size() < kWriteSize) break;
+        RETURN_IF_ERROR(SendPlaintext(plaintext, deadline));
+        plaintext.clear();
+      }
+    }
+    return plaintext.empty() ? Status() : SendPlaintext(plaintext, deadline);
+  }
+
+  void Close() override {
+    if (std::exchange(closed_, true)) return;
+    if (!has_unfinished_write_) {
+      SSL_shutdown(ssl_.get());
+      ERR_clear_error();
+      std::ignore = SendCiphertext(TimePoint::min());
+    }
+    transport_->Close();
+  }
+
+ private:
+  std::unexpected<Error> MakeTlsError(std::string_view operation) {
+    std::string reason = TakeOpenSslError();
+    if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
+      reason += fmt::format(" ({})", X509_verify_cert_error_string(result));
+    }
+    return MakeError(ErrorCode::kUnavailable, "TLS {} failed: {}", operation, reason);
+  }
+
+  Status SendPlaintext(std::string_view plaintext, TimePoint deadline) {
+    ERR_clear_error();
+    if (SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) <= 0) {
+      return MakeTlsError("write");
+    }
+    return SendCiphertext(deadline);
+  }
+
+  Status SendCiphertext(TimePoint deadline) {
+    BIO* output = SSL_get_wbio(ssl_.get());
+    std::string ciphertext(BIO_ctrl_pending(output), '\0');
+    if (ciphertext.empty()) return {};
+    BIO_read(output, ciphertext.data(), ciphertext.size());
+    has_unfinished_write_ = true;
+    RETURN_IF_ERROR(transport_->WriteBytes(ciphertext, deadline));
+    has_unfinished_write_ = false;
+    return {};
+  }
+
+  Status ReceiveCiphertext(TimePoint deadline) {
+    std::array<char, kReadSize> ciphertext;
+    ASSIGN_OR_RETURN(const size_t size, transport_->ReadSome(ciphertext, deadline));
+    if (size == 0) {
+      return MakeError(ErrorCode::kUnavailable, "TLS connection closed without close_notify");
+    }
+    BIO_write(SSL_get_rbio(ssl_.get()), ciphertext.data(), size);
+    return {};
+  }
+
+  const std::unique_ptr<Socket> transport_;
+  const OpenSslPointer<SSL, &SSL_free> ssl_;
+  bool has_unfinished_write_ = false;
+  bool closed_ = false;
+};
+
+class OpenSslContext final : public TlsContext {
+ public:
+  explicit OpenSslContext(ContextPointer context) : context_(std::move(context)) {}
+
+  Result<std::unique_ptr<Socket>> HandshakeAsClient(std::unique_ptr<Socket> socket,
+                                                    const std::string& host,
+                                                    TimePoint deadline) override {
+    auto tls_socket = std::make_unique<TlsSocket>(context_.get(), std::move(socket));
+    RETURN_IF_ERROR(tls_socket->HandshakeAsClient(host, deadline));
+    return tls_socket;
+  }
+
+  Result<std::unique_ptr<Socket>> HandshakeAsServer(std::unique_ptr<Socket> socket,
+                                                    TimePoint deadline) override {
+    auto tls_socket = std::make_unique<TlsSocket>(context_.get(), std::move(socket));
+    RETURN_IF_ERROR(tls_socket->RunHandshake(&SSL_accept, deadline));
+    return tls_socket;
+  }
+
+ private:
+  const ContextPointer context_;
+};
+
+std::unexpected<Error> MakeFileError(std::string_view option_name, const std::string& path) {
+  return MakeError(ErrorCode::kInvalidArgument, "cannot load TLS {} {:?}: {}", option_name, path,
+                   TakeOpenSslError());
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TlsContext>> CreateTlsContext(const TlsOptions& options) {
+  ERR_clear_error();
+  ContextPointer owner(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = owner.get();
+  WAKEDB_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+
+  if (!options.certificate_file.empty() || !options.private_key_file.empty()) {
+    if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1) {
+      return MakeFileError("certificate_file", options.certificate_file);
+    }
+    const char* key_path = options.private_key_file.c_str();
+    if (SSL_CTX_use_PrivateKey_file(context, key_path, SSL_FILETYPE_PEM) != 1 ||
+        SSL_CTX_check_private_key(context) != 1) {
+      return MakeFileError("private_key_file", options.private_key_file);
+    }
+  }
+  if (options.ca_file.empty()) {
+    SSL_CTX_set_default_verify_paths(context);
+  } else if (SSL_CTX_load_verify_file(context, options.ca_file.c_str()) != 1) {
+    return MakeFileError("ca_file", options.ca_file);
+  }
+  return std::make_shared<OpenSslContext>(std::move(owner));
+}
+
+}  // namespace wakedb

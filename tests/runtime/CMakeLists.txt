@@ -1,0 +1,1 @@
+add_wakedb_test(runtime wakedb_runtime)

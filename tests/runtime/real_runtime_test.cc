@@ -1,0 +1,106 @@
+#include "runtime/real/real_runtime.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "runtime/disk.h"
+#include "runtime/real/signals.h"
+#include "tests/runtime/socket_pair.h"
+#include "tests/support/assertions.h"
+
+namespace wakedb {
+namespace {
+
+TEST(RealRuntime, SemaphoreExcludesAcrossWorkersWhileWaitersTimeOut) {
+  constexpr int kFiberCount = 16;
+  constexpr int kIncrementCount = 200;
+  Semaphore permit(1);
+  Semaphore finished(0);
+  int total = 0;
+  RunOnRealRuntime({.worker_count = 4}, [&] {
+    for (int index = 0; index < kFiberCount; ++index) {
+      GetRuntime().SpawnFiber(index % 4, [&] {
+        for (int count = 0; count < kIncrementCount; ++count) {
+          while (!permit.AcquirePermit(GetTime() + 100us)) YieldFiber();
+          const int previous_total = total;
+          YieldFiber();
+          total = previous_total + 1;
+          permit.ReleasePermit();
+        }
+        finished.ReleasePermit();
+      });
+    }
+    for (int index = 0; index < kFiberCount; ++index) finished.AcquirePermit();
+  });
+  EXPECT_EQ(total, kFiberCount * kIncrementCount);
+}
+
+TEST(RealRuntime, SpreadsConnectionsAndAllowsDestructionAfterStop) {
+  std::unique_ptr<Listener> listener;
+  std::unique_ptr<Socket> client;
+  std::string worker_indexes;
+  RunOnRealRuntime({.worker_count = 3}, [&] {
+    Network& network = GetRuntime().GetNetwork();
+    ASSERT_OK_AND_ASSIGN(listener, network.Listen({"127.0.0.1", 0}, [](auto socket) {
+      EXPECT_OK(socket->WriteBytes(std::to_string(GetRuntime().GetWorkerIndex()), kNoDeadline));
+    }));
+    for (int count = 0; count < 4; ++count) {
+      ASSERT_OK_AND_ASSIGN(client, network.Connect(listener->GetAddress(), kNoDeadline));
+      worker_indexes += ReadBytes(*client, 1).value();
+    }
+  });
+  EXPECT_EQ(worker_indexes, "0120");
+}
+
+TEST(RealRuntime, WriteToClosedPeerFailsWithoutSignal) {
+  RunOnRealRuntime({}, [] {
+    SocketPair sockets = ConnectSocketPair();
+    sockets.server.reset();
+    while (sockets.client->WriteBytes("x", kNoDeadline)) SleepFor(10ms);
+    EXPECT_ERROR(sockets.client->WriteBytes("x", kNoDeadline), ErrorCode::kUnavailable);
+  });
+}
+
+TEST(RealRuntime, AcceptResumesAfterDescriptorExhaustion) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "UBSan's vptr check needs free descriptors";
+#endif
+  RunOnRealRuntime({}, [] {
+    Network& network = GetRuntime().GetNetwork();
+    const auto listener = network.Listen({"127.0.0.1", 0}, [](auto) {});
+    rlimit original_limit{};
+    getrlimit(RLIMIT_NOFILE, &original_limit);
+    const int free_descriptor = dup(STDERR_FILENO);
+    close(free_descriptor);
+    const rlimit reduced_limit{static_cast<rlim_t>(free_descriptor) + 1, original_limit.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &reduced_limit);
+    const auto client = network.Connect(listener.value()->GetAddress(), kNoDeadline);
+    EXPECT_ERROR(ReadBytes(*client.value(), 1, GetTime() + 20ms), ErrorCode::kTimeout);
+    setrlimit(RLIMIT_NOFILE, &original_limit);
+    EXPECT_OK(ReadBytes(*client.value()));
+  });
+}
+
+TEST(RealRuntime, ErrorNamesMissingScratchDirectory) {
+  RunOnRealRuntime({.scratch_directory = "missing-directory"}, [] {
+    EXPECT_ERROR(GetRuntime().GetDisk().CreateTemporaryFile(), ErrorCode::kUnavailable,
+                 "missing-directory");
+  });
+}
+
+TEST(RealRuntimeDeathTest, ReceivesSignalsSentBeforeAndDuringWait) {
+  const auto exit_with_signal_sum = [] {
+    BlockTerminationSignals();
+    kill(getpid(), SIGTERM);
+    RunOnRealRuntime({.worker_count = 2}, [] {
+      const int first_signal = WaitForTerminationSignal();
+      SpawnFiber([] { kill(getpid(), SIGINT); });
+      _exit(first_signal + WaitForTerminationSignal());
+    });
+  };
+  EXPECT_EXIT(exit_with_signal_sum(), testing::ExitedWithCode(SIGTERM + SIGINT), "");
+}
+
+}  // namespace
+}  // namespace wakedb
