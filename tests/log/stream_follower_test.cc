@@ -1,0 +1,64 @@
+#include "log/stream_follower.h"
+
+#include "tests/log/log_harness.h"
+
+namespace wakedb {
+namespace {
+
+Lsn FollowDatabase(StreamFollower& follower, const TestDatabase& database,
+                   TimePoint min_sweep_time = GetTime()) {
+  const auto followed = follower.ReadRecords(database.id, kEpoch, 0, database.snapshot_lsn,
+                                             min_sweep_time, MakeDeadline());
+  EXPECT_GE(followed.value().complete_as_of, min_sweep_time);
+  return VerifyRecords(followed->records, database.id, database.snapshot_lsn);
+}
+
+TEST(StreamFollowerTest, F4ReadsPastAnEmptySlotAndReturnsToIt) {
+  RunLogTest([](LogHarness& log) {
+    StreamFollower follower(*log.store, log.writer->GetId());
+    TestDatabase& delayed = log.AddDatabase();
+    TestDatabase& other = log.AddDatabase();
+    const auto unblocked = log.BlockWriterSlot(13);
+    delayed.AppendSlots(16);
+    other.AppendSlots(1);
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(FollowDatabase(follower, delayed), 13);
+    const uint64_t get_count = log.store->GetStatistics().get_count;
+    EXPECT_EQ(FollowDatabase(follower, other, start_time), 1);
+    EXPECT_EQ(log.store->GetStatistics().get_count, get_count);
+    unblocked->SetValue(true);
+    SleepFor(10ms);
+    EXPECT_EQ(FollowDatabase(follower, delayed), 16);
+  });
+}
+
+TEST(StreamFollowerTest, F4RestartsWhenTheTrimMarkPassesTheFirstEmptySlot) {
+  RunLogTest([](LogHarness& log) {
+    StreamFollower follower(*log.store, log.writer->GetId());
+    TestDatabase& followed = log.AddDatabase();
+    TestDatabase& other = log.AddDatabase();
+    EXPECT_EQ(FollowDatabase(follower, followed), 0);
+    other.AppendSlots(10);
+    other.FlushRecords();
+    followed.AppendSlots(1);
+    SleepFor(30s);
+    EXPECT_EQ(FollowDatabase(follower, followed), 1);
+  });
+}
+
+TEST(StreamFollowerTest, LostSlotFailsOnlyItsDatabase) {
+  RunLogTest([](LogHarness& log) {
+    StreamFollower follower(*log.store, log.writer->GetId());
+    TestDatabase& affected = log.AddDatabase();
+    TestDatabase& other = log.AddDatabase();
+    affected.AppendSlots(1);
+    other.AppendSlots(20);
+    log.DeleteSlots({0});
+    EXPECT_EQ(FollowDatabase(follower, other), 20);
+    EXPECT_ERROR(follower.ReadRecords(affected.id, kEpoch, 0, 0, GetTime(), MakeDeadline()),
+                 ErrorCode::kCorrupt, log.GetKey(0));
+  });
+}
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,218 @@
+#include "store/delayed_store.h"
+#include "tests/log/log_harness.h"
+
+namespace wakedb {
+namespace {
+
+TEST(StreamRecoveryTest, T1FarSealStopsAWriterThatOutrunsTheScan) {
+  RunLogTest(
+      [](LogHarness& log) {
+        TestDatabase& database = log.AddDatabase();
+        SpawnFiber([&] {
+          while (database.AppendRecord()) SleepFor(1ms);
+        });
+        const auto distant_store = CreateDelayedStore(log.store, 1s);
+        ASSERT_OK_AND_ASSIGN(const auto stream,
+                             SealStream(*distant_store, log.writer->GetId(), GetTime() + 300s));
+        EXPECT_TRUE(log.writer->IsStopped());
+        EXPECT_GE(database.RecoverLsn(*stream), database.confirmed_lsn);
+      },
+      {.window = 4, .batch_interval = 2ms});
+}
+
+TEST(StreamRecoveryTest, T2SealsTheWholeWindow) {
+  RunLogTest([](LogHarness& log) {
+    const auto unblocked = log.BlockRequests(
+        [](const auto& request) { return request.priority == StorePriority::kCommit; });
+    for (int index = 0; index < 6; ++index) log.AddDatabase().AppendSlots(1);
+    log.TakeOverStream();
+    unblocked->SetValue(true);
+    SleepFor(1s);
+    for (SlotNumber slot = 0; slot < 6; ++slot) {
+      EXPECT_EQ(log.ReadSlotKind(slot), slot < 4 ? SlotKind::kSeal : SlotKind::kEmpty);
+      EXPECT_EQ(log.databases[slot].confirmed_lsn, 0);
+    }
+    EXPECT_EQ(log.store->GetStatistics().list_count, 0);
+  });
+}
+
+TEST(StreamRecoveryTest, T3RestartsAfterSealingTrimmedSlots) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    const auto unblocked = log.BlockReaders();
+    SpawnFiber([&] {
+      database.AppendSlots(400);
+      database.FlushRecords();
+      SleepFor(30s);
+      database.AppendSlots(1);
+      unblocked->SetValue(true);
+    });
+    const auto stream = log.TakeOverStream();
+    EXPECT_EQ(log.ReadSlotKind(0), SlotKind::kSeal);
+    EXPECT_EQ(database.RecoverLsn(*stream), 401);
+    EXPECT_TRUE(log.writer->IsStopped());
+  });
+}
+
+TEST(StreamRecoveryTest, SlotsTrimmedDuringTheScanAreNotReportedAsLost) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    const auto unblocked = log.BlockReaders();
+    SpawnFiber([&] {
+      database.AppendSlots(10);
+      database.appender->ReleaseRecords(8);
+      SleepFor(30s);
+      unblocked->SetValue(true);
+    });
+    const auto stream = log.TakeOverStream();
+    // With the outdated manifest the run is empty, and the taker's CAS will conflict.
+    EXPECT_EQ(database.RecoverLsn(*stream), 0);
+    database.snapshot_lsn = 8;
+    EXPECT_EQ(database.RecoverLsn(*stream), 10);
+  });
+}
+
+TEST(StreamRecoveryTest, T4OutlastsALeaseRenewedDuringASlowScan) {
+  RunLogTest([](LogHarness& log) {
+    const auto unblocked = log.BlockReaders();
+    SpawnFiber([&] {
+      SleepFor(5s);
+      EXPECT_TRUE(log.writer->HasLease());
+      log.BlockRequests(
+          [](const auto& request) { return request.priority == StorePriority::kCommit; });
+      unblocked->SetValue(true);
+    });
+    log.TakeOverStream();
+    EXPECT_FALSE(log.writer->IsStopped());
+    EXPECT_FALSE(log.writer->HasLease());
+    EXPECT_ERROR(SealStream(*log.store, log.writer->GetId(), GetTime() + 1099ms),
+                 ErrorCode::kTimeout);
+  });
+}
+
+TEST(StreamRecoveryTest, T5CollectsPastSealsButNotPastAGapInLsns) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& interrupted = log.AddDatabase();
+    TestDatabase& other = log.AddDatabase();
+    log.BlockWriterSlot(1);
+    interrupted.AppendSlots(3);
+    other.AppendSlots(2);
+    const auto stream = log.TakeOverStream();
+    EXPECT_EQ(interrupted.RecoverLsn(*stream), 1);
+    EXPECT_EQ(other.RecoverLsn(*stream), 2);
+    EXPECT_TRUE(stream->CollectCommittedRecords(other.id, kEpoch + 1, 0, 0).value().empty());
+  });
+}
+
+TEST(StreamRecoveryTest, G2KeepsTheSealsThatFenceALatePut) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    const auto unblocked = log.BlockWriterSlot(3);
+    database.AppendSlots(4);
+    const auto stream = log.TakeOverStream();
+    EXPECT_THAT(stream->ListRecordRanges().value(),
+                testing::ElementsAre(RecordRange{database.id, kEpoch, 1, 3}));
+    ASSERT_OK(stream->TrimSegments(*log.store, MakeDeadline()));
+    EXPECT_EQ(log.ReadTrimSlot(), 3);
+    EXPECT_THAT(log.objects.ListSlots(MakeDeadline()).value(),
+                testing::UnorderedElementsAre(3, 4, 5, 6));
+    unblocked->SetValue(true);
+    SleepFor(1s);
+    EXPECT_EQ(database.confirmed_lsn, 3);
+    EXPECT_TRUE(log.TakeOverStream()->ListRecordRanges().value().empty());
+  });
+}
+
+TEST(StreamRecoveryTest, MissingTrimMarkIsCorrupt) {
+  RunLogTest([](LogHarness& log) {
+    EXPECT_ERROR(SealStream(*log.store, {5, 5}, MakeDeadline()), ErrorCode::kCorrupt,
+                 MakeTrimMarkKey({5, 5}));
+  });
+}
+
+// Applies `damage_slot` to slot 1, which holds the only record of one of three databases.
+void ExpectConfinedDamage(const std::function<void(LogHarness&, std::string& bytes)>& damage_slot) {
+  RunLogTest([&](LogHarness& log) {
+    TestDatabase& earlier = log.AddDatabase();
+    TestDatabase& affected = log.AddDatabase();
+    TestDatabase& later = log.AddDatabase();
+    earlier.AppendSlots(1);
+    affected.AppendSlots(1);
+    later.AppendSlots(20);
+    ASSERT_OK_AND_ASSIGN(auto object, log.store->GetObject(log.GetKey(1), {}, {MakeDeadline()}));
+    damage_slot(log, object.bytes);
+    for (int recovery = 0; recovery < 2; ++recovery) {
+      const auto stream = log.TakeOverStream();
+      EXPECT_TRUE(log.writer->IsStopped());
+      EXPECT_EQ(earlier.RecoverLsn(*stream), 1);
+      EXPECT_EQ(later.RecoverLsn(*stream), 20);
+      EXPECT_ERROR(affected.CollectRecords(*stream), ErrorCode::kCorrupt, log.GetKey(1));
+      EXPECT_OK(stream->CollectCommittedRecords(affected.id, kEpoch, 0, /*snapshot_lsn=*/1));
+      EXPECT_EQ(stream->ListRecordRanges().value().size(), 3);
+    }
+  });
+}
+
+TEST(StreamDamageTest, BitFlipInAChunk) {
+  ExpectConfinedDamage([](LogHarness& log, std::string& bytes) {
+    bytes.back() ^= 1;
+    log.OverwriteSlot(1, bytes);
+  });
+}
+
+TEST(StreamDamageTest, BitFlipInTheHeader) {
+  ExpectConfinedDamage([](LogHarness& log, std::string& bytes) {
+    bytes[30] ^= 1;
+    log.OverwriteSlot(1, bytes);
+  });
+}
+
+TEST(StreamDamageTest, EmptyObject) {
+  ExpectConfinedDamage([](LogHarness& log, std::string&) { log.OverwriteSlot(1, ""); });
+}
+
+TEST(StreamDamageTest, CopyOfAnotherSlot) {
+  ExpectConfinedDamage([](LogHarness& log, std::string&) {
+    EXPECT_OK(log.store->CopyObject(log.GetKey(0), log.GetKey(1), {MakeDeadline()}));
+  });
+}
+
+TEST(StreamDamageTest, DeletedObject) {
+  ExpectConfinedDamage([](LogHarness& log, std::string&) { log.DeleteSlots({1}); });
+}
+
+TEST(StreamDamageTest, DeletedObjectReplacedByASeal) {
+  ExpectConfinedDamage([](LogHarness& log, std::string&) { log.WriteSeal(1); });
+}
+
+TEST(StreamDamageTest, DeletedRunLongerThanTheWindowFailsEveryDatabaseThatItMayAffect) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& continued = log.AddDatabase();
+    TestDatabase& affected = log.AddDatabase();
+    const TestDatabase& idle = log.AddDatabase();
+    continued.AppendSlots(1);
+    affected.AppendSlots(6);
+    const TestDatabase& claimed_later = log.AddDatabase();
+    continued.AppendSlots(1);
+    log.DeleteSlots({1, 2, 3, 4, 5, 6});
+    const auto stream = log.TakeOverStream();
+    EXPECT_EQ(continued.RecoverLsn(*stream), 2);
+    EXPECT_EQ(claimed_later.RecoverLsn(*stream), 0);
+    EXPECT_ERROR(affected.CollectRecords(*stream), ErrorCode::kCorrupt, log.GetKey(1));
+    EXPECT_ERROR(idle.CollectRecords(*stream), ErrorCode::kCorrupt, log.GetKey(1));
+    EXPECT_ERROR(stream->ListRecordRanges(), ErrorCode::kCorrupt, log.GetKey(1));
+  });
+}
+
+TEST(StreamDamageTest, DamagedLastSegmentIsNotATornTail) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    database.AppendSlots(3);
+    log.OverwriteSlot(2, "invalid");
+    EXPECT_ERROR(database.CollectRecords(*log.TakeOverStream()), ErrorCode::kCorrupt,
+                 log.GetKey(2));
+  });
+}
+
+}  // namespace
+}  // namespace wakedb

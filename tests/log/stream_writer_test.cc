@@ -1,0 +1,254 @@
+#include <rapidcheck.h>
+
+#include <set>
+
+#include "log/commit_pipeline.h"
+#include "runtime/real/real_runtime.h"
+#include "tests/log/log_harness.h"
+
+namespace wakedb {
+namespace {
+
+TEST(StreamWriterTest, IdleStreamSendsAtOnceAndThenBatches) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    for (int index = 0; index < 5; ++index) {
+      ASSERT_OK(database.AppendRecord());
+      SleepFor(1ms);
+      EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), 1);
+    }
+    SleepFor(20ms);
+    EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), 2);
+    EXPECT_EQ(database.confirmed_lsn, 5);
+  });
+}
+
+TEST(StreamWriterTest, A1StopsOneWindowPastAnUnconfirmedSlot) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    const auto unblocked = log.BlockWriterSlot(1);
+    database.AppendSlots(10);
+    EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), 5);
+    unblocked->SetValue(true);
+    SleepFor(50ms);
+    EXPECT_EQ(database.confirmed_lsn, 10);
+  });
+}
+
+TEST(StreamWriterTest, A2RetriesASlotThroughEachFaultAndALongOutage) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    for (StoreFault fault :
+         {StoreFault::kInternalError, StoreFault::kSlowDown, StoreFault::kConflict,
+          StoreFault::kReplyLost, StoreFault::kLateWrite}) {
+      log.store->SetInterceptor([fault](const auto& request, RequestBehavior& behavior) mutable {
+        if (request.bytes) behavior.fault = std::exchange(fault, StoreFault::kNone);
+      });
+      database.AppendSlots(1);
+      EXPECT_EQ(database.confirmed_lsn, database.appended_lsn);
+    }
+    log.store->SetOutage(true);
+    database.AppendSlots(2);
+    SleepFor(100s);
+    EXPECT_EQ(database.confirmed_lsn, 5);
+    EXPECT_ERROR(log.writer->WaitForLease(GetTime() + 1s), ErrorCode::kUnavailable);
+    log.store->SetOutage(false);
+    SleepFor(1s);
+    EXPECT_TRUE(log.writer->HasLease());
+    EXPECT_EQ(database.confirmed_lsn, 7);
+    EXPECT_EQ(database.RecoverLsn(*log.TakeOverStream()), 7);
+  });
+}
+
+TEST(StreamWriterTest, A3WaitsForOtherDatabasesOnlyInStreamOrder) {
+  for (const bool in_stream_order : {false, true}) {
+    RunLogTest(
+        [&](LogHarness& log) {
+          TestDatabase& delayed = log.AddDatabase();
+          TestDatabase& other = log.AddDatabase();
+          const auto unblocked = log.BlockWriterSlot(0);
+          delayed.AppendSlots(2);
+          other.AppendSlots(1);
+          EXPECT_EQ(delayed.confirmed_lsn, 0);
+          EXPECT_EQ(other.confirmed_lsn, in_stream_order ? 0 : 1);
+          unblocked->SetValue(true);
+          SleepFor(10ms);
+          EXPECT_EQ(delayed.confirmed_lsn, 2);
+          EXPECT_EQ(other.confirmed_lsn, 1);
+        },
+        {.acknowledge_in_stream_order = in_stream_order});
+  }
+}
+
+TEST(StreamWriterTest, A5SealStopsTheStreamThroughAPutOrAProbe) {
+  for (const bool is_idle : {false, true}) {
+    RunLogTest([&](LogHarness& log) {
+      TestDatabase& database = log.AddDatabase();
+      database.AppendSlots(1);
+      log.WriteSeal(1);
+      is_idle ? SleepFor(500ms) : database.AppendSlots(1);
+      ASSERT_TRUE(log.writer->IsStopped());
+      log.writer->WaitUntilStopped();
+      EXPECT_FALSE(log.writer->HasLease());
+      EXPECT_EQ(database.confirmed_lsn, 1);
+      EXPECT_ERROR(database.AppendRecord(), ErrorCode::kFenced);
+      EXPECT_ERROR(log.writer->WaitForLease(MakeDeadline()), ErrorCode::kFenced);
+      EXPECT_ERROR(log.writer->WaitForCapacity(MakeDeadline()), ErrorCode::kFenced);
+    });
+  }
+}
+
+TEST(StreamWriterTest, F1IdleStreamKeepsItsLeaseWithoutPuts) {
+  for (const char* profile : {"standard", "faulty"}) {
+    RunLogTest([&](LogHarness& log) {
+      log.store->SetProfile(profile);
+      ASSERT_OK(log.writer->WaitForLease(MakeDeadline()));
+      for (const TimePoint end_time = GetTime() + 600s; GetTime() < end_time; SleepFor(5ms)) {
+        ASSERT_TRUE(log.writer->HasLease());
+      }
+      EXPECT_EQ(log.store->GetStatistics().put_count, 1);
+    });
+  }
+}
+
+TEST(StreamWriterTest, F1GrantsNoLeaseFromASlotOutsideTheWindow) {
+  RunLogTest([](LogHarness& log) {
+    log.BlockWriterSlot(0);
+    log.AddDatabase().AppendSlots(4);
+    log.TakeOverStream();
+    EXPECT_EQ(log.ReadSlotKind(4), SlotKind::kEmpty);
+    EXPECT_FALSE(log.writer->HasLease());
+  });
+}
+
+TEST(StreamWriterTest, F1CountsTheLeaseFromTheFirstAttempt) {
+  RunLogTest([](LogHarness& log) {
+    log.store->SetInterceptor([](const auto&, auto& behavior) { behavior.first_byte_delay = 2s; });
+    TestDatabase& database = log.AddDatabase();
+    database.AppendSlots(1);
+    SleepFor(2s);
+    EXPECT_EQ(database.confirmed_lsn, 1);
+    EXPECT_FALSE(log.writer->HasLease());
+  });
+}
+
+TEST(StreamWriterTest, G1TrimStopsAtTheOldestUnreleasedRecord) {
+  RunLogTest(
+      [](LogHarness& log) {
+        TestDatabase& busy = log.AddDatabase();
+        TestDatabase& idle = log.AddDatabase();
+        busy.AppendSlots(2);
+        idle.AppendSlots(1);
+        EXPECT_FALSE(idle.appender->IsHoldingBackTrim());
+        busy.AppendSlots(5);
+        busy.FlushRecords();
+        EXPECT_TRUE(idle.appender->IsHoldingBackTrim());
+        EXPECT_FALSE(busy.appender->IsHoldingBackTrim());
+        idle.appender.reset();
+        SleepFor(20s);
+        EXPECT_EQ(log.ReadTrimSlot(), 2);
+        EXPECT_EQ(log.ReadSlotKind(1), SlotKind::kEmpty);
+        EXPECT_EQ(idle.RecoverLsn(*log.TakeOverStream()), 1);
+      },
+      {.max_retained_slots = 5});
+}
+
+TEST(StreamWriterTest, G1CloseTrimsOnlyConfirmedSlots) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    log.BlockWriterSlot(2);
+    database.AppendSlots(4);
+    database.appender->ReleaseRecords(4);
+    log.writer->CloseStream(MakeDeadline());
+    EXPECT_TRUE(log.writer->IsStopped());
+    EXPECT_EQ(log.ReadTrimSlot(), 2);
+    EXPECT_THAT(log.objects.ListSlots(MakeDeadline()).value(), testing::ElementsAre(3));
+  });
+}
+
+TEST(StreamWriterTest, LargeRecordAppliesBackpressureUntilConfirmed) {
+  RunLogTest(
+      [](LogHarness& log) {
+        const TestDatabase& database = log.AddDatabase();
+        const auto unblocked = log.BlockWriterSlot(0);
+        const RecordRef record = MakeRecord(database.id, 1, 10 * kMiB);
+        ASSERT_OK(database.appender->AppendRecord(record));
+        EXPECT_ERROR(log.writer->WaitForCapacity(GetTime() + 1s), ErrorCode::kOverloaded);
+        unblocked->SetValue(true);
+        EXPECT_OK(log.writer->WaitForCapacity(GetTime() + 1s));
+        EXPECT_TRUE(*database.CollectRecords(*log.TakeOverStream()).value().at(0) == *record);
+      },
+      {.max_unconfirmed_bytes = kMiB});
+}
+
+TEST(StreamWriterTest, RefusesInvalidInput) {
+  RunLogTest([](LogHarness& log) {
+    TestDatabase& database = log.AddDatabase();
+    database.AppendSlots(1);
+    LogAppender& appender = *database.appender;
+    EXPECT_ERROR(appender.AppendRecord(MakeRecord(database.id, 3)), ErrorCode::kInvalidArgument);
+    EXPECT_ERROR(appender.AppendRecord(MakeRecord({9, 9}, 2)), ErrorCode::kInvalidArgument);
+    EXPECT_ERROR(appender.AppendRecord(MakeRecord(database.id, 2, kMaxRecordPayloadBytes)),
+                 ErrorCode::kLimitExceeded);
+    EXPECT_ERROR(CreateStream(*log.store, {.window = 0}, MakeDeadline()),
+                 ErrorCode::kInvalidArgument, "window");
+  });
+}
+
+TEST(StreamWriterTest, ConfirmsRecordsFromSeveralWorkers) {
+  constexpr size_t kWorkerCount = 4;
+  constexpr Lsn kRecordCount = 5000;
+  std::optional<LogHarness> log;
+  std::array<Future<bool>, kWorkerCount> confirmed;
+  RunOnRealRuntime({.worker_count = kWorkerCount}, [&] {
+    log.emplace(StreamOptions{.lease_duration = 50ms, .target_segment_bytes = 4 * kKiB});
+    for (size_t worker = 0; worker < kWorkerCount; ++worker) {
+      GetRuntime().SpawnFiber(worker, [&, worker] {
+        const auto appender = log->writer->CreateAppender([&, worker](Lsn lsn) {
+          if (lsn == kRecordCount) confirmed[worker].SetValue(true);
+        });
+        for (Lsn lsn = 1; lsn <= kRecordCount; ++lsn) {
+          EXPECT_OK(appender->AppendRecord(MakeRecord({1, worker}, lsn)));
+        }
+      });
+    }
+    for (Future<bool>& future : confirmed) future.WaitForValue();
+    const auto stream = log->TakeOverStream();
+    for (size_t worker = 0; worker < kWorkerCount; ++worker) {
+      EXPECT_EQ((TestDatabase{.id = {1, worker}}.RecoverLsn(*stream)), kRecordCount);
+    }
+  });
+}
+
+TEST(CommitPipelineTest, ConfirmsTheLongestStoredPrefixOfEachDatabaseInAnyOrder) {
+  EXPECT_TRUE(rc::check([](const std::vector<std::pair<bool, uint8_t>>& slots) {
+    CommitPipeline pipeline({1, 1}, {.window = 4096});
+    const std::array appenders = {std::make_shared<AppenderState>(),
+                                  std::make_shared<AppenderState>()};
+    std::array<std::vector<SlotNumber>, 2> database_slots;
+    std::set<std::pair<uint8_t, SlotNumber>> confirmation_order;
+    for (const auto& [database, rank] : slots) {
+      database_slots[database].push_back(pipeline.GetNextSlot());
+      const RecordRef record = MakeRecord({1, database}, database_slots[database].size());
+      RC_ASSERT(pipeline.QueueRecord(appenders[database], record).has_value());
+      confirmation_order.emplace(rank, pipeline.StartSlot().header.slot);
+    }
+    std::set<SlotNumber> confirmed_slots;
+    std::array<Lsn, 2> confirmed_lsns{};
+    const auto is_confirmed = [&](SlotNumber slot) { return confirmed_slots.contains(slot); };
+    for (const auto& [rank, slot] : confirmation_order) {
+      confirmed_slots.insert(slot);
+      for (const auto& [appender, lsn] : pipeline.ConfirmSlot(slot)) {
+        confirmed_lsns[appender == appenders[1]] = lsn;
+      }
+      for (const size_t database : {0, 1}) {
+        const std::vector<SlotNumber>& own_slots = database_slots[database];
+        const Lsn expected = std::ranges::find_if_not(own_slots, is_confirmed) - own_slots.begin();
+        RC_ASSERT(confirmed_lsns[database] == expected);
+      }
+    }
+  }));
+}
+
+}  // namespace
+}  // namespace wakedb
