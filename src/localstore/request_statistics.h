@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <mutex>
+
+#include "localstore/object_table.h"
+
+namespace wakedb {
+
+// The counters behind GET /_stats. Thread-safe.
+class RequestStatistics {
+ public:
+  // Failed requests count too. `key` is the prefix for kList.
+  void RecordRequest(StoreOperation operation, std::string_view key, uint64_t body_size,
+                     bool is_throttled);
+  std::string FormatJson(const ObjectTable::Usage& usage);
+
+ private:
+  struct Counters {
+    std::array<uint64_t, kStoreOperationCount> request_counts{};
+    uint64_t get_bytes = 0;
+    uint64_t put_bytes = 0;
+    uint64_t throttled_count = 0;
+  };
+
+  std::mutex mutex_;
+  Counters total_;
+  std::map<std::string, Counters> counters_by_kind_;
+};
+
+}  // namespace wakedb

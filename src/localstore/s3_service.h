@@ -1,0 +1,58 @@
+#pragma once
+
+#include "localstore/object_table.h"
+#include "localstore/request_statistics.h"
+#include "localstore/s3_protocol.h"
+#include "store/profile.h"
+
+namespace wakedb {
+
+// Serves S3 requests from an ObjectTable with a profile's latency and faults. A request takes
+// effect on arrival and its response is delayed, so the latency includes the real I/O time.
+class S3Service : public std::enable_shared_from_this<S3Service> {
+ public:
+  S3Service(std::unique_ptr<ObjectTable> table, std::shared_ptr<StoreProfile> profile)
+      : table_(std::move(table)), profile_(std::move(profile)) {}
+
+  void HandleRequest(HttpExchange& exchange);
+
+ private:
+  struct Response {
+    int status = 200;
+    HttpHeaders headers;
+    std::string body;
+    // If set, `range` of it replaces `body`.
+    ExtentRef extent;
+    ByteRange range;
+  };
+
+  // One request with the behavior sampled for it.
+  struct Call {
+    HttpExchange& exchange;
+    ParsedS3Request request;
+    std::shared_ptr<StoreProfile> profile;
+    RequestBehavior behavior;
+    TimePoint first_byte_time;
+  };
+
+  std::shared_ptr<StoreProfile> GetProfile();
+  // If one of these fails, it has sent nothing.
+  S3Result<void> SwitchProfile(HttpExchange& exchange);
+  S3Result<void> ServeS3Request(HttpExchange& exchange);
+  S3Result<void> SendResponse(const Call& call, const Response& response);
+
+  S3Result<Response> ExecuteRequest(const Call& call);
+  S3Result<Response> ExecuteGet(const Call& call);
+  S3Result<Response> ExecuteWrite(const Call& call);
+  S3Result<Mutation> PrepareMutation(const Call& call);
+  S3Result<ObjectEntry> RequireObject(const std::string& path) const;
+
+  const std::unique_ptr<ObjectTable> table_;
+  RequestStatistics statistics_;
+  std::shared_mutex profile_mutex_;
+  std::shared_ptr<StoreProfile> profile_;
+};
+
+void SendS3Error(HttpExchange& exchange, const S3Error& error);
+
+}  // namespace wakedb
