@@ -13,5 +13,7 @@ namespace wakedb {
 void SetCommandAction(CLI::App& command, std::function<Status()> action);
 
 // Each is defined in <name>_command.cc and called from main.cc.
+void AddDevCommand(CLI::App& app);
+void AddStoreCommand(CLI::App& app);
 
 }  // namespace wakedb

@@ -22,5 +22,8 @@ int main(int argc, char** argv) {
   // Subcommands inherit this. An option that collects a list sets take_all().
   app.option_defaults()->take_last()->always_capture_default();
 
+  wakedb::AddDevCommand(app);
+  wakedb::AddStoreCommand(app);
+
   CLI11_PARSE(app, argc, argv);
 }

@@ -1,0 +1,116 @@
+#include "cli/dev/cluster_plan.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/identifiers.h"
+#include "cli/dev/world_regions.h"
+
+namespace wakedb {
+namespace {
+
+Result<Address> ReservePort(uint16_t port, ClusterPlan& plan) {
+  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return MakeSystemError("create", "a socket");
+  plan.port_reservations.emplace_back(descriptor, "socket");
+  const int enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  if (bind(descriptor, reinterpret_cast<sockaddr*>(&address), size) != 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "cannot listen on port {}: {}. Set another --base-port, or 0 for free ports",
+                     port, std::generic_category().message(errno));
+  }
+  getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+  return Address{"127.0.0.1", ntohs(address.sin_port)};
+}
+
+size_t CountNodes(const DevOptions& options) {
+  return options.regions.size() * options.nodes_per_region;
+}
+
+Status ValidateOptions(const DevOptions& options) {
+  if (options.regions.empty()) return MakeError(ErrorCode::kInvalidArgument, "--regions is empty");
+  for (const std::string& region : options.regions) {
+    RETURN_IF_ERROR(ValidateName("region", region));
+    if (std::ranges::count(options.regions, region) > 1) {
+      return MakeError(ErrorCode::kInvalidArgument, "--regions lists {} twice", region);
+    }
+  }
+  if (options.base_port + CountNodes(options) - 1 > UINT16_MAX) {
+    return MakeError(ErrorCode::kInvalidArgument, "--base-port {} is too high for {} nodes",
+                     options.base_port, CountNodes(options));
+  }
+  return {};
+}
+
+std::string GetBucketName(const std::string& region) { return "wakedb-" + region; }
+
+std::vector<std::string> BuildServeArgv(const DevOptions& options, const std::string& executable,
+                                        const ProcessPlan& store, const ProcessPlan& node) {
+  const size_t thread_count =
+      std::clamp<size_t>(std::thread::hardware_concurrency() / CountNodes(options), 1, 8);
+  std::vector<std::string> argv = {executable, "serve", "--insecure-dev"};
+  const auto add_flag = [&](const std::string& name, const std::string& value) {
+    argv.insert(argv.end(), {name, value});
+  };
+  add_flag("--node-id", node.id);
+  add_flag("--region", node.region);
+  add_flag("--listen", node.address.ToString());
+  add_flag("--peer-listen", node.peer_address.ToString());
+  // No key prefix: the store partitions its rate limit by a key's first byte.
+  add_flag("--store", "s3://" + GetBucketName(options.regions.front()));
+  add_flag("--store-endpoint", store.GetUrl());
+  add_flag("--data-dir", options.data_directory / "nodes" / node.id);
+  add_flag("--threads", std::to_string(thread_count));
+  for (const std::string& region : options.regions) {
+    add_flag("--region-store", fmt::format("{}=s3://{}", region, GetBucketName(region)));
+    const int rtt_ms =
+        options.region_rtt_ms.value_or(EstimateRoundTripMs(node.region, region).value_or(0));
+    if (region != node.region && rtt_ms > 0) {
+      add_flag("--simulated-rtt-ms", fmt::format("{}={}", region, rtt_ms));
+    }
+  }
+  argv.insert(argv.end(), options.serve_arguments.begin(), options.serve_arguments.end());
+  return argv;
+}
+
+}  // namespace
+
+Result<ClusterPlan> PlanCluster(DevOptions options, const std::string& executable) {
+  if (options.regions == std::vector<std::string>{"world"}) options.regions = GetWorldRegionNames();
+  RETURN_IF_ERROR(ValidateOptions(options));
+  const std::filesystem::path log_directory = options.data_directory / "logs";
+
+  ClusterPlan plan{.store = {.id = "store", .log_path = log_directory / "store.log"}};
+  // Client ports first, so that no kernel-assigned port takes one of them.
+  for (const std::string& region : options.regions) {
+    for (size_t number = 1; number <= options.nodes_per_region; ++number) {
+      ProcessPlan node{.id = fmt::format("{}-{}", region, number), .region = region};
+      node.log_path = log_directory / (node.id + ".log");
+      const size_t port = options.base_port == 0 ? 0 : options.base_port + plan.nodes.size();
+      ASSIGN_OR_RETURN(node.address, ReservePort(port, plan));
+      plan.nodes.push_back(std::move(node));
+    }
+  }
+
+  ProcessPlan& store = plan.store;
+  ASSIGN_OR_RETURN(store.address, ReservePort(0, plan));
+  store.argv = {executable,   "store",
+                "--data-dir", options.data_directory / "store",
+                "--listen",   store.address.ToString(),
+                "--profile",  options.store_profile};
+  for (const std::string& region : options.regions) {
+    store.argv.insert(store.argv.end(), {"--bucket", GetBucketName(region)});
+  }
+  for (ProcessPlan& node : plan.nodes) {
+    ASSIGN_OR_RETURN(node.peer_address, ReservePort(0, plan));
+    node.argv = BuildServeArgv(options, executable, store, node);
+  }
+  return plan;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "localstore/file.h"
+#include "runtime/network.h"
+
+namespace wakedb {
+
+struct DevOptions {
+  std::filesystem::path data_directory = ".data";
+  std::vector<std::string> regions = {"us", "eu", "ap"};
+  size_t nodes_per_region = 1;
+  // 0 selects free ports.
+  size_t base_port = 8080;
+  std::string store_profile = "local";
+  // Absent: EstimateRoundTripMs() between world regions, and otherwise 0.
+  std::optional<int> region_rtt_ms;
+  // Appended to each node's command line.
+  std::vector<std::string> serve_arguments;
+};
+
+struct ProcessPlan {
+  std::string GetUrl() const { return "http://" + address.ToString(); }
+
+  std::string id;
+  std::string region;
+  Address address;
+  Address peer_address;
+  std::filesystem::path log_path;
+  std::vector<std::string> argv;
+};
+
+struct ClusterPlan {
+  ProcessPlan store;
+  std::vector<ProcessPlan> nodes;
+  // Bound sockets that never listen. The children can bind their ports too, but the kernel does not
+  // assign them to anyone else, even while a node is down.
+  std::vector<File> port_reservations;
+};
+
+// Validates `options`, reserves the ports and builds the command lines that run `executable`.
+Result<ClusterPlan> PlanCluster(DevOptions options, const std::string& executable);
+
+}  // namespace wakedb

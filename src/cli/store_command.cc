@@ -1,0 +1,50 @@
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "localstore/server.h"
+#include "runtime/real/real_runtime.h"
+#include "runtime/real/signals.h"
+
+namespace wakedb {
+namespace {
+
+struct StoreCommandOptions {
+  LocalStoreOptions store;
+  std::string listen = "127.0.0.1:9000";
+  size_t thread_count = std::min(std::thread::hardware_concurrency(), 8U);
+};
+
+Status RunStore(StoreCommandOptions options) {
+  ASSIGN_OR_RETURN(options.store.address, Address::ParseHostPort(options.listen));
+  BlockTerminationSignals();
+  Result<std::unique_ptr<LocalStore>> store;
+  RunOnRealRuntime({.worker_count = options.thread_count}, [&] {
+    store = StartLocalStore(options.store);
+    if (!store) return;
+    spdlog::info("store_listening url={} profile={}", (*store)->GetUrl(), options.store.profile);
+    WaitForTerminationSignal();
+  });
+  RETURN_IF_ERROR(std::move(store));
+  return {};
+}
+
+}  // namespace
+
+void AddStoreCommand(CLI::App& app) {
+  const auto options = std::make_shared<StoreCommandOptions>();
+  CLI::App& command = *app.add_subcommand("store", "Run a local S3-compatible object store");
+  command.add_option("--data-dir", options->store.directory, "Directory for the objects")
+      ->required();
+  command.add_option("--listen", options->listen, "HOST:PORT. The store checks no credentials");
+  command.add_option("--profile", options->store.profile,
+                     "Latency and faults: local, standard, throttled, express or faulty");
+  command.add_option("--bucket", options->store.buckets, "Bucket to create (repeatable)")
+      ->take_all();
+  command.add_option("--threads", options->thread_count, "Worker threads")
+      ->check(CLI::Range(1, 256));
+  SetCommandAction(command, [options] { return RunStore(*options); });
+}
+
+}  // namespace wakedb
