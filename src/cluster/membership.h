@@ -14,6 +14,8 @@ enum class NodeState : uint8_t { kActive, kDraining, kDown, kMaxValue = kDown };
 struct NodeStatus {
   NodeRef node;
   NodeState state = NodeState::kActive;
+
+  bool operator==(const NodeStatus&) const = default;
 };
 
 struct MembershipOptions {

@@ -36,7 +36,7 @@ class PeerChannel {
 
 struct PeerNetworkOptions {
   Address listen_address;
-  // Both sides of a connection prove that they know it.
+  // Both sides of a connection prove that they know it. It must not be empty.
   std::string cluster_secret;
   // Null leaves peer traffic unencrypted.
   std::shared_ptr<TlsContext> tls;
@@ -44,6 +44,8 @@ struct PeerNetworkOptions {
   Duration liveness_timeout = 1500ms;
   // For `wakedb dev` and tests: round trip added to connections that this node opens, by region.
   std::map<std::string, Duration, std::less<>> simulated_round_trips;
+  // Further concurrent calls from peers are refused with kOverloaded.
+  size_t max_calls_per_worker = 8192;
 };
 
 // Authenticated, multiplexed calls between nodes. It lives as long as the process. Thread-safe.
@@ -66,9 +68,15 @@ class PeerNetwork {
 
   // Returns the handler's response or error. A transport failure or timeout is kUnavailable if the
   // handler did not and will not run, and otherwise kOutcomeUnknown. Never sends a request twice.
+  // A request, response, chunk or channel message has at most 64 MiB. An error from `chunk_sink`
+  // cancels the call and is returned, as kOutcomeUnknown if it was retryable. A call to a peer that
+  // is known to be unreachable fails without suspending.
   virtual Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method,
                                        std::string_view request, TimePoint deadline,
                                        const ByteSink* chunk_sink) = 0;
+
+  // Connects every worker to `node` in the background, so that no call waits for a handshake.
+  virtual void PrepareConnections(const NodeRef& node) = 0;
 
   virtual Result<std::shared_ptr<PeerChannel>> OpenChannel(const NodeInfo& node,
                                                            TimePoint deadline) = 0;

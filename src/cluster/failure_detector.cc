@@ -1,0 +1,184 @@
+#include "cluster/failure_detector.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace wakedb {
+namespace {
+
+// In a larger cluster, about this many nodes outside a node's region probe it.
+constexpr uint64_t kRemoteProberCount = 32;
+constexpr Duration kMaxVerifiedAge = 3s;
+constexpr Duration kEndedMemberRetention = 10min;
+// Heartbeats that a killed node can have written without this node having seen them.
+constexpr uint64_t kMaxUnseenHeartbeats = 2;
+
+bool ContainsNode(const std::vector<UniqueId>& incarnations, const Member& member) {
+  return std::ranges::find(incarnations, member.node->incarnation) != incarnations.end();
+}
+
+// Of two nodes that cannot reach each other, the one with the higher rank stays.
+auto GetRank(const Member& member) {
+  return std::tie(member.heartbeat.reachability.prober_count, member.node->id);
+}
+
+}  // namespace
+
+FailureDetector::FailureDetector(NodeRef local_node, const MembershipOptions& options)
+    : local_node_(std::move(local_node)), options_(options) {
+  members_[local_node_->id] = {.node = local_node_, .is_verified = true};
+}
+
+Member* FailureDetector::RecordHeartbeat(const Heartbeat& heartbeat) {
+  Member& member = members_[heartbeat.node.id];
+  if (member.node == local_node_) {
+    if (heartbeat.node.incarnation != local_node_->incarnation) return nullptr;
+  } else if (!member.node || heartbeat.generation > member.heartbeat.generation) {
+    member = {.node = std::make_shared<const NodeInfo>(heartbeat.node),
+              .heartbeat = heartbeat,
+              .advance_time = GetTime(),
+              .is_verified = heartbeat.wall_time > GetWallTime() - kMaxVerifiedAge};
+  } else if (heartbeat.generation < member.heartbeat.generation) {
+    return nullptr;
+  }
+  if (heartbeat.sequence > member.heartbeat.sequence) {
+    if (member.has_stopped) member.answer_silence = 0s;  // It was not probed meanwhile.
+    member.heartbeat = heartbeat;
+    member.advance_time = GetTime();
+    member.is_verified = true;
+    member.has_stopped = false;
+    member.first_read_time.reset();
+  }
+  member.state = std::max(member.state, heartbeat.state);
+  return &member;
+}
+
+void FailureDetector::RecordLocalWrite(const Heartbeat& heartbeat, TimePoint start_time) {
+  // While this node could not write, the store may have refused the other nodes' writes too.
+  if (GetTime() - GetLocalMember().advance_time > options_.failure_timeout) {
+    for (auto& [id, member] : members_) member.first_read_time.reset();
+  }
+  RecordHeartbeat(heartbeat);
+  local_write_time_ = start_time;
+}
+
+bool FailureDetector::RecordRead(std::string_view node_id, const Result<Heartbeat>& result,
+                                 TimePoint start_time) {
+  Member* member = result ? RecordHeartbeat(*result) : FindMember(node_id);
+  if (member == nullptr || member->node == local_node_ || member->HasEnded()) return false;
+  // A failed read or a gap between reads may hide an outage in which the member could not write.
+  const bool is_unchanged = result ? result->sequence == member->heartbeat.sequence
+                                   : result.HasError(ErrorCode::kNotFound);
+  if (!is_unchanged || GetTime() - member->last_read_time > options_.failure_timeout) {
+    member->first_read_time.reset();
+  }
+  if (!is_unchanged) return false;
+  member->last_read_time = GetTime();
+  if (!member->first_read_time) member->first_read_time = GetTime();
+  member->has_stopped = start_time >= GetStopTime(*member) &&
+                        local_write_time_ >= *member->first_read_time + GetTickInterval();
+  return member->has_stopped;
+}
+
+// A silent member became a suspect one heartbeat interval after its last answer.
+TimePoint FailureDetector::GetStopTime(const Member& member) const {
+  return *member.first_read_time + options_.failure_timeout -
+         (IsSilent(member) ? options_.heartbeat_interval : 0s);
+}
+
+bool FailureDetector::IsSilent(const Member& member) const {
+  return member.answer_silence >= options_.heartbeat_interval;
+}
+
+void FailureDetector::RecordTick() {
+  for (auto& [id, member] : members_) {
+    member.answer_silence = member.is_probed ? member.answer_silence + GetTickInterval() : 0s;
+    member.probe_silence += GetTickInterval();
+  }
+  std::erase_if(members_, [&](const auto& entry) {
+    const Member& member = entry.second;
+    return member.HasEnded() && member.node != local_node_ &&
+           GetTime() - member.advance_time > kEndedMemberRetention;
+  });
+}
+
+std::vector<NodeRef> FailureDetector::TakeDueReads() {
+  const TimePoint now = GetTime();
+  std::vector<NodeRef> nodes;
+  for (auto& [id, member] : members_) {
+    if (!member.is_probed || member.HasEnded()) continue;
+    const bool is_suspect = IsSilent(member) || member.refusal_sequence || !member.is_verified ||
+                            now - member.advance_time > options_.failure_timeout;
+    const bool is_decisive = member.first_read_time && now >= GetStopTime(member) &&
+                             member.last_read_time < GetStopTime(member) + GetTickInterval();
+    if (!is_suspect || (now < member.next_read_time && !is_decisive)) continue;
+    member.next_read_time = now + options_.heartbeat_interval;
+    nodes.push_back(member.node);
+  }
+  return nodes;
+}
+
+bool FailureDetector::NeedsProbes(const Member& member) const {
+  if (member.node == local_node_ || member.HasEnded()) return false;
+  const uint64_t pair_hash = ComputeChecksum(member.node->id, ComputeChecksum(local_node_->id));
+  return !member.is_verified || IsSilent(member) || member.node->region == local_node_->region ||
+         pair_hash / kRemoteProberCount <= UINT64_MAX / members_.size() ||
+         // Its report must not count against another node after it was withdrawn.
+         !member.heartbeat.reachability.silent_nodes.empty() ||
+         !member.heartbeat.reachability.refusing_nodes.empty();
+}
+
+bool FailureDetector::IsDown(const Member& member) const {
+  if (member.HasEnded()) return true;
+  bool is_down = false;
+  for (const auto& [id, witness] : members_) {
+    if (&witness == &member || witness.HasEnded() || !witness.is_verified ||
+        witness.node->region != member.node->region) {
+      continue;
+    }
+    const ReachabilityReport& report = witness.heartbeat.reachability;
+    const bool is_refusing = ContainsNode(report.refusing_nodes, member);
+    if (!is_refusing && !ContainsNode(report.silent_nodes, member)) return false;
+    is_down |= is_refusing || GetRank(witness) > GetRank(member);
+  }
+  return is_down;
+}
+
+ReachabilityReport FailureDetector::GetReachability() const {
+  ReachabilityReport report;
+  for (const auto& [id, member] : members_) {
+    if (member.probe_silence < options_.failure_timeout / 2) ++report.prober_count;
+    if (member.HasEnded() || member.node->region != local_node_->region) continue;
+    // A node that keeps writing heartbeats is behind a firewall, not dead.
+    if (member.refusal_sequence &&
+        member.heartbeat.sequence <= *member.refusal_sequence + kMaxUnseenHeartbeats) {
+      report.refusing_nodes.push_back(member.node->incarnation);
+    } else if (member.answer_silence >= options_.failure_timeout) {
+      report.silent_nodes.push_back(member.node->incarnation);
+    }
+  }
+  return report;
+}
+
+std::vector<NodeStatus> FailureDetector::ListNodes() const {
+  std::vector<NodeStatus> nodes;
+  nodes.reserve(members_.size());
+  for (const auto& [id, member] : members_) {
+    const bool is_up = member.is_verified && !IsDown(member);
+    nodes.push_back({member.node, is_up ? member.state : NodeState::kDown});
+  }
+  return nodes;
+}
+
+Member* FailureDetector::FindMember(std::string_view node_id) {
+  const auto entry = members_.find(node_id);
+  return entry == members_.end() ? nullptr : &entry->second;
+}
+
+Member* FailureDetector::FindIncarnation(const NodeInfo& node) {
+  Member* member = FindMember(node.id);
+  return member != nullptr && member->node->incarnation == node.incarnation ? member : nullptr;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/heartbeat.h"
+
+namespace wakedb {
+
+// What this node knows of one node id's newest incarnation.
+struct Member {
+  NodeRef node;
+  Heartbeat heartbeat;
+  // When `heartbeat` was first seen.
+  TimePoint advance_time;
+  // The announced state, which can be ahead of the stored one.
+  NodeState state = NodeState::kActive;
+  // False while only an old heartbeat shows that the node exists.
+  bool is_verified = false;
+  // The store showed `heartbeat` unchanged for too long. Any newer one revokes this.
+  bool has_stopped = false;
+
+  // The first and the last of consecutive store reads that returned `heartbeat`.
+  std::optional<TimePoint> first_read_time;
+  TimePoint last_read_time;
+  TimePoint next_read_time;
+
+  bool is_probed = false;
+  // Since its last answer and its last probe. They grow by ticks and not by the clock, so that a
+  // pause of this process is not blamed on the member.
+  Duration answer_silence{};
+  Duration probe_silence = 1h;
+  // The heartbeat's sequence when the port began to refuse connections.
+  std::optional<uint64_t> refusal_sequence;
+
+  bool HasEnded() const { return has_stopped || state == NodeState::kDown; }
+};
+
+// Decides which nodes are down, from heartbeats and probes. It does no I/O and is not thread-safe.
+// journal/membership.md explains the rules and their timing.
+class FailureDetector {
+ public:
+  using MemberMap = std::map<std::string, Member, std::less<>>;
+
+  FailureDetector(NodeRef local_node, const MembershipOptions& options);
+
+  // Returns the member, or null if `heartbeat` is of an older incarnation.
+  Member* RecordHeartbeat(const Heartbeat& heartbeat);
+  // Records this node's write that began after `start_time`.
+  void RecordLocalWrite(const Heartbeat& heartbeat, TimePoint start_time);
+  // Records a store read. Returns true if it is the one that shows that the heartbeat has stopped.
+  bool RecordRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time);
+  // Advances the silence counters by one tick and forgets nodes that ended long ago.
+  void RecordTick();
+  Duration GetTickInterval() const { return options_.heartbeat_interval / 4; }
+
+  // Returns the suspects whose heartbeat should be read now.
+  std::vector<NodeRef> TakeDueReads();
+  bool NeedsProbes(const Member& member) const;
+  // Whether the node has ended or its region agrees that it is unreachable.
+  bool IsDown(const Member& member) const;
+  ReachabilityReport GetReachability() const;
+  std::vector<NodeStatus> ListNodes() const;
+
+  Member* FindMember(std::string_view node_id);
+  // Returns null unless the member has the incarnation of `node`.
+  Member* FindIncarnation(const NodeInfo& node);
+  Member& GetLocalMember() { return members_.at(local_node_->id); }
+  MemberMap& GetMembers() { return members_; }
+
+ private:
+  bool IsSilent(const Member& member) const;
+  TimePoint GetStopTime(const Member& member) const;
+
+  const NodeRef local_node_;
+  const MembershipOptions options_;
+  MemberMap members_;
+  TimePoint local_write_time_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,87 @@
+#include "cluster/heartbeat_reader.h"
+
+#include <algorithm>
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kListPageSize = 1000;
+constexpr Duration kMaxListedAge = 1min;
+constexpr Duration kMaxStoredAge = 1h;
+constexpr size_t kMaxDeletesPerListing = 16;
+
+Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, TimePoint deadline) {
+  ASSIGN_OR_RETURN(const StoredObject object,
+                   store.GetObject(key, std::nullopt, {deadline, StorePriority::kCommit}));
+  return DecodeObject<Heartbeat>(object.bytes, key);
+}
+
+}  // namespace
+
+Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, TimePoint deadline) {
+  std::vector<ObjectInfo> objects;
+  for (bool is_truncated = true; is_truncated;) {
+    const std::string last_key = objects.empty() ? "" : objects.back().key;
+    ASSIGN_OR_RETURN(ObjectListing page, store.ListObjects(std::string(kHeartbeatPrefix), last_key,
+                                                           kListPageSize, {deadline}));
+    std::ranges::move(page.objects, std::back_inserter(objects));
+    is_truncated = page.is_truncated;
+  }
+  // Ages are differences on the store's clock, so no node's wall clock matters.
+  WallTime newest_time;
+  for (const ObjectInfo& object : objects)
+    newest_time = std::max(newest_time, object.modified_time);
+
+  std::vector<ListedHeartbeat> heartbeats;
+  size_t delete_count = 0;
+  TaskGroup deletes;
+  for (const ObjectInfo& object : objects) {
+    const std::string path = object.key.substr(kHeartbeatPrefix.size());
+    const size_t slash_index = path.find('/');
+    if (slash_index == path.npos) continue;
+    const Duration age = newest_time - object.modified_time;
+    if (age <= kMaxListedAge) {
+      heartbeats.push_back(
+          {path.substr(0, slash_index), path.substr(slash_index + 1), object.etag});
+    } else if (age > kMaxStoredAge && delete_count++ < kMaxDeletesPerListing) {
+      // If the node restarts just now, its next write creates the heartbeat again.
+      deletes.SpawnTask([&] { std::ignore = store.DeleteObject(object.key, {deadline}); });
+    }
+  }
+  deletes.JoinAll();
+  return heartbeats;
+}
+
+Status HeartbeatReader::ReadHeartbeat(std::string_view region, std::string_view node_id) {
+  const TimePoint start_time = GetTime();
+  const Result<Heartbeat> result = FetchHeartbeat(
+      stores_.GetStore(region), MakeHeartbeatKey(region, node_id), start_time + request_timeout_);
+  handle_result_(node_id, result, start_time);
+  RETURN_IF_ERROR(result);
+  return {};
+}
+
+Status HeartbeatReader::ReadSharedHeartbeat(std::string_view region, std::string_view node_id,
+                                            TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  const auto [entry, is_new] = queued_reads_.try_emplace(NodeKey(region, node_id));
+  if (is_new) SpawnFiber([this, key = entry->first] { RunQueuedReads(key); });
+  if (!entry->second) entry->second = std::make_shared<Future<Status>>();
+  const auto read = entry->second;
+  lock.unlock();
+  if (const Status* status = read->WaitForValue(deadline)) return *status;
+  return MakeError(ErrorCode::kTimeout, "heartbeat of node {} was not read before the deadline",
+                   node_id);
+}
+
+void HeartbeatReader::RunQueuedReads(const NodeKey& key) {
+  std::unique_lock lock(mutex_);
+  while (const auto read = std::exchange(queued_reads_[key], nullptr)) {
+    lock.unlock();
+    read->SetValue(ReadHeartbeat(key.first, key.second));
+    lock.lock();
+  }
+  queued_reads_.erase(key);
+}
+
+}  // namespace wakedb

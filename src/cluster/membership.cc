@@ -1,0 +1,378 @@
+#include "cluster/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "cluster/failure_detector.h"
+#include "cluster/heartbeat_reader.h"
+#include "cluster/placement_table.h"
+
+namespace wakedb {
+namespace {
+
+// Announcements carry changes. Listing only repairs what a partition or concurrent joins hid.
+constexpr Duration kMaxListInterval = 30s;
+constexpr Duration kListTimeout = 5s;
+constexpr size_t kMaxConcurrentReads = 64;
+
+// The request and the response of PeerMethod::kMembership: a probe, or an announcement to all.
+struct MembershipMessage {
+  // The sender's newest stored heartbeat.
+  Heartbeat heartbeat;
+  NodeState state = NodeState::kActive;
+  // Another node's heartbeat that the sender has just seen stop.
+  std::optional<Heartbeat> stopped_heartbeat;
+
+  WAKEDB_FIELDS(heartbeat, state, stopped_heartbeat)
+};
+
+bool HasStream(const Member& member, StreamId stream_id) {
+  return std::ranges::count(member.heartbeat.stream_ids, stream_id) > 0;
+}
+
+void ReportViewChange(const std::vector<NodeStatus>& previous,
+                      const std::vector<NodeStatus>& current) {
+  constexpr std::array kStateNames = {"active", "draining", "down"};
+  for (const NodeStatus& status : current) {
+    if (std::ranges::find(previous, status) != previous.end()) continue;
+    spdlog::info("node_state node={} region={} state={}", status.node->id, status.node->region,
+                 kStateNames[std::to_underlying(status.state)]);
+  }
+  for (const NodeState state : {NodeState::kActive, NodeState::kDraining, NodeState::kDown}) {
+    RegisterGauge("wakedb_cluster_nodes", "Nodes in this node's view of the cluster.",
+                  {{"state", kStateNames[std::to_underlying(state)]}})
+        .Set(std::ranges::count(current, state, &NodeStatus::state));
+  }
+}
+
+class HeartbeatMembership final : public Membership {
+ public:
+  HeartbeatMembership(const RegionalStores& stores, PeerNetwork& peers,
+                      const MembershipOptions& options)
+      : stores_(stores),
+        peers_(peers),
+        local_node_(peers.GetLocalNode()),
+        options_(options),
+        writer_(stores.GetStore(local_node_->region), *local_node_, options,
+                std::bind_front(&HeartbeatMembership::HandleLocalWrite, this)),
+        reader_(stores, options.failure_timeout,
+                std::bind_front(&HeartbeatMembership::HandleRead, this)),
+        detector_(local_node_, options) {}
+
+  // Writes before it lists, so of two nodes that join together at least one sees the other.
+  Status Join(TimePoint deadline) {
+    RETURN_IF_ERROR(writer_.WriteFirstHeartbeat(deadline));
+    // From here on fibers refer to this object, so the join must not fail. An unreachable bucket
+    // only delays the discovery of its nodes.
+    peers_.SetCallHandler(PeerMethod::kMembership,
+                          [this](std::string_view request, const ByteSink&) -> Result<std::string> {
+                            RETURN_IF_ERROR(HandleMessage(request, &Member::probe_silence));
+                            return EncodeMessage();
+                          });
+    SpawnFiber([this] {
+      writer_.WriteHeartbeats();
+      SetLocalState(NodeState::kDown);
+    });
+    SpawnFiber([this] { RunTicks(); });
+    TaskGroup listings;
+    for (ObjectStore* store : GetDistinctStores()) {
+      listings.SpawnTask([=, this] {
+        const TimePoint list_deadline = std::min(deadline, GetTime() + kListTimeout);
+        EtagMap etags;
+        while (!DiscoverNodes(*store, etags, list_deadline) && GetTime() < list_deadline) {
+          etags.clear();
+          SleepFor(detector_.GetTickInterval());
+        }
+        SpawnFiber([=, this] { RunDiscovery(*store); });
+      });
+    }
+    listings.JoinAll();
+    AnnounceToAll()->WaitForValue(std::min(deadline, GetTime() + options_.heartbeat_interval));
+    return {};
+  }
+
+  std::vector<NodeStatus> ListNodes() override {
+    const std::lock_guard lock(mutex_);
+    return view_;
+  }
+
+  NodeRef GetPlacement(std::string_view region, std::string_view database_name) override {
+    return placement_.GetPlacement(region, database_name);
+  }
+
+  Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
+                           TimePoint deadline) override {
+    if (NodeRef node = FindKnownNode(node_id)) return node;
+    RETURN_IF_ERROR(reader_.ReadSharedHeartbeat(region, node_id, deadline));
+    if (NodeRef node = FindKnownNode(node_id)) return node;
+    return MakeError(ErrorCode::kNotFound, "node {} has no heartbeat", node_id);
+  }
+
+  bool IsStreamAbandoned(std::string_view region, std::string_view node_id, StreamId stream_id,
+                         TimePoint deadline) override {
+    std::unique_lock lock(mutex_);
+    const Member* member = detector_.FindMember(node_id);
+    if (node_id == local_node_->id) return !member->HasEnded() && !HasStream(*member, stream_id);
+    if (member != nullptr && IsStreamLive(*member, stream_id)) return false;
+    lock.unlock();
+    // Even a node that the view shows as down may have resumed.
+    const Status status = reader_.ReadSharedHeartbeat(region, node_id, deadline);
+    lock.lock();
+    member = detector_.FindMember(node_id);
+    if (status.HasError(ErrorCode::kNotFound)) return member == nullptr || member->HasEnded();
+    return status && member != nullptr && !IsStreamLive(*member, stream_id);
+  }
+
+  Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) override {
+    return writer_.PublishChange(
+        [&](Heartbeat& heartbeat) { heartbeat.stream_ids = std::move(stream_ids); }, deadline);
+  }
+
+  Status PublishState(NodeState state, TimePoint deadline) override {
+    SetLocalState(state);
+    const TimePoint announce_deadline = std::min(deadline, GetTime() + options_.heartbeat_interval);
+    const auto announced = AnnounceToAll();
+    Status status = writer_.PublishChange(
+        [&](Heartbeat& heartbeat) { heartbeat.state = std::max(heartbeat.state, state); },
+        deadline);
+    announced->WaitForValue(announce_deadline);
+    return status;
+  }
+
+ private:
+  using EtagMap = std::map<std::string, std::string>;
+
+  std::vector<ObjectStore*> GetDistinctStores() const {
+    std::vector<ObjectStore*> stores = {stores_.default_store.get()};
+    for (const auto& [region, store] : stores_.stores_by_region) {
+      if (std::ranges::count(stores, store.get()) == 0) stores.push_back(store.get());
+    }
+    return stores;
+  }
+
+  NodeRef FindKnownNode(std::string_view node_id) {
+    const std::lock_guard lock(mutex_);
+    const Member* member = detector_.FindMember(node_id);
+    return member != nullptr ? member->node : nullptr;
+  }
+
+  // Needs mutex_.
+  bool IsStreamLive(const Member& member, StreamId stream_id) const {
+    return HasStream(member, stream_id) && !detector_.IsDown(member);
+  }
+
+  // Needs mutex_. Publishes the detector's conclusions and starts the probes that it asks for.
+  void RefreshView() {
+    for (auto& [id, member] : detector_.GetMembers()) {
+      if (member.is_probed || !detector_.NeedsProbes(member)) continue;
+      member.is_probed = true;
+      SpawnFiberOnAnyWorker([this, node = member.node] { RunProbes(node); });
+    }
+    std::vector<NodeStatus> view = detector_.ListNodes();
+    if (view == view_) return;
+    ReportViewChange(view_, view);
+    view_ = std::move(view);
+    placement_.SetNodes(view_);
+  }
+
+  void SetLocalState(NodeState state) {
+    const std::lock_guard lock(mutex_);
+    Member& member = detector_.GetLocalMember();
+    member.state = std::max(member.state, state);
+    RefreshView();
+  }
+
+  void HandleLocalWrite(const Heartbeat& heartbeat, TimePoint start_time) {
+    const std::lock_guard lock(mutex_);
+    const Member& member = detector_.GetLocalMember();
+    // After such a gap the other nodes may consider this one stopped, and no longer probe it.
+    if (member.heartbeat.sequence > 0 && heartbeat.sequence > member.heartbeat.sequence &&
+        !view_.empty() &&
+        GetTime() - member.advance_time > options_.failure_timeout - options_.heartbeat_interval) {
+      announcement_count_ = 2;  // The write that was in flight may be the one that they last saw.
+    }
+    detector_.RecordLocalWrite(heartbeat, start_time);
+    if (announcement_count_ == 0) return;
+    --announcement_count_;
+    AnnounceToAll();
+  }
+
+  void HandleRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time) {
+    const std::lock_guard lock(mutex_);
+    if (detector_.RecordRead(node_id, result, start_time)) {
+      AnnounceToAll(detector_.FindMember(node_id)->heartbeat);
+    }
+    RefreshView();
+  }
+
+  std::string EncodeMessage(const std::optional<Heartbeat>& stopped_heartbeat = {}) {
+    const std::lock_guard lock(mutex_);
+    const Member& member = detector_.GetLocalMember();
+    return SerializeValue(MembershipMessage{member.heartbeat, member.state, stopped_heartbeat});
+  }
+
+  // `silence` is the sender's counter that this message resets.
+  Status HandleMessage(std::string_view bytes, Duration Member::* silence) {
+    ASSIGN_OR_RETURN(const auto message,
+                     DeserializeValue<MembershipMessage>(bytes, "membership message"));
+    const std::lock_guard lock(mutex_);
+    const Member* known = detector_.FindIncarnation(message.heartbeat.node);
+    const bool is_routine = known != nullptr && known->is_verified && !known->has_stopped &&
+                            known->state == message.state && !message.stopped_heartbeat;
+    if (Member* sender = detector_.RecordHeartbeat(message.heartbeat)) {
+      sender->state = std::max(sender->state, message.state);
+      sender->is_verified = true;
+      sender->*silence = 0s;
+    }
+    if (const auto& stopped = message.stopped_heartbeat) {
+      Member* member = detector_.RecordHeartbeat(*stopped);
+      if (member != nullptr && member->heartbeat.sequence == stopped->sequence) {
+        member->has_stopped = true;
+      }
+    }
+    if (!is_routine) RefreshView();  // Otherwise the next tick does it.
+    return {};
+  }
+
+  Status ExchangeMessages(const NodeInfo& node, std::string_view request) {
+    ASSIGN_OR_RETURN(const std::string response,
+                     peers_.CallPeer(node, PeerMethod::kMembership, request,
+                                     GetTime() + options_.failure_timeout, nullptr));
+    return HandleMessage(response, &Member::answer_silence);
+  }
+
+  // Never suspends. The future is set when every node has answered or failed.
+  std::shared_ptr<Future<bool>> AnnounceToAll(std::optional<Heartbeat> stopped_heartbeat = {}) {
+    auto finished = std::make_shared<Future<bool>>();
+    SpawnFiber([this, finished, stopped_heartbeat = std::move(stopped_heartbeat)] {
+      const std::string request = EncodeMessage(stopped_heartbeat);
+      TaskGroup calls;
+      std::unique_lock lock(mutex_);
+      RefreshView();
+      for (const auto& [id, member] : detector_.GetMembers()) {
+        // A node that runs but cannot reach the store must learn that it has left placement.
+        const bool is_subject = stopped_heartbeat && stopped_heartbeat->node.id == id;
+        if (member.node == local_node_ || (member.HasEnded() && !is_subject)) continue;
+        calls.SpawnTask(
+            [&, node = member.node] { std::ignore = ExchangeMessages(*node, request); });
+      }
+      lock.unlock();
+      calls.JoinAll();
+      finished->SetValue(true);
+    });
+    return finished;
+  }
+
+  void RunProbes(const NodeRef& node) {
+    peers_.PrepareConnections(node);
+    while (true) {
+      const TimePoint next_probe_time = GetTime() + options_.heartbeat_interval / 2;
+      const Status status = ExchangeMessages(*node, EncodeMessage());
+      std::unique_lock lock(mutex_);
+      Member* member = detector_.FindIncarnation(*node);
+      if (member == nullptr) return;
+      member->is_probed = detector_.NeedsProbes(*member);
+      if (status || !IsConnectionRefused(status.error())) {
+        member->refusal_sequence.reset();
+      } else if (!member->refusal_sequence) {
+        member->refusal_sequence = member->heartbeat.sequence;
+      }
+      if (!member->is_probed) return;
+      lock.unlock();
+      SleepUntil(next_probe_time);
+    }
+  }
+
+  void RunTicks() {
+    while (true) {
+      SleepFor(detector_.GetTickInterval());
+      std::unique_lock lock(mutex_);
+      detector_.RecordTick();
+      RefreshView();
+      const std::vector<NodeRef> suspects = detector_.TakeDueReads();
+      ReachabilityReport report = detector_.GetReachability();
+      lock.unlock();
+      writer_.SetReachability(std::move(report));
+      for (const NodeRef& node : suspects) {
+        std::ignore = reader_.ReadSharedHeartbeat(node->region, node->id, GetTime());
+      }
+    }
+  }
+
+  void RunDiscovery(ObjectStore& store) {
+    EtagMap etags;
+    Duration interval = options_.failure_timeout;
+    while (true) {
+      SleepFor(AddJitter(interval));
+      if (const Status status = DiscoverNodes(store, etags, GetTime() + kListTimeout); !status) {
+        spdlog::warn("node_discovery_failed error={:?}", status.error().message);
+      }
+      if (interval < kMaxListInterval) interval *= 2;
+    }
+  }
+
+  // Reads only the heartbeats whose listing contradicts the view. `etags` is the previous listing.
+  Status DiscoverNodes(ObjectStore& store, EtagMap& etags, TimePoint deadline) {
+    ASSIGN_OR_RETURN(const auto listing, ListHeartbeats(store, deadline));
+    EtagMap previous_etags = std::exchange(etags, {});
+    std::vector<const ListedHeartbeat*> unread;
+    std::unique_lock lock(mutex_);
+    for (const ListedHeartbeat& listed : listing) {
+      const bool has_changed = previous_etags[listed.node_id] != listed.etag;
+      etags[listed.node_id] = listed.etag;
+      if (listed.node_id == local_node_->id) continue;
+      Member* member = detector_.FindMember(listed.node_id);
+      if (member == nullptr || member->HasEnded() || member->state != NodeState::kActive) {
+        if (has_changed) unread.push_back(&listed);
+      } else if (!has_changed && !member->is_probed) {
+        member->is_verified = false;  // The announcement that it stopped was lost.
+      }
+    }
+    lock.unlock();
+    Status last_error;
+    std::ignore = RunConcurrently(unread.size(), kMaxConcurrentReads, [&](size_t index) {
+      const Status status = reader_.ReadHeartbeat(unread[index]->region, unread[index]->node_id);
+      if (!status && IsRetryable(status.error().code)) last_error = status;
+      return Status();  // One unreadable heartbeat must not hide the others.
+    });
+    return last_error;
+  }
+
+  const RegionalStores stores_;
+  PeerNetwork& peers_;
+  const NodeRef local_node_;
+  const MembershipOptions options_;
+  HeartbeatWriter writer_;
+  HeartbeatReader reader_;
+  PlacementTable placement_;
+
+  std::mutex mutex_;
+  FailureDetector detector_;
+  std::vector<NodeStatus> view_;
+  // The number of coming heartbeats to announce to all nodes.
+  int announcement_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Membership>> JoinCluster(const RegionalStores& stores, PeerNetwork& peers,
+                                                const MembershipOptions& options,
+                                                TimePoint deadline) {
+  RETURN_IF_ERROR(ValidateName("node", peers.GetLocalNode()->id));
+  RETURN_IF_ERROR(ValidateName("region", peers.GetLocalNode()->region));
+  if (options.heartbeat_interval < 1ms ||
+      options.failure_timeout < 3 * options.heartbeat_interval) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "heartbeat_interval ({} ms) must be from 1 ms to a third of failure_timeout "
+                     "({} ms)",
+                     ToMilliseconds(options.heartbeat_interval),
+                     ToMilliseconds(options.failure_timeout));
+  }
+  auto membership = std::make_unique<HeartbeatMembership>(stores, peers, options);
+  RETURN_IF_ERROR(membership->Join(deadline));
+  return membership;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,219 @@
+#include "cluster/peer_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "cluster/message_stream.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kReconnectDelay = 100ms;
+// Reconnection stops when no call has asked for the peer for this long.
+constexpr Duration kReconnectTimeout = 5s;
+
+// One connection's calls in progress. Only its worker uses it.
+class OutboundCalls {
+ public:
+  OutboundCalls(AuthenticatedSocket socket, Duration liveness_timeout)
+      : connection_(std::move(socket), liveness_timeout) {}
+
+  Error ServeResponses() {
+    Error cause = connection_.ServeFrames([&](const Frame& frame) { return HandleFrame(frame); },
+                                          [&] { return !calls_.empty(); });
+    while (!calls_.empty()) {
+      FinishCall(calls_.begin()->first, MakeError(ErrorCode::kOutcomeUnknown, "{}", cause.message));
+    }
+    return cause;
+  }
+
+  Result<std::string> CallPeer(PeerMethod method, std::string_view request, TimePoint deadline,
+                               const ByteSink* chunk_sink) {
+    const std::string& node_id = connection_.GetPeer().id;
+    if (draining_) return MakeError(ErrorCode::kUnavailable, "node {} is shutting down", node_id);
+    if (GetTime() >= deadline) {
+      return MakeError(ErrorCode::kUnavailable, "deadline passed before calling node {}", node_id);
+    }
+    const uint64_t number = next_stream_number_++;
+    RETURN_IF_ERROR(connection_.SendFrame(
+        {FrameType::kRequest, number, request, std::to_underlying(method)}, deadline));
+    Call call{{connection_, number, MessageStream::kCallWindowSize}};
+    calls_.emplace_hint(calls_.end(), number, &call);
+
+    Status sink_status;
+    while (sink_status) {
+      const std::optional<std::string> chunk = call.chunks.ReceiveMessage(deadline);
+      if (!chunk) break;
+      if (chunk_sink != nullptr) sink_status = (*chunk_sink)(*chunk);
+    }
+    if (!call.result) {
+      connection_.SendControlFrame({FrameType::kCancel, number});
+      FinishCall(number, MakeError(ErrorCode::kOutcomeUnknown,
+                                   "node {} did not answer before the deadline", node_id));
+    }
+    if (sink_status) return std::move(*call.result);
+    // The handler has run, so the sink's error must not invite a retry.
+    if (IsRetryable(sink_status.error().code)) {
+      sink_status.error().code = ErrorCode::kOutcomeUnknown;
+    }
+    return std::unexpected(sink_status.error());
+  }
+
+ private:
+  struct Call {
+    MessageStream chunks;
+    std::optional<Result<std::string>> result;
+  };
+
+  Status HandleFrame(const Frame& frame) {
+    if (frame.type == FrameType::kResponse) {
+      FinishCall(frame.stream_number, std::string(frame.payload));
+    } else if (frame.type == FrameType::kError) {
+      ASSIGN_OR_RETURN(Error error, DeserializeValue<Error>(frame.payload, "error frame"));
+      FinishCall(frame.stream_number, std::unexpected(std::move(error)));
+    } else if (frame.type == FrameType::kDrain) {
+      draining_ = true;
+      CloseIfDrained();
+    } else if (const auto entry = calls_.find(frame.stream_number); entry != calls_.end()) {
+      return entry->second->chunks.HandleFrame(frame);
+    }
+    return {};
+  }
+
+  void FinishCall(uint64_t stream_number, Result<std::string> result) {
+    const auto entry = calls_.extract(stream_number);
+    if (!entry) return;
+    entry.mapped()->result = std::move(result);
+    entry.mapped()->chunks.EndStream();
+    CloseIfDrained();
+  }
+
+  void CloseIfDrained() {
+    if (draining_ && calls_.empty()) connection_.Close();
+  }
+
+  PeerConnection connection_;
+  std::map<uint64_t, Call*> calls_;
+  uint64_t next_stream_number_ = 1;
+  bool draining_ = false;
+};
+
+}  // namespace
+
+// The latest result of reaching one peer, shared by all workers.
+class PeerClient::Reachability {
+ public:
+  Status GetStatus() {
+    if (is_reachable_) return {};
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+  // Returns whether the peer was considered reachable before.
+  bool SetStatus(Status status) {
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(status);
+    return is_reachable_.exchange(status_.has_value());
+  }
+
+ private:
+  std::atomic<bool> is_reachable_ = true;
+  std::mutex mutex_;
+  Status status_;
+};
+
+// One worker's successive connections to one peer.
+class PeerClient::Link {
+ public:
+  Link(NodeInfo peer, std::shared_ptr<Reachability> reachability)
+      : peer_(std::move(peer)), reachability_(std::move(reachability)) {}
+
+  // Returns when the link is disconnected and no longer in use.
+  void MaintainConnection(const NodeInfo& local_node, const PeerNetworkOptions& options) {
+    do {
+      const TimePoint retry_time = GetTime() + AddJitter(kReconnectDelay);
+      auto socket = ConnectToPeer(local_node, peer_, ConnectionKind::kCalls, options, kNoDeadline);
+      const auto attempt = std::exchange(next_attempt_, std::make_shared<Future<Status>>());
+      if (socket) {
+        calls_ = std::make_shared<OutboundCalls>(std::move(*socket), options.liveness_timeout);
+        reachability_->SetStatus({});
+        attempt->SetValue({});
+        const Error cause = calls_->ServeResponses();
+        calls_.reset();
+        if (cause.code == ErrorCode::kTimeout) MarkUnreachable(cause);
+      } else {
+        MarkUnreachable(socket.error());
+        attempt->SetValue(std::unexpected(socket.error()));
+        SleepUntil(retry_time);
+      }
+    } while (GetTime() < last_use_time_ + kReconnectTimeout || next_attempt_.use_count() > 1);
+    reachability_->SetStatus({});  // No attempt of this link would correct it any more.
+  }
+
+  Result<std::shared_ptr<OutboundCalls>> WaitForConnection(TimePoint deadline) {
+    last_use_time_ = GetTime();
+    RETURN_IF_ERROR(reachability_->GetStatus());
+    if (calls_) return calls_;
+    const auto attempt = next_attempt_;
+    if (const Status* status = attempt->WaitForValue(deadline)) RETURN_IF_ERROR(*status);
+    if (calls_) return calls_;
+    return MakeError(ErrorCode::kUnavailable, "node {} is not connected", peer_.id);
+  }
+
+ private:
+  void MarkUnreachable(const Error& cause) {
+    static auto& counter =
+        RegisterCounter("wakedb_peer_unreachable_total", "Times that a peer became unreachable.");
+    if (!reachability_->SetStatus(MakeError(ErrorCode::kUnavailable, "{}", cause.message))) return;
+    counter.Increment();
+    spdlog::warn("peer_unreachable node={} error={:?}", peer_.id, cause.message);
+  }
+
+  const NodeInfo peer_;
+  const std::shared_ptr<Reachability> reachability_;
+  std::shared_ptr<OutboundCalls> calls_;
+  std::shared_ptr<Future<Status>> next_attempt_ = std::make_shared<Future<Status>>();
+  TimePoint last_use_time_ = GetTime();
+};
+
+PeerClient::PeerClient(const NodeInfo& local_node, const PeerNetworkOptions& options)
+    : local_node_(local_node), options_(options), links_by_worker_(GetRuntime().GetWorkerCount()) {}
+
+Result<std::string> PeerClient::CallPeer(const NodeInfo& node, PeerMethod method,
+                                         std::string_view request, TimePoint deadline,
+                                         const ByteSink* chunk_sink) {
+  ASSIGN_OR_RETURN(const auto calls, GetLink(node)->WaitForConnection(deadline));
+  return calls->CallPeer(method, request, deadline, chunk_sink);
+}
+
+void PeerClient::PrepareConnections(const NodeRef& node) {
+  for (size_t index = 0; index < links_by_worker_.size(); ++index) {
+    GetRuntime().SpawnFiber(index, [this, node] { GetLink(*node); });
+  }
+}
+
+std::shared_ptr<PeerClient::Link> PeerClient::GetLink(const NodeInfo& node) {
+  auto& links = links_by_worker_[GetRuntime().GetWorkerIndex()];
+  const auto entry = links.find(std::tie(node.incarnation, node.id));
+  if (entry != links.end()) return entry->second;
+
+  const PeerKey key(node.incarnation, node.id);
+  auto link = std::make_shared<Link>(node, GetReachability(key));
+  links[key] = link;
+  SpawnFiber([this, &links, key, link] {
+    link->MaintainConnection(local_node_, options_);
+    links.erase(key);
+  });
+  return link;
+}
+
+std::shared_ptr<PeerClient::Reachability> PeerClient::GetReachability(const PeerKey& key) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(reachability_by_peer_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<Reachability>& entry = reachability_by_peer_[key];
+  auto reachability = entry.lock();
+  if (!reachability) entry = reachability = std::make_shared<Reachability>();
+  return reachability;
+}
+
+}  // namespace wakedb

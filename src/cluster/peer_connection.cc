@@ -1,0 +1,153 @@
+#include "cluster/peer_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxQueuedSize = 4 * kMiB;
+constexpr size_t kMaxRetainedBufferSize = 256 * kKiB;
+constexpr size_t kReadSize = 64 * kKiB;
+constexpr int kPingsPerTimeout = 6;
+constexpr Duration kIdlePingInterval = 10s;
+
+void ClearBuffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedBufferSize) buffer.shrink_to_fit();
+}
+
+}  // namespace
+
+PeerConnection::PeerConnection(AuthenticatedSocket socket, Duration liveness_timeout)
+    : socket_(std::move(socket.socket)),
+      peer_(std::move(socket.peer)),
+      ping_interval_(liveness_timeout / kPingsPerTimeout),
+      silence_timeout_(liveness_timeout + socket.round_trip) {}
+
+Error PeerConnection::ServeFrames(const FrameHandler& handle_frame,
+                                  const std::function<bool()>& is_in_use) {
+  static auto& connections = RegisterGauge("wakedb_peer_connections", "Open peer connections.");
+  connections.Increment();
+  TaskGroup group;
+  group.SpawnTask([&] { AbortConnection(WriteFrames()); });
+  group.SpawnTask([&] { AbortConnection(MonitorLiveness(is_in_use)); });
+  AbortConnection(ReadFrames(handle_frame));
+  group.JoinAll();
+  socket_.reset();
+  connections.Decrement();
+  if (!IsRetryable(end_cause_->code)) {
+    spdlog::error("peer_protocol_error node={} error={:?}", peer_.id, end_cause_->message);
+  }
+  return *end_cause_;
+}
+
+Status PeerConnection::SendFrame(const Frame& frame, TimePoint deadline) {
+  RETURN_IF_ERROR(ValidatePayloadSize(frame.payload.size()));
+  std::unique_lock lock(mutex_);
+  if (!output_taken_.WaitUntil(lock, deadline,
+                               [&] { return closing_ || output_.size() < kMaxQueuedSize; })) {
+    return MakeError(ErrorCode::kUnavailable, "send queue to node {} is full", peer_.id);
+  }
+  if (closing_) return MakeError(ErrorCode::kUnavailable, "connection to node {} ended", peer_.id);
+  EnqueueFrame(frame);
+  return {};
+}
+
+void PeerConnection::SendControlFrame(const Frame& frame) {
+  const std::lock_guard lock(mutex_);
+  if (!closing_) EnqueueFrame(frame);
+}
+
+void PeerConnection::EnqueueFrame(const Frame& frame) {
+  const bool is_liveness_frame = frame.type <= FrameType::kPong;
+  if (is_liveness_frame && output_.size() >= kMaxQueuedSize) return;
+  AppendFrame(output_, frame);
+  output_queued_.NotifyOne();
+  if (is_monitor_idle_ && !is_liveness_frame) monitor_wakeup_.NotifyOne();
+}
+
+void PeerConnection::Close() {
+  const std::lock_guard lock(mutex_);
+  closing_ = true;
+  output_queued_.NotifyAll();
+  output_taken_.NotifyAll();
+}
+
+void PeerConnection::AbortConnection(Status cause) {
+  Close();
+  socket_->Close();
+  const std::lock_guard lock(mutex_);
+  if (end_cause_) return;
+  end_cause_ = cause ? Error{ErrorCode::kUnavailable, "closed"} : std::move(cause).error();
+  end_cause_->message.insert(0, fmt::format("connection to node {} ended: ", peer_.id));
+  monitor_wakeup_.NotifyAll();
+}
+
+Status PeerConnection::ReadFrames(const FrameHandler& handle_frame) {
+  std::array<char, kReadSize> buffer;
+  std::string input;
+  while (true) {
+    ASSIGN_OR_RETURN(const size_t size, socket_->ReadSome(buffer, kNoDeadline));
+    if (size == 0) return MakeError(ErrorCode::kUnavailable, "closed by the peer");
+    unanswered_ping_count_ = 0;
+    std::string_view remaining = input.append(buffer.data(), size);
+    while (true) {
+      ASSIGN_OR_RETURN(const std::optional<Frame> frame, ParseFrame(remaining));
+      if (!frame) break;
+      if (frame->type == FrameType::kPing) SendControlFrame({FrameType::kPong});
+      if (frame->type > FrameType::kPong) RETURN_IF_ERROR(handle_frame(*frame));
+    }
+    has_partial_frame_ = !remaining.empty();
+    if (!has_partial_frame_) {
+      ClearBuffer(input);
+      continue;
+    }
+    input.erase(0, input.size() - remaining.size());
+    // The peer's pings wait behind a large frame, so ours must show it that this side is alive.
+    const std::lock_guard lock(mutex_);
+    if (is_monitor_idle_) monitor_wakeup_.NotifyOne();
+  }
+}
+
+Status PeerConnection::WriteFrames() {
+  std::string batch;
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      output_queued_.WaitUntil(lock, kNoDeadline, [&] { return closing_ || !output_.empty(); });
+      if (output_.empty()) return {};
+      batch.swap(output_);
+      output_taken_.NotifyAll();
+    }
+    RETURN_IF_ERROR(socket_->WriteBytes(batch, kNoDeadline));
+    ClearBuffer(batch);
+  }
+}
+
+// Counts pings instead of elapsed time, so that a pause of this process is not blamed on the peer.
+Status PeerConnection::MonitorLiveness(const std::function<bool()>& is_in_use) {
+  std::unique_lock lock(mutex_);
+  const auto needs_ping = [&] {
+    return unanswered_ping_count_ > 0 || has_partial_frame_ || is_in_use();
+  };
+  while (!end_cause_) {
+    is_monitor_idle_ = !needs_ping();
+    const bool is_idle_ping_due = is_monitor_idle_ && !monitor_wakeup_.WaitForNotification(
+                                                          lock, GetTime() + kIdlePingInterval);
+    is_monitor_idle_ = false;
+    monitor_wakeup_.WaitUntil(lock, GetTime() + ping_interval_,
+                              [&] { return end_cause_.has_value(); });
+    if (unanswered_ping_count_ * ping_interval_ + ping_interval_ / 2 >= silence_timeout_) {
+      return MakeError(ErrorCode::kTimeout, "no answer to pings for {:.0f} ms",
+                       ToMilliseconds(silence_timeout_));
+    }
+    if (!is_idle_ping_due && !needs_ping()) continue;
+    ++unanswered_ping_count_;
+    EnqueueFrame({FrameType::kPing});
+  }
+  return {};
+}
+
+}  // namespace wakedb

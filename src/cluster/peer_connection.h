@@ -1,0 +1,56 @@
+#pragma once
+
+#include "cluster/peer_frame.h"
+#include "cluster/peer_handshake.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+
+// Sends and receives frames, and detects a silent peer. Frames queued in one scheduler pass leave
+// in one write. Thread-safe, except for ServeFrames().
+class PeerConnection {
+ public:
+  using FrameHandler = std::function<Status(const Frame&)>;
+
+  PeerConnection(AuthenticatedSocket socket, Duration liveness_timeout);
+
+  // Runs the connection on the socket's worker until it ends, and returns the cause: kTimeout if
+  // the peer was silent. An error from `handle_frame` ends it too. The peer is pinged often while
+  // `is_in_use` returns true, and rarely otherwise. Neither function may suspend.
+  Error ServeFrames(const FrameHandler& handle_frame, const std::function<bool()>& is_in_use);
+
+  // Suspends while the send queue is full. After an error the frame was not queued.
+  Status SendFrame(const Frame& frame, TimePoint deadline);
+  // Never suspends. For small frames whose number is bounded by other traffic.
+  void SendControlFrame(const Frame& frame);
+  // Ends the connection once the queued frames are written.
+  void Close();
+
+  const NodeInfo& GetPeer() const { return peer_; }
+
+ private:
+  Status ReadFrames(const FrameHandler& handle_frame);
+  Status WriteFrames();
+  Status MonitorLiveness(const std::function<bool()>& is_in_use);
+  void EnqueueFrame(const Frame& frame);
+  void AbortConnection(Status cause);
+
+  std::unique_ptr<Socket> socket_;
+  const NodeInfo peer_;
+  const Duration ping_interval_;
+  const Duration silence_timeout_;
+  // Only the socket's worker uses these two.
+  int unanswered_ping_count_ = 0;
+  bool has_partial_frame_ = false;
+
+  std::mutex mutex_;
+  ConditionVariable output_queued_;
+  ConditionVariable output_taken_;
+  ConditionVariable monitor_wakeup_;
+  std::string output_;
+  bool is_monitor_idle_ = false;
+  bool closing_ = false;
+  std::optional<Error> end_cause_;
+};
+
+}  // namespace wakedb

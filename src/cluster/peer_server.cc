@@ -1,0 +1,168 @@
+#include "cluster/peer_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "cluster/peer_channel.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxHandshakesPerWorker = 1024;
+constexpr size_t kMaxRequestSizePerWorker = 256 * kMiB;
+
+void SendResult(PeerConnection& connection, uint64_t stream_number, Result<std::string> result) {
+  if (const Status status = ValidatePayloadSize(result ? result->size() : 0); !status) {
+    result = MakeError(ErrorCode::kOutcomeUnknown, "response dropped: {}", status.error().message);
+  }
+  const FrameType type = result ? FrameType::kResponse : FrameType::kError;
+  const std::string payload = result ? std::move(*result) : SerializeValue(result.error());
+  // This fails only when the connection has ended, which the caller sees too.
+  std::ignore = connection.SendFrame({type, stream_number, payload}, kNoDeadline);
+}
+
+void ReportHandshakeFailure(const Error& error) {
+  static auto& counter = RegisterCounter("wakedb_peer_handshake_failures_total",
+                                         "Inbound peer connections that were not admitted.");
+  counter.Increment();
+  spdlog::log(IsRetryable(error.code) ? spdlog::level::debug : spdlog::level::warn,
+              "peer_handshake_failed error={:?}", error.message);
+}
+
+}  // namespace
+
+// One connection's calls in progress. Only its worker uses it.
+struct PeerServer::InboundCalls {
+  InboundCalls(AuthenticatedSocket socket, Duration liveness_timeout)
+      : connection(std::move(socket), liveness_timeout) {}
+
+  PeerConnection connection;
+  std::map<uint64_t, MessageStream> streams;
+};
+
+PeerServer::PeerServer(const PeerNetworkOptions& options)
+    : options_(options), load_by_worker_(GetRuntime().GetWorkerCount()) {}
+
+void PeerServer::ServeSocket(const NodeInfo& local_node, std::unique_ptr<Socket> socket) {
+  size_t& handshake_count = load_by_worker_[GetRuntime().GetWorkerIndex()].handshake_count;
+  if (handshake_count == kMaxHandshakesPerWorker) {
+    return ReportHandshakeFailure({ErrorCode::kOverloaded, "too many concurrent handshakes"});
+  }
+  ++handshake_count;
+  bool is_counted = false;
+  auto accepted = AcceptPeer(local_node, std::move(socket), options_, [&](ConnectionKind kind) {
+    Status status = AdmitConnection(kind);
+    is_counted = status && kind == ConnectionKind::kCalls;
+    return status;
+  });
+  --handshake_count;
+
+  if (!accepted) {
+    ReportHandshakeFailure(accepted.error());
+  } else if (accepted->kind == ConnectionKind::kChannel) {
+    GetChannelHandler()(StartPeerChannel(std::move(*accepted), options_.liveness_timeout));
+  } else {
+    ServeCalls(std::move(*accepted));
+  }
+  const std::lock_guard lock(mutex_);
+  if (is_counted && --call_connection_count_ == 0) connection_ended_.NotifyAll();
+}
+
+Status PeerServer::AdmitConnection(ConnectionKind kind) {
+  const std::lock_guard lock(mutex_);
+  if (draining_) return MakeError(ErrorCode::kUnavailable, "the node is shutting down");
+  if (kind == ConnectionKind::kCalls) {
+    ++call_connection_count_;
+  } else if (!channel_handler_) {
+    return MakeError(ErrorCode::kUnavailable, "the node has no channel handler yet");
+  }
+  return {};
+}
+
+void PeerServer::ServeCalls(AuthenticatedSocket socket) {
+  const auto calls = std::make_shared<InboundCalls>(std::move(socket), options_.liveness_timeout);
+  std::unique_lock lock(mutex_);
+  const auto entry = call_connections_.insert(call_connections_.end(), &calls->connection);
+  if (draining_) calls->connection.SendControlFrame({FrameType::kDrain});
+  lock.unlock();
+  calls->connection.ServeFrames([&](const Frame& frame) { return HandleFrame(calls, frame); },
+                                [&] { return draining_ || !calls->streams.empty(); });
+  for (auto& [number, stream] : calls->streams) stream.EndStream();
+  lock.lock();
+  call_connections_.erase(entry);
+}
+
+Status PeerServer::HandleFrame(const std::shared_ptr<InboundCalls>& calls, const Frame& frame) {
+  if (frame.type == FrameType::kRequest) {
+    if (const Status status = StartCall(calls, frame); !status) {
+      static auto& counter = RegisterCounter("wakedb_peer_calls_refused_total",
+                                             "Peer calls refused before their handler ran.");
+      counter.Increment();
+      calls->connection.SendControlFrame(
+          {FrameType::kError, frame.stream_number, SerializeValue(status.error())});
+    }
+    return {};
+  }
+  const auto entry = calls->streams.find(frame.stream_number);
+  if (entry == calls->streams.end()) return {};
+  if (frame.type != FrameType::kCancel) return entry->second.HandleFrame(frame);
+  entry->second.EndStream();
+  return {};
+}
+
+Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const Frame& frame) {
+  const PeerNetwork::CallHandler* handler = call_handlers_[frame.method];
+  if (handler == nullptr) {
+    return MakeError(ErrorCode::kUnavailable, "peer method {} has no handler", frame.method);
+  }
+  WorkerLoad& load = load_by_worker_[GetRuntime().GetWorkerIndex()];
+  // An overloaded node still answers membership probes, or its region would take over from it.
+  if (frame.method != std::to_underlying(PeerMethod::kMembership) &&
+      (load.call_count >= options_.max_calls_per_worker ||
+       load.request_size >= kMaxRequestSizePerWorker)) {
+    return MakeError(ErrorCode::kOverloaded, "the peer is already serving {} calls of {} bytes",
+                     load.call_count, load.request_size);
+  }
+  const auto [entry, is_new] = calls->streams.try_emplace(
+      frame.stream_number, calls->connection, frame.stream_number, MessageStream::kCallWindowSize);
+  if (!is_new) return MakeError(ErrorCode::kCorrupt, "stream {} is in use", frame.stream_number);
+  ++load.call_count;
+  load.request_size += frame.payload.size();
+  SpawnFiber([calls, entry, handler, &load, request = std::string(frame.payload)] {
+    const ByteSink sink = [&](std::string_view chunk) { return entry->second.SendMessage(chunk); };
+    SendResult(calls->connection, entry->first, (*handler)(request, sink));
+    calls->streams.erase(entry);
+    --load.call_count;
+    load.request_size -= request.size();
+  });
+  return {};
+}
+
+void PeerServer::SetCallHandler(PeerMethod method, PeerNetwork::CallHandler handler) {
+  const std::lock_guard lock(mutex_);
+  call_handlers_[std::to_underlying(method)] =
+      &call_handler_storage_.emplace_back(std::move(handler));
+}
+
+void PeerServer::SetChannelHandler(PeerNetwork::ChannelHandler handler) {
+  const std::lock_guard lock(mutex_);
+  channel_handler_ = std::move(handler);
+}
+
+PeerNetwork::ChannelHandler PeerServer::GetChannelHandler() {
+  const std::lock_guard lock(mutex_);
+  return channel_handler_;
+}
+
+// A caller closes its connection only after it has received its last response, so no outcome is
+// unknown once all connections have ended.
+void PeerServer::DrainCalls(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  draining_ = true;
+  for (PeerConnection* connection : call_connections_) {
+    connection->SendControlFrame({FrameType::kDrain});
+  }
+  connection_ended_.WaitUntil(lock, deadline, [&] { return call_connection_count_ == 0; });
+}
+
+}  // namespace wakedb
