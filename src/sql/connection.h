@@ -46,6 +46,15 @@ struct SqlOptions {
   Duration write_statement_timeout = 30min;
   // Limit on the encoded results of a program that is not streamed.
   size_t max_result_bytes = 32 * kMiB;
+  // Limit on the text of one statement.
+  size_t max_sql_bytes = 16 * kMiB;
+  // Limit on one TEXT or BLOB value, and on one stored row.
+  size_t max_value_bytes = 64 * kMiB;
+  // Limit on SQLite's heap memory for one connection.
+  size_t max_connection_memory_bytes = 256 * kMiB;
+  // Limit on one connection's journals, sort runs and temporary tables, in addition to twice the
+  // database size, which VACUUM needs.
+  uint64_t max_temporary_bytes = 2 * kGiB;
 };
 
 struct ExecutionContext {
@@ -79,6 +88,12 @@ class Connection {
   // Whether it holds session state outside PortableState: an open transaction or temporary
   // objects. If not, any other session can use it next and observes nothing of this one.
   virtual bool IsBoundToSession() const = 0;
+
+  // Frees SQLite's cached pages and most prepared statements of an idle connection. Never suspends.
+  virtual void ReleaseMemory() = 0;
+
+  // Heap memory that SQLite holds for this connection.
+  virtual size_t GetMemoryBytes() const = 0;
 };
 
 // Reads no page and never suspends. Writes past `max_size_bytes` fail with SQLITE_FULL.

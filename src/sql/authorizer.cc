@@ -1,0 +1,69 @@
+#include "sql/authorizer.h"
+
+namespace wakedb {
+
+void SqlAuthorizer::AttachTo(sqlite3* handle) {
+  const auto authorize = [](void* self, int action, const char* first, const char* second,
+                            const char* schema, const char*) {
+    return static_cast<SqlAuthorizer*>(self)->AuthorizeAction(action, first, second, schema);
+  };
+  sqlite3_set_authorizer(handle, authorize, this);
+}
+
+int SqlAuthorizer::AuthorizeAction(int action, const char* first, const char* second,
+                                   const char* schema) {
+  if (is_trusted_) return SQLITE_OK;
+  const bool is_temporary = schema != nullptr && std::string_view(schema) == "temp";
+  switch (action) {
+    case SQLITE_PRAGMA:
+      return AuthorizePragma(first, second, is_temporary);
+    case SQLITE_ATTACH:
+      // VACUUM attaches an unnamed temporary database.
+      if (kind_ == StatementKind::kVacuum && first != nullptr && *first == '\0') return SQLITE_OK;
+      return DenyAction("ATTACH or VACUUM INTO");
+    case SQLITE_DETACH:
+      return DenyAction("DETACH");
+    case SQLITE_INSERT:
+      // Every way to create a temporary object inserts into the temporary schema table.
+      if (is_temporary && IsWrite(kind_)) has_created_temporary_object_ = true;
+      return SQLITE_OK;
+    default:
+      return SQLITE_OK;
+  }
+}
+
+int SqlAuthorizer::AuthorizePragma(std::string_view name, const char* argument, bool is_temporary) {
+  using enum PragmaPolicy;
+  const PragmaRule* rule = FindPragmaRule(name);
+  if (rule == nullptr) return DenyAction(fmt::format("PRAGMA {}", name));
+  if (is_temporary && rule->WritesDatabase(argument != nullptr)) {
+    return DenyAction(fmt::format("PRAGMA temp.{}", name));
+  }
+  if (rule->substitute_sql != nullptr) {
+    intercepted_pragma_ = {rule};
+    return SQLITE_IGNORE;
+  }
+  if (argument == nullptr) return SQLITE_OK;
+  switch (rule->policy) {
+    case kRead:
+    case kWrite:
+    case kStored:
+      return SQLITE_OK;
+    case kAutoVacuum:
+    case kSession:
+      intercepted_pragma_ = {rule, argument};
+      return SQLITE_IGNORE;
+    case kIgnored:
+      return SQLITE_IGNORE;
+    case kProtected:
+      break;
+  }
+  return DenyAction(fmt::format("setting PRAGMA {}", name));
+}
+
+int SqlAuthorizer::DenyAction(std::string_view description) {
+  denial_ = SqlError{"SQLITE_AUTH", fmt::format("{} is not allowed", description)};
+  return SQLITE_DENY;
+}
+
+}  // namespace wakedb

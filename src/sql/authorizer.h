@@ -1,0 +1,56 @@
+#pragma once
+
+#include <utility>
+
+#include "sql/pragmas.h"
+#include "sql/statement_kind.h"
+
+namespace wakedb {
+
+// Decides what tenant SQL may do. SQLite consults it whenever it compiles a statement, including
+// those behind pragma_* table functions, virtual tables and VACUUM.
+class SqlAuthorizer {
+ public:
+  // SQLite applies most PRAGMAs while it compiles them, even for EXPLAIN or a describe step. The
+  // authorizer compiles these as no-ops instead, and the connection acts when the statement runs.
+  struct InterceptedPragma {
+    const PragmaRule* rule = nullptr;
+    std::string value;
+  };
+
+  // This object must outlive `handle`.
+  void AttachTo(sqlite3* handle);
+
+  // `kind` is the statement that will run, or kExplain for one that is only compiled.
+  void StartStatement(StatementKind kind) {
+    kind_ = kind;
+    intercepted_pragma_.rule = nullptr;
+  }
+
+  // Runs `function`, whose SQL is not the tenant's, without checks.
+  template <typename Function>
+  SqlStatus RunTrusted(Function function) {
+    is_trusted_ = true;
+    SqlStatus status = function();
+    is_trusted_ = false;
+    return status;
+  }
+
+  const InterceptedPragma& GetInterceptedPragma() const { return intercepted_pragma_; }
+  // Returns and clears the reason for the last denial.
+  std::optional<SqlError> TakeDenial() { return std::exchange(denial_, std::nullopt); }
+  bool HasCreatedTemporaryObject() const { return has_created_temporary_object_; }
+
+ private:
+  int AuthorizeAction(int action, const char* first, const char* second, const char* schema);
+  int AuthorizePragma(std::string_view name, const char* argument, bool is_temporary);
+  int DenyAction(std::string_view description);
+
+  StatementKind kind_ = StatementKind::kEmpty;
+  bool is_trusted_ = false;
+  bool has_created_temporary_object_ = false;
+  InterceptedPragma intercepted_pragma_;
+  std::optional<SqlError> denial_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,155 @@
+#include "sql/connection.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/metrics.h"
+#include "runtime/runtime.h"
+#include "sql/sandbox.h"
+#include "sql/statement_runner.h"
+#include "sql/vfs.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kIdleStatementCacheBytes = 64 * kKiB;
+// A message can quote a value, and errors are exempt from the result size limit.
+constexpr size_t kMaxErrorMessageBytes = 1 * kKiB;
+
+prometheus::Gauge& GetConnectionGauge() {
+  static prometheus::Gauge& gauge =
+      RegisterGauge("wakedb_sql_connections", "Open SQLite connections");
+  return gauge;
+}
+
+class SqliteConnection final : public Connection {
+ public:
+  SqliteConnection(uint64_t max_size_bytes, const SqlOptions& options)
+      : state_{.governor = ResourceGovernor(options), .max_size_bytes = max_size_bytes} {
+    GetConnectionGauge().Increment();
+  }
+
+  ~SqliteConnection() override {
+    const ResourceGovernor::Activation activation(state_.governor);
+    // Makes SQLite's rollback skip all I/O. The write set is dropped with the file.
+    state_.governor.RecordFatalError({ErrorCode::kStreamExpired, "closed"});
+    state_.statements.TrimTo(0);
+    state_.handle.reset();
+    GetConnectionGauge().Decrement();
+  }
+
+  SqlStatus OpenHandle(uint32_t page_size) {
+    const ResourceGovernor::Activation activation(state_.governor);
+    ASSIGN_OR_RETURN(state_.handle, OpenVfsHandle());
+    sqlite3* const handle = state_.handle.get();
+    state_.file = &GetSnapshotFile(handle);
+    RETURN_IF_ERROR(
+        ConfigureSandbox(handle, page_size, state_.max_size_bytes, state_.governor.GetOptions()));
+    state_.authorizer.AttachTo(handle);
+    return state_.counters.AttachTo(handle);
+  }
+
+  Status ExecuteProgram(const Program& program, ExecutionContext& context) override {
+    RETURN_IF_ERROR(state_.governor.GetFatalStatus());
+    const ResourceGovernor::Activation activation(state_.governor);
+    SessionPragmas& pragmas = state_.pragmas;
+    sqlite3* const handle = state_.handle.get();
+    if (pragmas.GetValues() != context.state.pragmas) {
+      RETURN_IF_ERROR(
+          TransferPragmas([&] { return pragmas.ReplaceValues(handle, context.state.pragmas); }));
+    }
+    RETURN_IF_ERROR(RunSteps(program, context));
+    RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(handle); }));
+    context.state.pragmas = pragmas.GetValues();
+    return {};
+  }
+
+  bool IsInTransaction() const override { return state_.IsInTransaction(); }
+
+  bool IsBoundToSession() const override {
+    return IsInTransaction() || state_.authorizer.HasCreatedTemporaryObject() ||
+           state_.has_assigned_auto_vacuum;
+  }
+
+  void ReleaseMemory() override {
+    const ResourceGovernor::Activation activation(state_.governor);
+    state_.statements.TrimTo(kIdleStatementCacheBytes);
+    sqlite3_db_release_memory(state_.handle.get());
+  }
+
+  size_t GetMemoryBytes() const override { return state_.governor.GetMemoryBytes(); }
+
+ private:
+  template <typename Function>
+  Status TransferPragmas(Function transfer) {
+    const SqlStatus status = state_.authorizer.RunTrusted(transfer);
+    if (status) return {};
+    return MakeError(ErrorCode::kInternal, "cannot transfer the session's PRAGMA values: {}",
+                     status.error().message);
+  }
+
+  Status RunSteps(const Program& program, ExecutionContext& context) {
+    StatementRunner runner(state_, program, context);
+    ResultWriter writer(context.results);
+    absl::InlinedVector<StepOutcome, 32> outcomes(program.steps.size(), StepOutcome::kSkipped);
+    TimePoint start_time = state_.governor.StartTimeSlice();
+    for (size_t index = 0; index < program.steps.size(); ++index) {
+      ASSIGN_OR_RETURN(const bool is_enabled,
+                       EvaluateCondition(program.steps[index].condition, {outcomes.data(), index},
+                                         !IsInTransaction()));
+      if (!is_enabled) continue;
+      if (index > 0) state_.governor.YieldIfDue();
+      writer.VisitStepBegin(index);
+      const size_t initial_result_size = context.results.size();
+      StepSummary summary;
+      const SqlStatus status = ExplainFailure(runner.RunStep(index, summary));
+      RETURN_IF_ERROR(state_.governor.GetFatalStatus());
+      const TimePoint end_time = GetTime();
+      summary.duration = end_time - std::exchange(start_time, end_time);
+      summary.is_autocommit = !IsInTransaction();
+      outcomes[index] = status ? StepOutcome::kSucceeded : StepOutcome::kFailed;
+      if (status) {
+        writer.VisitStepEnd(summary);
+      } else {
+        const auto& [code, message] = status.error();
+        if (code == kResponseTooLargeCode) context.results.resize(initial_result_size);
+        writer.VisitStepError(code, std::string_view(message).substr(0, kMaxErrorMessageBytes));
+      }
+    }
+    return {};
+  }
+
+  // Replaces SQLite's generic message by one that names the limit or the denied action.
+  SqlStatus ExplainFailure(SqlStatus status) {
+    std::optional<SqlError> limit_error = state_.governor.TakeLimitError();
+    std::optional<SqlError> denial = state_.authorizer.TakeDenial();
+    if (status) return status;
+    if (limit_error) return std::unexpected(*std::move(limit_error));
+    if (denial) return std::unexpected(*std::move(denial));
+    auto& [code, message] = status.error();
+    if (code == "SQLITE_FULL") {
+      message += fmt::format(" (the database size limit is {} bytes)", state_.max_size_bytes);
+    } else if (code == "SQLITE_TOOBIG") {
+      const SqlOptions& options = state_.governor.GetOptions();
+      message +=
+          fmt::format(" (the limit is {} bytes for a statement and {} bytes for a value or row)",
+                      options.max_sql_bytes, options.max_value_bytes);
+    }
+    return status;
+  }
+
+  SqlConnectionState state_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> OpenConnection(uint32_t page_size, uint64_t max_size_bytes,
+                                                   const SqlOptions& options) {
+  auto connection = std::make_unique<SqliteConnection>(max_size_bytes, options);
+  if (const SqlStatus status = connection->OpenHandle(page_size); !status) {
+    return MakeError(ErrorCode::kInternal, "cannot open a SQLite connection: {}",
+                     status.error().message);
+  }
+  return connection;
+}
+
+}  // namespace wakedb

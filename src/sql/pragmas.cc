@@ -1,0 +1,139 @@
+#include "sql/pragmas.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+
+namespace wakedb {
+namespace {
+
+using enum PragmaPolicy;
+
+constexpr size_t kMaxValueBytes = 32;
+
+constexpr PragmaRule kRules[] = {
+    {"collation_list", kRead},
+    {"compile_options", kRead},
+    {"data_version", kRead},
+    {"database_list", kRead},
+    {"foreign_key_check", kRead},
+    {"foreign_key_list", kRead},
+    {"freelist_count", kRead},
+    {"function_list", kRead},
+    {"index_info", kRead},
+    {"index_list", kRead},
+    {"index_xinfo", kRead},
+    {"integrity_check", kRead},
+    {"module_list", kRead},
+    {"page_count", kRead},
+    {"pragma_list", kRead},
+    {"quick_check", kRead},
+    {"table_info", kRead},
+    {"table_list", kRead},
+    {"table_xinfo", kRead},
+    {"incremental_vacuum", kWrite},
+    {"optimize", kWrite},
+    {"application_id", kStored},
+    {"user_version", kStored},
+    {"auto_vacuum", kAutoVacuum},
+    {"automatic_index", kSession, "1"},
+    {"foreign_keys", kSession, "1"},
+    {"analysis_limit", kSession},
+    {"case_sensitive_like", kSession},
+    {"defer_foreign_keys", kSession},
+    {"ignore_check_constraints", kSession},
+    {"legacy_alter_table", kSession},
+    {"query_only", kSession},
+    {"recursive_triggers", kSession},
+    {"reverse_unordered_selects", kSession},
+    {"cache_size", kIgnored},
+    {"cache_spill", kIgnored},
+    {"cell_size_check", kIgnored},
+    {"checkpoint_fullfsync", kIgnored},
+    {"count_changes", kIgnored},
+    {"encoding", kIgnored},
+    {"full_column_names", kIgnored},
+    {"fullfsync", kIgnored},
+    {"journal_size_limit", kIgnored},
+    {"legacy_file_format", kIgnored},
+    {"locking_mode", kIgnored},
+    {"max_page_count", kIgnored},
+    {"page_size", kIgnored},
+    {"read_uncommitted", kIgnored},
+    {"short_column_names", kIgnored},
+    {"shrink_memory", kIgnored},
+    {"temp_store", kIgnored},
+    {"trusted_schema", kIgnored},
+    {"busy_timeout", kIgnored, {}, "SELECT 0 AS timeout"},
+    {"journal_mode", kIgnored, {}, "SELECT 'wal' AS journal_mode"},
+    {"mmap_size", kIgnored, {}, "SELECT 0 AS mmap_size"},
+    {"synchronous", kIgnored, {}, "SELECT 2 AS synchronous"},
+    {"wal_autocheckpoint", kIgnored, {}, "SELECT 0 AS wal_autocheckpoint"},
+    {"wal_checkpoint", kIgnored, {}, "SELECT 0 AS busy, 0 AS log, 0 AS checkpointed"},
+    {"schema_version", kProtected},
+    {"secure_delete", kProtected},
+    {"writable_schema", kProtected},
+};
+
+}  // namespace
+
+const PragmaRule* FindPragmaRule(std::string_view name) {
+  for (const PragmaRule& rule : kRules) {
+    if (std::ranges::equal(name, rule.name, {}, absl::ascii_tolower)) return &rule;
+  }
+  return nullptr;
+}
+
+SqlStatus AssignPragma(sqlite3* handle, const PragmaRule& rule, std::string_view value) {
+  if (value.size() > kMaxValueBytes) {
+    return MakeSqlError("SQLITE_ERROR", "value of PRAGMA {} exceeds {} bytes", rule.name,
+                        kMaxValueBytes);
+  }
+  const std::string escaped_value = absl::StrReplaceAll(std::string(value), {{"'", "''"}});
+  RETURN_IF_ERROR(QueryText(handle, fmt::format("PRAGMA {} = '{}'", rule.name, escaped_value)));
+  return {};
+}
+
+SqlStatus SessionPragmas::AssignValue(sqlite3* handle, const PragmaRule& rule,
+                                      std::string_view value) {
+  RETURN_IF_ERROR(AssignPragma(handle, rule, value));
+  return RecordValue(handle, rule, value);
+}
+
+SqlStatus SessionPragmas::ReplaceValues(sqlite3* handle, const Values& values) {
+  for (const auto& [name, value] : values_) {
+    const PragmaRule& rule = *FindPragmaRule(name);
+    RETURN_IF_ERROR(AssignPragma(handle, rule, rule.default_value));
+  }
+  values_.clear();
+  for (const auto& [name, value] : values) {
+    const PragmaRule* rule = FindPragmaRule(name);
+    if (rule == nullptr || rule->policy != kSession) {
+      return MakeSqlError("SQLITE_AUTH", "PRAGMA {} is not a session setting", name);
+    }
+    RETURN_IF_ERROR(AssignValue(handle, *rule, value));
+  }
+  return {};
+}
+
+SqlStatus SessionPragmas::RefreshValues(sqlite3* handle) {
+  for (const auto& [name, value] : Values(values_)) {
+    RETURN_IF_ERROR(RecordValue(handle, *FindPragmaRule(name), value));
+  }
+  return {};
+}
+
+// SQLite's value can differ from the assigned one: foreign_keys does not change in a transaction.
+// Only case_sensitive_like cannot be read.
+SqlStatus SessionPragmas::RecordValue(sqlite3* handle, const PragmaRule& rule,
+                                      std::string_view assigned_value) {
+  const auto current_value = QueryText(handle, fmt::format("PRAGMA {}", rule.name));
+  const std::string_view value = current_value && *current_value ? **current_value : assigned_value;
+  std::erase_if(values_, [&](const auto& entry) { return entry.first == rule.name; });
+  if (value != rule.default_value) values_.emplace_back(rule.name, value);
+  if (!current_value) return std::unexpected(current_value.error());
+  return {};
+}
+
+}  // namespace wakedb

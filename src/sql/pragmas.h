@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/sqlite_api.h"
+
+namespace wakedb {
+
+enum class PragmaPolicy : uint8_t {
+  kRead,        // Only reads, with or without an argument.
+  kWrite,       // Writes, with or without an argument.
+  kStored,      // A value in the database header.
+  kAutoVacuum,  // Like kStored, but an assignment also changes the connection's next VACUUM.
+  kSession,     // A connection setting that PortableState carries.
+  kIgnored,     // An assignment succeeds without effect.
+  kProtected,   // An assignment is an error.
+};
+
+struct PragmaRule {
+  bool WritesDatabase(bool has_argument) const {
+    return policy == PragmaPolicy::kWrite ||
+           (has_argument &&
+            (policy == PragmaPolicy::kStored || policy == PragmaPolicy::kAutoVacuum));
+  }
+
+  std::string_view name;
+  PragmaPolicy policy;
+  // For kSession.
+  std::string_view default_value = "0";
+  // For kIgnored: if not null, the query that runs instead of the PRAGMA.
+  const char* substitute_sql = nullptr;
+};
+
+// Looks `name` up in the allowlist, ignoring case. Returns null if it is not listed.
+const PragmaRule* FindPragmaRule(std::string_view name);
+
+SqlStatus AssignPragma(sqlite3* handle, const PragmaRule& rule, std::string_view value);
+
+// The kSession PRAGMAs of one connection that differ from their defaults. The functions run SQL
+// that the caller must exempt from the authorizer.
+class SessionPragmas {
+ public:
+  using Values = std::vector<std::pair<std::string, std::string>>;
+
+  const Values& GetValues() const { return values_; }
+
+  SqlStatus AssignValue(sqlite3* handle, const PragmaRule& rule, std::string_view value);
+  SqlStatus ReplaceValues(sqlite3* handle, const Values& values);
+  // Reads the values again: SQLite resets defer_foreign_keys when a transaction ends.
+  SqlStatus RefreshValues(sqlite3* handle);
+
+ private:
+  SqlStatus RecordValue(sqlite3* handle, const PragmaRule& rule, std::string_view assigned_value);
+
+  Values values_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "sql/connection.h"
+#include "sql/sqlite_api.h"
+
+namespace wakedb {
+
+// Enforces one connection's limits on memory, stack, temporary storage and time, and keeps the
+// errors that SQLite's result codes cannot carry.
+//
+// SQLite's allocator and xOpen have no connection argument, so they use the thread's current
+// governor. Every SQLite call on the connection needs an Activation, and every suspension inside
+// one goes through RunSuspending(). No governor is therefore current when fibers switch.
+class ResourceGovernor {
+ public:
+  class Activation {
+   public:
+    explicit Activation(ResourceGovernor& governor);
+    Activation(const Activation&) = delete;
+    ~Activation() { current_ = previous_; }
+
+   private:
+    ResourceGovernor* previous_;
+  };
+
+  explicit ResourceGovernor(const SqlOptions& options) : options_(options) {}
+
+  static ResourceGovernor* GetCurrent() { return current_; }
+  // For SQLITE_CONFIG_MALLOC. It charges the current governor, if there is one.
+  static sqlite3_mem_methods GetAllocator();
+
+  template <typename Function>
+  static auto RunSuspending(Function function) {
+    struct Restorer {
+      ~Restorer() { current_ = governor; }
+      ResourceGovernor* governor;
+    } const restorer{std::exchange(current_, nullptr)};
+    return function();
+  }
+
+  const SqlOptions& GetOptions() const { return options_; }
+
+  // These return false, and change nothing, if a positive `delta_bytes` would exceed a limit.
+  bool ChargeMemory(int64_t delta_bytes);
+  bool ChargeTemporaryStorage(int64_t delta_bytes);
+  size_t GetMemoryBytes() const { return memory_bytes_; }
+  void SetDatabaseSize(uint64_t size_bytes) { database_bytes_ = size_bytes; }
+
+  // Starts the time slice after which the fiber yields, and returns the current time.
+  TimePoint StartTimeSlice();
+  // Yields if the time slice has ended. Call it after at most about 10 us of work.
+  void YieldIfDue();
+  // Returns false if `deadline`, which is `timeout` after the statement's start, has passed.
+  bool CheckDeadline(TimePoint deadline, Duration timeout);
+
+  // Returns and clears the description of the limit that was last exceeded.
+  std::optional<SqlError> TakeLimitError() { return std::exchange(limit_error_, std::nullopt); }
+
+  // Keeps the first error that makes the connection unusable. Returns SQLITE_IOERR.
+  int RecordFatalError(Error error);
+  const Status& GetFatalStatus() const { return fatal_status_; }
+
+ private:
+  static inline thread_local constinit ResourceGovernor* current_ = nullptr;
+
+  const SqlOptions options_;
+  uintptr_t stack_base_ = 0;
+  int64_t memory_bytes_ = 0;
+  uint64_t temporary_bytes_ = 0;
+  uint64_t database_bytes_ = 0;
+  // Empty until the first program runs, so that opening a connection never suspends.
+  std::optional<TimePoint> slice_start_;
+  TimePoint last_check_time_;
+  // Consecutive calls of YieldIfDue() that read the same time.
+  uint32_t same_time_count_ = 0;
+  std::optional<SqlError> limit_error_;
+  Status fatal_status_;
+};
+
+}  // namespace wakedb

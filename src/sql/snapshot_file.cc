@@ -1,0 +1,138 @@
+#include "sql/snapshot_file.h"
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+
+namespace wakedb {
+namespace {
+
+// Offsets in the database header.
+constexpr size_t kJournalFormatOffset = 18;
+constexpr size_t kFileVersionOffset = 24;
+
+constexpr char kRollbackJournalFormat = 1;
+constexpr char kWalFormat = 2;
+
+}  // namespace
+
+void SnapshotFile::PinForRead(bool may_write) {
+  snapshot_ = ResourceGovernor::RunSuspending([&] { return context_->host.BeginRead(may_write); });
+}
+
+Status SnapshotFile::PinForWrite() {
+  RETURN_IF_ERROR(AcquireWriteSet());
+  snapshot_ = write_set_->GetBase();
+  return {};
+}
+
+Status SnapshotFile::AcquireWriteSet() {
+  ASSIGN_OR_RETURN(write_set_,
+                   ResourceGovernor::RunSuspending([&] { return context_->host.BeginWrite(); }));
+  return {};
+}
+
+Status SnapshotFile::FinishTransaction() {
+  return ResourceGovernor::RunSuspending([&] {
+    Status status = governor_.GetFatalStatus();
+    if (status && write_state_ == WriteState::kCommitted) {
+      page_cache_lsn_ = schema_lsn_ = GetLsn() + 1;
+      status = context_->host.CommitWrite(*write_set_);
+    } else if (write_state_ != WriteState::kUnchanged) {
+      page_cache_lsn_ = schema_lsn_ = std::nullopt;
+    }
+    write_state_ = WriteState::kUnchanged;
+    write_set_.reset();
+    snapshot_.reset();
+    return status;
+  });
+}
+
+int SnapshotFile::AcquireLock(int level) {
+  if (level == SQLITE_LOCK_SHARED) {
+    // Only the configuration of a new connection may see the empty file.
+    return IsPinned() || context_ == nullptr ? SQLITE_OK : SQLITE_IOERR_RDLOCK;
+  }
+  // SQLite takes RESERVED before EXCLUSIVE, and COMMIT takes only the latter.
+  if (level == SQLITE_LOCK_RESERVED && !is_writable_) return SQLITE_READONLY;
+  if (write_set_) return SQLITE_OK;
+  if (const Status status = AcquireWriteSet(); !status) {
+    return governor_.RecordFatalError(status.error());
+  }
+  if (write_set_->GetBase()->GetCommit().lsn == GetLsn()) return SQLITE_OK;
+  write_set_.reset();
+  return SQLITE_BUSY_SNAPSHOT;
+}
+
+void SnapshotFile::MarkCommitted() {
+  if (write_state_ == WriteState::kUncommitted) write_state_ = WriteState::kCommitted;
+}
+
+uint64_t SnapshotFile::GetSizeBytes() const {
+  if (!IsPinned()) return 0;
+  const uint64_t page_count =
+      write_set_ ? write_set_->GetPageCount() : snapshot_->GetCommit().page_count;
+  return page_count * snapshot_->GetPageSize();
+}
+
+// SQLite starts each transaction with this read, and drops its page cache if the bytes differ from
+// those it last saw in page 1. The LSN decides the answer, so no stored value can keep a stale
+// cache. The random bytes are only compared, never stored.
+void SnapshotFile::ReadFileVersion(std::span<char> buffer) {
+  if (std::exchange(page_cache_lsn_, GetLsn()) != GetLsn()) {
+    file_version_ = std::bit_cast<decltype(file_version_)>(GenerateUniqueId());
+  }
+  std::ranges::copy(file_version_, buffer.begin());
+}
+
+Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
+  return ResourceGovernor::RunSuspending([&] {
+    return write_set_ ? write_set_->ReadPage(page_number, context_->read_context)
+                      : snapshot_->ReadPage(page_number, context_->read_context);
+  });
+}
+
+int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
+  if (IsPinned() && offset == kFileVersionOffset && buffer.size() == file_version_.size()) {
+    ReadFileVersion(buffer);
+    return SQLITE_OK;
+  }
+  if (offset >= GetSizeBytes()) {
+    std::ranges::fill(buffer, 0);
+    return SQLITE_IOERR_SHORT_READ;
+  }
+  const uint32_t page_size = snapshot_->GetPageSize();
+  if (offset % page_size + buffer.size() > page_size) return SQLITE_CORRUPT;
+  const Result<PageRef> page = LoadPage(offset / page_size + 1);
+  if (!page) return governor_.RecordFatalError(page.error());
+  std::copy_n(page->get() + offset % page_size, buffer.size(), buffer.data());
+  if (offset == 0 && buffer.size() == page_size) {
+    std::copy_n(&buffer[kFileVersionOffset], file_version_.size(), file_version_.data());
+    // An imported file can be marked as WAL, which this VFS does not have.
+    std::ranges::replace(buffer.subspan(kJournalFormatOffset, 2), kWalFormat,
+                         kRollbackJournalFormat);
+  }
+  return SQLITE_OK;
+}
+
+int SnapshotFile::WriteAt(uint64_t offset, std::string_view bytes) {
+  if (!write_set_) return SQLITE_IOERR_WRITE;
+  const uint32_t page_size = snapshot_->GetPageSize();
+  if (bytes.size() != page_size || offset % page_size != 0) return SQLITE_CORRUPT;
+  if (offset == 0) bytes.copy(file_version_.data(), file_version_.size(), kFileVersionOffset);
+  write_state_ = WriteState::kUncommitted;
+  const Status status = ResourceGovernor::RunSuspending(
+      [&] { return write_set_->WritePage(offset / page_size + 1, bytes); });
+  return status ? SQLITE_OK : governor_.RecordFatalError(status.error());
+}
+
+int SnapshotFile::TruncateTo(uint64_t size_bytes) {
+  if (!write_set_) return SQLITE_IOERR_TRUNCATE;
+  if (size_bytes < GetSizeBytes()) {
+    write_state_ = WriteState::kUncommitted;
+    write_set_->TruncatePages(size_bytes / snapshot_->GetPageSize());
+  }
+  return SQLITE_OK;
+}
+
+}  // namespace wakedb

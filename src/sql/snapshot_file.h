@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+
+#include "sql/resource_governor.h"
+#include "sql/vfs_file.h"
+
+namespace wakedb {
+
+// The main database file: a pinned snapshot, and in a write transaction the write set over it.
+// The connection pins and releases them around SQLite's own locking, so that checking the schema,
+// preparing and running a statement see one snapshot. Until the first pin the file is empty.
+class SnapshotFile final : public VfsFile {
+ public:
+  explicit SnapshotFile(ResourceGovernor& governor) : governor_(governor) {}
+
+  // `context` must stay valid while the program runs.
+  void SetContext(ExecutionContext& context) { context_ = &context; }
+  // Whether the running statement may write.
+  void SetWritable(bool is_writable) { is_writable_ = is_writable; }
+
+  bool IsPinned() const { return snapshot_ != nullptr; }
+  void PinForRead(bool may_write);
+  Status PinForWrite();
+  // Hands the write set to the host if SQLite committed changes, and drops the pins.
+  Status FinishTransaction();
+
+  // Whether SQLite may hold the schema of another snapshot than the pinned one.
+  bool NeedsSchemaCheck() const { return schema_lsn_ != GetLsn(); }
+  void MarkSchemaChecked() { schema_lsn_ = GetLsn(); }
+
+  int ReadAt(uint64_t offset, std::span<char> buffer) override;
+  int WriteAt(uint64_t offset, std::string_view bytes) override;
+  int TruncateTo(uint64_t size_bytes) override;
+  uint64_t GetSizeBytes() const override;
+  int AcquireLock(int level) override;
+  void MarkCommitted() override;
+
+ private:
+  enum class WriteState : uint8_t { kUnchanged, kUncommitted, kCommitted };
+
+  Lsn GetLsn() const { return snapshot_->GetCommit().lsn; }
+  Status AcquireWriteSet();
+  void ReadFileVersion(std::span<char> buffer);
+  // Every page that SQLite reads comes through here: the only call that waits for the store.
+  Result<PageRef> LoadPage(PageNumber page_number);
+
+  ResourceGovernor& governor_;
+  ExecutionContext* context_ = nullptr;
+  bool is_writable_ = false;
+  SnapshotRef snapshot_;
+  std::shared_ptr<WriteSet> write_set_;
+  WriteState write_state_ = WriteState::kUnchanged;
+
+  // The states that SQLite's page cache and parsed schema belong to.
+  std::optional<Lsn> page_cache_lsn_;
+  std::optional<Lsn> schema_lsn_;
+  // The file version in the image of page 1 that SQLite last read or wrote.
+  std::array<char, 16> file_version_{};
+};
+
+}  // namespace wakedb

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+
+#include "sql/sqlite_api.h"
+
+namespace wakedb {
+
+// One connection's prepared statements by SQL text, evicted in least recently used order.
+class StatementCache {
+ public:
+  // Returns null on a miss. The statement stays valid until the next TrimTo().
+  sqlite3_stmt* FindStatement(std::string_view sql);
+  // `sql` must not be in the cache.
+  void AddStatement(std::string_view sql, StatementHandle statement);
+  void TrimTo(size_t max_bytes);
+
+ private:
+  struct Entry {
+    std::string sql;
+    StatementHandle statement;
+    size_t size_bytes = 0;
+  };
+
+  // Most recently used first.
+  std::list<Entry> entries_;
+  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_sql_;
+  size_t size_bytes_ = 0;
+};
+
+}  // namespace wakedb

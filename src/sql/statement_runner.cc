@@ -1,0 +1,266 @@
+#include "sql/statement_runner.h"
+
+#include "runtime/runtime.h"
+#include "sql/statement_values.h"
+
+namespace wakedb {
+namespace {
+
+constexpr int kInstructionsPerProgressCheck = 500;
+constexpr size_t kMaxStatementCacheBytes = 512 * kKiB;
+constexpr size_t kResultChunkBytes = 64 * kKiB;
+
+// PRAGMA and EXPLAIN compute their results when they are compiled, and DDL rarely repeats.
+bool IsCacheable(StatementKind kind) {
+  return kind == StatementKind::kQuery || IsRowChange(kind) || IsBegin(kind) ||
+         kind == StatementKind::kEndTransaction;
+}
+
+}  // namespace
+
+StatementRunner::StatementRunner(SqlConnectionState& connection, const Program& program,
+                                 ExecutionContext& context)
+    : connection_(connection),
+      handle_(connection.handle.get()),
+      governor_(connection.governor),
+      file_(*connection.file),
+      program_(program),
+      context_(context),
+      writer_(context.results),
+      lookahead_(program) {
+  if (connection.IsInTransaction()) is_stateless_read_ = false;
+  file_.SetContext(context);
+  const auto check_progress = [](void* self) -> int {
+    return static_cast<StatementRunner*>(self)->ShouldInterrupt();
+  };
+  sqlite3_progress_handler(handle_, kInstructionsPerProgressCheck, check_progress, this);
+}
+
+StatementRunner::~StatementRunner() { sqlite3_progress_handler(handle_, 0, nullptr, nullptr); }
+
+SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
+  step_index_ = step_index;
+  sql_offset_ = 0;
+  const Step& step = GetStep();
+  if (context_.result_sink != nullptr) RETURN_IF_ERROR(DrainResults());
+  if (step.kind == Step::Kind::kGetAutocommit) return {};
+  // SQLite would ignore the text after it, such as a WHERE clause.
+  if (step.sql.contains('\0')) return MakeSqlError("SQLITE_ERROR", "SQL contains a NUL character");
+  StatementKind kind = ClassifyStatement(step.sql);
+  if (step.kind != Step::Kind::kSequence) return RunNextStatement(kind, summary);
+  for (; kind != StatementKind::kEmpty; kind = ClassifyStatement(GetRemainingSql())) {
+    RETURN_IF_ERROR(RunNextStatement(kind, summary));
+    governor_.YieldIfDue();
+  }
+  return {};
+}
+
+SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& summary) {
+  SqlStatus status = PrepareAndRun(kind, summary);
+  connection_.statements.TrimTo(kMaxStatementCacheBytes);
+  if (!connection_.IsInTransaction()) {
+    connection_.is_transaction_read_only = false;
+    // A failed statement can commit too: INSERT OR FAIL keeps its earlier rows.
+    RETURN_IF_ERROR(CheckFatalError(file_.FinishTransaction()));
+  } else if (status && kind == StatementKind::kBeginReadOnly) {
+    connection_.is_transaction_read_only = true;
+  }
+  return status;
+}
+
+SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summary) {
+  const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
+  RETURN_IF_ERROR(EnterStatement(is_describe ? StatementKind::kExplain : kind));
+  StatementHandle owner;
+  ASSIGN_OR_RETURN(sqlite3_stmt* const statement, PrepareNextStatement(kind, owner));
+  if (is_describe) return WriteDescription(statement, kind);
+  SqlStatus status = ExecuteStatement(statement, kind, summary);
+  sqlite3_clear_bindings(statement);
+  return status;
+}
+
+SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
+  if (IsWrite(kind) && IsReadOnly()) {
+    return MakeSqlError(
+        "SQLITE_READONLY", "cannot write {}",
+        context_.is_read_only ? "with read-only access" : "in a READONLY transaction");
+  }
+  if (NeedsSnapshot(kind) && !file_.IsPinned()) RETURN_IF_ERROR(CheckFatalError(PinSnapshot(kind)));
+  file_.SetWritable(IsWrite(kind));
+  governor_.SetDatabaseSize(file_.GetSizeBytes());
+  connection_.authorizer.StartStatement(kind);
+  connection_.counters.StartStatement(context_.state);
+
+  const SqlOptions& options = governor_.GetOptions();
+  const bool is_read = NeedsSnapshot(kind) && !IsWrite(kind);
+  timeout_ = is_read ? options.read_statement_timeout : options.write_statement_timeout;
+  context_.read_context.deadline = GetTime() + timeout_;
+  return NeedsSnapshot(kind) && file_.NeedsSchemaCheck() ? CheckSchema() : SqlStatus();
+}
+
+Status StatementRunner::PinSnapshot(StatementKind kind) {
+  if (IsWrite(kind)) return file_.PinForWrite();
+  bool may_write = connection_.IsInTransaction() && !IsReadOnly();
+  if (may_write) {
+    if (lookahead_.FindsWrite(step_index_, sql_offset_)) return file_.PinForWrite();
+    if (!is_stateless_read_) is_stateless_read_ = IsStatelessRead(program_);
+    may_write = !*is_stateless_read_;
+  }
+  file_.PinForRead(may_write);
+  return {};
+}
+
+// SQLite compiles against its cached schema and validates it only when a statement runs. Running
+// this one first keeps compile errors, descriptions and PRAGMA results from being stale.
+SqlStatus StatementRunner::CheckSchema() {
+  constexpr const char* kSql = "SELECT 1 FROM main.sqlite_master WHERE 0";
+  sqlite3_stmt* statement = connection_.statements.FindStatement(kSql);
+  if (statement == nullptr) {
+    ASSIGN_OR_RETURN(StatementHandle owner, CompileSql(kSql));
+    statement = owner.get();
+    connection_.statements.AddStatement(kSql, std::move(owner));
+  }
+  sqlite3_step(statement);
+  if (sqlite3_reset(statement) != SQLITE_OK) return GetLastSqlError(handle_);
+  file_.MarkSchemaChecked();
+  return {};
+}
+
+SqlResult<StatementHandle> StatementRunner::CompileSql(const char* sql, const char** tail) {
+  sqlite3_stmt* statement = nullptr;
+  if (sqlite3_prepare_v3(handle_, sql, -1, SQLITE_PREPARE_PERSISTENT, &statement, tail) !=
+      SQLITE_OK) {
+    return GetLastSqlError(handle_);
+  }
+  if (statement == nullptr) return MakeSqlError("SQL_NO_STATEMENT", "SQL contains no statement");
+  return StatementHandle(statement);
+}
+
+SqlResult<sqlite3_stmt*> StatementRunner::PrepareNextStatement(StatementKind kind,
+                                                               StatementHandle& owner) {
+  const Step& step = GetStep();
+  // A cached statement notices a schema change only when it runs, so kDescribe compiles a new one.
+  const bool is_cacheable = step.kind == Step::Kind::kExecute && IsCacheable(kind);
+  if (is_cacheable) {
+    if (sqlite3_stmt* cached = connection_.statements.FindStatement(step.sql)) return cached;
+  }
+  const char* tail = nullptr;
+  ASSIGN_OR_RETURN(owner, CompileSql(step.sql.c_str() + sql_offset_, &tail));
+  sql_offset_ = tail - step.sql.c_str();
+  if (step.kind != Step::Kind::kSequence &&
+      ClassifyStatement(GetRemainingSql()) != StatementKind::kEmpty) {
+    return MakeSqlError("SQL_MANY_STATEMENTS", "SQL contains more than one statement");
+  }
+  const PragmaRule* rule = connection_.authorizer.GetInterceptedPragma().rule;
+  if (rule != nullptr && rule->substitute_sql != nullptr) {
+    ASSIGN_OR_RETURN(owner, CompileSql(rule->substitute_sql));
+  }
+  sqlite3_stmt* const statement = owner.get();
+  if (is_cacheable) connection_.statements.AddStatement(step.sql, std::move(owner));
+  return statement;
+}
+
+SqlStatus StatementRunner::WriteDescription(sqlite3_stmt* statement, StatementKind kind) {
+  RETURN_IF_ERROR(WriteColumns(statement, writer_));
+  StatementDescription description = DescribeStatement(statement);
+  if (IsWrite(kind)) description.is_read_only = false;
+  writer_.VisitDescription(description);
+  return DrainResults();
+}
+
+SqlStatus StatementRunner::ApplyInterceptedPragma() {
+  const SqlAuthorizer::InterceptedPragma& pragma = connection_.authorizer.GetInterceptedPragma();
+  if (pragma.rule == nullptr || pragma.rule->policy == PragmaPolicy::kIgnored) return {};
+  return connection_.authorizer.RunTrusted([&] {
+    if (pragma.rule->policy == PragmaPolicy::kSession) {
+      return connection_.pragmas.AssignValue(handle_, *pragma.rule, pragma.value);
+    }
+    connection_.has_assigned_auto_vacuum = true;
+    return AssignPragma(handle_, *pragma.rule, pragma.value);
+  });
+}
+
+SqlStatus StatementRunner::ExecuteStatement(sqlite3_stmt* statement, StatementKind kind,
+                                            StepSummary& summary) {
+  if (GetStep().kind == Step::Kind::kExecute) RETURN_IF_ERROR(BindArguments(statement, GetStep()));
+  RETURN_IF_ERROR(ApplyInterceptedPragma());
+
+  running_statement_ = statement;
+  const SqlResult<uint64_t> row_count = StepToCompletion(statement);
+  if (!row_count && sqlite3_data_count(statement) > 0) {
+    // Resetting a statement between its RETURNING rows would commit it.
+    sqlite3_interrupt(handle_);
+    sqlite3_step(statement);
+  }
+  sqlite3_reset(statement);
+  running_statement_ = nullptr;
+
+  summary.rows_written += connection_.counters.FinishStatement(IsRowChange(kind));
+  const uint32_t scan_step_count =
+      sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_FULLSCAN_STEP, /*resetFlg=*/1);
+  if (!row_count) return std::unexpected(row_count.error());
+  summary.affected_row_count = IsRowChange(kind) ? context_.state.change_count : 0;
+  if (kind == StatementKind::kInsert) summary.last_insert_rowid = context_.state.last_insert_rowid;
+  // A lower bound: SQLite counts only the steps between the rows of full scans.
+  const uint64_t matched_row_count =
+      kind == StatementKind::kUpdateOrDelete ? summary.affected_row_count : *row_count;
+  summary.rows_read += std::max(matched_row_count, scan_step_count + uint64_t{scan_step_count > 0});
+  return {};
+}
+
+SqlResult<uint64_t> StatementRunner::StepToCompletion(sqlite3_stmt* statement) {
+  const bool writes_columns = GetStep().kind == Step::Kind::kExecute;
+  const bool writes_rows = writes_columns && GetStep().returns_rows;
+  for (uint64_t row_count = 0;; ++row_count) {
+    const int code = sqlite3_step(statement);
+    if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(handle_);
+    // Some statements, such as PRAGMA integrity_check, turn an I/O error into rows.
+    RETURN_IF_ERROR(CheckFatalError(governor_.GetFatalStatus()));
+    // The first step compiles the statement again after a schema change.
+    if (row_count == 0 && writes_columns) RETURN_IF_ERROR(WriteColumns(statement, writer_));
+    if (code == SQLITE_DONE) {
+      // A statement that has taken effect must not fail on the result size limit.
+      const bool is_query =
+          sqlite3_stmt_readonly(statement) != 0 && sqlite3_column_count(statement) > 0;
+      if (is_query) RETURN_IF_ERROR(DrainResults());
+      return row_count;
+    }
+    if (writes_rows) RETURN_IF_ERROR(WriteCurrentRow(statement, writer_));
+    RETURN_IF_ERROR(DrainResults());
+  }
+}
+
+SqlStatus StatementRunner::DrainResults() {
+  std::string& results = context_.results;
+  if (context_.result_sink == nullptr) {
+    const size_t max_bytes = governor_.GetOptions().max_result_bytes;
+    if (results.size() <= max_bytes) return {};
+    return MakeSqlError(kResponseTooLargeCode,
+                        "results exceed the limit of {} bytes: select fewer rows or use a cursor",
+                        max_bytes);
+  }
+  if (results.size() < kResultChunkBytes) return {};
+  const TimePoint start_time = GetTime();
+  const Status status =
+      ResourceGovernor::RunSuspending([&] { return (*context_.result_sink)(results); });
+  results.clear();
+  // Waiting for the client is not run time.
+  context_.read_context.deadline += GetTime() - start_time;
+  return CheckFatalError(status);
+}
+
+bool StatementRunner::ShouldInterrupt() {
+  governor_.YieldIfDue();
+  // SQLite also calls the progress handler after a statement has halted. An interrupt would then
+  // report a failure for a statement that took effect.
+  if (running_statement_ != nullptr && sqlite3_stmt_busy(running_statement_) == 0) return false;
+  return !governor_.CheckDeadline(context_.read_context.deadline, timeout_);
+}
+
+SqlStatus StatementRunner::CheckFatalError(const Status& status) {
+  if (status) return {};
+  governor_.RecordFatalError(status.error());
+  return MakeSqlError("SQLITE_IOERR", "{}", status.error().message);
+}
+
+}  // namespace wakedb

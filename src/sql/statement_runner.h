@@ -1,0 +1,68 @@
+#pragma once
+
+#include "sql/connection_state.h"
+#include "sql/program_analysis.h"
+#include "sql/result_writer.h"
+
+namespace wakedb {
+
+inline constexpr std::string_view kResponseTooLargeCode = "RESPONSE_TOO_LARGE";
+
+// Runs the statements of one program, each inside the right snapshot or write transaction, and
+// writes their columns, rows and descriptions. The connection's governor must be active.
+class StatementRunner {
+ public:
+  StatementRunner(SqlConnectionState& connection, const Program& program,
+                  ExecutionContext& context);
+  StatementRunner(const StatementRunner&) = delete;
+  ~StatementRunner();
+
+  // Sets the row counts of `summary`. The caller checks the governor for a fatal error.
+  SqlStatus RunStep(size_t step_index, StepSummary& summary);
+
+ private:
+  const Step& GetStep() const { return program_.steps[step_index_]; }
+  std::string_view GetRemainingSql() const {
+    return std::string_view(GetStep().sql).substr(sql_offset_);
+  }
+  bool IsReadOnly() const { return context_.is_read_only || connection_.is_transaction_read_only; }
+
+  SqlStatus RunNextStatement(StatementKind kind, StepSummary& summary);
+  SqlStatus PrepareAndRun(StatementKind kind, StepSummary& summary);
+  SqlStatus EnterStatement(StatementKind kind);
+  Status PinSnapshot(StatementKind kind);
+  SqlStatus CheckSchema();
+
+  // Advances past the statement, which is owned by the cache or else by `owner`.
+  SqlResult<sqlite3_stmt*> PrepareNextStatement(StatementKind kind, StatementHandle& owner);
+  SqlResult<StatementHandle> CompileSql(const char* sql, const char** tail = nullptr);
+
+  SqlStatus WriteDescription(sqlite3_stmt* statement, StatementKind kind);
+  SqlStatus ApplyInterceptedPragma();
+  SqlStatus ExecuteStatement(sqlite3_stmt* statement, StatementKind kind, StepSummary& summary);
+  // Returns the number of rows.
+  SqlResult<uint64_t> StepToCompletion(sqlite3_stmt* statement);
+  // Streams the buffered results, or enforces their size limit.
+  SqlStatus DrainResults();
+
+  bool ShouldInterrupt();
+  SqlStatus CheckFatalError(const Status& status);
+
+  SqlConnectionState& connection_;
+  sqlite3* const handle_;
+  ResourceGovernor& governor_;
+  SnapshotFile& file_;
+  const Program& program_;
+  ExecutionContext& context_;
+  ResultWriter writer_;
+  WriteLookahead lookahead_;
+  // Computed when a transaction first needs it.
+  std::optional<bool> is_stateless_read_;
+
+  size_t step_index_ = 0;
+  size_t sql_offset_ = 0;
+  Duration timeout_{};
+  sqlite3_stmt* running_statement_ = nullptr;
+};
+
+}  // namespace wakedb
