@@ -1,6 +1,7 @@
 #pragma once
 
-// Converts between SQLite database files and layers, streaming in bounded memory.
+// Converts between SQLite database files and layers, streaming in bounded memory. A node passes
+// its StorageEngine's `node_limits`, which bound the memory of all its transfers together.
 
 #include "storage/storage_engine.h"
 
@@ -11,10 +12,12 @@ namespace wakedb {
 // failure, the uploaded layers are deleted.
 Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId database_id,
                                           const ByteSource& source, uint64_t max_size_bytes,
-                                          const StorageOptions& options);
+                                          const StorageOptions& options,
+                                          TransferLimits* node_limits = nullptr);
 
 // Writes snapshot.GetSizeBytes() bytes, read from the store and from no cache. It verifies every
 // checksum, and that of the whole database before it writes the last bytes.
-Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink);
+Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink,
+                          TransferLimits* node_limits = nullptr);
 
 }  // namespace wakedb

@@ -16,7 +16,7 @@ struct PageCommit {
   std::vector<PageRef> images;
 };
 
-// Replaces `inputs` by `outputs` without changing any page.
+// Replaces `inputs` by `outputs` without changing any page. Either list may be empty.
 struct Compaction {
   std::vector<LayerId> inputs;
   std::vector<LayerInfo> outputs;
@@ -42,6 +42,11 @@ class PageStore {
   // Returns the visible records after `lsn`, stopping once they exceed `max_bytes`, or nothing if
   // `lsn` is before the base.
   virtual std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) = 0;
+
+  // Returns the cached pages that queries read or wrote through this page store, in ascending
+  // order. Pages that only prefetches, FindCachedPage(), flushes or compactions read are not
+  // included.
+  virtual std::vector<PageNumber> ListWorkingSet() = 0;
 
   // Starts a transaction on the head snapshot. The caller allows one at a time.
   virtual std::unique_ptr<WriteSet> CreateWriteSet() = 0;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "storage/page_store.h"
+#include "storage/transfer_limits.h"
 
 namespace wakedb {
 
@@ -15,6 +16,10 @@ struct StorageOptions {
   size_t block_bytes = 64 * kKiB;
   // Uncompressed size of the page range that one base layer covers.
   size_t base_layer_bytes = 64 * kMiB;
+  // Reads adjacent blocks of a layer with one GET.
+  bool merge_adjacent_blocks = true;
+  // Prefetches a growing window after sequential cache misses.
+  bool read_ahead = true;
 };
 
 // One node's caches, shared by its open databases. It outlives them. Thread-safe.
@@ -27,6 +32,9 @@ class StorageEngine {
                                                    StoredSnapshot base) = 0;
 
   virtual void DropCachedData(DatabaseId database_id) = 0;
+
+  // For ImportDatabaseFile() and ExportDatabaseFile().
+  virtual TransferLimits& GetTransferLimits() = 0;
 };
 
 std::unique_ptr<StorageEngine> CreateStorageEngine(const StorageOptions& options);

@@ -30,9 +30,19 @@ struct LayerInfo {
   PageNumber first_page = 0;
   PageNumber last_page = 0;
   uint64_t size_bytes = 0;
+  uint32_t page_count = 0;
+  // The index is the last bytes of the object.
+  uint32_t index_size_bytes = 0;
+  // A copy of the index, or empty. It saves a round trip.
+  std::string inline_index;
+
+  uint64_t GetPageSpan() const { return uint64_t{last_page} - first_page + 1; }
+  // Whether it holds every page from first_page to last_page.
+  bool IsDense() const { return page_count == GetPageSpan(); }
 
   bool operator==(const LayerInfo&) const = default;
-  WAKEDB_FIELDS(id, lsn, first_page, last_page, size_bytes)
+  WAKEDB_FIELDS(id, lsn, first_page, last_page, size_bytes, page_count, index_size_bytes,
+                inline_index)
 };
 
 // A whole database at one commit, made of layers alone.

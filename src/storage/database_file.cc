@@ -1,0 +1,225 @@
+#include "storage/database_file.h"
+
+#include <bit>
+#include <boost/endian/conversion.hpp>
+
+#include "storage/compaction_policy.h"
+#include "storage/layer_set.h"
+#include "storage/layer_writer.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kPermitTimeout = 60s;
+constexpr size_t kExportIndexCacheBytes = 8 * kMiB;
+
+// SQLite's database header.
+constexpr size_t kHeaderBytes = 100;
+constexpr std::string_view kMagic("SQLite format 3\0", 16);
+constexpr size_t kPageSizeOffset = 16;
+constexpr size_t kWriteVersionOffset = 18;
+constexpr size_t kReadVersionOffset = 19;
+constexpr size_t kReservedBytesOffset = 20;
+constexpr size_t kPayloadFractionsOffset = 21;
+constexpr size_t kChangeCounterOffset = 24;
+constexpr size_t kPageCountOffset = 28;
+constexpr size_t kVersionValidForOffset = 92;
+constexpr std::string_view kPayloadFractions = "\x40\x20\x20";
+constexpr uint8_t kRollbackJournalVersion = 1;
+constexpr uint8_t kWalVersion = 2;
+constexpr uint32_t kMinUsableBytes = 480;
+constexpr uint64_t kMaxPageCount = 0xfffffffe;
+
+struct FileHeader {
+  uint32_t page_size = 0;
+  // 0 in a legacy header, where the file size decides.
+  PageNumber page_count = 0;
+};
+
+Result<FileHeader> ParseHeader(std::string_view bytes) {
+  const auto make_error = [](std::string_view cause) {
+    return MakeError(ErrorCode::kInvalidArgument, "the file is {}", cause);
+  };
+  if (bytes.empty()) return make_error("empty, not a SQLite database");
+  if (!bytes.starts_with(kMagic)) {
+    return make_error("not a SQLite database: it does not start with \"SQLite format 3\"");
+  }
+  if (bytes.size() < kHeaderBytes) return make_error("truncated inside the SQLite header");
+
+  const auto* data = reinterpret_cast<const unsigned char*>(bytes.data());
+  const auto load_field = [&](size_t offset) { return boost::endian::load_big_u32(data + offset); };
+  uint32_t page_size = boost::endian::load_big_u16(data + kPageSizeOffset);
+  if (page_size == 1) page_size = 65536;
+  if (page_size < 512 || !std::has_single_bit(page_size)) {
+    return make_error(fmt::format("not a SQLite database: invalid page size {}", page_size));
+  }
+  if (const int version = std::max(data[kWriteVersionOffset], data[kReadVersionOffset]);
+      version > kWalVersion) {
+    return make_error(fmt::format("in unsupported SQLite file format version {}", version));
+  }
+  if (page_size - data[kReservedBytesOffset] < kMinUsableBytes ||
+      !bytes.substr(kPayloadFractionsOffset).starts_with(kPayloadFractions)) {
+    return make_error("not a SQLite database: invalid reserved bytes or payload fractions");
+  }
+  const bool has_page_count =
+      load_field(kChangeCounterOffset) == load_field(kVersionValidForOffset);
+  return FileHeader{page_size, has_page_count ? load_field(kPageCountOffset) : 0};
+}
+
+// Reads a database file as batches of pages.
+class FileReader {
+ public:
+  FileReader(const ByteSource& source, uint64_t max_size_bytes)
+      : source_(source), max_size_bytes_(max_size_bytes) {}
+
+  // Call it once, first.
+  Result<FileHeader> ReadHeader() {
+    RETURN_IF_ERROR(FillBuffer(kHeaderBytes));
+    ASSIGN_OR_RETURN(header_, ParseHeader({buffer_.get(), buffered_bytes_}));
+    max_size_bytes_ = std::min(max_size_bytes_, kMaxPageCount * header_.page_size);
+    RETURN_IF_ERROR(ValidateSize(uint64_t{header_.page_count} * header_.page_size));
+    buffer_[kWriteVersionOffset] = buffer_[kReadVersionOffset] = kRollbackJournalVersion;
+    return header_;
+  }
+
+  // Returns no pages at the end of the file. The images are valid until the next call.
+  Result<PageBatch> ReadBatch(uint32_t pages_per_range) {
+    const uint32_t page_size = header_.page_size;
+    size_t max_count = std::min<size_t>(kPageBatchBytes / page_size,
+                                        pages_per_range - page_count_ % pages_per_range);
+    if (header_.page_count != 0) {
+      max_count = std::min<size_t>(max_count, header_.page_count - page_count_);
+    }
+    RETURN_IF_ERROR(FillBuffer(max_count * page_size));
+    const size_t size = std::exchange(buffered_bytes_, 0);
+    if (size % page_size != 0 || (header_.page_count != 0 && size < max_count * page_size)) {
+      const uint64_t expected_count =
+          std::max<uint64_t>(header_.page_count, total_bytes_ / page_size + 1);
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the file is truncated: it has {} bytes, expected {} pages of {} bytes",
+                       total_bytes_, expected_count, page_size);
+    }
+    PageBatch batch;
+    for (size_t offset = 0; offset < size; offset += page_size) {
+      batch.page_numbers.push_back(++page_count_);
+      batch.images.emplace_back(PageRef(), buffer_.get() + offset);
+    }
+    batch.is_last = page_count_ % pages_per_range == 0;
+    return batch;
+  }
+
+  // Consumes preallocated space after the last page.
+  Status DiscardRemainder() {
+    for (; !is_at_end_; buffered_bytes_ = 0) RETURN_IF_ERROR(FillBuffer(kPageBatchBytes));
+    return {};
+  }
+
+ private:
+  Status ValidateSize(uint64_t size_bytes) const {
+    if (size_bytes <= max_size_bytes_) return {};
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the file exceeds the database size limit of {} bytes", max_size_bytes_);
+  }
+
+  Status FillBuffer(size_t size) {
+    while (buffered_bytes_ < size && !is_at_end_) {
+      ASSIGN_OR_RETURN(const size_t count,
+                       source_({buffer_.get() + buffered_bytes_, size - buffered_bytes_}));
+      is_at_end_ = count == 0;
+      buffered_bytes_ += count;
+      total_bytes_ += count;
+    }
+    return ValidateSize(total_bytes_);
+  }
+
+  const ByteSource& source_;
+  uint64_t max_size_bytes_;
+  const std::unique_ptr<char[]> buffer_ = std::make_unique_for_overwrite<char[]>(kPageBatchBytes);
+  size_t buffered_bytes_ = 0;
+  uint64_t total_bytes_ = 0;
+  bool is_at_end_ = false;
+  FileHeader header_;
+  PageNumber page_count_ = 0;
+};
+
+Result<StoredSnapshot> ImportPages(FileReader& reader, LayerWriter& writer, uint32_t page_size,
+                                   const StorageOptions& options, TransferLimits& limits) {
+  StoredSnapshot snapshot{.page_size = page_size};
+  TransferPermit permit;
+  while (true) {
+    ASSIGN_OR_RETURN(const PageBatch batch, reader.ReadBatch(GetPagesPerRange(options, page_size)));
+    if (batch.images.empty()) break;
+    snapshot.commit.page_count = batch.page_numbers.back();
+    snapshot.commit.database_checksum ^=
+        CombinePageChecksums(batch.page_numbers, batch.images, page_size);
+    if (!permit) {
+      ASSIGN_OR_RETURN(permit, AcquireTransferPermit(limits.imports, snapshot.GetSizeBytes(),
+                                                     GetTime() + kPermitTimeout));
+    }
+    RETURN_IF_ERROR(writer.AppendBatch(batch));
+  }
+  RETURN_IF_ERROR(reader.DiscardRemainder());
+  ASSIGN_OR_RETURN(snapshot.layers, writer.FinishLayers());
+  LimitInlineIndexes(snapshot.layers);
+  snapshot.commit.commit_time = GetWallTime();
+  return snapshot;
+}
+
+}  // namespace
+
+Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId database_id,
+                                          const ByteSource& source, uint64_t max_size_bytes,
+                                          const StorageOptions& options,
+                                          TransferLimits* node_limits) {
+  TransferLimits own_limits;
+  TransferLimits& limits = node_limits ? *node_limits : own_limits;
+  FileReader reader(source, max_size_bytes);
+  ASSIGN_OR_RETURN(const FileHeader header, reader.ReadHeader());
+  LayerWriter writer(store, limits,
+                     {.database_id = database_id,
+                      .page_size = header.page_size,
+                      .block_bytes = options.block_bytes});
+  Result<StoredSnapshot> snapshot = ImportPages(reader, writer, header.page_size, options, limits);
+  if (!snapshot) writer.DeleteLayers();
+  return snapshot;
+}
+
+Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink,
+                          TransferLimits* node_limits) {
+  TransferPermit permit;
+  if (node_limits) {
+    ASSIGN_OR_RETURN(permit, AcquireTransferPermit(node_limits->exports, snapshot.GetSizeBytes(),
+                                                   GetTime() + kPermitTimeout));
+  }
+  // The writer of the newest layer is the tenant of the requests.
+  const DatabaseId database_id =
+      snapshot.layers.empty() ? DatabaseId() : snapshot.layers.back().id.database_id;
+  const auto cache = std::make_shared<MemoryCache>(kExportIndexCacheBytes);
+  const LayerSet layers(std::make_shared<LayerFetcher>(store, database_id, cache, StorageOptions()),
+                        snapshot);
+  // Each request has its own timeout.
+  ReadContext context{kNoDeadline, StorePriority::kBackground};
+  const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
+    return layers.ReadPages(page_numbers, CachePolicy::kBypass, context);
+  };
+
+  uint64_t checksum = 0;
+  std::string bytes;
+  const auto write_batch = [&](const PageBatch& batch) -> Status {
+    RunCpuTask(batch.images.size() * snapshot.page_size, [&] {
+      checksum ^= CombinePageChecksums(batch.page_numbers, batch.images, snapshot.page_size);
+      bytes.clear();
+      for (const PageRef& image : batch.images) bytes.append(image.get(), snapshot.page_size);
+    });
+    if (batch.is_last && checksum != snapshot.commit.database_checksum) {
+      return MakeError(ErrorCode::kCorrupt,
+                       "the database checksum at LSN {} is {:016x}, expected {:016x}",
+                       snapshot.commit.lsn, checksum, snapshot.commit.database_checksum);
+    }
+    return sink(bytes);
+  };
+  const PageSet pages = MakePageRange(1, snapshot.commit.page_count);
+  return StreamPages({&pages, 1}, snapshot.page_size, read_pages, write_batch);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "storage/layer_set.h"
+#include "storage/page_delta.h"
+
+namespace wakedb {
+
+struct PageChange {
+  Lsn lsn = 0;
+  PageDelta delta;
+  // The resulting page, which the primary keeps until the commit is published.
+  PageRef image;
+};
+
+// A base and the records after it, indexed by page. Records are only added, so their deltas stay
+// valid as long as this object. Its PageHistory guards everything except GetLayers() and GetBase().
+class Generation {
+ public:
+  struct TailEntry {
+    RecordRef record;
+    std::vector<PageNumber> page_numbers;
+  };
+
+  explicit Generation(LayerSet layers) : layers_(std::move(layers)) {}
+  // Continues `previous` from a base between its base and head.
+  Generation(LayerSet layers, Generation& previous);
+
+  const LayerSet& GetLayers() const { return layers_; }
+  const StoredSnapshot& GetBase() const { return *layers_.GetSnapshot(); }
+  Lsn GetBaseLsn() const { return GetBase().commit.lsn; }
+  Lsn GetHeadLsn() const { return GetBaseLsn() + tail_.size(); }
+  uint64_t GetTailBytes() const { return tail_bytes_; }
+  // `lsn` is between the base and the head.
+  const CommitInfo& GetCommit(Lsn lsn) const;
+
+  // Both return what follows `after_lsn` up to and including `last_lsn`, oldest first.
+  std::span<const TailEntry> GetEntries(Lsn after_lsn, Lsn last_lsn) const;
+  std::span<PageChange> GetChanges(PageNumber page_number, Lsn after_lsn, Lsn last_lsn);
+
+  Status AppendCommit(PageCommit commit);
+
+ private:
+  void AppendEntry(TailEntry entry);
+
+  const LayerSet layers_;
+  std::vector<TailEntry> tail_;
+  uint64_t tail_bytes_ = 0;
+  absl::flat_hash_map<PageNumber, std::vector<PageChange>> changes_;
+};
+
+// The size that a record counts for in a tail.
+inline size_t GetRecordBytes(const LogRecord& record) {
+  return sizeof(record) + record.payload.size();
+}
+
+}  // namespace wakedb

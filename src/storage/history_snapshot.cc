@@ -1,0 +1,87 @@
+#include "storage/history_snapshot.h"
+
+namespace wakedb {
+
+Status HistorySnapshot::ValidatePageNumber(PageNumber page_number) const {
+  if (HasPage(page_number)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "page {} is outside a database of {} pages",
+                   page_number, commit_.page_count);
+}
+
+Result<PageRef> HistorySnapshot::ReadPage(PageNumber page_number, ReadContext& context) const {
+  RETURN_IF_ERROR(ValidatePageNumber(page_number));
+  if (PageRef image = history_->FindMaterializedPage(page_number, commit_.lsn)) return image;
+
+  const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
+  PageReconstruction plan = history_->PlanReconstruction(*generation, page_number, commit_.lsn);
+  if (!plan.start_image) {
+    ReadContext prefetch_context{context.deadline,
+                                 std::max(context.priority, StorePriority::kPrefetch)};
+    PrefetchPages(history_->GetReadAheadDetector().RecordMiss(page_number, commit_.page_count),
+                  prefetch_context);
+    context.request_count += prefetch_context.request_count;
+    ASSIGN_OR_RETURN(
+        std::vector<PageRef> images,
+        generation->GetLayers().ReadPages({&page_number, 1}, CachePolicy::kFill, context));
+    plan.start_image = std::move(images.front());
+  }
+  ASSIGN_OR_RETURN(PageRef image, history_->ReconstructPage(plan));
+  history_->MaterializePage(page_number, commit_.lsn, image);
+  return image;
+}
+
+PageRef HistorySnapshot::FindCachedPage(PageNumber page_number) const {
+  if (!HasPage(page_number)) return nullptr;
+  if (PageRef image = history_->FindMaterializedPage(page_number, commit_.lsn)) return image;
+
+  const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
+  PageReconstruction plan = history_->PlanReconstruction(*generation, page_number, commit_.lsn);
+  if (!plan.start_image) plan.start_image = generation->GetLayers().FindCachedPage(page_number);
+  return plan.start_image ? history_->ReconstructPage(plan).value_or(nullptr) : nullptr;
+}
+
+Result<std::vector<PageRef>> HistorySnapshot::ReadPages(std::span<const PageNumber> page_numbers,
+                                                        CachePolicy policy,
+                                                        ReadContext& context) const {
+  const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
+  std::vector<PageReconstruction> plans;
+  plans.reserve(page_numbers.size());
+  std::vector<PageNumber> missing_pages;
+  for (const PageNumber page_number : page_numbers) {
+    RETURN_IF_ERROR(ValidatePageNumber(page_number));
+    plans.push_back(history_->PlanReconstruction(*generation, page_number, commit_.lsn));
+    if (!plans.back().start_image) missing_pages.push_back(page_number);
+  }
+  ASSIGN_OR_RETURN(std::vector<PageRef> base_images,
+                   generation->GetLayers().ReadPages(missing_pages, policy, context));
+  auto base_image = base_images.begin();
+  std::vector<PageRef> images;
+  images.reserve(plans.size());
+  for (PageReconstruction& plan : plans) {
+    if (!plan.start_image) plan.start_image = std::move(*base_image++);
+    ASSIGN_OR_RETURN(images.emplace_back(), history_->ReconstructPage(plan));
+  }
+  return images;
+}
+
+Status HistorySnapshot::FetchPages(std::span<const PageNumber> page_numbers,
+                                   ReadContext& context) const {
+  RETURN_IF_ERROR(ReadPages(page_numbers, CachePolicy::kFill, context));
+  return {};
+}
+
+void HistorySnapshot::PrefetchPages(std::span<const PageNumber> page_numbers,
+                                    ReadContext& context) const {
+  if (page_numbers.empty()) return;
+  const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
+  std::vector<PageNumber> missing_pages;
+  for (const PageNumber page_number : page_numbers) {
+    if (HasPage(page_number) &&
+        !history_->PlanReconstruction(*generation, page_number, commit_.lsn).start_image) {
+      missing_pages.push_back(page_number);
+    }
+  }
+  generation->GetLayers().PrefetchPages(std::move(missing_pages), context);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "storage/page_history.h"
+
+namespace wakedb {
+
+// One commit of a PageHistory.
+class HistorySnapshot final : public Snapshot {
+ public:
+  // `generation` includes `commit`.
+  HistorySnapshot(std::shared_ptr<PageHistory> history, std::shared_ptr<Generation> generation,
+                  const CommitInfo& commit)
+      : history_(std::move(history)), generation_(std::move(generation)), commit_(commit) {}
+
+  uint32_t GetPageSize() const override { return history_->GetPageSize(); }
+  const CommitInfo& GetCommit() const override { return commit_; }
+  Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const override;
+  PageRef FindCachedPage(PageNumber page_number) const override;
+  Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
+  void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
+
+  // Reads in parallel, without adding to the working set.
+  Result<std::vector<PageRef>> ReadPages(std::span<const PageNumber> page_numbers,
+                                         CachePolicy policy, ReadContext& context) const;
+
+  const std::shared_ptr<PageHistory>& GetHistory() const { return history_; }
+  // The generation that was current when the snapshot was created.
+  const Generation& GetGeneration() const { return *generation_; }
+
+ private:
+  bool HasPage(PageNumber page_number) const {
+    return page_number >= 1 && page_number <= commit_.page_count;
+  }
+  Status ValidatePageNumber(PageNumber page_number) const;
+
+  // Kept off the cache line of the reference count, which every transaction writes.
+  alignas(64) const std::shared_ptr<PageHistory> history_;
+  const std::shared_ptr<Generation> generation_;
+  const CommitInfo commit_;
+};
+
+using HistorySnapshotRef = std::shared_ptr<const HistorySnapshot>;
+
+}  // namespace wakedb

@@ -1,0 +1,251 @@
+#include "storage/layer_fetcher.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "storage/layer_key.h"
+
+namespace wakedb {
+namespace {
+
+// A request continues after its reader's deadline, so that the reader's retry finds the result.
+constexpr Duration kMinFetchTimeout = 5s;
+constexpr Duration kMaxFetchTimeout = 60s;
+
+}  // namespace
+
+LayerFetcher::LayerFetcher(ObjectStore& store, DatabaseId database_id,
+                           std::shared_ptr<MemoryCache> cache, const StorageOptions& options)
+    : store_(store),
+      database_id_(database_id),
+      cache_(std::move(cache)),
+      max_merged_bytes_(options.merge_adjacent_blocks ? kMiB : 0) {}
+
+CacheKey LayerFetcher::MakeIndexKey(const LayerId& id) const {
+  return {database_id_, ComputeLayerFingerprint(id), 0, CacheKind::kIndex};
+}
+
+CacheKey LayerFetcher::MakeBlockKey(const BlockAddress& address) const {
+  return {database_id_, ComputeLayerFingerprint(address.layer_id), address.block_number,
+          CacheKind::kBlock};
+}
+
+StoreContext LayerFetcher::MakeStoreContext(const ReadContext& context) const {
+  const TimePoint now = GetTime();
+  // A query may be waiting behind a prefetch, and needs time left for its own request.
+  const Duration max_timeout =
+      context.priority == StorePriority::kPrefetch ? kMinFetchTimeout : kMaxFetchTimeout;
+  return {.deadline = std::clamp(context.deadline, now + kMinFetchTimeout, now + max_timeout),
+          .priority = context.priority,
+          .tenant = database_id_.low};
+}
+
+LayerIndexRef LayerFetcher::FindIndex(const LayerInfo& layer, uint32_t page_size) {
+  if (Data data = cache_->FindEntry(MakeIndexKey(layer.id)).data) {
+    return std::static_pointer_cast<const LayerIndex>(std::move(data));
+  }
+  if (layer.inline_index.empty()) return nullptr;
+  Result<LayerIndex> decoded = DecodeLayerIndex(layer, page_size, layer.inline_index);
+  if (!decoded) return nullptr;  // FetchIndexes() reads the original, and reports its errors.
+  auto index = std::make_shared<const LayerIndex>(std::move(*decoded));
+  CacheIndex(layer.id, index);
+  return index;
+}
+
+SharedBytes LayerFetcher::FindBlock(const BlockAddress& address) {
+  // A scan reads each block once per page, so a hit is no evidence of reuse.
+  return std::static_pointer_cast<const std::string>(cache_->PeekEntry(MakeBlockKey(address)).data);
+}
+
+void LayerFetcher::CacheIndex(const LayerId& id, LayerIndexRef index) {
+  cache_->InsertEntry(MakeIndexKey(id), {index}, index->GetMemoryBytes());
+}
+
+LayerFetcher::Lookup LayerFetcher::BeginLookup(const CacheKey& key, CachePolicy policy) {
+  // A fetch fills the cache before it leaves `fetches_`, so this finds it in one of the two.
+  const std::lock_guard lock(mutex_);
+  if (Data data = cache_->PeekEntry(key).data) return {.key = key, .data = std::move(data)};
+  if (const auto entry = fetches_.find(key); entry != fetches_.end()) {
+    return {.key = key, .fetch = entry->second};
+  }
+  auto fetch = std::make_shared<Fetch>();
+  if (policy == CachePolicy::kFill) fetches_.emplace(key, fetch);
+  return {.key = key, .fetch = std::move(fetch), .is_initiator = true};
+}
+
+void LayerFetcher::CompleteFetch(const Lookup& lookup, CachePolicy policy, Result<Data> result) {
+  if (policy == CachePolicy::kFill) {
+    const std::lock_guard lock(mutex_);
+    fetches_.erase(lookup.key);
+    if (fetches_.empty()) fetches_.rehash(0);  // An idle database keeps no table.
+  }
+  lookup.fetch->SetValue(std::move(result));
+}
+
+template <typename T>
+Result<std::vector<std::shared_ptr<const T>>> LayerFetcher::ResolveLookups(
+    size_t count, ReadContext& context,
+    const std::function<void(std::span<Lookup>)>& start_fetches) {
+  std::vector<Lookup> lookups(count);
+  const auto wait_for_fetches = [&]() -> Status {
+    for (Lookup& lookup : lookups) {
+      if (lookup.data) continue;
+      const Result<Data>* result = lookup.fetch->WaitForValue(context.deadline);
+      if (!result) {
+        return MakeError(ErrorCode::kTimeout, "timed out reading a layer of database {}",
+                         database_id_.ToString());
+      }
+      if (*result) {
+        lookup.data = **result;
+      } else if (lookup.is_initiator || result->HasError(ErrorCode::kCorrupt)) {
+        return std::unexpected(result->error());
+      }
+    }
+    return {};
+  };
+  start_fetches(lookups);
+  while (std::ranges::any_of(lookups, [](const Lookup& lookup) { return !lookup.data; })) {
+    const TimePoint start_time = GetTime();
+    Status status = wait_for_fetches();
+    ++context.round_count;
+    context.wait_time += GetTime() - start_time;
+    RETURN_IF_ERROR(std::move(status));
+    start_fetches(lookups);
+  }
+  std::vector<std::shared_ptr<const T>> values;
+  values.reserve(count);
+  for (Lookup& lookup : lookups) {
+    values.push_back(std::static_pointer_cast<const T>(std::move(lookup.data)));
+  }
+  return values;
+}
+
+Result<std::vector<LayerIndexRef>> LayerFetcher::FetchIndexes(
+    std::span<const LayerInfo* const> layers, uint32_t page_size, ReadContext& context) {
+  return ResolveLookups<LayerIndex>(layers.size(), context, [&](std::span<Lookup> lookups) {
+    for (size_t i = 0; i < layers.size(); ++i) {
+      if (!lookups[i].data) lookups[i] = StartIndexFetch(*layers[i], page_size, context);
+    }
+  });
+}
+
+LayerFetcher::Lookup LayerFetcher::StartIndexFetch(const LayerInfo& layer, uint32_t page_size,
+                                                   ReadContext& context) {
+  if (LayerIndexRef index = FindIndex(layer, page_size)) return {.data = std::move(index)};
+  // Every index is cached. The policy only decides whether queries may join the request.
+  const CachePolicy policy =
+      context.priority <= StorePriority::kPrefetch ? CachePolicy::kFill : CachePolicy::kBypass;
+  Lookup lookup = BeginLookup(MakeIndexKey(layer.id), policy);
+  if (!lookup.is_initiator) return lookup;
+  ++context.request_count;
+  SpawnFiber([self = shared_from_this(), layer, page_size, lookup, policy,
+              store_context = MakeStoreContext(context)] {
+    self->CompleteFetch(lookup, policy, self->ReadIndex(layer, page_size, store_context));
+  });
+  return lookup;
+}
+
+Result<LayerFetcher::Data> LayerFetcher::ReadIndex(const LayerInfo& layer, uint32_t page_size,
+                                                   const StoreContext& context) {
+  const ByteRange range{layer.size_bytes - layer.index_size_bytes, layer.index_size_bytes};
+  ASSIGN_OR_RETURN(const std::string bytes, ReadRange(layer.id, range, context));
+  ASSIGN_OR_RETURN(LayerIndex decoded, DecodeLayerIndex(layer, page_size, bytes));
+  auto index = std::make_shared<const LayerIndex>(std::move(decoded));
+  CacheIndex(layer.id, index);
+  return index;
+}
+
+Result<std::vector<SharedBytes>> LayerFetcher::FetchBlocks(std::span<const BlockAddress> addresses,
+                                                           CachePolicy policy,
+                                                           ReadContext& context) {
+  return ResolveLookups<std::string>(addresses.size(), context, [&](std::span<Lookup> lookups) {
+    StartBlockFetches(addresses, lookups, policy, context);
+  });
+}
+
+void LayerFetcher::PrefetchBlocks(std::span<const BlockAddress> addresses, ReadContext& context) {
+  std::vector<Lookup> lookups(addresses.size());
+  StartBlockFetches(addresses, lookups, CachePolicy::kFill, context);
+}
+
+void LayerFetcher::StartBlockFetches(std::span<const BlockAddress> addresses,
+                                     std::span<Lookup> lookups, CachePolicy policy,
+                                     ReadContext& context) {
+  struct Request {
+    BlockAddress first;
+    std::vector<Lookup> lookups;
+  };
+  const auto can_merge = [&](const Request& request, const BlockAddress& address) {
+    const size_t block_count = request.lookups.size();
+    return address.layer_id == request.first.layer_id &&
+           address.block_number == request.first.block_number + block_count &&
+           block_count * address.index->pages_per_block * address.index->page_size <
+               max_merged_bytes_;
+  };
+  std::vector<Request> requests;
+  for (size_t i = 0; i < addresses.size(); ++i) {
+    if (lookups[i].data) continue;
+    lookups[i] = BeginLookup(MakeBlockKey(addresses[i]), policy);
+    if (!lookups[i].is_initiator) continue;
+    if (requests.empty() || !can_merge(requests.back(), addresses[i]))
+      requests.push_back({addresses[i]});
+    requests.back().lookups.push_back(lookups[i]);
+  }
+  context.request_count += requests.size();
+  for (Request& request : requests) {
+    SpawnFiber([self = shared_from_this(), request = std::move(request), policy,
+                store_context = MakeStoreContext(context)] {
+      self->RunBlockFetch(request.first, request.lookups, policy, store_context);
+    });
+  }
+}
+
+void LayerFetcher::RunBlockFetch(const BlockAddress& first, std::span<const Lookup> lookups,
+                                 CachePolicy policy, const StoreContext& context) {
+  const LayerIndex& index = *first.index;
+  const auto offsets =
+      std::span(index.block_offsets).subspan(first.block_number, lookups.size() + 1);
+  const Result<std::string> bytes =
+      ReadRange(first.layer_id, {offsets.front(), offsets.back() - offsets.front()}, context);
+  if (!bytes) {
+    for (const Lookup& lookup : lookups) {
+      CompleteFetch(lookup, policy, std::unexpected(bytes.error()));
+    }
+    return;
+  }
+  std::vector<Result<std::string>> blocks;
+  RunCpuTask(lookups.size() * index.pages_per_block * index.page_size, [&] {
+    ByteReader reader(*bytes);
+    for (size_t i = 0; i < lookups.size(); ++i) {
+      blocks.push_back(DecodeBlock(first.layer_id, index, first.block_number + i,
+                                   reader.ReadBytes(offsets[i + 1] - offsets[i])));
+    }
+  });
+  for (size_t i = 0; i < lookups.size(); ++i) {
+    if (!blocks[i]) {
+      CompleteFetch(lookups[i], policy, std::unexpected(blocks[i].error()));
+      continue;
+    }
+    const SharedBytes block = ShareBytes(std::move(*blocks[i]));
+    if (policy == CachePolicy::kFill) cache_->InsertEntry(lookups[i].key, {block}, block->size());
+    CompleteFetch(lookups[i], policy, block);
+  }
+}
+
+Result<std::string> LayerFetcher::ReadRange(const LayerId& id, ByteRange range,
+                                            const StoreContext& context) {
+  static auto& request_count =
+      RegisterCounter("wakedb_layer_reads_total", "Ranged GETs of layers.");
+  static auto& byte_count =
+      RegisterCounter("wakedb_layer_read_bytes_total", "Bytes read from layers.");
+  request_count.Increment();
+  Result<StoredObject> object = store_.GetObject(MakeLayerKey(id), range, context);
+  // Absence never means "empty" (G4).
+  if (object.HasError(ErrorCode::kNotFound)) return MakeLayerError(id, "the object is missing");
+  if (!object) return std::unexpected(std::move(object).error());
+  if (object->bytes.size() != range.size) return MakeLayerError(id, "the object is truncated");
+  byte_count.Increment(range.size);
+  return std::move(object->bytes);
+}
+
+}  // namespace wakedb

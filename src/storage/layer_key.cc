@@ -1,0 +1,26 @@
+#include "storage/layer_key.h"
+
+#include <charconv>
+
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+
+std::string MakeLayerPath(const LayerId& id) {
+  return fmt::format("layers/{}/{}-{:016x}", id.database_id.ToString(), id.epoch, id.nonce);
+}
+
+std::string MakeLayerKey(const LayerId& id) { return MakePartitionedKey(MakeLayerPath(id)); }
+
+std::optional<LayerId> ParseLayerPath(std::string_view path) {
+  const auto database_id = DatabaseId::ParseHex(path.substr(path.find('/') + 1, 32));
+  if (!database_id) return std::nullopt;
+  LayerId id{.database_id = *database_id};
+  // The comparison below detects every parse error.
+  std::from_chars(path.begin() + (path.rfind('/') + 1), path.end(), id.epoch);
+  std::from_chars(path.begin() + (path.rfind('-') + 1), path.end(), id.nonce, 16);
+  if (MakeLayerPath(id) != path) return std::nullopt;
+  return id;
+}
+
+}  // namespace wakedb

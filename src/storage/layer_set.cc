@@ -1,0 +1,177 @@
+#include "storage/layer_set.h"
+
+#include <algorithm>
+
+namespace wakedb {
+namespace {
+
+// Bound the blocks that one call holds in memory. A transfer makes several calls at once.
+constexpr size_t kMaxQueryBlocksPerRound = 512;
+constexpr size_t kMaxTransferBlocksPerRound = 96;
+
+struct PageLocation {
+  size_t layer_index = 0;
+  uint32_t block_number = 0;
+  uint32_t offset_in_block = 0;
+  // Index in the caller's list of page numbers.
+  size_t request_index = 0;
+  // Index in ReadPlan::blocks.
+  size_t block_index = 0;
+
+  auto operator<=>(const PageLocation&) const = default;
+};
+
+// Both lists are sorted by layer and block.
+struct ReadPlan {
+  std::vector<BlockAddress> blocks;
+  std::vector<PageLocation> pages;
+};
+
+// A copy lets the cache evict the block while the page is in use.
+PageRef ExtractPage(std::string_view block, const PageLocation& location, uint32_t page_size) {
+  return CopyPage(block.substr(location.offset_in_block, page_size));
+}
+
+}  // namespace
+
+// Finds the newest layer that holds each page. It keeps the indexes that it has seen, so it makes
+// progress however small the cache is.
+class LayerSet::Locator {
+ public:
+  Locator(const LayerSet& layer_set, std::span<const PageNumber> page_numbers)
+      : fetcher_(*layer_set.fetcher_),
+        snapshot_(*layer_set.snapshot_),
+        page_numbers_(page_numbers) {}
+
+  // Returns nothing if an index is not in memory or no layer holds a page.
+  std::optional<ReadPlan> PlanFromMemory() {
+    ReadPlan plan;
+    plan.pages.reserve(page_numbers_.size());
+    for (size_t i = 0; i < page_numbers_.size(); ++i) {
+      if (const std::optional<PageLocation> location = LocatePage(i)) {
+        plan.pages.push_back(*location);
+      } else {
+        unresolved_page_ = page_numbers_[i];
+      }
+    }
+    if (!unloaded_layers_.empty() || plan.pages.size() < page_numbers_.size()) return std::nullopt;
+    std::ranges::sort(plan.pages);
+    for (PageLocation& page : plan.pages) {
+      const LayerId& id = snapshot_.layers[page.layer_index].id;
+      if (plan.blocks.empty() || plan.blocks.back().block_number != page.block_number ||
+          plan.blocks.back().layer_id != id) {
+        plan.blocks.push_back({id, indexes_[page.layer_index], page.block_number});
+      }
+      page.block_index = plan.blocks.size() - 1;
+    }
+    return plan;
+  }
+
+  // Fetches every index that may be needed in one round.
+  Result<ReadPlan> PlanFromStore(ReadContext& context) {
+    while (true) {
+      if (std::optional<ReadPlan> plan = PlanFromMemory()) return std::move(*plan);
+      if (unloaded_layers_.empty()) {
+        return MakeError(ErrorCode::kCorrupt, "no layer of the snapshot at LSN {} holds page {}",
+                         snapshot_.commit.lsn, unresolved_page_);
+      }
+      ASSIGN_OR_RETURN(const auto indexes,
+                       fetcher_.FetchIndexes(unloaded_layers_, snapshot_.page_size, context));
+      for (size_t i = 0; i < indexes.size(); ++i) {
+        indexes_[unloaded_layers_[i] - snapshot_.layers.data()] = indexes[i];
+      }
+      unloaded_layers_.clear();
+    }
+  }
+
+ private:
+  // The result is valid only if `unloaded_layers_` is empty afterwards.
+  std::optional<PageLocation> LocatePage(size_t request_index) {
+    const PageNumber page_number = page_numbers_[request_index];
+    for (size_t layer_index = snapshot_.layers.size(); layer_index-- > 0;) {
+      const LayerInfo& layer = snapshot_.layers[layer_index];
+      if (page_number < layer.first_page || page_number > layer.last_page) continue;
+      const auto [entry, is_new] = indexes_.try_emplace(layer_index);
+      LayerIndexRef& index = entry->second;
+      if (is_new) {
+        index = fetcher_.FindIndex(layer, snapshot_.page_size);
+        if (!index) unloaded_layers_.push_back(&layer);
+      }
+      if (index && index->pages.contains(page_number)) {
+        const uint32_t ordinal = index->pages.rank(page_number) - 1;
+        return PageLocation{layer_index, ordinal / index->pages_per_block,
+                            ordinal % index->pages_per_block * index->page_size, request_index};
+      }
+      if (layer.IsDense()) break;
+    }
+    return std::nullopt;
+  }
+
+  LayerFetcher& fetcher_;
+  const StoredSnapshot& snapshot_;
+  const std::span<const PageNumber> page_numbers_;
+  absl::flat_hash_map<size_t, LayerIndexRef> indexes_;
+  std::vector<const LayerInfo*> unloaded_layers_;
+  PageNumber unresolved_page_ = 0;
+};
+
+LayerSet::LayerSet(std::shared_ptr<LayerFetcher> fetcher, StoredSnapshot snapshot)
+    : fetcher_(std::move(fetcher)),
+      snapshot_(std::make_shared<const StoredSnapshot>(std::move(snapshot))) {}
+
+PageRef LayerSet::FindCachedPage(PageNumber page_number) const {
+  const std::optional<ReadPlan> plan = Locator(*this, {&page_number, 1}).PlanFromMemory();
+  const SharedBytes block = plan ? fetcher_->FindBlock(plan->blocks.front()) : nullptr;
+  return block ? ExtractPage(*block, plan->pages.front(), snapshot_->page_size) : nullptr;
+}
+
+Result<std::vector<PageRef>> LayerSet::ReadPages(std::span<const PageNumber> page_numbers,
+                                                 CachePolicy policy, ReadContext& context) const {
+  ASSIGN_OR_RETURN(const ReadPlan plan, Locator(*this, page_numbers).PlanFromStore(context));
+  const size_t blocks_per_round =
+      policy == CachePolicy::kFill ? kMaxQueryBlocksPerRound : kMaxTransferBlocksPerRound;
+  std::vector<PageRef> images(page_numbers.size());
+  auto page = plan.pages.begin();
+  for (size_t begin = 0; begin < plan.blocks.size(); begin += blocks_per_round) {
+    const size_t count = std::min(blocks_per_round, plan.blocks.size() - begin);
+    ASSIGN_OR_RETURN(
+        const std::vector<SharedBytes> blocks,
+        fetcher_->FetchBlocks(std::span(plan.blocks).subspan(begin, count), policy, context));
+    for (; page != plan.pages.end() && page->block_index < begin + count; ++page) {
+      images[page->request_index] =
+          ExtractPage(*blocks[page->block_index - begin], *page, snapshot_->page_size);
+    }
+  }
+  return images;
+}
+
+void LayerSet::PrefetchPages(std::vector<PageNumber> page_numbers, ReadContext& context) const {
+  if (const std::optional<ReadPlan> plan = Locator(*this, page_numbers).PlanFromMemory()) {
+    fetcher_->PrefetchBlocks(plan->blocks, context);
+    return;
+  }
+  SpawnFiber([self = *this, page_numbers = std::move(page_numbers), context]() mutable {
+    // The read that needs one of the pages reports the error.
+    if (const Result<ReadPlan> plan = Locator(self, page_numbers).PlanFromStore(context)) {
+      self.fetcher_->PrefetchBlocks(plan->blocks, context);
+    }
+  });
+}
+
+Result<std::vector<PageSet>> LayerSet::ReadPageSets(ReadContext& context) const {
+  std::vector<const LayerInfo*> sparse_layers;
+  for (const LayerInfo& layer : snapshot_->layers) {
+    if (!layer.IsDense()) sparse_layers.push_back(&layer);
+  }
+  ASSIGN_OR_RETURN(const auto indexes,
+                   fetcher_->FetchIndexes(sparse_layers, snapshot_->page_size, context));
+  std::vector<PageSet> page_sets;
+  auto index = indexes.begin();
+  for (const LayerInfo& layer : snapshot_->layers) {
+    page_sets.push_back(layer.IsDense() ? MakePageRange(layer.first_page, layer.last_page)
+                                        : (*index++)->pages);
+  }
+  return page_sets;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,147 @@
+#include "storage/layer_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/metrics.h"
+#include "storage/layer_key.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxInlineIndexBytes = 2 * kKiB;
+constexpr size_t kCompressionTaskBytes = kMaxBlockBytes;
+constexpr Duration kUploadTimeout = 120s;
+constexpr Duration kDeleteTimeout = 10s;
+constexpr size_t kDeleteConcurrency = 16;
+
+}  // namespace
+
+LayerWriter::LayerWriter(ObjectStore& store, TransferLimits& limits, const Parameters& parameters)
+    : store_(store),
+      limits_(limits),
+      parameters_(parameters),
+      // A power of two, so that no block spans two batches.
+      pages_per_block_(std::bit_floor(std::clamp<size_t>(parameters.block_bytes,
+                                                         parameters.page_size, kMaxBlockBytes)) /
+                       parameters.page_size) {}
+
+Status LayerWriter::AppendBatch(const PageBatch& batch) {
+  WAKEDB_CHECK(pages_.cardinality() % pages_per_block_ == 0);
+  if (blocks_.empty()) id_ = {parameters_.database_id, parameters_.epoch, GenerateRandom()};
+  pages_.addMany(batch.page_numbers.size(), batch.page_numbers.data());
+  CompressBatch(batch);
+  if (batch.is_last) EndLayer();
+  return upload_status_;
+}
+
+void LayerWriter::CompressBatch(const PageBatch& batch) {
+  const size_t page_size = parameters_.page_size;
+  const size_t page_count = batch.images.size();
+  const size_t first_block = blocks_.size();
+  blocks_.resize(first_block + (page_count + pages_per_block_ - 1) / pages_per_block_);
+  const auto compress_pages = [&](size_t begin, size_t end) {
+    std::string images;
+    for (size_t i = begin; i < end; ++i) {
+      images.append(batch.images[i].get(), page_size);
+      if ((i + 1) % pages_per_block_ != 0 && i + 1 != end) continue;
+      const size_t block_number = first_block + i / pages_per_block_;
+      blocks_[block_number] = EncodeBlock(id_, block_number, images);
+      images.clear();
+    }
+  };
+  const size_t pages_per_task = kCompressionTaskBytes / page_size;
+  TaskGroup tasks;
+  for (size_t begin = 0; begin < page_count; begin += pages_per_task) {
+    const size_t end = std::min(begin + pages_per_task, page_count);
+    tasks.SpawnTask([&, begin, end] {
+      RunCpuTask((end - begin) * page_size, [&] { compress_pages(begin, end); });
+    });
+  }
+}
+
+void LayerWriter::EndLayer() {
+  if (blocks_.empty()) return;
+  auto index = std::make_shared<LayerIndex>(
+      LayerIndex{parameters_.page_size, pages_per_block_, std::exchange(pages_, PageSet())});
+  index->pages.runOptimize();
+  index->pages.shrinkToFit();
+  index->block_offsets.reserve(blocks_.size() + 1);
+  for (const std::string& block : blocks_) {
+    index->block_offsets.push_back(index->block_offsets.back() + block.size());
+  }
+  std::string encoded_index;
+  std::string bytes;
+  RunCpuTask(index->block_offsets.back(), [&] {
+    encoded_index = EncodeLayerIndex(id_, *index);
+    bytes.reserve(index->block_offsets.back() + encoded_index.size());
+    for (std::string& block : blocks_) bytes += std::exchange(block, {});
+    bytes += encoded_index;
+  });
+  blocks_.clear();
+  layers_.push_back({.id = id_,
+                     .lsn = parameters_.lsn,
+                     .first_page = index->pages.minimum(),
+                     .last_page = index->pages.maximum(),
+                     .size_bytes = bytes.size(),
+                     .page_count = static_cast<uint32_t>(index->pages.cardinality()),
+                     .index_size_bytes = static_cast<uint32_t>(encoded_index.size())});
+  if (encoded_index.size() <= kMaxInlineIndexBytes) layers_.back().inline_index = encoded_index;
+  if (parameters_.fetcher) parameters_.fetcher->CacheIndex(id_, std::move(index));
+
+  // Without a free permit the writer waits for its own PUT, and so holds only one layer.
+  if (!limits_.background_uploads.AcquirePermit(GetTime())) {
+    UploadLayer(id_, ShareBytes(std::move(bytes)));
+    return;
+  }
+  uploads_.SpawnTask([this, id = id_, object = ShareBytes(std::move(bytes))] {
+    UploadLayer(id, object);
+    limits_.background_uploads.ReleasePermit();
+  });
+}
+
+void LayerWriter::UploadLayer(const LayerId& id, SharedBytes bytes) {
+  static auto& layer_count = RegisterCounter("wakedb_layer_writes_total", "Layers uploaded.");
+  static auto& byte_count =
+      RegisterCounter("wakedb_layer_written_bytes_total", "Bytes of layers uploaded.");
+  // The name is new (G4), so the PUT needs no condition.
+  const Result<std::string> etag =
+      store_.PutObject(MakeLayerKey(id), bytes, {}, MakeStoreContext(kUploadTimeout));
+  if (etag) {
+    layer_count.Increment();
+    byte_count.Increment(bytes->size());
+  } else if (upload_status_) {
+    // A layer that no manifest lists has no effect, whether or not it landed.
+    const ErrorCode code =
+        etag.HasError(ErrorCode::kOutcomeUnknown) ? ErrorCode::kUnavailable : etag.error().code;
+    upload_status_ = std::unexpected(Error{code, etag.error().message});
+  }
+}
+
+Result<std::vector<LayerInfo>> LayerWriter::FinishLayers() {
+  EndLayer();
+  uploads_.JoinAll();
+  RETURN_IF_ERROR(upload_status_);
+  return layers_;
+}
+
+void LayerWriter::DeleteLayers() {
+  uploads_.JoinAll();
+  const Status status = RunConcurrently(layers_.size(), kDeleteConcurrency, [&](size_t i) {
+    return store_.DeleteObject(MakeLayerKey(layers_[i].id), MakeStoreContext(kDeleteTimeout));
+  });
+  if (!status) {
+    spdlog::warn("layer_cleanup_failed database_id={} error={:?}",
+                 parameters_.database_id.ToString(), status.error().message);
+  }
+}
+
+StoreContext LayerWriter::MakeStoreContext(Duration timeout) const {
+  return {.deadline = std::min(parameters_.deadline, GetTime() + timeout),
+          .priority = parameters_.priority,
+          .tenant = parameters_.database_id.low};
+}
+
+}  // namespace wakedb

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "storage/layer_fetcher.h"
+#include "storage/page_stream.h"
+
+namespace wakedb {
+
+// Builds layers one after another, compressing and uploading in parallel. One fiber uses it.
+class LayerWriter {
+ public:
+  struct Parameters {
+    DatabaseId database_id;
+    Epoch epoch = 0;
+    Lsn lsn = 0;
+    uint32_t page_size = 0;
+    size_t block_bytes = 0;
+    TimePoint deadline = kNoDeadline;
+    StorePriority priority = StorePriority::kBackground;
+    // If set, caches the index of each new layer.
+    LayerFetcher* fetcher = nullptr;
+  };
+
+  LayerWriter(ObjectStore& store, TransferLimits& limits, const Parameters& parameters);
+
+  // Adds the pages to the current layer, and ends that layer if `batch.is_last`.
+  Status AppendBatch(const PageBatch& batch);
+  // Ends the current layer if it has pages, and waits for all uploads.
+  Result<std::vector<LayerInfo>> FinishLayers();
+  // Tries to delete every layer written so far. No manifest may list them.
+  void DeleteLayers();
+
+ private:
+  void CompressBatch(const PageBatch& batch);
+  void EndLayer();
+  void UploadLayer(const LayerId& id, SharedBytes bytes);
+  StoreContext MakeStoreContext(Duration timeout) const;
+
+  ObjectStore& store_;
+  TransferLimits& limits_;
+  const Parameters parameters_;
+  const uint32_t pages_per_block_;
+
+  // The current layer.
+  LayerId id_;
+  PageSet pages_;
+  std::vector<std::string> blocks_;
+
+  std::vector<LayerInfo> layers_;
+  Status upload_status_;
+  TaskGroup uploads_;
+};
+
+}  // namespace wakedb

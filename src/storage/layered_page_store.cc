@@ -1,0 +1,222 @@
+#include "storage/layered_page_store.h"
+
+#include "base/metrics.h"
+#include "storage/compaction_policy.h"
+#include "storage/layer_writer.h"
+#include "storage/spilling_write_set.h"
+
+namespace wakedb {
+namespace {
+
+class LayeredPageStore final : public PageStore {
+ public:
+  LayeredPageStore(const StorageResources& resources, ObjectStore& store, DatabaseId database_id,
+                   StoredSnapshot base)
+      : resources_(resources),
+        store_(store),
+        database_id_(database_id),
+        fetcher_(std::make_shared<LayerFetcher>(store, database_id, resources.cache,
+                                                resources.options)) {
+    RefreshSnapshots(CreateHistory(LayerSet(fetcher_, std::move(base))));
+  }
+
+  std::shared_ptr<const StoredSnapshot> GetBase() override { return GetLayers().GetSnapshot(); }
+  SnapshotRef GetVisibleSnapshot() override { return LoadSnapshot(visible_); }
+  SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
+  uint64_t GetTailBytes() override { return GetHistory()->GetState().tail_bytes; }
+
+  std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) override {
+    return GetHistory()->GetRecordsAfter(lsn, max_bytes);
+  }
+
+  std::vector<PageNumber> ListWorkingSet() override { return GetHistory()->ListWorkingSet(); }
+
+  std::unique_ptr<WriteSet> CreateWriteSet() override {
+    return std::make_unique<SpillingWriteSet>(LoadSnapshot(head_),
+                                              resources_.options.max_write_set_memory_bytes);
+  }
+
+  Result<PageCommit> EncodeCommit(WriteSet& write_set, Epoch epoch, ReadContext& context) override {
+    return static_cast<SpillingWriteSet&>(write_set).EncodeCommit(database_id_, epoch, context);
+  }
+
+  Result<StoredSnapshot> UploadBulkCommit(WriteSet& write_set, Epoch epoch,
+                                          ReadContext& context) override {
+    auto& changes = static_cast<SpillingWriteSet&>(write_set);
+    const LayerSet layers = GetLayers();
+    StoredSnapshot snapshot = *layers.GetSnapshot();
+    if (const Lsn lsn = changes.GetBase()->GetCommit().lsn; lsn != snapshot.commit.lsn) {
+      return MakeError(ErrorCode::kInternal,
+                       "a bulk commit after LSN {} needs an empty tail, but the base LSN is {}",
+                       lsn, snapshot.commit.lsn);
+    }
+    const PageSet pages = changes.ListChangedPages();
+    ASSIGN_OR_RETURN(
+        const TransferPermit permit,
+        AcquireTransferPermit(resources_.transfer_limits->bulk_commits,
+                              pages.cardinality() * snapshot.page_size, context.deadline));
+    ASSIGN_OR_RETURN(const std::vector<PageSet> page_sets, layers.ReadPageSets(context));
+    ASSIGN_OR_RETURN(const uint64_t unchanged_checksum, changes.ComputeUnchangedChecksum(context));
+    snapshot.commit = changes.MakeCommitInfo(unchanged_checksum);
+    const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
+      Result<std::vector<PageRef>> images = changes.ReadChangedPages(page_numbers);
+      if (images) {
+        snapshot.commit.database_checksum ^=
+            CombinePageChecksums(page_numbers, *images, snapshot.page_size);
+      }
+      return images;
+    };
+    Compaction replacement;
+    ASSIGN_OR_RETURN(replacement.outputs, UploadPages(snapshot, pages, read_pages, epoch, context));
+    RunBlocking([&] { replacement.inputs = FindSupersededLayers(snapshot, page_sets, pages); });
+    ApplyCompaction(replacement, snapshot);
+    return snapshot;
+  }
+
+  Status AppendCommit(PageCommit commit) override {
+    const std::lock_guard lock(update_mutex_);
+    RETURN_IF_ERROR(head_->GetHistory()->AppendCommit(std::move(commit)));
+    RefreshSnapshots(head_->GetHistory());
+    return {};
+  }
+
+  void PublishCommits(Lsn lsn) override {
+    const std::lock_guard lock(update_mutex_);
+    head_->GetHistory()->PublishCommits(lsn);
+    RefreshSnapshots(head_->GetHistory());
+  }
+
+  Result<StoredSnapshot> UploadTail(Epoch epoch, ReadContext& context) override {
+    const HistorySnapshotRef visible = LoadSnapshot(visible_);
+    StoredSnapshot snapshot = visible->GetGeneration().GetBase();
+    snapshot.commit = visible->GetCommit();
+    const PageSet pages =
+        visible->GetHistory()->ListChangedPages(visible->GetGeneration(), snapshot.commit.lsn);
+    ASSIGN_OR_RETURN(
+        const TransferPermit permit,
+        AcquireTransferPermit(resources_.transfer_limits->flushes,
+                              pages.cardinality() * snapshot.page_size, context.deadline));
+    const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
+      return visible->ReadPages(page_numbers, CachePolicy::kBypass, context);
+    };
+    Compaction extension;
+    ASSIGN_OR_RETURN(extension.outputs, UploadPages(snapshot, pages, read_pages, epoch, context));
+    ApplyCompaction(extension, snapshot);
+    return snapshot;
+  }
+
+  void InstallBase(StoredSnapshot base) override {
+    // Declared before the lock, so that the previous tail is freed after the lock is released.
+    HistorySnapshotRef previous_head;
+    const std::lock_guard lock(update_mutex_);
+    previous_head = head_;
+    if (base.commit.lsn < previous_head->GetGeneration().GetBaseLsn()) return;
+    const LayerSet layers(fetcher_, std::move(base));
+    const std::shared_ptr<PageHistory>& history = previous_head->GetHistory();
+    RefreshSnapshots(history->AdvanceBase(layers) ? history : CreateHistory(layers));
+  }
+
+  bool NeedsCompaction() override {
+    const auto base = GetBase();
+    return IsCompactionDue(*base, GetPagesPerRange(resources_.options, base->page_size));
+  }
+
+  Result<Compaction> UploadCompaction(Epoch epoch, ReadContext& context) override {
+    static auto& byte_count = RegisterCounter("wakedb_compaction_written_bytes_total",
+                                              "Bytes of layers uploaded by compactions.");
+    const LayerSet layers = GetLayers();
+    const StoredSnapshot& base = *layers.GetSnapshot();
+    ASSIGN_OR_RETURN(const std::vector<PageSet> page_sets, layers.ReadPageSets(context));
+    Compaction compaction;
+    PageSet pages;
+    RunBlocking([&] {
+      pages = SelectPagesToCompact(base, page_sets,
+                                   GetPagesPerRange(resources_.options, base.page_size));
+      compaction.inputs = FindSupersededLayers(base, page_sets, pages);
+    });
+    ASSIGN_OR_RETURN(const TransferPermit permit,
+                     AcquireTransferPermit(resources_.transfer_limits->compactions,
+                                           pages.cardinality() * base.page_size, context.deadline));
+    const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
+      return layers.ReadPages(page_numbers, CachePolicy::kBypass, context);
+    };
+    ASSIGN_OR_RETURN(compaction.outputs, UploadPages(base, pages, read_pages, epoch, context));
+    for (const LayerInfo& output : compaction.outputs) byte_count.Increment(output.size_bytes);
+    return compaction;
+  }
+
+ private:
+  HistorySnapshotRef LoadSnapshot(const HistorySnapshotRef& member) {
+    const std::lock_guard lock(snapshot_mutex_);
+    return member;
+  }
+
+  std::shared_ptr<PageHistory> GetHistory() { return LoadSnapshot(head_)->GetHistory(); }
+  LayerSet GetLayers() { return LoadSnapshot(head_)->GetGeneration().GetLayers(); }
+
+  std::shared_ptr<PageHistory> CreateHistory(const LayerSet& base) const {
+    return std::make_shared<PageHistory>(database_id_, base, resources_.cache, resources_.options);
+  }
+
+  // Needs `update_mutex_`.
+  void RefreshSnapshots(const std::shared_ptr<PageHistory>& history) {
+    const PageHistory::State state = history->GetState();
+    const auto reuse_or_create = [&](const HistorySnapshotRef& snapshot, const CommitInfo& commit) {
+      const bool is_current = snapshot && snapshot->GetCommit().lsn == commit.lsn &&
+                              &snapshot->GetGeneration() == state.generation.get();
+      return is_current
+                 ? snapshot
+                 : std::make_shared<const HistorySnapshot>(history, state.generation, commit);
+    };
+    HistorySnapshotRef visible = reuse_or_create(visible_, state.visible);
+    HistorySnapshotRef head = reuse_or_create(head_, state.head);
+    const std::lock_guard lock(snapshot_mutex_);
+    visible_.swap(visible);
+    head_.swap(head);
+  }
+
+  // Writes `pages` as layers at the commit of `snapshot`.
+  Result<std::vector<LayerInfo>> UploadPages(const StoredSnapshot& snapshot, const PageSet& pages,
+                                             const PageReader& reader, Epoch epoch,
+                                             const ReadContext& context) {
+    LayerWriter writer(store_, *resources_.transfer_limits,
+                       {.database_id = database_id_,
+                        .epoch = epoch,
+                        .lsn = snapshot.commit.lsn,
+                        .page_size = snapshot.page_size,
+                        .block_bytes = resources_.options.block_bytes,
+                        .deadline = context.deadline,
+                        .priority = context.priority,
+                        .fetcher = fetcher_.get()});
+    std::vector<PageSet> page_sets;
+    RunCpuTask(pages.cardinality() * sizeof(PageNumber), [&] {
+      page_sets = SplitIntoLayers(pages, snapshot.commit.page_count,
+                                  GetPagesPerRange(resources_.options, snapshot.page_size));
+    });
+    RETURN_IF_ERROR(StreamPages(page_sets, snapshot.page_size, reader,
+                                [&](const PageBatch& batch) { return writer.AppendBatch(batch); }));
+    return writer.FinishLayers();
+  }
+
+  const StorageResources resources_;
+  ObjectStore& store_;
+  const DatabaseId database_id_;
+  const std::shared_ptr<LayerFetcher> fetcher_;
+
+  // Serializes state changes. Readers never wait for it.
+  std::mutex update_mutex_;
+  // Writing the two snapshots needs both mutexes, and reading them needs either.
+  std::mutex snapshot_mutex_;
+  HistorySnapshotRef visible_;
+  HistorySnapshotRef head_;
+};
+
+}  // namespace
+
+std::shared_ptr<PageStore> CreateLayeredPageStore(const StorageResources& resources,
+                                                  ObjectStore& store, DatabaseId database_id,
+                                                  StoredSnapshot base) {
+  return std::make_shared<LayeredPageStore>(resources, store, database_id, std::move(base));
+}
+
+}  // namespace wakedb

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/memory_cache.h"
+#include "storage/storage_engine.h"
+
+namespace wakedb {
+
+// What the page stores of one node share.
+struct StorageResources {
+  StorageOptions options;
+  std::shared_ptr<MemoryCache> cache;
+  std::shared_ptr<TransferLimits> transfer_limits;
+};
+
+std::shared_ptr<PageStore> CreateLayeredPageStore(const StorageResources& resources,
+                                                  ObjectStore& store, DatabaseId database_id,
+                                                  StoredSnapshot base);
+
+}  // namespace wakedb

@@ -1,0 +1,231 @@
+#include "storage/memory_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <mutex>
+
+#include "base/bytes.h"
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+namespace intrusive = boost::intrusive;
+
+constexpr size_t kMaxShardCount = 64;
+constexpr size_t kMinShardBytes = 16 * kMiB;
+// The entry, its hash table slot, its share of a tenant, and the value's control block.
+constexpr size_t kEntryOverheadBytes = 256;
+
+enum Segment : uint8_t { kProbation, kProtected };
+
+using ShardHook = intrusive::list_base_hook<intrusive::tag<struct ShardTag>>;
+using TenantHook = intrusive::list_base_hook<intrusive::tag<struct TenantTag>>;
+
+prometheus::Gauge& GetSizeGauge() {
+  static auto& gauge = RegisterGauge("wakedb_memory_cache_bytes",
+                                     "Size of the cached pages, blocks and layer indexes.");
+  return gauge;
+}
+
+}  // namespace
+
+class alignas(64) MemoryCache::Shard {
+ public:
+  explicit Shard(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  ~Shard() { GetSizeGauge().Decrement(GetSizeBytes()); }
+
+  CacheValue FindEntry(const CacheKey& key, bool mark_referenced) {
+    const std::lock_guard lock(mutex_);
+    const auto slot = entries_.find(key);
+    if (slot == entries_.end()) return {};
+    Entry& entry = *slot->second;
+    // An unconditional store would move the entry's cache line between cores.
+    if (mark_referenced && !entry.is_referenced) entry.is_referenced = true;
+    return entry.value;
+  }
+
+  void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes) {
+    const std::lock_guard lock(mutex_);
+    std::unique_ptr<Entry>& entry = entries_[key];
+    if (entry) {
+      std::swap(entry->value, value);
+      return;
+    }
+    std::unique_ptr<Tenant>& tenant = tenants_[key.database_id];
+    if (!tenant) tenant = std::make_unique<Tenant>();
+    entry = std::make_unique<Entry>();
+    entry->key = key;
+    entry->value = std::move(value);
+    entry->size_bytes = size_bytes + kEntryOverheadBytes;
+    entry->tenant = tenant.get();
+    LinkEntry(*entry);
+    GetSizeGauge().Increment(entry->size_bytes);
+    if (GetProbationBytes(tenant.get()) > GetProbationBytes(largest_tenant_)) {
+      largest_tenant_ = tenant.get();
+    }
+    EvictEntries();
+  }
+
+  void EraseEntry(const CacheKey& key) {
+    const std::lock_guard lock(mutex_);
+    if (const auto slot = entries_.find(key); slot != entries_.end()) DestroyEntry(*slot->second);
+  }
+
+  std::vector<CacheKey> ListKeys(DatabaseId database_id, std::optional<uint64_t> object_id) {
+    const std::lock_guard lock(mutex_);
+    std::vector<CacheKey> keys;
+    const auto slot = tenants_.find(database_id);
+    if (slot == tenants_.end()) return keys;
+    for (const auto& queue : slot->second->queues) {
+      for (const Entry& entry : queue.entries) {
+        if (!object_id || entry.key.object_id == *object_id) keys.push_back(entry.key);
+      }
+    }
+    return keys;
+  }
+
+ private:
+  struct Tenant;
+
+  struct Entry : ShardHook, TenantHook {
+    CacheValue value;
+    bool is_referenced = false;
+    Segment segment = kProbation;
+    CacheKey key;
+    size_t size_bytes = 0;
+    Tenant* tenant = nullptr;
+  };
+
+  template <typename Hook>
+  struct Queue {
+    void AppendEntry(Entry& entry) {
+      entries.push_back(entry);
+      size_bytes += entry.size_bytes;
+    }
+    void RemoveEntry(Entry& entry) {
+      entries.erase(entries.iterator_to(entry));
+      size_bytes -= entry.size_bytes;
+    }
+
+    intrusive::list<Entry, intrusive::base_hook<Hook>> entries;
+    size_t size_bytes = 0;
+  };
+
+  // The entries of one database, in the same order as in the shard's queues.
+  struct Tenant {
+    std::array<Queue<TenantHook>, 2> queues;
+  };
+
+  static size_t GetProbationBytes(const Tenant* tenant) {
+    return tenant ? tenant->queues[kProbation].size_bytes : 0;
+  }
+
+  size_t GetSizeBytes() const {
+    return queues_[kProbation].size_bytes + queues_[kProtected].size_bytes;
+  }
+
+  void LinkEntry(Entry& entry) {
+    queues_[entry.segment].AppendEntry(entry);
+    entry.tenant->queues[entry.segment].AppendEntry(entry);
+  }
+
+  void UnlinkEntry(Entry& entry) {
+    queues_[entry.segment].RemoveEntry(entry);
+    entry.tenant->queues[entry.segment].RemoveEntry(entry);
+  }
+
+  void DestroyEntry(Entry& entry) {
+    UnlinkEntry(entry);
+    GetSizeGauge().Decrement(entry.size_bytes);
+    const auto& queues = entry.tenant->queues;
+    if (queues[kProbation].entries.empty() && queues[kProtected].entries.empty()) {
+      if (largest_tenant_ == entry.tenant) largest_tenant_ = nullptr;
+      tenants_.erase(entry.key.database_id);
+    }
+    entries_.erase(entries_.find(entry.key));
+  }
+
+  Entry& SelectEvictionCandidate() {
+    if (queues_[kProtected].size_bytes > capacity_bytes_ / 4 * 3) {
+      return queues_[kProtected].entries.front();
+    }
+    if (GetProbationBytes(largest_tenant_) > capacity_bytes_ / 8) {
+      return largest_tenant_->queues[kProbation].entries.front();
+    }
+    return queues_[kProbation].entries.front();
+  }
+
+  void EvictEntries() {
+    static auto& eviction_count =
+        RegisterCounter("wakedb_memory_cache_evictions_total", "Entries evicted from the cache.");
+    while (GetSizeBytes() > capacity_bytes_) {
+      Entry& entry = SelectEvictionCandidate();
+      if (std::exchange(entry.is_referenced, false)) {
+        UnlinkEntry(entry);
+        entry.segment = kProtected;
+        LinkEntry(entry);
+      } else {
+        DestroyEntry(entry);
+        eviction_count.Increment();
+      }
+    }
+  }
+
+  std::mutex mutex_;
+  absl::flat_hash_map<CacheKey, std::unique_ptr<Entry>> entries_;
+  absl::flat_hash_map<DatabaseId, std::unique_ptr<Tenant>> tenants_;
+  std::array<Queue<ShardHook>, 2> queues_;
+  // By probation bytes, as of each tenant's last insertion.
+  Tenant* largest_tenant_ = nullptr;
+  const size_t capacity_bytes_;
+};
+
+MemoryCache::MemoryCache(size_t capacity_bytes)
+    : shards_(std::clamp<size_t>(capacity_bytes / kMinShardBytes, 1, kMaxShardCount)) {
+  for (auto& shard : shards_) shard = std::make_unique<Shard>(capacity_bytes / shards_.size());
+}
+
+MemoryCache::~MemoryCache() = default;
+
+MemoryCache::Shard& MemoryCache::GetShard(const CacheKey& key) {
+  // Fibonacci hashing. absl::Hash differs between processes, so a simulation would not replay.
+  const uint64_t hash = (key.database_id.low + key.object_id + key.position) * 0x9e3779b97f4a7c15;
+  return *shards_[(hash >> 32) * shards_.size() >> 32];
+}
+
+CacheValue MemoryCache::FindEntry(const CacheKey& key) {
+  return GetShard(key).FindEntry(key, /*mark_referenced=*/true);
+}
+
+CacheValue MemoryCache::PeekEntry(const CacheKey& key) {
+  return GetShard(key).FindEntry(key, /*mark_referenced=*/false);
+}
+
+void MemoryCache::InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes) {
+  GetShard(key).InsertEntry(key, std::move(value), size_bytes);
+}
+
+void MemoryCache::EraseEntry(const CacheKey& key) { GetShard(key).EraseEntry(key); }
+
+std::vector<PageNumber> MemoryCache::ListPages(DatabaseId database_id, uint64_t history_id) {
+  std::vector<PageNumber> page_numbers;
+  for (const auto& shard : shards_) {
+    for (const CacheKey& key : shard->ListKeys(database_id, history_id)) {
+      if (key.kind == CacheKind::kPage) page_numbers.push_back(key.position);
+    }
+  }
+  std::ranges::sort(page_numbers);
+  return page_numbers;
+}
+
+void MemoryCache::EraseEntries(DatabaseId database_id, std::optional<uint64_t> object_id) {
+  for (const auto& shard : shards_) {
+    for (const CacheKey& key : shard->ListKeys(database_id, object_id)) shard->EraseEntry(key);
+  }
+}
+
+}  // namespace wakedb

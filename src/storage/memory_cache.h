@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/identifiers.h"
+
+namespace wakedb {
+
+enum class CacheKind : uint8_t { kPage, kBlock, kIndex };
+
+struct CacheKey {
+  // The database that reads the entry, so forks share nothing.
+  DatabaseId database_id;
+  // The id of a PageHistory for a page, and otherwise the fingerprint of a layer.
+  uint64_t object_id = 0;
+  // The page number or block number.
+  uint32_t position = 0;
+  CacheKind kind = CacheKind::kPage;
+
+  bool operator==(const CacheKey&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const CacheKey& key) {
+    return State::combine(std::move(state), key.database_id.low, key.object_id, key.position);
+  }
+};
+
+struct CacheValue {
+  // Null on a miss.
+  std::shared_ptr<const void> data;
+  // For a page: an LSN from which the image is valid.
+  Lsn lsn = 0;
+};
+
+// A node's pages, blocks and layer indexes under one byte limit. Sharded and thread-safe.
+//
+// An entry starts in a FIFO probation queue, and moves to a protected CLOCK queue if FindEntry()
+// returns it before it reaches the front. A database with a large share of the probation queue
+// loses its own entries first, so its scan evicts neither the hot nor the new entries of others.
+class MemoryCache {
+ public:
+  explicit MemoryCache(size_t capacity_bytes);
+  ~MemoryCache();
+
+  CacheValue FindEntry(const CacheKey& key);
+  // Like FindEntry(), but has no effect on eviction.
+  CacheValue PeekEntry(const CacheKey& key);
+  // Replaces the value of an existing key, whose size must be the same.
+  void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes);
+  void EraseEntry(const CacheKey& key);
+
+  // These take time proportional to the database's entries.
+  std::vector<PageNumber> ListPages(DatabaseId database_id, uint64_t history_id);
+  // Erases the entries with `object_id`, or all of the database's.
+  void EraseEntries(DatabaseId database_id, std::optional<uint64_t> object_id);
+
+ private:
+  class Shard;
+
+  Shard& GetShard(const CacheKey& key);
+
+  std::vector<std::unique_ptr<Shard>> shards_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,60 @@
+#pragma once
+
+// Page images and sets of page numbers.
+
+#include <cstring>
+#include <memory>
+#include <roaring/roaring.hh>
+#include <string_view>
+
+#include "base/checksum.h"
+#include "runtime/runtime.h"
+#include "storage/snapshot.h"
+
+namespace wakedb {
+
+using PageSet = Roaring;
+
+// Both bounds are inclusive. The set is empty if `first_page` is above `last_page`.
+inline PageSet MakePageRange(uint64_t first_page, uint64_t last_page) {
+  PageSet pages;
+  if (first_page <= last_page) pages.addRange(first_page, last_page + 1);
+  return pages;
+}
+
+inline std::shared_ptr<char[]> CopyPage(std::string_view image) {
+  auto copy = std::make_shared_for_overwrite<char[]>(image.size());
+  std::memcpy(copy.get(), image.data(), image.size());
+  return copy;
+}
+
+// Returns zeros for any page size.
+inline PageRef GetZeroPage() {
+  static constexpr char kZeros[64 * kKiB] = {};
+  return {PageRef(), kZeros};
+}
+
+inline uint64_t ComputePageChecksum(PageNumber page_number, const PageRef& image,
+                                    uint32_t page_size) {
+  return ComputeChecksum({image.get(), page_size}, page_number);
+}
+
+inline uint64_t CombinePageChecksums(std::span<const PageNumber> page_numbers,
+                                     std::span<const PageRef> images, uint32_t page_size) {
+  uint64_t checksum = 0;
+  for (size_t i = 0; i < images.size(); ++i) {
+    checksum ^= ComputePageChecksum(page_numbers[i], images[i], page_size);
+  }
+  return checksum;
+}
+
+// Runs `task`, which processes `size_bytes`, on the thread pool unless the switch would cost more.
+inline void RunCpuTask(size_t size_bytes, Task task) {
+  if (size_bytes <= 128 * kKiB) {
+    task();
+  } else {
+    RunBlocking(std::move(task));
+  }
+}
+
+}  // namespace wakedb

@@ -1,0 +1,136 @@
+#include "storage/page_delta.h"
+
+#include "storage/page.h"
+
+namespace wakedb {
+namespace {
+
+constexpr uint8_t kPayloadVersion = 1;
+constexpr size_t kWordBytes = sizeof(uint64_t);
+constexpr size_t kStrideBytes = 64;
+
+uint64_t XorWords(const char* left, const char* right) {
+  uint64_t left_word = 0;
+  uint64_t right_word = 0;
+  std::memcpy(&left_word, left, kWordBytes);
+  std::memcpy(&right_word, right, kWordBytes);
+  return left_word ^ right_word;
+}
+
+// Has no branch, so that the compiler vectorizes it.
+bool IsStrideEqual(const char* left, const char* right) {
+  uint64_t difference = 0;
+  for (size_t i = 0; i < kStrideBytes; i += kWordBytes) difference |= XorWords(left + i, right + i);
+  return difference == 0;
+}
+
+void XorBytes(std::string_view source, char* target) {
+  size_t i = 0;
+  for (; i + kWordBytes <= source.size(); i += kWordBytes) {
+    const uint64_t word = XorWords(source.data() + i, target + i);
+    std::memcpy(target + i, &word, kWordBytes);
+  }
+  for (; i < source.size(); ++i) target[i] ^= source[i];
+}
+
+// A run is a maximal sequence of differing words, less the equal bytes at both ends.
+void AppendRuns(std::string& output, const char* previous, std::string_view image) {
+  const char* current = image.data();
+  size_t previous_run_end = 0;
+  for (size_t offset = 0; offset < image.size();) {
+    if (offset % kStrideBytes == 0 && IsStrideEqual(previous + offset, current + offset)) {
+      offset += kStrideBytes;
+      continue;
+    }
+    size_t begin = offset;
+    while (offset < image.size() && XorWords(previous + offset, current + offset) != 0) {
+      offset += kWordBytes;
+    }
+    size_t end = offset;
+    offset += kWordBytes;
+    if (begin == end) continue;
+    while (previous[begin] == current[begin]) ++begin;
+    while (previous[end - 1] == current[end - 1]) --end;
+    const size_t length = end - begin;
+    AppendVarint(output, begin - previous_run_end);
+    AppendLengthPrefixed(output, image.substr(begin, length));
+    XorBytes({previous + begin, length}, output.data() + output.size() - length);
+    previous_run_end = end;
+  }
+}
+
+bool AreRunsValid(std::string_view runs, uint32_t page_size) {
+  ByteReader reader(runs);
+  uint64_t offset = 0;
+  while (!reader.IsAtEnd()) {
+    offset += ReadBoundedVarint(reader, page_size);
+    offset += reader.ReadLengthPrefixed().size();
+  }
+  return !reader.HasFailed() && offset <= page_size;
+}
+
+}  // namespace
+
+PageDeltaEncoder::PageDeltaEncoder() { AppendFixed(payload_, kPayloadVersion); }
+
+void PageDeltaEncoder::AddPage(PageNumber page_number, std::string_view previous_image,
+                               std::string_view image, uint64_t checksum) {
+  const bool is_image = previous_image.empty();
+  runs_.clear();
+  AppendRuns(runs_, is_image ? GetZeroPage().get() : previous_image.data(), image);
+  WriteFields(payload_, page_number - previous_page_number_, is_image);
+  AppendFixed(payload_, checksum);
+  AppendLengthPrefixed(payload_, runs_);
+  previous_page_number_ = page_number;
+}
+
+std::string PageDeltaEncoder::TakePayload() {
+  payload_.shrink_to_fit();  // The tail is accounted by size, not capacity.
+  return std::move(payload_);
+}
+
+Result<std::vector<PageDelta>> DecodePageDeltas(const LogRecord& record, uint32_t page_size,
+                                                PageNumber previous_page_count) {
+  const auto make_error = [&](std::string_view cause) {
+    return MakeError(ErrorCode::kCorrupt, "log record at LSN {} of database {} {}",
+                     record.commit.lsn, record.database_id.ToString(), cause);
+  };
+  if (record.kind != RecordKind::kPageChanges) return make_error("does not hold page changes");
+  ByteReader reader(record.payload);
+  if (const auto version = reader.ReadFixed<uint8_t>(); version != kPayloadVersion) {
+    return make_error(fmt::format("has unsupported payload version {}", version));
+  }
+
+  const PageNumber page_count = record.commit.page_count;
+  std::vector<PageDelta> deltas;
+  PageNumber page_number = 0;
+  PageNumber added_page_count = 0;
+  while (!reader.IsAtEnd()) {
+    const uint64_t increment = ReadBoundedVarint(reader, page_count - page_number);
+    page_number += increment;
+    PageDelta delta{.page_number = page_number};
+    ReadFields(reader, delta.is_image);
+    delta.checksum = reader.ReadFixed<uint64_t>();
+    delta.runs = reader.ReadLengthPrefixed();
+    if (increment == 0 || reader.HasFailed() || !AreRunsValid(delta.runs, page_size)) {
+      return make_error("is malformed");
+    }
+    if (page_number > previous_page_count && delta.is_image) ++added_page_count;
+    deltas.push_back(delta);
+  }
+  if (previous_page_count + added_page_count < page_count) {
+    return make_error("lacks the image of a page that it adds");
+  }
+  return deltas;
+}
+
+void ApplyRuns(std::string_view runs, char* page) {
+  for (ByteReader reader(runs); !reader.IsAtEnd();) {
+    page += reader.ReadVarint();
+    const std::string_view bytes = reader.ReadLengthPrefixed();
+    XorBytes(bytes, page);
+    page += bytes.size();
+  }
+}
+
+}  // namespace wakedb

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "storage/generation.h"
+#include "storage/read_ahead.h"
+
+namespace wakedb {
+
+// How to compute a page: XOR `deltas` into an image. Valid as long as the generation it came from.
+struct PageReconstruction {
+  PageNumber page_number = 0;
+  // If null, the image comes from the generation's layers.
+  PageRef start_image;
+  std::vector<std::string_view> deltas;
+  // Absent when the result is the base's image, whose checksum no record holds. Any deltas then
+  // undo changes that were verified when they were applied.
+  std::optional<uint64_t> checksum;
+};
+
+// A sequence of commits with no gap, and its materialized pages in the cache. Thread-safe, and
+// never suspends.
+//
+// Invariant: a cached page is the image at every LSN from its entry's LSN to the visible LSN.
+// PublishCommits() maintains it, so a warm read takes no lock of the database, and a new base
+// invalidates nothing.
+class PageHistory {
+ public:
+  struct State {
+    std::shared_ptr<Generation> generation;
+    CommitInfo visible;
+    CommitInfo head;
+    uint64_t tail_bytes = 0;
+  };
+
+  PageHistory(DatabaseId database_id, LayerSet base, std::shared_ptr<MemoryCache> cache,
+              const StorageOptions& options);
+  ~PageHistory();
+
+  uint32_t GetPageSize() const { return page_size_; }
+  ReadAheadDetector& GetReadAheadDetector() { return read_ahead_detector_; }
+  State GetState();
+
+  // As in PageStore.
+  std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes);
+  std::vector<PageNumber> ListWorkingSet();
+  Status AppendCommit(PageCommit commit);
+  void PublishCommits(Lsn lsn);
+  // Starts a generation. Returns false, changing nothing, if `base` is not a commit of the current
+  // one.
+  bool AdvanceBase(const LayerSet& base);
+
+  // Returns the pages that changed between the base of `generation` and `lsn`.
+  PageSet ListChangedPages(const Generation& generation, Lsn lsn);
+
+  // The warm path. Returns null unless the cached image is valid at `lsn`.
+  PageRef FindMaterializedPage(PageNumber page_number, Lsn lsn);
+  // Returns the current generation if it includes `lsn`, and otherwise `original`.
+  std::shared_ptr<Generation> SelectGeneration(const std::shared_ptr<Generation>& original,
+                                               Lsn lsn);
+  PageReconstruction PlanReconstruction(Generation& generation, PageNumber page_number, Lsn lsn);
+  // `plan.start_image` must be set. A checksum mismatch is kCorrupt.
+  Result<PageRef> ReconstructPage(const PageReconstruction& plan) const;
+  // Caches the visible image of the page, if it is cheap to derive from `image`, the one at `lsn`.
+  void MaterializePage(PageNumber page_number, Lsn lsn, PageRef image);
+
+ private:
+  CacheKey MakePageKey(PageNumber page_number) const;
+  // These need `mutex_`.
+  void RaiseVisibleLsn(Lsn lsn);
+  void CacheChangedPage(PageRef previous_image, std::span<const PageChange> changes);
+
+  const DatabaseId database_id_;
+  const uint64_t id_ = GenerateRandom();
+  const uint32_t page_size_;
+  const std::shared_ptr<MemoryCache> cache_;
+  // Written under `mutex_`, after the cached pages have been updated.
+  std::atomic<Lsn> visible_lsn_;
+
+  // Kept off the cache line of the fields above, which every warm read loads.
+  alignas(64) std::mutex mutex_;
+  std::shared_ptr<Generation> generation_;
+  ReadAheadDetector read_ahead_detector_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,163 @@
+#include "storage/spilling_write_set.h"
+
+#include <algorithm>
+
+namespace wakedb {
+
+SpillingWriteSet::SpillingWriteSet(HistorySnapshotRef base, size_t max_memory_bytes)
+    : base_(std::move(base)),
+      page_size_(base_->GetPageSize()),
+      max_memory_pages_(max_memory_bytes / page_size_),
+      page_count_(base_->GetCommit().page_count),
+      retained_page_count_(page_count_) {}
+
+bool SpillingWriteSet::IsSpilled(PageNumber page_number) const {
+  return spill_file_ && spill_file_->GetPages().contains(page_number) &&
+         !memory_pages_.contains(page_number);
+}
+
+Result<PageRef> SpillingWriteSet::ReadPage(PageNumber page_number, ReadContext& context) {
+  if (page_number <= retained_page_count_ && !memory_pages_.contains(page_number) &&
+      !IsSpilled(page_number)) {
+    return base_->ReadPage(page_number, context);
+  }
+  ASSIGN_OR_RETURN(std::vector<PageRef> images, ReadChangedPages({&page_number, 1}));
+  return std::move(images.front());
+}
+
+Status SpillingWriteSet::WritePage(PageNumber page_number, std::string_view image) {
+  if (page_number == 0 || image.size() != page_size_) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "cannot write {} bytes as page {} of a database with page size {}",
+                     image.size(), page_number, page_size_);
+  }
+  memory_pages_[page_number] = CopyPage(image);
+  page_count_ = std::max(page_count_, page_number);
+  return memory_pages_.size() > max_memory_pages_ ? SpillPages() : Status();
+}
+
+Status SpillingWriteSet::SpillPages() {
+  if (!spill_file_) {
+    ASSIGN_OR_RETURN(auto file, GetRuntime().GetDisk().CreateTemporaryFile());
+    spill_file_.emplace(std::move(file), page_size_);
+  }
+  PageBatch batch;
+  for (const auto& [page_number, image] : memory_pages_) {
+    batch.page_numbers.push_back(page_number);
+    batch.images.push_back(image);
+  }
+  RETURN_IF_ERROR(spill_file_->WritePages(batch));
+  memory_pages_.clear();
+  return {};
+}
+
+void SpillingWriteSet::TruncatePages(PageNumber page_count) {
+  page_count_ = page_count;
+  retained_page_count_ = std::min(retained_page_count_, page_count);
+  memory_pages_.erase(memory_pages_.upper_bound(page_count), memory_pages_.end());
+  if (spill_file_) spill_file_->TruncatePages(page_count);
+}
+
+bool SpillingWriteSet::IsBulk() const {
+  if (spill_file_) return true;
+  const size_t overwritten_count =
+      std::distance(memory_pages_.begin(), memory_pages_.upper_bound(retained_page_count_));
+  return overwritten_count + (page_count_ - retained_page_count_) > max_memory_pages_;
+}
+
+PageSet SpillingWriteSet::ListChangedPages() const {
+  PageSet pages = MakePageRange(uint64_t{retained_page_count_} + 1, page_count_);
+  for (const auto& [page_number, image] : memory_pages_) pages.add(page_number);
+  if (spill_file_) pages |= spill_file_->GetPages();
+  return pages;
+}
+
+Result<std::vector<PageRef>> SpillingWriteSet::ReadChangedPages(
+    std::span<const PageNumber> page_numbers) {
+  std::vector<PageRef> spilled_images;
+  if (spill_file_) {
+    std::vector<PageNumber> spilled_pages;
+    std::ranges::copy_if(page_numbers, std::back_inserter(spilled_pages),
+                         [&](PageNumber page_number) { return IsSpilled(page_number); });
+    ASSIGN_OR_RETURN(spilled_images, spill_file_->ReadPages(spilled_pages));
+  }
+  auto spilled_image = spilled_images.begin();
+  std::vector<PageRef> images;
+  images.reserve(page_numbers.size());
+  for (const PageNumber page_number : page_numbers) {
+    if (const auto entry = memory_pages_.find(page_number); entry != memory_pages_.end()) {
+      images.push_back(entry->second);
+    } else {
+      images.push_back(IsSpilled(page_number) ? std::move(*spilled_image++) : GetZeroPage());
+    }
+  }
+  return images;
+}
+
+Result<uint64_t> SpillingWriteSet::ComputeUnchangedChecksum(ReadContext& context) const {
+  const CommitInfo& base_commit = base_->GetCommit();
+  const PageSet unchanged_pages = MakePageRange(1, retained_page_count_) - ListChangedPages();
+  const PageSet replaced_pages = MakePageRange(1, base_commit.page_count) - unchanged_pages;
+  const bool is_incremental = replaced_pages.cardinality() < unchanged_pages.cardinality();
+  uint64_t checksum = is_incremental ? base_commit.database_checksum : 0;
+  RETURN_IF_ERROR(StreamPages(
+      {is_incremental ? &replaced_pages : &unchanged_pages, 1}, page_size_,
+      [&](auto page_numbers) {
+        return GetBaseSnapshot().ReadPages(page_numbers, CachePolicy::kBypass, context);
+      },
+      [&](const PageBatch& batch) {
+        checksum ^= CombinePageChecksums(batch.page_numbers, batch.images, page_size_);
+        return Status();
+      }));
+  return checksum;
+}
+
+CommitInfo SpillingWriteSet::MakeCommitInfo(uint64_t database_checksum) const {
+  const CommitInfo& previous = base_->GetCommit();
+  return {previous.lsn + 1, page_count_, database_checksum,
+          std::max(previous.commit_time, GetWallTime())};
+}
+
+Result<PageCommit> SpillingWriteSet::EncodeCommit(DatabaseId database_id, Epoch epoch,
+                                                  ReadContext& context) {
+  WAKEDB_CHECK(!IsBulk());
+  const CommitInfo& base_commit = base_->GetCommit();
+  const PageSet changed_pages = ListChangedPages();
+  std::vector<PageNumber> page_numbers(changed_pages.cardinality());
+  changed_pages.toUint32Array(page_numbers.data());
+  const std::span overwritten_pages(page_numbers.begin(),
+                                    std::ranges::upper_bound(page_numbers, base_commit.page_count));
+  ASSIGN_OR_RETURN(const std::vector<PageRef> previous_images,
+                   GetBaseSnapshot().ReadPages(overwritten_pages, CachePolicy::kFill, context));
+  ASSIGN_OR_RETURN(std::vector<PageRef> images, ReadChangedPages(page_numbers));
+
+  PageCommit commit;
+  commit.images.reserve(images.size());
+  PageDeltaEncoder encoder;
+  uint64_t unchanged_checksum = base_commit.database_checksum;
+  uint64_t changed_checksum = 0;
+  RunCpuTask(images.size() * page_size_, [&] {
+    for (size_t i = 0; i < images.size(); ++i) {
+      std::string_view previous_image;
+      if (i < previous_images.size()) {
+        previous_image = {previous_images[i].get(), page_size_};
+        unchanged_checksum ^= ComputePageChecksum(page_numbers[i], previous_images[i], page_size_);
+      }
+      const uint64_t checksum = ComputePageChecksum(page_numbers[i], images[i], page_size_);
+      changed_checksum ^= checksum;
+      const std::string_view image(images[i].get(), page_size_);
+      if (image == previous_image) continue;
+      encoder.AddPage(page_numbers[i], previous_image, image, checksum);
+      commit.images.push_back(std::move(images[i]));
+    }
+  });
+  if (page_count_ < base_commit.page_count) {
+    ASSIGN_OR_RETURN(unchanged_checksum, ComputeUnchangedChecksum(context));
+  }
+  commit.record = std::make_shared<const LogRecord>(
+      LogRecord{database_id, epoch, MakeCommitInfo(unchanged_checksum ^ changed_checksum),
+                RecordKind::kPageChanges, encoder.TakePayload()});
+  return commit;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "storage/history_snapshot.h"
+#include "storage/spill_file.h"
+
+namespace wakedb {
+
+// Its changed pages are those written, plus every other page that the transaction adds, as zeros.
+// So each page of a database is stored explicitly, SQLite's lock-byte page included, and a page
+// that was truncated cannot reappear from an older layer.
+class SpillingWriteSet final : public WriteSet {
+ public:
+  SpillingWriteSet(HistorySnapshotRef base, size_t max_memory_bytes);
+
+  const SnapshotRef& GetBase() const override { return base_; }
+  PageNumber GetPageCount() const override { return page_count_; }
+  Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) override;
+  Status WritePage(PageNumber page_number, std::string_view image) override;
+  void TruncatePages(PageNumber page_count) override;
+  bool IsBulk() const override;
+
+  const HistorySnapshot& GetBaseSnapshot() const {
+    return static_cast<const HistorySnapshot&>(*base_);
+  }
+
+  // Requires !IsBulk().
+  Result<PageCommit> EncodeCommit(DatabaseId database_id, Epoch epoch, ReadContext& context);
+
+  PageSet ListChangedPages() const;
+  // `page_numbers` ascend and are all changed.
+  Result<std::vector<PageRef>> ReadChangedPages(std::span<const PageNumber> page_numbers);
+  // Returns the XOR of the checksums of the unchanged pages. Reads those or the other pages of the
+  // base, whichever are fewer: none after a VACUUM.
+  Result<uint64_t> ComputeUnchangedChecksum(ReadContext& context) const;
+  CommitInfo MakeCommitInfo(uint64_t database_checksum) const;
+
+ private:
+  bool IsSpilled(PageNumber page_number) const;
+  Status SpillPages();
+
+  const SnapshotRef base_;
+  const uint32_t page_size_;
+  const size_t max_memory_pages_;
+  PageNumber page_count_;
+  // The lowest page count so far. Pages of the base above it are gone.
+  PageNumber retained_page_count_;
+  // These are newer than their copies in `spill_file_`.
+  std::map<PageNumber, PageRef> memory_pages_;
+  std::optional<SpillFile> spill_file_;
+};
+
+}  // namespace wakedb

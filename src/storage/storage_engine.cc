@@ -1,0 +1,35 @@
+#include "storage/storage_engine.h"
+
+#include "storage/layered_page_store.h"
+
+namespace wakedb {
+namespace {
+
+class LayeredStorageEngine final : public StorageEngine {
+ public:
+  explicit LayeredStorageEngine(const StorageOptions& options)
+      : resources_{options, std::make_shared<MemoryCache>(options.memory_cache_bytes),
+                   std::make_shared<TransferLimits>()} {}
+
+  std::shared_ptr<PageStore> OpenPageStore(ObjectStore& store, DatabaseId database_id,
+                                           StoredSnapshot base) override {
+    return CreateLayeredPageStore(resources_, store, database_id, std::move(base));
+  }
+
+  void DropCachedData(DatabaseId database_id) override {
+    resources_.cache->EraseEntries(database_id, std::nullopt);
+  }
+
+  TransferLimits& GetTransferLimits() override { return *resources_.transfer_limits; }
+
+ private:
+  const StorageResources resources_;
+};
+
+}  // namespace
+
+std::unique_ptr<StorageEngine> CreateStorageEngine(const StorageOptions& options) {
+  return std::make_unique<LayeredStorageEngine>(options);
+}
+
+}  // namespace wakedb

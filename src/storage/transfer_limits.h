@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+
+// Transfers move pages in batches of this size.
+inline constexpr size_t kPageBatchBytes = 4 * kMiB;
+
+// Bounds how many transfers of more than one batch a node runs at once. Each buffers at most one
+// layer and a fixed number of batches. Each kind has its own permits, so a slow client cannot
+// delay a flush.
+struct TransferLimits {
+  Semaphore flushes{8};
+  Semaphore bulk_commits{4};
+  Semaphore compactions{2};
+  Semaphore imports{4};
+  Semaphore exports{4};
+  // Finished layers whose PUT runs while their writer builds the next one.
+  Semaphore background_uploads{16};
+};
+
+struct PermitReleaser {
+  void operator()(Semaphore* semaphore) const { semaphore->ReleasePermit(); }
+};
+using TransferPermit = std::unique_ptr<Semaphore, PermitReleaser>;
+
+// A transfer smaller than one batch needs no permit, and gets a null one.
+inline Result<TransferPermit> AcquireTransferPermit(Semaphore& semaphore, uint64_t size_bytes,
+                                                    TimePoint deadline) {
+  if (size_bytes < kPageBatchBytes) return TransferPermit();
+  if (semaphore.AcquirePermit(deadline)) return TransferPermit(&semaphore);
+  return MakeError(ErrorCode::kOverloaded,
+                   "the node is at its limit of concurrent large transfers");
+}
+
+}  // namespace wakedb
