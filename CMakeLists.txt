@@ -31,5 +31,7 @@ foreach(directory base runtime http store log storage sql cluster database serve
   add_subdirectory(src/${directory})
 endforeach()
 
+add_subdirectory(bench)
+
 enable_testing()
 add_subdirectory(tests)

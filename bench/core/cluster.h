@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bench/core/endpoint.h"
+#include "bench/core/measurements.h"
+#include "bench/dataset/operation.h"
+
+namespace wakedb::bench {
+
+struct ClusterOptions {
+  // The cluster.json of `wakedb dev`. Only the nodes of its first region are used.
+  std::string cluster_file;
+  // Instead of `cluster_file`. Databases are created in the first node's region.
+  std::vector<std::string> node_urls;
+  std::vector<std::string> store_urls;
+  std::string bearer_token;
+};
+
+struct StoreCounters {
+  double get_count = 0;
+  double put_count = 0;
+  double list_count = 0;
+  double get_bytes = 0;
+  double put_bytes = 0;
+
+  double ComputeDollars() const { return ((put_count + list_count) * 5 + get_count * 0.4) / 1e6; }
+};
+
+// The system under test, reached through its public API. Callable from any worker.
+class Cluster {
+ public:
+  static Result<std::unique_ptr<Cluster>> ConnectToNodes(ClusterOptions options);
+
+  // A `node_index` is taken modulo the node count, so a random number selects a random node.
+  size_t GetNodeCount() const { return nodes_.size(); }
+
+  // Sends the operation and checks its answers. It does not send the read-back query.
+  Outcome ExecuteOperation(size_t node_index, std::string_view database, const Operation& operation,
+                           TimePoint scheduled_time);
+  // Sends one untimed query and checks its answer.
+  Status CheckQuery(size_t node_index, std::string_view database, const Query& query);
+  Result<std::vector<Row>> FetchRows(std::string_view database, const std::string& sql);
+  // Returns the index of the node that answers the database's linearizable reads.
+  Result<size_t> FindServingNode(std::string_view database);
+
+  Status ImportDatabase(std::string_view database, const std::string& path);
+  Status ForkDatabase(std::string_view database, std::string_view source);
+  // Also drops the database's cached data on all nodes.
+  Status SleepDatabase(std::string_view database);
+  Status DeleteDatabase(std::string_view database);
+  // Returns a numeric field of the database's status, without waking it.
+  Result<double> FetchStatusField(std::string_view database, const char* field);
+
+  Status SetStoreProfile(std::string_view profile);
+  // Returns the sum over all stores, less `start`.
+  Result<StoreCounters> FetchStoreCounters(const StoreCounters& start = {});
+  // Returns the CPU time of all nodes, or NaN if their processes are not known.
+  double ReadNodeCpuSeconds() const;
+
+ private:
+  Status ReadClusterFile(ClusterOptions& options);
+  Status FetchNodeIds();
+  Result<HttpResponse> SendPipeline(size_t node_index, std::string_view database,
+                                    std::span<const Query> queries, Outcome& outcome);
+  Status CheckPipeline(size_t node_index, std::string_view database, std::span<const Query> queries,
+                       Outcome& outcome);
+  Result<Json> CallAdmin(std::string_view method, std::string_view path,
+                         std::string_view body = "");
+
+  std::vector<Endpoint> nodes_;
+  // Empty for a node whose URL is not the one that it advertises.
+  std::vector<std::string> node_ids_;
+  std::vector<int> node_pids_;
+  std::vector<Endpoint> stores_;
+  std::atomic<uint64_t> error_count_ = 0;
+};
+
+}  // namespace wakedb::bench

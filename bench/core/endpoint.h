@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "http/client.h"
+
+namespace wakedb::bench {
+
+using Json = nlohmann::ordered_json;
+
+// An HTTP server under test. Callable from any worker.
+class Endpoint {
+ public:
+  static constexpr Duration kRequestTimeout = 60s;
+
+  // An empty `bearer_token` sends no Authorization header.
+  static Result<Endpoint> CreateFromUrl(const std::string& url, const std::string& bearer_token);
+
+  // Retries a request that had no effect (429, 503 or never sent) until `timeout` and adds the
+  // retries to `retry_count`. Any status but 2xx is an error; 404 is kNotFound.
+  Result<HttpResponse> SendRequest(HttpRequest request, uint64_t& retry_count,
+                                   Duration timeout = kRequestTimeout) const;
+  // Returns a discarded value if the response is not JSON.
+  Result<Json> CallJson(std::string_view method, std::string target,
+                        std::string_view body = "") const;
+
+  const std::string& GetUrl() const { return url_; }
+
+ private:
+  std::string url_;
+  std::string authorization_;
+  std::unique_ptr<HttpClient> client_;
+};
+
+}  // namespace wakedb::bench

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "bench/core/fleet.h"
+#include "bench/core/report.h"
+
+namespace wakedb::bench {
+
+// What a scenario runs against. The store has the profile `local` when the scenario starts.
+struct ScenarioContext {
+  Cluster& cluster;
+  const Dataset& dataset;
+  Report& report;
+  // The database that holds the dataset. Scenarios change only forks of it, so runs can share it.
+  std::string source;
+  // The store profile for measurements.
+  std::string profile;
+  uint64_t seed = 0;
+  // Deleted after a run without violations.
+  std::deque<Fleet> fleets;
+
+  // The fleet lives as long as the context.
+  Result<const Fleet*> CreateFleet(const std::string& fork_source, size_t count) {
+    ASSIGN_OR_RETURN(fleets.emplace_back(), Fleet::CreateForks(cluster, fork_source, count));
+    return &fleets.back();
+  }
+};
+
+// Fills the context's report, ending with the section "headline".
+using Scenario = std::function<Status(ScenarioContext&)>;
+
+}  // namespace wakedb::bench

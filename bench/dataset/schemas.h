@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+
+#include "bench/dataset/dataset.h"
+
+namespace wakedb::bench {
+
+std::unique_ptr<Dataset> CreateShopDataset(uint64_t seed, int64_t scale);
+std::unique_ptr<Dataset> CreateUuidDataset(uint64_t seed, int64_t scale);
+std::unique_ptr<Dataset> CreateWideDataset(uint64_t seed, int64_t scale);
+std::unique_ptr<Dataset> CreateDocumentsDataset(uint64_t seed, int64_t scale);
+
+}  // namespace wakedb::bench

@@ -1,0 +1,22 @@
+#pragma once
+
+// Each function adds its scenario's options to `command` and returns the scenario, which runs after
+// they are parsed. main.cc lists them.
+
+#include <CLI/CLI.hpp>
+
+#include "bench/core/scenario.h"
+
+namespace wakedb::bench {
+
+Scenario ConfigureWakeStorm(CLI::App& command);
+Scenario ConfigureReads(CLI::App& command);
+Scenario ConfigureCommits(CLI::App& command);
+
+template <typename Number>
+void AddNumberOption(CLI::App& command, const char* name, Number& value, double minimum,
+                     const char* description) {
+  command.add_option(name, value, description)->check(CLI::Range(minimum, 1e9).description(""));
+}
+
+}  // namespace wakedb::bench

@@ -1,0 +1,210 @@
+// W1 to W7: each database of a sleeping fleet is woken once, with nothing cached.
+
+#include <spdlog/spdlog.h>
+
+#include "bench/core/workload.h"
+#include "bench/dataset/random.h"
+#include "bench/scenarios/scenarios.h"
+#include "bench/scenarios/wake_plan.h"
+#include "bench/scenarios/wake_report.h"
+#include "runtime/sync.h"
+
+namespace wakedb::bench {
+namespace {
+
+struct WakeStormOptions {
+  double rate = 417;
+  size_t count = 25000;
+  std::vector<double> class_weights = {30, 30, 20, 10, 10};
+  bool use_fresh_forks = false;
+  double history_seconds = 0;
+  double history_rate = 5000;
+  size_t history_key_count = 100000;
+  size_t background_database_count = 100;
+  double background_read_rate = 0;
+  double background_commit_rate = 0;
+};
+
+struct BackgroundLoad {
+  std::string name;
+  double rate = 0;
+  std::unique_ptr<Workload> workload;
+};
+
+class WakeStorm {
+ public:
+  WakeStorm(const WakeStormOptions& options, ScenarioContext& context)
+      : options_(options), context_(context), cluster_(context.cluster) {}
+
+  Status RunPhases() {
+    if (std::ranges::max(options_.class_weights) == 0) {
+      return MakeError(ErrorCode::kInvalidArgument, "--mix needs a positive weight");
+    }
+    ASSIGN_OR_RETURN(const std::string source, WriteHistory());
+    ASSIGN_OR_RETURN(fleet_, context_.CreateFleet(source, options_.count));
+    RETURN_IF_ERROR(options_.use_fresh_forks ? fleet_->SleepDatabases() : RunPreviousPeriods());
+    RETURN_IF_ERROR(AddBackgroundLoad("reads", OperationKind::kPrimaryKeyLookup,
+                                      options_.background_read_rate));
+    RETURN_IF_ERROR(
+        AddBackgroundLoad("commits", OperationKind::kInsert, options_.background_commit_rate));
+
+    RETURN_IF_ERROR(cluster_.SetStoreProfile(context_.profile));
+    RETURN_IF_ERROR(MeasureBeforeStorm());
+    spdlog::info("waking count={} rate={}", options_.count, options_.rate);
+    RETURN_IF_ERROR(RunConcurrently(2, 2, [&](size_t index) {
+      return index == 0 ? WakeFleet()
+                        : RunBackgroundLoads("during", options_.count / options_.rate);
+    }));
+
+    RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
+    context_.report.AddReadBack("W5", VerifyWakeWrites());
+    for (const BackgroundLoad& load : background_loads_) {
+      context_.report.AddReadBack(load.name, load.workload->VerifyWrites());
+    }
+    return ReportWakeStorm(result_, context_);
+  }
+
+ private:
+  uint64_t GetDatabaseSeed(size_t index) const { return HashNumber(context_.seed, index); }
+
+  Operation BuildOperation(size_t index) const {
+    return BuildWakeOperation(context_.dataset, kWakeVariants[result_.wakes[index].variant_index],
+                              GetDatabaseSeed(index));
+  }
+
+  // Returns the database to fork. The writes run on the measured profile, because the store's
+  // latency determines how far flushes and compaction fall behind.
+  Result<std::string> WriteHistory() {
+    if (options_.history_seconds == 0) return context_.source;
+    ASSIGN_OR_RETURN(const auto workload,
+                     Workload::CreateAndWarm(context_, {.kind = OperationKind::kInsert,
+                                                        .database_count = 1,
+                                                        .key_count = options_.history_key_count,
+                                                        .key_skew = 0}));
+    RETURN_IF_ERROR(cluster_.SetStoreProfile(context_.profile));
+    spdlog::info("writing_history seconds={}", options_.history_seconds);
+    ASSIGN_OR_RETURN(const WorkloadResult history,
+                     workload->RunLoad({.rate = options_.history_rate,
+                                        .concurrency = 4096,
+                                        .seconds = options_.history_seconds}));
+    RETURN_IF_ERROR(workload->GetFleet().SleepDatabases());
+    RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
+    context_.report.AddReadBack("history", workload->VerifyWrites());
+    context_.report.AddMeasurements("history", history.measurements);
+    return workload->GetFleet().GetName(0);
+  }
+
+  Status RunPreviousPeriods() {
+    spdlog::info("running_previous_awake_periods count={}", options_.count);
+    return RunOnAllWorkers(options_.count, [&](size_t index) -> Status {
+      const std::string& name = fleet_->GetName(index);
+      for (const Operation& operation :
+           BuildPreviousPeriod(context_.dataset, GetDatabaseSeed(index))) {
+        RETURN_IF_ERROR(cluster_.ExecuteOperation(index, name, operation, GetTime()).status);
+      }
+      return cluster_.SleepDatabase(name);
+    });
+  }
+
+  Status AddBackgroundLoad(std::string name, OperationKind kind, double rate) {
+    if (rate == 0) return {};
+    ASSIGN_OR_RETURN(
+        auto workload,
+        Workload::CreateAndWarm(
+            context_, {.kind = kind, .database_count = options_.background_database_count}));
+    background_loads_.push_back({std::move(name), rate, std::move(workload)});
+    return {};
+  }
+
+  Status RunBackgroundLoads(std::string_view phase, double seconds) {
+    return RunConcurrently(background_loads_.size(), 2, [&](size_t index) -> Status {
+      const BackgroundLoad& load = background_loads_[index];
+      ASSIGN_OR_RETURN(
+          const WorkloadResult result,
+          load.workload->RunLoad({.rate = load.rate, .concurrency = 4096, .seconds = seconds}));
+      context_.report.AddMeasurements(fmt::format("{}_{}", load.name, phase), result.measurements);
+      return {};
+    });
+  }
+
+  Status MeasureBeforeStorm() {
+    const TimePoint start = GetTime();
+    const Duration duration = background_loads_.empty() ? 2s : 10s;
+    ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
+    RETURN_IF_ERROR(RunBackgroundLoads("before", ToSeconds(duration)));
+    SleepUntil(start + duration);
+    ASSIGN_OR_RETURN(const StoreCounters counters, cluster_.FetchStoreCounters(start_counters));
+    const double seconds = ToSeconds(GetTime() - start);
+    context_.report.AddStoreCounters("per_second_before", counters, seconds);
+    result_.other_gets_per_second = counters.get_count / seconds;
+    return {};
+  }
+
+  Status WakeFleet() {
+    const Distribution variants = CreateVariantDistribution(options_.class_weights);
+    result_.wakes.resize(options_.count);
+    ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
+    const ArrivalOptions arrivals{
+        .rate = options_.rate, .count = options_.count, .seed = context_.seed};
+    result_.seconds = ToSeconds(RunArrivals(arrivals, [&](const Arrival& arrival) {
+      const uint64_t seed = GetDatabaseSeed(arrival.index);
+      Wake& wake = result_.wakes[arrival.index];
+      wake.variant_index = variants.SelectIndex(seed);
+      wake.outcome =
+          cluster_.ExecuteOperation(/*node_index=*/seed, fleet_->GetName(arrival.index),
+                                    BuildOperation(arrival.index), arrival.scheduled_time);
+    }));
+    ASSIGN_OR_RETURN(result_.store, cluster_.FetchStoreCounters(start_counters));
+    return {};
+  }
+
+  // Reads each write back after another sleep, so that it comes from the store.
+  Result<size_t> VerifyWakeWrites() {
+    std::atomic<size_t> verified_count = 0;
+    RETURN_IF_ERROR(RunOnAllWorkers(options_.count, [&](size_t index) -> Status {
+      const Operation operation = BuildOperation(index);
+      if (!operation.IsWrite() || !result_.wakes[index].outcome.status) return {};
+      RETURN_IF_ERROR(cluster_.SleepDatabase(fleet_->GetName(index)));
+      ++verified_count;
+      return cluster_.CheckQuery(index, fleet_->GetName(index), *operation.read_back);
+    }));
+    return verified_count.load();
+  }
+
+  const WakeStormOptions& options_;
+  ScenarioContext& context_;
+  Cluster& cluster_;
+  const Fleet* fleet_ = nullptr;
+  std::vector<BackgroundLoad> background_loads_;
+  WakeStormResult result_;
+};
+
+}  // namespace
+
+Scenario ConfigureWakeStorm(CLI::App& command) {
+  auto options = std::make_shared<WakeStormOptions>();
+  command.description("The first query on each of many sleeping databases");
+  AddNumberOption(command, "--rate", options->rate, 0.01, "Wakes per second");
+  AddNumberOption(command, "--count", options->count, 1, "Number of databases to wake");
+  command.add_option("--mix", options->class_weights, "Weights of the classes W1 to W5")
+      ->delimiter(',')
+      ->expected(kWakeClassCount)
+      ->check(CLI::Range(0.0, 1e9).description(""));
+  command.add_flag("--fresh-forks", options->use_fresh_forks,
+                   "Give the databases no previous awake period, so W2 reads new keys too");
+  AddNumberOption(command, "--history-seconds", options->history_seconds, 0,
+                  "Duration of random writes before forking");
+  AddNumberOption(command, "--history-rate", options->history_rate, 1,
+                  "Writes per second of the history");
+  AddNumberOption(command, "--history-keys", options->history_key_count, 1,
+                  "Uniformly chosen parent rows that the history writes to");
+  AddNumberOption(command, "--background-reads", options->background_read_rate, 0,
+                  "Point reads per second on awake databases, before and during the storm");
+  AddNumberOption(command, "--background-commits", options->background_commit_rate, 0,
+                  "Commits per second on awake databases, before and during the storm");
+  AddNumberOption(command, "--background-databases", options->background_database_count, 1,
+                  "Awake databases for each background load");
+  return [options](ScenarioContext& context) { return WakeStorm(*options, context).RunPhases(); };
+}
+
+}  // namespace wakedb::bench
