@@ -64,10 +64,11 @@ class alignas(64) MemoryCache::Shard {
     entry->tenant = tenant.get();
     LinkEntry(*entry);
     GetSizeGauge().Increment(entry->size_bytes);
-    if (GetProbationBytes(tenant.get()) > GetProbationBytes(largest_tenant_)) {
-      largest_tenant_ = tenant.get();
+    UpdateLargestTenant(key.database_id);
+    while (GetSizeBytes() > capacity_bytes_) {
+      EvictOrPromoteEntry(SelectEvictionCandidate());
+      UpdateLargestTenant(key.database_id);
     }
-    EvictEntries();
   }
 
   void EraseEntry(const CacheKey& key) {
@@ -159,19 +160,23 @@ class alignas(64) MemoryCache::Shard {
     return queues_[kProbation].entries.front();
   }
 
-  void EvictEntries() {
+  void UpdateLargestTenant(DatabaseId database_id) {
+    const auto slot = tenants_.find(database_id);
+    if (slot == tenants_.end()) return;
+    Tenant* tenant = slot->second.get();
+    if (GetProbationBytes(tenant) > GetProbationBytes(largest_tenant_)) largest_tenant_ = tenant;
+  }
+
+  void EvictOrPromoteEntry(Entry& entry) {
     static auto& eviction_count =
         RegisterCounter("wakedb_memory_cache_evictions_total", "Entries evicted from the cache.");
-    while (GetSizeBytes() > capacity_bytes_) {
-      Entry& entry = SelectEvictionCandidate();
-      if (std::exchange(entry.is_referenced, false)) {
-        UnlinkEntry(entry);
-        entry.segment = kProtected;
-        LinkEntry(entry);
-      } else {
-        DestroyEntry(entry);
-        eviction_count.Increment();
-      }
+    if (std::exchange(entry.is_referenced, false)) {
+      UnlinkEntry(entry);
+      entry.segment = kProtected;
+      LinkEntry(entry);
+    } else {
+      DestroyEntry(entry);
+      eviction_count.Increment();
     }
   }
 

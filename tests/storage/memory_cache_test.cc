@@ -1,0 +1,56 @@
+#include "storage/memory_cache.h"
+
+#include "base/bytes.h"
+#include "tests/support/assertions.h"
+
+namespace wakedb {
+namespace {
+
+class MemoryCacheTest : public testing::Test {
+ protected:
+  static constexpr size_t kEntryBytes = 4 * kKiB;
+  static constexpr uint32_t kCapacityEntries = 1000;
+
+  void InsertPages(uint64_t tenant, uint32_t count, bool is_referenced = false) {
+    for (uint32_t position = 0; position < count; ++position) {
+      const CacheKey key{.database_id = {0, tenant}, .position = position};
+      cache_.InsertEntry(key, {std::make_shared<int>()}, kEntryBytes);
+      if (is_referenced) cache_.FindEntry(key);
+    }
+  }
+
+  size_t CountPages(uint64_t tenant) { return cache_.ListPages({0, tenant}, 0).size(); }
+
+  MemoryCache cache_{kCapacityEntries * kEntryBytes};
+};
+
+TEST_F(MemoryCacheTest, StaysWithinCapacityWhenEveryEntryIsReferenced) {
+  InsertPages(1, 5 * kCapacityEntries, /*is_referenced=*/true);
+  EXPECT_LE(CountPages(1), kCapacityEntries);
+  EXPECT_GE(CountPages(1), kCapacityEntries * 9 / 10);
+}
+
+TEST_F(MemoryCacheTest, ScanEvictsNeitherHotNorNewPagesOfOtherTenants) {
+  InsertPages(1, 500, /*is_referenced=*/true);
+  InsertPages(2, 100);
+  InsertPages(3, 20 * kCapacityEntries);
+  EXPECT_EQ(CountPages(1), 500);
+  EXPECT_EQ(CountPages(2), 100);
+}
+
+TEST_F(MemoryCacheTest, EvictsIdleTenants) {
+  for (uint64_t tenant = 1; tenant <= 100; ++tenant) InsertPages(tenant, 50, tenant % 2 == 0);
+  EXPECT_EQ(CountPages(1) + CountPages(2), 0);
+  EXPECT_EQ(CountPages(99) + CountPages(100), 100);
+}
+
+TEST_F(MemoryCacheTest, ErasesOnlyTheGivenDatabase) {
+  InsertPages(1, 10);
+  InsertPages(2, 10);
+  cache_.EraseEntries({0, 1}, std::nullopt);
+  EXPECT_EQ(CountPages(1), 0);
+  EXPECT_EQ(CountPages(2), 10);
+}
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,153 @@
+#include "tests/storage/storage_fixture.h"
+
+namespace wakedb {
+namespace {
+
+SIMULATED_TEST(ReadPathTest, InlineIndexesMakeAColdReadOneRequest) {
+  TestDatabase database;
+  database.LoadPages(1, 200);
+  database.CommitPages({1, 150});
+  database.FlushTail();
+  database.ReopenWithoutCache();
+  database.store.request_hook = [&](const StoreContext& context) {
+    EXPECT_EQ(context.tenant, database.id.low);
+    return Status();
+  };
+  ASSERT_OK(database.ReadPage(100));
+  EXPECT_EQ(database.context.round_count, 1);
+  EXPECT_EQ(database.store.get_count, 1);
+}
+
+SIMULATED_TEST(ReadPathTest, ConcurrentReadersShareOneRoundOfIndexesAndOneBlock) {
+  TestDatabase database;
+  database.LoadPages(1, 200);
+  for (PageNumber i = 1; i <= 5; ++i) {
+    database.CommitPages({i, 150 + i});
+    database.FlushTail();
+  }
+  StoredSnapshot base = *database.pages->GetBase();
+  for (LayerInfo& layer : base.layers) layer.inline_index.clear();
+  database.pages->InstallBase(base);
+  database.ReopenWithoutCache();
+  database.store.latency = 100ms;
+  const TimePoint start_time = GetTime();
+  ASSERT_OK(RunConcurrently(10, 10, [&](size_t) -> Status {
+    RETURN_IF_ERROR(database.ReadPage(100));
+    return {};
+  }));
+  EXPECT_LT(GetTime() - start_time, 250ms);
+  EXPECT_EQ(database.store.get_count, 7);  // 5 delta indexes, 1 base index, 1 block.
+  EXPECT_EQ(database.context.request_count, 7);
+}
+
+SIMULATED_TEST(ReadPathTest, MergesAdjacentBlocks) {
+  for (const bool merge_adjacent_blocks : {true, false}) {
+    StorageOptions options = MakeSmallOptions();
+    options.merge_adjacent_blocks = merge_adjacent_blocks;
+    TestDatabase database(options);
+    database.LoadPages(1, 64);
+    const SnapshotRef snapshot = database.pages->GetVisibleSnapshot();
+    EXPECT_EQ(snapshot->FindCachedPage(9), nullptr);
+    ASSERT_OK(snapshot->FetchPages(std::vector<PageNumber>{9, 1, 40, 5, 6, 1}, database.context));
+    EXPECT_EQ(database.store.get_count, merge_adjacent_blocks ? 2 : 4);
+    EXPECT_EQ(database.context.round_count, 1);
+    EXPECT_NE(snapshot->FindCachedPage(9), nullptr);
+  }
+}
+
+SIMULATED_TEST(ReadPathTest, ReadAheadHidesTheLatencyOfAScan) {
+  const auto time_scan = [](bool read_ahead) {
+    StorageOptions options = MakeSmallOptions();
+    options.read_ahead = read_ahead;
+    TestDatabase database(options);
+    database.LoadPages(1, 4000);
+    database.store.latency = 25ms;
+    const TimePoint start_time = GetTime();
+    EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+    return GetTime() - start_time;
+  };
+  EXPECT_GE(time_scan(false), 1000 * 25ms);
+  EXPECT_LE(time_scan(true), 15 * 25ms);
+}
+
+SIMULATED_TEST(ReadPathTest, QueryRetriesAfterJoiningAShedPrefetch) {
+  TestDatabase database;
+  database.LoadPages(1, 64);
+  database.store.latency = 10ms;
+  database.store.request_hook = [](const StoreContext& context) -> Status {
+    if (context.priority == StorePriority::kPrefetch) {
+      return MakeError(ErrorCode::kOverloaded, "shed");
+    }
+    return {};
+  };
+  ReadContext prefetch_context{kNoDeadline, StorePriority::kPrefetch};
+  database.pages->GetVisibleSnapshot()->PrefetchPages(std::vector<PageNumber>{7}, prefetch_context);
+  EXPECT_OK(database.ReadPage(7));
+  EXPECT_EQ(database.store.get_count, 2);
+}
+
+SIMULATED_TEST(ReadPathTest, FetchOutlivesItsReaderAndPageStore) {
+  TestDatabase database;
+  database.LoadPages(1, 64);
+  database.store.latency = 100ms;
+  database.context.deadline = GetTime() + 10ms;
+  EXPECT_ERROR(database.ReadPage(7), ErrorCode::kTimeout);
+  database.pages =
+      database.engine->OpenPageStore(database.store, database.id, *database.pages->GetBase());
+  SleepFor(200ms);
+  EXPECT_NE(database.pages->GetVisibleSnapshot()->FindCachedPage(7), nullptr);
+}
+
+SIMULATED_TEST(ReadPathTest, ForkSharesNoCachedData) {
+  TestDatabase database;
+  database.LoadPages(1, 64);
+  ASSERT_OK(database.ReadPage(7));
+  const auto fork = database.engine->OpenPageStore(database.store, GenerateUniqueId(),
+                                                   *database.pages->GetBase());
+  EXPECT_EQ(fork->GetVisibleSnapshot()->FindCachedPage(7), nullptr);
+  EXPECT_TRUE(HasPages(*fork->GetVisibleSnapshot(), database.model));
+}
+
+SIMULATED_TEST(ReadPathTest, WarmPagesSurviveFlushAndCompactionOnPrimaryAndReplica) {
+  TestDatabase database;
+  database.LoadPages(1, 20);
+  const auto replica_engine = CreateStorageEngine(MakeSmallOptions());
+  const auto replica =
+      replica_engine->OpenPageStore(database.store, database.id, *database.pages->GetBase());
+  uint64_t compacted_page_count = 0;
+  for (PageNumber i = 0; i < 20; ++i) {
+    database.store.get_count = 0;
+    const SnapshotRef previous_snapshot = replica->GetVisibleSnapshot();
+    const PageImages previous_model = database.model;
+    const RecordRef record = database.CommitPages({1, 1 + i});
+    ASSERT_OK(replica->AppendCommit({record}));
+    replica->PublishCommits(record->commit.lsn);
+    EXPECT_TRUE(HasPages(*previous_snapshot, previous_model));
+    EXPECT_TRUE(HasPages(*replica->GetVisibleSnapshot(), database.model));
+    EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+    EXPECT_EQ(database.store.get_count > 0, i == 0);
+    database.FlushTail();
+    compacted_page_count += database.CompactFully();
+    replica->InstallBase(*database.pages->GetBase());
+  }
+  EXPECT_GT(compacted_page_count, 0);
+}
+
+SIMULATED_TEST(ReadPathTest, WorkingSetExcludesPagesReadByFlushesAndPrefetches) {
+  TestDatabase database;
+  database.LoadPages(1, 64);
+  const RecordRef record = database.CommitPages({3, 30});
+  database.ReopenWithoutCache();
+  ASSERT_OK(database.pages->AppendCommit({record}));
+  database.pages->PublishCommits(record->commit.lsn);
+  EXPECT_EQ(database.store.get_count, 0);
+  ASSERT_OK(database.ReadPage(50));
+  ASSERT_OK(database.ReadPage(30));
+  ASSERT_OK(database.pages->GetVisibleSnapshot()->FetchPages(std::vector<PageNumber>{9},
+                                                             database.context));
+  database.FlushTail();
+  EXPECT_THAT(database.pages->ListWorkingSet(), testing::ElementsAre(30, 50));
+}
+
+}  // namespace
+}  // namespace wakedb
