@@ -1,0 +1,153 @@
+#include <unistd.h>
+
+#include "cli/commands.h"
+#include "cli/serve_config.h"
+#include "runtime/disk.h"
+#include "runtime/real/real_runtime.h"
+#include "runtime/real/signals.h"
+#include "runtime/sync.h"
+#include "store/conditional_write_check.h"
+#include "store/delayed_store.h"
+
+namespace wakedb {
+namespace {
+
+struct ServeCommand {
+  ServeConfig config;
+  const std::vector<Setting> settings = BindServeSettings(config);
+  // Parallel to `settings`.
+  std::vector<const CLI::Option*> flags;
+  std::string config_path;
+  bool checks_config_only = false;
+};
+
+// Flags override variables, which override the file.
+Status LoadSettings(const ServeCommand& command) {
+  if (!command.config_path.empty()) {
+    ASSIGN_OR_RETURN(const std::string text, ReadConfigFile(command.config_path));
+    RETURN_IF_ERROR(ApplyTomlSettings(command.settings, text, command.config_path));
+  }
+  std::vector<std::string_view> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
+  RETURN_IF_ERROR(ApplyEnvironmentSettings(command.settings, environment));
+  for (size_t index = 0; index < command.settings.size(); ++index) {
+    const Setting& setting = command.settings[index];
+    const CLI::results_t& texts = command.flags[index]->results();
+    if (!texts.empty()) RETURN_IF_ERROR(ApplySetting(setting, texts, setting.GetFlagName()));
+  }
+  return {};
+}
+
+std::string GetBucketLocation(const S3StoreOptions& bucket) {
+  return fmt::format("{}/{}/{}", bucket.endpoint, bucket.bucket, bucket.prefix);
+}
+
+// Returns the simulated round trip to the nearest region that has the bucket at `location`.
+Duration GetBucketRoundTrip(const ServeConfig& config, const BucketConfig& buckets,
+                            std::string_view location) {
+  std::optional<Duration> shortest;
+  const auto& round_trips = config.node.peers.simulated_round_trips;
+  for (const auto& [region, bucket] : buckets.buckets_by_region) {
+    if (GetBucketLocation(bucket) != location) continue;
+    const auto entry = round_trips.find(region);
+    shortest = std::min(shortest.value_or(Duration::max()),
+                        entry == round_trips.end() ? Duration::zero() : entry->second);
+  }
+  return shortest.value_or(Duration::zero());
+}
+
+Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig& buckets) {
+  std::map<std::string, std::shared_ptr<ObjectStore>> stores_by_location;
+  const auto open_store =
+      [&](const S3StoreOptions& bucket) -> Result<std::shared_ptr<ObjectStore>> {
+    const std::string location = GetBucketLocation(bucket);
+    std::shared_ptr<ObjectStore>& store = stores_by_location[location];
+    if (store) return store;
+    ASSIGN_OR_RETURN(store, CreateS3Store(bucket));
+    const Duration round_trip = GetBucketRoundTrip(config, buckets, location);
+    if (round_trip > Duration::zero()) store = CreateDelayedStore(store, round_trip);
+    return store = CreateScheduledStore(store, config.scheduler);
+  };
+  RegionalStores stores;
+  ASSIGN_OR_RETURN(stores.default_store, open_store(buckets.default_bucket));
+  for (const auto& [region, bucket] : buckets.buckets_by_region) {
+    ASSIGN_OR_RETURN(stores.stores_by_region[region], open_store(bucket));
+  }
+  return stores;
+}
+
+// Other regions' buckets are checked by their own nodes, so that an outage there blocks no start.
+Status CheckStores(const RegionalStores& stores, const NodeOptions& node) {
+  ObjectStore* const checked[] = {stores.default_store.get(), &stores.GetStore(node.region)};
+  const size_t count = checked[0] == checked[1] ? 1 : 2;
+  const TimePoint deadline = GetTime() + node.start_timeout;
+  return RunConcurrently(count, count, [&](size_t index) {
+    return CheckConditionalWrites(*checked[index], deadline);
+  });
+}
+
+Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) {
+  RETURN_IF_ERROR(GetRuntime().GetDisk().CreateTemporaryFile());  // Checks data_dir.
+  ASSIGN_OR_RETURN(RegionalStores stores, OpenStores(config, buckets));
+  RETURN_IF_ERROR(CheckStores(stores, config.node));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(config.node, std::move(stores)));
+  WaitForTerminationSignal();
+  node->DrainNode();
+  return {};
+}
+
+Status RunServeCommand(ServeCommand& command) {
+  RETURN_IF_ERROR(LoadSettings(command));
+  ServeConfig& config = command.config;
+  RETURN_IF_ERROR(ConfigureLogging(config.logging));
+  ASSIGN_OR_RETURN(const BucketConfig buckets, ResolveServeConfig(config));
+  if (command.checks_config_only) {
+    fmt::print("{}", FormatSettings(command.settings));
+    return {};
+  }
+  RealRuntimeOptions runtime_options{.worker_count = config.thread_count};
+  if (!config.data_directory.empty()) {
+    runtime_options.scratch_directory = config.data_directory;
+    std::error_code error;
+    std::filesystem::create_directories(config.data_directory, error);
+    if (error)
+      return MakeError(ErrorCode::kInvalidArgument, "cannot create data_dir {}: {}",
+                       config.data_directory, error.message());
+  }
+  BlockTerminationSignals();
+  Status status;
+  RunOnRealRuntime(runtime_options, [&] { status = ServeUntilSignal(config, buckets); });
+  return status;
+}
+
+const CLI::Option* AddSettingFlag(CLI::App& app, const Setting& setting) {
+  const std::string default_value = setting.format_value ? setting.format_value() : "\"\"";
+  const bool has_default = default_value != "\"\"" && default_value != "[]";
+  const std::string description =
+      has_default ? fmt::format("{} Default: {}", setting.description, default_value)
+                  : setting.description;
+  CLI::Option* const flag =
+      setting.kind == Setting::Kind::kBoolean
+          ? app.add_flag(setting.GetFlagName(), description)
+          : app.add_option(setting.GetFlagName(), description)->type_name("VALUE");
+  return flag->take_all();
+}
+
+}  // namespace
+
+void AddServeCommand(CLI::App& app) {
+  CLI::App& serve = *app.add_subcommand("serve", "Run one node.");
+  serve.footer(
+      "A flag such as --idle-timeout is also the variable WAKEDB_IDLE_TIMEOUT and the key "
+      "idle_timeout in the --config file.");
+  auto command = std::make_shared<ServeCommand>();
+  serve.add_option("--config", command->config_path, "TOML file of settings.")
+      ->envname("WAKEDB_CONFIG");
+  serve.add_flag("--check-config", command->checks_config_only,
+                 "Print the effective settings, without secrets, and exit.");
+  for (const Setting& setting : command->settings)
+    command->flags.push_back(AddSettingFlag(serve, setting));
+  SetCommandAction(serve, [command] { return RunServeCommand(*command); });
+}
+
+}  // namespace wakedb

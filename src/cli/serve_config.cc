@@ -1,0 +1,190 @@
+#include "cli/serve_config.h"
+
+#include <absl/strings/ascii.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "server/json_writer.h"
+#include "server/text.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMinClusterSecretSize = 16;
+constexpr size_t kMaxThreadCount = 1024;
+constexpr std::string_view kDevClusterSecret = "wakedb insecure development secret";
+
+template <typename... Args>
+Status CheckCondition(bool condition, fmt::format_string<Args...> format, Args&&... args) {
+  if (condition) return {};
+  return MakeError(ErrorCode::kInvalidArgument, format, std::forward<Args>(args)...);
+}
+
+// A later entry replaces an earlier one of the same region.
+Result<std::map<std::string, std::string>> SplitRegionEntries(
+    std::string_view setting_name, std::span<const std::string> entries) {
+  std::map<std::string, std::string> values_by_region;
+  for (const std::string& entry : entries) {
+    const size_t separator = entry.find('=');
+    RETURN_IF_ERROR(CheckCondition(separator != std::string::npos,
+                                   "{}: expected REGION=VALUE, got {}", setting_name,
+                                   QuoteExcerpt(entry)));
+    RETURN_IF_ERROR(ValidateName("region", entry.substr(0, separator)));
+    values_by_region[entry.substr(0, separator)] = entry.substr(separator + 1);
+  }
+  return values_by_region;
+}
+
+void FillDerivedDefaults(ServeConfig& config) {
+  if (config.node.node_id.empty()) {
+    char host_name[HOST_NAME_MAX + 1] = {};
+    gethostname(host_name, HOST_NAME_MAX);
+    config.node.node_id = fmt::format("{}-{}", host_name, config.node.http.address.port);
+    std::ranges::replace(config.node.node_id, '.', '-');
+  }
+  if (config.thread_count == 0) {
+    cpu_set_t cpus{};
+    sched_getaffinity(0, sizeof(cpus), &cpus);
+    config.thread_count = std::max(CPU_COUNT(&cpus), 1);
+  }
+}
+
+Status CheckRanges(const ServeConfig& config) {
+  const NodeOptions& node = config.node;
+  RETURN_IF_ERROR(ValidateName("node", node.node_id));
+  RETURN_IF_ERROR(ValidateName("region", node.region));
+  RETURN_IF_ERROR(
+      CheckCondition(!node.http.address.host.empty() && !node.peers.listen_address.host.empty(),
+                     "listen and peer_listen must be HOST:PORT"));
+  RETURN_IF_ERROR(CheckCondition(config.thread_count <= kMaxThreadCount,
+                                 "threads must be at most {}", kMaxThreadCount));
+  const uint32_t page_size = node.database.default_page_size;
+  RETURN_IF_ERROR(CheckCondition(
+      std::has_single_bit(page_size) && page_size >= 512 && page_size <= 65536,
+      "default_page_size must be a power of two from 512 to 65536, got {}", page_size));
+  RETURN_IF_ERROR(CheckCondition(node.database.flush_tail_bytes <= node.database.max_tail_bytes,
+                                 "flush_tail_bytes must not exceed max_tail_bytes"));
+  RETURN_IF_ERROR(
+      CheckCondition(node.membership.heartbeat_interval < node.membership.failure_timeout,
+                     "heartbeat_interval must be less than failure_timeout"));
+  for (const auto& quantiles :
+       {config.scheduler.get_hedge_quantiles, config.scheduler.put_hedge_quantiles}) {
+    RETURN_IF_ERROR(CheckCondition(
+        std::ranges::is_sorted(quantiles) && (quantiles.empty() || quantiles.back() < 1),
+        "get_hedge_quantiles and put_hedge_quantiles must be ascending and below 1"));
+  }
+  return {};
+}
+
+Status ResolveInsecureDev(ServeConfig& config) {
+  for (const Address& address : {config.node.http.address, config.node.peers.listen_address}) {
+    RETURN_IF_ERROR(CheckCondition(IsLoopbackHost(address.host),
+                                   "insecure_dev listens on loopback only, not on {}",
+                                   address.ToString()));
+  }
+  if (config.node.peers.cluster_secret.empty())
+    config.node.peers.cluster_secret = kDevClusterSecret;
+  return CheckCondition(config.public_key_files.empty(),
+                        "insecure_dev checks no token: remove it or jwt_public_key_file");
+}
+
+Status ResolveAuthentication(ServeConfig& config) {
+  std::string& secret = config.node.peers.cluster_secret;
+  if (!config.cluster_secret_file.empty()) {
+    RETURN_IF_ERROR(
+        CheckCondition(secret.empty(), "set only one of cluster_secret and cluster_secret_file"));
+    ASSIGN_OR_RETURN(secret, ReadConfigFile(config.cluster_secret_file));
+  }
+  absl::StripAsciiWhitespace(&secret);
+  if (config.node.authentication.is_insecure_dev) return ResolveInsecureDev(config);
+  RETURN_IF_ERROR(
+      CheckCondition(!config.public_key_files.empty() && !secret.empty(),
+                     "jwt_public_key_file and cluster_secret_file are required: create them with "
+                     "`wakedb token generate-keys`, or use --insecure-dev on loopback"));
+  for (const std::string& path : config.public_key_files) {
+    ASSIGN_OR_RETURN(const std::string text, ReadConfigFile(path));
+    const Result<std::vector<PublicKey>> keys = ParsePublicKeys(text);
+    if (!keys) return MakeError(ErrorCode::kInvalidArgument, "{}: {}", path, keys.error().message);
+    std::ranges::copy(*keys, std::back_inserter(config.node.authentication.public_keys));
+  }
+  return CheckCondition(secret.size() >= kMinClusterSecretSize,
+                        "the cluster secret must have at least {} bytes", kMinClusterSecretSize);
+}
+
+// Returns null if `options` is empty.
+Result<std::shared_ptr<TlsContext>> LoadTlsContext(std::string_view setting_prefix,
+                                                   const TlsOptions& options) {
+  if (options.certificate_file.empty() && options.private_key_file.empty() &&
+      options.ca_file.empty())
+    return nullptr;
+  RETURN_IF_ERROR(CheckCondition(
+      !options.certificate_file.empty() && !options.private_key_file.empty(),
+      "TLS needs both {0}_certificate_file and {0}_private_key_file", setting_prefix));
+  return CreateTlsContext(options);
+}
+
+Status ResolveSimulatedRoundTrips(ServeConfig& config) {
+  ASSIGN_OR_RETURN(const auto entries,
+                   SplitRegionEntries("simulated_rtt_ms", config.simulated_round_trips_ms));
+  for (const auto& [region, milliseconds] : entries) {
+    const Status status =
+        ParseSettingValue(milliseconds + "ms", config.node.peers.simulated_round_trips[region]);
+    RETURN_IF_ERROR(CheckCondition(status.has_value(),
+                                   "simulated_rtt_ms: expected a number of milliseconds, got {}",
+                                   QuoteExcerpt(milliseconds)));
+  }
+  return {};
+}
+
+Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
+                                    const std::function<const char*(const char*)>& get_variable) {
+  const auto resolve_bucket = [&](const std::string& url) -> Result<S3StoreOptions> {
+    ASSIGN_OR_RETURN(S3StoreOptions bucket, ParseS3Url(url));
+    if (bucket.endpoint.empty()) bucket.endpoint = config.store_endpoint;
+    ApplyAwsEnvironment(bucket, get_variable);
+    RETURN_IF_ERROR(CheckCondition(
+        config.node.authentication.is_insecure_dev || !bucket.credentials.access_key_id.empty(),
+        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for {}", url));
+    return bucket;
+  };
+  RETURN_IF_ERROR(
+      CheckCondition(!config.store_url.empty(), "store is required: --store s3://BUCKET/PREFIX"));
+  BucketConfig buckets;
+  ASSIGN_OR_RETURN(buckets.default_bucket, resolve_bucket(config.store_url));
+  ASSIGN_OR_RETURN(const auto urls, SplitRegionEntries("region_store", config.region_store_urls));
+  for (const auto& [region, url] : urls) {
+    ASSIGN_OR_RETURN(buckets.buckets_by_region[region], resolve_bucket(url));
+  }
+  return buckets;
+}
+
+}  // namespace
+
+Result<BucketConfig> ResolveServeConfig(
+    ServeConfig& config, const std::function<const char*(const char*)>& get_variable) {
+  FillDerivedDefaults(config);
+  RETURN_IF_ERROR(CheckRanges(config));
+  RETURN_IF_ERROR(ResolveAuthentication(config));
+  RETURN_IF_ERROR(ResolveSimulatedRoundTrips(config));
+  ASSIGN_OR_RETURN(config.node.http.tls, LoadTlsContext("tls", config.client_tls));
+  ASSIGN_OR_RETURN(config.node.peers.tls, LoadTlsContext("peer_tls", config.peer_tls));
+  return ResolveBuckets(config, get_variable);
+}
+
+Result<std::string> ReadConfigFile(const std::string& path) {
+  constexpr size_t kMaxSize = 1 * kMiB;
+  std::ifstream file(path, std::ios::binary);
+  std::string text(kMaxSize + 1, '\0');
+  text.resize(file.read(text.data(), text.size()).gcount());
+  RETURN_IF_ERROR(CheckCondition(file.is_open() && !file.bad(), "cannot read {}: {}", path,
+                                 std::strerror(errno)));
+  RETURN_IF_ERROR(
+      CheckCondition(text.size() <= kMaxSize, "{} is larger than {} bytes", path, kMaxSize));
+  text.shrink_to_fit();
+  return text;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cli/logging.h"
+#include "cli/settings.h"
+#include "server/node.h"
+#include "store/s3_store.h"
+#include "store/scheduled_store.h"
+
+namespace wakedb {
+
+// The values that `wakedb serve` reads. serve_settings.cc describes each one.
+struct ServeConfig {
+  NodeOptions node{.region = "default",
+                   .http = {.address = {"127.0.0.1", 8080}},
+                   .peers = {.listen_address = {"127.0.0.1", 0}}};
+  StoreSchedulerOptions scheduler;
+  LoggingOptions logging;
+  size_t thread_count = 0;
+  std::string data_directory;
+
+  std::string store_url;
+  std::string store_endpoint;
+  // "REGION=VALUE" entries.
+  std::vector<std::string> region_store_urls;
+  std::vector<std::string> simulated_round_trips_ms;
+
+  std::vector<std::string> public_key_files;
+  std::string cluster_secret_file;
+  TlsOptions client_tls;
+  TlsOptions peer_tls;
+};
+
+struct BucketConfig {
+  S3StoreOptions default_bucket;
+  std::map<std::string, S3StoreOptions> buckets_by_region;
+};
+
+// `config` must outlive the settings.
+std::vector<Setting> BindServeSettings(ServeConfig& config);
+
+// Checks the settings against each other, fills in derived defaults, and loads keys, secrets and
+// certificates into `config.node`. Makes no request.
+Result<BucketConfig> ResolveServeConfig(
+    ServeConfig& config, const std::function<const char*(const char*)>& get_variable = std::getenv);
+
+// Reads a configuration, key or secret file of at most 1 MiB.
+Result<std::string> ReadConfigFile(const std::string& path);
+
+}  // namespace wakedb

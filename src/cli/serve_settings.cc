@@ -1,0 +1,114 @@
+// The one table of `wakedb serve` settings. docs/configuration.md lists the same names.
+
+#include "cli/serve_config.h"
+
+namespace wakedb {
+
+std::vector<Setting> BindServeSettings(ServeConfig& config) {
+  NodeOptions& node = config.node;
+  HranaOptions& hrana = node.hrana;
+  DatabaseOptions& database = node.database;
+  StreamOptions& stream = database.stream;
+  StorageOptions& storage = database.storage;
+  SqlOptions& sql = database.sql;
+  StoreSchedulerOptions& scheduler = config.scheduler;
+  constexpr ZeroPolicy kAllowZero = ZeroPolicy::kAllow;
+  // One line per setting.
+  // clang-format off
+  return {
+    // Process
+    BindSetting("node_id", node.node_id, "Unique name of this node. Empty selects HOSTNAME-PORT."),
+    BindSetting("region", node.region, "Region of this node."),
+    BindSetting("listen", node.http.address, "HOST:PORT for clients."),
+    BindSetting("peer_listen", node.peers.listen_address, "HOST:PORT for other nodes. Port 0 selects a free port."),
+    BindSetting("advertise_url", node.advertised_url, "Base URL that the node list shows. Empty derives it from listen."),
+    BindSetting("advertise_peer_address", node.advertised_peer_address, "HOST:PORT that other nodes connect to. Empty selects peer_listen."),
+    BindSetting("data_dir", config.data_directory, "Directory for temporary files. Empty selects the system's."),
+    BindSetting("threads", config.thread_count, "Worker threads. 0 selects one per available core.", kAllowZero),
+    BindSetting("log_format", config.logging.format, "text or json."),
+    BindSetting("log_level", config.logging.level, "debug, info, warning, error or off."),
+    BindSetting("start_timeout", node.start_timeout, "Limit on checking the store, and on joining the cluster."),
+    BindSetting("drain_delay", node.drain_delay, "Least time between failing /readyz and closing the listener.", kAllowZero),
+    BindSetting("drain_timeout", node.drain_timeout, "Limit on the rest of a graceful shutdown."),
+
+    // Security
+    BindSetting("jwt_public_key_file", config.public_key_files, "Files of Ed25519 public keys that verify tokens."),
+    BindSetting("cluster_secret_file", config.cluster_secret_file, "File of the secret that all nodes share."),
+    BindSecretSetting("cluster_secret", node.peers.cluster_secret, "The secret itself, for use as an environment variable."),
+    BindSetting("tls_certificate_file", config.client_tls.certificate_file, "PEM certificate chain. Turns on HTTPS."),
+    BindSetting("tls_private_key_file", config.client_tls.private_key_file, "PEM key of tls_certificate_file."),
+    BindSetting("peer_tls_certificate_file", config.peer_tls.certificate_file, "PEM certificate chain. Turns on TLS between nodes."),
+    BindSetting("peer_tls_private_key_file", config.peer_tls.private_key_file, "PEM key of peer_tls_certificate_file."),
+    BindSetting("peer_tls_ca_file", config.peer_tls.ca_file, "Authorities of the peer certificates. Empty selects the system's."),
+    BindSetting("insecure_dev", node.authentication.is_insecure_dev, "Require no token, secret or AWS credentials. Loopback only."),
+
+    // Object store
+    BindSetting("store", config.store_url, "s3://BUCKET/PREFIX of the catalog and of regions without their own bucket."),
+    BindSetting("store_endpoint", config.store_endpoint, "URL of an S3-compatible server. Empty selects AWS_ENDPOINT_URL or Amazon S3."),
+    BindSetting("region_store", config.region_store_urls, "REGION=s3://BUCKET/PREFIX entries."),
+    BindSetting("store_max_concurrency", scheduler.max_concurrency, "Requests in flight per bucket, for reads and for writes."),
+    BindSetting("store_max_queue_length", scheduler.max_queue_length, "Queued requests per bucket and priority."),
+    BindSetting("hedge_requests", scheduler.hedge_requests, "Send a slow store request again."),
+    BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again."),
+    BindSetting("put_hedge_quantiles", scheduler.put_hedge_quantiles, "Latency quantiles at which a PUT is sent again."),
+
+    // Cluster
+    BindSetting("heartbeat_interval", node.membership.heartbeat_interval, "Time between heartbeats in the store."),
+    BindSetting("failure_timeout", node.membership.failure_timeout, "A node whose heartbeat is unchanged for this long is down."),
+    BindSetting("peer_liveness_timeout", node.peers.liveness_timeout, "A peer connection that answers no ping for this long fails."),
+    BindSetting("simulated_rtt_ms", config.simulated_round_trips_ms, "REGION=MS entries: delay to that region's nodes and bucket, for tests."),
+
+    // Client protocols
+    BindSetting("max_connections", node.http.max_connection_count, "Open client connections."),
+    BindSetting("max_header_bytes", node.http.max_head_bytes, "Size of a request line and its headers."),
+    BindSetting("http_idle_timeout", node.http.idle_timeout, "An HTTP connection without requests for this long is closed."),
+    BindSetting("http_io_timeout", node.http.io_timeout, "Limit on each read or write inside a request."),
+    BindSetting("max_request_bytes", hrana.max_request_bytes, "Size of a SQL request body or WebSocket message."),
+    BindSetting("stream_idle_timeout", hrana.stream_idle_timeout, "An HTTP stream or WebSocket cursor unused for this long is closed."),
+    BindSetting("max_streams", hrana.max_streams, "Open HTTP streams."),
+    BindSetting("max_streams_per_database", hrana.max_streams_per_database, "Open HTTP streams of one database."),
+    BindSetting("max_stored_sql_bytes", hrana.max_stored_sql_bytes, "Stored SQL of all streams and connections."),
+    BindSetting("max_websocket_streams", hrana.max_websocket_streams, "Open streams of one WebSocket connection."),
+    BindSetting("max_websocket_requests", hrana.max_websocket_requests, "Unanswered requests at which a WebSocket is no longer read."),
+
+    // Databases
+    BindSetting("default_page_size", database.default_page_size, "Page size of a database that is created empty."),
+    BindSetting("idle_timeout", database.idle_timeout, "A primary or replica without requests for this long sleeps."),
+    BindSetting("flush_tail_bytes", database.flush_tail_bytes, "Size at which a log tail is flushed."),
+    BindSetting("flush_interval", database.flush_interval, "Age at which a log tail is flushed."),
+    BindSetting("max_tail_bytes", database.max_tail_bytes, "Size of a log tail at which writers wait for a flush."),
+    BindSetting("request_timeout", database.request_timeout, "Limit on routing, waking, proving freshness and waiting for the write lock."),
+    BindSetting("commit_timeout", database.commit_timeout, "A commit not confirmed within this time has an unknown outcome."),
+    BindSetting("idle_transaction_timeout", database.idle_transaction_timeout, "A transaction without requests for this long is rolled back."),
+    BindSetting("idle_session_timeout", database.idle_session_timeout, "A session without requests for this long loses its temporary objects."),
+    BindSetting("max_open_databases", database.max_open_databases, "Awake databases."),
+    BindSetting("max_concurrent_wakes", database.max_concurrent_wakes, "Wakes in progress."),
+    BindSetting("max_bound_sessions", database.max_bound_sessions, "Sessions with a transaction or temporary objects."),
+    BindSetting("max_waiting_writers", database.max_waiting_writers, "Writers waiting for one database's write lock."),
+
+    // SQL
+    BindSetting("read_statement_timeout", sql.read_statement_timeout, "Run time of a statement that only reads."),
+    BindSetting("write_statement_timeout", sql.write_statement_timeout, "Run time of a statement that writes."),
+    BindSetting("max_result_bytes", sql.max_result_bytes, "Size of the results of a request, except a cursor's."),
+
+    // Log
+    BindSetting("log_window", stream.window, "Log slots in flight (W)."),
+    BindSetting("lease_duration", stream.lease_duration, "How long one store request lets an owner serve reads (L)."),
+    BindSetting("batch_interval", stream.batch_interval, "Least time between two log segments that are not full.", kAllowZero),
+    BindSetting("target_segment_bytes", stream.target_segment_bytes, "Size at which a log segment is full."),
+    BindSetting("max_unconfirmed_bytes", stream.max_unconfirmed_bytes, "Log bytes that the store has not confirmed."),
+    BindSetting("max_retained_slots", stream.max_retained_slots, "Untrimmed log slots, which a takeover must read."),
+    BindSetting("trim_interval", stream.trim_interval, "Time between updates of the trim mark."),
+    BindSetting("segment_delete_delay", stream.delete_delay, "Time between trimming a log segment and deleting it.", kAllowZero),
+    BindSetting("acknowledge_in_stream_order", stream.acknowledge_in_stream_order, "Make a commit wait for other databases' earlier slots, for comparison."),
+
+    // Storage
+    BindSetting("memory_cache_bytes", storage.memory_cache_bytes, "Cached pages, blocks and indexes of all databases."),
+    BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction spills to disk."),
+    BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the unit that a ranged GET reads."),
+    BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
+  };
+  // clang-format on
+}
+
+}  // namespace wakedb

@@ -1,0 +1,213 @@
+#include "server/admin_endpoint.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "http/url.h"
+#include "server/admin_json.h"
+#include "server/json_writer.h"
+#include "server/responses.h"
+#include "server/text.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxBodySize = 16 * kKiB;
+constexpr uint64_t kDefaultListLimit = 100;
+constexpr uint64_t kMaxListLimit = 1000;
+
+struct AdminRequest {
+  HttpExchange& exchange;
+  Administration& administration;
+  Membership& membership;
+  std::string database_name;
+  QueryParameters parameters;
+
+  std::optional<std::string> FindParameter(std::string_view name) const {
+    const auto entry = parameters.find(name);
+    return entry == parameters.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  Result<std::optional<uint64_t>> FindIntegerParameter(std::string_view name,
+                                                       uint64_t max_value) const {
+    const std::optional<std::string> text = FindParameter(name);
+    if (!text) return std::nullopt;
+    const std::optional<uint64_t> value = ParseDecimal<uint64_t>(*text);
+    if (value && *value >= 1 && *value <= max_value) return value;
+    return MakeError(ErrorCode::kInvalidArgument, "{} must be an integer from 1 to {}, got {}",
+                     name, max_value, QuoteExcerpt(*text));
+  }
+
+  Status SendDatabaseStatus(int http_status, const Result<DatabaseStatus>& status) const {
+    if (!status) return std::unexpected(status.error());
+    SendJsonResponse(exchange, http_status, FormatDatabaseStatus(*status));
+    return {};
+  }
+};
+
+Status ListNodes(const AdminRequest& request) {
+  SendJsonResponse(request.exchange, 200, FormatNodeListing(request.membership.ListNodes()));
+  return {};
+}
+
+Status ListDatabases(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
+  ASSIGN_OR_RETURN(const DatabaseListing listing, request.administration.ListDatabases(
+                                                      request.FindParameter("cursor").value_or(""),
+                                                      limit.value_or(kDefaultListLimit)));
+  SendJsonResponse(request.exchange, 200, FormatDatabaseListing(listing));
+  return {};
+}
+
+Status InspectDatabase(const AdminRequest& request) {
+  return request.SendDatabaseStatus(200,
+                                    request.administration.InspectDatabase(request.database_name));
+}
+
+Status CreateDatabase(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
+  ASSIGN_OR_RETURN(const CreateDatabaseRequest parsed, ParseCreateBody(body));
+  const auto& [settings, source] = parsed;
+  return request.SendDatabaseStatus(
+      201, source ? request.administration.ForkDatabase(request.database_name, *source, settings)
+                  : request.administration.CreateDatabase(request.database_name, settings));
+}
+
+Status UpdateDatabase(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
+  ASSIGN_OR_RETURN(const DatabaseSettings settings, ParseUpdateBody(body));
+  return request.SendDatabaseStatus(
+      200, request.administration.UpdateDatabase(request.database_name, settings));
+}
+
+Status DeleteDatabase(const AdminRequest& request) {
+  RETURN_IF_ERROR(request.administration.DeleteDatabase(request.database_name));
+  SendJsonResponse(request.exchange, 200, "{}");
+  return {};
+}
+
+Status SleepDatabase(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
+  ASSIGN_OR_RETURN(const bool drop_cache, ParseSleepBody(body));
+  RETURN_IF_ERROR(request.administration.SleepDatabase(request.database_name, drop_cache));
+  SendJsonResponse(request.exchange, 200, "{}");
+  return {};
+}
+
+Status ImportDatabase(const AdminRequest& request) {
+  DatabaseSettings settings{.primary_region = request.FindParameter("primary_region")};
+  if (settings.primary_region) RETURN_IF_ERROR(ValidateName("region", *settings.primary_region));
+  ASSIGN_OR_RETURN(settings.max_size_bytes,
+                   request.FindIntegerParameter("max_size_bytes", UINT64_MAX));
+  const ByteSource file = [&](std::span<char> buffer) {
+    return request.exchange.ReadBodyChunk(buffer);
+  };
+  return request.SendDatabaseStatus(
+      201, request.administration.ImportDatabase(request.database_name, file, settings));
+}
+
+Status ExportDatabase(const AdminRequest& request) {
+  bool is_streaming = false;
+  // The whole-database checksum is verified after the last page. Holding back the last byte until
+  // then makes a failed export a truncated response.
+  std::string unsent;
+  Status status = request.administration.ExportDatabase(
+      request.database_name,
+      [&](uint64_t size_bytes, const CommitToken& token) {
+        is_streaming = true;
+        const std::string token_text = token.ToString();
+        const HttpHeaderView headers[] = {{"Content-Type", "application/vnd.sqlite3"},
+                                          {kCommitTokenHeader, token_text}};
+        return request.exchange.BeginResponse(200, headers, size_bytes);
+      },
+      [&](std::string_view bytes) -> Status {
+        unsent += bytes;
+        if (unsent.size() <= 1) return {};
+        RETURN_IF_ERROR(request.exchange.WriteResponseChunk({unsent.data(), unsent.size() - 1}));
+        unsent.erase(0, unsent.size() - 1);
+        return {};
+      });
+  if (!is_streaming) return status;
+  if (status) status = request.exchange.WriteResponseChunk(unsent);
+  if (status) status = request.exchange.FinishResponse();
+  if (!status) {
+    spdlog::warn("export_interrupted database={} error={}", request.database_name,
+                 QuoteExcerpt(status.error().message));
+  }
+  return {};
+}
+
+Status VerifyDatabase(const AdminRequest& request) {
+  std::string body;
+  RETURN_IF_ERROR(request.administration.ExportDatabase(
+      request.database_name,
+      [&](uint64_t size_bytes, const CommitToken& token) {
+        body = fmt::format(R"({{"name":"{}","token":"{}","size_bytes":{}}})", request.database_name,
+                           token.ToString(), size_bytes);
+        return Status();
+      },
+      [](std::string_view) { return Status(); }));
+  SendJsonResponse(request.exchange, 200, body);
+  return {};
+}
+
+struct Route {
+  std::string_view method;
+  // "*" stands for the database name.
+  std::string_view pattern;
+  Status (*handler)(const AdminRequest&);
+  std::array<std::string_view, 2> parameter_names;
+};
+
+constexpr Route kRoutes[] = {
+    {"GET", "nodes", ListNodes},
+    {"GET", "databases", ListDatabases, {"cursor", "limit"}},
+    {"GET", "databases/*", InspectDatabase},
+    {"PUT", "databases/*", CreateDatabase},
+    {"PATCH", "databases/*", UpdateDatabase},
+    {"DELETE", "databases/*", DeleteDatabase},
+    {"POST", "databases/*/sleep", SleepDatabase},
+    {"POST", "databases/*/import", ImportDatabase, {"primary_region", "max_size_bytes"}},
+    {"GET", "databases/*/export", ExportDatabase},
+    {"POST", "databases/*/verify", VerifyDatabase},
+};
+
+Status CallHandler(const Route& route, AdminRequest& request) {
+  ASSIGN_OR_RETURN(request.parameters, ParseQuery(request.exchange.GetRequest().query));
+  for (const auto& [name, value] : request.parameters) {
+    if (std::ranges::find(route.parameter_names, name) == route.parameter_names.end()) {
+      return MakeError(ErrorCode::kInvalidArgument, "unknown query parameter {}",
+                       QuoteExcerpt(name));
+    }
+  }
+  return route.handler(request);
+}
+
+}  // namespace
+
+Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
+                          Administration& administration, Membership& membership) {
+  constexpr std::string_view kPrefix = "databases/";
+  AdminRequest request{exchange, administration, membership};
+  std::string pattern(path);
+  if (path.starts_with(kPrefix)) {
+    path.remove_prefix(kPrefix.size());
+    request.database_name = path.substr(0, path.find('/'));
+    RETURN_IF_ERROR(ValidateName("database", request.database_name));
+    pattern.replace(kPrefix.size(), request.database_name.size(), "*");
+  }
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : kRoutes) {
+    if (route.pattern != pattern) continue;
+    if (route.method == exchange.GetRequest().method) return CallHandler(route, request);
+    allowed_methods.push_back(route.method);
+  }
+  if (allowed_methods.empty()) {
+    return MakeError(ErrorCode::kNotFound, "unknown path {}",
+                     QuoteExcerpt(exchange.GetRequest().path));
+  }
+  SendMethodNotAllowed(exchange, fmt::to_string(fmt::join(allowed_methods, ", ")));
+  return {};
+}
+
+}  // namespace wakedb

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cluster/membership.h"
+#include "database/administration.h"
+#include "http/server.h"
+
+namespace wakedb {
+
+// Serves an authorized request whose path is "/admin/v1/" followed by `path`. After an error, no
+// response has been sent.
+Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
+                          Administration& administration, Membership& membership);
+
+}  // namespace wakedb

@@ -1,0 +1,181 @@
+#include "server/admin_json.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "server/json_writer.h"
+
+namespace wakedb {
+namespace {
+
+using Json = nlohmann::json;
+using OrderedJson = nlohmann::ordered_json;
+using FieldNames = std::initializer_list<std::string_view>;
+
+Status CheckFieldNames(const Json& object, std::string_view description, FieldNames known_names) {
+  if (!object.is_object()) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} must be a JSON object", description);
+  }
+  for (const auto& field : object.items()) {
+    if (std::ranges::find(known_names, field.key()) != known_names.end()) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "unknown field {} in {}: expected {}",
+                     QuoteExcerpt(field.key()), description, fmt::join(known_names, ", "));
+  }
+  return {};
+}
+
+Status ParseBody(std::string_view body, FieldNames known_names, Json& object) {
+  try {
+    object = Json::parse(body.empty() ? "{}" : body);
+  } catch (const Json::exception& error) {
+    return MakeError(ErrorCode::kInvalidArgument, "the body is not JSON: {}", error.what());
+  }
+  return CheckFieldNames(object, "the body", known_names);
+}
+
+// Leaves `value` empty if the field is absent or null.
+template <typename T>
+Status ReadField(const Json& object, const char* name, std::optional<T>& value) {
+  const auto field = object.find(name);
+  if (field == object.end() || field->is_null()) return {};
+  const Json example = T{};
+  if (field->type() != example.type()) {
+    return MakeError(ErrorCode::kInvalidArgument, "field \"{}\" must be a {}", name,
+                     example.is_number() ? "non-negative integer" : example.type_name());
+  }
+  value = field->get<T>();
+  return {};
+}
+
+Result<DatabaseSettings> ReadSettings(const Json& object) {
+  DatabaseSettings settings;
+  RETURN_IF_ERROR(ReadField(object, "primary_region", settings.primary_region));
+  RETURN_IF_ERROR(ReadField(object, "max_size_bytes", settings.max_size_bytes));
+  if (settings.primary_region) RETURN_IF_ERROR(ValidateName("region", *settings.primary_region));
+  return settings;
+}
+
+Result<WallTime> ParseTimestamp(const std::string& text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) ||
+      time == absl::InfiniteFuture() || time == absl::InfinitePast()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "timestamp {} must be RFC 3339 with a time zone, such as 2030-01-31T08:00:00Z",
+                     QuoteExcerpt(text));
+  }
+  return WallTime(std::chrono::microseconds(absl::ToUnixMicros(time)));
+}
+
+Result<ForkSource> ReadForkSource(const Json& object) {
+  RETURN_IF_ERROR(CheckFieldNames(object, "fork_from", {"database", "token", "timestamp"}));
+  std::optional<std::string> database_name;
+  std::optional<std::string> token;
+  std::optional<std::string> timestamp;
+  RETURN_IF_ERROR(ReadField(object, "database", database_name));
+  RETURN_IF_ERROR(ReadField(object, "token", token));
+  RETURN_IF_ERROR(ReadField(object, "timestamp", timestamp));
+  if (!database_name || (token && timestamp)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"(fork_from needs "database", and at most one of "token" and "timestamp")");
+  }
+  RETURN_IF_ERROR(ValidateName("database", *database_name));
+  ForkSource source{.database_name = *database_name};
+  if (token) {
+    ASSIGN_OR_RETURN(source.token, CommitToken::ParseText(*token));
+  }
+  if (timestamp) {
+    ASSIGN_OR_RETURN(source.timestamp, ParseTimestamp(*timestamp));
+  }
+  return source;
+}
+
+OrderedJson ConvertToJson(const std::optional<std::string>& text) {
+  return text ? OrderedJson(*text) : OrderedJson();
+}
+
+OrderedJson ConvertToJson(const DatabaseStatus& status) {
+  OrderedJson replicas = OrderedJson::array();
+  for (const ReplicaStatus& replica : status.replicas) {
+    replicas.push_back({{"node", replica.node_id},
+                        {"region", replica.region},
+                        {"applied_token", replica.applied_token.ToString()},
+                        {"lag_ms", ToMilliseconds(replica.lag)}});
+  }
+  return {{"name", status.name},
+          {"state", status.owner_node_id ? "awake" : "sleeping"},
+          {"primary_region", status.primary_region},
+          {"owner", ConvertToJson(status.owner_node_id)},
+          {"epoch", status.epoch},
+          {"token", status.token.ToString()},
+          {"page_size", status.page_size},
+          {"size_bytes", status.size_bytes},
+          {"max_size_bytes", status.max_size_bytes},
+          {"layer_count", status.layer_count},
+          {"layer_bytes", status.layer_bytes},
+          {"log_tail_bytes", status.log_tail_bytes},
+          {"replicas", std::move(replicas)}};
+}
+
+std::string FormatJson(const OrderedJson& json) {
+  return json.dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
+}
+
+}  // namespace
+
+Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
+  Json object;
+  RETURN_IF_ERROR(ParseBody(body, {"primary_region", "max_size_bytes", "fork_from"}, object));
+  CreateDatabaseRequest request;
+  ASSIGN_OR_RETURN(request.settings, ReadSettings(object));
+  if (const Json& source = object["fork_from"]; !source.is_null()) {
+    ASSIGN_OR_RETURN(request.fork_source, ReadForkSource(source));
+  }
+  return request;
+}
+
+Result<DatabaseSettings> ParseUpdateBody(std::string_view body) {
+  Json object;
+  RETURN_IF_ERROR(ParseBody(body, {"primary_region", "max_size_bytes"}, object));
+  return ReadSettings(object);
+}
+
+Result<bool> ParseSleepBody(std::string_view body) {
+  Json object;
+  RETURN_IF_ERROR(ParseBody(body, {"drop_cache"}, object));
+  std::optional<bool> drop_cache;
+  RETURN_IF_ERROR(ReadField(object, "drop_cache", drop_cache));
+  return drop_cache.value_or(false);
+}
+
+std::string FormatDatabaseStatus(const DatabaseStatus& status) {
+  return FormatJson(ConvertToJson(status));
+}
+
+std::string FormatDatabaseListing(const DatabaseListing& listing) {
+  OrderedJson databases = OrderedJson::array();
+  for (const DatabaseStatus& status : listing.databases) {
+    OrderedJson& database = databases.emplace_back(ConvertToJson(status));
+    // A listing reads manifests only, which do not have these.
+    database.erase("log_tail_bytes");
+    database.erase("replicas");
+  }
+  return FormatJson(
+      {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
+}
+
+std::string FormatNodeListing(std::span<const NodeStatus> nodes) {
+  constexpr const char* kStateNames[] = {"active", "draining", "down"};
+  static_assert(std::size(kStateNames) == std::to_underlying(NodeState::kMaxValue) + 1);
+  OrderedJson entries = OrderedJson::array();
+  for (const NodeStatus& status : nodes) {
+    entries.push_back({{"id", status.node->id},
+                       {"region", status.node->region},
+                       {"url", status.node->url},
+                       {"state", kStateNames[std::to_underlying(status.state)]}});
+  }
+  return FormatJson({{"nodes", std::move(entries)}});
+}
+
+}  // namespace wakedb

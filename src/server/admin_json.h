@@ -1,0 +1,25 @@
+#pragma once
+
+// The JSON bodies of the administration API.
+
+#include "cluster/membership.h"
+#include "database/administration.h"
+
+namespace wakedb {
+
+struct CreateDatabaseRequest {
+  DatabaseSettings settings;
+  std::optional<ForkSource> fork_source;
+};
+
+// An empty body stands for {}. An unknown or mistyped field is an error that names it.
+Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body);
+Result<DatabaseSettings> ParseUpdateBody(std::string_view body);
+// Returns the value of "drop_cache".
+Result<bool> ParseSleepBody(std::string_view body);
+
+std::string FormatDatabaseStatus(const DatabaseStatus& status);
+std::string FormatDatabaseListing(const DatabaseListing& listing);
+std::string FormatNodeListing(std::span<const NodeStatus> nodes);
+
+}  // namespace wakedb

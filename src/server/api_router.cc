@@ -1,0 +1,127 @@
+#include "server/api_router.h"
+
+#include "base/metrics.h"
+#include "server/admin_endpoint.h"
+#include "server/json_writer.h"
+#include "server/responses.h"
+#include "server/websocket.h"
+
+namespace wakedb {
+namespace {
+
+constexpr std::string_view kAdminPrefix = "/admin/v1/";
+constexpr std::string_view kDatabasePrefix = "/db/";
+
+std::optional<std::string_view> FindDatabaseInHeaders(std::span<const HttpHeaderView> headers) {
+  if (const auto name = FindHeader(headers, "x-namespace")) return name;
+  const std::string_view host = RemovePort(FindHeader(headers, "Host").value_or(""));
+  const bool is_address = host.contains(':') || host.find_first_not_of("0123456789.") == host.npos;
+  if (is_address || !host.contains('.')) return std::nullopt;
+  return host.substr(0, host.find('.'));
+}
+
+// Sends 405 and returns false unless the request has `method`.
+bool RequireMethod(HttpExchange& exchange, std::string_view method) {
+  const std::string_view actual = exchange.GetRequest().method;
+  if (actual == method || (actual == "HEAD" && method == "GET")) return true;
+  SendMethodNotAllowed(exchange, method);
+  return false;
+}
+
+}  // namespace
+
+ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership& membership,
+                     const HranaOptions& hrana_options, AuthenticationOptions authentication,
+                     std::string cluster_secret)
+    : membership_(membership),
+      authenticator_(std::move(authentication)),
+      context_{hrana_options, databases, authenticator_, metrics_},
+      http_endpoint_(context_, peers, membership, std::move(cluster_secret)),
+      websocket_endpoint_(context_) {}
+
+void ApiRouter::HandleRequest(HttpExchange& exchange) {
+  const TimePoint start_time = GetTime();
+  Endpoint endpoint = Endpoint::kOther;
+  const Status status = RouteRequest(exchange, endpoint);
+  if (!status) SendErrorResponse(exchange, status.error());
+  // An established WebSocket connection records each of its requests itself.
+  if (endpoint == Endpoint::kWebSocket && status) return;
+  metrics_.RecordRequest(endpoint, start_time, status);
+}
+
+Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
+  const HttpRequestHead& head = exchange.GetRequest();
+  RETURN_IF_ERROR(authenticator_.CheckRequestOrigin(head.headers));
+  if (head.path.starts_with(kAdminPrefix)) {
+    endpoint = Endpoint::kAdmin;
+    RETURN_IF_ERROR(authenticator_.AuthorizeAdministration(FindBearerToken(head.headers)));
+    return HandleAdminRequest(exchange, head.path.substr(kAdminPrefix.size()),
+                              context_.databases.GetAdministration(), membership_);
+  }
+  if (head.path == "/healthz" || head.path == "/readyz" || head.path == "/metrics") {
+    return RequireMethod(exchange, "GET") ? ServeMonitoringRequest(exchange) : Status();
+  }
+  return RouteSqlRequest(exchange, endpoint);
+}
+
+Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
+  const HttpRequestHead& head = exchange.GetRequest();
+  std::string_view path = head.path;
+  std::optional<std::string_view> database_name;
+  if (path.starts_with(kDatabasePrefix)) {
+    path.remove_prefix(kDatabasePrefix.size());
+    database_name = path.substr(0, path.find('/'));
+    path.remove_prefix(database_name->size());
+  } else {
+    database_name = FindDatabaseInHeaders(head.headers);
+  }
+  // Some drivers append "/v3/pipeline" to a base URL that already ends with a slash.
+  while (path.starts_with('/')) path.remove_prefix(1);
+
+  if (path == "v2/pipeline" || path == "v3/pipeline") {
+    endpoint = Endpoint::kPipeline;
+  } else if (path == "v3/cursor") {
+    endpoint = Endpoint::kCursor;
+  } else if (path.empty() && IsWebSocketUpgrade(head)) {
+    endpoint = Endpoint::kWebSocket;
+  } else if (path == "v2" || path == "v3") {
+    if (RequireMethod(exchange, "GET")) SendJsonResponse(exchange, 200, "{}");
+    return {};
+  } else {
+    return MakeError(ErrorCode::kNotFound,
+                     "unknown path {}: SQL goes to /db/NAME/v2/pipeline, and a driver's URL needs "
+                     "the trailing slash of /db/NAME/",
+                     QuoteExcerpt(head.path));
+  }
+  if (!database_name) {
+    return MakeError(ErrorCode::kNotFound,
+                     "the request names no database: use the URL /db/NAME/ with its trailing "
+                     "slash, the x-namespace header, or the host NAME.DOMAIN");
+  }
+  RETURN_IF_ERROR(ValidateName("database", *database_name));
+  if (endpoint == Endpoint::kWebSocket) {
+    return websocket_endpoint_.ServeConnection(exchange, *database_name);
+  }
+  if (!RequireMethod(exchange, "POST")) return {};
+  return http_endpoint_.HandleRequest(exchange, *database_name);
+}
+
+Status ApiRouter::ServeMonitoringRequest(HttpExchange& exchange) {
+  const std::string_view path = exchange.GetRequest().path;
+  if (path == "/metrics") {
+    metrics_.PublishCounts();
+    const HttpHeaderView headers[] = {{"Content-Type", "text/plain; version=0.0.4"}};
+    exchange.SendResponse(200, headers, FormatMetrics());
+    return {};
+  }
+  if (path == "/readyz") {
+    if (is_draining_) return MakeError(ErrorCode::kUnavailable, "the node is draining");
+    if (!context_.databases.IsReady()) {
+      return MakeError(ErrorCode::kUnavailable, "the node has no live log stream");
+    }
+  }
+  SendJsonResponse(exchange, 200, R"({"status":"ok"})");
+  return {};
+}
+
+}  // namespace wakedb

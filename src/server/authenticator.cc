@@ -1,0 +1,94 @@
+#include "server/authenticator.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include "base/bytes.h"
+#include "runtime/runtime.h"
+#include "server/json_writer.h"
+#include "server/text.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kCacheGenerationBytes = 8 * kMiB;
+constexpr size_t kCacheEntryOverheadBytes = 256;
+
+}  // namespace
+
+Authenticator::Authenticator(AuthenticationOptions options)
+    : options_(std::move(options)), caches_by_worker_(GetRuntime().GetWorkerCount()) {}
+
+Result<DatabaseAccess> Authenticator::AuthorizeDatabase(std::string_view token,
+                                                        std::string_view database_name) {
+  if (options_.is_insecure_dev) return DatabaseAccess{.is_read_only = false};
+  ASSIGN_OR_RETURN(const TokenClaims* const claims, AuthenticateToken(token));
+  const AccessLevel level = claims->GetAccessLevel(database_name);
+  if (level == AccessLevel::kNone) {
+    return MakeError(ErrorCode::kPermissionDenied, "the token grants no access to database \"{}\"",
+                     database_name);
+  }
+  return DatabaseAccess{.is_read_only = level == AccessLevel::kReadOnly};
+}
+
+Status Authenticator::AuthorizeAdministration(std::string_view token) {
+  if (options_.is_insecure_dev) return {};
+  ASSIGN_OR_RETURN(const TokenClaims* const claims, AuthenticateToken(token));
+  if (claims->is_admin) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "administration needs a token from `wakedb token create --admin`");
+}
+
+Status Authenticator::CheckRequestOrigin(std::span<const HttpHeaderView> headers) const {
+  if (!options_.is_insecure_dev) return {};
+  for (const std::string_view name : {"Host", "Origin"}) {
+    const std::optional<std::string_view> value = FindHeader(headers, name);
+    // The authority follows the last slash of an origin, and is all of a Host.
+    if (!value || IsLoopbackHost(RemovePort(value->substr(value->rfind('/') + 1)))) continue;
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "{} {} is not a loopback name, which a node without authentication requires",
+                     name, QuoteExcerpt(*value));
+  }
+  return {};
+}
+
+Result<const TokenClaims*> Authenticator::AuthenticateToken(std::string_view token) {
+  if (token.empty()) {
+    return MakeError(ErrorCode::kUnauthenticated, "the request has no bearer token");
+  }
+  TokenCache& cache = caches_by_worker_[GetRuntime().GetWorkerIndex()];
+  auto entry = cache.current.find(ToAbslView(token));
+  if (entry == cache.current.end()) {
+    auto previous_entry = cache.previous.extract(ToAbslView(token));
+    ASSIGN_OR_RETURN(TokenClaims claims, previous_entry ? std::move(previous_entry.mapped())
+                                                        : VerifyJwt(token, options_.public_keys));
+    if (cache.current_bytes >= kCacheGenerationBytes) {
+      cache.previous = std::exchange(cache.current, {});
+      cache.current_bytes = 0;
+    }
+    cache.current_bytes += token.size() + kCacheEntryOverheadBytes;
+    entry = cache.current.emplace(std::string(token), std::move(claims)).first;
+  }
+  RETURN_IF_ERROR(entry->second.CheckValidity(GetWallTime()));
+  return &entry->second;
+}
+
+std::string_view FindBearerToken(std::span<const HttpHeaderView> headers) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  const absl::string_view value = ToAbslView(FindHeader(headers, "Authorization").value_or(""));
+  if (!absl::StartsWithIgnoreCase(value, kScheme)) return {};
+  return ToStdView(absl::StripAsciiWhitespace(value.substr(kScheme.size())));
+}
+
+bool IsLoopbackHost(std::string_view host) {
+  return (host.starts_with("127.") && host.find_first_not_of("0123456789.") == host.npos) ||
+         host == "::1" || absl::EqualsIgnoreCase(ToAbslView(host), "localhost") ||
+         absl::EndsWithIgnoreCase(ToAbslView(host), ".localhost");
+}
+
+std::string_view RemovePort(std::string_view authority) {
+  return authority.starts_with('[') ? authority.substr(1, authority.find(']') - 1)
+                                    : authority.substr(0, authority.find(':'));
+}
+
+}  // namespace wakedb

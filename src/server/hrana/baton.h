@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "base/identifiers.h"
+
+namespace wakedb {
+
+// Names an HTTP stream and the next request on it.
+struct Baton {
+  // The node process that holds the stream.
+  std::string node_id;
+  std::string region;
+  UniqueId incarnation;
+  uint64_t stream_number = 0;
+  uint64_t sequence_number = 0;
+
+  bool operator==(const Baton&) const = default;
+  WAKEDB_FIELDS(node_id, region, incarnation, stream_number, sequence_number)
+};
+
+// Returns base64url text whose HMAC also covers `database_name`.
+std::string SignBaton(const Baton& baton, std::string_view database_name, std::string_view secret);
+
+// Fails with kInvalidArgument unless SignBaton() produced `text` for this database and secret.
+Result<Baton> VerifyBaton(std::string_view text, std::string_view database_name,
+                          std::string_view secret);
+
+}  // namespace wakedb

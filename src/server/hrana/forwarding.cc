@@ -1,0 +1,140 @@
+#include "server/hrana/forwarding.h"
+
+#include "runtime/runtime.h"
+
+namespace wakedb {
+namespace {
+
+// The remote node limits each statement, and the peer network detects a dead node.
+constexpr Duration kForwardTimeout = 24h;
+
+struct ForwardedRequest {
+  std::string database_name;
+  std::string path;
+  HttpHeaders headers;
+  std::string body;
+
+  WAKEDB_FIELDS(database_name, path, headers, body)
+};
+
+// The call's response or, if the body is streamed, its first chunk.
+struct ForwardedResponse {
+  int status = 0;
+  HttpHeaders headers;
+  std::string body;
+
+  WAKEDB_FIELDS(status, headers, body)
+};
+
+std::vector<HttpHeaderView> MakeHeaderViews(const HttpHeaders& headers) {
+  return {headers.begin(), headers.end()};
+}
+
+std::string EncodeResponse(int status, std::span<const HttpHeaderView> headers,
+                           std::string_view body) {
+  return SerializeValue(
+      ForwardedResponse{status, HttpHeaders(headers.begin(), headers.end()), std::string(body)});
+}
+
+class ForwardedExchange final : public HttpExchange {
+ public:
+  ForwardedExchange(ForwardedRequest& request, const ByteSink& chunk_sink)
+      : chunk_sink_(chunk_sink),
+        headers_(MakeHeaderViews(request.headers)),
+        head_{.method = "POST",
+              .path = request.path,
+              .headers = headers_,
+              .content_length = request.body.size()},
+        padded_body_(std::move(request.body)) {
+    padded_body_.append(kBodyPadding, '\0');
+  }
+
+  const HttpRequestHead& GetRequest() const override { return head_; }
+
+  // The forwarding node has applied the size limit.
+  Result<std::string_view> ReadBody(size_t) override {
+    return std::string_view(padded_body_).substr(0, *head_.content_length);
+  }
+
+  Result<size_t> ReadBodyChunk(std::span<char>) override {
+    return MakeError(ErrorCode::kInternal, "the body of a forwarded request cannot be streamed");
+  }
+
+  void SendResponse(int status, std::span<const HttpHeaderView> headers,
+                    std::string_view body) override {
+    response_ = EncodeResponse(status, headers, body);
+  }
+
+  Status BeginResponse(int status, std::span<const HttpHeaderView> headers,
+                       std::optional<uint64_t>) override {
+    return chunk_sink_(EncodeResponse(status, headers, ""));
+  }
+
+  Status WriteResponseChunk(std::string_view bytes) override { return chunk_sink_(bytes); }
+
+  Status FinishResponse() override {
+    response_.emplace();
+    return {};
+  }
+
+  Result<std::unique_ptr<Socket>> UpgradeConnection(std::span<const HttpHeaderView>) override {
+    return MakeError(ErrorCode::kInternal, "a forwarded request cannot be upgraded");
+  }
+
+  Result<std::string> TakeResponse() {
+    if (!response_) return MakeError(ErrorCode::kOutcomeUnknown, "the response was interrupted");
+    return std::move(*response_);
+  }
+
+ private:
+  const ByteSink& chunk_sink_;
+  const std::vector<HttpHeaderView> headers_;
+  const HttpRequestHead head_;
+  std::string padded_body_;
+  std::optional<std::string> response_;
+};
+
+}  // namespace
+
+Status ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
+                           std::string_view body, HttpExchange& exchange) {
+  const HttpRequestHead& head = exchange.GetRequest();
+  const std::string request = SerializeValue(
+      ForwardedRequest{std::string(database_name), std::string(head.path),
+                       HttpHeaders(head.headers.begin(), head.headers.end()), std::string(body)});
+  const auto decode_response = [](std::string_view bytes) {
+    return DeserializeValue<ForwardedResponse>(bytes, "forwarded response");
+  };
+  bool is_streaming = false;
+  const ByteSink chunk_sink = [&](std::string_view chunk) -> Status {
+    if (std::exchange(is_streaming, true)) return exchange.WriteResponseChunk(chunk);
+    ASSIGN_OR_RETURN(const ForwardedResponse response, decode_response(chunk));
+    return exchange.BeginResponse(response.status, MakeHeaderViews(response.headers), std::nullopt);
+  };
+  const Result<std::string> reply = peers.CallPeer(node, PeerMethod::kForwardHranaRequest, request,
+                                                   GetTime() + kForwardTimeout, &chunk_sink);
+  if (is_streaming) {
+    // An unfinished response closes the connection, which tells the client that it is truncated.
+    if (reply) std::ignore = exchange.FinishResponse();
+    return {};
+  }
+  if (!reply) return std::unexpected(reply.error());
+  ASSIGN_OR_RETURN(const ForwardedResponse response, decode_response(*reply));
+  exchange.SendResponse(response.status, MakeHeaderViews(response.headers), response.body);
+  return {};
+}
+
+void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler) {
+  peers.SetCallHandler(
+      PeerMethod::kForwardHranaRequest,
+      [handler = std::move(handler)](std::string_view bytes,
+                                     const ByteSink& chunk_sink) -> Result<std::string> {
+        ASSIGN_OR_RETURN(auto request,
+                         DeserializeValue<ForwardedRequest>(bytes, "forwarded request"));
+        ForwardedExchange exchange(request, chunk_sink);
+        RETURN_IF_ERROR(handler(exchange, request.database_name));
+        return exchange.TakeResponse();
+      });
+}
+
+}  // namespace wakedb

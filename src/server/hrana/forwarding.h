@@ -1,0 +1,19 @@
+#pragma once
+
+// Carries an HTTP request to the node that holds its stream, and the response back.
+
+#include "cluster/peer_network.h"
+#include "http/server.h"
+
+namespace wakedb {
+
+using ForwardedRequestHandler =
+    std::function<Status(HttpExchange& exchange, std::string_view database_name)>;
+
+// `body` is the body already read from `exchange`. After an error, no response has been sent.
+Status ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
+                           std::string_view body, HttpExchange& exchange);
+
+void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler);
+
+}  // namespace wakedb

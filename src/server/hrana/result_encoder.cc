@@ -1,0 +1,272 @@
+#include "server/hrana/result_encoder.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+
+#include "server/json_writer.h"
+#include "server/text.h"
+
+namespace wakedb {
+namespace {
+
+template <typename Range, typename AppendElement>
+void AppendArray(std::string& output, const Range& elements, AppendElement append_element) {
+  output += '[';
+  bool is_first = true;
+  for (const auto& element : elements) {
+    if (!std::exchange(is_first, false)) output += ',';
+    append_element(element);
+  }
+  output += ']';
+}
+
+void AppendNullableString(std::string& output, std::optional<std::string_view> text) {
+  if (text) {
+    AppendJsonString(output, *text);
+  } else {
+    output += "null";
+  }
+}
+
+void AppendQuotedInteger(std::string& output, int64_t value) {
+  output += '"';
+  AppendJsonInteger(output, value);
+  output += '"';
+}
+
+void AppendValue(std::string& output, const ValueView& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) {
+    output += R"({"type":"integer","value":)";
+    AppendQuotedInteger(output, *integer);
+  } else if (const auto* text = std::get_if<std::string_view>(&value)) {
+    output += R"({"type":"text","value":)";
+    AppendJsonString(output, *text);
+  } else if (const auto* real = std::get_if<double>(&value)) {
+    output += R"({"type":"float","value":)";
+    AppendJsonDouble(output, *real);
+  } else if (const auto* blob = std::get_if<BlobView>(&value)) {
+    output += R"({"type":"blob","base64":")";
+    output += absl::Base64Escape(ToAbslView(blob->bytes));
+    output += '"';
+  } else {
+    output += R"({"type":"null")";
+  }
+  output += '}';
+}
+
+void AppendRow(std::string& output, std::span<const ValueView> values) {
+  AppendArray(output, values, [&](const ValueView& value) { AppendValue(output, value); });
+}
+
+void AppendColumns(std::string& output, std::span<const ColumnView> columns) {
+  output += R"("cols":)";
+  AppendArray(output, columns, [&](const ColumnView& column) {
+    output += R"({"name":)";
+    AppendJsonString(output, column.name);
+    output += R"(,"decltype":)";
+    AppendNullableString(output, column.declared_type);
+    output += '}';
+  });
+}
+
+void AppendSummary(std::string& output, const StepSummary& summary) {
+  output += R"(,"affected_row_count":)";
+  AppendJsonInteger(output, summary.affected_row_count);
+  output += R"(,"last_insert_rowid":)";
+  if (summary.last_insert_rowid) {
+    AppendQuotedInteger(output, *summary.last_insert_rowid);
+  } else {
+    output += "null";
+  }
+  output += R"(,"rows_read":)";
+  AppendJsonInteger(output, summary.rows_read);
+  output += R"(,"rows_written":)";
+  AppendJsonInteger(output, summary.rows_written);
+  output += R"(,"query_duration_ms":)";
+  AppendJsonDouble(output, ToMilliseconds(summary.duration));
+}
+
+}  // namespace
+
+Status ResponseEncoder::EncodeEvents(std::string_view events, size_t step_count) {
+  steps_.resize(step_count);
+  json_.reserve(768 + 2 * events.size());
+  return DecodeResults(events, *this);
+}
+
+std::optional<std::string_view> ResponseEncoder::FindError(const HranaRequest& request) const {
+  if (request.type == RequestType::kBatch || request.step_count == 0) return std::nullopt;
+  const Outcome outcome = steps_[request.first_step_index].outcome;
+  if (outcome == Outcome::kSucceeded) return std::nullopt;
+  if (outcome == Outcome::kFailed) return GetStepJson(request.first_step_index);
+  return R"({"code":"INTERNAL","message":"the statement was not executed"})";
+}
+
+void ResponseEncoder::AppendResponse(std::string& output, const HranaRequest& request) const {
+  output += R"({"type":")";
+  output += kRequestTypeNames[std::to_underlying(request.type)];
+  output += '"';
+  if (request.type == RequestType::kExecute || request.type == RequestType::kDescribe) {
+    output += R"(,"result":)";
+    output += GetStepJson(request.first_step_index);
+  } else if (request.type == RequestType::kBatch) {
+    output += R"(,"result":{"step_results":)";
+    AppendBatchArray(output, request, Outcome::kSucceeded);
+    output += R"(,"step_errors":)";
+    AppendBatchArray(output, request, Outcome::kFailed);
+    output += '}';
+  } else if (request.type == RequestType::kGetAutocommit) {
+    output += fmt::format(R"(,"is_autocommit":{})", steps_[request.first_step_index].is_autocommit);
+  }
+  output += '}';
+}
+
+std::string ResponseEncoder::FormatPipelineBody(std::span<const HranaRequest> requests,
+                                                const std::optional<std::string>& baton) const {
+  std::string body;
+  body.reserve(json_.size() + 256 + 64 * requests.size());
+  body += '{';
+  AppendBatonFields(body, baton);
+  body += R"(,"results":)";
+  AppendArray(body, requests, [&](const HranaRequest& request) {
+    if (const auto error = FindError(request)) {
+      body += R"({"type":"error","error":)";
+      body += *error;
+    } else {
+      body += R"({"type":"ok","response":)";
+      AppendResponse(body, request);
+    }
+    body += '}';
+  });
+  body += '}';
+  return body;
+}
+
+void ResponseEncoder::VisitStepBegin(uint32_t step_index) {
+  step_index_ = step_index;
+  has_description_ = false;
+}
+
+void ResponseEncoder::VisitColumns(std::span<const ColumnView> columns) {
+  json_ += '{';
+  AppendColumns(json_, columns);
+  json_ += R"(,"rows":[)";
+}
+
+void ResponseEncoder::VisitRow(std::span<const ValueView> values) {
+  if (json_.ends_with(']')) json_ += ',';
+  AppendRow(json_, values);
+}
+
+void ResponseEncoder::VisitDescription(const StatementDescription& description) {
+  if (json_.size() == step_offset_) VisitColumns({});
+  has_description_ = true;
+  json_.resize(json_.rfind(','));  // A description has no "rows".
+  json_ += R"(,"params":)";
+  AppendArray(json_, description.parameter_names, [&](const std::optional<std::string>& name) {
+    json_ += R"({"name":)";
+    AppendNullableString(json_, name);
+    json_ += '}';
+  });
+  json_ += fmt::format(R"(,"is_explain":{},"is_readonly":{})", description.is_explain,
+                       description.is_read_only);
+}
+
+void ResponseEncoder::VisitStepEnd(const StepSummary& summary) {
+  if (json_.size() == step_offset_) VisitColumns({});
+  if (!has_description_) {
+    json_ += ']';
+    AppendSummary(json_, summary);
+  }
+  json_ += '}';
+  FinishStep(Outcome::kSucceeded, summary.is_autocommit);
+}
+
+void ResponseEncoder::VisitStepError(std::string_view code, std::string_view message) {
+  json_.resize(step_offset_);
+  AppendJsonError(json_, code, message);
+  FinishStep(Outcome::kFailed, /*is_autocommit=*/false);
+}
+
+void ResponseEncoder::FinishStep(Outcome outcome, bool is_autocommit) {
+  if (step_index_ < steps_.size()) {
+    steps_[step_index_] = {outcome, is_autocommit, step_offset_, json_.size() - step_offset_};
+  }
+  step_offset_ = json_.size();
+}
+
+std::string_view ResponseEncoder::GetStepJson(size_t step_index) const {
+  return std::string_view(json_).substr(steps_[step_index].offset, steps_[step_index].size);
+}
+
+void ResponseEncoder::AppendBatchArray(std::string& output, const HranaRequest& request,
+                                       Outcome outcome) const {
+  const uint32_t end_index = request.first_step_index + request.step_count;
+  output += '[';
+  for (uint32_t index = request.first_step_index; index < end_index; ++index) {
+    if (index != request.first_step_index) output += ',';
+    output += steps_[index].outcome == outcome ? GetStepJson(index) : "null";
+  }
+  output += ']';
+}
+
+void CursorEncoder::EncodeError(const Error& error) {
+  output_ += R"({"type":"error","error":)";
+  AppendJsonError(output_, error);
+  output_ += "}\n";
+}
+
+void CursorEncoder::VisitStepBegin(uint32_t step_index) {
+  step_index_ = step_index;
+  has_columns_ = false;
+}
+
+void CursorEncoder::VisitColumns(std::span<const ColumnView> columns) {
+  has_columns_ = true;
+  output_ += R"({"type":"step_begin","step":)";
+  AppendJsonInteger(output_, step_index_);
+  output_ += ',';
+  AppendColumns(output_, columns);
+  output_ += "}\n";
+}
+
+void CursorEncoder::VisitRow(std::span<const ValueView> values) {
+  output_ += R"({"type":"row","row":)";
+  AppendRow(output_, values);
+  output_ += "}\n";
+}
+
+void CursorEncoder::VisitStepEnd(const StepSummary& summary) {
+  if (!has_columns_) VisitColumns({});
+  output_ += R"({"type":"step_end")";
+  AppendSummary(output_, summary);
+  output_ += "}\n";
+}
+
+void CursorEncoder::VisitStepError(std::string_view code, std::string_view message) {
+  output_ += R"({"type":"step_error","step":)";
+  AppendJsonInteger(output_, step_index_);
+  output_ += R"(,"error":)";
+  AppendJsonError(output_, code, message);
+  output_ += "}\n";
+}
+
+void AppendBatonFields(std::string& output, const std::optional<std::string>& baton) {
+  output += R"("baton":)";
+  AppendNullableString(output, baton);
+  output += R"(,"base_url":null)";
+}
+
+void AppendTokenFields(std::string& output, const QueryResponse& response) {
+  output += R"(,"commit_token":)";
+  AppendJsonString(output, response.token.ToString());
+  output += R"(,"served_by":)";
+  AppendJsonString(output, FormatServedBy(response));
+}
+
+std::string FormatServedBy(const QueryResponse& response) {
+  return absl::StrCat("node=", response.node_id, "; region=", response.region,
+                      response.is_replica ? "; role=replica" : "; role=primary");
+}
+
+}  // namespace wakedb

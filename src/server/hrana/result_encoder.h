@@ -1,0 +1,93 @@
+#pragma once
+
+// Translates result events (sql/results.h) to Hrana's JSON encoding, for HTTP and WebSocket.
+
+#include <absl/container/inlined_vector.h>
+
+#include "database/session.h"
+#include "server/hrana/request.h"
+#include "sql/results.h"
+
+namespace wakedb {
+
+// Encodes the responses to the requests of one pipeline.
+class ResponseEncoder final : private ResultVisitor {
+ public:
+  // Call it once, with all the events of the pipeline's program.
+  Status EncodeEvents(std::string_view events, size_t step_count);
+
+  // Returns the JSON error if the request failed. A batch reports its errors inside its response.
+  std::optional<std::string_view> FindError(const HranaRequest& request) const;
+
+  // Appends the response to a request that did not fail.
+  void AppendResponse(std::string& output, const HranaRequest& request) const;
+
+  std::string FormatPipelineBody(std::span<const HranaRequest> requests,
+                                 const std::optional<std::string>& baton) const;
+
+ private:
+  enum class Outcome : uint8_t { kSkipped, kSucceeded, kFailed };
+
+  struct EncodedStep {
+    Outcome outcome = Outcome::kSkipped;
+    bool is_autocommit = true;
+    // The step's result or error in `json_`.
+    size_t offset = 0;
+    size_t size = 0;
+  };
+
+  void VisitStepBegin(uint32_t step_index) override;
+  void VisitColumns(std::span<const ColumnView> columns) override;
+  void VisitRow(std::span<const ValueView> values) override;
+  void VisitDescription(const StatementDescription& description) override;
+  void VisitStepEnd(const StepSummary& summary) override;
+  void VisitStepError(std::string_view code, std::string_view message) override;
+
+  void FinishStep(Outcome outcome, bool is_autocommit);
+  std::string_view GetStepJson(size_t step_index) const;
+  // Appends an array with the JSON of each step that has `outcome`, and null for the others.
+  void AppendBatchArray(std::string& output, const HranaRequest& request, Outcome outcome) const;
+
+  std::string json_;
+  absl::InlinedVector<EncodedStep, 8> steps_;
+  // The step being visited.
+  uint32_t step_index_ = 0;
+  size_t step_offset_ = 0;
+  bool has_description_ = false;
+};
+
+// Encodes cursor entries, each followed by a newline. An entry contains no other newline.
+class CursorEncoder final : private ResultVisitor {
+ public:
+  explicit CursorEncoder(std::string& output) : output_(output) {}
+
+  // Call it for each chunk of events, in order.
+  Status EncodeEvents(std::string_view events) { return DecodeResults(events, *this); }
+
+  // Appends the entry that ends a cursor whose program failed.
+  void EncodeError(const Error& error);
+
+ private:
+  void VisitStepBegin(uint32_t step_index) override;
+  void VisitColumns(std::span<const ColumnView> columns) override;
+  void VisitRow(std::span<const ValueView> values) override;
+  void VisitDescription(const StatementDescription&) override {}
+  void VisitStepEnd(const StepSummary& summary) override;
+  void VisitStepError(std::string_view code, std::string_view message) override;
+
+  std::string& output_;
+  uint32_t step_index_ = 0;
+  bool has_columns_ = false;
+};
+
+// Appends the "baton" and "base_url" fields of an HTTP response.
+void AppendBatonFields(std::string& output, const std::optional<std::string>& baton);
+
+// Appends a comma and the "commit_token" and "served_by" fields, which replace the response
+// headers where those cannot be sent.
+void AppendTokenFields(std::string& output, const QueryResponse& response);
+
+// Returns the value of the Wakedb-Served-By header.
+std::string FormatServedBy(const QueryResponse& response);
+
+}  // namespace wakedb

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "server/freshness_hints.h"
+
+namespace wakedb {
+
+// The newest state that any stream of one WebSocket connection has shown to the client, so that a
+// read on another stream does not go backwards.
+class SessionWatermark {
+ public:
+  // Raises `freshness` to the watermark. Returns the argument for RecordResponse().
+  Result<uint64_t> RaiseFreshness(Freshness& freshness, bool is_in_transaction) const {
+    RETURN_IF_ERROR(MergeToken(freshness.min_token, token_));
+    // A cursor shows rows before their token is known. Only a linearizable read covers them.
+    if (covered_chunk_count_ < chunk_count_) freshness.max_staleness = Duration::zero();
+    // An open transaction keeps its older snapshot, so its token covers nothing new.
+    return is_in_transaction ? covered_chunk_count_ : chunk_count_;
+  }
+
+  void RecordCursorChunk() { ++chunk_count_; }
+
+  void RecordResponse(const CommitToken& token, uint64_t covered_chunk_count) {
+    // The ids differ if the database was deleted and created again.
+    if (!MergeToken(token_, token)) token_ = token;
+    covered_chunk_count_ = std::max(covered_chunk_count_, covered_chunk_count);
+  }
+
+ private:
+  std::optional<CommitToken> token_;
+  uint64_t chunk_count_ = 0;
+  // The number of cursor chunks that `token_` is known to cover.
+  uint64_t covered_chunk_count_ = 0;
+};
+
+}  // namespace wakedb

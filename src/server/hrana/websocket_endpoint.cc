@@ -1,0 +1,412 @@
+#include "server/hrana/websocket_endpoint.h"
+
+#include <map>
+
+#include "base/metrics.h"
+#include "server/hrana/request_decoder.h"
+#include "server/hrana/result_encoder.h"
+#include "server/hrana/session_watermark.h"
+#include "server/json_writer.h"
+#include "server/websocket.h"
+
+namespace wakedb {
+namespace {
+
+constexpr std::string_view kSubprotocols[] = {"hrana3", "hrana2", "hrana1"};
+constexpr Duration kHelloTimeout = 10s;
+// How often an idle connection checks for a drain and for the expiry of its token.
+constexpr Duration kPollInterval = 1s;
+
+static_assert(WebSocket::kMessagePadding >= kJsonPadding);
+
+// A request that has not been answered.
+struct PendingRequest {
+  int32_t request_id = 0;
+  Pipeline pipeline;
+  TimePoint start_time;
+  size_t size_bytes = 0;
+  bool is_read_only = true;
+
+  const HranaRequest& GetRequest() const { return pipeline.requests.front(); }
+};
+
+struct Cursor {
+  // Lines of CursorEncoder that the client has not fetched.
+  std::string entries;
+  std::deque<PendingRequest> fetches;
+  // Set when the program has succeeded.
+  std::optional<QueryResponse> response;
+  bool is_finished = false;
+  bool is_closed = false;
+};
+
+struct Stream {
+  std::unique_ptr<Session> session;
+  // Each request, with its cursor if it opens one.
+  std::deque<std::pair<PendingRequest, std::shared_ptr<Cursor>>> queue;
+  std::shared_ptr<Cursor> last_cursor;
+  bool is_running = false;
+  bool is_in_transaction = false;
+};
+
+// One fiber receives messages, and each stream with queued requests has a fiber that executes them.
+class HranaConnection {
+ public:
+  HranaConnection(HranaContext& context, std::string database_name,
+                  const FreshnessHints& default_hints, std::unique_ptr<Socket> socket)
+      : context_(context),
+        database_name_(std::move(database_name)),
+        default_hints_(default_hints),
+        websocket_(std::move(socket), context.options.max_request_bytes) {}
+
+  ~HranaConnection() {
+    is_closed_ = true;
+    streams_.clear();
+    state_changed_.NotifyAll();
+    stream_tasks_.JoinAll();
+  }
+
+  void ReceiveMessages(const std::atomic<bool>& is_draining) {
+    const TimePoint hello_deadline = GetTime() + kHelloTimeout;
+    while (!is_closed_) {
+      if (is_draining && WaitUntilIdle())
+        return Close(CloseCode::kGoingAway, "the node is shutting down");
+      if (!token_ && GetTime() >= hello_deadline)
+        return Close(CloseCode::kPolicyViolation, "timeout before hello");
+      state_changed_.WaitUntil([&] {
+        return pending_count_ < context_.options.max_websocket_requests &&
+               pending_bytes_ < context_.options.max_request_bytes;
+      });
+      websocket_.WaitForSendCapacity();
+      const Result<std::string> text = websocket_.ReceiveMessage(GetTime() + kPollInterval);
+      if (text) {
+        HandleMessage(*text);
+      } else if (!text.HasError(ErrorCode::kTimeout)) {
+        return;
+      } else if (token_ && pending_count_ == 0) {
+        if (const auto access = AuthorizeToken(); !access)
+          Close(CloseCode::kPolicyViolation, access.error().message);
+      }
+    }
+  }
+
+ private:
+  void Close(CloseCode code, std::string_view reason) {
+    is_closed_ = true;
+    websocket_.Close(code, reason);
+  }
+
+  // Returns whether closing now would interrupt nothing.
+  bool WaitUntilIdle() {
+    const auto needs_more_messages = [&] {
+      return std::ranges::any_of(streams_, [](const auto& entry) {
+        return entry.second->is_in_transaction || HasOpenCursor(*entry.second);
+      });
+    };
+    state_changed_.WaitUntil([&] { return pending_count_ == 0 || needs_more_messages(); });
+    return !needs_more_messages();
+  }
+
+  static bool HasOpenCursor(const Stream& stream) {
+    return stream.last_cursor && !stream.last_cursor->is_closed;
+  }
+
+  Result<DatabaseAccess> AuthorizeToken() {
+    return context_.authenticator.AuthorizeDatabase(*token_, database_name_);
+  }
+
+  void HandleMessage(const std::string& text) {
+    Result<ClientMessage> message = DecodeClientMessage(text);
+    if (!message) return Close(CloseCode::kProtocolError, message.error().message);
+    if (message->is_hello) return HandleHello(message->jwt.value_or(""));
+    if (!token_) return Close(CloseCode::kProtocolError, "the first message must be hello");
+    PendingRequest pending{message->request_id, std::move(message->pipeline), GetTime(),
+                           text.size()};
+    const Status prepared = PrepareRequest(pending);
+    ++pending_count_;
+    pending_bytes_ += pending.size_bytes;
+    const Status status = prepared ? DispatchRequest(pending) : prepared;
+    if (!status) SendError(pending, status.error());
+  }
+
+  void HandleHello(std::string token) {
+    token_ = std::move(token);
+    const Result<DatabaseAccess> access = AuthorizeToken();
+    if (access) return websocket_.SendMessage(R"({"type":"hello_ok"})");
+    std::string message = R"({"type":"hello_error","error":)";
+    AppendJsonError(message, access.error());
+    websocket_.SendMessage(message + '}');
+    context_.metrics.RecordRequest(Endpoint::kWebSocket, GetTime(),
+                                   std::unexpected(access.error()));
+    Close(CloseCode::kPolicyViolation, "authentication failed");
+  }
+
+  // Stored SQL and the token apply in order of arrival, however long the request then queues.
+  Status PrepareRequest(PendingRequest& pending) {
+    ASSIGN_OR_RETURN(const DatabaseAccess access, AuthorizeToken());
+    pending.is_read_only = access.is_read_only;
+    ASSIGN_OR_RETURN(const size_t sql_bytes,
+                     sql_store_.ResolveSqlTexts(pending.pipeline, &context_.sql_budget));
+    pending.size_bytes += sql_bytes;
+    return {};
+  }
+
+  // Answers or takes `pending`, unless it fails.
+  Status DispatchRequest(PendingRequest& pending) {
+    const HranaRequest& request = pending.GetRequest();
+    switch (request.type) {
+      case RequestType::kStoreSql:
+      case RequestType::kCloseSql:
+        break;
+      case RequestType::kOpenStream:
+        RETURN_IF_ERROR(OpenStream(*request.stream_id));
+        break;
+      case RequestType::kCloseCursor:
+        if (const auto entry = cursors_.extract(*request.cursor_id)) CloseCursor(*entry.mapped());
+        break;
+      case RequestType::kFetchCursor:
+        return QueueFetch(pending);
+      case RequestType::kCloseStream:
+        // A client also closes a stream that failed to open.
+        if (!streams_.contains(*request.stream_id)) break;
+        [[fallthrough]];
+      default:
+        return QueueOnStream(pending);
+    }
+    SendResponse(pending, ResponseEncoder(), nullptr);
+    return {};
+  }
+
+  Status OpenStream(int32_t stream_id) {
+    if (streams_.contains(stream_id)) {
+      return MakeError(ErrorCode::kInvalidArgument, "stream_id {} is already in use", stream_id);
+    }
+    if (streams_.size() >= context_.options.max_websocket_streams) {
+      return MakeError(ErrorCode::kLimitExceeded,
+                       "the connection has max_websocket_streams={} open streams", streams_.size());
+    }
+    streams_.emplace(stream_id, std::make_shared<Stream>()).first->second->session =
+        context_.databases.OpenSession(database_name_);
+    return {};
+  }
+
+  Status QueueOnStream(PendingRequest& pending) {
+    const HranaRequest& request = pending.GetRequest();
+    const auto entry = streams_.find(*request.stream_id);
+    if (entry == streams_.end()) {
+      return MakeError(ErrorCode::kInvalidArgument, "stream_id {} is not open", *request.stream_id);
+    }
+    const std::shared_ptr<Stream> stream = entry->second;
+    std::shared_ptr<Cursor> cursor;
+    if (request.type == RequestType::kCloseStream) {
+      streams_.erase(entry);
+      if (HasOpenCursor(*stream)) {
+        CloseCursor(*stream->last_cursor);
+        std::erase_if(cursors_, [](const auto& item) { return item.second->is_closed; });
+      }
+    } else if (HasOpenCursor(*stream)) {
+      return MakeError(ErrorCode::kInvalidArgument, "stream_id {} has an open cursor",
+                       *request.stream_id);
+    } else if (request.type == RequestType::kOpenCursor) {
+      cursor = std::make_shared<Cursor>();
+      if (!cursors_.emplace(*request.cursor_id, cursor).second) {
+        return MakeError(ErrorCode::kInvalidArgument, "cursor_id {} is already in use",
+                         *request.cursor_id);
+      }
+      stream->last_cursor = cursor;
+    }
+    stream->queue.emplace_back(std::move(pending), std::move(cursor));
+    if (!std::exchange(stream->is_running, true)) {
+      stream_tasks_.SpawnTask([this, stream] { ExecuteQueue(*stream); });
+    }
+    return {};
+  }
+
+  void ExecuteQueue(Stream& stream) {
+    while (!stream.queue.empty() && !is_closed_) {
+      websocket_.WaitForSendCapacity();
+      auto [pending, cursor] = std::move(stream.queue.front());
+      stream.queue.pop_front();
+      if (cursor) {
+        SendResponse(pending, ResponseEncoder(), nullptr);
+        ExecuteCursor(stream, pending, *cursor);
+      } else if (const Status status = ExecuteRequest(stream, pending); !status) {
+        SendError(pending, status.error());
+      }
+    }
+    stream.is_running = false;
+  }
+
+  Status ExecuteRequest(Stream& stream, PendingRequest& pending) {
+    const HranaRequest& request = pending.GetRequest();
+    ResponseEncoder encoder;
+    if (request.type == RequestType::kCloseStream) stream.session.reset();
+    if (request.step_count == 0) {
+      SendResponse(pending, encoder, nullptr);
+      return {};
+    }
+    ASSIGN_OR_RETURN(const QueryResponse response, ExecuteProgram(stream, pending, nullptr));
+    RETURN_IF_ERROR(encoder.EncodeEvents(response.results, request.step_count));
+    SendResponse(pending, encoder, &response);
+    return {};
+  }
+
+  Result<QueryResponse> ExecuteProgram(Stream& stream, PendingRequest& pending,
+                                       const ByteSink* sink) {
+    QueryRequest query{.program = std::move(pending.pipeline.program),
+                       .is_read_only = pending.is_read_only};
+    ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, default_hints_));
+    ASSIGN_OR_RETURN(const uint64_t covered_chunk_count,
+                     watermark_.RaiseFreshness(query.freshness, stream.is_in_transaction));
+    Result<QueryResponse> response = stream.session->ExecuteQuery(query, sink);
+    stream.is_in_transaction = response && response->is_in_transaction;
+    if (response) watermark_.RecordResponse(response->token, covered_chunk_count);
+    return response;
+  }
+
+  void ExecuteCursor(Stream& stream, PendingRequest& pending, Cursor& cursor) {
+    // Stopping any other program would leave a batch half executed or roll back a transaction.
+    const bool is_cancellable =
+        !stream.is_in_transaction && IsStatelessRead(pending.pipeline.program);
+    CursorEncoder encoder(cursor.entries);
+    const ByteSink sink = [&](std::string_view events) -> Status {
+      if (is_closed_ || (cursor.is_closed && is_cancellable)) {
+        return MakeError(ErrorCode::kStreamExpired, "the cursor was closed");
+      }
+      if (cursor.is_closed) return {};
+      watermark_.RecordCursorChunk();
+      RETURN_IF_ERROR(encoder.EncodeEvents(events));
+      AnswerFetches(cursor);
+      websocket_.WaitForSendCapacity();
+      const Duration timeout = context_.options.stream_idle_timeout;
+      const auto is_consumed = [&] { return cursor.entries.empty() || is_closed_; };
+      if (state_changed_.WaitUntil(is_consumed, GetTime() + timeout)) return {};
+      return MakeError(ErrorCode::kStreamExpired, "the cursor was not fetched for {} s",
+                       ToSeconds(timeout));
+    };
+    Result<QueryResponse> response = ExecuteProgram(stream, pending, &sink);
+    const Status status =
+        response ? encoder.EncodeEvents(response->results) : std::unexpected(response.error());
+    if (status) {
+      cursor.response = std::move(*response);
+    } else {
+      encoder.EncodeError(status.error());
+    }
+    cursor.is_finished = true;
+    AnswerFetches(cursor);
+  }
+
+  Status QueueFetch(PendingRequest& pending) {
+    const int32_t cursor_id = *pending.GetRequest().cursor_id;
+    const auto entry = cursors_.find(cursor_id);
+    if (entry == cursors_.end())
+      return MakeError(ErrorCode::kInvalidArgument, "cursor_id {} is not open", cursor_id);
+    entry->second->fetches.push_back(std::move(pending));
+    AnswerFetches(*entry->second);
+    return {};
+  }
+
+  void CloseCursor(Cursor& cursor) {
+    cursor.is_closed = true;
+    cursor.entries.clear();
+    // These must not report "done", which would pass a truncated result off as complete.
+    for (const PendingRequest& fetch : std::exchange(cursor.fetches, {})) {
+      SendError(fetch, {ErrorCode::kStreamExpired, "the cursor was closed"});
+    }
+    state_changed_.NotifyAll();
+  }
+
+  void AnswerFetches(Cursor& cursor) {
+    for (; !cursor.fetches.empty() && (cursor.is_finished || !cursor.entries.empty());
+         cursor.fetches.pop_front()) {
+      const PendingRequest& fetch = cursor.fetches.front();
+      size_t size = 0;
+      for (uint32_t count = 0;
+           count < *fetch.GetRequest().max_count && size < cursor.entries.size(); ++count) {
+        size = cursor.entries.find('\n', size) + 1;
+        cursor.entries[size - 1] = ',';
+      }
+      std::string message =
+          R"({"type":"response_ok","response":{"type":"fetch_cursor","entries":[)";
+      if (size > 0) message.append(cursor.entries, 0, size - 1);
+      cursor.entries.erase(0, size);
+      const bool is_done = cursor.is_finished && cursor.entries.empty();
+      message += is_done ? R"(],"done":true})" : R"(],"done":false})";
+      if (is_done && cursor.response) AppendTokenFields(message, *cursor.response);
+      FinishRequest(fetch, message, {});
+    }
+  }
+
+  void SendResponse(const PendingRequest& pending, const ResponseEncoder& encoder,
+                    const QueryResponse* response) {
+    std::string message;
+    message.reserve(1 * kKiB);
+    if (const auto error = encoder.FindError(pending.GetRequest())) {
+      message += R"({"type":"response_error","error":)";
+      message += *error;
+    } else {
+      message += R"({"type":"response_ok","response":)";
+      encoder.AppendResponse(message, pending.GetRequest());
+    }
+    if (response != nullptr) AppendTokenFields(message, *response);
+    FinishRequest(pending, message, {});
+  }
+
+  void SendError(const PendingRequest& pending, const Error& error) {
+    std::string message = R"({"type":"response_error","error":)";
+    AppendJsonError(message, error);
+    FinishRequest(pending, message, std::unexpected(error));
+  }
+
+  // `message` is a JSON object that lacks its request id and closing brace.
+  void FinishRequest(const PendingRequest& pending, std::string& message, const Status& status) {
+    message += R"(,"request_id":)";
+    AppendJsonInteger(message, pending.request_id);
+    message += '}';
+    websocket_.SendMessage(message);
+    context_.metrics.RecordRequest(Endpoint::kWebSocket, pending.start_time, status);
+    --pending_count_;
+    pending_bytes_ -= pending.size_bytes;
+    state_changed_.NotifyAll();
+  }
+
+  HranaContext& context_;
+  const std::string database_name_;
+  const FreshnessHints default_hints_;
+  WebSocket websocket_;
+  // Absent before the first hello.
+  std::optional<std::string> token_;
+  SqlStore sql_store_;
+  SessionWatermark watermark_;
+  std::map<int32_t, std::shared_ptr<Stream>> streams_;
+  std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
+  size_t pending_count_ = 0;
+  size_t pending_bytes_ = 0;
+  bool is_closed_ = false;
+  WorkerCondition state_changed_;
+  TaskGroup stream_tasks_;
+};
+
+}  // namespace
+
+Status HranaWebSocketEndpoint::ServeConnection(HttpExchange& exchange,
+                                               std::string_view database_name) {
+  static auto& gauge = RegisterGauge("wakedb_websocket_connections", "Open WebSocket connections.");
+  ASSIGN_OR_RETURN(const FreshnessHints hints,
+                   ParseFreshnessHeaders(exchange.GetRequest().headers));
+  ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, AcceptWebSocket(exchange, kSubprotocols));
+  ++connection_count_;
+  gauge.Increment();
+  HranaConnection(context_, std::string(database_name), hints, std::move(socket))
+      .ReceiveMessages(is_draining_);
+  gauge.Decrement();
+  --connection_count_;
+  return {};
+}
+
+void HranaWebSocketEndpoint::DrainConnections(TimePoint deadline) {
+  is_draining_ = true;
+  while (connection_count_ > 0 && GetTime() < deadline) SleepFor(10ms);
+}
+
+}  // namespace wakedb

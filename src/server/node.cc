@@ -1,0 +1,112 @@
+#include "server/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/api_router.h"
+#include "server/json_writer.h"
+#include "server/responses.h"
+
+namespace wakedb {
+namespace {
+
+// Lets the final heartbeat be written even if the drain used up its timeout.
+constexpr Duration kPublishDownTimeout = 2s;
+
+bool IsWildcardHost(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
+
+class NodeImpl final : public Node {
+ public:
+  NodeImpl(NodeOptions options, RegionalStores stores)
+      : options_(std::move(options)), stores_(std::move(stores)) {}
+
+  Status StartServices() {
+    const TimePoint deadline = GetTime() + options_.start_timeout;
+    // Listening comes first, so that a node whose port is taken never joins the cluster.
+    ASSIGN_OR_RETURN(http_server_, StartHttpServer(options_.http, [this](HttpExchange& exchange) {
+                       HandleRequest(exchange);
+                     }));
+    ASSIGN_OR_RETURN(NodeInfo local_node, BuildNodeInfo());
+    ASSIGN_OR_RETURN(peers_, StartPeerNetwork(std::move(local_node), options_.peers));
+    ASSIGN_OR_RETURN(membership_, JoinCluster(stores_, *peers_, options_.membership, deadline));
+    ASSIGN_OR_RETURN(databases_, StartDatabaseService(stores_, *peers_, *membership_,
+                                                      options_.database, deadline));
+    router_.emplace(*databases_, *peers_, *membership_, options_.hrana, options_.authentication,
+                    options_.peers.cluster_secret);
+    is_started_ = true;
+    const NodeInfo& node = *peers_->GetLocalNode();
+    spdlog::info("node_started node={} region={} url={} peer_address={}", node.id, node.region,
+                 node.url, node.peer_address.ToString());
+    return {};
+  }
+
+  Address GetHttpAddress() const override { return http_server_->GetAddress(); }
+  DatabaseService& GetDatabaseService() override { return *databases_; }
+
+  void DrainNode() override {
+    spdlog::info("node_draining node={}", options_.node_id);
+    const TimePoint close_time = GetTime() + options_.drain_delay;
+    const TimePoint deadline = close_time + options_.drain_timeout;
+    router_->MarkDraining();
+    databases_->DrainDatabases(deadline);
+    SleepUntil(close_time);
+    TaskGroup tasks;
+    tasks.SpawnTask([&] { router_->DrainWebSockets(deadline); });
+    http_server_->DrainConnections(deadline);
+    tasks.JoinAll();
+    peers_->DrainCalls(deadline);
+    const Status status =
+        membership_->PublishState(NodeState::kDown, GetTime() + kPublishDownTimeout);
+    if (!status) spdlog::warn("publish_down_failed error={}", QuoteExcerpt(status.error().message));
+    spdlog::info("node_drained node={}", options_.node_id);
+  }
+
+ private:
+  Result<NodeInfo> BuildNodeInfo() const {
+    NodeInfo node{options_.node_id, options_.region, GenerateUniqueId(),
+                  options_.advertised_peer_address, options_.advertised_url};
+    if (node.peer_address.host.empty()) node.peer_address = options_.peers.listen_address;
+    if (IsWildcardHost(node.peer_address.host)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "other nodes cannot connect to {}: set advertise_peer_address",
+                       node.peer_address.ToString());
+    }
+    if (node.url.empty()) {
+      const std::string& host = options_.http.address.host;
+      const Address address{IsWildcardHost(host) ? node.peer_address.host : host,
+                            GetHttpAddress().port};
+      node.url = fmt::format("{}://{}", options_.http.tls ? "https" : "http", address.ToString());
+    }
+    return node;
+  }
+
+  void HandleRequest(HttpExchange& exchange) {
+    if (is_started_) return router_->HandleRequest(exchange);
+    SendErrorResponse(exchange, {ErrorCode::kUnavailable, "the node is starting"});
+  }
+
+  const NodeOptions options_;
+  const RegionalStores stores_;
+  std::unique_ptr<PeerNetwork> peers_;
+  std::unique_ptr<Membership> membership_;
+  std::unique_ptr<DatabaseService> databases_;
+  std::optional<ApiRouter> router_;
+  std::unique_ptr<HttpServer> http_server_;
+  std::atomic<bool> is_started_ = false;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Node>> StartNode(const NodeOptions& options, RegionalStores stores) {
+  RETURN_IF_ERROR(ValidateName("node", options.node_id));
+  RETURN_IF_ERROR(ValidateName("region", options.region));
+  auto node = std::make_shared<NodeImpl>(options, std::move(stores));
+  // The services that did start have fibers that use the node, even if a later one fails.
+  SpawnFiber([node]() mutable {
+    const std::shared_ptr<Node> owner = std::move(node);
+    SleepUntil(kNoDeadline);
+  });
+  RETURN_IF_ERROR(node->StartServices());
+  return node;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,207 @@
+#include "server/websocket.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
+#include <wslay/wslay.h>
+
+#include "server/text.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kReadBufferSize = 16 * kKiB;
+constexpr size_t kMaxQueuedBytes = 1 * kMiB;
+constexpr Duration kWriteTimeout = 30s;
+constexpr Duration kPingInterval = 30s;
+constexpr Duration kSilenceTimeout = 120s;
+constexpr Duration kLingerTimeout = 1s;
+
+std::string ComputeAcceptKey(std::string_view key) {
+  const std::string input = std::string(key) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+  unsigned char digest[SHA_DIGEST_LENGTH];
+  SHA1(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest);
+  return absl::Base64Escape(std::string(digest, std::end(digest)));
+}
+
+}  // namespace
+
+bool IsWebSocketUpgrade(const HttpRequestHead& head) {
+  const std::string_view protocol = FindHeader(head.headers, "Upgrade").value_or("");
+  return head.method == "GET" && absl::EqualsIgnoreCase(ToAbslView(protocol), "websocket");
+}
+
+Result<std::unique_ptr<Socket>> AcceptWebSocket(HttpExchange& exchange,
+                                                std::span<const std::string_view> subprotocols) {
+  const std::span<const HttpHeaderView> request_headers = exchange.GetRequest().headers;
+  const auto key = FindHeader(request_headers, "Sec-WebSocket-Key");
+  if (!key || FindHeader(request_headers, "Sec-WebSocket-Version") != "13") {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a WebSocket upgrade needs Sec-WebSocket-Key and Sec-WebSocket-Version: 13");
+  }
+  std::vector<std::string_view> offered;
+  for (const auto& [name, value] : request_headers) {
+    if (!absl::EqualsIgnoreCase(ToAbslView(name), "Sec-WebSocket-Protocol")) continue;
+    for (const auto item :
+         absl::StrSplit(ToAbslView(value), absl::ByAnyChar(", \t"), absl::SkipEmpty())) {
+      offered.push_back(ToStdView(item));
+    }
+  }
+  const std::string accept_key = ComputeAcceptKey(*key);
+  std::vector<HttpHeaderView> headers{
+      {"Upgrade", "websocket"}, {"Connection", "Upgrade"}, {"Sec-WebSocket-Accept", accept_key}};
+  if (!offered.empty()) {
+    const auto selected = std::ranges::find_first_of(subprotocols, offered);
+    if (selected == subprotocols.end()) {
+      return MakeError(ErrorCode::kInvalidArgument, "Sec-WebSocket-Protocol must offer one of {}",
+                       fmt::join(subprotocols, ", "));
+    }
+    headers.emplace_back("Sec-WebSocket-Protocol", *selected);
+  }
+  return exchange.UpgradeConnection(headers);
+}
+
+WebSocket::WebSocket(std::unique_ptr<Socket> socket, size_t max_message_bytes)
+    : socket_(std::move(socket)), read_buffer_(kReadBufferSize, '\0') {
+  // wslay only moves bytes between buffers, so no callback suspends.
+  wslay_event_callbacks callbacks{};
+  callbacks.recv_callback = [](wslay_event_context* context, uint8_t* buffer, size_t capacity, int,
+                               void* self) -> ssize_t {
+    std::string_view& input = static_cast<WebSocket*>(self)->unparsed_input_;
+    if (input.empty()) {
+      wslay_event_set_error(context, WSLAY_ERR_WOULDBLOCK);
+      return -1;
+    }
+    const size_t size = input.copy(reinterpret_cast<char*>(buffer), capacity);
+    input.remove_prefix(size);
+    return size;
+  };
+  callbacks.send_callback = [](wslay_event_context*, const uint8_t* bytes, size_t size, int,
+                               void* self) -> ssize_t {
+    static_cast<WebSocket*>(self)->output_.append(reinterpret_cast<const char*>(bytes), size);
+    return size;
+  };
+  callbacks.on_msg_recv_callback = [](wslay_event_context*,
+                                      const wslay_event_on_msg_recv_arg* message, void* self) {
+    WebSocket& websocket = *static_cast<WebSocket*>(self);
+    websocket.has_received_binary_ |= message->opcode == WSLAY_BINARY_FRAME;
+    if (message->opcode != WSLAY_TEXT_FRAME || websocket.has_received_binary_) return;
+    websocket.has_received_message_ = true;
+    std::string& text = websocket.received_messages_.emplace_back();
+    text.reserve(message->msg_length + kMessagePadding);
+    text.append(reinterpret_cast<const char*>(message->msg), message->msg_length);
+  };
+  WAKEDB_CHECK(wslay_event_context_server_init(&context_, &callbacks, this) == 0);
+  wslay_event_config_set_max_recv_msg_length(context_, max_message_bytes);
+  writer_.SpawnTask([this] { WriteFrames(); });
+}
+
+WebSocket::~WebSocket() {
+  is_destroying_ = true;
+  output_available_.NotifyAll();
+  writer_.JoinAll();
+  // Closing a socket with unread input resets it, which can discard the last messages.
+  const TimePoint deadline = GetTime() + kLingerTimeout;
+  while (!wslay_event_get_close_received(context_) && GetTime() < deadline &&
+         ReadFrames(deadline)) {
+    received_messages_.clear();
+  }
+  wslay_event_context_free(context_);
+}
+
+Result<std::string> WebSocket::ReceiveMessage(TimePoint deadline) {
+  while (received_messages_.empty()) {
+    if (has_received_binary_)
+      Close(CloseCode::kUnsupportedData, "binary messages are not supported");
+    if (!has_received_message_ && received_bytes_ > kMaxFirstMessageBytes) {
+      Close(CloseCode::kMessageTooBig,
+            fmt::format("the first message exceeds {} bytes", kMaxFirstMessageBytes));
+    }
+    if (!IsOpen()) return MakeError(ErrorCode::kUnavailable, "the WebSocket is closed");
+    WaitForSendCapacity();  // Each ping queues a pong.
+    const Status status = ReadFrames(deadline);
+    if (status.HasError(ErrorCode::kTimeout)) CheckLiveness();
+    RETURN_IF_ERROR(status);
+  }
+  std::string text = std::move(received_messages_.front());
+  received_messages_.pop_front();
+  return text;
+}
+
+void WebSocket::SendMessage(std::string_view text) {
+  if (!IsOpen()) return;
+  const wslay_event_msg message{WSLAY_TEXT_FRAME, reinterpret_cast<const uint8_t*>(text.data()),
+                                text.size()};
+  if (wslay_event_queue_msg(context_, &message) != 0) Disconnect();
+  EncodeFrames();
+}
+
+void WebSocket::WaitForSendCapacity() {
+  capacity_available_.WaitUntil(
+      [&] { return output_.size() < kMaxQueuedBytes || is_disconnected_; });
+}
+
+void WebSocket::Close(CloseCode code, std::string_view reason) {
+  if (!IsOpen()) return;
+  constexpr size_t kMaxReasonSize = 123;
+  size_t size = std::min(reason.size(), kMaxReasonSize);
+  while (size > 0 && size < reason.size() && (reason[size] & 0xc0) == 0x80) --size;
+  wslay_event_queue_close(context_, std::to_underlying(code),
+                          reinterpret_cast<const uint8_t*>(reason.data()), size);
+  EncodeFrames();
+}
+
+bool WebSocket::IsOpen() const {
+  return !is_disconnected_ && !wslay_event_get_close_sent(context_);
+}
+
+Status WebSocket::ReadFrames(TimePoint deadline) {
+  const Result<size_t> size = socket_->ReadSome(read_buffer_, deadline);
+  if (size.HasError(ErrorCode::kTimeout)) return std::unexpected(size.error());
+  unparsed_input_ = {read_buffer_.data(), size.value_or(0)};
+  if (unparsed_input_.empty() || wslay_event_recv(context_) != 0) {
+    Disconnect();
+    return MakeError(ErrorCode::kUnavailable, "the WebSocket client disconnected");
+  }
+  received_bytes_ += *size;
+  last_receive_time_ = GetTime();
+  is_ping_pending_ = false;
+  EncodeFrames();
+  return {};
+}
+
+void WebSocket::CheckLiveness() {
+  const Duration silence = GetTime() - last_receive_time_;
+  if (silence >= kSilenceTimeout && is_ping_pending_) return Disconnect();
+  if (silence < kPingInterval || std::exchange(is_ping_pending_, true)) return;
+  // Time spent not reading, under backpressure, does not count against the client.
+  last_receive_time_ = GetTime() - kPingInterval;
+  const wslay_event_msg ping{WSLAY_PING, nullptr, 0};
+  wslay_event_queue_msg(context_, &ping);
+  EncodeFrames();
+}
+
+void WebSocket::EncodeFrames() {
+  if (wslay_event_send(context_) != 0) Disconnect();
+  if (!output_.empty()) output_available_.NotifyAll();
+}
+
+void WebSocket::WriteFrames() {
+  while (true) {
+    output_available_.WaitUntil([&] { return !output_.empty() || is_destroying_; });
+    if (output_.empty()) return;
+    const std::string frames = std::exchange(output_, {});
+    capacity_available_.NotifyAll();
+    if (!socket_->WriteBytes(frames, GetTime() + kWriteTimeout)) return Disconnect();
+  }
+}
+
+void WebSocket::Disconnect() {
+  is_disconnected_ = true;
+  socket_->Close();
+  capacity_available_.NotifyAll();
+}
+
+}  // namespace wakedb

@@ -1,0 +1,81 @@
+#pragma once
+
+// The server side of RFC 6455, for text messages.
+
+#include <deque>
+
+#include "http/server.h"
+#include "server/worker_condition.h"
+
+struct wslay_event_context;
+
+namespace wakedb {
+
+enum class CloseCode : uint16_t {
+  kGoingAway = 1001,
+  kProtocolError = 1002,
+  kUnsupportedData = 1003,
+  kPolicyViolation = 1008,
+  kMessageTooBig = 1009,
+};
+
+bool IsWebSocketUpgrade(const HttpRequestHead& head);
+
+// Completes the handshake with the first of `subprotocols` that the client offers. A client that
+// offers none at all is accepted too.
+Result<std::unique_ptr<Socket>> AcceptWebSocket(HttpExchange& exchange,
+                                                std::span<const std::string_view> subprotocols);
+
+// Used by the fibers of the socket's worker. One of them receives; any may send.
+class WebSocket {
+ public:
+  // The first message arrives before the client is authenticated.
+  static constexpr size_t kMaxFirstMessageBytes = 64 * kKiB;
+  // Spare capacity of each received message, for parsers that read past the end.
+  static constexpr size_t kMessagePadding = 64;
+
+  WebSocket(std::unique_ptr<Socket> socket, size_t max_message_bytes);
+  // Suspends until queued messages are written or the client is gone.
+  ~WebSocket();
+
+  // Fails with kTimeout at `deadline`, and with kUnavailable once the connection is closed. Call it
+  // every few seconds at least: it also pings a silent client, and disconnects one that stays so.
+  Result<std::string> ReceiveMessage(TimePoint deadline);
+
+  // Queues the message without suspending. Messages queued together share one write.
+  void SendMessage(std::string_view text);
+  // Suspends while the client is behind on reading. Call it before producing a message.
+  void WaitForSendCapacity();
+
+  // Queues a close frame behind the messages. `reason` is UTF-8.
+  void Close(CloseCode code, std::string_view reason);
+
+ private:
+  bool IsOpen() const;
+  Status ReadFrames(TimePoint deadline);
+  void CheckLiveness();
+  void EncodeFrames();
+  void WriteFrames();
+  void Disconnect();
+
+  const std::unique_ptr<Socket> socket_;
+  wslay_event_context* context_ = nullptr;
+
+  std::string read_buffer_;
+  std::string_view unparsed_input_;
+  std::deque<std::string> received_messages_;
+  bool has_received_message_ = false;
+  bool has_received_binary_ = false;
+  size_t received_bytes_ = 0;
+  TimePoint last_receive_time_ = GetTime();
+  bool is_ping_pending_ = false;
+
+  std::string output_;
+  bool is_disconnected_ = false;
+  bool is_destroying_ = false;
+  WorkerCondition output_available_;
+  WorkerCondition capacity_available_;
+  TaskGroup writer_;
+};
+
+}  // namespace wakedb
