@@ -13,6 +13,8 @@ namespace wakedb {
 void SetCommandAction(CLI::App& command, std::function<Status()> action);
 
 // Each is defined in <name>_command.cc and called from main.cc.
+void AddServeCommand(CLI::App& app);
+void AddTokenCommand(CLI::App& app);
 void AddDevCommand(CLI::App& app);
 void AddStoreCommand(CLI::App& app);
 

@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
 
   wakedb::AddDevCommand(app);
   wakedb::AddStoreCommand(app);
+  wakedb::AddTokenCommand(app);
 
   CLI11_PARSE(app, argc, argv);
 }

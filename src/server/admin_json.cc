@@ -173,6 +173,7 @@ std::string FormatNodeListing(std::span<const NodeStatus> nodes) {
     entries.push_back({{"id", status.node->id},
                        {"region", status.node->region},
                        {"url", status.node->url},
+                       {"peer_address", status.node->peer_address.ToString()},
                        {"state", kStateNames[std::to_underlying(status.state)]}});
   }
   return FormatJson({{"nodes", std::move(entries)}});
