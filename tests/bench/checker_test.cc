@@ -24,7 +24,7 @@ TEST(CheckerTest, AcceptsOnlyTheExactRows) {
   EXPECT_OK(CheckRows(kRow));
   for (const std::string& rows : std::vector<std::string>{
            "",
-           kRow + "," + kRow,
+           fmt::format("{0},{0}", kRow),
            R"([{"type":"integer","value":"7"}])",
            R"([{"type":"integer","value":"8"},{"type":"text","value":"a"}])",
            R"([{"type":"integer","value":"7"},{"type":"text","value":"b"}])",
