@@ -176,10 +176,10 @@ Result<StoreCounters> Cluster::FetchStoreCounters(const StoreCounters& start) {
   constexpr std::pair<const char*, double StoreCounters::*> kFields[] = {
       {"get_count", &StoreCounters::get_count},   {"put_count", &StoreCounters::put_count},
       {"list_count", &StoreCounters::list_count}, {"get_bytes", &StoreCounters::get_bytes},
-      {"put_bytes", &StoreCounters::put_bytes},
+      {"put_bytes", &StoreCounters::put_bytes},   {"copy_count", &StoreCounters::put_count},
   };
   StoreCounters counters;
-  for (const auto& [name, field] : kFields) counters.*field -= start.*field;
+  for (const auto& [name, field] : kFields) counters.*field = -(start.*field);
   for (const Endpoint& store : stores_) {
     ASSIGN_OR_RETURN(const Json stats, store.CallJson("GET", "/_stats"));
     for (const auto& [name, field] : kFields) {

@@ -23,6 +23,7 @@ struct ClusterOptions {
 
 struct StoreCounters {
   double get_count = 0;
+  // Includes COPY, which has the same price.
   double put_count = 0;
   double list_count = 0;
   double get_bytes = 0;
