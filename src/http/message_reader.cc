@@ -35,7 +35,7 @@ const llhttp_settings_t& MessageReader::GetParserSettings() {
       .on_header_field = [](llhttp_t* parser, const char* data, size_t size) -> int {
         if (GetReader(parser).is_head_complete_) return HPE_OK;  // Trailers are ignored.
         auto& headers = GetReader(parser).head_.headers;
-        if (headers.empty() || headers.back().first.end() != data) headers.emplace_back();
+        if (headers.size() == GetReader(parser).header_name_count_) headers.emplace_back();
         return ExtendToken(parser, headers.back().first, data, size);
       },
       .on_header_value = [](llhttp_t* parser, const char* data, size_t size) -> int {
@@ -48,6 +48,15 @@ const llhttp_settings_t& MessageReader::GetParserSettings() {
         return HPE_OK;
       },
       .on_message_complete = [](llhttp_t*) -> int { return HPE_PAUSED; },
+      // Rejects an empty name, which llhttp 8.1 accepts.
+      .on_header_field_complete = [](llhttp_t* parser) -> int {
+        MessageReader& reader = GetReader(parser);
+        if (reader.is_head_complete_) return HPE_OK;
+        const auto& headers = reader.head_.headers;
+        return ++reader.header_name_count_ == headers.size() && !headers.back().first.empty()
+                   ? HPE_OK
+                   : -1;
+      },
   };
   return kSettings;
 }
@@ -82,6 +91,7 @@ void MessageReader::ResetParser() {
   llhttp_reset(&parser_);
   head_.target = {};
   head_.headers.clear();
+  header_name_count_ = 0;
   is_head_complete_ = false;
 }
 

@@ -75,6 +75,7 @@ class MessageReader {
   const size_t max_head_bytes_;
   llhttp_t parser_;
   MessageHead head_;
+  size_t header_name_count_ = 0;
   bool is_head_complete_ = false;
   bool is_chunked_ = false;
   std::optional<uint64_t> remaining_body_size_;

@@ -1,0 +1,1 @@
+add_wakedb_test(http wakedb_http)

@@ -1,0 +1,125 @@
+#include "http/client.h"
+
+#include "runtime/real/real_runtime.h"
+#include "tests/http/echo_server.h"
+#include "tests/support/test_certificate.h"
+
+namespace wakedb {
+namespace {
+
+std::unique_ptr<HttpClient> CreateClient(HttpClientOptions options = {}) {
+  return CreateHttpClient({.address = kServerAddress}, std::move(options)).value();
+}
+
+ByteSource CreateSource(std::string_view bytes) {
+  return [bytes](std::span<char> buffer) mutable {
+    const size_t size = bytes.copy(buffer.data(), buffer.size());
+    bytes.remove_prefix(size);
+    return size;
+  };
+}
+
+TEST(HttpClient, RoundTripsEveryBodyFraming) {
+  RunWithServer([](HttpServer&) {
+    const auto client = CreateClient();
+    for (const size_t size : {0, 1, 9000, 1'000'000}) {
+      std::string body(size, '\0');
+      std::ranges::generate(body, GenerateRandom);
+      for (const char* target : {"/", "/stream"}) {
+        std::string streamed;
+        const auto sink = [&](std::string_view bytes) {
+          streamed += bytes;
+          return Status();
+        };
+        const HttpRequest requests[] = {{"PUT", target, {}, body},
+                                        {"PUT", target, {}, "", CreateSource(body)},
+                                        {"PUT", target, {}, "", CreateSource(body), size, sink}};
+        for (const HttpRequest& request : requests) {
+          ASSERT_OK_AND_ASSIGN(const auto response, client->SendRequest(request, kNoDeadline));
+          EXPECT_EQ(FindHeader(response.headers, "echo"), fmt::format("PUT {}", target));
+          EXPECT_TRUE((request.response_sink ? streamed : response.body) == body);
+        }
+      }
+    }
+  });
+}
+
+TEST(HttpClient, DistinguishesUnsentFromUnknown) {
+  RunWithServer([](HttpServer& server) {
+    const auto client = CreateClient({.max_response_bytes = 5});
+    const auto send = [&](const HttpRequest& request) {
+      return client->SendRequest(request, GetTime() + 1s);
+    };
+    EXPECT_OK(send({"HEAD", "/deny"}));
+    EXPECT_ERROR(send({"GET", "/a\r\nb"}), ErrorCode::kInvalidArgument);
+    EXPECT_ERROR(send({"GET", "/deny"}), ErrorCode::kOutcomeUnknown, "5 bytes");
+    EXPECT_ERROR(send({"GET", "/slow"}), ErrorCode::kOutcomeUnknown);
+    EXPECT_ERROR(send({"PUT", "/truncate", {}, "ab"}), ErrorCode::kOutcomeUnknown);
+    EXPECT_ERROR(send({"PUT", "/", {}, "", CreateSource("ab"), 3}), ErrorCode::kOutcomeUnknown,
+                 "declared size");
+    server.DrainConnections(kNoDeadline);
+    EXPECT_ERROR(send({"PUT", "/"}), ErrorCode::kUnavailable);
+  });
+}
+
+TEST(HttpClient, DetectsClosedPooledConnection) {
+  RunWithServer(
+      [](HttpServer&) {
+        const auto client = CreateClient();
+        EXPECT_OK(client->SendRequest({"POST", "/"}, kNoDeadline));
+        SleepFor(3s);
+        EXPECT_OK(client->SendRequest({"POST", "/"}, kNoDeadline));
+      },
+      {.idle_timeout = 1s});
+}
+
+TEST(HttpClient, ResendsOnlyReadsOnReusedConnection) {
+  int request_count = 0;
+  RunWithServer(
+      [&](HttpServer&) {
+        const auto client = CreateClient();
+        EXPECT_OK(client->SendRequest({"GET", "/"}, kNoDeadline));
+        EXPECT_OK(client->SendRequest({"GET", "/"}, kNoDeadline));
+        EXPECT_EQ(request_count, 3);
+        EXPECT_ERROR(client->SendRequest({"PUT", "/"}, kNoDeadline), ErrorCode::kOutcomeUnknown);
+        EXPECT_EQ(request_count, 4);
+      },
+      {},
+      [&](HttpExchange& exchange) {
+        if (++request_count % 2 == 1) exchange.SendResponse(204, {}, "");
+      });
+}
+
+TEST(HttpClient, StopsUploadAtEarlyResponse) {
+  RunWithServer([](HttpServer&) {
+    size_t sent_size = 0;
+    const auto source = [&](std::span<char> buffer) {
+      sent_size += buffer.size();
+      return buffer.size();
+    };
+    ASSERT_OK_AND_ASSIGN(
+        const auto response,
+        CreateClient()->SendRequest({"PUT", "/deny", {}, "", source, kGiB}, kNoDeadline));
+    EXPECT_EQ(response.body, "denied");
+    EXPECT_LT(sent_size, 64 * kMiB);
+  });
+}
+
+TEST(HttpClient, UsesTls) {
+  const TestCertificate certificate;
+  ASSERT_OK_AND_ASSIGN(const auto tls, CreateTlsContext(certificate.GetTlsOptions()));
+  RunOnRealRuntime({}, [&] {
+    ASSERT_OK_AND_ASSIGN(const auto server,
+                         StartHttpServer({{"127.0.0.1", 0}, tls}, HandleEchoRequest));
+    const HttpUrl url = {true, server->GetAddress()};
+    const auto client = CreateHttpClient(url, {tls}).value();
+    const std::string body(16 * kMiB, 'a');
+    EXPECT_TRUE(client->SendRequest({"PUT", "/", {}, body}, kNoDeadline).value().body == body);
+    EXPECT_EQ(client->SendRequest({"PUT", "/deny", {}, body}, kNoDeadline).value().status, 403);
+    EXPECT_ERROR(CreateHttpClient(url).value()->SendRequest({"GET", "/"}, kNoDeadline),
+                 ErrorCode::kUnavailable, "certificate");
+  });
+}
+
+}  // namespace
+}  // namespace wakedb

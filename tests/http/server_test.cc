@@ -1,0 +1,198 @@
+#include <rapidcheck.h>
+
+#include "runtime/sync.h"
+#include "tests/http/echo_server.h"
+
+namespace wakedb {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+std::unique_ptr<Socket> ConnectAndSend(std::string_view bytes) {
+  auto socket = GetRuntime().GetNetwork().Connect(kServerAddress, kNoDeadline).value();
+  EXPECT_OK(socket->WriteBytes(bytes, kNoDeadline));
+  return socket;
+}
+
+// Returns what arrives within `duration`, followed by "<EOF>" if the connection ends.
+std::string ReadFor(Socket& socket, Duration duration = 10s) {
+  const TimePoint deadline = GetTime() + duration;
+  std::string received;
+  for (std::array<char, 4096> buffer{};;) {
+    const Result<size_t> size = socket.ReadSome(buffer, deadline);
+    if (size.HasError(ErrorCode::kTimeout)) return received;
+    if (size.value_or(0) == 0) return received + "<EOF>";
+    received.append(buffer.data(), *size);
+  }
+}
+
+std::string ExchangeBytes(std::string_view request) { return ReadFor(*ConnectAndSend(request)); }
+
+std::string FormatEchoResponse(std::string_view echo, std::string_view body) {
+  return fmt::format("HTTP/1.1 200 OK\r\nEcho: {}\r\nContent-Length: {}\r\n\r\n{}", echo,
+                     body.size(), body);
+}
+
+TEST(HttpServer, AnswersPipelinedRequestsAtAnyFragmentation) {
+  EXPECT_TRUE(rc::check([] {
+    const auto generate_size = [] {
+      return *rc::gen::inRange<size_t>(1, *rc::gen::element(4, 200, 20000));
+    };
+    std::string requests;
+    std::string expected;
+    for (char letter = 'a'; letter < 'f'; ++letter) {
+      const std::string body(generate_size(), letter);
+      const std::string query(generate_size(), letter);
+      requests += fmt::format("POST /p?{} HTTP/1.1\r\nEmpty:\r\n", query);
+      requests +=
+          *rc::gen::arbitrary<bool>()
+              ? fmt::format("Content-Length: {}\r\n\r\n{}", body.size(), body)
+              : fmt::format("Transfer-Encoding: chunked\r\n\r\n{:x};a=b\r\n{}\r\n0\r\nA: b\r\n\r\n",
+                            body.size(), body);
+      expected += FormatEchoResponse("POST /p " + query, body);
+    }
+    const size_t fragment_size = generate_size();
+    std::string received;
+    RunWithServer([&](HttpServer&) {
+      const auto socket = ConnectAndSend("");
+      TaskGroup reader;
+      reader.SpawnTask([&] { received = ReadFor(*socket, 1h); });
+      for (size_t offset = 0; offset < requests.size(); offset += fragment_size) {
+        ASSERT_OK(socket->WriteBytes(requests.substr(offset, fragment_size), kNoDeadline));
+        SleepFor(1ms);
+      }
+    });
+    RC_ASSERT(received == expected + "<EOF>");
+  }));
+}
+
+TEST(HttpServer, RejectsMalformedRequestsWithJson) {
+  RunWithServer([](HttpServer&) {
+    for (const char* request :
+         {"\x16\x03\x01", "GET /\r\n\r\n", "GET / HTTP/1.1\r\nA:\rxB: c\r\n\r\n",
+          "GET / HTTP/1.1\r\nA: b\nC: d\r\n\r\n", "PUT / HTTP/1.1\r\nContent-Length : 0\r\n\r\n",
+          "GET / HTTP/1.1\r\nA b: c\r\n\r\n", "GET / HTTP/1.1\r\nA: b\r\n c\r\n\r\n",
+          "GET / HTTP/1.1\r\n: b\r\n\r\n", "PUT / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+          "PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
+          "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n",
+          "PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n"}) {
+      EXPECT_THAT(ExchangeBytes(request),
+                  AllOf(StartsWith("HTTP/1.1 400"), HasSubstr(R"({"code":"INVALID_ARGUMENT")"),
+                        EndsWith("\"}<EOF>")))
+          << request;
+    }
+    EXPECT_THAT(ExchangeBytes("GET /" + std::string(40000, 'a')), StartsWith("HTTP/1.1 431"));
+  });
+}
+
+TEST(HttpServer, AnswersEveryMutatedRequest) {
+  RunWithServer([](HttpServer&) {
+    constexpr std::string_view kInsertions[] = {"",   "\r", "\n", "\r\n", ":",   " ",
+                                                "\t", ";",  "\"", "f",    "\xff"};
+    for (int iteration = 0; iteration < 20000; ++iteration) {
+      std::string request =
+          "PUT /p?q HTTP/1.1\r\nA:\r\nB: c\r\nTransfer-Encoding: chunked\r\n\r\n"
+          "1;a=b\r\nx\r\n0\r\nD: e\r\n\r\n";
+      for (uint64_t count = 1 + GenerateRandom() % 3; count > 0; --count) {
+        request.replace(GenerateRandom() % request.size(), GenerateRandom() % 3,
+                        kInsertions[GenerateRandom() % std::size(kInsertions)]);
+      }
+      ASSERT_THAT(ReadFor(*ConnectAndSend(request), 1h),
+                  AllOf(StartsWith("HTTP/1.1 "), EndsWith("<EOF>")))
+          << request;
+    }
+  });
+}
+
+TEST(HttpServer, ReportsInvalidAndOversizedBodies) {
+  RunWithServer([](HttpServer&) {
+    const std::string head = "PUT /limited HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    EXPECT_THAT(ExchangeBytes(head + "4\r\nabcd\r\n0\r\n\r\n"), EndsWith("abcd"));
+    EXPECT_THAT(ExchangeBytes(head + "5\r\nabcde\r\n"), EndsWith("LIMIT_EXCEEDED<EOF>"));
+    EXPECT_THAT(ExchangeBytes(head + "z\r\n"), EndsWith("INVALID_ARGUMENT<EOF>"));
+    EXPECT_THAT(ReadFor(*ConnectAndSend(head + "2\r\na"), 1min), EndsWith("TIMEOUT<EOF>"));
+  });
+}
+
+TEST(HttpServer, OmitsBodyForHeadAndClosesForHttp10) {
+  RunWithServer([](HttpServer&) {
+    EXPECT_THAT(ExchangeBytes("HEAD /deny HTTP/1.1\r\n\r\n"), EndsWith("Length: 6\r\n\r\n"));
+    EXPECT_THAT(ExchangeBytes("PUT /stream HTTP/1.0\r\nContent-Length: 2\r\n\r\nab"),
+                EndsWith("close\r\n\r\nab<EOF>"));
+  });
+}
+
+TEST(HttpServer, SendsContinueOnlyWhenBodyIsRead) {
+  RunWithServer([](HttpServer&) {
+    const std::string suffix = " HTTP/1.1\r\nexpect: 100-Continue \r\nContent-Length: 5\r\n\r\n";
+    const auto socket = ConnectAndSend("PUT /" + suffix);
+    EXPECT_EQ(ReadFor(*socket), "HTTP/1.1 100 Continue\r\n\r\n");
+    ASSERT_OK(socket->WriteBytes("hello", kNoDeadline));
+    EXPECT_EQ(ReadFor(*socket), FormatEchoResponse("PUT / ", "hello"));
+    for (const char* prefix : {"PUT /deny", "PUT /limited"}) {
+      EXPECT_THAT(ExchangeBytes(prefix + suffix),
+                  AllOf(StartsWith("HTTP/1.1 40"), EndsWith("<EOF>")));
+    }
+  });
+}
+
+TEST(HttpServer, DoesNotParseUnreadBodyAsRequest) {
+  RunWithServer([](HttpServer&) {
+    EXPECT_THAT(ExchangeBytes("PUT /deny HTTP/1.1\r\nContent-Length: 19\r\n\r\n"
+                              "GET /a HTTP/1.1\r\n\r\nGET /b HTTP/1.1\r\n\r\n"),
+                EndsWith("denied" + FormatEchoResponse("GET /b ", "")));
+  });
+}
+
+TEST(HttpServer, AppliesOneTimeoutToWholeHead) {
+  RunWithServer([](HttpServer&) {
+    const auto socket = ConnectAndSend("GET /");
+    EXPECT_EQ(ReadFor(*socket, 20s), "");
+    ASSERT_OK(socket->WriteBytes("a", kNoDeadline));
+    EXPECT_THAT(ReadFor(*socket, 20s), StartsWith("HTTP/1.1 408"));
+  });
+}
+
+TEST(HttpServer, RefusesConnectionsPastLimit) {
+  RunWithServer(
+      [](HttpServer&) {
+        auto first = ConnectAndSend("");
+        SleepFor(1s);
+        EXPECT_THAT(ExchangeBytes("GET / HTTP/1.1\r\n\r\n"),
+                    AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After")));
+        first.reset();
+        SleepFor(1s);
+        EXPECT_THAT(ExchangeBytes("GET / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+      },
+      {.max_connection_count = 1});
+}
+
+TEST(HttpServer, DrainWaitsForRunningHandler) {
+  RunWithServer([](HttpServer& server) {
+    const auto socket = ConnectAndSend("GET /slow HTTP/1.1\r\n\r\n");
+    SleepFor(1s);
+    server.DrainConnections(kNoDeadline);
+    EXPECT_THAT(ReadFor(*socket, 1s), EndsWith("Connection: close\r\n\r\n<EOF>"));
+    EXPECT_FALSE(GetRuntime().GetNetwork().Connect(kServerAddress, GetTime() + 1s));
+  });
+}
+
+TEST(HttpServer, UpgradeKeepsBufferedBytesAndSanitizesHeaders) {
+  RunWithServer(
+      [](HttpServer&) {
+        EXPECT_EQ(ExchangeBytes("GET / HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: x\r\n\r\nframe"),
+                  "HTTP/1.1 101 Switching Protocols\r\nUpgrade: x  A: b\r\n\r\nframe<EOF>");
+      },
+      {},
+      [](HttpExchange& exchange) {
+        const HttpHeaderView headers[] = {{"Upgrade", "x\r\nA: b"}};
+        ASSERT_OK_AND_ASSIGN(const auto socket, exchange.UpgradeConnection(headers));
+        EXPECT_OK(socket->WriteBytes(ReadFor(*socket, 1s), kNoDeadline));
+      });
+}
+
+}  // namespace
+}  // namespace wakedb

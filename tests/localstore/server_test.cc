@@ -1,0 +1,218 @@
+#include "localstore/server.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+#include <pugixml.hpp>
+#include <random>
+
+#include "http/client.h"
+#include "localstore/file.h"
+#include "runtime/real/real_runtime.h"
+#include "runtime/sync.h"
+#include "tests/support/assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace wakedb {
+namespace {
+
+class LocalStoreTest : public testing::Test {
+ public:
+  Result<std::unique_ptr<LocalStore>> StartStore() const {
+    return StartLocalStore({.directory = directory_.GetPath(), .buckets = {"b"}});
+  }
+
+  // Each call restarts the store on the same directory.
+  void RunWithStore(const std::function<void()>& test_body) {
+    RunOnRealRuntime({}, [&] {
+      ASSERT_OK_AND_ASSIGN(const auto store, StartStore());
+      client_ = CreateHttpClient({.address = store->GetAddress()}).value();
+      test_body();
+      client_.reset();
+    });
+  }
+
+  Result<HttpResponse> TrySendRequest(const HttpRequest& request) {
+    return client_->SendRequest(request, kNoDeadline);
+  }
+  HttpResponse SendRequest(const HttpRequest& request) { return TrySendRequest(request).value(); }
+  int PutObject(const std::string& target, std::string_view body, HttpHeaders headers = {}) {
+    return SendRequest({"PUT", target, std::move(headers), body}).status;
+  }
+
+  // Lists in pages of 3 and reads every object.
+  std::map<std::string, std::string> ReadBucket() {
+    std::map<std::string, std::string> objects;
+    std::string token;
+    do {
+      pugi::xml_document page;
+      page.load_string(SendRequest({"GET", "/b?list-type=2&max-keys=3&continuation-token=" + token})
+                           .body.c_str());
+      for (const pugi::xml_node object : page.first_child().children("Contents")) {
+        const std::string key = object.child_value("Key");
+        objects[key] = SendRequest({"GET", "/b/" + EncodePercent(key)}).body;
+      }
+      token = page.first_child().child_value("NextContinuationToken");
+    } while (!token.empty());
+    return objects;
+  }
+
+  uint64_t MeasureDiskUsage() const {
+    uint64_t size = 0;
+    for (const auto& entry :
+         std::filesystem::directory_iterator(directory_.GetPath() / "extents")) {
+      if (struct stat status{}; stat(entry.path().c_str(), &status) == 0)
+        size += status.st_blocks * 512;
+    }
+    return size;
+  }
+
+  File OpenIndex() const { return File::Open(directory_.GetPath() / "index", O_RDWR).value(); }
+
+ private:
+  TemporaryDirectory directory_;
+  std::unique_ptr<HttpClient> client_;
+};
+
+TEST_F(LocalStoreTest, MatchesModelAcrossRestarts) {
+  std::mt19937 random(1);
+  const auto generate_key = [&] { return fmt::format("../a <&+/{}", random() % 12); };
+  std::map<std::string, std::string> model;
+  for (int round = 0; round < 4; ++round) {
+    RunWithStore([&] {
+      ASSERT_TRUE(ReadBucket() == model);
+      for (int step = 0; step < 50; ++step) {
+        const std::string key = generate_key();
+        const std::string target = "/b/" + EncodePercent(key);
+        if (random() % 2 == 0) {
+          model[key].resize(std::array<size_t, 5>{0, 1, 4096, 70'000, 2'500'000}[random() % 5]);
+          std::ranges::generate(model[key], std::ref(random));
+          ASSERT_EQ(PutObject(target, model[key]), 200);
+        } else if (const std::string source = generate_key(); model.contains(source)) {
+          ASSERT_EQ(PutObject(target, "", {{"x-amz-copy-source", "/b/" + EncodePercent(source)}}),
+                    200);
+          model[key] = model[source];
+        } else {
+          ASSERT_EQ(SendRequest({"DELETE", target}).status, 204);
+          model.erase(key);
+        }
+      }
+      ASSERT_TRUE(ReadBucket() == model);
+    });
+  }
+}
+
+TEST_F(LocalStoreTest, AcceptsOneOfConcurrentConditionalWrites) {
+  RunWithStore([&] {
+    HttpHeaders condition = {{"If-None-Match", "*"}};
+    for (int round = 0; round < 10; ++round) {
+      std::vector<std::string> accepted_bodies;
+      ASSERT_OK(RunConcurrently(32, 32, [&](size_t index) {
+        // The unconditional write occupies the committer, so that the others share a batch.
+        const std::string body = fmt::format("{} {}", round, index);
+        if (index == 0) {
+          PutObject("/b/other", body);
+        } else if (PutObject("/b/k", body, condition) != 412) {
+          accepted_bodies.push_back(body);
+        }
+        return Status();
+      }));
+      const HttpResponse response = SendRequest({"GET", "/b/k"});
+      ASSERT_THAT(accepted_bodies, testing::ElementsAre(response.body));
+      condition = {{"If-Match", std::string(*FindHeader(response.headers, "ETag"))}};
+    }
+  });
+}
+
+TEST_F(LocalStoreTest, ServesRangesAndCountsThem) {
+  RunWithStore([&] {
+    PutObject("/b/7/layers/k", "0123456789");
+    for (const auto& [range, expected] : HttpHeaders{
+             {"2-3", "23"}, {"8-99", "89"}, {"7-", "789"}, {"-1", "9"}, {"5-2", "0123456789"}}) {
+      EXPECT_EQ(SendRequest({"GET", "/b/7/layers/k", {{"Range", "bytes=" + range}}}).body,
+                expected);
+    }
+    EXPECT_EQ(FindHeader(SendRequest({"HEAD", "/b/7/layers/k"}).headers, "Content-Length"), "10");
+    auto statistics = nlohmann::json::parse(SendRequest({"GET", "/_stats"}).body);
+    EXPECT_EQ(statistics["get_count"], 6);
+    EXPECT_EQ(statistics["kinds"]["layers"]["get_bytes"], 18);
+    EXPECT_EQ(statistics["put_bytes"], 10);
+    EXPECT_EQ(statistics["stored_bytes"], 10);
+  });
+}
+
+TEST_F(LocalStoreTest, ReturnsS3ErrorCodes) {
+  RunWithStore([&] {
+    PutObject("/b/k", "x");
+    const std::pair<HttpRequest, std::string> cases[] = {
+        {{"GET", "/b/missing"}, "NoSuchKey"},
+        {{"PUT", "/b/missing", {{"If-Match", "\"1\""}}}, "NoSuchKey"},
+        {{"PUT", "/b/k", {{"x-amz-copy-source", "/b/missing"}}}, "NoSuchKey"},
+        {{"PUT", "/c/k"}, "NoSuchBucket"},
+        {{"PUT", "/.."}, "InvalidBucketName"},
+        {{"PUT", "/b/" + std::string(1025, 'k')}, "KeyTooLongError"},
+        {{"GET", "/b/%zz"}, "InvalidURI"},
+        {{"GET", "/b/k", {{"Range", "bytes=1-"}}}, "InvalidRange"},
+        {{"PUT", "/b/k?partNumber=1"}, "NotImplemented"},
+        {{"GET", "/b?max-keys=x"}, "InvalidArgument"},
+        {{"PUT", "/_profile", {}, "unknown"}, "InvalidArgument"}};
+    for (const auto& [request, code] : cases) {
+      EXPECT_THAT(SendRequest(request).body, testing::HasSubstr("<Code>" + code));
+    }
+    EXPECT_EQ(PutObject("/c", ""), 200);
+    EXPECT_EQ(PutObject("/c/k", ""), 200);
+    EXPECT_ERROR(StartStore(), ErrorCode::kAlreadyExists, "in use");
+  });
+}
+
+TEST_F(LocalStoreTest, FreesSpaceButKeepsSharedExtents) {
+  RunWithStore([&] {
+    const std::string body(kMiB - 1, 'a');
+    for (int count = 0; count < 66; ++count) {
+      PutObject("/b/k", body);
+      if (count == 5) PutObject("/b/copy", "", {{"x-amz-copy-source", "/b/k"}});
+    }
+    SendRequest({"DELETE", "/b/k"});
+    while (MeasureDiskUsage() >= 2 * kMiB) SleepFor(50ms);
+    EXPECT_TRUE(SendRequest({"GET", "/b/copy"}).body == body);
+  });
+}
+
+TEST_F(LocalStoreTest, IgnoresTornIndexTailButRefusesEarlierDamage) {
+  RunWithStore([&] { PutObject("/b/k", "x"); });
+  const std::string index = OpenIndex().ReadAll().value();
+  ASSERT_OK(OpenIndex().WriteAt(index.size(), index.substr(0, 12)));
+  RunWithStore([&] { EXPECT_EQ(SendRequest({"GET", "/b/k"}).body, "x"); });
+  ASSERT_OK(OpenIndex().WriteAt(0, index + "damage" + index));
+  RunOnRealRuntime({}, [&] { EXPECT_ERROR(StartStore(), ErrorCode::kCorrupt, "index"); });
+}
+
+TEST_F(LocalStoreTest, AppliesFaultyWritesExactlyWhenNotRefused) {
+  RunWithStore([&] {
+    ASSERT_EQ(PutObject("/_profile", "faulty\n"), 200);
+    // Each fault has a rate of 1%, so the probability that one never occurs is below 1e-12.
+    std::vector<int> statuses(3000);
+    ASSERT_OK(RunConcurrently(statuses.size(), 250, [&](size_t index) {
+      const auto response = TrySendRequest({"PUT", fmt::format("/b/{}", index), {}, "xy"});
+      statuses[index] = response ? response->status : 0;
+      return Status();
+    }));
+    EXPECT_THAT(statuses, testing::IsSupersetOf({0, 200, 409, 500, 503}));
+    const Status read_status = RunConcurrently(statuses.size(), 250, [&](size_t index) -> Status {
+      RETURN_IF_ERROR(TrySendRequest({"GET", fmt::format("/b/{}", index)}));
+      return {};
+    });
+    EXPECT_ERROR(read_status, ErrorCode::kOutcomeUnknown, "before the end of the HTTP body");
+
+    PutObject("/_profile", "local");
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      const HttpRequest request = {"GET", fmt::format("/b/{}", index)};
+      while (statuses[index] == 0 && SendRequest(request).status == 404) SleepFor(50ms);
+      EXPECT_EQ(SendRequest(request).status, statuses[index] <= 200 ? 200 : 404);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
