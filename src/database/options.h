@@ -31,8 +31,17 @@ struct DatabaseOptions {
   // The same for a session that holds only temporary objects.
   Duration idle_session_timeout = 5min;
 
-  // Limits per node. Excess requests get kOverloaded.
+  // How often a node probes each node whose databases it replicates (F3). A replica can serve
+  // staleness bounds from one round trip plus this interval.
+  Duration replica_probe_interval = 25ms;
+  // Makes replicas follow the log in the store (F4) even when they can reach the owner. That spares
+  // the owner all replication work. Off because it multiplies the lag and the store requests. Turn
+  // it on only where regions share buckets but have no fast peer link (journal/replication.md).
+  bool replicate_through_store = false;
+
+  // Limits per node. Excess requests get kOverloaded, or are forwarded instead of replicated.
   size_t max_open_databases = 20000;
+  size_t max_replicas = 5000;
   size_t max_concurrent_wakes = 2048;
   size_t max_bound_sessions = 10000;
   // Limit per database.

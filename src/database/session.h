@@ -60,8 +60,8 @@ class Session {
 
   // Returns, and streams to `result_sink` if that is not null, only results whose state is durable.
   // Each chunk holds a whole number of events. If any commit of the program may have taken effect,
-  // an error is kOutcomeUnknown. Any error rolls back the open transaction; if there was one, or
-  // temporary objects, later calls fail with kStreamExpired.
+  // an error is kOutcomeUnknown. Any error rolls back the open transaction. Unless the program was
+  // a stateless read, later calls then fail with kStreamExpired.
   virtual Result<QueryResponse> ExecuteQuery(const QueryRequest& request,
                                              const ByteSink* result_sink) = 0;
 };

@@ -5,6 +5,12 @@
 
 namespace wakedb {
 
+void ConvertToTombstone(Manifest& manifest) {
+  manifest.is_tombstone = true;
+  manifest.owner.reset();
+  manifest.snapshot = {};
+}
+
 std::string MakeManifestKey(std::string_view database_name) {
   return MakePartitionedKey(fmt::format("manifests/{}", database_name));
 }

@@ -51,6 +51,9 @@ struct VersionedManifest {
   std::string etag;
 };
 
+// Marks the database as deleted. The epoch stays, so a later database of that name continues it.
+void ConvertToTombstone(Manifest& manifest);
+
 std::string MakeManifestKey(std::string_view database_name);
 
 // Returns tombstones too. Fails with kNotFound if the bucket never held the name.

@@ -1,0 +1,128 @@
+#include "database/catalog.h"
+
+#include "database/retry.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr std::string_view kCatalogPrefix = "catalog/";
+
+struct CatalogEntry {
+  static constexpr ObjectFormat kFormat = {"WKCT", 1};
+
+  std::string home_region;
+  UniqueId nonce;
+
+  WAKEDB_FIELDS(home_region, nonce)
+};
+
+std::string MakeCatalogPath(std::string_view name) {
+  return fmt::format("{}{}", kCatalogPrefix, name);
+}
+
+// Represents a manifest that does not exist as a tombstone without an ETag.
+Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store, const std::string& name,
+                                                  const StoreContext& context) {
+  auto stored = ReadManifest(store, name, context);
+  if (stored.HasError(ErrorCode::kNotFound)) return VersionedManifest{{.is_tombstone = true}};
+  return stored;
+}
+
+Result<VersionedManifest> ReadTombstone(ObjectStore& store, const std::string& name,
+                                        const StoreContext& context) {
+  ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
+  if (!stored.manifest.is_tombstone) return MakeNameInUseError(name);
+  return stored;
+}
+
+}  // namespace
+
+std::unexpected<Error> MakeNameInUseError(std::string_view name) {
+  return MakeError(ErrorCode::kAlreadyExists, "database {} already exists", name);
+}
+
+Result<VersionedManifest> Catalog::FindManifest(const std::string& name,
+                                                const StoreContext& context) {
+  ObjectStore* const likely_home = remote_homes_.FindHint(name).value_or(&node_.GetLocalStore());
+  ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*likely_home, name, context));
+  if (!stored.manifest.is_tombstone) return stored;
+
+  const std::string key = MakePartitionedKey(MakeCatalogPath(name));
+  const auto object = node_.stores.default_store->GetObject(key, std::nullopt, context);
+  if (!object.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(object);
+    ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
+    if (ObjectStore* const home = &node_.stores.GetStore(entry.home_region); home != likely_home) {
+      remote_homes_.StoreHint(name, home);
+      ASSIGN_OR_RETURN(stored, ReadManifestOrTombstone(*home, name, context));
+      if (!stored.manifest.is_tombstone) return stored;
+    }
+  }
+  return MakeError(ErrorCode::kNotFound, "database {} does not exist", name);
+}
+
+// Points the catalog entry at `home_region`, and returns the tombstone there as it was before. A
+// later creator rewrites that tombstone before it changes the entry, which cancels the reservation.
+Result<VersionedManifest> Catalog::ReserveName(const std::string& name,
+                                               const std::string& home_region,
+                                               const StoreContext& context) {
+  ObjectStore& catalog_store = *node_.stores.default_store;
+  ObjectStore& home = node_.stores.GetStore(home_region);
+  const std::string key = MakePartitionedKey(MakeCatalogPath(name));
+  PutCondition condition = PutCondition::RequireAbsent();
+  if (const auto object = catalog_store.GetObject(key, std::nullopt, context);
+      !object.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(object);
+    condition = PutCondition::RequireEtag(object->etag);
+    ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
+    if (ObjectStore& previous_home = node_.stores.GetStore(entry.home_region);
+        &previous_home != &home) {
+      ASSIGN_OR_RETURN(VersionedManifest previous, ReadTombstone(previous_home, name, context));
+      RETURN_IF_ERROR(SwapManifest(previous_home, name, std::move(previous), context));
+    }
+  }
+  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
+  const CatalogEntry entry{home_region, GenerateUniqueId()};
+  RETURN_IF_ERROR(
+      catalog_store.PutObject(key, ShareBytes(EncodeObject(entry)), condition, context));
+  return tombstone;
+}
+
+Result<VersionedManifest> Catalog::RegisterDatabase(const std::string& name,
+                                                    const Manifest& manifest,
+                                                    const StoreContext& context) {
+  ObjectStore& home = node_.stores.GetStore(manifest.home_region);
+  bool may_exist = false;
+  auto result = RetryUntilDeadline(
+      context.deadline, ErrorCode::kUnavailable, [&]() -> Result<VersionedManifest> {
+        ASSIGN_OR_RETURN(const VersionedManifest tombstone,
+                         ReserveName(name, manifest.home_region, context));
+        VersionedManifest created{manifest, tombstone.etag};
+        created.manifest.revision = tombstone.manifest.revision;
+        created.manifest.epoch = tombstone.manifest.epoch;
+        auto swapped = SwapManifest(home, name, std::move(created), context);
+        if (swapped || swapped.HasError(ErrorCode::kPreconditionFailed)) return swapped;
+        // No retry: if this one landed and the database was then deleted, its id would be reused.
+        may_exist = true;
+        return MakeError(ErrorCode::kInternal, "{}", swapped.error().message);
+      });
+  if (!may_exist) return result;
+  auto stored = ReadManifest(home, name, context);
+  if (stored && stored->manifest.database_id == manifest.database_id) return stored;
+  return MakeError(ErrorCode::kOutcomeUnknown, "{}", result.error().message);
+}
+
+Result<Catalog::NamePage> Catalog::ListNames(const std::string& start_after, size_t max_count,
+                                             const StoreContext& context) {
+  ASSIGN_OR_RETURN(const ObjectListing listing,
+                   ListPartitionedPaths(*node_.stores.default_store, MakeCatalogPath(""),
+                                        MakeCatalogPath(start_after), max_count, context));
+  NamePage page{.is_truncated = listing.is_truncated};
+  for (const ObjectInfo& object : listing.objects) {
+    page.names.push_back(object.key.substr(kCatalogPrefix.size()));
+  }
+  return page;
+}
+
+}  // namespace wakedb

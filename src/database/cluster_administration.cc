@@ -1,0 +1,212 @@
+#include "database/cluster_administration.h"
+
+#include <algorithm>
+
+#include "database/retry.h"
+#include "storage/database_file.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kOperationTimeout = 30s;
+constexpr size_t kListConcurrency = 128;
+
+TimePoint MakeDeadline() { return GetTime() + kOperationTimeout; }
+
+DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) {
+  const StoredSnapshot& snapshot = manifest.snapshot;
+  DatabaseStatus status{.name = name,
+                        .primary_region = manifest.primary_region,
+                        .epoch = manifest.epoch,
+                        .token = {manifest.database_id, snapshot.commit.lsn},
+                        .page_size = snapshot.page_size,
+                        .size_bytes = snapshot.GetSizeBytes(),
+                        .max_size_bytes = manifest.max_size_bytes,
+                        .layer_count = snapshot.layers.size()};
+  if (manifest.owner) status.owner_node_id = manifest.owner->node_id;
+  for (const LayerInfo& layer : snapshot.layers) status.layer_bytes += layer.size_bytes;
+  return status;
+}
+
+void ApplySettings(const DatabaseSettings& settings, Manifest& manifest) {
+  manifest.primary_region = settings.primary_region.value_or(manifest.primary_region);
+  manifest.max_size_bytes = settings.max_size_bytes.value_or(manifest.max_size_bytes);
+}
+
+class ClusterAdministration final : public Administration {
+ public:
+  ClusterAdministration(const NodeContext& node, Catalog& catalog, OwnerControl& control)
+      : node_(node), catalog_(catalog), control_(control) {}
+
+  Result<DatabaseStatus> CreateDatabase(const std::string& name,
+                                        const DatabaseSettings& settings) override {
+    ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+    manifest.snapshot = {node_.options.default_page_size, {.commit_time = GetWallTime()}};
+    return RegisterDatabase(name, manifest);
+  }
+
+  Result<DatabaseStatus> ForkDatabase(const std::string& name, const ForkSource& source,
+                                      const DatabaseSettings& settings) override {
+    RETURN_IF_ERROR(ValidateName("database", source.database_name));
+    if (source.token || source.timestamp) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "forks at a token or timestamp are not supported");
+    }
+    ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+    ASSIGN_OR_RETURN(VersionedManifest parent,
+                     control_.FlushDatabase(source.database_name, MakeDeadline()));
+    manifest.snapshot = std::move(parent.manifest.snapshot);
+    manifest.home_region = parent.manifest.home_region;
+    ApplySettings({parent.manifest.primary_region, parent.manifest.max_size_bytes}, manifest);
+    ApplySettings(settings, manifest);
+    return RegisterDatabase(name, manifest);
+  }
+
+  Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
+                                        const DatabaseSettings& settings) override {
+    ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+    // Refuses a name in use before the upload instead of after it.
+    if (const auto existing = FindManifest(name); !existing.HasError(ErrorCode::kNotFound)) {
+      RETURN_IF_ERROR(existing);
+      return MakeNameInUseError(name);
+    }
+    auto snapshot =
+        ImportDatabaseFile(node_.stores.GetStore(manifest.home_region), manifest.database_id, file,
+                           manifest.max_size_bytes, node_.options.storage);
+    // An unconfirmed layer upload creates no database.
+    if (snapshot.HasError(ErrorCode::kOutcomeUnknown))
+      snapshot.error().code = ErrorCode::kUnavailable;
+    ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
+    return RegisterDatabase(name, manifest);
+  }
+
+  Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
+                        const ByteSink& sink) override {
+    RETURN_IF_ERROR(ValidateName("database", name));
+    ASSIGN_OR_RETURN(const VersionedManifest stored, control_.FlushDatabase(name, MakeDeadline()));
+    const Manifest& manifest = stored.manifest;
+    RETURN_IF_ERROR(on_start(manifest.snapshot.GetSizeBytes(),
+                             {manifest.database_id, manifest.snapshot.commit.lsn}));
+    return ExportDatabaseFile(node_.stores.GetStore(manifest.home_region), manifest.snapshot, sink);
+  }
+
+  Result<DatabaseStatus> InspectDatabase(const std::string& name) override {
+    ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
+    DatabaseStatus status = DescribeManifest(name, stored.manifest);
+    if (std::optional<OwnerStatus> owner = control_.InspectOwner(name, stored.manifest)) {
+      status.token.lsn = owner->commit.lsn;
+      status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
+      status.log_tail_bytes = owner->log_tail_bytes;
+      status.replicas = std::move(owner->replicas);
+    }
+    return status;
+  }
+
+  Result<DatabaseListing> ListDatabases(const std::string& start_after, size_t max_count) override {
+    if (!start_after.empty()) RETURN_IF_ERROR(ValidateName("cursor", start_after));
+    ASSIGN_OR_RETURN(const auto page, catalog_.ListNames(start_after, max_count, {MakeDeadline()}));
+    DatabaseListing listing{std::vector<DatabaseStatus>(page.names.size())};
+    RETURN_IF_ERROR(
+        RunConcurrently(page.names.size(), kListConcurrency, [&](size_t index) -> Status {
+          const auto stored = FindManifest(page.names[index]);
+          if (stored.HasError(ErrorCode::kNotFound)) return {};
+          // One damaged manifest must not hide the other databases. Inspecting it names the damage.
+          listing.databases[index].name = page.names[index];
+          if (stored.HasError(ErrorCode::kCorrupt)) return {};
+          RETURN_IF_ERROR(stored);
+          listing.databases[index] = DescribeManifest(page.names[index], stored->manifest);
+          return {};
+        }));
+    std::erase_if(listing.databases,
+                  [](const DatabaseStatus& status) { return status.name.empty(); });
+    if (page.is_truncated && !page.names.empty()) listing.next_cursor = page.names.back();
+    return listing;
+  }
+
+  Result<DatabaseStatus> UpdateDatabase(const std::string& name,
+                                        const DatabaseSettings& settings) override {
+    RETURN_IF_ERROR(ValidateSettings(settings));
+    const TimePoint deadline = MakeDeadline();
+    const auto update_settings = [&]() -> Result<VersionedManifest> {
+      ASSIGN_OR_RETURN(VersionedManifest stored, FindManifest(name));
+      ApplySettings(settings, stored.manifest);
+      return SwapManifest(node_.stores.GetStore(stored.manifest.home_region), name, stored,
+                          {deadline});
+    };
+    ASSIGN_OR_RETURN(const auto updated,
+                     RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings));
+    // Settings apply from the next wake.
+    ASSIGN_OR_RETURN(const auto released,
+                     control_.ReleaseDatabase(name, updated.manifest, deadline));
+    return DescribeManifest(name, released.manifest);
+  }
+
+  Status SleepDatabase(const std::string& name, bool drop_cache) override {
+    const TimePoint deadline = MakeDeadline();
+    ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
+    if (stored.manifest.owner)
+      RETURN_IF_ERROR(control_.ReleaseDatabase(name, stored.manifest, deadline));
+    if (!drop_cache) return {};
+    return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
+      return control_.DropCaches(name, stored.manifest.database_id, deadline);
+    });
+  }
+
+  Status DeleteDatabase(const std::string& name) override {
+    ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
+    RETURN_IF_ERROR(control_.DeleteDatabase(name, stored.manifest.database_id, MakeDeadline()));
+    // A node that this misses sees the tombstone itself.
+    std::ignore = control_.DropCaches(name, stored.manifest.database_id, MakeDeadline());
+    return {};
+  }
+
+ private:
+  Result<VersionedManifest> FindManifest(const std::string& name) {
+    RETURN_IF_ERROR(ValidateName("database", name));
+    return catalog_.FindManifest(name, {MakeDeadline()});
+  }
+
+  Status ValidateSettings(const DatabaseSettings& settings) {
+    if (!settings.primary_region) return {};
+    const std::string& region = *settings.primary_region;
+    RETURN_IF_ERROR(ValidateName("region", region));
+    const auto is_in_region = [&](const NodeStatus& status) {
+      return status.node->region == region;
+    };
+    if (node_.stores.stores_by_region.contains(region) ||
+        std::ranges::any_of(node_.membership.ListNodes(), is_in_region)) {
+      return {};
+    }
+    return MakeError(ErrorCode::kInvalidArgument, "primary_region {} has no node", region);
+  }
+
+  Result<Manifest> PrepareManifest(const std::string& name, const DatabaseSettings& settings) {
+    RETURN_IF_ERROR(ValidateName("database", name));
+    RETURN_IF_ERROR(ValidateSettings(settings));
+    Manifest manifest{.database_id = GenerateUniqueId(),
+                      .primary_region = node_.GetLocalNode().region};
+    ApplySettings(settings, manifest);
+    manifest.home_region = manifest.primary_region;
+    return manifest;
+  }
+
+  Result<DatabaseStatus> RegisterDatabase(const std::string& name, const Manifest& manifest) {
+    ASSIGN_OR_RETURN(const auto stored,
+                     catalog_.RegisterDatabase(name, manifest, {MakeDeadline()}));
+    return DescribeManifest(name, stored.manifest);
+  }
+
+  const NodeContext& node_;
+  Catalog& catalog_;
+  OwnerControl& control_;
+};
+
+}  // namespace
+
+std::unique_ptr<Administration> CreateClusterAdministration(const NodeContext& node,
+                                                            Catalog& catalog,
+                                                            OwnerControl& control) {
+  return std::make_unique<ClusterAdministration>(node, catalog, control);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "sql/connection.h"
+
+namespace wakedb {
+
+// The idle connections of one open database. Thread-safe; never suspends.
+class ConnectionPool {
+ public:
+  ConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options)
+      : page_size_(page_size), max_size_bytes_(max_size_bytes), options_(options) {}
+
+  Result<std::unique_ptr<Connection>> AcquireConnection();
+  // `connection` must not be bound to a session.
+  void ReleaseConnection(std::unique_ptr<Connection> connection);
+
+  // Closes the connections that were not needed since the previous call. The last one stays open,
+  // without its caches, so that the next query does not parse the schema.
+  void TrimConnections();
+
+ private:
+  const uint32_t page_size_;
+  const uint64_t max_size_bytes_;
+  const SqlOptions& options_;
+
+  std::mutex mutex_;
+  // Most recently used last.
+  std::vector<std::unique_ptr<Connection>> connections_;
+  // The lowest size of `connections_` since the previous trim.
+  size_t unused_count_ = 0;
+  bool is_trimmed_ = true;
+};
+
+}  // namespace wakedb

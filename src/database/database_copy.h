@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "database/connection_pool.h"
+#include "database/node_context.h"
+#include "runtime/runtime.h"
+#include "storage/manifest.h"
+
+namespace wakedb {
+
+// What a primary and a replica have in common: one database's pages and connections on this node.
+class DatabaseCopy {
+ public:
+  const std::string& GetName() const { return name_; }
+  DatabaseId GetId() const { return id_; }
+  PageStore& GetPages() const { return *pages_; }
+  ConnectionPool& GetConnections() { return connections_; }
+
+  void RecordUse(TimePoint time) {
+    // Skipping most stores keeps the cache line shared between the workers that read a hot
+    // database.
+    if (time > last_use_time_.load(std::memory_order_relaxed) + 1ms) last_use_time_ = time;
+  }
+
+ protected:
+  DatabaseCopy(const NodeContext& node, std::string name, const Manifest& manifest,
+               std::shared_ptr<PageStore> pages)
+      : node_(node),
+        name_(std::move(name)),
+        id_(manifest.database_id),
+        pages_(std::move(pages)),
+        connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql) {}
+  ~DatabaseCopy() = default;
+
+  const NodeContext& GetNode() const { return node_; }
+  bool IsIdle() const { return GetTime() - last_use_time_.load() >= node_.options.idle_timeout; }
+
+ private:
+  const NodeContext& node_;
+  const std::string name_;
+  const DatabaseId id_;
+  const std::shared_ptr<PageStore> pages_;
+  ConnectionPool connections_;
+  std::atomic<TimePoint> last_use_time_ = GetTime();
+};
+
+inline std::shared_ptr<PageStore> OpenManifestPages(const NodeContext& node,
+                                                    const Manifest& manifest) {
+  return node.storage.OpenPageStore(node.stores.GetStore(manifest.home_region),
+                                    manifest.database_id, manifest.snapshot);
+}
+
+}  // namespace wakedb

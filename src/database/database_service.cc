@@ -1,0 +1,86 @@
+#include "database/database_service.h"
+
+#include "database/cluster_administration.h"
+#include "database/replication/publisher.h"
+#include "database/routed_session.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 250ms;
+constexpr uint64_t kMaintenanceRoundsPerTrim = 8;
+
+class NodeDatabaseService final : public DatabaseService {
+ public:
+  NodeDatabaseService(const RegionalStores& stores, PeerNetwork& peers, Membership& membership,
+                      const DatabaseOptions& options)
+      : storage_(CreateStorageEngine(options.storage)),
+        node_{stores, peers, membership, *storage_, options} {}
+
+  Status StartService(TimePoint deadline) {
+    RETURN_IF_ERROR(streams_.OpenStream(deadline));
+    node_.peers.SetCallHandler(PeerMethod::kExecuteProgram,
+                               std::bind_front(&QueryRouter::HandlePeerQuery, &router_));
+    node_.peers.SetCallHandler(PeerMethod::kControlDatabase,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return control_.HandlePeerRequest(message);
+                               });
+    node_.peers.SetChannelHandler([this](std::shared_ptr<PeerChannel> channel) {
+      ServeReplicationChannel(node_, primaries_, std::move(channel));
+    });
+    SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
+    return {};
+  }
+
+  std::unique_ptr<Session> OpenSession(std::string database_name) override {
+    return CreateRoutedSession(router_, std::move(database_name));
+  }
+
+  Administration& GetAdministration() override { return *administration_; }
+
+  bool IsReady() override { return !primaries_.IsDraining() && streams_.GetLiveStreamId(); }
+
+  void DrainDatabases(TimePoint deadline) override {
+    // Peers that miss the announcement are redirected.
+    std::ignore = node_.membership.PublishState(NodeState::kDraining, deadline);
+    primaries_.DrainPrimaries(deadline);
+    streams_.CloseStream(deadline);
+  }
+
+ private:
+  void RunMaintenance() {
+    for (uint64_t round = 1;; ++round) {
+      SleepFor(kMaintenanceInterval);
+      const bool trims_memory = round % kMaintenanceRoundsPerTrim == 0;
+      primary_executor_.ExpireBindings();
+      primaries_.RunMaintenance(trims_memory);
+      replicas_.RunMaintenance(trims_memory);
+    }
+  }
+
+  const std::unique_ptr<StorageEngine> storage_;
+  const NodeContext node_;
+  Catalog catalog_{node_};
+  StreamManager streams_{node_};
+  PrimaryManager primaries_{node_, catalog_, streams_};
+  ReplicaManager replicas_{node_, catalog_};
+  PrimaryExecutor primary_executor_{node_};
+  QueryRouter router_{node_, primaries_, replicas_, primary_executor_};
+  OwnerControl control_{node_, catalog_, primaries_, replicas_, router_};
+  const std::unique_ptr<Administration> administration_ =
+      CreateClusterAdministration(node_, catalog_, control_);
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DatabaseService>> StartDatabaseService(const RegionalStores& stores,
+                                                              PeerNetwork& peers,
+                                                              Membership& membership,
+                                                              const DatabaseOptions& options,
+                                                              TimePoint deadline) {
+  auto service = std::make_unique<NodeDatabaseService>(stores, peers, membership, options);
+  RETURN_IF_ERROR(service->StartService(deadline));
+  return service;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "database/administration.h"
+#include "database/commit_pipeline.h"
+#include "database/database_copy.h"
+#include "database/snapshot_writer.h"
+
+namespace wakedb {
+
+// A replica's subscription, as its primary sees it. No call suspends.
+class PrimaryObserver {
+ public:
+  // The primary has a new confirmed commit, base or state.
+  virtual void NotifyChange() = 0;
+  virtual ReplicaStatus GetReplicaStatus() = 0;
+
+ protected:
+  ~PrimaryObserver() = default;
+};
+
+// This node's ownership of one database for one epoch, from claim to release. Thread-safe.
+class Primary final : public DatabaseCopy, public std::enable_shared_from_this<Primary> {
+ public:
+  // The state only advances.
+  enum class State : uint8_t {
+    kClaiming,  // Programs run, but their results and commits wait for the claim.
+    kActive,
+    kQuiescing,  // Only stateless reads and programs that have already started may run.
+    kReleasing,  // The releasing compare-and-swap may have been sent.
+    kClosed,
+  };
+
+  enum class ReleaseMode : uint8_t { kSleep, kDelete };
+
+  // `pages` holds every commit of the epochs up to that of `manifest`, all in its base.
+  // `fresh_as_of` is when the GET was sent if it showed no owner (F2), and otherwise the minimum.
+  Primary(const NodeContext& node, std::string name, const VersionedManifest& manifest,
+          std::shared_ptr<PageStore> pages, std::shared_ptr<StreamWriter> stream,
+          TimePoint fresh_as_of);
+
+  // Advances to kActive, or to kClosed if the claim is not confirmed.
+  void ClaimOwnership();
+  // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
+  void StartRelease(ReleaseMode mode);
+  // Starts a flush, compaction or idle release if one is due. Never suspends.
+  void RunMaintenance();
+
+  State GetState() const { return state_; }
+  Status WaitForState(State state, TimePoint deadline);
+
+  // Whether the confirmed state is fresh as of now (F1).
+  bool CanVouch();
+  Status WaitUntilVouching(TimePoint deadline);
+  // The manifest GET alone proves the confirmed state fresh as of this time (F2).
+  TimePoint GetInitialFreshTime() const { return fresh_as_of_; }
+
+  // Registers a program that may write or leave state behind. While the pointer exists the
+  // database does not sleep, and a release waits for it. Null once a release has started.
+  std::shared_ptr<void> BeginActivity();
+
+  // The pointer holds the write lock.
+  Result<std::shared_ptr<WriteSet>> BeginWrite();
+  // After an error the commit did not and will not take effect.
+  Status CommitWrite(WriteSet& write_set, ReadContext& context);
+  CommitPipeline& GetPipeline() { return pipeline_; }
+
+  // Puts every confirmed commit into the manifest's snapshot.
+  Status FlushTail();
+
+  // The database does not sleep while an observer exists.
+  void AddObserver(std::weak_ptr<PrimaryObserver> observer);
+  std::vector<std::shared_ptr<PrimaryObserver>> GetObservers();
+
+ private:
+  void AdvanceState(State state);
+  void NotifyObservers();
+  void FlushIfDue();
+  void SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view operation,
+                         Status (SnapshotWriter::*function)());
+  void RunRelease();
+
+  const std::shared_ptr<StreamWriter> stream_;
+  const TimePoint fresh_as_of_;
+  const TimePoint wake_time_ = GetTime();
+  CommitPipeline pipeline_;
+  SnapshotWriter snapshots_;
+  std::atomic<bool> is_flushing_ = false;
+  std::atomic<bool> is_compacting_ = false;
+  std::atomic<bool> is_release_started_ = false;
+  std::atomic<bool> is_deleting_ = false;
+
+  std::mutex mutex_;
+  ConditionVariable changed_;
+  // Written under `mutex_`.
+  std::atomic<State> state_ = State::kClaiming;
+  size_t activity_count_ = 0;
+  std::vector<std::weak_ptr<PrimaryObserver>> observers_;
+};
+
+}  // namespace wakedb

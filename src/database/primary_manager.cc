@@ -1,0 +1,167 @@
+#include "database/primary_manager.h"
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kResolutionTimeout = 30s;
+
+prometheus::Histogram& RegisterWakePhase(const std::string& phase) {
+  return RegisterLatencyHistogram("wakedb_wake_phase_seconds", "Duration of each phase of a wake.",
+                                  {{"phase", phase}});
+}
+
+}  // namespace
+
+Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
+                             const std::string& name) {
+  if (NodeRef placement = node.membership.GetPlacement(region, name)) return placement;
+  return MakeError(ErrorCode::kUnavailable, "primary region {} of database {} has no active node",
+                   region, name);
+}
+
+std::shared_ptr<Primary> PrimaryManager::FindPrimary(const std::string& name) {
+  std::shared_ptr<Primary> primary = primaries_.FindEntry(name);
+  if (!primary || primary->GetState() != Primary::State::kClosed) return primary;
+  primaries_.EraseEntry(name, primary);
+  return nullptr;
+}
+
+Result<PrimaryLocation> PrimaryManager::ResolvePrimary(const std::string& name,
+                                                       TimePoint deadline) {
+  if (resolutions_.GetSize() >= node_.options.max_concurrent_wakes &&
+      !resolutions_.FindEntry(name)) {
+    return MakeError(ErrorCode::kOverloaded, "node {} is already waking {} databases",
+                     node_.GetLocalNode().id, node_.options.max_concurrent_wakes);
+  }
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const auto created = std::make_shared<Resolution>();
+    const std::shared_ptr<Resolution> resolution = resolutions_.InsertEntry(name, created);
+    if (resolution == created) {
+      SpawnFiber([this, name, created] {
+        Result<PrimaryLocation> location = RunResolution(name);
+        resolutions_.EraseEntry(name, created);
+        created->SetValue(std::move(location));
+      });
+    }
+    const Result<PrimaryLocation>* const location = resolution->WaitForValue(deadline);
+    if (location == nullptr)
+      return MakeError(ErrorCode::kUnavailable, "timed out waking database {}", name);
+    // An attempt that started before this call may have missed the database's creation.
+    const bool is_older = is_first_attempt && resolution != created;
+    if (!is_older || !location->HasError(ErrorCode::kNotFound)) return *location;
+  }
+}
+
+Result<PrimaryLocation> PrimaryManager::RunResolution(const std::string& name) {
+  static auto& manifest_seconds = RegisterWakePhase("manifest");
+  if (auto primary = FindPrimary(name)) return PrimaryLocation{std::move(primary)};
+  const TimePoint read_time = GetTime();
+  const TimePoint deadline = read_time + kResolutionTimeout;
+  ASSIGN_OR_RETURN(const VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
+  manifest_seconds.Observe(ToSeconds(GetTime() - read_time));
+
+  Result<PrimaryLocation> location = LocatePrimary(name, stored, read_time, deadline);
+  if (location.HasError(ErrorCode::kCorrupt)) {
+    // Objects that only an outdated manifest needs may have been collected.
+    ASSIGN_OR_RETURN(const VersionedManifest current, catalog_.FindManifest(name, {deadline}));
+    if (current.etag != stored.etag) location.error().code = ErrorCode::kFenced;
+  }
+  // An unconfirmed layer upload is invisible to clients.
+  if (location.HasError(ErrorCode::kOutcomeUnknown))
+    location.error().code = ErrorCode::kUnavailable;
+  return location;
+}
+
+Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
+                                                      const VersionedManifest& stored,
+                                                      TimePoint read_time, TimePoint deadline) {
+  static auto& takeover_seconds = RegisterWakePhase("takeover");
+  static auto& claim_seconds = RegisterWakePhase("claim");
+  const Manifest& manifest = stored.manifest;
+  const std::optional<Owner>& owner = manifest.owner;
+
+  // C4: a manifest that names this node's live stream, without a primary here, stems from a claim
+  // whose outcome was unknown. Nothing was appended in that epoch.
+  const bool has_other_owner = owner && owner->stream_id != streams_.GetLiveStreamId();
+  if (has_other_owner && !takeovers_.MayTakeOver(*owner, deadline)) {
+    ASSIGN_OR_RETURN(NodeRef remote,
+                     node_.membership.FindNode(owner->region, owner->node_id, deadline));
+    return PrimaryLocation{.remote_node = std::move(remote)};
+  }
+  if (manifest.primary_region != node_.GetLocalNode().region || is_draining_) {
+    ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
+    return PrimaryLocation{.remote_node = std::move(remote)};
+  }
+  if (primaries_.GetSize() >= node_.options.max_open_databases) {
+    return MakeError(ErrorCode::kOverloaded, "node {} already has {} awake databases",
+                     node_.GetLocalNode().id, node_.options.max_open_databases);
+  }
+
+  std::shared_ptr<PageStore> pages;
+  if (has_other_owner) {
+    ASSIGN_OR_RETURN(pages, takeovers_.RecoverPages(manifest, deadline));
+    takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
+  } else {
+    pages = OpenManifestPages(node_, manifest);
+  }
+  ASSIGN_OR_RETURN(auto stream, streams_.WaitForStream(deadline));
+  auto primary = std::make_shared<Primary>(node_, name, stored, std::move(pages), std::move(stream),
+                                           owner ? TimePoint::min() : read_time);
+  primaries_.InsertEntry(name, primary);
+  SpawnFiber([primary, start_time = GetTime()] {
+    primary->ClaimOwnership();
+    claim_seconds.Observe(ToSeconds(GetTime() - start_time));
+  });
+  return PrimaryLocation{std::move(primary)};
+}
+
+Result<bool> PrimaryManager::FenceFailedOwner(const Owner& owner, TimePoint deadline) {
+  if (owner.stream_id == streams_.GetLiveStreamId() || !takeovers_.MayTakeOver(owner, deadline))
+    return false;
+  RETURN_IF_ERROR(takeovers_.CloseOwnerStream(owner, deadline));
+  return true;
+}
+
+void PrimaryManager::RunMaintenance(bool trims_memory) {
+  static auto& primary_count =
+      RegisterGauge("wakedb_primaries", "Awake databases that this node owns.");
+  static auto& total_tail =
+      RegisterGauge("wakedb_log_tail_bytes", "Sum of the primaries' log tails.");
+  static auto& largest_tail = RegisterGauge("wakedb_log_tail_max_bytes", "Largest log tail.");
+  uint64_t total_tail_bytes = 0;
+  uint64_t largest_tail_bytes = 0;
+  size_t visited_count = 0;
+  for (std::shared_ptr<Primary>& entry : primaries_.ListEntries()) {
+    const std::shared_ptr<Primary> primary = std::move(entry);
+    primary->RunMaintenance();
+    if (primary->GetState() == Primary::State::kClosed)
+      primaries_.EraseEntry(primary->GetName(), primary);
+    if (trims_memory) primary->GetConnections().TrimConnections();
+    const uint64_t tail_bytes = primary->GetPages().GetTailBytes();
+    total_tail_bytes += tail_bytes;
+    largest_tail_bytes = std::max(largest_tail_bytes, tail_bytes);
+    if (++visited_count % 64 == 0) YieldFiber();
+  }
+  primary_count.Set(primaries_.GetSize());
+  total_tail.Set(total_tail_bytes);
+  largest_tail.Set(largest_tail_bytes);
+  takeovers_.EvictUnusedStreams();
+}
+
+void PrimaryManager::DrainPrimaries(TimePoint deadline) {
+  // Each database pauses only for its own release, and the store sees a bounded burst.
+  constexpr size_t kReleaseConcurrency = 128;
+  is_draining_ = true;
+  // A resolution that started earlier can still add a primary.
+  for (const auto& resolution : resolutions_.ListEntries()) resolution->WaitForValue(deadline);
+  const auto primaries = primaries_.ListEntries();
+  // Whatever is not released by the deadline is taken over like after a crash.
+  std::ignore = RunConcurrently(primaries.size(), kReleaseConcurrency, [&](size_t index) {
+    primaries[index]->StartRelease(Primary::ReleaseMode::kSleep);
+    return primaries[index]->WaitForState(Primary::State::kClosed, deadline);
+  });
+}
+
+}  // namespace wakedb

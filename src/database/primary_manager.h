@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "database/catalog.h"
+#include "database/name_table.h"
+#include "database/primary.h"
+#include "database/stream_manager.h"
+#include "database/takeover.h"
+
+namespace wakedb {
+
+// Where a database's primary is or belongs. Exactly one field is set.
+struct PrimaryLocation {
+  std::shared_ptr<Primary> local_primary;
+  NodeRef remote_node;
+};
+
+// The primaries of this node: wakes them, takes them over and maintains them. Thread-safe.
+class PrimaryManager {
+ public:
+  PrimaryManager(const NodeContext& node, Catalog& catalog, StreamManager& streams)
+      : node_(node), catalog_(catalog), streams_(streams), takeovers_(node) {}
+
+  // Returns null unless this node has a primary that is not closed. Never suspends.
+  std::shared_ptr<Primary> FindPrimary(const std::string& name);
+
+  // Reads the manifest, and wakes or takes over the database if it belongs in this region and has
+  // no live owner. Concurrent calls share one attempt, which outlives them.
+  Result<PrimaryLocation> ResolvePrimary(const std::string& name, TimePoint deadline);
+
+  // Closes the owner's stream if policy allows it. Returns whether the stream is closed.
+  Result<bool> FenceFailedOwner(const Owner& owner, TimePoint deadline);
+
+  // Called periodically.
+  void RunMaintenance(bool trims_memory);
+
+  // Refuses further wakes and releases every primary.
+  void DrainPrimaries(TimePoint deadline);
+  bool IsDraining() const { return is_draining_; }
+
+ private:
+  using Resolution = Future<Result<PrimaryLocation>>;
+
+  Result<PrimaryLocation> RunResolution(const std::string& name);
+  Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
+                                        TimePoint read_time, TimePoint deadline);
+
+  const NodeContext& node_;
+  Catalog& catalog_;
+  StreamManager& streams_;
+  TakeoverCoordinator takeovers_;
+  NameTable<Primary> primaries_;
+  NameTable<Resolution> resolutions_;
+  std::atomic<bool> is_draining_ = false;
+};
+
+// Returns the node that should wake the database in `region`, or kUnavailable.
+Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
+                             const std::string& name);
+
+}  // namespace wakedb

@@ -1,0 +1,63 @@
+#pragma once
+
+// The messages on the one replication channel from a replicas' node to an owner's node (F3).
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "log/record.h"
+#include "storage/stored_snapshot.h"
+
+namespace wakedb {
+
+// Chosen by the replicas' node, and never reused on a channel.
+using SubscriptionId = uint64_t;
+
+// Subscribes to the database's current epoch on the receiving node.
+struct SubscribeMessage {
+  SubscriptionId id = 0;
+  std::string database_name;
+  DatabaseId database_id;
+  Lsn applied_lsn = 0;
+
+  WAKEDB_FIELDS(id, database_name, database_id, applied_lsn)
+};
+
+// Either side can end a subscription. No later probe reply covers it.
+struct EndMessage {
+  SubscriptionId id = 0;
+
+  WAKEDB_FIELDS(id)
+};
+
+struct ProbeMessage {
+  // On the sender's clock. The owner only echoes it.
+  Duration send_time{};
+  // The subscriptions whose applied LSN has changed since the previous probe.
+  std::vector<std::pair<SubscriptionId, Lsn>> applied_lsns;
+
+  WAKEDB_FIELDS(send_time, applied_lsns)
+};
+
+// Every subscription that has had an update, and is not listed, is fresh as of the probe.
+struct ProbeReplyMessage {
+  Duration probe_send_time{};
+  // In ascending order.
+  std::vector<SubscriptionId> excluded_ids;
+
+  WAKEDB_FIELDS(probe_send_time, excluded_ids)
+};
+
+struct UpdateMessage {
+  SubscriptionId id = 0;
+  // A zstd frame of an optional StoredSnapshot (the new base) followed by any number of LogRecords.
+  std::string changes;
+
+  WAKEDB_FIELDS(id, changes)
+};
+
+using SubscriberMessage = std::variant<SubscribeMessage, EndMessage, ProbeMessage>;
+using PublisherMessage = std::variant<UpdateMessage, EndMessage, ProbeReplyMessage>;
+
+}  // namespace wakedb

@@ -1,0 +1,231 @@
+#include "database/replication/publisher.h"
+
+#include <map>
+#include <set>
+
+#include "base/compression.h"
+#include "base/metrics.h"
+#include "database/replication/messages.h"
+#include "database/replication/send_window.h"
+
+namespace wakedb {
+namespace {
+
+// The record bytes that one subscription sends before the others have their turn.
+constexpr size_t kUpdateBytes = 128 * kKiB;
+
+// The sender's pending work. Primaries add to it from any worker.
+struct SendQueue {
+  std::mutex mutex;
+  ConditionVariable changed;
+  std::set<SubscriptionId> changed_ids;
+  // A newer probe supersedes an unanswered one.
+  std::optional<Duration> probe_send_time;
+  bool is_closed = false;
+
+  template <typename Function>
+  void UpdateQueue(Function function) {
+    const std::lock_guard lock(mutex);
+    function();
+    changed.NotifyAll();
+  }
+};
+
+class Subscription final : public PrimaryObserver {
+ public:
+  Subscription(const NodeContext& node, const SubscribeMessage& request, const NodeInfo& peer,
+               std::shared_ptr<Primary> primary, std::shared_ptr<SendQueue> queue)
+      : id_(request.id),
+        primary_(std::move(primary)),
+        queue_(std::move(queue)),
+        sent_lsn_(request.applied_lsn),
+        // A report waits for the next probe.
+        window_(2 * node.options.replica_probe_interval),
+        status_{peer.id, peer.region, {request.database_id, request.applied_lsn}} {}
+
+  Primary& GetPrimary() const { return *primary_; }
+  Lsn GetSentLsn() const { return sent_lsn_; }
+
+  void NotifyChange() override {
+    queue_->UpdateQueue([&] { queue_->changed_ids.insert(id_); });
+  }
+
+  ReplicaStatus GetReplicaStatus() override {
+    const std::lock_guard lock(mutex_);
+    status_.lag = window_.GetLag(GetTime());
+    return status_;
+  }
+
+  void RecordReport(Lsn applied_lsn) {
+    static auto& lag_seconds = RegisterLatencyHistogram(
+        "wakedb_replica_lag_seconds", "Time from sending a commit to the replica's report of it.");
+    const std::lock_guard lock(mutex_);
+    lag_seconds.Observe(ToSeconds(window_.GetLag(GetTime())));
+    status_.applied_token.lsn = applied_lsn;
+    window_.RecordReport(applied_lsn, GetTime());
+    NotifyChange();
+  }
+
+  // Returns nothing if the replica has everything or the window is full.
+  std::optional<UpdateMessage> TakeNextUpdate() {
+    if (const std::lock_guard lock(mutex_); !window_.HasCapacity()) return std::nullopt;
+    // The state of a takeover counts only once its claim is confirmed (T5).
+    if (!sent_base_ && !primary_->CanVouch()) return std::nullopt;
+
+    // A replica that is behind the base skips to it.
+    const auto base = primary_->GetPages().GetBase();
+    const Lsn start_lsn = std::max(sent_lsn_, base->commit.lsn);
+    const auto records = primary_->GetPages().GetRecordsAfter(start_lsn, kUpdateBytes);
+    // Without `records`, a flush has just replaced the base, and its notification follows.
+    if (!records || (records->empty() && base == sent_base_)) return std::nullopt;
+
+    std::string changes = SerializeValue(base == sent_base_ ? std::nullopt : std::optional(*base));
+    for (const RecordRef& record : *records) WriteFields(changes, *record);
+    UpdateMessage update{id_, CompressBytes(changes)};
+    sent_base_ = base;
+    sent_lsn_ = start_lsn + records->size();
+    const std::lock_guard lock(mutex_);
+    window_.RecordSend(sent_lsn_, update.changes.size(), GetTime());
+    return update;
+  }
+
+  bool HasSentUpdate() const { return sent_base_ != nullptr; }
+
+ private:
+  const SubscriptionId id_;
+  const std::shared_ptr<Primary> primary_;
+  const std::shared_ptr<SendQueue> queue_;
+  // Used by the sender alone.
+  Lsn sent_lsn_;
+  std::shared_ptr<const StoredSnapshot> sent_base_;
+
+  std::mutex mutex_;
+  SendWindow window_;
+  ReplicaStatus status_;
+};
+
+// Its receiver and sender are fibers of one worker.
+class Publisher {
+ public:
+  Publisher(const NodeContext& node, PrimaryManager& primaries, PeerChannel& channel)
+      : node_(node), primaries_(primaries), channel_(channel) {}
+
+  void ServeChannel() {
+    TaskGroup group;
+    group.SpawnTask([this] {
+      while (SendPendingWork()) YieldFiber();
+      channel_.Close();
+    });
+    while (ReceiveMessage()) {
+    }
+    channel_.Close();
+    queue_->UpdateQueue([&] { queue_->is_closed = true; });
+  }
+
+ private:
+  Status ReceiveMessage() {
+    ASSIGN_OR_RETURN(const std::string bytes, channel_.ReceiveMessage());
+    ASSIGN_OR_RETURN(const auto message,
+                     DeserializeValue<SubscriberMessage>(bytes, "subscriber message"));
+    return std::visit([this](const auto& alternative) { return HandleMessage(alternative); },
+                      message);
+  }
+
+  Status HandleMessage(const SubscribeMessage& request) {
+    const std::shared_ptr<Primary> primary = primaries_.FindPrimary(request.database_name);
+    if (!primary || primary->GetId() != request.database_id)
+      return SendMessage(EndMessage{request.id});
+    const auto subscription =
+        std::make_shared<Subscription>(node_, request, channel_.GetPeer(), primary, queue_);
+    subscriptions_.emplace(request.id, subscription);
+    primary->AddObserver(subscription);
+    subscription->NotifyChange();
+    return {};
+  }
+
+  Status HandleMessage(const EndMessage& message) {
+    subscriptions_.erase(message.id);
+    return {};
+  }
+
+  Status HandleMessage(const ProbeMessage& probe) {
+    for (const auto& [id, applied_lsn] : probe.applied_lsns) {
+      if (const auto subscription = FindSubscription(id)) subscription->RecordReport(applied_lsn);
+    }
+    queue_->UpdateQueue([&] { queue_->probe_send_time = probe.send_time; });
+    return {};
+  }
+
+  // Sends one update for each changed subscription, and then the reply to a pending probe.
+  Status SendPendingWork() {
+    std::unique_lock lock(queue_->mutex);
+    queue_->changed.WaitUntil(lock, kNoDeadline, [&] {
+      return queue_->is_closed || queue_->probe_send_time || !queue_->changed_ids.empty();
+    });
+    if (queue_->is_closed) return MakeError(ErrorCode::kUnavailable, "the channel is closed");
+    std::set<SubscriptionId> changed_ids = std::exchange(queue_->changed_ids, {});
+    const std::optional<Duration> probe_send_time = std::exchange(queue_->probe_send_time, {});
+    lock.unlock();
+
+    // A subscription that arrives after this point gets its first update after the reply.
+    std::vector<std::pair<SubscriptionId, Lsn>> required_lsns;
+    if (probe_send_time) {
+      for (const auto& [id, subscription] : subscriptions_) {
+        Primary& primary = subscription->GetPrimary();
+        required_lsns.emplace_back(id, primary.CanVouch() ? primary.GetPipeline().GetShownLsn()
+                                                          : std::numeric_limits<Lsn>::max());
+        if (!subscription->HasSentUpdate()) changed_ids.insert(id);
+      }
+    }
+    for (const SubscriptionId id : changed_ids) RETURN_IF_ERROR(SendChange(id));
+    if (!probe_send_time) return {};
+
+    ProbeReplyMessage reply{*probe_send_time};
+    for (const auto& [id, required_lsn] : required_lsns) {
+      const auto subscription = FindSubscription(id);
+      if (!subscription || subscription->GetSentLsn() < required_lsn)
+        reply.excluded_ids.push_back(id);
+    }
+    return SendMessage(std::move(reply));
+  }
+
+  Status SendChange(SubscriptionId id) {
+    const std::shared_ptr<Subscription> subscription = FindSubscription(id);
+    if (!subscription) return {};
+    if (std::optional<UpdateMessage> update = subscription->TakeNextUpdate()) {
+      subscription->NotifyChange();
+      return SendMessage(*std::move(update));
+    }
+    if (subscription->GetPrimary().GetState() != Primary::State::kClosed) return {};
+    subscriptions_.erase(id);
+    return SendMessage(EndMessage{id});
+  }
+
+  Status SendMessage(const PublisherMessage& message) {
+    static auto& sent_bytes = RegisterCounter("wakedb_replication_sent_bytes_total",
+                                              "Bytes of replication messages sent to replicas.");
+    std::string bytes = SerializeValue(message);
+    sent_bytes.Increment(bytes.size());
+    return channel_.SendMessage(std::move(bytes));
+  }
+
+  std::shared_ptr<Subscription> FindSubscription(SubscriptionId id) const {
+    const auto entry = subscriptions_.find(id);
+    return entry == subscriptions_.end() ? nullptr : entry->second;
+  }
+
+  const NodeContext& node_;
+  PrimaryManager& primaries_;
+  PeerChannel& channel_;
+  const std::shared_ptr<SendQueue> queue_ = std::make_shared<SendQueue>();
+  std::map<SubscriptionId, std::shared_ptr<Subscription>> subscriptions_;
+};
+
+}  // namespace
+
+void ServeReplicationChannel(const NodeContext& node, PrimaryManager& primaries,
+                             std::shared_ptr<PeerChannel> channel) {
+  Publisher(node, primaries, *channel).ServeChannel();
+}
+
+}  // namespace wakedb

@@ -1,0 +1,82 @@
+#include "database/replication/replica.h"
+
+#include "database/takeover.h"
+
+namespace wakedb {
+namespace {
+
+// A replica that lacks more than this is stalled, not merely one round trip behind.
+constexpr Duration kMaxAwaitedShortfall = 400ms;
+
+}  // namespace
+
+Replica::Replica(const NodeContext& node, std::string name, const Manifest& manifest)
+    : DatabaseCopy(node, std::move(name), manifest, OpenManifestPages(node, manifest)),
+      applied_lsn_(manifest.snapshot.commit.lsn) {}
+
+void Replica::InstallBase(StoredSnapshot base) {
+  if (base == *GetPages().GetBase()) return;
+  const Lsn lsn = base.commit.lsn;
+  GetPages().InstallBase(std::move(base));
+  applied_lsn_ = std::max(applied_lsn_.load(), lsn);
+  NotifyProgress();
+}
+
+Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
+  for (const RecordRef& record : records) {
+    if (record->commit.lsn <= applied_lsn_) continue;
+    RETURN_IF_ERROR(ApplyCommittedRecord(GetPages(), record));
+    applied_lsn_ = record->commit.lsn;
+  }
+  NotifyProgress();
+  return {};
+}
+
+void Replica::MarkFresh(TimePoint time) {
+  fresh_as_of_ = std::max(fresh_as_of_.load(), time);
+  NotifyProgress();
+}
+
+bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
+  const Freshness& freshness = query.envelope.freshness;
+  if (is_closed_) return false;
+  // Only the owner can tell a foreign token from one of a successor with the same name.
+  const auto has_token = [&] {
+    return !freshness.min_token || (freshness.min_token->database_id == GetId() &&
+                                    freshness.min_token->lsn <= applied_lsn_);
+  };
+  const auto is_satisfied = [&] { return has_token() && query.AcceptsFreshTime(fresh_as_of_); };
+  if (is_satisfied()) return true;
+
+  std::unique_lock lock(mutex_);
+  has_demand_ = true;
+  demanded_.NotifyAll();
+  const TimePoint fresh_as_of = fresh_as_of_;
+  if (!is_subscribed_ || fresh_as_of == TimePoint::min()) return false;
+  // A commit is pushed when it is acknowledged, and probe replies arrive at the probe interval.
+  Duration shortfall{};
+  if (!query.AcceptsFreshTime(fresh_as_of)) {
+    shortfall = query.arrival_time - fresh_as_of - *freshness.max_staleness;
+  }
+  const TimePoint deadline = GetTime() + shortfall + 2 * GetNode().options.replica_probe_interval;
+  return shortfall <= kMaxAwaitedShortfall && progressed_.WaitUntil(lock, deadline, is_satisfied);
+}
+
+void Replica::WaitForDemand(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  demanded_.WaitUntil(lock, deadline, [&] { return has_demand_ || is_closed_; });
+  has_demand_ = false;
+}
+
+void Replica::Close() {
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  demanded_.NotifyAll();
+}
+
+void Replica::NotifyProgress() {
+  const std::lock_guard lock(mutex_);
+  progressed_.NotifyAll();
+}
+
+}  // namespace wakedb

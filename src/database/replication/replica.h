@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "database/database_copy.h"
+#include "database/query_route.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+
+// A read-only copy of a database outside its primary region. It holds committed state only, so it
+// continues across epochs. Thread-safe; one fiber at a time feeds it.
+class Replica final : public DatabaseCopy {
+ public:
+  Replica(const NodeContext& node, std::string name, const Manifest& manifest);
+
+  using DatabaseCopy::IsIdle;
+
+  Lsn GetAppliedLsn() const { return applied_lsn_; }
+  void InstallBase(StoredSnapshot base);
+  // Skips the records that it already has.
+  Status ApplyRecords(const std::vector<RecordRef>& records);
+  // Records that the applied state is fresh as of `time`.
+  void MarkFresh(TimePoint time);
+  // Whether the owner is pushing commits, which makes a short wait for them worthwhile.
+  void SetSubscribed(bool is_subscribed) { is_subscribed_ = is_subscribed; }
+
+  // F5, F6: whether the applied state satisfies the query, after a wait that is no longer than
+  // forwarding it would take.
+  bool WaitUntilFreshEnough(const ActiveQuery& query);
+  // Returns once a query has found the replica too old since the last call, or at `deadline`.
+  void WaitForDemand(TimePoint deadline);
+
+  void Close();
+  bool IsClosed() const { return is_closed_; }
+
+ private:
+  void NotifyProgress();
+
+  std::atomic<Lsn> applied_lsn_;
+  std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
+  std::atomic<bool> is_subscribed_ = false;
+  std::atomic<bool> is_closed_ = false;
+
+  std::mutex mutex_;
+  ConditionVariable progressed_;
+  ConditionVariable demanded_;
+  bool has_demand_ = false;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,126 @@
+#include "database/replication/replica_executor.h"
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxWarmingCount = 512;
+
+prometheus::Counter& RegisterForwardCounter(const std::string& reason) {
+  return RegisterCounter("wakedb_replica_forwards_total", "Reads that a replica could not serve.",
+                         {{"reason", reason}});
+}
+
+// Fails on a cache miss until fetching is allowed.
+class CachedSnapshot final : public Snapshot {
+ public:
+  explicit CachedSnapshot(SnapshotRef snapshot) : snapshot_(std::move(snapshot)) {}
+
+  void AllowFetching() { may_fetch_ = true; }
+  bool MayFetch() const { return may_fetch_; }
+
+  uint32_t GetPageSize() const override { return snapshot_->GetPageSize(); }
+  const CommitInfo& GetCommit() const override { return snapshot_->GetCommit(); }
+  PageRef FindCachedPage(PageNumber page_number) const override {
+    return snapshot_->FindCachedPage(page_number);
+  }
+
+  Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const override {
+    if (may_fetch_) return snapshot_->ReadPage(page_number, context);
+    if (PageRef page = FindCachedPage(page_number)) return page;
+    return MakeMissError();
+  }
+
+  Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override {
+    if (may_fetch_) return snapshot_->FetchPages(page_numbers, context);
+    return MakeMissError();
+  }
+
+  void PrefetchPages(std::span<const PageNumber> page_numbers,
+                     ReadContext& context) const override {
+    snapshot_->PrefetchPages(page_numbers, context);
+  }
+
+ private:
+  static std::unexpected<Error> MakeMissError() {
+    return MakeError(ErrorCode::kUnavailable, "the replica has not cached the page");
+  }
+
+  const SnapshotRef snapshot_;
+  bool may_fetch_ = false;
+};
+
+class SnapshotHost final : public TransactionHost {
+ public:
+  explicit SnapshotHost(SnapshotRef snapshot) : snapshot_(std::move(snapshot)) {}
+
+  SnapshotRef BeginRead(bool /*may_write*/) override { return snapshot_; }
+  Result<std::shared_ptr<WriteSet>> BeginWrite() override { return MakeWriteError(); }
+  Status CommitWrite(WriteSet& /*write_set*/) override { return MakeWriteError(); }
+
+ private:
+  static std::unexpected<Error> MakeWriteError() {
+    return MakeError(ErrorCode::kFenced, "a replica accepts no write");
+  }
+
+  const SnapshotRef snapshot_;
+};
+
+Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snapshot,
+                                      const QueryRequest& request, const SessionState& session,
+                                      const ByteSink* result_sink, StorePriority priority) {
+  ASSIGN_OR_RETURN(auto connection, replica.GetConnections().AcquireConnection());
+  SnapshotHost host(snapshot);
+  ReadContext read_context{.priority = priority};
+  QueryAnswer answer{{.token = {replica.GetId(), snapshot->GetCommit().lsn}, .is_replica = true},
+                     session};
+  ExecutionContext context{
+      host,        read_context,        answer.session.portable, answer.response.results,
+      result_sink, request.is_read_only};
+  RETURN_IF_ERROR(connection->ExecuteProgram(request.program, context));
+  if (!connection->IsBoundToSession())
+    replica.GetConnections().ReleaseConnection(std::move(connection));
+  return answer;
+}
+
+}  // namespace
+
+std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
+    const std::shared_ptr<Replica>& replica, const ActiveQuery& query) {
+  static auto& stale_count = RegisterForwardCounter("stale");
+  static auto& cold_count = RegisterForwardCounter("cold");
+  replica->RecordUse(query.arrival_time);
+  if (!replica->WaitUntilFreshEnough(query)) {
+    stale_count.Increment();
+    return std::nullopt;
+  }
+  const auto snapshot = std::make_shared<CachedSnapshot>(replica->GetPages().GetVisibleSnapshot());
+  const ByteSink sink = [&](std::string_view events) {
+    // The client now has results, so the query can no longer start again elsewhere.
+    snapshot->AllowFetching();
+    return (*query.result_sink)(events);
+  };
+  Result<QueryAnswer> answer =
+      ExecuteOnSnapshot(*replica, snapshot, query.request, query.envelope.session,
+                        query.result_sink ? &sink : nullptr, StorePriority::kQuery);
+  if (answer || snapshot->MayFetch()) return std::make_optional(std::move(answer));
+  cold_count.Increment();
+  StartWarming(replica, query);
+  return std::nullopt;
+}
+
+void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
+                                   const ActiveQuery& query) {
+  if (warming_count_ >= kMaxWarmingCount) return;
+  ++warming_count_;
+  SpawnFiber([this, replica, request = query.request, session = query.envelope.session] {
+    const ByteSink discard = [](std::string_view) { return Status(); };
+    // After a failure the next read misses again and repeats this.
+    std::ignore = ExecuteOnSnapshot(*replica, replica->GetPages().GetVisibleSnapshot(), request,
+                                    session, &discard, StorePriority::kPrefetch);
+    --warming_count_;
+  });
+}
+
+}  // namespace wakedb

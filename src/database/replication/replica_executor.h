@@ -1,0 +1,28 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "database/replication/replica.h"
+
+namespace wakedb {
+
+// Runs stateless reads on this node's replicas. Thread-safe.
+//
+// Each page miss of a replica costs a round trip to a distant bucket, while forwarding costs one in
+// all. A read therefore uses cached pages only. After a miss it is forwarded, and runs again in the
+// background to fetch its pages.
+class ReplicaExecutor {
+ public:
+  // Returns nothing if the query should be forwarded.
+  std::optional<Result<QueryAnswer>> TryExecuteQuery(const std::shared_ptr<Replica>& replica,
+                                                     const ActiveQuery& query);
+
+ private:
+  void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);
+
+  std::atomic<size_t> warming_count_ = 0;
+};
+
+}  // namespace wakedb

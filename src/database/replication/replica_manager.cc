@@ -1,0 +1,118 @@
+#include "database/replication/replica_manager.h"
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+// Bounds the store requests of a replica that has no subscription.
+constexpr Duration kMinRefreshInterval = 50ms;
+// Without demand, the replica of a sleeping database notices a wake or a deletion within this time.
+constexpr Duration kMaxRefreshInterval = 5s;
+
+}  // namespace
+
+void ReplicaManager::StartReplica(const std::string& name) {
+  if (feeds_.GetSize() >= node_.options.max_replicas || feeds_.FindEntry(name)) return;
+  const auto feed = std::make_shared<Feed>();
+  if (feeds_.InsertEntry(name, feed) != feed) return;
+  SpawnFiber([this, name, feed] {
+    RunFeed(name, *feed);
+    replicas_.EraseEntry(name, feed->replica);
+    feeds_.EraseEntry(name, feed);
+  });
+}
+
+void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
+  Status status = RefreshManifest(name, feed);
+  while (feed.replica && !feed.replica->IsClosed()) {
+    const TimePoint start_time = GetTime();
+    status = status ? AdvanceReplica(name, feed) : RefreshManifest(name, feed);
+    if (!status && !IsRetryable(status.error().code)) feed.replica->Close();
+    SleepUntil(start_time + kMinRefreshInterval);
+  }
+}
+
+Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
+  const TimePoint read_time = GetTime();
+  ASSIGN_OR_RETURN(VersionedManifest stored,
+                   catalog_.FindManifest(name, {read_time + node_.options.request_timeout}));
+  Manifest& manifest = stored.manifest;
+  if (manifest.primary_region == node_.GetLocalNode().region ||
+      (feed.replica && feed.replica->GetId() != manifest.database_id)) {
+    return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);
+  }
+  if (!feed.replica)
+    feed.replica = replicas_.InsertEntry(name, std::make_shared<Replica>(node_, name, manifest));
+  feed.replica->InstallBase(manifest.snapshot);
+  if (!manifest.owner) feed.replica->MarkFresh(read_time);  // F2
+  if (manifest.owner != feed.manifest.owner) feed.follower.reset();
+  feed.manifest = std::move(manifest);
+  return {};
+}
+
+// Follows the source that the manifest calls for, and ends with a newer manifest.
+Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
+  const std::optional<Owner>& owner = feed.manifest.owner;
+  if (!owner) {
+    feed.replica->WaitForDemand(GetTime() + kMaxRefreshInterval);
+    return RefreshManifest(name, feed);
+  }
+  if (!node_.options.replicate_through_store) {
+    const auto owner_node = node_.membership.FindNode(owner->region, owner->node_id,
+                                                      GetTime() + node_.options.request_timeout);
+    // Once cut off, it keeps following the store while the connection is attempted.
+    if (owner_node && (!feed.follower || subscriber_.IsConnected(*owner_node))) {
+      feed.follower.reset();
+      if (subscriber_.FollowOwner(*owner_node, feed.replica)) return RefreshManifest(name, feed);
+    }
+  }
+  if (!feed.follower) feed.follower = GetFollower(*owner);
+  return SweepStream(name, feed);
+}
+
+// F4.
+Status ReplicaManager::SweepStream(const std::string& name, Feed& feed) {
+  Replica& replica = *feed.replica;
+  const Epoch epoch = feed.manifest.epoch;
+  const Owner owner = *feed.manifest.owner;
+  const TimePoint now = GetTime();
+  ASSIGN_OR_RETURN(
+      const FollowedRecords swept,
+      feed.follower->ReadRecords(replica.GetId(), epoch, owner.start_slot, replica.GetAppliedLsn(),
+                                 now - kMinRefreshInterval, now + node_.options.request_timeout));
+  RETURN_IF_ERROR(replica.ApplyRecords(swept.records));
+  // Skipping to the manifest's snapshot would not add the records after it that the sweep saw.
+  const Lsn swept_lsn = replica.GetAppliedLsn();
+  RETURN_IF_ERROR(RefreshManifest(name, feed));
+  if (feed.manifest.epoch == epoch && feed.manifest.owner == owner &&
+      feed.manifest.snapshot.commit.lsn <= swept_lsn) {
+    replica.MarkFresh(swept.complete_as_of);
+  }
+  return {};
+}
+
+std::shared_ptr<StreamFollower> ReplicaManager::GetFollower(const Owner& owner) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(followers_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<StreamFollower> follower = followers_[owner.stream_id].lock();
+  if (!follower) {
+    follower =
+        std::make_shared<StreamFollower>(node_.stores.GetStore(owner.region), owner.stream_id);
+    followers_[owner.stream_id] = follower;
+  }
+  return follower;
+}
+
+void ReplicaManager::RunMaintenance(bool trims_memory) {
+  static auto& replica_count = RegisterGauge("wakedb_replicas", "Replicas on this node.");
+  size_t visited_count = 0;
+  for (const std::shared_ptr<Replica>& replica : replicas_.ListEntries()) {
+    if (replica->IsIdle()) replica->Close();
+    if (trims_memory) replica->GetConnections().TrimConnections();
+    if (++visited_count % 64 == 0) YieldFiber();
+  }
+  replica_count.Set(replicas_.GetSize());
+}
+
+}  // namespace wakedb

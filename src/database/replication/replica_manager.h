@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "database/catalog.h"
+#include "database/name_table.h"
+#include "database/replication/subscriber.h"
+#include "log/stream_follower.h"
+
+namespace wakedb {
+
+// The replicas of this node: creates them on demand, keeps each fed from the best available source,
+// and closes idle ones. Thread-safe. No public function waits for the network.
+class ReplicaManager {
+ public:
+  ReplicaManager(const NodeContext& node, Catalog& catalog)
+      : node_(node), catalog_(catalog), subscriber_(node) {}
+
+  std::shared_ptr<Replica> FindReplica(const std::string& name) {
+    return replicas_.FindEntry(name);
+  }
+  // Does nothing if the replica exists or the node is at its limit.
+  void StartReplica(const std::string& name);
+
+  // Called periodically.
+  void RunMaintenance(bool trims_memory);
+
+ private:
+  // The state of the fiber that feeds one replica.
+  struct Feed {
+    std::shared_ptr<Replica> replica;
+    Manifest manifest;
+    // Set while the replica is cut off from the owner in `manifest`.
+    std::shared_ptr<StreamFollower> follower;
+  };
+
+  void RunFeed(const std::string& name, Feed& feed);
+  Status RefreshManifest(const std::string& name, Feed& feed);
+  Status AdvanceReplica(const std::string& name, Feed& feed);
+  Status SweepStream(const std::string& name, Feed& feed);
+  std::shared_ptr<StreamFollower> GetFollower(const Owner& owner);
+
+  const NodeContext& node_;
+  Catalog& catalog_;
+  Subscriber subscriber_;
+  NameTable<Feed> feeds_;
+  NameTable<Replica> replicas_;
+
+  std::mutex mutex_;
+  std::map<StreamId, std::weak_ptr<StreamFollower>> followers_;
+};
+
+}  // namespace wakedb

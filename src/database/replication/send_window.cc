@@ -1,0 +1,44 @@
+#include "database/replication/send_window.h"
+
+#include <algorithm>
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMinLimitBytes = 64 * kKiB;
+constexpr size_t kMaxLimitBytes = 16 * kMiB;
+
+}  // namespace
+
+void SendWindow::RecordSend(Lsn last_lsn, size_t size, TimePoint now) {
+  unreported_.push_back({last_lsn, size, now});
+  unreported_bytes_ += size;
+}
+
+void SendWindow::RecordReport(Lsn applied_lsn, TimePoint now) {
+  const size_t previous_bytes = unreported_bytes_;
+  Duration round_trip{};
+  for (; !unreported_.empty() && unreported_.front().last_lsn <= applied_lsn;
+       unreported_.pop_front()) {
+    round_trip = now - unreported_.front().send_time;
+    unreported_bytes_ -= unreported_.front().size;
+  }
+  if (unreported_bytes_ == previous_bytes) return;
+
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  const Duration target_round_trip = min_round_trip_ + tolerated_delay_;
+  if (round_trip > target_round_trip) {
+    // What the link delivers in the target round trip.
+    limit_bytes_ =
+        static_cast<size_t>(previous_bytes * ToSeconds(target_round_trip) / ToSeconds(round_trip));
+  } else if (2 * previous_bytes > limit_bytes_) {
+    limit_bytes_ += (previous_bytes - unreported_bytes_) / 4;
+  }
+  limit_bytes_ = std::clamp(limit_bytes_, kMinLimitBytes, kMaxLimitBytes);
+}
+
+Duration SendWindow::GetLag(TimePoint now) const {
+  return unreported_.empty() ? Duration::zero() : now - unreported_.front().send_time;
+}
+
+}  // namespace wakedb

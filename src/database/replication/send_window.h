@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+
+#include "base/bytes.h"
+#include "base/identifiers.h"
+#include "base/time.h"
+
+namespace wakedb {
+
+// Limits the bytes that one subscription has sent and its replica has not reported as applied. The
+// limit shrinks when reports are delayed by queueing, so that a database that outruns the link
+// falls behind alone, instead of delaying the others on its connection. Not thread-safe.
+class SendWindow {
+ public:
+  // `tolerated_delay` is how much longer than the fastest report a report may take.
+  explicit SendWindow(Duration tolerated_delay) : tolerated_delay_(tolerated_delay) {}
+
+  bool HasCapacity() const { return unreported_bytes_ < limit_bytes_; }
+  void RecordSend(Lsn last_lsn, size_t size, TimePoint now);
+  void RecordReport(Lsn applied_lsn, TimePoint now);
+  // The age of the oldest unreported update.
+  Duration GetLag(TimePoint now) const;
+
+ private:
+  struct SentUpdate {
+    Lsn last_lsn = 0;
+    size_t size = 0;
+    TimePoint send_time;
+  };
+
+  const Duration tolerated_delay_;
+  std::deque<SentUpdate> unreported_;
+  size_t unreported_bytes_ = 0;
+  size_t limit_bytes_ = 2 * kMiB;
+  Duration min_round_trip_ = 1h;
+};
+
+}  // namespace wakedb

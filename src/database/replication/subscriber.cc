@@ -1,0 +1,204 @@
+#include "database/replication/subscriber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/compression.h"
+#include "database/replication/messages.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kConnectTimeout = 3s;
+// A channel without subscriptions is kept this long, because opening one costs several round trips.
+constexpr Duration kUnusedLinkTimeout = 5min;
+constexpr size_t kMaxUpdateBytes = 128 * kMiB;
+
+Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
+  ASSIGN_OR_RETURN(const std::string changes, DecompressBytes(update.changes, kMaxUpdateBytes));
+  ByteReader reader(changes);
+  std::optional<StoredSnapshot> base;
+  ReadFields(reader, base);
+  std::vector<RecordRef> records;
+  while (!reader.IsAtEnd()) {
+    auto record = std::make_shared<LogRecord>();
+    ReadFields(reader, *record);
+    records.push_back(std::move(record));
+  }
+  if (reader.HasFailed()) return MakeError(ErrorCode::kCorrupt, "replication update is malformed");
+  if (base) replica.InstallBase(*std::move(base));
+  return replica.ApplyRecords(records);
+}
+
+}  // namespace
+
+// One channel. Its sender and receiver are fibers of one worker, and they alone feed its replicas.
+class Subscriber::Link {
+ public:
+  struct Subscription {
+    std::shared_ptr<Replica> replica;
+    Future<Status> outcome;
+    bool has_update = false;
+    bool has_unreported_update = false;
+  };
+
+  explicit Link(const NodeContext& node) : node_(node) {}
+
+  bool IsConnected() const { return is_connected_; }
+
+  void AddSubscription(const std::shared_ptr<Subscription>& subscription) {
+    const std::lock_guard lock(mutex_);
+    if (failure_) {
+      subscription->outcome.SetValue(*failure_);
+      return;
+    }
+    added_.push_back(subscription);
+    changed_.NotifyAll();
+  }
+
+  // Returns once the channel has failed and every subscription has ended.
+  void RunLink(const NodeInfo& owner) {
+    RecordFailure(ExchangeMessages(owner));
+    for (const auto& subscription : added_) subscription->outcome.SetValue(*failure_);
+    while (!subscriptions_.empty()) EndSubscription(subscriptions_.begin()->first, *failure_);
+  }
+
+ private:
+  Status ExchangeMessages(const NodeInfo& owner) {
+    ASSIGN_OR_RETURN(channel_, node_.peers.OpenChannel(owner, GetTime() + kConnectTimeout));
+    is_connected_ = true;
+    TaskGroup group;
+    group.SpawnTask([this] { RecordFailure(ReceiveMessages()); });
+    Status failure = SendMessages();
+    RecordFailure(failure);
+    return failure;
+  }
+
+  void RecordFailure(const Status& failure) {
+    is_connected_ = false;
+    if (channel_) channel_->Close();
+    const std::lock_guard lock(mutex_);
+    if (!failure_) failure_.emplace(failure);
+    changed_.NotifyAll();
+  }
+
+  Status SendMessages() {
+    for (TimePoint probe_time = GetTime();;) {
+      std::unique_lock lock(mutex_);
+      const TimePoint deadline =
+          subscriptions_.empty() ? GetTime() + kUnusedLinkTimeout : probe_time;
+      const bool was_unused = subscriptions_.empty();
+      changed_.WaitUntil(lock, deadline, [&] { return failure_ || !added_.empty(); });
+      if (failure_) return *failure_;
+      if (was_unused && added_.empty())
+        return MakeError(ErrorCode::kUnavailable, "the channel is unused");
+      std::vector<SubscriberMessage> messages;
+      for (auto& subscription : std::exchange(added_, {})) {
+        const Replica& replica = *subscription->replica;
+        messages.emplace_back(SubscribeMessage{++last_id_, replica.GetName(), replica.GetId(),
+                                               replica.GetAppliedLsn()});
+        subscriptions_.emplace(last_id_, std::move(subscription));
+      }
+      lock.unlock();
+      if (GetTime() >= probe_time) {
+        probe_time = GetTime() + node_.options.replica_probe_interval;
+        AppendProbe(messages);
+      }
+      for (const auto& message : messages)
+        RETURN_IF_ERROR(channel_->SendMessage(SerializeValue(message)));
+    }
+  }
+
+  // Also ends the subscriptions of closed replicas.
+  void AppendProbe(std::vector<SubscriberMessage>& messages) {
+    ProbeMessage probe{GetTime().time_since_epoch()};
+    for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
+      const auto& [id, subscription] = *entry++;
+      if (subscription->replica->IsClosed()) {
+        messages.emplace_back(EndMessage{id});
+        EndSubscription(id, {});
+      } else if (std::exchange(subscription->has_unreported_update, false)) {
+        probe.applied_lsns.emplace_back(id, subscription->replica->GetAppliedLsn());
+      }
+    }
+    messages.emplace_back(std::move(probe));
+  }
+
+  Status ReceiveMessages() {
+    while (true) {
+      ASSIGN_OR_RETURN(const std::string bytes, channel_->ReceiveMessage());
+      ASSIGN_OR_RETURN(const auto message,
+                       DeserializeValue<PublisherMessage>(bytes, "publisher message"));
+      std::visit([this](const auto& alternative) { HandleMessage(alternative); }, message);
+      YieldFiber();
+    }
+  }
+
+  void HandleMessage(const UpdateMessage& update) {
+    const auto entry = subscriptions_.find(update.id);
+    if (entry == subscriptions_.end() || entry->second->replica->IsClosed()) return;
+    Subscription& subscription = *entry->second;
+    Replica& replica = *subscription.replica;
+    const Status applied = ApplyUpdate(replica, update);
+    subscription.has_update = subscription.has_unreported_update = applied.has_value();
+    replica.SetSubscribed(applied.has_value());
+    if (applied) return;
+    spdlog::error("replication_failed database={} error={:?}", replica.GetName(),
+                  applied.error().message);
+    replica.Close();
+  }
+
+  void HandleMessage(const EndMessage& message) { EndSubscription(message.id, {}); }
+
+  void HandleMessage(const ProbeReplyMessage& reply) {
+    for (const auto& [id, subscription] : subscriptions_) {
+      if (subscription->has_update && !std::ranges::binary_search(reply.excluded_ids, id)) {
+        subscription->replica->MarkFresh(TimePoint(reply.probe_send_time));
+      }
+    }
+  }
+
+  void EndSubscription(SubscriptionId id, const Status& outcome) {
+    const auto entry = subscriptions_.extract(id);
+    if (entry.empty()) return;
+    entry.mapped()->replica->SetSubscribed(false);
+    entry.mapped()->outcome.SetValue(outcome);
+  }
+
+  const NodeContext& node_;
+  std::atomic<bool> is_connected_ = false;
+  std::shared_ptr<PeerChannel> channel_;
+  SubscriptionId last_id_ = 0;
+  std::map<SubscriptionId, std::shared_ptr<Subscription>> subscriptions_;
+
+  std::mutex mutex_;
+  ConditionVariable changed_;
+  // Neither changes once `failure_` is set.
+  std::vector<std::shared_ptr<Subscription>> added_;
+  std::optional<Status> failure_;
+};
+
+std::shared_ptr<Subscriber::Link> Subscriber::GetLink(const NodeRef& owner) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Link>& link = links_[owner->incarnation];
+  if (link) return link;
+  link = std::make_shared<Link>(node_);
+  SpawnFiberOnAnyWorker([this, link, owner] {
+    link->RunLink(*owner);
+    const std::lock_guard erase_lock(mutex_);
+    links_.erase(owner->incarnation);
+  });
+  return link;
+}
+
+bool Subscriber::IsConnected(const NodeRef& owner) { return GetLink(owner)->IsConnected(); }
+
+Status Subscriber::FollowOwner(const NodeRef& owner, const std::shared_ptr<Replica>& replica) {
+  const auto subscription = std::make_shared<Link::Subscription>();
+  subscription->replica = replica;
+  GetLink(owner)->AddSubscription(subscription);
+  return *subscription->outcome.WaitForValue();
+}
+
+}  // namespace wakedb

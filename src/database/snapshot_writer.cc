@@ -1,0 +1,131 @@
+#include "database/snapshot_writer.h"
+
+#include "database/retry.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kCompactionTimeout = 30min;
+
+}  // namespace
+
+SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& database,
+                               VersionedManifest manifest, StreamWriter& stream,
+                               CommitPipeline& pipeline)
+    : node_(node),
+      database_(database),
+      store_(node.stores.GetStore(manifest.manifest.home_region)),
+      stream_(stream),
+      pipeline_(pipeline),
+      epoch_(manifest.manifest.epoch + 1),
+      stored_(std::move(manifest)) {}
+
+Status SnapshotWriter::ClaimEpoch() {
+  const std::lock_guard lock(mutex_);
+  const NodeInfo& local_node = node_.GetLocalNode();
+  VersionedManifest claim = stored_;
+  claim.manifest.epoch = epoch_;
+  claim.manifest.owner = {local_node.id, local_node.region, stream_.GetId(),
+                          stream_.GetNextUnattemptedSlot()};
+  claim.manifest.snapshot = *database_.GetPages().GetBase();
+  ASSIGN_OR_RETURN(stored_, SwapManifest(store_, database_.GetName(), std::move(claim),
+                                         {GetTime() + node_.options.request_timeout}));
+  return {};
+}
+
+Status SnapshotWriter::FlushTail() {
+  const std::lock_guard lock(mutex_);
+  return FlushTailLocked();
+}
+
+Status SnapshotWriter::FlushTailLocked() {
+  if (pipeline_.GetShownLsn() == stored_.manifest.snapshot.commit.lsn) return {};
+  ReadContext context = MakeFlushContext();
+  ASSIGN_OR_RETURN(StoredSnapshot snapshot, database_.GetPages().UploadTail(epoch_, context));
+  return StoreSnapshotLocked(std::move(snapshot));
+}
+
+Status SnapshotWriter::CompactLayers() {
+  PageStore& pages = database_.GetPages();
+  ReadContext context{GetTime() + kCompactionTimeout, StorePriority::kBackground};
+  ASSIGN_OR_RETURN(const Compaction compaction, pages.UploadCompaction(epoch_, context));
+  const std::lock_guard lock(mutex_);
+  // A bulk record lists the inputs, so the manifest may drop them only if it covers that record.
+  RETURN_IF_ERROR(pipeline_.WaitForConfirmation(last_bulk_lsn_, context.deadline));
+  StoredSnapshot snapshot = *pages.GetBase();
+  if (!ApplyCompaction(compaction, snapshot)) return {};
+  return StoreSnapshotLocked(std::move(snapshot));
+}
+
+Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context) {
+  RETURN_IF_ERROR(pipeline_.WaitForConfirmation(write_set.GetBase()->GetCommit().lsn,
+                                                GetTime() + node_.options.commit_timeout));
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(FlushTailLocked());
+  ASSIGN_OR_RETURN(StoredSnapshot snapshot,
+                   database_.GetPages().UploadBulkCommit(write_set, epoch_, context));
+  const auto record = std::make_shared<const LogRecord>(LogRecord{
+      database_.GetId(), epoch_, snapshot.commit, RecordKind::kSnapshot, SerializeValue(snapshot)});
+  RETURN_IF_ERROR(pipeline_.AppendBulkCommit(record, std::move(snapshot)));
+  last_bulk_lsn_ = record->commit.lsn;
+  return {};
+}
+
+Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& stop_vouching) {
+  const std::lock_guard lock(mutex_);
+  ReadContext context = MakeFlushContext();
+  ASSIGN_OR_RETURN(const StoredSnapshot snapshot, database_.GetPages().UploadTail(epoch_, context));
+  stop_vouching();
+  return UpdateManifestLocked([&](Manifest& manifest) {
+    manifest.owner.reset();
+    manifest.snapshot = snapshot;
+  });
+}
+
+Status SnapshotWriter::WriteTombstone(const std::function<void()>& stop_vouching) {
+  const std::lock_guard lock(mutex_);
+  stop_vouching();
+  return UpdateManifestLocked(ConvertToTombstone);
+}
+
+Status SnapshotWriter::StoreSnapshotLocked(StoredSnapshot snapshot) {
+  RETURN_IF_ERROR(UpdateManifestLocked([&](Manifest& manifest) { manifest.snapshot = snapshot; }));
+  const Lsn lsn = snapshot.commit.lsn;
+  database_.GetPages().InstallBase(std::move(snapshot));
+  pipeline_.ReleaseRecords(lsn);
+  return {};
+}
+
+// Retries until the outcome is known or the stream is sealed. A primary therefore never forgets a
+// record that the manifest still attributes to this node's live stream, which C4 relies on.
+Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>& update) {
+  const auto is_owned = [&] { return stored_.manifest.owner && stored_.manifest.epoch == epoch_; };
+  const auto make_context = [&] {
+    return StoreContext{GetTime() + node_.options.request_timeout, StorePriority::kFlush};
+  };
+  bool is_updated = false;
+  for (Backoff backoff(2s); is_owned() && !stream_.IsStopped(); backoff.WaitBeforeRetry()) {
+    VersionedManifest next = stored_;
+    update(next.manifest);
+    auto current = SwapManifest(store_, database_.GetName(), std::move(next), make_context());
+    is_updated = current.has_value();
+    if (!is_updated) current = ReadManifest(store_, database_.GetName(), make_context());
+    if (!current) continue;
+    if (current->manifest.primary_region != stored_.manifest.primary_region ||
+        current->manifest.max_size_bytes != stored_.manifest.max_size_bytes) {
+      has_changed_settings_ = true;
+    }
+    stored_ = *std::move(current);
+    if (is_updated) break;
+  }
+  if (!is_owned()) pipeline_.ReleaseRecords(pipeline_.RejectCommits());
+  if (is_updated) return {};
+  return MakeError(ErrorCode::kFenced, "epoch {} of database {} has ended", epoch_,
+                   database_.GetName());
+}
+
+ReadContext SnapshotWriter::MakeFlushContext() const {
+  return {GetTime() + node_.options.commit_timeout, StorePriority::kFlush};
+}
+
+}  // namespace wakedb

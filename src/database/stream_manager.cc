@@ -1,0 +1,50 @@
+#include "database/stream_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "database/retry.h"
+
+namespace wakedb {
+
+Status StreamManager::OpenStream(TimePoint deadline) {
+  ASSIGN_OR_RETURN(auto stream,
+                   CreateStream(node_.GetLocalStore(), node_.options.stream, deadline));
+  // Any node may take over from a stream that the heartbeat does not name.
+  if (Status published = node_.membership.PublishStreams({stream->GetId()}, deadline); !published) {
+    stream->CloseStream(deadline);
+    return published;
+  }
+  SpawnFiber([this, stream] { ReplaceWhenStopped(*stream); });
+  const std::lock_guard lock(mutex_);
+  stream_ = std::move(stream);
+  replaced_.NotifyAll();
+  return {};
+}
+
+void StreamManager::ReplaceWhenStopped(StreamWriter& stream) {
+  stream.WaitUntilStopped();
+  for (Backoff backoff(2s); !is_closing_; backoff.WaitBeforeRetry()) {
+    const Status opened = OpenStream(GetTime() + node_.options.request_timeout);
+    if (opened) return;
+    spdlog::warn("stream_open_failed error={:?}", opened.error().message);
+  }
+}
+
+Result<std::shared_ptr<StreamWriter>> StreamManager::WaitForStream(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  if (replaced_.WaitUntil(lock, deadline, [&] { return !stream_->IsStopped(); })) return stream_;
+  return MakeError(ErrorCode::kUnavailable, "node {} has no live log stream",
+                   node_.GetLocalNode().id);
+}
+
+std::optional<StreamId> StreamManager::GetLiveStreamId() {
+  const std::lock_guard lock(mutex_);
+  return stream_->IsStopped() ? std::nullopt : std::optional(stream_->GetId());
+}
+
+void StreamManager::CloseStream(TimePoint deadline) {
+  is_closing_ = true;
+  if (const auto stream = WaitForStream(GetTime())) (*stream)->CloseStream(deadline);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "database/node_context.h"
+#include "log/stream_recovery.h"
+#include "runtime/sync.h"
+#include "storage/manifest.h"
+
+namespace wakedb {
+
+// Applies a committed record of either kind to `pages` and makes it visible.
+Status ApplyCommittedRecord(PageStore& pages, RecordRef record);
+
+// Recovers databases from the streams of failed owners (T1 to T5). Thread-safe.
+class TakeoverCoordinator {
+ public:
+  explicit TakeoverCoordinator(const NodeContext& node) : node_(node) {}
+
+  // Whether policy lets this node close the owner's stream, which is not its own live one.
+  bool MayTakeOver(const Owner& owner, TimePoint deadline);
+
+  // Closes the owner's stream, once for all its databases.
+  Result<std::shared_ptr<const ClosedStream>> CloseOwnerStream(const Owner& owner,
+                                                               TimePoint deadline);
+
+  // Closes the owner's stream and uploads the database's committed records as a layer of the next
+  // epoch. The base of the result holds them all.
+  Result<std::shared_ptr<PageStore>> RecoverPages(const Manifest& manifest, TimePoint deadline);
+
+  // Frees the closed streams that no takeover has used recently.
+  void EvictUnusedStreams();
+
+ private:
+  using StreamFuture = Future<Result<std::shared_ptr<const ClosedStream>>>;
+
+  struct CachedStream {
+    std::shared_ptr<StreamFuture> future;
+    TimePoint last_use_time;
+  };
+
+  std::shared_ptr<StreamFuture> StartSealing(const Owner& owner);
+
+  const NodeContext& node_;
+  std::mutex mutex_;
+  std::map<StreamId, CachedStream> streams_;
+};
+
+}  // namespace wakedb
