@@ -1,0 +1,1 @@
+add_wakedb_test(server wakedb_cli)

@@ -1,0 +1,113 @@
+#include "server/freshness_hints.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "server/hrana/session_watermark.h"
+#include "tests/support/assertions.h"
+
+namespace wakedb {
+namespace {
+
+CommitToken MakeToken(Lsn lsn, uint64_t database_number = 1) { return {{0, database_number}, lsn}; }
+
+std::string MakeTokenQuery(const CommitToken& token) {
+  return "/*+ min_token=" + token.ToString() + " */ SELECT 1";
+}
+
+Result<Freshness> ComputeForStatements(const std::vector<std::string>& statements,
+                                       const FreshnessHints& defaults = {}) {
+  Program program;
+  for (const std::string& sql : statements) program.steps.push_back({.sql = sql});
+  return ComputeFreshness(program, defaults);
+}
+
+TEST(FreshnessHintsTest, CommentOverridesOnlyItsOwnField) {
+  const FreshnessHints defaults{100ms, MakeToken(9)};
+  Freshness freshness =
+      ComputeForStatements({"-- a\n/* b */ /*+max_staleness_ms=500*/ SELECT 1"}, defaults).value();
+  EXPECT_EQ(freshness.max_staleness, 500ms);
+  EXPECT_EQ(freshness.min_token, MakeToken(9));
+  freshness = ComputeForStatements({MakeTokenQuery(MakeToken(3))}, defaults).value();
+  EXPECT_EQ(freshness.max_staleness, 100ms);
+  EXPECT_EQ(freshness.min_token, MakeToken(3));
+}
+
+TEST(FreshnessHintsTest, TransactionControlIsNeutral) {
+  const std::string query = "/*+ max_staleness_ms=500 */ SELECT 1";
+  EXPECT_EQ(ComputeForStatements({"begin", query, "COMMIT;", " Rollback"})->max_staleness, 500ms);
+  EXPECT_EQ(ComputeForStatements({"BEGIN"})->max_staleness, 0ms);
+  EXPECT_EQ(ComputeForStatements({"BEGIN"}, {.max_staleness = 7ms})->max_staleness, 7ms);
+  const Program program{
+      {{.sql = query}, {.kind = Step::Kind::kSequence, .sql = "BEGIN; SELECT 1"}}};
+  EXPECT_EQ(ComputeFreshness(program, {})->max_staleness, 0ms);
+}
+
+TEST(FreshnessHintsTest, IgnoresHintsThatDoNotLead) {
+  for (const char* sql : {"SELECT '/*+ max_staleness_ms=5 */'", "-- /*+ max_staleness_ms=5 */",
+                          "/**/", "/*/", "/*+*/"}) {
+    EXPECT_EQ(ComputeForStatements({sql}).value().max_staleness, 0ms) << sql;
+  }
+}
+
+TEST(FreshnessHintsTest, RejectsMalformedHints) {
+  for (const char* sql :
+       {"/*+ max_staleness_ms=-1 */", "/*+ max_staleness_ms=1s */", "/*+ max_staleness_ms */",
+        "/*+ max_staleness=1 */", "/*+ min_token=7 */", "/*+ max_staleness_ms=1",
+        "/*+ max_staleness_ms=1 max_staleness_ms=2 */"}) {
+    EXPECT_ERROR(ComputeForStatements({sql}), ErrorCode::kInvalidArgument) << sql;
+  }
+  const HttpHeaderView headers[] = {{"wakedb-max-staleness-ms", "1.5"}};
+  EXPECT_ERROR(ParseFreshnessHeaders(headers), ErrorCode::kInvalidArgument,
+               "wakedb-max-staleness-ms");
+}
+
+TEST(FreshnessHintsTest, RejectsTokensOfTwoDatabases) {
+  const std::string query = MakeTokenQuery(MakeToken(1, 2));
+  EXPECT_ERROR(ComputeForStatements({query, MakeTokenQuery(MakeToken(1))}),
+               ErrorCode::kInvalidArgument, "different databases");
+  EXPECT_ERROR(ComputeForStatements({query}, {.min_token = MakeToken(1)}),
+               ErrorCode::kInvalidArgument, "different databases");
+}
+
+using StatementHints = std::pair<rc::Maybe<uint16_t>, rc::Maybe<uint16_t>>;
+
+RC_GTEST_PROP(FreshnessHintsTest, ProgramGetsStrictestRequirement, ()) {
+  std::vector<std::string> statements;
+  std::set<Duration> bounds;
+  std::set<Lsn> lsns;
+  for (const auto& [milliseconds, lsn] :
+       *rc::gen::nonEmpty(rc::gen::scale(0.1, rc::gen::arbitrary<std::vector<StatementHints>>()))) {
+    statements.push_back(
+        (milliseconds ? fmt::format("/*+ max_staleness_ms={} */", *milliseconds) : "") +
+        (lsn ? MakeTokenQuery(MakeToken(*lsn)) : "SELECT 1"));
+    if (milliseconds) bounds.insert(*milliseconds * 1ms);
+    if (lsn) lsns.insert(*lsn);
+    if (!milliseconds && !lsn) bounds.insert(0ms);
+  }
+  const Freshness freshness = ComputeForStatements(statements).value();
+  RC_ASSERT(
+      (bounds.empty() ? !freshness.max_staleness : freshness.max_staleness == *bounds.begin()));
+  RC_ASSERT(
+      (lsns.empty() ? !freshness.min_token : freshness.min_token == MakeToken(*lsns.rbegin())));
+}
+
+TEST(SessionWatermarkTest, CursorRowsForceLinearizableReadsUntilOneCoversThem) {
+  SessionWatermark watermark;
+  const auto execute_read = [&](Lsn lsn, bool is_in_transaction) {
+    Freshness freshness{.max_staleness = 1h};
+    watermark.RecordResponse(MakeToken(lsn),
+                             watermark.RaiseFreshness(freshness, is_in_transaction).value());
+    return freshness;
+  };
+  EXPECT_EQ(execute_read(5, false).max_staleness, 1h);
+  watermark.RecordCursorChunk();
+  EXPECT_EQ(execute_read(4, true).min_token, MakeToken(5));
+  EXPECT_EQ(execute_read(8, false).max_staleness, 0ms);
+  const Freshness freshness = execute_read(8, false);
+  EXPECT_EQ(freshness.max_staleness, 1h);
+  EXPECT_EQ(freshness.min_token, MakeToken(8));
+}
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,86 @@
+#include "server/jwt.h"
+
+#include <absl/strings/escaping.h>
+
+#include "tests/support/assertions.h"
+
+namespace wakedb {
+namespace {
+
+class JwtTest : public testing::Test {
+ protected:
+  std::string SignPayload(std::string_view payload) const {
+    return SignJwt(payload, key_pair.private_key).value();
+  }
+  Result<TokenClaims> VerifyPayload(std::string_view payload) const {
+    return VerifyJwt(SignPayload(payload), public_keys);
+  }
+
+  const PemKeyPair key_pair = GenerateKeyPair();
+  const std::vector<PublicKey> public_keys = ParsePublicKeys(key_pair.public_key).value();
+};
+
+TEST_F(JwtTest, InterpretsLibsqlClaims) {
+  using enum AccessLevel;
+  const std::tuple<std::string_view, AccessLevel, AccessLevel> cases[] = {
+      {"{}", kReadWrite, kReadWrite},
+      {R"({"id":null,"a":"ro","p":null,"exp":null})", kReadOnly, kReadOnly},
+      {R"({"id":"shop"})", kReadWrite, kNone},
+      {R"({"id":"shop","a":"ro"})", kReadOnly, kNone},
+      {R"({"p":{}})", kNone, kNone},
+      {R"({"id":"blog","p":{"roa":{"ns":["shop"]}}})", kReadOnly, kNone},
+      {R"({"p":{"rw":{"ns":["shop"]},"ro":{"ns":["shop","blog"]}}})", kReadWrite, kReadOnly}};
+  for (const auto& [payload, expected_shop_level, expected_blog_level] : cases) {
+    ASSERT_OK_AND_ASSIGN(const TokenClaims claims, VerifyPayload(payload));
+    EXPECT_EQ(claims.GetAccessLevel("shop"), expected_shop_level) << payload;
+    EXPECT_EQ(claims.GetAccessLevel("blog"), expected_blog_level) << payload;
+    EXPECT_FALSE(claims.is_admin) << payload;
+  }
+  EXPECT_TRUE(VerifyPayload(R"({"admin":true})").value().is_admin);
+  EXPECT_FALSE(VerifyPayload(R"({"admin":"false"})").value().is_admin);
+}
+
+TEST_F(JwtTest, RejectsMistypedClaims) {
+  for (const char* payload : {"", "null", "[]", R"({"id":7})", R"({"a":"all"})", R"({"p":[]})",
+                              R"({"p":{"rw":{"ns":[1]}}})", R"({"exp":"never"})"}) {
+    EXPECT_ERROR(VerifyPayload(payload), ErrorCode::kUnauthenticated) << payload;
+  }
+}
+
+TEST_F(JwtTest, IsValidFromNotBeforeUntilExpiry) {
+  ASSERT_OK_AND_ASSIGN(const TokenClaims claims, VerifyPayload(R"({"nbf":100,"exp":200})"));
+  EXPECT_ERROR(claims.CheckValidity(WallTime(99s)), ErrorCode::kUnauthenticated, "not valid yet");
+  EXPECT_OK(claims.CheckValidity(WallTime(100s)));
+  EXPECT_ERROR(claims.CheckValidity(WallTime(200s)), ErrorCode::kUnauthenticated, "expired");
+  EXPECT_OK(VerifyPayload(R"({"exp":1e300})").value().CheckValidity(WallTime(200s)));
+}
+
+TEST_F(JwtTest, RejectsOtherAlgorithmsAndChangedClaims) {
+  const std::string token = SignPayload(R"({"id":"shop"})");
+  for (const char* header : {R"({"alg":"none"})", R"({"alg":"HS256"})", "{}", "7", "{"}) {
+    EXPECT_ERROR(
+        VerifyJwt(absl::WebSafeBase64Escape(header) + token.substr(token.find('.')), public_keys),
+        ErrorCode::kUnauthenticated, "EdDSA");
+  }
+  const std::string other_token = SignPayload("{}");
+  const std::string unsigned_token = other_token.substr(0, other_token.rfind('.'));
+  EXPECT_ERROR(VerifyJwt(unsigned_token + token.substr(token.rfind('.')), public_keys),
+               ErrorCode::kUnauthenticated, "signature");
+  EXPECT_ERROR(VerifyJwt(unsigned_token + '.', public_keys), ErrorCode::kUnauthenticated,
+               "signature");
+  EXPECT_ERROR(VerifyJwt(unsigned_token, public_keys), ErrorCode::kUnauthenticated, "three");
+}
+
+TEST_F(JwtTest, AcceptsAnyConfiguredKey) {
+  const std::string other_key = GenerateKeyPair().public_key;
+  const std::string token = SignPayload("{}");
+  EXPECT_ERROR(VerifyJwt(token, ParsePublicKeys(other_key).value()), ErrorCode::kUnauthenticated);
+  EXPECT_OK(VerifyJwt(token, ParsePublicKeys(other_key + key_pair.public_key).value()));
+  EXPECT_OK(VerifyJwt(
+      token, ParsePublicKeys(absl::WebSafeBase64Escape(public_keys[0].bytes) + "\r\n").value()));
+  EXPECT_ERROR(ParsePublicKeys(key_pair.private_key), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(ParsePublicKeys(""), ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace wakedb
