@@ -1,0 +1,52 @@
+#pragma once
+
+// A simulated fleet's store traffic, without SQLite: open-loop wakes and commits on one bucket.
+
+#include <string>
+#include <vector>
+
+#include "store/scheduled_store.h"
+
+namespace wakedb {
+
+struct FleetWorkload {
+  uint64_t seed = 1;
+  std::string profile = "standard";
+  StoreSchedulerOptions scheduler;
+  size_t node_count = 24;
+  Duration duration = 20s;
+  // A wake is a chain of serial rounds of parallel GETs. Beside it run a claim (a kQuery PUT) and
+  // another database's flush (two kFlush PUTs).
+  double wakes_per_second = 417;
+  // Otherwise five query classes are mixed, with 26 GETs per wake on average.
+  bool only_index_lookups = false;
+  double commits_per_second = 2000;
+};
+
+struct LatencySamples {
+  double GetQuantileMs(double quantile) const;
+
+  std::vector<Duration> successes;
+  size_t failure_count = 0;
+};
+
+struct FleetResult {
+  LatencySamples wakes;
+  LatencySamples first_rounds;
+  LatencySamples index_lookups;
+  LatencySamples joins;
+  // The time until a wake failed.
+  LatencySamples refusals;
+  LatencySamples commits;
+  LatencySamples claims;
+  LatencySamples flushes;
+  // The GETs that successful wakes needed.
+  double useful_gets_per_second = 0;
+  double gets_per_second = 0;
+  double get_bytes_per_second = 0;
+  double puts_per_second = 0;
+};
+
+FleetResult RunFleetWorkload(const FleetWorkload& workload);
+
+}  // namespace wakedb

@@ -1,0 +1,143 @@
+// Nothing here opens a socket.
+
+#include "store/s3_location.h"
+#include "store/s3_response.h"
+#include "store/s3_signer.h"
+#include "tests/support/assertions.h"
+
+namespace wakedb {
+namespace {
+
+using enum ErrorCode;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+// The inputs and signatures are the examples of Amazon's S3 API reference.
+constexpr WallTime kExampleTime = std::chrono::sys_days(2013y / 5 / 24);
+
+S3Signer MakeExampleSigner(std::string session_token = "") {
+  return {{"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY", std::move(session_token)}, "us-east-1"};
+}
+
+std::string GetAuthorization(S3Signer& signer, HttpRequest request, WallTime time = kExampleTime) {
+  request.headers.emplace_back("host", "examplebucket.s3.amazonaws.com");
+  signer.SignRequest(request, time);
+  return std::string(*FindHeader(request.headers, "authorization"));
+}
+
+TEST(S3SignerTest, MatchesPublishedExamples) {
+  S3Signer signer = MakeExampleSigner();
+  // The cached key of another day must not be reused.
+  EXPECT_THAT(GetAuthorization(signer, {.target = "/"}, kExampleTime - 1s), HasSubstr("/20130523/"));
+  EXPECT_EQ(GetAuthorization(signer, {.target = "/test.txt", .headers = {{"range", "bytes=0-9"}}}),
+            "AWS4-HMAC-SHA256 Credential=AKIAIOSFODNN7EXAMPLE/20130524/us-east-1/s3/aws4_request,"
+            "SignedHeaders=host;range;x-amz-content-sha256;x-amz-date,"
+            "Signature=f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41");
+  EXPECT_THAT(GetAuthorization(signer, {.method = "PUT", .target = EncodePercent("/test$file.text", "/"),
+                .headers = {{"date", "Fri, 24 May 2013 00:00:00 GMT"}, {"x-amz-storage-class", "REDUCED_REDUNDANCY"}},
+                .body = "Welcome to Amazon S3."}),
+              EndsWith("98ad721746da40c64f1a55b78f14c238d841ea1380cd77a1b5971af0ece108bd"));
+  EXPECT_THAT(GetAuthorization(signer, {.target = "/?max-keys=2&prefix=J"}),
+              EndsWith("34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7"));
+}
+
+TEST(S3SignerTest, SignsTheSessionToken) {
+  S3Signer signer = MakeExampleSigner("token");
+  EXPECT_THAT(GetAuthorization(signer, {.target = "/"}), HasSubstr(";x-amz-security-token,"));
+}
+
+Result<S3Location> ResolveUrl(std::string_view url) {
+  ASSIGN_OR_RETURN(const S3StoreOptions options, ParseS3Url(url));
+  return ResolveS3Location(options);
+}
+
+TEST(S3LocationTest, ChoosesTheAddressingStyle) {
+  const std::pair<std::string_view, std::string_view> cases[] = {
+      {"s3://data", "data.s3.us-east-1.amazonaws.com"},
+      {"s3://my.data/a?region=eu-west-1", "s3.eu-west-1.amazonaws.com/my.data"},
+      {"s3://data?region=cn-north-1", "data.s3.cn-north-1.amazonaws.com.cn"},
+      {"s3://data/a/b?endpoint=http://127.0.0.1:9000/", "127.0.0.1:9000/data"},
+      {"s3://data?endpoint=https://[::1]/base", "[::1]/base/data"}};
+  for (const auto& [url, expected] : cases) {
+    ASSERT_OK_AND_ASSIGN(const S3Location location, ResolveUrl(url));
+    EXPECT_EQ(location.host_header + location.bucket_path, expected);
+  }
+}
+
+TEST(S3LocationTest, RejectsInvalidInput) {
+  for (const char* url : {"", "data", "s3://", "s3://a:b@data", "s3://data//a", "s3://data/../a", "s3://data?zone=1", "s3://data?region=a/b", "s3://data?endpoint=ftp://a"}) {
+    EXPECT_ERROR(ResolveUrl(url), kInvalidArgument) << url;
+  }
+  EXPECT_ERROR(ResolveS3Location({.bucket = "data", .credentials = {"id"}}), kInvalidArgument, "AWS_SECRET_ACCESS_KEY");
+  EXPECT_ERROR(ResolveS3Location({.bucket = "data", .credentials = {"id", "secret", "token\n"}}), kInvalidArgument, "AWS_SESSION_TOKEN");
+}
+
+TEST(S3LocationTest, UrlTakesPrecedenceOverTheEnvironment) {
+  std::map<std::string, const char*> variables = {{"AWS_REGION", "b"}, {"AWS_ENDPOINT_URL", "general"}, {"AWS_ENDPOINT_URL_S3", "specific"}, {"AWS_SESSION_TOKEN", "token"}};
+  ASSERT_OK_AND_ASSIGN(S3StoreOptions options, ParseS3Url("s3://data/x/y?region=a"));
+  ApplyAwsEnvironment(options, [&](const char* name) { return variables[name]; });
+  EXPECT_EQ(options.prefix, "x/y/");
+  EXPECT_EQ(options.region, "a");
+  EXPECT_EQ(options.endpoint, "specific");
+  EXPECT_EQ(options.credentials.session_token, "token");
+}
+
+HttpResponse MakeErrorResponse(int status, std::string_view code) {
+  return {status, {}, fmt::format("<?xml version=\"1.0\"?>\n<Error><Code>{}</Code></Error>", code)};
+}
+
+TEST(S3ResponseTest, ClassifiesErrors) {
+  const std::tuple<int, std::string_view, ErrorCode, ErrorCode> cases[] = {
+      {404, "NoSuchKey", kNotFound, kPreconditionFailed},
+      {404, "NoSuchBucket", kInternal, kInternal},
+      {404, "", kInternal, kInternal},
+      {301, "PermanentRedirect", kInternal, kInternal},
+      {403, "AccessDenied", kInternal, kInternal},
+      {400, "RequestTimeout", kUnavailable, kOutcomeUnknown},
+      {409, "ConditionalRequestConflict", kUnavailable, kOutcomeUnknown},
+      {500, "InternalError", kUnavailable, kOutcomeUnknown},
+      {501, "NotImplemented", kInternal, kInternal},
+      {503, "SlowDown", kOverloaded, kOverloaded}};
+  for (const auto& [status, code, expected_for_get, expected_for_cas] : cases) {
+    const HttpResponse response = MakeErrorResponse(status, code);
+    EXPECT_ERROR(ParseGetResponse(response, "key", {}), expected_for_get, code);
+    EXPECT_ERROR(ParsePutResponse(response, "key", PutCondition::RequireEtag("1")), expected_for_cas, "key");
+    EXPECT_EQ(ParseDeleteResponse(response, "key").has_value(), code == "NoSuchKey");
+  }
+}
+
+TEST(S3ResponseTest, CopyNeedsACompleteResult) {
+  EXPECT_OK(ParseCopyResponse({200, {}, "  \n<CopyObjectResult></CopyObjectResult>"}, "key"));
+  EXPECT_ERROR(ParseCopyResponse({200, {}, "<CopyObjectResult><ET"}, "key"), kOutcomeUnknown);
+  EXPECT_ERROR(ParseCopyResponse(MakeErrorResponse(200, "InternalError"), "key"), kOutcomeUnknown);
+  EXPECT_ERROR(ParseCopyResponse(MakeErrorResponse(200, "SlowDown"), "key"), kOverloaded);
+}
+
+TEST(S3ResponseTest, GetAcceptsOnlyTheRequestedBytes) {
+  const auto parse_response = [](int status, const char* header, const char* value, const char* body) {
+    return ParseGetResponse({status, {{"ETag", "1"}, {header, value}}, body}, "key", ByteRange{2, 3});
+  };
+  EXPECT_EQ(parse_response(206, "Content-Range", "bytes 2-4/10", "234").value().bytes, "234");
+  EXPECT_EQ(parse_response(206, "Content-Range", "bytes 2-3/4", "23").value().bytes, "23");
+  EXPECT_EQ(parse_response(200, "Content-Length", "7", "0123456").value().bytes, "234");
+  EXPECT_EQ(parse_response(416, "Content-Range", "bytes */1", "<Error/>").value().bytes, "");
+  EXPECT_ERROR(parse_response(206, "Content-Range", "bytes 2-3/10", "23"), kUnavailable);
+  EXPECT_ERROR(parse_response(206, "Content-Range", "bytes 0-2/10", "012"), kUnavailable);
+  EXPECT_ERROR(parse_response(200, "Connection", "close", "012"), kUnavailable);
+}
+
+TEST(S3ResponseTest, ListDecodesKeysOnlyIfTheyAreEncoded) {
+  const auto parse_page = [](std::string_view fields) {
+    return ParseListResponse({200, {}, fmt::format("<ListBucketResult><Contents><Key>a+%2B&amp;</Key><Size>3</Size>"
+        "<LastModified>2013-05-24T00:00:00.250Z</LastModified></Contents>{}</ListBucketResult>", fields)}, "a");
+  };
+  ASSERT_OK_AND_ASSIGN(const S3ListPage page, parse_page("<EncodingType>url</EncodingType>"));
+  EXPECT_EQ(page.objects.at(0).key, "a +&");
+  EXPECT_EQ(page.objects.at(0).modified_time, kExampleTime + 250ms);
+  EXPECT_EQ(parse_page("").value().objects.at(0).key, "a+%2B&");
+  EXPECT_ERROR(parse_page("<IsTruncated>true</IsTruncated>"), kUnavailable, "NextContinuationToken");
+  EXPECT_ERROR(parse_page("<Contents>"), kUnavailable);
+}
+
+}  // namespace
+}  // namespace wakedb

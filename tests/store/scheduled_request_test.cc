@@ -1,0 +1,132 @@
+#include "tests/store/store_test_support.h"
+
+namespace wakedb {
+namespace {
+
+using enum StoreFault;
+
+Result<std::string> CreateKey(ObjectStore& store) {
+  return PutText(store, "key", "own", PutCondition::RequireAbsent());
+}
+
+TEST(RetryTest, FirstRetryIsQuick) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    ScriptBehaviors(bucket, {{.fault = kTruncatedBody}});
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(GetText(store, "key"), "NOT_FOUND");
+    EXPECT_LT(GetTime() - start_time, 5ms);
+    EXPECT_EQ(bucket.GetStatistics().get_count, 2);
+  });
+}
+
+TEST(RetryTest, BacksOffUntilTheDeadline) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    bucket.SetOutage(true);
+    const TimePoint deadline = GetTime() + 10s;
+    EXPECT_ERROR(store.GetObject("key", {}, {deadline}), ErrorCode::kUnavailable, "key");
+    EXPECT_NEAR(ToSeconds(deadline - GetTime()), 0.5, 0.5);
+    EXPECT_LT(bucket.GetStatistics().get_count, 40);
+    EXPECT_ERROR(CreateKey(store), ErrorCode::kOutcomeUnknown);
+  });
+}
+
+TEST(RetryTest, AttemptTimeoutGrowsUntilASlowStoreAnswers) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    ScriptBehaviors(bucket, std::vector<RequestBehavior>(100, {3s}));
+    EXPECT_OK(PutText(store, "key", "value"));
+    EXPECT_EQ(bucket.GetStatistics().put_count, 3);
+  });
+}
+
+TEST(ConditionalPutTest, LostReplyIsResolvedByReadingBack) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    ScriptBehaviors(bucket, {{.fault = kReplyLost}});
+    ASSERT_OK_AND_ASSIGN(const std::string etag, CreateKey(store));
+    EXPECT_OK(PutText(store, "key", "next", PutCondition::RequireEtag(etag)));
+  });
+}
+
+TEST(ConditionalPutTest, IsRefusedOnlyIfEveryAttemptIs) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    ASSERT_OK(PutText(bucket, "key", "foreign"));
+    EXPECT_ERROR(CreateKey(store), ErrorCode::kPreconditionFailed);
+    EXPECT_EQ(bucket.GetStatistics().get_count, 0);
+    ScriptBehaviors(bucket, {{900ms}});
+    EXPECT_ERROR(CreateKey(store), ErrorCode::kPreconditionFailed);
+    for (const StoreFault fault : {kInternalError, kSlowDown, kConflict, kReplyLost, kLateWrite}) {
+      // The refusal arrives at a retry, and then at a hedge.
+      for (const Duration delay : {0ms, 900ms}) {
+        ScriptBehaviors(bucket, {{delay, fault}});
+        EXPECT_ERROR(CreateKey(store), ErrorCode::kOutcomeUnknown);
+      }
+    }
+  });
+}
+
+TEST(ConditionalPutTest, RefusalCausedByItsOwnHedgeIsDone) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    bucket.SetProfile("standard");
+    for (int i = 0; i < 200; ++i) {
+      ASSERT_OK(PutText(store, std::to_string(i), "own", PutCondition::RequireAbsent()));
+    }
+    EXPECT_GT(bucket.GetStatistics().get_count, 10);
+  }, {.put_hedge_quantiles = {0}});
+}
+
+// Writers append their ids to one object by CAS, so its final bytes list every write that landed.
+TEST(ConditionalPutTest, OutcomesOfCompetingWritersAreTruthful) {
+  std::map<std::string_view, size_t> outcome_counts;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    RunSimulation(seed, [&](Simulation&) {
+      const auto store = CreateScheduledStore(CreateMemoryStore("faulty"));
+      std::map<std::string, Result<std::string>> results;
+      ASSERT_OK(PutText(*store, "key", "", PutCondition::RequireAbsent()));
+      ASSERT_OK(RunConcurrently(200, 3, [&](size_t index) -> Status {
+        ASSIGN_OR_RETURN(const StoredObject object, store->GetObject("key", {}, MakeContext()));
+        const std::string id = fmt::format("[{}]", index);
+        results.emplace(id, PutText(*store, "key", object.bytes + id, PutCondition::RequireEtag(object.etag)));
+        return {};
+      }));
+      SleepFor(10s);
+      const std::string history = GetText(*store, "key");
+      for (const auto& [id, result] : results) {
+        ++outcome_counts[result ? "done" : GetErrorCodeName(result.error().code)];
+        if (result.HasError(ErrorCode::kOutcomeUnknown)) continue;
+        EXPECT_EQ(history.contains(id), result.has_value()) << "seed " << seed << ", write " << id;
+      }
+    });
+  }
+  EXPECT_EQ(outcome_counts.size(), 3);
+}
+
+TEST(HedgingTest, OnlyUrgentGetsAndSmallConditionalPutsAreHedged) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    const auto is_hedged = [&](const auto& send_request) {
+      ScriptBehaviors(bucket, {{900ms}});
+      const TimePoint start_time = GetTime();
+      EXPECT_OK(send_request());
+      return GetTime() - start_time < 900ms;
+    };
+    EXPECT_TRUE(is_hedged([&] { return CreateKey(store); }));
+    EXPECT_TRUE(is_hedged([&] { return store.GetObject("key", {}, MakeContext()); }));
+    EXPECT_FALSE(is_hedged([&] { return store.GetObject("key", {}, MakeContext(StorePriority::kBackground)); }));
+    EXPECT_FALSE(is_hedged([&] { return PutText(store, "large", std::string(3 * kMiB, 'x'), PutCondition::RequireAbsent()); }));
+    EXPECT_FALSE(is_hedged([&] { return PutText(store, "key", "value"); }));
+    EXPECT_FALSE(is_hedged([&] { return store.CopyObject("key", "copy", MakeContext()); }));
+    EXPECT_FALSE(is_hedged([&] { return store.DeleteObject("key", MakeContext()); }));
+  });
+}
+
+TEST(HedgingTest, BudgetBoundsHedgesWhileLatencyKeepsRising) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    Duration latency = 10ms;
+    bucket.SetInterceptor([&](const InterceptedRequest&, RequestBehavior& behavior) { behavior = {latency}; });
+    for (int i = 0; i < 2000; ++i, latency += 300us) {
+      ASSERT_OK(PutText(store, std::to_string(i), "own", PutCondition::RequireAbsent()));
+    }
+    EXPECT_NEAR(bucket.GetStatistics().put_count, 2250, 50);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
