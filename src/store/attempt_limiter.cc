@@ -9,9 +9,8 @@ using enum StorePriority;
 constexpr Duration kActiveDuration = 1s;
 // Prime, so that any regular pattern of tenant ids spreads.
 constexpr size_t kActiveTenantCapacity = 8191;
-// New tenants are refused when the queue would take this many round trips to drain.
-constexpr size_t kAdmissionRoundTrips = 16;
-constexpr size_t kMinAdmissionLength = 64;
+// With a small limit, this many waiting tenants are ordinary variance and not overload.
+constexpr size_t kMinWaitingTenantLimit = 8;
 // A query that waits longer for its prefetch is better served by its own demand reads.
 constexpr Duration kMaxPrefetchWait = 200ms;
 
@@ -37,7 +36,7 @@ bool AttemptLimiter::AcquirePermit(const StoreContext& context) {
   // GrantPermits() leaves no waiter that could start, so this overtakes none.
   const bool can_start = IsBelowFloor(context.priority) || HasCapacity(context.priority);
   if (!can_start && ShouldShed(context, now)) return false;
-  GetActiveTenantEntry(context.tenant) = {context.tenant, now + kActiveDuration};
+  MarkTenantActive(context, now);
   if (can_start) {
     ++state.in_flight_count;
     return true;
@@ -45,9 +44,11 @@ bool AttemptLimiter::AcquirePermit(const StoreContext& context) {
 
   ConditionVariable granted;
   const auto position = state.queue.PushValue(context.tenant, &granted);
-  const TimePoint shed_time = context.priority == kPrefetch ? now + kMaxPrefetchWait : kNoDeadline;
+  // An attempt that starts just before its deadline is wasted.
+  Duration max_wait = (context.deadline - now) / 2;
+  if (context.priority == kPrefetch) max_wait = std::min(max_wait, kMaxPrefetchWait);
   queue_length_gauge_.Increment();
-  const bool is_granted = granted.WaitForNotification(lock, std::min(context.deadline, shed_time));
+  const bool is_granted = granted.WaitForNotification(lock, now + max_wait);
   queue_length_gauge_.Decrement();
   if (!is_granted) state.queue.EraseValue(position);
   return is_granted;
@@ -65,7 +66,7 @@ void AttemptLimiter::ReleasePermit(const StoreContext& context, StoreOutcome out
   const TimePoint now = GetTime();
   const std::lock_guard lock(mutex_);
   --GetState(context.priority).in_flight_count;
-  GetActiveTenantEntry(context.tenant) = {context.tenant, now + kActiveDuration};
+  MarkTenantActive(context, now);
   if (IsDecided(outcome)) limit_.RecordResponse(now);
   if (outcome == StoreOutcome::kOverloaded) limit_.RecordSlowDown(now, CountLimitedAttempts());
   limit_gauge_.Set(limit_.GetLimit());
@@ -74,6 +75,11 @@ void AttemptLimiter::ReleasePermit(const StoreContext& context, StoreOutcome out
 
 AttemptLimiter::ActiveTenant& AttemptLimiter::GetActiveTenantEntry(uint64_t tenant) {
   return active_tenants_[tenant % kActiveTenantCapacity];
+}
+
+void AttemptLimiter::MarkTenantActive(const StoreContext& context, TimePoint now) {
+  if (context.priority >= kFlush) return;
+  GetActiveTenantEntry(context.tenant) = {context.tenant, now + kActiveDuration};
 }
 
 // Commits are exempt from the adaptive limit: their 503s slow the other priorities instead.
@@ -107,8 +113,8 @@ bool AttemptLimiter::ShouldShed(const StoreContext& context, TimePoint now) {
   // Refusing a wake's first request wastes nothing; refusing a later one wastes all before it.
   const ActiveTenant& entry = GetActiveTenantEntry(context.tenant);
   if (entry.tenant == context.tenant && now < entry.expiry_time) return false;
-  return queue.GetCappedLength() >=
-         std::max(kMinAdmissionLength, kAdmissionRoundTrips * limit_.GetLimit());
+  // Each serial read of an admitted wake then queues for about one round trip at most.
+  return queue.GetTenantCount() >= std::max(kMinWaitingTenantLimit, limit_.GetLimit());
 }
 
 void AttemptLimiter::GrantPermits() {

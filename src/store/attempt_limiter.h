@@ -18,7 +18,7 @@ class AttemptLimiter {
   // `direction` labels the metrics.
   AttemptLimiter(const StoreSchedulerOptions& options, const std::string& direction);
 
-  // Waits for a permit. Returns false if the request is shed or its deadline passes in the queue.
+  // Waits for at most half of the time until the deadline. Returns false if the request is shed.
   bool AcquirePermit(const StoreContext& context);
   // Takes a permit only from spare capacity, and never waits.
   bool TryAcquireHedgePermit(StorePriority priority);
@@ -38,6 +38,7 @@ class AttemptLimiter {
   // These need `mutex_`.
   PriorityState& GetState(StorePriority priority) { return states_[std::to_underlying(priority)]; }
   ActiveTenant& GetActiveTenantEntry(uint64_t tenant);
+  void MarkTenantActive(const StoreContext& context, TimePoint now);
   size_t CountLimitedAttempts();
   bool IsBelowFloor(StorePriority priority);
   bool HasCapacity(StorePriority priority);

@@ -21,7 +21,6 @@ class FairQueue {
     if (is_new) entry->second = queues_.insert(queues_.end(), TenantQueue{tenant, {}});
     std::list<T>& values = entry->second->values;
     ++length_;
-    if (values.size() < kTenantLengthCap) ++capped_length_;
     return {tenant, values.insert(values.end(), std::move(value))};
   }
 
@@ -39,17 +38,13 @@ class FairQueue {
     std::list<T>& values = entry->second->values;
     values.erase(position.value);
     --length_;
-    if (values.size() < kTenantLengthCap) --capped_length_;
     if (!values.empty()) return;
     queues_.erase(entry->second);
     queues_by_tenant_.erase(entry);
   }
 
   size_t GetLength() const { return length_; }
-
-  // Counts at most kTenantLengthCap values per tenant: a measure of load that no single tenant can
-  // inflate.
-  size_t GetCappedLength() const { return capped_length_; }
+  size_t GetTenantCount() const { return queues_.size(); }
 
   size_t GetTenantLength(uint64_t tenant) const {
     const auto entry = queues_by_tenant_.find(tenant);
@@ -57,8 +52,6 @@ class FairQueue {
   }
 
  private:
-  static constexpr size_t kTenantLengthCap = 32;
-
   struct TenantQueue {
     uint64_t tenant;
     std::list<T> values;
@@ -67,7 +60,6 @@ class FairQueue {
   std::list<TenantQueue> queues_;
   absl::flat_hash_map<uint64_t, typename std::list<TenantQueue>::iterator> queues_by_tenant_;
   size_t length_ = 0;
-  size_t capped_length_ = 0;
 };
 
 }  // namespace wakedb

@@ -63,11 +63,15 @@ void HedgePolicy::RecordLatency(std::optional<uint64_t> size_bytes, Duration lat
   const size_t sample_count = std::min(size_class->sample_count, samples.size());
   lock.unlock();
 
-  std::vector<Duration> delays;
-  for (const double quantile : quantiles_) {
+  const auto get_quantile = [&](double quantile) {
     const auto sample = samples.begin() + static_cast<size_t>(quantile * sample_count);
     std::nth_element(samples.begin(), sample, samples.begin() + sample_count);
-    delays.push_back(quantile == 0 ? Duration() : std::max(*sample, kMinDelay));
+    return *sample;
+  };
+  std::vector<Duration> delays;
+  for (const double quantile : quantiles_) {
+    const bool is_immediate = quantile == 0 && get_quantile(0.5) > kMinDelay;
+    delays.push_back(is_immediate ? Duration() : std::max(get_quantile(quantile), kMinDelay));
   }
   lock.lock();
   size_class->hedge_delays.swap(delays);

@@ -137,7 +137,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   Result<T> SendAttempt() {
     const TimePoint start_time = GetTime();
     StoreContext context = plan_.context;
-    context.deadline = std::min(context.deadline, start_time + attempt_timeout_);
+    // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
+    // must keep its permit, and its connection stays reusable.
+    context.deadline = start_time + attempt_timeout_;
     Result<T> result = plan_.send_attempt(plan_.key, context);
     const Duration latency = GetTime() - start_time;
     // A link that is slower than assumed must still complete the request eventually.

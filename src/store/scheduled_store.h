@@ -15,8 +15,9 @@ struct StoreSchedulerOptions {
   bool hedge_requests = true;
   // Ascending. A request sends one more attempt each time its age passes one of these quantiles of
   // recent latency; 0 means immediately. A hedge at quantile q adds at most 1 - q attempts per
-  // request. journal/hedging.md compares latency and cost.
-  std::vector<double> get_hedge_quantiles = {0.5, 0.9};
+  // request. The default sends 2.2 attempts per GET for the lowest wake latency; use {0.9} where
+  // bandwidth or CPU is scarce. journal/hedging.md compares latency and cost.
+  std::vector<double> get_hedge_quantiles = {0, 0.5};
   std::vector<double> put_hedge_quantiles = {0.9};
 };
 

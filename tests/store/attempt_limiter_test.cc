@@ -79,7 +79,8 @@ TEST_F(AttemptLimiterTest, OverloadRefusesNewTenantsBeforeActiveOnes) {
 TEST(AdaptiveLimitTest, IgnoresRandomSlowDownsAndRecoversAfterThrottling) {
   AdaptiveLimit limit(2048);
   const TimePoint now(1s);
-  for (int i = 0; i < 100000; ++i) i % 100 == 0 ? limit.RecordSlowDown(now, 5) : limit.RecordResponse(now);
+  for (int i = 0; i < 100000; ++i)
+    i % 100 == 0 ? limit.RecordSlowDown(now, 5) : limit.RecordResponse(now);
   EXPECT_GE(limit.GetLimit(), 2047);
   for (int i = 0; i < 20; ++i) limit.RecordSlowDown(now, 100);
   EXPECT_LT(limit.GetLimit(), 100);
@@ -88,7 +89,8 @@ TEST(AdaptiveLimitTest, IgnoresRandomSlowDownsAndRecoversAfterThrottling) {
 }
 
 TEST(FleetTest, CommitsAndGoodputSurviveThreefoldOverload) {
-  const FleetResult result = RunFleetWorkload({.profile = "throttled", .duration = 10s, .wakes_per_second = 640});
+  const FleetResult result =
+      RunFleetWorkload({.profile = "throttled", .duration = 10s, .wakes_per_second = 640});
   EXPECT_EQ(result.commits.failure_count, 0);
   EXPECT_LT(result.commits.GetQuantileMs(0.99), 180);
   EXPECT_GT(result.useful_gets_per_second, 0.85 * 5500);
@@ -96,7 +98,8 @@ TEST(FleetTest, CommitsAndGoodputSurviveThreefoldOverload) {
 }
 
 TEST(FleetTest, HedgingMeetsTheLatencyTargetsWithinThePutBudget) {
-  const FleetResult result = RunFleetWorkload({.node_count = 3, .duration = 10s, .only_index_lookups = true});
+  const FleetResult result =
+      RunFleetWorkload({.node_count = 3, .duration = 10s, .only_index_lookups = true});
   EXPECT_LT(result.index_lookups.GetQuantileMs(0.99), 250);
   EXPECT_LT(result.commits.GetQuantileMs(0.99), 145);
   EXPECT_LT(result.puts_per_second, 1.12 * (2000 + 3 * 417));

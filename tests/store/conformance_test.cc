@@ -25,9 +25,11 @@ class ConformanceTest : public testing::TestWithParam<std::string> {
       if (GetParam() == "Memory") return body(*CreateMemoryStore());
       std::unique_ptr<LocalStore> local_store;
       if (IsMinio()) {
-        ASSERT_OK_AND_ASSIGN(options_, minio.StartWithBucket(directory.GetPath(), GetParam() == "MinioTls"));
+        ASSERT_OK_AND_ASSIGN(options_,
+                             minio.StartWithBucket(directory.GetPath(), GetParam() == "MinioTls"));
       } else {
-        ASSERT_OK_AND_ASSIGN(local_store, StartLocalStore({.directory = directory.GetPath(), .buckets = {"bucket"}}));
+        ASSERT_OK_AND_ASSIGN(local_store, StartLocalStore({.directory = directory.GetPath(),
+                                                           .buckets = {"bucket"}}));
         options_ = {.bucket = "bucket", .endpoint = local_store->GetUrl()};
       }
       options_.prefix = "test prefix/";
@@ -48,8 +50,14 @@ TEST_P(ConformanceTest, ReadsRanges) {
     ASSERT_OK(PutText(store, "key", "0123456789"));
     ASSERT_OK(PutText(store, "empty", ""));
     const std::pair<std::optional<ByteRange>, std::string_view> cases[] = {
-        {std::nullopt, "0123456789"}, {{{2, 3}}, "234"}, {{{8, 100}}, "89"}, {{{9, UINT64_MAX}}, "9"},
-        {{{0, 1}}, "0"}, {{{3, 0}}, ""}, {{{10, 1}}, ""}, {{{UINT64_MAX, 5}}, ""}};
+        {std::nullopt, "0123456789"},
+        {{{2, 3}}, "234"},
+        {{{8, 100}}, "89"},
+        {{{9, UINT64_MAX}}, "9"},
+        {{{0, 1}}, "0"},
+        {{{3, 0}}, ""},
+        {{{10, 1}}, ""},
+        {{{UINT64_MAX, 5}}, ""}};
     for (const auto& [range, expected] : cases) {
       EXPECT_EQ(GetText(store, "key", range), expected);
       EXPECT_EQ(GetText(store, "empty", range), "");
@@ -98,7 +106,9 @@ TEST_P(ConformanceTest, RefusalsAreDefinite) {
     ASSERT_OK_AND_ASSIGN(const std::string stale_etag, PutText(store, "key", "first"));
     ASSERT_OK(PutText(store, "key", "second"));
     for (int i = 0; i < 50; ++i) {
-      for (const PutCondition& condition : {PutCondition::RequireAbsent(), PutCondition::RequireEtag(stale_etag), PutCondition::RequireEtag("")}) {
+      for (const PutCondition& condition :
+           {PutCondition::RequireAbsent(), PutCondition::RequireEtag(stale_etag),
+            PutCondition::RequireEtag("")}) {
         ASSERT_TRUE(IsError(PutText(store, "key", "third", condition), kPreconditionFailed, "key"));
       }
     }
@@ -108,7 +118,8 @@ TEST_P(ConformanceTest, RefusalsAreDefinite) {
 
 TEST_P(ConformanceTest, ListsKeysWithSpecialCharacters) {
   RunWithStore([](ObjectStore& store) {
-    const std::vector<std::string> keys = {"k/\"'", "k/%2F", "k/<&>", "k/a b", "k/a#?=", "k/a+b", "k/é"};
+    const std::vector<std::string> keys = {"k/\"'",  "k/%2F", "k/<&>", "k/a b",
+                                           "k/a#?=", "k/a+b", "k/é"};
     for (const std::string& key : keys) ASSERT_OK(PutText(store, key, key));
     ASSERT_OK_AND_ASSIGN(const std::string etag, PutText(store, "other", "123"));
     ASSERT_OK_AND_ASSIGN(ObjectListing listing, store.ListObjects("k/", "", 100, MakeContext()));
@@ -130,10 +141,12 @@ TEST_P(ConformanceTest, ListsAcrossPages) {
       return {};
     }));
     for (const size_t max_count : {0, 1, 1050, 5000}) {
-      ASSERT_OK_AND_ASSIGN(const ObjectListing listing, store.ListObjects("k/", "k/0009", max_count, MakeContext()));
+      ASSERT_OK_AND_ASSIGN(const ObjectListing listing,
+                           store.ListObjects("k/", "k/0009", max_count, MakeContext()));
       ASSERT_EQ(listing.objects.size(), std::min<size_t>(max_count, 1090));
       EXPECT_EQ(listing.is_truncated, max_count < 1090);
-      for (size_t i = 0; i < listing.objects.size(); ++i) ASSERT_EQ(listing.objects[i].key, fmt::format("k/{:04}", i + 10));
+      for (size_t i = 0; i < listing.objects.size(); ++i)
+        ASSERT_EQ(listing.objects[i].key, fmt::format("k/{:04}", i + 10));
     }
   });
 }
@@ -149,13 +162,15 @@ TEST_P(ConformanceTest, MisconfigurationIsNeverAbsence) {
     };
     EXPECT_ERROR(get_object_with(options_.bucket, "missing"), kInternal, "NoSuchBucket");
     if (!IsMinio()) return;
-    EXPECT_ERROR(get_object_with(options_.credentials.secret_access_key, "wrong"), kInternal, "SignatureDoesNotMatch");
+    EXPECT_ERROR(get_object_with(options_.credentials.secret_access_key, "wrong"), kInternal,
+                 "SignatureDoesNotMatch");
     if (GetParam() != "MinioTls") return;
     EXPECT_ERROR(get_object_with(options_.ca_file, ""), kUnavailable, "certificate");
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Backends, ConformanceTest, testing::Values("Memory", "LocalStore", "Minio", "MinioTls"),
+INSTANTIATE_TEST_SUITE_P(Backends, ConformanceTest,
+                         testing::Values("Memory", "LocalStore", "Minio", "MinioTls"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

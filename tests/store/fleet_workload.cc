@@ -23,7 +23,7 @@ struct QueryClass {
   size_t percent;
   // GET counts of the rounds that follow the manifest and the wake pack.
   std::vector<size_t> rounds;
-  LatencySamples FleetResult::*samples = nullptr;
+  LatencySamples FleetResult::* samples = nullptr;
 };
 
 const QueryClass& SampleQueryClass(bool only_index_lookups) {
@@ -48,18 +48,21 @@ void RecordLatency(LatencySamples& samples, TimePoint start_time, const Status& 
 
 Status ReadObject(ObjectStore& store, std::string_view name, const StoreContext& context) {
   const auto range = name == "block" ? std::optional(ByteRange{0, kBlockBytes}) : std::nullopt;
-  RETURN_IF_ERROR(store.GetObject(fmt::format("{:x}/{}", GenerateRandom() % 16, name), range, context));
+  RETURN_IF_ERROR(
+      store.GetObject(fmt::format("{:x}/{}", GenerateRandom() % 16, name), range, context));
   return {};
 }
 
 // Blocks whose prefetch is refused are read on demand, one at a time.
-Status ReadRounds(ObjectStore& store, const std::vector<size_t>& rounds, const StoreContext& context) {
+Status ReadRounds(ObjectStore& store, const std::vector<size_t>& rounds,
+                  const StoreContext& context) {
   for (const size_t get_count : rounds) {
     size_t missing_count = get_count;
     TaskGroup prefetches;
     for (size_t i = 0; get_count > 1 && i < get_count; ++i) {
       prefetches.SpawnTask([&] {
-        if (ReadObject(store, "block", {context.deadline, kPrefetch, context.tenant})) --missing_count;
+        if (ReadObject(store, "block", {context.deadline, kPrefetch, context.tenant}))
+          --missing_count;
       });
     }
     prefetches.JoinAll();
@@ -68,10 +71,12 @@ Status ReadRounds(ObjectStore& store, const std::vector<size_t>& rounds, const S
   return {};
 }
 
-void WriteObject(ObjectStore& store, StorePriority priority, uint64_t tenant, LatencySamples& samples) {
+void WriteObject(ObjectStore& store, StorePriority priority, uint64_t tenant,
+                 LatencySamples& samples) {
   const TimePoint start_time = GetTime();
   const std::string key = MakePartitionedKey(GenerateUniqueId().ToString());
-  const auto etag = store.PutObject(key, ShareBytes(key), PutCondition::RequireAbsent(), {start_time + kRequestTimeout, priority, tenant});
+  const auto etag = store.PutObject(key, ShareBytes(key), PutCondition::RequireAbsent(),
+                                    {start_time + kRequestTimeout, priority, tenant});
   RecordLatency(samples, start_time, etag ? Status() : std::unexpected(etag.error()));
 }
 
@@ -93,14 +98,17 @@ void RunWake(ObjectStore& store, const FleetWorkload& workload, FleetResult& res
   RecordLatency(result.wakes, start_time, status);
   if (query_class.samples) RecordLatency(result.*query_class.samples, start_time, status);
   if (!status) return RecordLatency(result.refusals, start_time, {});
-  const size_t get_count = std::reduce(query_class.rounds.begin(), query_class.rounds.end(), kFirstRoundGetCount);
+  const size_t get_count =
+      std::reduce(query_class.rounds.begin(), query_class.rounds.end(), kFirstRoundGetCount);
   result.useful_gets_per_second += get_count / ToSeconds(workload.duration);
 }
 
 // Starts `handler` at Poisson-distributed times, and waits for every call.
-void GenerateArrivals(double rate_per_second, Duration duration, const std::function<void()>& handler) {
+void GenerateArrivals(double rate_per_second, Duration duration,
+                      const std::function<void()>& handler) {
   TaskGroup calls;
-  for (const TimePoint end_time = GetTime() + duration; rate_per_second > 0 && GetTime() < end_time;) {
+  for (const TimePoint end_time = GetTime() + duration;
+       rate_per_second > 0 && GetTime() < end_time;) {
     calls.SpawnTask([&] { handler(); });
     SleepFor(ScaleDuration(1s, -std::log((GenerateRandom() | 1) * 0x1p-64) / rate_per_second));
   }
@@ -108,10 +116,12 @@ void GenerateArrivals(double rate_per_second, Duration duration, const std::func
 
 std::shared_ptr<MemoryStore> CreatePopulatedBucket() {
   auto bucket = CreateMemoryStore();
-  for (const auto& [name, size] : {std::pair{"manifest", kKiB}, {"pack", 512 * kKiB}, {"block", kBlockBytes}}) {
+  for (const auto& [name, size] :
+       {std::pair{"manifest", kKiB}, {"pack", 512 * kKiB}, {"block", kBlockBytes}}) {
     const SharedBytes bytes = ShareBytes(std::string(size, 'x'));
     for (int partition = 0; partition < 16; ++partition) {
-      WAKEDB_CHECK(bucket->PutObject(fmt::format("{:x}/{}", partition, name), bytes, {}, {kNoDeadline}));
+      WAKEDB_CHECK(
+          bucket->PutObject(fmt::format("{:x}/{}", partition, name), bytes, {}, {kNoDeadline}));
     }
   }
   return bucket;
@@ -134,13 +144,17 @@ FleetResult RunFleetWorkload(const FleetWorkload& workload) {
     bucket->SetProfile(workload.profile);
     std::vector<std::shared_ptr<ObjectStore>> nodes(workload.node_count);
     for (auto& node : nodes) node = CreateScheduledStore(bucket, workload.scheduler);
-    const auto pick_node = [&]() -> ObjectStore& { return *nodes[GenerateRandom() % nodes.size()]; };
+    const auto pick_node = [&]() -> ObjectStore& {
+      return *nodes[GenerateRandom() % nodes.size()];
+    };
 
     TaskGroup commits;
     commits.SpawnTask([&] {
-      GenerateArrivals(workload.commits_per_second, workload.duration, [&] { WriteObject(pick_node(), kCommit, 0, result.commits); });
+      GenerateArrivals(workload.commits_per_second, workload.duration,
+                       [&] { WriteObject(pick_node(), kCommit, 0, result.commits); });
     });
-    GenerateArrivals(workload.wakes_per_second, workload.duration, [&] { RunWake(pick_node(), workload, result); });
+    GenerateArrivals(workload.wakes_per_second, workload.duration,
+                     [&] { RunWake(pick_node(), workload, result); });
     commits.JoinAll();
 
     const StoreStatistics statistics = bucket->GetStatistics();

@@ -52,7 +52,9 @@ TEST(PartitionedKeysTest, PagingReturnsEveryPathInOrder) {
     for (const size_t page_size : {1, 7, 200, 1000}) {
       std::vector<std::string> paths;
       for (ObjectListing page{.is_truncated = true}; page.is_truncated;) {
-        ASSERT_OK_AND_ASSIGN(page, ListPartitionedPaths(bucket, "manifests/", paths.empty() ? "" : paths.back(), page_size, MakeContext()));
+        ASSERT_OK_AND_ASSIGN(
+            page, ListPartitionedPaths(bucket, "manifests/", paths.empty() ? "" : paths.back(),
+                                       page_size, MakeContext()));
         std::ranges::copy(GetKeys(page), std::back_inserter(paths));
       }
       EXPECT_EQ(paths, expected_paths);
@@ -64,8 +66,11 @@ class ConditionIgnoringStore final : public ForwardingStore {
  public:
   explicit ConditionIgnoringStore(PutCondition::Kind ignored_kind) : ignored_kind_(ignored_kind) {}
 
-  Result<std::string> PutObject(const std::string& key, SharedBytes bytes, const PutCondition& condition, const StoreContext& context) override {
-    return ForwardingStore::PutObject(key, bytes, condition.kind == ignored_kind_ ? PutCondition() : condition, context);
+  Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
+                                const PutCondition& condition,
+                                const StoreContext& context) override {
+    return ForwardingStore::PutObject(
+        key, bytes, condition.kind == ignored_kind_ ? PutCondition() : condition, context);
   }
 
  private:
@@ -74,9 +79,12 @@ class ConditionIgnoringStore final : public ForwardingStore {
 
 TEST(ConditionalWriteCheckTest, RefusesAStoreThatIgnoresACondition) {
   RunSimulation(1, [](Simulation&) {
-    for (const auto& [kind, expected_message] : {std::pair{PutCondition::Kind::kAbsent, "ignores If-None-Match"}, {PutCondition::Kind::kEtagMatches, "ignores If-Match"}}) {
+    for (const auto& [kind, expected_message] :
+         {std::pair{PutCondition::Kind::kAbsent, "ignores If-None-Match"},
+          {PutCondition::Kind::kEtagMatches, "ignores If-Match"}}) {
       ConditionIgnoringStore store(kind);
-      EXPECT_ERROR(CheckConditionalWrites(store, kNoDeadline), ErrorCode::kPreconditionFailed, expected_message);
+      EXPECT_ERROR(CheckConditionalWrites(store, kNoDeadline), ErrorCode::kPreconditionFailed,
+                   expected_message);
     }
   });
 }

@@ -28,7 +28,8 @@ Status CreateBucket(const S3StoreOptions& options) {
   ASSIGN_OR_RETURN(const S3Location location, ResolveS3Location(options));
   ASSIGN_OR_RETURN(const auto tls, CreateTlsContext({.ca_file = options.ca_file}));
   ASSIGN_OR_RETURN(const auto client, CreateHttpClient(location.origin, {.tls = tls}));
-  HttpRequest request{.method = "PUT", .target = location.bucket_path, .headers = {{"host", location.host_header}}};
+  HttpRequest request{
+      .method = "PUT", .target = location.bucket_path, .headers = {{"host", location.host_header}}};
   S3Signer(options.credentials, location.region).SignRequest(request, GetWallTime());
   for (const TimePoint deadline = GetTime() + 60s; GetTime() < deadline; SleepFor(50ms)) {
     const Result<HttpResponse> response = client->SendRequest(request, deadline);
@@ -38,7 +39,8 @@ Status CreateBucket(const S3StoreOptions& options) {
 }
 
 Result<Address> FindFreeAddress() {
-  ASSIGN_OR_RETURN(const auto listener, GetRuntime().GetNetwork().Listen({"127.0.0.1", 0}, [](std::unique_ptr<Socket>) {}));
+  ASSIGN_OR_RETURN(const auto listener, GetRuntime().GetNetwork().Listen(
+                                            {"127.0.0.1", 0}, [](std::unique_ptr<Socket>) {}));
   return listener->GetAddress();
 }
 
@@ -50,7 +52,8 @@ MinioServer::~MinioServer() {
   waitpid(pid_, nullptr, 0);
 }
 
-Result<S3StoreOptions> MinioServer::StartWithBucket(const std::filesystem::path& directory, bool uses_tls) {
+Result<S3StoreOptions> MinioServer::StartWithBucket(const std::filesystem::path& directory,
+                                                    bool uses_tls) {
   ASSIGN_OR_RETURN(const Address free_address, FindFreeAddress());
   const std::string address = free_address.ToString();
   S3StoreOptions options{.bucket = "bucket",
@@ -63,13 +66,15 @@ Result<S3StoreOptions> MinioServer::StartWithBucket(const std::filesystem::path&
 
   const std::string password = "MINIO_ROOT_PASSWORD=" + options.credentials.secret_access_key;
   const std::string home = "HOME=" + directory.string();
-  const char* const environment[] = {"MINIO_ROOT_USER=wakedb", password.c_str(), home.c_str(), "MINIO_UPDATE=off", "MINIO_BROWSER=off", nullptr};
+  const char* const environment[] = {"MINIO_ROOT_USER=wakedb", password.c_str(),    home.c_str(),
+                                     "MINIO_UPDATE=off",       "MINIO_BROWSER=off", nullptr};
   pid_ = fork();
   if (pid_ == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     close_range(3, ~0U, 0);
-    execle(kExecutablePath, "minio", "server", "--quiet", "--address", address.c_str(), "--certs-dir",
-           certificate_directory.c_str(), data_directory.c_str(), nullptr, environment);
+    execle(kExecutablePath, "minio", "server", "--quiet", "--address", address.c_str(),
+           "--certs-dir", certificate_directory.c_str(), data_directory.c_str(), nullptr,
+           environment);
     _exit(127);
   }
   RETURN_IF_ERROR(CreateBucket(options));

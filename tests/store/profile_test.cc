@@ -12,11 +12,14 @@ constexpr size_t kSampleCount = 200000;
 
 // Spreads kSampleCount requests evenly over `duration` and over the first bytes in `partitions`.
 std::vector<RequestBehavior> SampleRequests(std::string_view name, StoreOperation operation,
-                                            Duration duration = 1000s, std::string_view partitions = "0") {
+                                            Duration duration = 1000s,
+                                            std::string_view partitions = "0") {
   const auto profile = *StoreProfile::CreateFromName(name);
   std::vector<RequestBehavior> behaviors(kSampleCount);
   for (size_t i = 0; i < kSampleCount; ++i) {
-    behaviors[i] = profile->SampleRequest(operation, partitions.substr(i % partitions.size()), TimePoint(duration / kSampleCount * i), i * 0x9e3779b97f4a7c15);
+    behaviors[i] =
+        profile->SampleRequest(operation, partitions.substr(i % partitions.size()),
+                               TimePoint(duration / kSampleCount * i), i * 0x9e3779b97f4a7c15);
   }
   return behaviors;
 }
@@ -31,11 +34,12 @@ TEST(ProfileTest, RejectsUnknownName) {
 
 TEST(ProfileTest, LatencyHasTheSpecifiedQuantiles) {
   const std::tuple<std::string_view, StoreOperation, double, double> cases[] = {
-      {"local", kPut, 0, 0}, {"standard", kGet, 25, 100}, {"standard", kPut, 40, 150},
-      {"throttled", kList, 100, 200}, {"express", kCopy, 6, 10}, {"faulty", kDelete, 100, 275}};
+      {"local", kPut, 0, 0},          {"standard", kGet, 25, 100}, {"standard", kPut, 40, 150},
+      {"throttled", kList, 100, 200}, {"express", kCopy, 6, 10},   {"faulty", kDelete, 100, 275}};
   for (const auto& [name, operation, p50_ms, p99_ms] : cases) {
     LatencySamples samples;
-    for (const auto& behavior : SampleRequests(name, operation)) samples.successes.push_back(behavior.first_byte_delay);
+    for (const auto& behavior : SampleRequests(name, operation))
+      samples.successes.push_back(behavior.first_byte_delay);
     EXPECT_NEAR(samples.GetQuantileMs(0.5), p50_ms, p50_ms * 0.01) << name;
     EXPECT_NEAR(samples.GetQuantileMs(0.99), p99_ms, p99_ms * 0.03) << name;
     EXPECT_EQ(samples.GetQuantileMs(0.9998) > 2000, name != "local" && name != "faulty") << name;
@@ -55,7 +59,8 @@ TEST(ProfileTest, FaultyInjectsEachApplicableFaultInOnePercent) {
 
 TEST(ProfileTest, RateLimitAppliesToEachPartition) {
   const auto count_accepted = [](std::string_view name, StoreOperation operation) {
-    return kSampleCount - CountFaults(SampleRequests(name, operation, 1s, "0123456789abcdef"), StoreFault::kSlowDown);
+    return kSampleCount - CountFaults(SampleRequests(name, operation, 1s, "0123456789abcdef"),
+                                      StoreFault::kSlowDown);
   };
   constexpr double kSecondsWithBurst = 1.25;
   EXPECT_NEAR(count_accepted("standard", kGet), 16 * 5500 * kSecondsWithBurst, 200);

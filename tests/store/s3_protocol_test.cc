@@ -16,7 +16,9 @@ using testing::HasSubstr;
 constexpr WallTime kExampleTime = std::chrono::sys_days(2013y / 5 / 24);
 
 S3Signer MakeExampleSigner(std::string session_token = "") {
-  return {{"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY", std::move(session_token)}, "us-east-1"};
+  return {{"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY",
+           std::move(session_token)},
+          "us-east-1"};
 }
 
 std::string GetAuthorization(S3Signer& signer, HttpRequest request, WallTime time = kExampleTime) {
@@ -28,14 +30,17 @@ std::string GetAuthorization(S3Signer& signer, HttpRequest request, WallTime tim
 TEST(S3SignerTest, MatchesPublishedExamples) {
   S3Signer signer = MakeExampleSigner();
   // The cached key of another day must not be reused.
-  EXPECT_THAT(GetAuthorization(signer, {.target = "/"}, kExampleTime - 1s), HasSubstr("/20130523/"));
+  EXPECT_THAT(GetAuthorization(signer, {.target = "/"}, kExampleTime - 1s),
+              HasSubstr("/20130523/"));
   EXPECT_EQ(GetAuthorization(signer, {.target = "/test.txt", .headers = {{"range", "bytes=0-9"}}}),
             "AWS4-HMAC-SHA256 Credential=AKIAIOSFODNN7EXAMPLE/20130524/us-east-1/s3/aws4_request,"
             "SignedHeaders=host;range;x-amz-content-sha256;x-amz-date,"
             "Signature=f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41");
-  EXPECT_THAT(GetAuthorization(signer, {.method = "PUT", .target = EncodePercent("/test$file.text", "/"),
-                .headers = {{"date", "Fri, 24 May 2013 00:00:00 GMT"}, {"x-amz-storage-class", "REDUCED_REDUNDANCY"}},
-                .body = "Welcome to Amazon S3."}),
+  EXPECT_THAT(GetAuthorization(signer, {.method = "PUT",
+                                        .target = EncodePercent("/test$file.text", "/"),
+                                        .headers = {{"date", "Fri, 24 May 2013 00:00:00 GMT"},
+                                                    {"x-amz-storage-class", "REDUCED_REDUNDANCY"}},
+                                        .body = "Welcome to Amazon S3."}),
               EndsWith("98ad721746da40c64f1a55b78f14c238d841ea1380cd77a1b5971af0ece108bd"));
   EXPECT_THAT(GetAuthorization(signer, {.target = "/?max-keys=2&prefix=J"}),
               EndsWith("34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7"));
@@ -65,15 +70,22 @@ TEST(S3LocationTest, ChoosesTheAddressingStyle) {
 }
 
 TEST(S3LocationTest, RejectsInvalidInput) {
-  for (const char* url : {"", "data", "s3://", "s3://a:b@data", "s3://data//a", "s3://data/../a", "s3://data?zone=1", "s3://data?region=a/b", "s3://data?endpoint=ftp://a"}) {
+  for (const char* url :
+       {"", "data", "s3://", "s3://a:b@data", "s3://data//a", "s3://data/../a", "s3://data?zone=1",
+        "s3://data?region=a/b", "s3://data?endpoint=ftp://a"}) {
     EXPECT_ERROR(ResolveUrl(url), kInvalidArgument) << url;
   }
-  EXPECT_ERROR(ResolveS3Location({.bucket = "data", .credentials = {"id"}}), kInvalidArgument, "AWS_SECRET_ACCESS_KEY");
-  EXPECT_ERROR(ResolveS3Location({.bucket = "data", .credentials = {"id", "secret", "token\n"}}), kInvalidArgument, "AWS_SESSION_TOKEN");
+  EXPECT_ERROR(ResolveS3Location({.bucket = "data", .credentials = {"id"}}), kInvalidArgument,
+               "AWS_SECRET_ACCESS_KEY");
+  EXPECT_ERROR(ResolveS3Location({.bucket = "data", .credentials = {"id", "secret", "token\n"}}),
+               kInvalidArgument, "AWS_SESSION_TOKEN");
 }
 
 TEST(S3LocationTest, UrlTakesPrecedenceOverTheEnvironment) {
-  std::map<std::string, const char*> variables = {{"AWS_REGION", "b"}, {"AWS_ENDPOINT_URL", "general"}, {"AWS_ENDPOINT_URL_S3", "specific"}, {"AWS_SESSION_TOKEN", "token"}};
+  std::map<std::string, const char*> variables = {{"AWS_REGION", "b"},
+                                                  {"AWS_ENDPOINT_URL", "general"},
+                                                  {"AWS_ENDPOINT_URL_S3", "specific"},
+                                                  {"AWS_SESSION_TOKEN", "token"}};
   ASSERT_OK_AND_ASSIGN(S3StoreOptions options, ParseS3Url("s3://data/x/y?region=a"));
   ApplyAwsEnvironment(options, [&](const char* name) { return variables[name]; });
   EXPECT_EQ(options.prefix, "x/y/");
@@ -101,7 +113,8 @@ TEST(S3ResponseTest, ClassifiesErrors) {
   for (const auto& [status, code, expected_for_get, expected_for_cas] : cases) {
     const HttpResponse response = MakeErrorResponse(status, code);
     EXPECT_ERROR(ParseGetResponse(response, "key", {}), expected_for_get, code);
-    EXPECT_ERROR(ParsePutResponse(response, "key", PutCondition::RequireEtag("1")), expected_for_cas, "key");
+    EXPECT_ERROR(ParsePutResponse(response, "key", PutCondition::RequireEtag("1")),
+                 expected_for_cas, "key");
     EXPECT_EQ(ParseDeleteResponse(response, "key").has_value(), code == "NoSuchKey");
   }
 }
@@ -114,8 +127,10 @@ TEST(S3ResponseTest, CopyNeedsACompleteResult) {
 }
 
 TEST(S3ResponseTest, GetAcceptsOnlyTheRequestedBytes) {
-  const auto parse_response = [](int status, const char* header, const char* value, const char* body) {
-    return ParseGetResponse({status, {{"ETag", "1"}, {header, value}}, body}, "key", ByteRange{2, 3});
+  const auto parse_response = [](int status, const char* header, const char* value,
+                                 const char* body) {
+    return ParseGetResponse({status, {{"ETag", "1"}, {header, value}}, body}, "key",
+                            ByteRange{2, 3});
   };
   EXPECT_EQ(parse_response(206, "Content-Range", "bytes 2-4/10", "234").value().bytes, "234");
   EXPECT_EQ(parse_response(206, "Content-Range", "bytes 2-3/4", "23").value().bytes, "23");
@@ -128,14 +143,21 @@ TEST(S3ResponseTest, GetAcceptsOnlyTheRequestedBytes) {
 
 TEST(S3ResponseTest, ListDecodesKeysOnlyIfTheyAreEncoded) {
   const auto parse_page = [](std::string_view fields) {
-    return ParseListResponse({200, {}, fmt::format("<ListBucketResult><Contents><Key>a+%2B&amp;</Key><Size>3</Size>"
-        "<LastModified>2013-05-24T00:00:00.250Z</LastModified></Contents>{}</ListBucketResult>", fields)}, "a");
+    return ParseListResponse(
+        {200,
+         {},
+         fmt::format("<ListBucketResult><Contents><Key>a+%2B&amp;</Key><Size>3</Size>"
+                     "<LastModified>2013-05-24T00:00:00.250Z</LastModified></Contents>{}</"
+                     "ListBucketResult>",
+                     fields)},
+        "a");
   };
   ASSERT_OK_AND_ASSIGN(const S3ListPage page, parse_page("<EncodingType>url</EncodingType>"));
   EXPECT_EQ(page.objects.at(0).key, "a +&");
   EXPECT_EQ(page.objects.at(0).modified_time, kExampleTime + 250ms);
   EXPECT_EQ(parse_page("").value().objects.at(0).key, "a+%2B&");
-  EXPECT_ERROR(parse_page("<IsTruncated>true</IsTruncated>"), kUnavailable, "NextContinuationToken");
+  EXPECT_ERROR(parse_page("<IsTruncated>true</IsTruncated>"), kUnavailable,
+               "NextContinuationToken");
   EXPECT_ERROR(parse_page("<Contents>"), kUnavailable);
 }
 

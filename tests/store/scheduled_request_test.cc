@@ -64,13 +64,15 @@ TEST(ConditionalPutTest, IsRefusedOnlyIfEveryAttemptIs) {
 }
 
 TEST(ConditionalPutTest, RefusalCausedByItsOwnHedgeIsDone) {
-  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
-    bucket.SetProfile("standard");
-    for (int i = 0; i < 200; ++i) {
-      ASSERT_OK(PutText(store, std::to_string(i), "own", PutCondition::RequireAbsent()));
-    }
-    EXPECT_GT(bucket.GetStatistics().get_count, 10);
-  }, {.put_hedge_quantiles = {0}});
+  RunWithStores(
+      [](MemoryStore& bucket, ObjectStore& store) {
+        bucket.SetProfile("standard");
+        for (int i = 0; i < 200; ++i) {
+          ASSERT_OK(PutText(store, std::to_string(i), "own", PutCondition::RequireAbsent()));
+        }
+        EXPECT_GT(bucket.GetStatistics().get_count, 10);
+      },
+      {.put_hedge_quantiles = {0}});
 }
 
 // Writers append their ids to one object by CAS, so its final bytes list every write that landed.
@@ -84,7 +86,8 @@ TEST(ConditionalPutTest, OutcomesOfCompetingWritersAreTruthful) {
       ASSERT_OK(RunConcurrently(200, 3, [&](size_t index) -> Status {
         ASSIGN_OR_RETURN(const StoredObject object, store->GetObject("key", {}, MakeContext()));
         const std::string id = fmt::format("[{}]", index);
-        results.emplace(id, PutText(*store, "key", object.bytes + id, PutCondition::RequireEtag(object.etag)));
+        results.emplace(
+            id, PutText(*store, "key", object.bytes + id, PutCondition::RequireEtag(object.etag)));
         return {};
       }));
       SleepFor(10s);
@@ -109,8 +112,11 @@ TEST(HedgingTest, OnlyUrgentGetsAndSmallConditionalPutsAreHedged) {
     };
     EXPECT_TRUE(is_hedged([&] { return CreateKey(store); }));
     EXPECT_TRUE(is_hedged([&] { return store.GetObject("key", {}, MakeContext()); }));
-    EXPECT_FALSE(is_hedged([&] { return store.GetObject("key", {}, MakeContext(StorePriority::kBackground)); }));
-    EXPECT_FALSE(is_hedged([&] { return PutText(store, "large", std::string(3 * kMiB, 'x'), PutCondition::RequireAbsent()); }));
+    EXPECT_FALSE(is_hedged(
+        [&] { return store.GetObject("key", {}, MakeContext(StorePriority::kBackground)); }));
+    EXPECT_FALSE(is_hedged([&] {
+      return PutText(store, "large", std::string(3 * kMiB, 'x'), PutCondition::RequireAbsent());
+    }));
     EXPECT_FALSE(is_hedged([&] { return PutText(store, "key", "value"); }));
     EXPECT_FALSE(is_hedged([&] { return store.CopyObject("key", "copy", MakeContext()); }));
     EXPECT_FALSE(is_hedged([&] { return store.DeleteObject("key", MakeContext()); }));
@@ -120,7 +126,8 @@ TEST(HedgingTest, OnlyUrgentGetsAndSmallConditionalPutsAreHedged) {
 TEST(HedgingTest, BudgetBoundsHedgesWhileLatencyKeepsRising) {
   RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
     Duration latency = 10ms;
-    bucket.SetInterceptor([&](const InterceptedRequest&, RequestBehavior& behavior) { behavior = {latency}; });
+    bucket.SetInterceptor(
+        [&](const InterceptedRequest&, RequestBehavior& behavior) { behavior = {latency}; });
     for (int i = 0; i < 2000; ++i, latency += 300us) {
       ASSERT_OK(PutText(store, std::to_string(i), "own", PutCondition::RequireAbsent()));
     }

@@ -8,7 +8,8 @@
 
 namespace wakedb {
 
-inline StoreContext MakeContext(StorePriority priority = StorePriority::kQuery, uint64_t tenant = 0) {
+inline StoreContext MakeContext(StorePriority priority = StorePriority::kQuery,
+                                uint64_t tenant = 0) {
   return {GetTime() + 120s, priority, tenant};
 }
 
@@ -18,7 +19,8 @@ inline Result<std::string> PutText(ObjectStore& store, const std::string& key, s
 }
 
 // Returns the bytes, or the name of the error code.
-inline std::string GetText(ObjectStore& store, const std::string& key, std::optional<ByteRange> range = std::nullopt) {
+inline std::string GetText(ObjectStore& store, const std::string& key,
+                           std::optional<ByteRange> range = std::nullopt) {
   const Result<StoredObject> object = store.GetObject(key, range, MakeContext());
   return object ? object->bytes : std::string(GetErrorCodeName(object.error().code));
 }
@@ -40,7 +42,8 @@ inline void RunWithStores(const std::function<void(MemoryStore& bucket, ObjectSt
 
 // Applies `behaviors` to the next requests, in order.
 inline void ScriptBehaviors(MemoryStore& bucket, std::vector<RequestBehavior> behaviors) {
-  bucket.SetInterceptor([behaviors = std::move(behaviors), index = size_t{0}](const InterceptedRequest&, RequestBehavior& behavior) mutable {
+  bucket.SetInterceptor([behaviors = std::move(behaviors), index = size_t{0}](
+                            const InterceptedRequest&, RequestBehavior& behavior) mutable {
     if (index < behaviors.size()) behavior = behaviors[index++];
   });
 }

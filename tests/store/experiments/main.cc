@@ -25,60 +25,92 @@ template <typename Input>
 void PrintRows(const std::vector<Input>& inputs, const auto& format_row) {
   std::vector<std::future<std::string>> rows;
   rows.reserve(inputs.size());
-  for (const Input& input : inputs) rows.push_back(std::async(std::launch::async, format_row, input));
+  for (const Input& input : inputs)
+    rows.push_back(std::async(std::launch::async, format_row, input));
   for (auto& row : rows) fmt::print("{}", row.get());
 }
 
 void CompareGetHedging() {
   fmt::print("| Quantiles | Round 1 | Index lookup | Join | All | GET/s | MB/s | $/hour |\n");
-  PrintRows<Quantiles>({
-           {}, {0.95}, {0.9}, {0.75}, {0.5}, {0.25}, {0}, {0.75, 0.95}, {0.5, 0.9}, {0.25, 0.75}, {0, 0.9}, {0, 0.5}, {0, 0}}, [](const Quantiles& quantiles) {
-    const FleetResult result = RunFleetWorkload({.scheduler = {.get_hedge_quantiles = quantiles}, .duration = 60s, .commits_per_second = 0});
-    return fmt::format("| {} | {} | {} | {} | {} | {:.0f} | {:.0f} | {:.1f} |\n", quantiles,
-               FormatLatency(result.first_rounds), FormatLatency(result.index_lookups),
-               FormatLatency(result.joins), FormatLatency(result.wakes), result.gets_per_second,
-               result.get_bytes_per_second / 1e6, result.gets_per_second * 3600 * 0.4e-6);
-  });
+  PrintRows<Quantiles>(
+      {{},
+       {0.95},
+       {0.9},
+       {0.75},
+       {0.5},
+       {0.25},
+       {0},
+       {0.75, 0.95},
+       {0.5, 0.9},
+       {0.25, 0.75},
+       {0, 0.9},
+       {0, 0.5},
+       {0, 0}},
+      [](const Quantiles& quantiles) {
+        const FleetResult result =
+            RunFleetWorkload({.scheduler = {.get_hedge_quantiles = quantiles},
+                              .duration = 60s,
+                              .commits_per_second = 0});
+        return fmt::format("| {} | {} | {} | {} | {} | {:.0f} | {:.0f} | {:.1f} |\n", quantiles,
+                           FormatLatency(result.first_rounds), FormatLatency(result.index_lookups),
+                           FormatLatency(result.joins), FormatLatency(result.wakes),
+                           result.gets_per_second, result.get_bytes_per_second / 1e6,
+                           result.gets_per_second * 3600 * 0.4e-6);
+      });
 }
 
 void ComparePutHedging() {
   fmt::print("| Profile | Quantiles | Commit | p99.9 | PUT/s | GET/s | $/hour |\n");
   for (const char* profile : {"standard", "express"}) {
-    PrintRows<Quantiles>({{}, {0.98}, {0.95}, {0.9}, {0.75}, {0.5}, {0}}, [&](const Quantiles& quantiles) {
-      const FleetResult result = RunFleetWorkload({.profile = profile, .scheduler = {.put_hedge_quantiles = quantiles}, .duration = 60s, .wakes_per_second = 0});
-      return fmt::format("| {} | {} | {} | {:.0f} | {:.0f} | {:.0f} | {:.1f} |\n", profile, quantiles,
-                 FormatLatency(result.commits), result.commits.GetQuantileMs(0.999), result.puts_per_second, result.gets_per_second,
-                 (result.puts_per_second * 5e-6 + result.gets_per_second * 0.4e-6) * 3600);
-    });
+    PrintRows<Quantiles>(
+        {{}, {0.98}, {0.95}, {0.9}, {0.75}, {0.5}, {0}}, [&](const Quantiles& quantiles) {
+          const FleetResult result =
+              RunFleetWorkload({.profile = profile,
+                                .scheduler = {.put_hedge_quantiles = quantiles},
+                                .duration = 60s,
+                                .wakes_per_second = 0});
+          return fmt::format(
+              "| {} | {} | {} | {:.0f} | {:.0f} | {:.0f} | {:.1f} |\n", profile, quantiles,
+              FormatLatency(result.commits), result.commits.GetQuantileMs(0.999),
+              result.puts_per_second, result.gets_per_second,
+              (result.puts_per_second * 5e-6 + result.gets_per_second * 0.4e-6) * 3600);
+        });
   }
 }
 
 void MeasureThrottling() {
-  fmt::print("| Load | Commit | Claim | Flush | Wake | Wakes done | Failed | Time to failure | Useful GET/s | GET/s | PUT/s |\n");
+  fmt::print(
+      "| Load | Commit | Claim | Flush | Wake | Wakes done | Failed | Time to failure | Useful "
+      "GET/s | GET/s | PUT/s |\n");
   const std::vector<std::pair<std::string_view, FleetWorkload>> workloads = {
       {"standard, peak", {}},
       {"standard, 3 x peak", {.wakes_per_second = 1250}},
       {"faulty, peak", {.profile = "faulty"}},
-      {"throttled, 333 lookups/s", {.profile = "throttled", .wakes_per_second = 333, .only_index_lookups = true}},
+      {"throttled, 333 lookups/s",
+       {.profile = "throttled", .wakes_per_second = 333, .only_index_lookups = true}},
       {"throttled, 200 mixed/s", {.profile = "throttled", .wakes_per_second = 200}},
       {"throttled, 640 mixed/s", {.profile = "throttled", .wakes_per_second = 640}},
       {"the same, 3 nodes", {.profile = "throttled", .node_count = 3, .wakes_per_second = 640}},
-      {"throttled, 2,750 lookups/s", {.profile = "throttled", .wakes_per_second = 2750, .only_index_lookups = true}},
+      {"throttled, 2,750 lookups/s",
+       {.profile = "throttled", .wakes_per_second = 2750, .only_index_lookups = true}},
   };
   PrintRows(workloads, [](const auto& input) {
- auto [name, workload] = input;
+    auto [name, workload] = input;
     workload.duration = 60s;
     const FleetResult result = RunFleetWorkload(workload);
-    return fmt::format("| {} | {} | {} | {} | {} | {} | {} | {} | {:.0f} | {:.0f} | {:.0f} |\n", name,
-               FormatLatency(result.commits), FormatLatency(result.claims), FormatLatency(result.flushes), FormatLatency(result.wakes),
-               result.wakes.successes.size(), result.wakes.failure_count, FormatLatency(result.refusals),
-               result.useful_gets_per_second, result.gets_per_second, result.puts_per_second);
+    return fmt::format("| {} | {} | {} | {} | {} | {} | {} | {} | {:.0f} | {:.0f} | {:.0f} |\n",
+                       name, FormatLatency(result.commits), FormatLatency(result.claims),
+                       FormatLatency(result.flushes), FormatLatency(result.wakes),
+                       result.wakes.successes.size(), result.wakes.failure_count,
+                       FormatLatency(result.refusals), result.useful_gets_per_second,
+                       result.gets_per_second, result.puts_per_second);
   });
 }
 
 class InstantStore final : public ForwardingStore {
  public:
-  Result<StoredObject> GetObject(const std::string&, std::optional<ByteRange>, const StoreContext&) override {
+  Result<StoredObject> GetObject(const std::string&, std::optional<ByteRange>,
+                                 const StoreContext&) override {
     return StoredObject{};
   }
 };
@@ -93,21 +125,24 @@ void MeasureOverhead() {
       for (size_t worker = 0; worker < worker_count; ++worker) {
         GetRuntime().SpawnFiber(worker, [store, finished] {
           WAKEDB_CHECK(RunConcurrently(kCallCount, 64, [&](size_t index) -> Status {
-            RETURN_IF_ERROR(store->GetObject("key", ByteRange{0, 1}, {.deadline = kNoDeadline, .tenant = index}));
+            RETURN_IF_ERROR(store->GetObject("key", ByteRange{0, 1},
+                                             {.deadline = kNoDeadline, .tenant = index}));
             return {};
           }));
           finished->ReleasePermit();
         });
       }
       for (size_t worker = 0; worker < worker_count; ++worker) finished->AcquirePermit();
-      fmt::print("{} workers: {:.0f} GET/s\n", worker_count, worker_count * kCallCount / ToSeconds(GetTime() - start_time));
+      fmt::print("{} workers: {:.0f} GET/s\n", worker_count,
+                 worker_count * kCallCount / ToSeconds(GetTime() - start_time));
     });
   }
   RunOnRealRuntime({}, [] {
     S3Signer signer({"access-key", "secret-key"}, "us-east-1");
     const TimePoint start_time = GetTime();
     for (size_t i = 0; i < kCallCount; ++i) {
-      HttpRequest request{.target = "/bucket/7/layers/0123456789abcdef0123456789abcdef", .headers = {{"host", "localhost"}, {"range", "bytes=0-65535"}}};
+      HttpRequest request{.target = "/bucket/7/layers/0123456789abcdef0123456789abcdef",
+                          .headers = {{"host", "localhost"}, {"range", "bytes=0-65535"}}};
       signer.SignRequest(request, GetWallTime());
     }
     fmt::print("signature: {:.1f} us\n", ToSeconds(GetTime() - start_time) * 1e6 / kCallCount);
@@ -118,9 +153,10 @@ void MeasureOverhead() {
 }  // namespace wakedb
 
 int main(int argc, char** argv) {
-  const std::map<std::string, void (*)()> experiments = {
-      {"get-hedging", wakedb::CompareGetHedging}, {"put-hedging", wakedb::ComparePutHedging},
-      {"throttling", wakedb::MeasureThrottling}, {"overhead", wakedb::MeasureOverhead}};
+  const std::map<std::string, void (*)()> experiments = {{"get-hedging", wakedb::CompareGetHedging},
+                                                         {"put-hedging", wakedb::ComparePutHedging},
+                                                         {"throttling", wakedb::MeasureThrottling},
+                                                         {"overhead", wakedb::MeasureOverhead}};
   if (argc != 2 || !experiments.contains(argv[1])) {
     fmt::print(stderr, "usage: store_experiments get-hedging|put-hedging|throttling|overhead\n");
     return 2;
