@@ -96,7 +96,7 @@ void MeasureThrottling() {
   };
   PrintRows(workloads, [](const auto& input) {
     auto [name, workload] = input;
-    workload.duration = 60s;
+    workload.duration = 30s;
     const FleetResult result = RunFleetWorkload(workload);
     return fmt::format("| {} | {} | {} | {} | {} | {} | {} | {} | {:.0f} | {:.0f} | {:.0f} |\n",
                        name, FormatLatency(result.commits), FormatLatency(result.claims),

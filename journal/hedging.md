@@ -1,0 +1,98 @@
+# Hedging store requests
+
+## Problem
+
+A wake is 1 to 6 serial rounds of GETs, and a round ends with its slowest GET. On `standard` (25 ms
+p50, 100 ms p99, 0.05% stalls of 2 s) a join of 103 GETs meets a stall once in 20 wakes, so without
+hedging its p99 is 1.4 s, and that is with the 1 s attempt timeout cutting stalls short.
+
+## Method
+
+`store_experiments get-hedging` and `put-hedging` run the real scheduler on the memory store in
+virtual time: 24 nodes, 60 s, one seed, Poisson arrivals. **CPU and network bandwidth are free there,
+and the latencies of two attempts are independent.** Real S3 was not measured; attempts on one key
+may be correlated there, which would shrink every gain below.
+
+Round 1 reads a 1 KiB manifest and a 512 KiB pack. Later rounds read 32 KiB blocks: 1+1 (30% of
+wakes), 1+1+1+1 (index lookup, 30%), 1+18+20 (20%), 1+20+20+20+40 (join, 10%) and 1+39 (10%).
+A policy is a list of latency quantiles: one more attempt is sent when the request's age passes each.
+
+## GETs at 417 wakes/s
+
+Latencies are p50 / p99 in ms. Rates and cost are for the fleet.
+
+| Quantiles | Round 1 | Index lookup | Join | All wakes | GET/s | MB/s | $/hour |
+|---|---|---|---|---|---|---|---|
+| none | 38 / 122 | 158 / 314 | 405 / 1426 | 163 / 1163 | 10844 | 548 | 15.6 |
+| 0.95 | 38 / 103 | 158 / 277 | 376 / 500 | 160 / 437 | 11468 | 580 | 16.5 |
+| 0.9 | 38 / 95 | 158 / 263 | 362 / 465 | 157 / 415 | 11874 | 603 | 17.1 |
+| 0.75 | 38 / 86 | 155 / 249 | 331 / 428 | 151 / 378 | 13183 | 679 | 19.0 |
+| 0.5 | 38 / 79 | 149 / 233 | 305 / 392 | 144 / 350 | 16175 | 831 | 23.3 |
+| 0.25 | 36 / 74 | 142 / 217 | 284 / 368 | 136 / 325 | 18574 | 963 | 26.7 |
+| 0 | 27 / 66 | 110 / 178 | 235 / 318 | 108 / 275 | 21860 | 1101 | 31.5 |
+| 0.75, 0.95 | 38 / 85 | 154 / 246 | 330 / 417 | 151 / 375 | 13637 | 703 | 19.6 |
+| 0.5, 0.9 | 38 / 77 | 149 / 229 | 301 / 378 | 142 / 341 | 16490 | 858 | 23.7 |
+| 0.25, 0.75 | 36 / 69 | 141 / 212 | 274 / 338 | 134 / 307 | 20210 | 1064 | 29.1 |
+| 0, 0.9 | 27 / 66 | 109 / 176 | 233 / 305 | 107 / 268 | 21398 | 1082 | 30.8 |
+| **0, 0.5** | 28 / 59 | 109 / 166 | 221 / 283 | 105 / 252 | 23599 | 1221 | 34.0 |
+| 0, 0 | 24 / 49 | 92 / 139 | 183 / 237 | 88 / 210 | 32526 | 1637 | 46.8 |
+
+- The first 6% of extra GETs (p95) removes the stalls: 1,163 to 437 ms.
+- The customary hedge at p90 or p95 misses the 250 ms target of an index lookup.
+- The first default, `0.5, 0.9`, was a wrong guess: we expected sharply diminishing returns beyond it.
+  A delayed hedge hardly moves the median, and the sum of five serial rounds depends on the median
+  as much as on the tail. Only an immediate hedge moves it far (158 to 110 ms).
+- A second hedge is cheap, because it is sent only when both earlier attempts are slow.
+
+**Chosen: `0, 0.5`.** Against `0.9` it takes 37% off a lookup's p99 for $17 an hour more and about 50 MB/s
+per node in all. At three times the peak it sends 71,000 GET/s, within the store's 88,000. `0, 0` is faster
+still, but would need an estimated 98,000 GET/s there, and triples the bytes that a node receives.
+The cost that the simulation omits is CPU for 2.2 responses per GET; where that is scarce, use `0.9`.
+
+Under throttling the choice matters little, because hedges use only the lower half of the adaptive
+limit. On `throttled`, 30 s:
+
+| Load | `0.5, 0.9`: wake; useful / sent GET/s | `0, 0.5`: the same |
+|---|---|---|
+| 333 lookups/s | 149 / 233; 2,008 / 3,167 | 109 / 174; 2,019 / 4,621 |
+| 200 mixed/s (93% of the limit) | 185 / 2,741; 5,036 / 5,657 | 198 / 3,422; 5,068 / 5,772 |
+| 640 mixed/s (3 times the limit) | 379 / 8,693; 5,758 / 6,166 | 388 / 8,879; 5,728 / 6,152 |
+
+## Conditional PUTs at 2,000/s
+
+These exclude the log's batching delay of about 6 ms, and the bodies are tiny.
+
+| Profile | Quantiles | p50 / p99 | p99.9 | PUT/s | Read-back GET/s | $/hour |
+|---|---|---|---|---|---|---|
+| standard | none | 40 / 153 | 273 | 2002 | 0 | 36.0 |
+| standard | 0.98 | 40 / 149 | 201 | 2053 | 13 | 37.0 |
+| standard | 0.95 | 40 / 143 | 182 | 2110 | 32 | 38.0 |
+| standard | **0.9** | 40 / 137 | 176 | 2205 | 64 | 39.8 |
+| standard | 0.75 | 40 / 124 | 158 | 2503 | 152 | 45.3 |
+| standard | 0.5 | 40 / 115 | 150 | 2998 | 295 | 54.4 |
+| standard | 0 | 33 / 94 | 130 | 3988 | 886 | 73.1 |
+| express | none | 6 / 10 | 15 | 2008 | 0 | 36.1 |
+| express | 0.98 | 6 / 10 | 15 | 2045 | 1 | 36.8 |
+| express | 0.95 | 6 / 10 | 14 | 2101 | 1 | 37.8 |
+| express | **0.9** | 6 / 10 | 14 | 2211 | 3 | 39.8 |
+| express | 0.75 | 6 / 11 | 14 | 2504 | 10 | 45.1 |
+| express | 0.5 | 6 / 11 | 13 | 2998 | 34 | 54.0 |
+| express | 0 | 6 / 9 | 11 | 3999 | 1046 | 73.5 |
+
+Read-backs were hedged at `0.5, 0.9` in this table; with the present default, `0.9` gives 40 / 134.
+
+A PUT hedge gains less than a GET hedge. When the first attempt has taken effect and only its reply is
+slow, the hedge gets a 412, which confirms nothing until a GET has returned our own bytes.
+
+**Chosen: `0.9`.** Without hedging, 153 + 6 ms leaves no margin to the 160 ms target. Each further
+step costs PUTs, which are capped and 12.5 times the price of GETs.
+
+## Design points that were not measured separately
+
+- Quantiles come from the last 256 attempts of a size class. Losing attempts are not cancelled: that
+  would cost the connection and bias the samples downward.
+- A token budget of 1.2 times the expected hedge rate covers the time until the quantiles follow a rise in latency.
+- No hedge is sent within 5 ms on a store whose median is below that, where latency is mostly CPU time.
+
+Untried: hedging a PUT with a GET alone (it needs a change to rule A2), and hedging wide prefetch rounds
+less than single reads.
