@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->take_last()->always_capture_default();
 
   wakedb::AddDevCommand(app);
+  wakedb::AddServeCommand(app);
   wakedb::AddStoreCommand(app);
   wakedb::AddTokenCommand(app);
 
