@@ -1,0 +1,1 @@
+add_wakedb_test(database wakedb_database wakedb_test_support)

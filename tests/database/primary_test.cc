@@ -1,0 +1,220 @@
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+const std::string kInsertBulk =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) "
+    "INSERT INTO items(value) SELECT zeroblob(4000) FROM n";
+
+bool IsPut(const InterceptedRequest& request, std::string_view key_part) {
+  return request.operation == StoreOperation::kPut && request.key.contains(key_part);
+}
+
+// Holds back the matching PUTs that arrive within `duration` until its end.
+void DelayPuts(TestCluster& cluster, const std::string& key_part, Duration duration) {
+  cluster.GetBucket("us").SetInterceptor([key_part, end_time = GetTime() + duration](
+                                             const InterceptedRequest& request, RequestBehavior&) {
+    if (IsPut(request, key_part)) SleepUntil(end_time);
+  });
+}
+
+TEST(Primary, SleepsWhenIdleAndWakesThroughAnyNode) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.ExecuteSql("us-1", {kInsertItem}));
+    EXPECT_GT(cluster.InspectDatabase("us-2").log_tail_bytes, 0);
+    SleepFor(10min);
+    EXPECT_EQ(cluster.InspectDatabase("us-2").owner_node_id, std::nullopt);
+    ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql("us-2", {kCountItems}));
+    EXPECT_EQ(result.GetInteger(), 1);
+    EXPECT_GT(result.response.timing.wake_time, 0ms);
+  });
+}
+
+TEST(Primary, FirstReadDoesNotWaitForTheClaim) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    DelayPuts(cluster, "manifests/", 5s);
+    const TimePoint start_time = GetTime();
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
+    EXPECT_LT(GetTime() - start_time, 1s);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    EXPECT_GE(GetTime() - start_time, 5s);
+  });
+}
+
+TEST(Primary, UnconfirmedCommitIsHiddenAndResponsesThatSawItAreHeld) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const TimePoint release_time = GetTime() + 3s;
+    DelayPuts(cluster, "/log/", 3s);
+    TaskGroup group;
+    group.SpawnTask([&] {
+      EXPECT_OK(cluster.ExecuteSql("us-0", {"INSERT INTO items VALUES (1, 'first')"}));
+      EXPECT_GE(GetTime(), release_time);
+    });
+    SleepFor(100ms);
+    EXPECT_EQ(cluster.ExecuteSql("us-1", {kCountItems}).value().GetInteger(), 0);
+    EXPECT_LT(GetTime(), release_time);
+    EXPECT_ERROR(cluster.ExecuteSql("us-1", {"INSERT INTO items VALUES (1, 'second')"}),
+                 ErrorCode::kInvalidArgument, "UNIQUE");
+    EXPECT_GE(GetTime(), release_time);
+  });
+}
+
+TEST(Primary, TransactionReadsItsSnapshotBesideTheWriter) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TestCluster::Client reader(cluster, "us-1", "db");
+    ASSERT_OK(reader.ExecuteSql({"BEGIN", kCountItems}));
+    ASSERT_OK_AND_ASSIGN(const QueryResult write, cluster.ExecuteSql("us-2", {kInsertItem}));
+    ASSERT_OK_AND_ASSIGN(const QueryResult read, reader.ExecuteSql({kCountItems}));
+    EXPECT_EQ(read.GetInteger(), 0);
+    EXPECT_EQ(read.response.token.lsn + 1, write.response.token.lsn);
+    EXPECT_ERROR(reader.ExecuteSql({kInsertItem}), ErrorCode::kInvalidArgument, "SQLITE_BUSY");
+    EXPECT_ERROR(reader.ExecuteSql({kCountItems}, {.min_token = write.response.token}),
+                 ErrorCode::kInvalidArgument, "newer than the snapshot");
+  });
+}
+
+TEST(Primary, IdleTransactionIsRolledBack) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TestCluster::Client client(cluster, "us-1", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN", kInsertItem}));
+    EXPECT_EQ(cluster.ExecuteSql("us-2", {kInsertItem, kCountItems}).value().GetInteger(), 1);
+    EXPECT_ERROR(client.ExecuteSql({"COMMIT"}), ErrorCode::kStreamExpired);
+    EXPECT_ERROR(client.ExecuteSql({kInsertItem}), ErrorCode::kStreamExpired);
+  });
+}
+
+TEST(Primary, RejectsForeignAndFutureTokens) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    const CommitToken token = cluster.CreateItemsDatabase("us-0").value().response.token;
+    EXPECT_ERROR(cluster.ExecuteSql("us-1", {kCountItems},
+                                    {.min_token = {{token.database_id, token.lsn + 1}}}),
+                 ErrorCode::kInvalidArgument, "beyond the end");
+    EXPECT_ERROR(
+        cluster.ExecuteSql("us-1", {kCountItems}, {.min_token = {{GenerateUniqueId(), 0}}}),
+        ErrorCode::kInvalidArgument, "does not belong");
+  });
+}
+
+TEST(Primary, LogTailStaysBelowItsCapWhileFlushesStall) {
+  TestClusterOptions options;
+  options.database.flush_tail_bytes = 64 * kKiB;
+  options.database.max_tail_bytes = 256 * kKiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    DelayPuts(cluster, "layers/", 8s);
+    uint64_t max_tail_bytes = 0;
+    for (int index = 0; index < 40; ++index) {
+      ASSERT_OK(
+          cluster.ExecuteSql("us-0", {"INSERT INTO items(value) VALUES (randomblob(20000))"}));
+      max_tail_bytes = std::max(max_tail_bytes, cluster.InspectDatabase("us-0").log_tail_bytes);
+    }
+    EXPECT_GT(max_tail_bytes, 200 * kKiB);
+    EXPECT_LE(max_tail_bytes, 256 * kKiB);
+  });
+}
+
+TEST(Takeover, RecoversPageAndBulkCommitsOfAKilledOwner) {
+  TestClusterOptions options;
+  options.database.storage.max_write_set_memory_bytes = 128 * kKiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    ASSERT_OK(cluster.ExecuteSql(owner, {kInsertBulk}));
+    SleepFor(1s);
+    // The next two commits exist in the log alone.
+    DelayPuts(cluster, "manifests/", 1h);
+    ASSERT_OK(cluster.ExecuteSql(owner, {kInsertBulk, kInsertItem}));
+    cluster.GetProcess(owner).Kill();
+    SleepFor(10ms);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+    const TimePoint kill_time = GetTime();
+    ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql(cluster.GetOtherNodeId(owner),
+                                                                      {kInsertItem, kCountItems}));
+    EXPECT_EQ(result.GetInteger(), 402);
+    EXPECT_LT(GetTime() - kill_time, 5s);
+  });
+}
+
+TEST(Takeover, PausedOwnerLosesNothingAndServesNothingStale) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    RunWithCluster(
+        {},
+        [](TestCluster& cluster) {
+          const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+          const std::string other = cluster.GetOtherNodeId(owner);
+          std::map<int, Result<QueryResult>> outcomes;
+          const auto insert_item = [&](int id) {
+            outcomes.emplace(
+                id,
+                cluster.ExecuteSql(owner, {fmt::format("INSERT INTO items(id) VALUES ({})", id)}));
+          };
+          const auto count_item = [&](const std::string& node_id, int id) {
+            return cluster.ExecuteSql(node_id, {fmt::format("{} WHERE id = {}", kCountItems, id)})
+                .value()
+                .GetInteger();
+          };
+          TaskGroup group;
+          for (int id = 0; id < 20; ++id) {
+            group.SpawnTask([&, id] { insert_item(id); });
+            SleepFor(AddJitter(5ms));
+            if (id == 14) cluster.GetProcess(owner).SetPaused(true);
+          }
+          SleepFor(5s);
+          EXPECT_OK(cluster.ExecuteSql(other, {"INSERT INTO items(id) VALUES (100)"}));
+          group.SpawnTask([&] { EXPECT_EQ(count_item(owner, 100), 1); });
+          SleepFor(25s);
+          cluster.GetProcess(owner).SetPaused(false);
+          group.JoinAll();
+          for (const auto& [id, outcome] : outcomes) {
+            if (outcome.HasError(ErrorCode::kOutcomeUnknown)) continue;
+            EXPECT_EQ(count_item(other, id), outcome ? 1 : 0) << "id " << id;
+          }
+        },
+        seed);
+  }
+}
+
+TEST(Takeover, ClaimThatLandsAfterItsTimeoutIsReplaced) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    DelayPuts(cluster, "manifests/", 40s);
+    const auto refused = cluster.ExecuteSql("us-0", {kInsertItem});
+    EXPECT_TRUE(!refused && IsRetryable(refused.error().code));
+    SleepFor(40s);
+    EXPECT_EQ(cluster.InspectDatabase("us-0").epoch, 2);
+    EXPECT_EQ(cluster.ExecuteSql("us-1", {kInsertItem, kCountItems}).value().GetInteger(), 1);
+    EXPECT_EQ(cluster.InspectDatabase("us-0").epoch, 3);
+  });
+}
+
+TEST(Drain, MovesTheDatabaseUnderLoadWithoutErrors) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    TaskGroup group;
+    for (const std::string node_id : {"us-0", "us-1", "us-2"}) {
+      group.SpawnTask([&, node_id] {
+        for (int index = 0; index < 50; ++index)
+          EXPECT_OK(cluster.ExecuteSql(node_id, {kInsertItem}));
+      });
+    }
+    SleepFor(500ms);
+    EXPECT_FALSE(cluster.CallService(owner, [](DatabaseService& service) {
+      service.DrainDatabases(GetTime() + 30s);
+      return service.IsReady();
+    }));
+    group.JoinAll();
+    ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql(owner, {kCountItems}));
+    EXPECT_EQ(result.GetInteger(), 150);
+    EXPECT_NE(result.response.node_id, owner);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb

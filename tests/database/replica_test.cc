@@ -1,0 +1,136 @@
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+const TestClusterOptions kTwoRegions{.regions = {"us", "eu"}, .nodes_per_region = 2};
+
+// Reads from "eu" until a replica answers, and returns that count, or -1 after 20 s.
+int64_t CountOnReplica(TestCluster& cluster, const Freshness& freshness) {
+  for (const TimePoint deadline = GetTime() + 20s; GetTime() < deadline; SleepFor(50ms)) {
+    const auto result = cluster.ExecuteSql("eu-0", {kCountItems}, freshness);
+    if (result && result->response.is_replica) return result->GetInteger();
+  }
+  return -1;
+}
+
+TEST(Replica, ServesEachFreshnessLevel) {
+  RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(CountOnReplica(cluster, {200ms}), 0);
+    for (int64_t count = 1; count <= 20; ++count) {
+      ASSERT_OK_AND_ASSIGN(const QueryResult write, cluster.ExecuteSql("eu-1", {kInsertItem}));
+      ASSERT_OK_AND_ASSIGN(
+          const QueryResult read,
+          cluster.ExecuteSql("eu-0", {kCountItems}, {std::nullopt, write.response.token}));
+      EXPECT_EQ(read.GetInteger(), count);
+      EXPECT_TRUE(read.response.is_replica);
+    }
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}, {1s}).value().GetInteger(), 20);
+    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}).value().GetInteger(), 21);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    SleepFor(11ms);
+    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}, {10ms}).value().GetInteger(), 22);
+  });
+}
+
+TEST(Replica, SurvivesSleepAndTakeoverAndThenSleepsItself) {
+  RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(CountOnReplica(cluster, {200ms}), 0);
+    ASSERT_OK(cluster.CallAdministration("eu-0", &Administration::SleepDatabase, "db", false));
+    const std::string owner = cluster.ExecuteSql("us-0", {kInsertItem}).value().response.node_id;
+    SleepFor(201ms);
+    EXPECT_EQ(CountOnReplica(cluster, {200ms}), 1);
+
+    cluster.GetProcess(owner).Kill();
+    SleepFor(10ms);
+    ASSERT_OK(cluster.ExecuteSql(cluster.GetOtherNodeId(owner), {kInsertItem}));
+    SleepFor(201ms);
+    EXPECT_EQ(CountOnReplica(cluster, {200ms}), 2);
+    EXPECT_EQ(cluster.InspectDatabase("eu-1").replicas.size(), 1);
+    SleepFor(10min);
+    EXPECT_EQ(cluster.InspectDatabase("eu-1").owner_node_id, std::nullopt);
+  });
+}
+
+TEST(Replica, FollowsTheStoreOrRefusesWhileCutOff) {
+  RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(CountOnReplica(cluster, {200ms}), 0);
+    cluster.SetRegionsPartitioned("us", "eu", true);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    SleepFor(3001ms);
+    EXPECT_EQ(CountOnReplica(cluster, {3s}), 1);
+    const auto refused = cluster.ExecuteSql("eu-0", {kCountItems});
+    EXPECT_TRUE(!refused && IsRetryable(refused.error().code));
+    EXPECT_EQ(cluster.InspectDatabase("us-0").epoch, 1);
+
+    cluster.SetRegionsPartitioned("us", "eu", false);
+    EXPECT_EQ(CountOnReplica(cluster, {200ms}), 1);
+  });
+}
+
+TEST(Regions, TransactionThatReadsFirstReachesThePrimary) {
+  RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(CountOnReplica(cluster, {1s}), 0);
+    TestCluster::Client client(cluster, "eu-0", "db");
+    for (const std::string& sql :
+         {std::string("BEGIN"), kCountItems, kInsertItem, std::string("COMMIT")}) {
+      ASSERT_OK(client.ExecuteSql({sql}, {1s}));
+    }
+    EXPECT_EQ(client.ExecuteSql({kCountItems}, {1h}).value().GetInteger(), 1);
+  });
+}
+
+TEST(Regions, MovingThePrimaryUnderLoadLosesNothing) {
+  RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TaskGroup group;
+    for (const std::string node_id : {"us-0", "us-1", "eu-0", "eu-1"}) {
+      group.SpawnTask([&, node_id] {
+        for (int index = 0; index < 50; ++index)
+          EXPECT_OK(cluster.ExecuteSql(node_id, {kInsertItem}));
+      });
+    }
+    SleepFor(1s);
+    EXPECT_OK(cluster.CallAdministration("us-1", &Administration::UpdateDatabase, "db",
+                                         DatabaseSettings{"eu"}));
+    group.JoinAll();
+    ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql("us-0", {kCountItems}));
+    EXPECT_EQ(result.GetInteger(), 200);
+    EXPECT_EQ(result.response.region, "eu");
+  });
+}
+
+TEST(Regions, ConcurrentCreatorsOfOneNameHaveOneWinner) {
+  TestClusterOptions options = kTwoRegions;
+  options.region_round_trip = 5ms;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    for (int round = 0; round < 30; ++round) {
+      std::vector<DatabaseId> created_ids;
+      TaskGroup group;
+      for (const std::string node_id : {"us-0", "us-1", "eu-0", "eu-1"}) {
+        group.SpawnTask([&, node_id] {
+          SleepFor(AddJitter(100ms));
+          const auto created = cluster.CallAdministration(node_id, &Administration::CreateDatabase,
+                                                          "db", DatabaseSettings{});
+          if (created) created_ids.push_back(created->token.database_id);
+        });
+      }
+      group.JoinAll();
+      ASSERT_EQ(created_ids.size(), 1);
+      for (const std::string node_id : {"us-0", "eu-0"}) {
+        EXPECT_EQ(cluster.ExecuteSql(node_id, {"SELECT 1"}).value().response.token.database_id,
+                  created_ids[0]);
+      }
+      ASSERT_OK(cluster.CallAdministration("eu-1", &Administration::DeleteDatabase, "db"));
+      EXPECT_ERROR(cluster.ExecuteSql("us-1", {"SELECT 1"}), ErrorCode::kNotFound);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,124 @@
+#include "tests/database/test_cluster.h"
+
+#include "store/delayed_store.h"
+#include "store/scheduled_store.h"
+
+namespace wakedb {
+namespace {
+
+std::string GetRegion(const std::string& node_id) { return node_id.substr(0, node_id.find('-')); }
+
+}  // namespace
+
+TestCluster::Client::Client(TestCluster& cluster, const std::string& node_id,
+                            const std::string& database_name)
+    : runtime_(*cluster.nodes_.at(node_id)->runtime),
+      session_(cluster.nodes_.at(node_id)->service->OpenSession(database_name)) {}
+
+TestCluster::Client::~Client() {
+  runtime_.SpawnFiber(0, [session = std::move(session_)]() mutable { session.reset(); });
+}
+
+Result<QueryResult> TestCluster::Client::SendRequest(const QueryRequest& request) {
+  ASSIGN_OR_RETURN(QueryResponse response, CallInProcess(runtime_, [&] {
+                     return session_->ExecuteQuery(request, nullptr);
+                   }));
+  ASSIGN_OR_RETURN(std::vector<StepResult> steps, CollectResults(response.results));
+  return QueryResult{std::move(response), std::move(steps)};
+}
+
+Result<QueryResult> TestCluster::Client::ExecuteSql(const std::vector<std::string>& statements,
+                                                    const Freshness& freshness) {
+  ASSIGN_OR_RETURN(QueryResult result, SendRequest({MakeProgram(statements), freshness}));
+  for (const StepResult& step : result.steps) {
+    if (!step.error_code.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "{}: {}", step.error_code, step.error_message);
+    }
+  }
+  return result;
+}
+
+TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
+    : simulation_(simulation), options_(std::move(options)) {
+  for (const std::string& region : options_.regions) buckets_[region] = CreateMemoryStore();
+  for (const std::string& region : options_.regions) {
+    for (size_t index = 0; index < options_.nodes_per_region; ++index)
+      StartNode(fmt::format("{}-{}", region, index));
+  }
+  for (const auto& [region, bucket] : buckets_) bucket->SetProfile(options_.store_profile);
+  SleepFor(1s);
+}
+
+void TestCluster::StartNode(const std::string& node_id) {
+  Future<Status> started;
+  SimulatedProcess& process = simulation_.StartProcess(node_id, [&] {
+    Node node{.runtime = &GetRuntime()};
+    nodes_[node_id] = &node;
+    started.SetValue(InitializeNode(node_id, node));
+    SleepUntil(kNoDeadline);
+  });
+  EXPECT_OK(*started.WaitForValue());
+  nodes_[node_id]->process = &process;
+}
+
+Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
+  const NodeInfo info{node_id, GetRegion(node_id), GenerateUniqueId(), {node_id, 7000}};
+  PeerNetworkOptions peer_options{info.peer_address, "a cluster secret for the database tests"};
+  for (const auto& [region, bucket] : buckets_) {
+    std::shared_ptr<ObjectStore> store = bucket;
+    if (region != info.region) {
+      store = CreateDelayedStore(store, options_.region_round_trip);
+      peer_options.simulated_round_trips[region] = options_.region_round_trip;
+    }
+    node.stores.stores_by_region[region] = CreateScheduledStore(store);
+  }
+  node.stores.default_store = node.stores.stores_by_region.at(options_.regions.front());
+  const TimePoint deadline = GetTime() + 30s;
+  ASSIGN_OR_RETURN(node.peers, StartPeerNetwork(info, peer_options));
+  ASSIGN_OR_RETURN(node.membership, JoinCluster(node.stores, *node.peers, {}, deadline));
+  ASSIGN_OR_RETURN(node.service, StartDatabaseService(node.stores, *node.peers, *node.membership,
+                                                      options_.database, deadline));
+  return {};
+}
+
+void TestCluster::SetRegionsPartitioned(const std::string& first, const std::string& second,
+                                        bool is_partitioned) {
+  for (const auto& [source, source_node] : nodes_) {
+    for (const auto& [destination, destination_node] : nodes_) {
+      if (GetRegion(source) != first || GetRegion(destination) != second) continue;
+      simulation_.SetLinkBlocked(source, destination, is_partitioned);
+      simulation_.SetLinkBlocked(destination, source, is_partitioned);
+    }
+  }
+}
+
+Result<QueryResult> TestCluster::CreateItemsDatabase(const std::string& node_id) {
+  RETURN_IF_ERROR(
+      CallAdministration(node_id, &Administration::CreateDatabase, "db", DatabaseSettings{}));
+  return ExecuteSql(node_id, {"CREATE TABLE items(id INTEGER PRIMARY KEY, value)"});
+}
+
+Result<QueryResult> TestCluster::ExecuteSql(const std::string& node_id,
+                                            const std::vector<std::string>& statements,
+                                            const Freshness& freshness) {
+  return Client(*this, node_id, "db").ExecuteSql(statements, freshness);
+}
+
+DatabaseStatus TestCluster::InspectDatabase(const std::string& node_id) {
+  return CallAdministration(node_id, &Administration::InspectDatabase, "db").value();
+}
+
+std::string TestCluster::GetOtherNodeId(const std::string& node_id) const {
+  return fmt::format("{}-{}", GetRegion(node_id),
+                     (node_id.back() - '0' + 1) % options_.nodes_per_region);
+}
+
+void RunWithCluster(const TestClusterOptions& options,
+                    const std::function<void(TestCluster&)>& test, uint64_t seed) {
+  RunSimulation(seed, [&](Simulation& simulation) {
+    TestCluster cluster(simulation, options);
+    test(cluster);
+  });
+}
+
+}  // namespace wakedb

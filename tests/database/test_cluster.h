@@ -1,0 +1,120 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "database/database_service.h"
+#include "runtime/simulation/simulation.h"
+#include "runtime/sync.h"
+#include "store/memory_store.h"
+#include "tests/support/assertions.h"
+#include "tests/support/result_collector.h"
+
+namespace wakedb {
+
+struct TestClusterOptions {
+  // Node ids are "<region>-<index>", from 0.
+  std::vector<std::string> regions = {"us"};
+  size_t nodes_per_region = 3;
+  std::string store_profile = "standard";
+  Duration region_round_trip = 100ms;
+  DatabaseOptions database;
+};
+
+struct QueryResult {
+  QueryResponse response;
+  std::vector<StepResult> steps;
+
+  // The first value of the last step.
+  int64_t GetInteger() const { return std::get<int64_t>(steps.back().rows.at(0).at(0)); }
+};
+
+// The database layer of several nodes, each in its own simulated process, called without HTTP.
+class TestCluster {
+ public:
+  // A session that stays on one node.
+  class Client {
+   public:
+    Client(TestCluster& cluster, const std::string& node_id, const std::string& database_name);
+    ~Client();
+
+    Result<QueryResult> SendRequest(const QueryRequest& request);
+    // Also fails if a statement fails.
+    Result<QueryResult> ExecuteSql(const std::vector<std::string>& statements,
+                                   const Freshness& freshness = {});
+
+   private:
+    Runtime& runtime_;
+    std::unique_ptr<Session> session_;
+  };
+
+  TestCluster(Simulation& simulation, TestClusterOptions options);
+
+  // Also restarts a killed node.
+  void StartNode(const std::string& node_id);
+  SimulatedProcess& GetProcess(const std::string& node_id) { return *nodes_.at(node_id)->process; }
+  MemoryStore& GetBucket(const std::string& region) { return *buckets_.at(region); }
+  void SetRegionsPartitioned(const std::string& first, const std::string& second,
+                             bool is_partitioned);
+
+  // Runs `function` in the node's process and returns its result.
+  template <typename Function>
+  auto CallService(const std::string& node_id, Function function) {
+    Node& node = *nodes_.at(node_id);
+    return CallInProcess(*node.runtime, [&] { return function(*node.service); });
+  }
+
+  template <typename Method, typename... Arguments>
+  auto CallAdministration(const std::string& node_id, Method method,
+                          const Arguments&... arguments) {
+    return CallService(node_id, [&](DatabaseService& service) {
+      return (service.GetAdministration().*method)(arguments...);
+    });
+  }
+
+  // The following use the database "db".
+  // Creates it with one table: items(id INTEGER PRIMARY KEY, value).
+  Result<QueryResult> CreateItemsDatabase(const std::string& node_id);
+  Result<QueryResult> ExecuteSql(const std::string& node_id,
+                                 const std::vector<std::string>& statements,
+                                 const Freshness& freshness = {});
+  DatabaseStatus InspectDatabase(const std::string& node_id);
+
+  // Returns a node of the same region.
+  std::string GetOtherNodeId(const std::string& node_id) const;
+
+ private:
+  struct Node {
+    SimulatedProcess* process = nullptr;
+    Runtime* runtime = nullptr;
+    RegionalStores stores;
+    std::unique_ptr<PeerNetwork> peers;
+    std::unique_ptr<Membership> membership;
+    std::unique_ptr<DatabaseService> service;
+  };
+
+  template <typename Function>
+  static auto CallInProcess(Runtime& runtime, Function function) {
+    Future<decltype(function())> result;
+    runtime.SpawnFiber(0, [&] { result.SetValue(function()); });
+    return std::move(*result.WaitForValue());
+  }
+
+  Status InitializeNode(const std::string& node_id, Node& node);
+
+  Simulation& simulation_;
+  const TestClusterOptions options_;
+  std::map<std::string, std::shared_ptr<MemoryStore>> buckets_;
+  // Each node lives on the stack of its process's main fiber.
+  std::map<std::string, Node*> nodes_;
+};
+
+void RunWithCluster(const TestClusterOptions& options,
+                    const std::function<void(TestCluster&)>& test, uint64_t seed = 1);
+
+inline const std::string kCountItems = "SELECT count(*) FROM items";
+inline const std::string kInsertItem = "INSERT INTO items(value) VALUES ('item')";
+
+}  // namespace wakedb
