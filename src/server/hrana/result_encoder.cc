@@ -95,7 +95,9 @@ Status ResponseEncoder::EncodeEvents(std::string_view events, size_t step_count)
 }
 
 std::optional<std::string_view> ResponseEncoder::FindError(const HranaRequest& request) const {
-  if (request.type == RequestType::kBatch || request.step_count == 0) return std::nullopt;
+  const bool is_batch =
+      request.type == RequestType::kBatch || request.type == RequestType::kOpenCursor;
+  if (is_batch || request.step_count == 0) return std::nullopt;
   const Outcome outcome = steps_[request.first_step_index].outcome;
   if (outcome == Outcome::kSucceeded) return std::nullopt;
   if (outcome == Outcome::kFailed) return GetStepJson(request.first_step_index);

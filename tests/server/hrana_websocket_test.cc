@@ -1,0 +1,209 @@
+#include "tests/server/node_fixture.h"
+#include "tests/server/websocket_client.h"
+
+namespace wakedb {
+namespace {
+
+using Client = WebSocketClient;
+using testing::HasSubstr;
+
+Json MakeOpenStream() { return {{"type", "open_stream"}}; }
+Json MakeCloseCursor() { return {{"type", "close_cursor"}, {"cursor_id", 1}}; }
+Json MakeFetchCursor() { return {{"type", "fetch_cursor"}, {"cursor_id", 1}, {"max_count", 100}}; }
+
+Json MakeOpenCursor(const std::vector<std::string>& statements) {
+  return {{"type", "open_cursor"}, {"cursor_id", 1}, {"batch", MakeBatch(statements)}};
+}
+
+Json GetFirstValue(const Json& message) {
+  return message.value("/response/result/rows/0/0"_json_pointer, message);
+}
+
+class HranaWebSocketTest : public NodeFixture {
+ protected:
+  // Returns an authenticated connection with streams 1 and 2.
+  Client OpenConnection(std::string_view header_lines = "") {
+    Client client(nodes[node_index].address, header_lines);
+    EXPECT_EQ(client.SendHello(token)["type"], "hello_ok");
+    for (const int stream_id : {1, 2})
+      EXPECT_EQ(client.ExecuteRequest(MakeOpenStream(), stream_id)["type"], "response_ok");
+    return client;
+  }
+};
+
+TEST_F(HranaWebSocketTest, NegotiatesNewestJsonVersion) {
+  RunWithNodes([&] {
+    const auto negotiate_protocol = [&](const std::string& offer) {
+      return Client(nodes[0].address, "Sec-WebSocket-Protocol: " + offer + "\r\n")
+          .GetResponseHead();
+    };
+    EXPECT_THAT(negotiate_protocol("hrana3-protobuf, hrana2, hrana3"), HasSubstr(": hrana3\r\n"));
+    // The example of RFC 6455, section 1.3.
+    EXPECT_THAT(negotiate_protocol("hrana1"), HasSubstr("s3pPLMBiTxaQ9kYGzzhZRbK+xOo="));
+    EXPECT_THAT(negotiate_protocol("hrana3-protobuf"), HasSubstr(" 400 "));
+  });
+}
+
+TEST_F(HranaWebSocketTest, ReassemblesFragmentsAroundPing) {
+  RunWithNodes([&] {
+    Client client(nodes[0].address);
+    client.SendFrame(Client::kText, R"({"type":"hello","jwt":")");
+    client.SendFrame(Client::kFinalBit | Client::kPing, "abc");
+    client.SendFrame(Client::kFinalBit, token + "\"}");
+    EXPECT_THAT(client.ReceiveFrame(), testing::Pair(Client::kPong, "abc"));
+    EXPECT_THAT(client.ReceiveFrame().second, HasSubstr("hello_ok"));
+  });
+}
+
+TEST_F(HranaWebSocketTest, ClosesOnProtocolViolation) {
+  options.hrana.max_request_bytes = 200 * kKiB;
+  RunWithNodes([&] {
+    const std::tuple<uint8_t, std::string, int> cases[] = {
+        {Client::kText, "{", 1002},
+        {Client::kBinary, "{}", 1003},
+        {Client::kText, "\xff", 1007},
+        {Client::kText, std::string(201 * kKiB, ' '), 1009}};
+    for (const auto& [opcode, payload, expected_code] : cases) {
+      Client client = OpenConnection();
+      client.SendFrame(Client::kFinalBit | opcode, payload);
+      EXPECT_EQ(client.ReceiveCloseCode(), expected_code);
+    }
+    for (const auto& [padding_size, expected_code] : {std::pair(0, 1002), {150000, 1009}}) {
+      Client client_without_hello(nodes[0].address);
+      client_without_hello.SendRequest(MakeExecute(std::string(padding_size, ' ')));
+      EXPECT_EQ(client_without_hello.ReceiveCloseCode(), expected_code);
+    }
+    EXPECT_EQ(Client(nodes[0].address).ReceiveCloseCode(), 1008);
+  });
+}
+
+TEST_F(HranaWebSocketTest, DisconnectsClientThatAnswersNoPing) {
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    EXPECT_EQ(client.ReceiveFrame().first, Client::kPing);
+    EXPECT_THROW(client.ReceiveFrame(), std::runtime_error);
+  });
+}
+
+TEST_F(HranaWebSocketTest, StreamsRunConcurrentlyAndEachInOrder) {
+  options.hrana.max_websocket_requests = 4;
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    client.ExecuteRequest(MakeExecute("BEGIN IMMEDIATE"), 2);
+    client.SendRequest(MakeStoreSql(1, "INSERT INTO t SELECT count(*) FROM t RETURNING n"));
+    std::vector<int> request_ids{client.SendRequest(MakeExecuteStored(1))};
+    // Stream 1 is waiting for the write lock that this releases.
+    EXPECT_EQ(client.ExecuteRequest(MakeExecute("COMMIT"), 2)["type"], "response_ok");
+    while (request_ids.size() < 50) request_ids.push_back(client.SendRequest(MakeExecuteStored(1)));
+    client.SendRequest({{"type", "close_sql"}, {"sql_id", 1}});
+    client.SendRequest({{"type", "close_stream"}});
+    for (size_t index = 0; index < request_ids.size(); ++index) {
+      EXPECT_EQ(GetFirstValue(client.WaitForResponse(request_ids[index])), MakeInteger(index));
+    }
+  });
+}
+
+TEST_F(HranaWebSocketTest, StreamThatFailedToOpenKeepsConnectionUsable) {
+  options.hrana.max_websocket_streams = 2;
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    EXPECT_EQ(client.ExecuteRequest(MakeOpenStream(), 3)["error"]["code"], "LIMIT_EXCEEDED");
+    EXPECT_EQ(client.ExecuteRequest(MakeExecute("SELECT 1"), 3)["type"], "response_error");
+    EXPECT_EQ(client.ExecuteRequest({{"type", "close_stream"}}, 3)["type"], "response_ok");
+    EXPECT_EQ(GetFirstValue(client.ExecuteRequest(MakeExecute("SELECT 1"))), MakeInteger(1));
+  });
+}
+
+TEST_F(HranaWebSocketTest, UpgradeHeadersAreDefaultsAndStreamsShareSession) {
+  RunWithNodes([&] {
+    Client client =
+        OpenConnection("Wakedb-Min-Token: " + CommitToken{{1, 1}, 1}.ToString() + "\r\n");
+    EXPECT_EQ(client.ExecuteRequest(MakeExecute("SELECT 1"))["error"]["code"], "INVALID_ARGUMENT");
+    client = OpenConnection("Wakedb-Max-Staleness-Ms: 3600000\r\n");
+    for (int count = 1; count <= 20; ++count) {
+      const Json written = client.ExecuteRequest(MakeExecute("INSERT INTO t VALUES (NULL)"));
+      const Json read = client.ExecuteRequest(MakeExecute("SELECT count(*) FROM t"), 2);
+      EXPECT_EQ(GetFirstValue(read), MakeInteger(count));
+      EXPECT_EQ(read.at("commit_token"), written.at("commit_token"));
+    }
+  });
+}
+
+TEST_F(HranaWebSocketTest, CursorAdvancesOnlyAsItIsFetched) {
+  RunWithNodes([&] {
+    constexpr int kRowCount = 50000;
+    Client client = OpenConnection();
+    client.ExecuteRequest(MakeOpenCursor({MakeSeriesQuery(kRowCount), "INSERT INTO t VALUES (1)"}));
+    SleepFor(3s);
+    EXPECT_EQ(CountRows(), 0);
+    EXPECT_EQ(client.ExecuteRequest(MakeExecute("SELECT 1"))["type"], "response_error");
+    int row_count = 0;
+    for (bool is_done = false; !is_done;) {
+      const Json response = client.ExecuteRequest(MakeFetchCursor()).at("response");
+      ASSERT_LE(response["entries"].size(), 100);
+      for (const Json& entry : response["entries"]) {
+        if (entry["type"] != "row") continue;
+        ASSERT_EQ(entry["row"][0], MakeInteger(++row_count));
+      }
+      is_done = response["done"];
+    }
+    EXPECT_EQ(row_count, kRowCount);
+    EXPECT_EQ(CountRows(), 1);
+  });
+}
+
+TEST_F(HranaWebSocketTest, ClosingCursorCancelsReadButCompletesWrite) {
+  RunWithNodes([&] {
+    for (node_index = 0; node_index < nodes.size(); ++node_index) {
+      Client client = OpenConnection();
+      client.SendRequest(MakeOpenCursor({MakeSeriesQuery(INT32_MAX)}));
+      EXPECT_EQ(client.ExecuteRequest(MakeFetchCursor())["response"]["done"], false);
+      client.SendRequest(MakeCloseCursor());
+      client.SendRequest(MakeOpenCursor({MakeSeriesQuery(20000), "INSERT INTO t VALUES (NULL)"}));
+      client.SendRequest(MakeCloseCursor());
+      EXPECT_EQ(GetFirstValue(client.ExecuteRequest(MakeExecute("SELECT count(*) FROM t"))),
+                MakeInteger(node_index + 1));
+    }
+  });
+}
+
+TEST_F(HranaWebSocketTest, DisconnectRollsBackAtOnce) {
+  RunWithNodes([&] {
+    OpenConnection().ExecuteRequest(
+        {{"type", "sequence"}, {"sql", "BEGIN; INSERT INTO t VALUES (1)"}});
+    const TimePoint start_time = GetTime();
+    ExecuteSql("INSERT INTO t VALUES (2)");
+    EXPECT_LT(GetTime() - start_time, 500ms);
+    EXPECT_EQ(CountRows(), 1);
+  });
+}
+
+TEST_F(HranaWebSocketTest, HelloReplacesTokenAndExpiryCloses) {
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    client.SendHello(SignClaims({{"a", "ro"}, {"exp", GetWallTime().time_since_epoch() / 1s + 5}}));
+    EXPECT_EQ(client.ExecuteRequest(MakeExecute("DROP TABLE t"))["error"]["code"],
+              "SQLITE_READONLY");
+    EXPECT_EQ(client.ReceiveCloseCode(), 1008);
+    client = OpenConnection();
+    EXPECT_EQ(client.SendHello(SignClaims({{"id", "other"}}))["error"]["code"],
+              "PERMISSION_DENIED");
+    client.SendRequest(MakeExecute("INSERT INTO t VALUES (1)"));
+    EXPECT_EQ(client.ReceiveCloseCode(), 1008);
+    SleepFor(1s);
+    EXPECT_EQ(CountRows(), 0);
+  });
+}
+
+TEST_F(HranaWebSocketTest, DrainClosesIdleConnection) {
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    nodes[0].should_drain = true;
+    EXPECT_EQ(client.ReceiveCloseCode(), 1001);
+    SleepFor(3s);
+    EXPECT_TRUE(nodes[0].is_drained);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
