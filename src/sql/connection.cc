@@ -50,6 +50,10 @@ class SqliteConnection final : public Connection {
 
   Status ExecuteProgram(const Program& program, ExecutionContext& context) override {
     RETURN_IF_ERROR(state_.governor.GetFatalStatus());
+    // Rejects a malformed condition before any step takes effect.
+    for (const Step& step : program.steps) {
+      RETURN_IF_ERROR(EvaluateCondition(step.condition, {}, /*is_autocommit=*/true));
+    }
     const ResourceGovernor::Activation activation(state_.governor);
     SessionPragmas& pragmas = state_.pragmas;
     sqlite3* const handle = state_.handle.get();

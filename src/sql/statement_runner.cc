@@ -183,7 +183,7 @@ SqlStatus StatementRunner::ApplyInterceptedPragma() {
 SqlStatus StatementRunner::ExecuteStatement(sqlite3_stmt* statement, StatementKind kind,
                                             StepSummary& summary) {
   if (GetStep().kind == Step::Kind::kExecute) RETURN_IF_ERROR(BindArguments(statement, GetStep()));
-  RETURN_IF_ERROR(ApplyInterceptedPragma());
+  if (kind != StatementKind::kExplain) RETURN_IF_ERROR(ApplyInterceptedPragma());
 
   running_statement_ = statement;
   const SqlResult<uint64_t> row_count = StepToCompletion(statement);

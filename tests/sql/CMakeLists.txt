@@ -1,0 +1,1 @@
+add_wakedb_test(sql wakedb_test_support)

@@ -1,0 +1,80 @@
+#include "tests/sql/test_database.h"
+#include "tests/support/reference_database.h"
+#include "tests/support/sql_generator.h"
+
+namespace wakedb {
+namespace {
+
+std::vector<StepResult> RunInteractively(TestSession& session, const Program& program) {
+  std::vector<StepResult> results;
+  results.reserve(program.steps.size());
+  for (const Step& step : program.steps) results.push_back(session.RunStep(step));
+  return results;
+}
+
+// Spreads one workload over three connections, so each finds its caches outdated by the others.
+// If `file_settings` is not empty, the database starts as an imported file with those settings.
+void RunDifferentialTest(uint64_t seed, const std::string& file_settings) {
+  ReferenceDatabase reference;
+  std::string file;
+  if (!file_settings.empty()) {
+    reference.ExecuteProgram(MakeProgram({file_settings, "CREATE TABLE imported AS SELECT 'é' a"}));
+    file = reference.SerializeFile();
+  }
+  TestDatabase database(file, 4096, {.max_write_set_memory_bytes = 256 * kKiB});
+  TestSession sessions[] = {TestSession(database), TestSession(database), TestSession(database)};
+  SqlGenerator generator(seed);
+  constexpr int kProgramCount = 600;
+  for (int index = 0; index <= kProgramCount; ++index) {
+    const Program program = index == 0         ? SqlGenerator::MakeSchemaProgram()
+                            : index % 200 == 0 ? reference.MakeDumpProgram()
+                                               : generator.GenerateTransaction();
+    TestSession& session = sessions[GenerateRandom() % std::size(sessions)];
+    const auto actual = GenerateRandom() % 2 == 0 ? session.RunProgram(program)
+                                                  : RunInteractively(session, program);
+    ASSERT_OK(CompareResults(program, reference.ExecuteProgram(program), actual))
+        << "seed " << seed << ", program " << index;
+    ASSERT_FALSE(session.connection->IsBoundToSession());
+    if (GenerateRandom() % 20 == 0) session.connection->ReleaseMemory();
+    if (GenerateRandom() % 50 == 0) {
+      ASSERT_OK(database.FlushTail());
+    }
+  }
+  EXPECT_GT(database.GetHeadLsn(), kProgramCount / 4);
+}
+
+class DifferentialTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(DifferentialTest, MatchesPlainSqlite) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    RunSimulation(seed, [&](Simulation&) { RunDifferentialTest(seed, GetParam()); });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FileSettings, DifferentialTest,
+                         testing::Values("", "PRAGMA encoding = 'UTF-16be'",
+                                         "PRAGMA auto_vacuum = FULL",
+                                         "PRAGMA auto_vacuum = INCREMENTAL",
+                                         "PRAGMA page_size = 512", "PRAGMA page_size = 65536"));
+
+SQL_TEST(ComparisonTest, DetectsStaleReads) {
+  TestDatabase database;
+  TestSession session(database);
+  ReferenceDatabase reference;
+  const auto compare = [&](const Program& program) {
+    return CompareResults(program, reference.ExecuteProgram(program), session.RunProgram(program));
+  };
+  ASSERT_OK(compare(MakeProgram({"CREATE TABLE t(a)", "INSERT INTO t VALUES (1)"})));
+  reference = ReferenceDatabase(reference.SerializeFile());
+  ASSERT_OK(compare(reference.MakeDumpProgram()));
+
+  database.publishes_commits = false;
+  ASSERT_OK(compare(MakeProgram({"UPDATE t SET a = 2"})));
+  EXPECT_ERROR(compare(reference.MakeDumpProgram()), ErrorCode::kInternal, "rows differ");
+  EXPECT_ERROR(compare(MakeProgram({"ALTER TABLE t ADD b", "SELECT * FROM t WHERE 0"})),
+               ErrorCode::kInternal, "column names differ");
+  EXPECT_ERROR(compare(MakeProgram({"SELECT b FROM t"})), ErrorCode::kInternal, "no such column");
+}
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,191 @@
+#include <sqlite3.h>
+
+#include "tests/sql/test_database.h"
+
+namespace wakedb {
+namespace {
+
+const std::string kEndlessRows = "WITH c(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM c) ";
+
+std::string RepeatText(std::string_view text, size_t count) {
+  std::string repeated;
+  for (; count > 0; --count) repeated += text;
+  return repeated;
+}
+
+// Concatenates `format` for each level from 1 to `depth`. {0} is the level and {1} the one before.
+std::string FormatLevels(std::string_view format, int depth) {
+  std::string sql;
+  for (int level = 1; level <= depth; ++level)
+    sql += fmt::format(fmt::runtime(format), level, level - 1);
+  return sql;
+}
+
+SQL_TEST(LimitsTest, TimesOutAndYields) {
+  TestDatabase database;
+  TestSession session(database, {.read_statement_timeout = 10ms, .write_statement_timeout = 20ms});
+  session.RunScript("CREATE TABLE t(a)");
+  bool has_yielded = false;
+  TaskGroup observer;
+  observer.SpawnTask([&] { has_yielded = true; });
+  EXPECT_STEP_ERROR(session.RunSql(kEndlessRows + "SELECT max(n) FROM c"), "SQLITE_INTERRUPT",
+                    "timeout of 0.01 s");
+  EXPECT_TRUE(has_yielded);
+  EXPECT_STEP_ERROR(session.RunSql(kEndlessRows + "INSERT INTO t SELECT n FROM c"),
+                    "SQLITE_INTERRUPT", "timeout of 0.02 s");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
+}
+
+SQL_TEST(LimitsTest, RollsBackStatementWhoseResultIsTooLarge) {
+  TestDatabase database;
+  TestSession session(database, {.max_result_bytes = 1000});
+  const auto results = session.RunProgram(
+      MakeProgram({"CREATE TABLE t(a)", "INSERT INTO t VALUES (zeroblob(2000)) RETURNING a",
+                   "SELECT count(*) FROM t"}));
+  EXPECT_STEP_ERROR(results[1], "RESPONSE_TOO_LARGE", "1000 bytes");
+  EXPECT_EQ(results[2].rows.at(0), Row{0});
+}
+
+SQL_TEST(LimitsTest, NamesTheExceededLimit) {
+  TestDatabase database;
+  TestSession session(database,
+                      {.max_sql_bytes = 2000,
+                       .max_value_bytes = 5'000'000,
+                       .max_connection_memory_bytes = 8'000'000,
+                       .max_temporary_bytes = 4 * kMiB},
+                      100'000);
+  session.RunScript("CREATE TABLE t(a)");
+  EXPECT_STEP_ERROR(session.RunSql("SELECT '" + std::string(2000, 'a') + "'"), "SQLITE_TOOBIG",
+                    "2000 bytes");
+  EXPECT_STEP_ERROR(session.RunSql("SELECT randomblob(5000001)"), "SQLITE_TOOBIG", "5000000 bytes");
+  EXPECT_STEP_ERROR(session.RunSql("SELECT zeroblob(4500000), zeroblob(4500001)"), "SQLITE_NOMEM",
+                    "8000000 bytes");
+  EXPECT_STEP_ERROR(session.RunSql(kEndlessRows + "SELECT zeroblob(999) FROM c ORDER BY -n"),
+                    "SQLITE_FULL", "temporary storage");
+  EXPECT_STEP_ERROR(session.RunSql("INSERT INTO t VALUES (zeroblob(100000))"), "SQLITE_FULL",
+                    "100000 bytes");
+  session.RunScript("INSERT INTO t VALUES (zeroblob(50000))");
+}
+
+SQL_TEST(LimitsTest, AccountsMemoryPerConnectionAcrossFiberSwitches) {
+  TestDatabase database;
+  const auto measure_memory = [&](int row_count) {
+    TestSession session(database);
+    session.RunScript(
+        kEndlessRows +
+        fmt::format("SELECT group_concat(n) FROM (SELECT n FROM c LIMIT {})", row_count));
+    return session.connection->GetMemoryBytes();
+  };
+  const size_t expected_bytes = measure_memory(100'000);
+  TaskGroup sessions;
+  for (int index = 1; index <= 3; ++index) {
+    sessions.SpawnTask([&, index] { EXPECT_EQ(measure_memory(index * 100'000), expected_bytes); });
+  }
+}
+
+// A failed allocation can hit a commit or a rollback, which must still be atomic.
+SQL_TEST(LimitsTest, StaysAtomicAtEveryMemoryLimit) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript("CREATE TABLE t(a UNIQUE)");
+  int64_t success_count = 0;
+  int64_t attempt_count = 0;
+  for (size_t limit = 200 * kKiB; limit < 900 * kKiB; limit += 3000, ++attempt_count) {
+    TestSession limited(database, {.max_connection_memory_bytes = limit});
+    success_count += limited.RunSql("INSERT INTO t VALUES (randomblob(40000)), (randomblob(40000))")
+                         .error_code.empty();
+    ASSERT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(2 * success_count));
+  }
+  EXPECT_GT(success_count, 0);
+  EXPECT_LT(success_count, attempt_count);
+  EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+SQL_TEST(LimitsTest, AllowsOrdinaryNesting) {
+  TestDatabase database;
+  TestSession session(database);
+  EXPECT_EQ(session.QueryValue("SELECT a" + RepeatText(" + a", 900) + " FROM (SELECT 1 a)"),
+            Value(901));
+  const std::string first = "WITH c0 AS (SELECT 1 a)";
+  constexpr std::string_view kLevel = ", c{0} AS (SELECT a FROM c{1})";
+  EXPECT_EQ(session.QueryValue(first + FormatLevels(kLevel, 100) + " SELECT a FROM c100"),
+            Value(1));
+  EXPECT_STEP_ERROR(session.RunSql(first + FormatLevels(kLevel, 9000) + " SELECT a FROM c9000"),
+                    "SQLITE_TOOBIG", "nested too deeply");
+}
+
+struct NestingCase {
+  const char* name;
+  // The script is `prefix`, `opening` for each level, `middle`, `closing` for each level, `suffix`.
+  // In `suffix`, {0} is the depth.
+  const char* prefix;
+  const char* opening;
+  const char* middle = "";
+  const char* closing = "";
+  const char* suffix = "";
+  int max_depth = 100'000;
+};
+
+constexpr NestingCase kNestingCases[] = {
+    {"Parentheses", "SELECT ", "(", "1", ")"},
+    {"Operators", "SELECT 1", " + 1"},
+    {"Collations", "SELECT 'a'", " COLLATE nocase"},
+    {"Functions", "SELECT ", "abs(", "1", ")"},
+    {"ScalarSubqueries", "SELECT ", "(SELECT ", "1", ")"},
+    {"FromSubqueries", "", "SELECT * FROM (", "SELECT 1", ")"},
+    {"NestedWith", "", "WITH c AS (", "SELECT 1", ") SELECT 1"},
+    {"Windows", "SELECT ", "sum(1) OVER (ORDER BY ", "1", ")"},
+    {"Compounds", "SELECT 0", " UNION SELECT {0}"},
+    {"ValuesRows", "SELECT 1 UNION VALUES (random())", ", (random())"},
+    {"Upserts",
+     "CREATE TABLE t(a UNIQUE); CREATE TRIGGER r AFTER DELETE ON t BEGIN INSERT INTO t VALUES (1)",
+     " ON CONFLICT (a) DO NOTHING", "; END; DELETE FROM t"},
+    {"TableExpressions", "WITH c0 AS (SELECT 1 a)", ", c{0} AS (SELECT max(a) a FROM c{1})", "", "",
+     " SELECT * FROM c{0}", 10'000},
+    {"Views", "BEGIN; CREATE VIEW v0 AS SELECT 1 a;", "CREATE VIEW v{0} AS SELECT a FROM v{1};", "",
+     "", "SELECT * FROM v{0}", 4000},
+    {"Triggers", "BEGIN; CREATE TABLE t0(a);",
+     "CREATE TABLE t{0}(a); CREATE TRIGGER r{0} AFTER DELETE ON t{0} BEGIN DELETE FROM t{1}; END;",
+     "", "", "DELETE FROM t{0}", 2000},
+    {"ForeignKeys", "BEGIN; CREATE TABLE t0(a PRIMARY KEY);",
+     "CREATE TABLE t{0}(a INTEGER PRIMARY KEY REFERENCES t{1} ON DELETE CASCADE);", "", "",
+     "DELETE FROM t0", 2000},
+    {"JsonArrays", "SELECT json('", "[", "1", "]", "')"},
+    {"JsonPaths", "SELECT json_set('{}', '$", ".a", "', 1)"},
+    {"Like", "SELECT '", "a", "' LIKE '", "%a", "'"},
+    {"Glob", "SELECT '", "a", "' GLOB '", "*a", "'"},
+    {"Fts5Parentheses", "CREATE VIRTUAL TABLE f USING fts5(b); SELECT * FROM f('", "(", "a", ")",
+     "')"},
+    {"Fts5Operators", "CREATE VIRTUAL TABLE f USING fts5(b); SELECT * FROM f('a", " NOT a", "')"},
+    {"Fts4Parentheses", "CREATE VIRTUAL TABLE f USING fts4(b); SELECT * FROM f WHERE f MATCH '",
+     "(", "a", ")", "'"},
+    {"Fts4Operators", "CREATE VIRTUAL TABLE f USING fts4(b); SELECT * FROM f WHERE f MATCH 'a",
+     " NOT a", "'"},
+};
+
+void PrintTo(const NestingCase& nesting, std::ostream* output) { *output << nesting.name; }
+
+class NestingTest : public testing::TestWithParam<NestingCase> {};
+
+// Each script may succeed or be refused. A stack overflow would end the process.
+TEST_P(NestingTest, FitsTheFiberStack) {
+  const NestingCase& nesting = GetParam();
+  RunSimulation(1, [&](Simulation&) {
+    for (int depth = nesting.max_depth; depth > 0; depth /= 2) {
+      TestDatabase database;
+      TestSession session(database);
+      const std::string sql = nesting.prefix + FormatLevels(nesting.opening, depth) +
+                              nesting.middle + RepeatText(nesting.closing, depth) +
+                              fmt::format(fmt::runtime(nesting.suffix), depth);
+      const StepResult result = session.RunStep({Step::Kind::kSequence, sql});
+      EXPECT_TRUE(depth > 1 || result.error_code.empty()) << result.error_message;
+      EXPECT_EQ(session.QueryValue("SELECT 1"), Value(1));
+    }
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Constructs, NestingTest, testing::ValuesIn(kNestingCases),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,178 @@
+#include "sql/program_analysis.h"
+#include "sql/result_writer.h"
+#include "tests/sql/test_database.h"
+
+namespace wakedb {
+namespace {
+
+using testing::ElementsAre;
+using enum ConditionTerm::Kind;
+
+SQL_TEST(StatementTest, ReturnsEveryValueType) {
+  TestDatabase database;
+  TestSession session(database);
+  const Row values = {{}, INT64_MIN, 0.5, std::string("a\0é", 4), "", Blob{"\xff"}, Blob{}};
+  EXPECT_THAT(
+      session.RunStep({.sql = "SELECT ?, ?, ?, ?, ?, ?, ?", .positional_arguments = values}).rows,
+      ElementsAre(values));
+  EXPECT_THAT(session.RunStep({.sql = "SELECT 1", .returns_rows = false}).rows, ElementsAre());
+}
+
+SQL_TEST(StatementTest, BindsArguments) {
+  TestDatabase database;
+  TestSession session(database);
+  EXPECT_THAT(session
+                  .RunStep({.sql = "SELECT :b, @a, $a, ?1",
+                            .named_arguments = {{"a", 1}, {":b", 2}, {"$a", 3}}})
+                  .rows,
+              ElementsAre(Row{2, 1, 3, 2}));
+  EXPECT_THAT(session.RunStep({.sql = "SELECT ?3, ?1", .positional_arguments = {1, 2, 3}}).rows,
+              ElementsAre(Row{3, 1}));
+  EXPECT_STEP_ERROR(session.RunSql("SELECT ?3, ?1"), "ARGS_INVALID");
+  EXPECT_STEP_ERROR(session.RunStep({.sql = "SELECT :a", .named_arguments = {{"b", 1}}}),
+                    "ARGS_INVALID", ":a");
+  EXPECT_STEP_ERROR(session.RunStep({.sql = "SELECT 1", .positional_arguments = {1}}),
+                    "ARGS_INVALID");
+  EXPECT_EQ(session.RunSql("EXPLAIN SELECT ?").error_code, "");
+}
+
+SQL_TEST(StatementTest, RequiresExactlyOneStatement) {
+  TestDatabase database;
+  TestSession session(database);
+  EXPECT_STEP_ERROR(session.RunSql(" ; -- comment"), "SQL_NO_STATEMENT");
+  EXPECT_STEP_ERROR(session.RunSql("CREATE TABLE t(a); SELECT 1"), "SQL_MANY_STATEMENTS");
+  EXPECT_STEP_ERROR(session.RunSql(std::string("SELECT 1\0 WHERE 0", 17)), "SQLITE_ERROR", "NUL");
+  EXPECT_EQ(session.QueryValue("; SELECT ';';; /* comment"), Value(";"));
+  EXPECT_EQ(database.GetHeadLsn(), 0);
+}
+
+SQL_TEST(StatementTest, StopsSequenceAtTheFirstError) {
+  TestDatabase database;
+  TestSession session(database);
+  EXPECT_STEP_ERROR(
+      session.RunStep({Step::Kind::kSequence, "CREATE TABLE t(a); SELECT b; DROP TABLE t"}),
+      "SQLITE_ERROR", "no such column");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
+}
+
+SQL_TEST(StatementTest, ReportsRowCounts) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"(CREATE TABLE t(a); CREATE TABLE audit(a);
+      CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO audit VALUES (1); END)");
+  const StepSummary insert = session.RunSql("INSERT INTO t VALUES (1), (2), (3)").summary;
+  EXPECT_EQ(insert.affected_row_count, 3);
+  EXPECT_EQ(insert.rows_written, 6);
+  EXPECT_EQ(insert.last_insert_rowid, 3);
+  const StepSummary query = session.RunSql("SELECT sum(a) FROM t").summary;
+  EXPECT_EQ(query.affected_row_count, 0);
+  EXPECT_EQ(query.rows_read, 3);
+  EXPECT_EQ(query.last_insert_rowid, std::nullopt);
+}
+
+SQL_TEST(StatementTest, DescribesWithoutRunning) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript("CREATE TABLE t(a TEXT)");
+  const StepResult result =
+      session.RunStep({Step::Kind::kDescribe, "INSERT INTO t VALUES (? + :b) RETURNING a"});
+  EXPECT_THAT(result.description.parameter_names, ElementsAre(std::nullopt, ":b"));
+  EXPECT_FALSE(result.description.is_read_only);
+  EXPECT_THAT(session.RunStep({Step::Kind::kDescribe, "SELECT a, 1 FROM t"}).declared_types,
+              ElementsAre("TEXT", std::nullopt));
+  EXPECT_EQ(database.write_lock_count, 1);
+}
+
+// The shape that @libsql/client gives a batch.
+Program MakeDriverBatch(const std::string& begin, const std::string& sql) {
+  return {{{.sql = begin},
+           {.sql = sql, .condition = {{kStepSucceeded, 0}, {kIsAutocommit}, {kNot}, {kAnd, 2}}},
+           {.sql = "COMMIT", .condition = {{kStepSucceeded, 1}}},
+           {.sql = "ROLLBACK", .condition = {{kStepSucceeded, 2}, {kNot}}}}};
+}
+
+SQL_TEST(ProgramTest, SkipsStepsByCondition) {
+  TestDatabase database;
+  TestSession session(database);
+  EXPECT_EQ(session.RunProgram(MakeDriverBatch("BEGIN", "SELECT 1")).back().step_index, 2);
+  EXPECT_EQ(session.RunProgram(MakeDriverBatch("BEGIN", "SELECT a")).at(2).step_index, 3);
+  EXPECT_THAT(session.RunProgram({{{.condition = {{kStepFailed, 7}, {kOr, 0}, {kOr, 2}}}}}),
+              ElementsAre());
+  EXPECT_ERROR(session.TryProgram({{{.sql = "CREATE TABLE t(a)"}, {.condition = {{kAnd, 1}}}}}),
+               ErrorCode::kInvalidArgument);
+  EXPECT_EQ(database.GetHeadLsn(), 0);
+}
+
+TEST(ProgramTest, RecognizesStatelessReads) {
+  for (const char* sql :
+       {"/*+ hint */ select 'DELETE'", "VALUES (1)", "WITH replace(a) AS (SELECT ')') SELECT 1",
+        "EXPLAIN DELETE FROM t", "PRAGMA table_info(t)", "PRAGMA foreign_keys"}) {
+    EXPECT_TRUE(IsStatelessRead(MakeProgram({sql}))) << sql;
+    EXPECT_TRUE(IsStatelessRead(MakeDriverBatch("BEGIN TRANSACTION READONLY", sql))) << sql;
+  }
+  for (const char* sql :
+       {"WITH c AS (SELECT 1) DELETE FROM t", "BEGIN", "SAVEPOINT s", "PRAGMA foreign_keys = 0",
+        "PRAGMA optimize", "CREATE TEMP TABLE t(a)", "unknown"}) {
+    EXPECT_FALSE(IsStatelessRead(MakeProgram({sql}))) << sql;
+  }
+  EXPECT_FALSE(IsStatelessRead(MakeDriverBatch("BEGIN IMMEDIATE", "SELECT 1")));
+  EXPECT_FALSE(IsStatelessRead(MakeProgram({"BEGIN", "COMMIT; SELECT 1"})));
+  EXPECT_FALSE(IsStatelessRead({{{Step::Kind::kSequence, "SELECT 1; DELETE FROM t"}}}));
+  Program without_rollback = MakeDriverBatch("BEGIN", "SELECT 1");
+  without_rollback.steps.pop_back();
+  EXPECT_FALSE(IsStatelessRead(without_rollback));
+}
+
+TEST(ResultsTest, RejectsTruncatedEvents) {
+  std::string events;
+  ResultWriter writer(events);
+  writer.VisitStepBegin(0);
+  const size_t row_offset = events.size();
+  writer.VisitRow(std::vector<ValueView>{1.5, "text", BlobView{"blob"}});
+  EXPECT_OK(CollectResults(events));
+  for (size_t size = row_offset + 1; size < events.size(); ++size) {
+    EXPECT_ERROR(CollectResults(events.substr(0, size)), ErrorCode::kCorrupt);
+  }
+  EXPECT_ERROR(CollectResults("\x7f"), ErrorCode::kCorrupt);
+}
+
+SQL_TEST(ResultsTest, StreamsWholeEventsPastTheSizeLimit) {
+  TestDatabase database;
+  TestSession session(database, {.read_statement_timeout = 1s, .max_result_bytes = 1000});
+  std::string events;
+  session.result_sink = [&](std::string_view chunk) {
+    EXPECT_LT(chunk.size(), 70 * kKiB);
+    events += chunk;
+    SleepFor(1s);
+    return Status();
+  };
+  const Program program =
+      MakeProgram({"WITH c(n) AS (VALUES (1) UNION ALL SELECT n FROM c LIMIT 999) SELECT "
+                   "zeroblob(999) FROM c"});
+  ASSERT_OK(session.TryProgram(program));
+  EXPECT_EQ(CollectResults(events).value().at(0).rows.size(), 999);
+  session.result_sink = [](std::string_view) -> Status {
+    return MakeError(ErrorCode::kUnavailable, "closed");
+  };
+  EXPECT_ERROR(session.TryProgram(program), ErrorCode::kUnavailable);
+}
+
+TEST(StatementTest, TakesTimeAndRandomnessFromTheRuntime) {
+  const auto query_random_values = [](uint64_t seed) {
+    Value value;
+    RunSimulation(seed, [&](Simulation&) {
+      TestDatabase database;
+      TestSession session(database);
+      SleepFor(1000h);
+      EXPECT_EQ(session.QueryValue("SELECT unixepoch()"),
+                Value(GetWallTime().time_since_epoch() / 1s));
+      value = session.QueryValue("SELECT random() || hex(randomblob(9))");
+    });
+    return value;
+  };
+  EXPECT_EQ(query_random_values(1), query_random_values(1));
+  EXPECT_NE(query_random_values(1), query_random_values(2));
+}
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,111 @@
+#include "tests/sql/test_database.h"
+
+#include "storage/database_file.h"
+#include "store/memory_store.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Epoch kEpoch = 1;
+
+}  // namespace
+
+TestDatabase::TestDatabase(std::string_view file_bytes, uint32_t page_size,
+                           const StorageOptions& options)
+    : store_(CreateMemoryStore()), engine_(CreateStorageEngine(options)) {
+  const DatabaseId database_id = GenerateUniqueId();
+  StoredSnapshot base{.page_size = page_size};
+  if (!file_bytes.empty()) {
+    const ByteSource source = [&](std::span<char> buffer) -> Result<size_t> {
+      const size_t size = file_bytes.copy(buffer.data(), buffer.size());
+      file_bytes.remove_prefix(size);
+      return size;
+    };
+    base = ImportDatabaseFile(*store_, database_id, source, kGiB, options).value();
+  }
+  pages_ = engine_->OpenPageStore(*store_, database_id, base);
+}
+
+SnapshotRef TestDatabase::BeginRead(bool may_write) {
+  last_read_may_write = may_write;
+  return pages_->GetVisibleSnapshot();
+}
+
+Result<std::shared_ptr<WriteSet>> TestDatabase::BeginWrite() {
+  if (!write_lock_.AcquirePermit(GetTime() + 10s))
+    return MakeError(ErrorCode::kTimeout, "write lock is held");
+  ++write_lock_count;
+  return std::shared_ptr<WriteSet>(pages_->CreateWriteSet().release(), [this](WriteSet* write_set) {
+    delete write_set;
+    write_lock_.ReleasePermit();
+  });
+}
+
+Status TestDatabase::CommitWrite(WriteSet& write_set) {
+  RETURN_IF_ERROR(commit_status);
+  ReadContext context{.deadline = GetTime() + 1h};
+  if (write_set.IsBulk()) {
+    RETURN_IF_ERROR(FlushTail());
+    ASSIGN_OR_RETURN(StoredSnapshot base, pages_->UploadBulkCommit(write_set, kEpoch, context));
+    pages_->InstallBase(std::move(base));
+    return {};
+  }
+  ASSIGN_OR_RETURN(PageCommit commit, pages_->EncodeCommit(write_set, kEpoch, context));
+  RETURN_IF_ERROR(pages_->AppendCommit(std::move(commit)));
+  if (publishes_commits) pages_->PublishCommits(GetHeadLsn());
+  return {};
+}
+
+Status TestDatabase::FlushTail() {
+  ReadContext context{.deadline = GetTime() + 1h};
+  ASSIGN_OR_RETURN(StoredSnapshot base, pages_->UploadTail(kEpoch, context));
+  pages_->InstallBase(std::move(base));
+  return {};
+}
+
+void TestDatabase::LoseStoredObjects() {
+  EXPECT_OK(FlushTail());
+  empty_store_ = CreateMemoryStore();
+  pages_ = engine_->OpenPageStore(*empty_store_, GenerateUniqueId(), *pages_->GetBase());
+}
+
+TestSession::TestSession(TestDatabase& database, const SqlOptions& options, uint64_t max_size_bytes)
+    : database(database),
+      connection(OpenConnection(database.GetPages().GetBase()->page_size, max_size_bytes, options)
+                     .value()) {}
+
+Result<std::vector<StepResult>> TestSession::TryProgram(const Program& program) {
+  ReadContext read_context;
+  std::string results;
+  ExecutionContext context{
+      database, read_context, state, results, result_sink ? &result_sink : nullptr, is_read_only};
+  RETURN_IF_ERROR(connection->ExecuteProgram(program, context));
+  if (result_sink) RETURN_IF_ERROR(result_sink(std::exchange(results, {})));
+  return CollectResults(results);
+}
+
+std::vector<StepResult> TestSession::RunProgram(const Program& program) {
+  Result<std::vector<StepResult>> results = TryProgram(program);
+  EXPECT_OK(results);
+  return results ? *std::move(results) : std::vector<StepResult>(program.steps.size());
+}
+
+void TestSession::RunScript(const std::string& sql) {
+  EXPECT_EQ(RunStep({.kind = Step::Kind::kSequence, .sql = sql}).error_message, "")
+      << sql.substr(0, 200);
+}
+
+Value TestSession::QueryValue(const std::string& sql) {
+  const StepResult result = RunSql(sql);
+  EXPECT_EQ(result.error_message, "") << sql.substr(0, 200);
+  return result.rows.empty() ? Value() : result.rows[0].at(0);
+}
+
+testing::AssertionResult HasStepError(const StepResult& result, std::string_view expected_code,
+                                      std::string_view expected_substring) {
+  return testing::AssertionResult(result.error_code == expected_code &&
+                                  result.error_message.contains(expected_substring))
+         << "the step's error is '" << result.error_code << "': " << result.error_message;
+}
+
+}  // namespace wakedb

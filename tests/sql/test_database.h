@@ -1,0 +1,77 @@
+#pragma once
+
+#include "runtime/simulation/simulation.h"
+#include "runtime/sync.h"
+#include "sql/connection.h"
+#include "storage/storage_engine.h"
+#include "tests/support/assertions.h"
+#include "tests/support/result_collector.h"
+
+namespace wakedb {
+
+// A TransactionHost over the real storage engine and an in-memory bucket, without a log.
+class TestDatabase final : public TransactionHost {
+ public:
+  // Imports `file_bytes` unless it is empty.
+  explicit TestDatabase(std::string_view file_bytes = {}, uint32_t page_size = 4096,
+                        const StorageOptions& options = {});
+
+  SnapshotRef BeginRead(bool may_write) override;
+  Result<std::shared_ptr<WriteSet>> BeginWrite() override;
+  Status CommitWrite(WriteSet& write_set) override;
+
+  PageStore& GetPages() { return *pages_; }
+  Lsn GetHeadLsn() { return pages_->GetHeadSnapshot()->GetCommit().lsn; }
+  Status FlushTail();
+  // Reopens the flushed database on an empty bucket, so that every page read fails.
+  void LoseStoredObjects();
+
+  // If false, commits stay unconfirmed: writers see them and readers do not.
+  bool publishes_commits = true;
+  Status commit_status;
+  size_t write_lock_count = 0;
+  bool last_read_may_write = false;
+
+ private:
+  std::shared_ptr<ObjectStore> store_;
+  std::shared_ptr<ObjectStore> empty_store_;
+  std::unique_ptr<StorageEngine> engine_;
+  std::shared_ptr<PageStore> pages_;
+  Semaphore write_lock_{1};
+};
+
+// One connection with one session's state.
+struct TestSession {
+  explicit TestSession(TestDatabase& database, const SqlOptions& options = {},
+                       uint64_t max_size_bytes = 64 * kGiB);
+
+  Result<std::vector<StepResult>> TryProgram(const Program& program);
+  // These fail the test if the program does not run. SQL errors are in the results.
+  std::vector<StepResult> RunProgram(const Program& program);
+  StepResult RunStep(const Step& step) { return RunProgram({{step}}).at(0); }
+  StepResult RunSql(const std::string& sql) { return RunStep({.sql = sql}); }
+  // These also fail the test on a SQL error.
+  void RunScript(const std::string& sql);
+  Value QueryValue(const std::string& sql);
+
+  TestDatabase& database;
+  std::unique_ptr<Connection> connection;
+  PortableState state;
+  bool is_read_only = false;
+  ByteSink result_sink;
+};
+
+testing::AssertionResult HasStepError(const StepResult& result, std::string_view expected_code,
+                                      std::string_view expected_substring = "");
+
+}  // namespace wakedb
+
+#define EXPECT_STEP_ERROR(...) EXPECT_TRUE(::wakedb::HasStepError(__VA_ARGS__))
+
+// Like TEST, with the body on a fiber of a simulation.
+#define SQL_TEST(suite, name)                                  \
+  void Run##suite##name();                                     \
+  TEST(suite, name) {                                          \
+    RunSimulation(1, [](Simulation&) { Run##suite##name(); }); \
+  }                                                            \
+  void Run##suite##name()
