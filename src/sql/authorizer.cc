@@ -17,6 +17,10 @@ int SqlAuthorizer::AuthorizeAction(int action, const char* first, const char* se
   switch (action) {
     case SQLITE_PRAGMA:
       return AuthorizePragma(first, second, is_temporary);
+    case SQLITE_READ:
+      if (first != nullptr && sqlite3_strlike("pragma_%_check", first, 0) == 0)
+        checks_integrity_ = true;
+      return SQLITE_OK;
     case SQLITE_ATTACH:
       // VACUUM attaches an unnamed temporary database.
       if (kind_ == StatementKind::kVacuum && first != nullptr && *first == '\0') return SQLITE_OK;
@@ -43,6 +47,7 @@ int SqlAuthorizer::AuthorizePragma(std::string_view name, const char* argument, 
     intercepted_pragma_ = {rule};
     return SQLITE_IGNORE;
   }
+  if (rule->name == "integrity_check" || rule->name == "quick_check") checks_integrity_ = true;
   if (argument == nullptr) return SQLITE_OK;
   switch (rule->policy) {
     case kRead:

@@ -25,6 +25,7 @@ class SqlAuthorizer {
   void StartStatement(StatementKind kind) {
     kind_ = kind;
     intercepted_pragma_.rule = nullptr;
+    checks_integrity_ = false;
   }
 
   // Runs `function`, whose SQL is not the tenant's, without checks.
@@ -39,6 +40,8 @@ class SqlAuthorizer {
   const InterceptedPragma& GetInterceptedPragma() const { return intercepted_pragma_; }
   // Returns and clears the reason for the last denial.
   std::optional<SqlError> TakeDenial() { return std::exchange(denial_, std::nullopt); }
+  // Whether the compiled statement uses integrity_check or quick_check.
+  bool ChecksIntegrity() const { return checks_integrity_; }
   bool HasCreatedTemporaryObject() const { return has_created_temporary_object_; }
 
  private:
@@ -48,6 +51,7 @@ class SqlAuthorizer {
 
   StatementKind kind_ = StatementKind::kEmpty;
   bool is_trusted_ = false;
+  bool checks_integrity_ = false;
   bool has_created_temporary_object_ = false;
   InterceptedPragma intercepted_pragma_;
   std::optional<SqlError> denial_;

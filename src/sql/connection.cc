@@ -32,8 +32,10 @@ class SqliteConnection final : public Connection {
     const ResourceGovernor::Activation activation(state_.governor);
     // Makes SQLite's rollback skip all I/O. The write set is dropped with the file.
     state_.governor.RecordFatalError({ErrorCode::kStreamExpired, "closed"});
-    state_.statements.TrimTo(0);
-    state_.handle.reset();
+    RunGuarded([&] {
+      state_.statements.TrimTo(0);
+      state_.handle.reset();
+    });
     GetConnectionGauge().Decrement();
   }
 
@@ -76,13 +78,27 @@ class SqliteConnection final : public Connection {
 
   void ReleaseMemory() override {
     const ResourceGovernor::Activation activation(state_.governor);
-    state_.statements.TrimTo(kIdleStatementCacheBytes);
-    sqlite3_db_release_memory(state_.handle.get());
+    RunGuarded([&] {
+      state_.statements.TrimTo(kIdleStatementCacheBytes);
+      sqlite3_db_release_memory(state_.handle.get());
+    });
   }
 
   size_t GetMemoryBytes() const override { return state_.governor.GetMemoryBytes(); }
 
  private:
+  void RunGuarded(absl::FunctionRef<void()> function) {
+    if (!state_.handle || state_.governor.GetStackGuard().RunGuarded(function)) return;
+    // The governor frees their memory and files.
+    state_.statements.AbandonStatements();
+    std::ignore = state_.handle.release();
+    state_.governor.RecordFatalError(
+        {ErrorCode::kLimitExceeded,
+         "statement or schema is nested too deeply: it overflowed the stack"});
+    RegisterCounter("wakedb_sql_stack_overflows_total", "Connections ended by a stack overflow")
+        .Increment();
+  }
+
   template <typename Function>
   Status TransferPragmas(Function transfer) {
     const SqlStatus status = state_.authorizer.RunTrusted(transfer);
@@ -105,7 +121,8 @@ class SqliteConnection final : public Connection {
       writer.VisitStepBegin(index);
       const size_t initial_result_size = context.results.size();
       StepSummary summary;
-      const SqlStatus status = ExplainFailure(runner.RunStep(index, summary));
+      SqlStatus status;
+      RunGuarded([&] { status = ExplainFailure(runner.RunStep(index, summary)); });
       RETURN_IF_ERROR(state_.governor.GetFatalStatus());
       const TimePoint end_time = GetTime();
       summary.duration = end_time - std::exchange(start_time, end_time);

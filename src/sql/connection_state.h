@@ -16,6 +16,7 @@ struct SqlConnectionState {
   SessionCounters counters;
   SessionPragmas pragmas;
 
+  // Null after a stack overflow.
   SqliteHandle handle;
   // Owned by `handle`.
   SnapshotFile* file = nullptr;
@@ -26,7 +27,7 @@ struct SqlConnectionState {
   // SQLite keeps the assigned mode for the next VACUUM, and it cannot be read or reset.
   bool has_assigned_auto_vacuum = false;
 
-  bool IsInTransaction() const { return sqlite3_get_autocommit(handle.get()) == 0; }
+  bool IsInTransaction() const { return handle && sqlite3_get_autocommit(handle.get()) == 0; }
 };
 
 }  // namespace wakedb

@@ -92,7 +92,7 @@ Result<bool> EvaluateCondition(std::span<const ConditionTerm> condition,
       case kOr: {
         if (operand > stack.size()) return make_error();
         const size_t true_count = std::count(stack.end() - operand, stack.end(), true);
-        stack.resize(stack.size() - operand);
+        stack.erase(stack.end() - operand, stack.end());
         stack.push_back(kind == kAnd ? true_count == operand : true_count > 0);
         break;
       }

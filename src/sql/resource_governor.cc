@@ -9,14 +9,12 @@ namespace wakedb {
 namespace {
 
 // SQLite does not limit the nesting of views, triggers or common table expressions, but it
-// allocates at each level and unwinds when that fails. The rest of the 1 MiB fiber stack is for
-// later passes that recurse without allocating (journal/vfs.md).
-constexpr size_t kMaxStackBytes = 256 * kKiB;
+// allocates at each level and unwinds when that fails. Unlike StackGuard, this keeps the connection
+// usable.
+constexpr size_t kMaxStackBytes = 512 * kKiB;
 
 constexpr Duration kTimeSlice = 1ms;
 constexpr uint32_t kChecksPerVirtualTimeSlice = 100;
-
-uintptr_t GetStackAddress() { return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)); }
 
 SqlError ReportLimit(const char* limit, std::string_view code, std::string message) {
   RegisterCounter("wakedb_sql_limit_exceeded_total", "Times that a statement reached a limit",
@@ -25,56 +23,36 @@ SqlError ReportLimit(const char* limit, std::string_view code, std::string messa
   return {code, std::move(message)};
 }
 
-// Each block starts with its size: malloc_usable_size() depends on the heap's history, so a
-// simulation that used it would not replay.
-int64_t* GetBlockHeader(void* block) {
-  return block == nullptr ? nullptr : static_cast<int64_t*>(block) - 1;
-}
-
-int GetBlockSize(void* block) { return block == nullptr ? 0 : *GetBlockHeader(block); }
-
-bool ChargeCurrentGovernor(int64_t delta_bytes) {
-  ResourceGovernor* governor = ResourceGovernor::GetCurrent();
-  return governor == nullptr || governor->ChargeMemory(delta_bytes);
-}
-
-void* ResizeBlock(void* block, int size) {
-  const int64_t delta_bytes = size - GetBlockSize(block);
-  if (!ChargeCurrentGovernor(delta_bytes)) return nullptr;
-  auto* header = static_cast<int64_t*>(std::realloc(GetBlockHeader(block), sizeof(int64_t) + size));
-  if (header == nullptr) {
-    ChargeCurrentGovernor(-delta_bytes);
-    return nullptr;
-  }
-  *header = size;
-  return header + 1;
-}
-
-void FreeBlock(void* block) {
-  ChargeCurrentGovernor(-GetBlockSize(block));
-  std::free(GetBlockHeader(block));
-}
-
 }  // namespace
 
-ResourceGovernor::Activation::Activation(ResourceGovernor& governor)
-    : previous_(std::exchange(current_, &governor)) {
-  governor.stack_base_ = GetStackAddress();
+ResourceGovernor::~ResourceGovernor() {
+  files_.clear();
+  blocks_.clear_and_dispose([](BlockHeader* header) { std::free(header); });
 }
 
-sqlite3_mem_methods ResourceGovernor::GetAllocator() {
-  return {.xMalloc = [](int size) { return ResizeBlock(nullptr, size); },
-          .xFree = FreeBlock,
-          .xRealloc = ResizeBlock,
-          .xSize = GetBlockSize,
-          .xRoundup = [](int size) { return (size + 7) & ~7; },
-          .xInit = [](void*) { return SQLITE_OK; },
-          .xShutdown = [](void*) {}};
+void ResourceGovernor::AddBlock(BlockHeader& header) {
+  blocks_.push_back(header);
+  memory_bytes_ += header.size_bytes;
 }
 
-bool ResourceGovernor::ChargeMemory(int64_t delta_bytes) {
+void ResourceGovernor::RemoveBlock(BlockHeader& header) {
+  blocks_.erase(blocks_.iterator_to(header));
+  memory_bytes_ -= header.size_bytes;
+}
+
+VfsFile* ResourceGovernor::AddFile(std::unique_ptr<VfsFile> file) {
+  return files_.emplace_back(std::move(file)).get();
+}
+
+void ResourceGovernor::DestroyFile(VfsFile* file) {
+  stack_guard_.AbandonIfLow();
+  std::erase_if(files_, [&](const auto& owner) { return owner.get() == file; });
+}
+
+bool ResourceGovernor::MayAllocate(int64_t delta_bytes) {
+  stack_guard_.AbandonIfLow();
   if (delta_bytes > 0) {
-    if (GetStackAddress() + kMaxStackBytes < stack_base_) {
+    if (stack_guard_.GetUsedBytes() > kMaxStackBytes) {
       limit_error_ = ReportLimit(
           "stack", "SQLITE_TOOBIG",
           fmt::format("statement is nested too deeply: it exceeds the stack limit of {} bytes",
@@ -89,7 +67,6 @@ bool ResourceGovernor::ChargeMemory(int64_t delta_bytes) {
       return false;
     }
   }
-  memory_bytes_ += delta_bytes;
   return true;
 }
 
@@ -112,6 +89,7 @@ TimePoint ResourceGovernor::StartTimeSlice() {
 }
 
 void ResourceGovernor::YieldIfDue() {
+  stack_guard_.AbandonIfLow();
   if (!slice_start_) return;
   const TimePoint now = GetTime();
   // Virtual time stands still while a fiber computes. Sleeping charges it for the work, so that an

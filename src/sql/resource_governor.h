@@ -1,15 +1,19 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <optional>
 #include <utility>
 
 #include "sql/connection.h"
 #include "sql/sqlite_api.h"
+#include "sql/stack_guard.h"
+#include "sql/vfs_file.h"
 
 namespace wakedb {
 
 // Enforces one connection's limits on memory, stack, temporary storage and time, and keeps the
-// errors that SQLite's result codes cannot carry.
+// errors that SQLite's result codes cannot carry. It tracks the connection's heap blocks and files,
+// to release them even if SQLite cannot be called again.
 //
 // SQLite's allocator and xOpen have no connection argument, so they use the thread's current
 // governor. Every SQLite call on the connection needs an Activation, and every suspension inside
@@ -18,7 +22,8 @@ class ResourceGovernor {
  public:
   class Activation {
    public:
-    explicit Activation(ResourceGovernor& governor);
+    explicit Activation(ResourceGovernor& governor)
+        : previous_(std::exchange(current_, &governor)) {}
     Activation(const Activation&) = delete;
     ~Activation() { current_ = previous_; }
 
@@ -26,14 +31,20 @@ class ResourceGovernor {
     ResourceGovernor* previous_;
   };
 
+  // Precedes each heap block of SQLite, in the same allocation from malloc().
+  struct BlockHeader : boost::intrusive::list_base_hook<
+                           boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+    int64_t size_bytes = 0;
+  };
+
   explicit ResourceGovernor(const SqlOptions& options) : options_(options) {}
+  ~ResourceGovernor();
 
   static ResourceGovernor* GetCurrent() { return current_; }
-  // For SQLITE_CONFIG_MALLOC. It charges the current governor, if there is one.
-  static sqlite3_mem_methods GetAllocator();
 
   template <typename Function>
   static auto RunSuspending(Function function) {
+    current_->stack_guard_.AbandonIfLow();
     struct Restorer {
       ~Restorer() { current_ = governor; }
       ResourceGovernor* governor;
@@ -42,9 +53,15 @@ class ResourceGovernor {
   }
 
   const SqlOptions& GetOptions() const { return options_; }
+  StackGuard& GetStackGuard() { return stack_guard_; }
 
-  // These return false, and change nothing, if a positive `delta_bytes` would exceed a limit.
-  bool ChargeMemory(int64_t delta_bytes);
+  void AddBlock(BlockHeader& header);
+  void RemoveBlock(BlockHeader& header);
+  VfsFile* AddFile(std::unique_ptr<VfsFile> file);
+  void DestroyFile(VfsFile* file);
+
+  // These return false, and charge nothing, if a positive `delta_bytes` would exceed a limit.
+  bool MayAllocate(int64_t delta_bytes);
   bool ChargeTemporaryStorage(int64_t delta_bytes);
   size_t GetMemoryBytes() const { return memory_bytes_; }
   void SetDatabaseSize(uint64_t size_bytes) { database_bytes_ = size_bytes; }
@@ -67,7 +84,9 @@ class ResourceGovernor {
   static inline thread_local constinit ResourceGovernor* current_ = nullptr;
 
   const SqlOptions options_;
-  uintptr_t stack_base_ = 0;
+  StackGuard stack_guard_;
+  boost::intrusive::list<BlockHeader> blocks_;
+  std::vector<std::unique_ptr<VfsFile>> files_;
   int64_t memory_bytes_ = 0;
   uint64_t temporary_bytes_ = 0;
   uint64_t database_bytes_ = 0;

@@ -17,6 +17,13 @@ void StatementCache::AddStatement(std::string_view sql, StatementHandle statemen
   size_bytes_ += size_bytes;
 }
 
+void StatementCache::AbandonStatements() {
+  for (Entry& entry : entries_) std::ignore = entry.statement.release();
+  entries_by_sql_.clear();
+  entries_.clear();
+  size_bytes_ = 0;
+}
+
 void StatementCache::TrimTo(size_t max_bytes) {
   while (size_bytes_ > max_bytes) {
     // A statement that exceeds the limit by itself must not evict the others.

@@ -16,6 +16,8 @@ class StatementCache {
   // `sql` must not be in the cache.
   void AddStatement(std::string_view sql, StatementHandle statement);
   void TrimTo(size_t max_bytes);
+  // Drops every statement without calling SQLite.
+  void AbandonStatements();
 
  private:
   struct Entry {

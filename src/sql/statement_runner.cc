@@ -16,6 +16,19 @@ bool IsCacheable(StatementKind kind) {
          kind == StatementKind::kEndTransaction;
 }
 
+// FTS5 validates its cached index structure when a cursor opens, but not in an integrity check,
+// which then reports corruption after a commit by another connection (seen in SQLite 3.53).
+SqlStatus RefreshFullTextIndexes(sqlite3* handle) {
+  constexpr const char* kSql = R"sql(
+      SELECT group_concat(printf('SELECT 1 FROM main."%w" LIMIT 1', name), ';')
+      FROM main.sqlite_master WHERE type = 'table' AND rootpage = 0 AND instr(lower(sql), 'fts5')
+  )sql";
+  ASSIGN_OR_RETURN(const std::optional<std::string> queries, QueryText(handle, kSql));
+  // The integrity check itself reports a table that cannot be read.
+  if (queries) std::ignore = QueryText(handle, *queries);
+  return {};
+}
+
 }  // namespace
 
 StatementRunner::StatementRunner(SqlConnectionState& connection, const Program& program,
@@ -36,7 +49,9 @@ StatementRunner::StatementRunner(SqlConnectionState& connection, const Program& 
   sqlite3_progress_handler(handle_, kInstructionsPerProgressCheck, check_progress, this);
 }
 
-StatementRunner::~StatementRunner() { sqlite3_progress_handler(handle_, 0, nullptr, nullptr); }
+StatementRunner::~StatementRunner() {
+  if (connection_.handle) sqlite3_progress_handler(handle_, 0, nullptr, nullptr);
+}
 
 SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
   step_index_ = step_index;
@@ -156,7 +171,11 @@ SqlResult<sqlite3_stmt*> StatementRunner::PrepareNextStatement(StatementKind kin
     ASSIGN_OR_RETURN(owner, CompileSql(rule->substitute_sql));
   }
   sqlite3_stmt* const statement = owner.get();
-  if (is_cacheable) connection_.statements.AddStatement(step.sql, std::move(owner));
+  if (connection_.authorizer.ChecksIntegrity()) {
+    RETURN_IF_ERROR(RefreshFullTextIndexes(handle_));
+  } else if (is_cacheable) {
+    connection_.statements.AddStatement(step.sql, std::move(owner));
+  }
   return statement;
 }
 

@@ -2,6 +2,7 @@
 
 #include "runtime/runtime.h"
 #include "sql/scratch_file.h"
+#include "sql/sqlite_hooks.h"
 
 namespace wakedb {
 namespace {
@@ -27,7 +28,7 @@ int RunFileOperation(Function operation) {
 }
 
 int CloseFile(sqlite3_file* handle) {
-  delete &GetFile(handle);
+  ResourceGovernor::GetCurrent()->DestroyFile(&GetFile(handle));
   return SQLITE_OK;
 }
 
@@ -86,9 +87,9 @@ int OpenFile(sqlite3_vfs*, const char*, sqlite3_file* handle, int flags, int* ou
   ResourceGovernor& governor = *ResourceGovernor::GetCurrent();
   VfsFile*& file = static_cast<FileHandle*>(handle)->file;
   if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
-    file = new SnapshotFile(governor);
+    file = governor.AddFile(std::make_unique<SnapshotFile>(governor));
   } else {
-    file = new ScratchFile(governor);
+    file = governor.AddFile(std::make_unique<ScratchFile>(governor));
   }
   handle->pMethods = &kFileMethods;
   if (output_flags != nullptr) *output_flags = flags;
@@ -123,14 +124,9 @@ constinit sqlite3_vfs vfs = {
     .xCurrentTimeInt64 = GetJulianTime,
 };
 
-// Runs before main(), because sqlite3_config() must precede every other use of SQLite. Memory
-// statistics would take a process-wide mutex for each allocation.
-const bool kIsSqliteConfigured = [] {
-  const sqlite3_mem_methods allocator = ResourceGovernor::GetAllocator();
-  return sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK &&
-         sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator) == SQLITE_OK &&
-         sqlite3_vfs_register(&vfs, /*makeDflt=*/0) == SQLITE_OK;
-}();
+// Runs before main(), because sqlite3_config() must precede every other use of SQLite.
+const bool kIsSqliteConfigured =
+    InstallSqliteHooks() && sqlite3_vfs_register(&vfs, /*makeDflt=*/0) == SQLITE_OK;
 
 }  // namespace
 

@@ -1,5 +1,4 @@
-#include <sqlite3.h>
-
+#include "runtime/real/real_runtime.h"
 #include "tests/sql/test_database.h"
 
 namespace wakedb {
@@ -114,6 +113,29 @@ SQL_TEST(LimitsTest, AllowsOrdinaryNesting) {
                     "SQLITE_TOOBIG", "nested too deeply");
 }
 
+TEST(LimitsTest, RecoversFromStackOverflowOnEveryWorker) {
+  const Program program =
+      MakeProgram({"BEGIN", "CREATE VIRTUAL TABLE f USING fts4(b)",
+                   "SELECT * FROM f WHERE f MATCH printf('%.*c', 1000000, '(')", "COMMIT"});
+  Future<bool> finished[2];
+  RunOnRealRuntime({.worker_count = std::size(finished)}, [&] {
+    for (size_t worker_index = 0; worker_index < std::size(finished); ++worker_index) {
+      GetRuntime().SpawnFiber(worker_index, [&, worker_index] {
+        {
+          // Each attempt needs the write lock that the previous one held.
+          TestDatabase database;
+          for (int attempt = 0; attempt < 3; ++attempt) {
+            EXPECT_ERROR(TestSession(database).TryProgram(program), ErrorCode::kLimitExceeded);
+          }
+          EXPECT_EQ(database.GetHeadLsn(), 0);
+        }
+        finished[worker_index].SetValue(true);
+      });
+    }
+    for (Future<bool>& future : finished) future.WaitForValue();
+  });
+}
+
 struct NestingCase {
   const char* name;
   // The script is `prefix`, `opening` for each level, `middle`, `closing` for each level, `suffix`.
@@ -160,15 +182,15 @@ constexpr NestingCase kNestingCases[] = {
     {"Fts4Parentheses", "CREATE VIRTUAL TABLE f USING fts4(b); SELECT * FROM f WHERE f MATCH '",
      "(", "a", ")", "'"},
     {"Fts4Operators", "CREATE VIRTUAL TABLE f USING fts4(b); SELECT * FROM f WHERE f MATCH 'a",
-     " NOT a", "'"},
+     " NOT a", "'", "", "", 10'000},
 };
 
 void PrintTo(const NestingCase& nesting, std::ostream* output) { *output << nesting.name; }
 
 class NestingTest : public testing::TestWithParam<NestingCase> {};
 
-// Each script may succeed or be refused. A stack overflow would end the process.
-TEST_P(NestingTest, FitsTheFiberStack) {
+// Each script may succeed or be refused. An unhandled stack overflow would end the process.
+TEST_P(NestingTest, DoesNotCrash) {
   const NestingCase& nesting = GetParam();
   RunSimulation(1, [&](Simulation&) {
     for (int depth = nesting.max_depth; depth > 0; depth /= 2) {
@@ -177,9 +199,15 @@ TEST_P(NestingTest, FitsTheFiberStack) {
       const std::string sql = nesting.prefix + FormatLevels(nesting.opening, depth) +
                               nesting.middle + RepeatText(nesting.closing, depth) +
                               fmt::format(fmt::runtime(nesting.suffix), depth);
-      const StepResult result = session.RunStep({Step::Kind::kSequence, sql});
-      EXPECT_TRUE(depth > 1 || result.error_code.empty()) << result.error_message;
-      EXPECT_EQ(session.QueryValue("SELECT 1"), Value(1));
+      const auto results =
+          session.TryProgram({{{Step::Kind::kSequence, sql}, {.sql = "SELECT 1"}}});
+      if (results) {
+        EXPECT_TRUE(depth > 1 || results->at(0).error_code.empty()) << results->at(0).error_message;
+        EXPECT_EQ(results->at(1).rows, std::vector<Row>{Row{1}}) << results->at(1).error_message;
+      } else {
+        EXPECT_ERROR(results, ErrorCode::kLimitExceeded, "nested too deeply");
+        EXPECT_GT(depth, 500);
+      }
     }
   });
 }

@@ -7,6 +7,7 @@ namespace {
 
 SQL_TEST(ScratchFileTest, MatchesStringUnderRandomAccess) {
   ResourceGovernor governor({.max_temporary_bytes = 1200});
+  const ResourceGovernor::Activation activation(governor);
   for (int file_index = 0; file_index < 50; ++file_index) {
     ScratchFile file(governor, /*max_tail_bytes=*/100);
     std::string expected;

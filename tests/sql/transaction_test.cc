@@ -176,6 +176,18 @@ SQL_TEST(CacheTest, DropsRolledBackSchemaWithTheSameCookie) {
   EXPECT_EQ(session.QueryValue("SELECT * FROM v"), Value(2));
 }
 
+SQL_TEST(CacheTest, ChecksIntegrityOfTheCurrentFullTextIndex) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript("CREATE VIRTUAL TABLE f USING fts5(body); INSERT INTO f VALUES ('a')");
+  for (const char* sql : {"PRAGMA integrity_check", "SELECT * FROM pragma_quick_check",
+                          "SELECT * FROM pragma_quick_check"}) {
+    session.RunScript("SELECT * FROM f('a')");
+    TestSession(database).RunScript("INSERT INTO f VALUES ('b')");
+    EXPECT_EQ(session.QueryValue(sql), Value("ok"));
+  }
+}
+
 SQL_TEST(CacheTest, ReleasesIdleMemory) {
   TestDatabase database;
   TestSession session(database);

@@ -1,0 +1,75 @@
+#include "sql/sqlite_hooks.h"
+
+#include <cstdlib>
+
+#include "sql/resource_governor.h"
+
+namespace wakedb {
+namespace {
+
+using BlockHeader = ResourceGovernor::BlockHeader;
+
+BlockHeader* GetBlockHeader(void* block) {
+  return block == nullptr ? nullptr : static_cast<BlockHeader*>(block) - 1;
+}
+
+int GetBlockSize(void* block) { return block == nullptr ? 0 : GetBlockHeader(block)->size_bytes; }
+
+void* ResizeBlock(void* block, int size) {
+  ResourceGovernor* governor = ResourceGovernor::GetCurrent();
+  BlockHeader* old_header = GetBlockHeader(block);
+  if (governor != nullptr) {
+    if (!governor->MayAllocate(size - GetBlockSize(block))) return nullptr;
+    if (old_header != nullptr) governor->RemoveBlock(*old_header);
+  }
+  void* memory = std::realloc(static_cast<void*>(old_header), sizeof(BlockHeader) + size);
+  // As with operator new, the process ends if the system is out of memory.
+  WAKEDB_CHECK(memory != nullptr);
+  auto* header = new (memory) BlockHeader{{}, size};
+  if (governor != nullptr) governor->AddBlock(*header);
+  return header + 1;
+}
+
+void FreeBlock(void* block) {
+  if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
+    governor->GetStackGuard().AbandonIfLow();
+    governor->RemoveBlock(*GetBlockHeader(block));
+  }
+  std::free(GetBlockHeader(block));
+}
+
+void (*enter_default_mutex)(sqlite3_mutex*) = nullptr;
+
+void EnterMutex(sqlite3_mutex* mutex) {
+  if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
+    governor->GetStackGuard().AbandonIfLow();
+  }
+  enter_default_mutex(mutex);
+}
+
+}  // namespace
+
+bool InstallSqliteHooks() {
+  // That option links the page caches of all connections, so their memory would not be separate.
+  WAKEDB_CHECK(sqlite3_compileoption_used("ENABLE_MEMORY_MANAGEMENT") == 0);
+  const sqlite3_mem_methods allocator = {
+      .xMalloc = [](int size) { return ResizeBlock(nullptr, size); },
+      .xFree = FreeBlock,
+      .xRealloc = ResizeBlock,
+      .xSize = GetBlockSize,
+      .xRoundup = [](int size) { return (size + 7) & ~7; },
+      .xInit = [](void*) { return SQLITE_OK; },
+      .xShutdown = [](void*) {},
+  };
+  // The first use of a static mutex selects the default mutex methods.
+  sqlite3_mutex_alloc(SQLITE_MUTEX_STATIC_APP1);
+  sqlite3_mutex_methods mutexes;
+  if (sqlite3_config(SQLITE_CONFIG_GETMUTEX, &mutexes) != SQLITE_OK) return false;
+  enter_default_mutex = std::exchange(mutexes.xMutexEnter, EnterMutex);
+  // Memory statistics would take a process-wide mutex for each allocation.
+  return sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK &&
+         sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator) == SQLITE_OK &&
+         sqlite3_config(SQLITE_CONFIG_MUTEX, &mutexes) == SQLITE_OK;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,9 @@
+#pragma once
+
+namespace wakedb {
+
+// Routes SQLite's allocator and mutexes through the current ResourceGovernor, if there is one.
+// Returns false if SQLite is already initialized.
+bool InstallSqliteHooks();
+
+}  // namespace wakedb
