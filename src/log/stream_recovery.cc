@@ -12,7 +12,8 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kScanConcurrency = 384;
+// More is no faster, and has a longer tail (journal/takeover.md).
+constexpr size_t kScanConcurrency = 256;
 // The scan reads this far past the window of the last segment, to find segments behind lost slots.
 constexpr SlotNumber kScanLookahead = 256;
 // A longer scan than the writer's retention limit explains suggests that the writer outruns it.

@@ -13,8 +13,9 @@ struct StreamOptions {
   uint32_t window = 64;
   // L: how long a confirmed slot or a probe lets the owner vouch for its state (F1).
   Duration lease_duration = 1s;
-  // Least time between the first attempts of two slots, unless a segment is full.
-  Duration batch_interval = 12ms;
+  // Least time between the first attempts of two slots, unless a segment is full. The default keeps
+  // 24 busy nodes under 2,000 PUT/s. Use 10 ms on a low-latency store (journal/group-commit.md).
+  Duration batch_interval = 14ms;
   size_t target_segment_bytes = 512 * kKiB;
   size_t max_unconfirmed_bytes = 128 * kMiB;
   // The threshold of LogAppender::IsHoldingBackTrim(). It bounds the slots that a recovery reads.

@@ -36,6 +36,7 @@ TEST(SegmentTest, RoundTripsArbitraryRecords) {
     std::vector<std::vector<RecordRef>> runs;
     for (const auto& run_payloads : payloads) {
       std::vector<RecordRef> run;
+      run.reserve(run_payloads.size());
       for (Lsn lsn = base_lsn; const std::string& payload : run_payloads) {
         run.push_back(std::make_shared<LogRecord>(LogRecord{
             {1, runs.size()}, kEpoch, {++lsn, 3, checksum}, RecordKind::kSnapshot, payload}));

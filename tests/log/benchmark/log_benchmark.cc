@@ -17,13 +17,15 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kPayloadBytes = 1200;
-// 3,000 slots at the default batch interval.
-constexpr Duration kRunDuration = 36s;
+// More than fit in a segment, so that no payload repeats within one.
+constexpr size_t kPayloadCount = 1024;
+constexpr Duration kRunDuration = 3000 * StreamOptions().batch_interval;
 
 struct Scenario {
   const char* profile = "standard";
   size_t database_count = 500;
   double commits_per_second = 1700;
+  Duration duration = 180s;
   StreamOptions options;
   bool hedge_requests = true;
 };
@@ -63,14 +65,17 @@ struct LoadGenerator {
     std::discrete_distribution<size_t> draw_index(databases.size(), 0.5, databases.size() + 0.5,
                                                   [](double rank) { return 1 / rank; });
     std::exponential_distribution<double> draw_interval_ns(scenario.commits_per_second / 1e9);
-    std::string payload(kPayloadBytes, 0);
+    std::string random_bytes(kPayloadCount * kPayloadBytes, 0);
+    std::ranges::generate(random_bytes, std::ref(random));
+    size_t offset = 0;
     const TimePoint end_time = GetTime() + duration;
     for (TimePoint time = GetTime(); time < end_time;) {
       SleepUntil(time += Duration(static_cast<int64_t>(draw_interval_ns(random))));
       const size_t index = draw_index(random);
       Database& database = databases[index];
       database.append_times.push_back(time);
-      std::ranges::generate(payload, std::ref(random));
+      offset = (offset + kPayloadBytes) % random_bytes.size();
+      const std::string payload = random_bytes.substr(offset, kPayloadBytes);
       const CommitInfo commit{database.confirmed_lsn + database.append_times.size()};
       const LogRecord record{.database_id = {1, index}, .commit = commit, .payload = payload};
       if (!database.appender->AppendRecord(std::make_shared<LogRecord>(record))) return;
@@ -86,11 +91,10 @@ struct LoadGenerator {
 };
 
 void MeasureCommits(const Scenario& scenario) {
-  constexpr Duration kDuration = 5 * kRunDuration;
   RunSimulation(1, [&](Simulation&) {
     LoadGenerator load(scenario);
     for (const auto& database : load.databases) database.appender->ReleaseRecords(UINT64_MAX);
-    load.AppendRecords(kDuration);
+    load.AppendRecords(scenario.duration);
     SleepFor(10s);
     fmt::print("| {} | {} | {} | {} | {} | {} | {:.1f} | {:.1f} | {:.0f} |\n", scenario.profile,
                scenario.database_count, ToMilliseconds(scenario.options.batch_interval),
@@ -98,7 +102,7 @@ void MeasureCommits(const Scenario& scenario) {
                scenario.options.acknowledge_in_stream_order ? "stream" : "database",
                scenario.hedge_requests ? "yes" : "no", GetPercentile(load.latencies_ms, 0.5),
                GetPercentile(load.latencies_ms, 0.99),
-               load.backend->GetStatistics().put_count / ToSeconds(kDuration));
+               load.backend->GetStatistics().put_count / ToSeconds(scenario.duration));
   });
 }
 
@@ -150,6 +154,7 @@ void MeasureRecovery(const char* profile, bool is_writer_active) {
 
 int main(int argc, char** argv) {
   spdlog::set_level(spdlog::level::err);
+  setlinebuf(stdout);
   const std::string_view mode = argc == 3 ? argv[1] : "";
   if ((mode != "zipfian" && mode != "single" && mode != "recovery") ||
       !wakedb::StoreProfile::CreateFromName(argv[2])) {
@@ -163,6 +168,7 @@ int main(int argc, char** argv) {
   }
   fmt::print(
       "| Profile | Databases | Interval ms | W | Order | Hedging | p50 ms | p99 ms | PUT/s |\n");
-  wakedb::MeasureVariants(mode == "single" ? wakedb::Scenario{argv[2], 1, 10000}
-                                           : wakedb::Scenario{argv[2]});
+  wakedb::MeasureVariants(mode == "single"
+                              ? wakedb::Scenario{argv[2], 1, 10000, std::chrono::seconds(30)}
+                              : wakedb::Scenario{argv[2]});
 }

@@ -1,0 +1,70 @@
+# Takeover: scanning, sealing and detecting lost segments
+
+## Scan concurrency
+
+Every database of a dead node waits for one scan of its stream, up to about 3,000 slots, and then for 1.1 s of lease (T4). The goal
+was about 2 s in total on `standard`. The scan is a sliding window of GETs without LIST. T1's seal and T2's fill are one parallel
+round, because a seal above `e` is as harmless as a far seal.
+
+`log_benchmark recovery PROFILE`: 3,000 slots, 1,000 databases, about 71,000 records, 15 seeds, a store scheduler with no latency
+history. Cells are the median / maximum of `SealStream` in virtual seconds. The rows vary `kScanConcurrency`.
+
+| GETs in flight | Profile | Writer idle | Writer still appending |
+|---|---|---|---|
+| 64 | `standard` | 2.80 / 2.86 | |
+| 128 | `standard` | 2.08 / 2.28 | 2.16 / 2.47 |
+| 192 | `standard` | 1.87 / 2.00 | 1.97 / 2.14 |
+| **256** | `standard` | 1.71 / 1.81 | 1.83 / 2.01 |
+| 384 | `standard` | 1.73 / 3.44 | 1.73 / 3.78 |
+| 1,024 | `standard` | 3.36 / 3.53 | |
+| 384 | `express` | 1.17 / 1.42 | 1.17 / 1.39 |
+| 384 | `faulty` | 2.26 / 2.34 | 2.51 / 2.75 |
+
+The first choice, 384, assumed that more is faster. Above 256, some runs take nearly 2 s longer, which is the length of a stall.
+The probable cause, not verified, is that a large burst exhausts the hedge budget, so that a stalled GET is not hedged.
+
+Segments stay compressed, with one chunk per database and an ordered index of chunks. Collecting all 1,000 databases took 0.14 to
+0.23 s of real time on one core of a loaded machine. Memory is the compressed size of the retained slots: it is bounded in slots, not bytes.
+
+## A deleted segment is not the end
+
+Read literally, T1 seals the first hole. If something deleted an acknowledged segment, that silently drops the rest of the log, and does
+not even stop the writer, which is far past the seals. So each segment carries the writer's confirmed watermark, and `e` is the first
+slot without a segment *at or above the highest watermark*. Without damage this is the same slot as in T1.
+
+A hole below the watermark has three explanations, and the order of reads separates them:
+
+1. The GET ran before the PUT landed. The slot is read again after the watermark is known.
+2. The writer trimmed it. The trim mark that T3 reads afterwards is above the hole.
+3. Otherwise it is lost. A seal in the slot does not change this, so a second recovery reports the same error.
+
+A directory inside a deleted object cannot say whom the loss affects, so every idle database would have to fail. Each segment therefore
+repeats the directory of its predecessor, at about 20 bytes per entry. One zstd frame per database confines bit errors likewise, and gives
+up compression across databases; that cost was not measured. `docs/formats/log.md` lists what stays undetectable. The Spin model has no
+lost objects, so this refinement of T1 is covered only by tests.
+
+## Races with trimming
+
+- A taker that read an old mark can seal deleted slots. T3 catches it. Those seals lie below the mark and mean nothing.
+- A late duplicate PUT can re-create a deleted slot. It has the original bytes and lies below the mark, so it costs only space.
+  Deletion trails the mark by at least 5 s to make this rare, and garbage collection of a closed stream finds leftovers by LIST.
+- A paused writer cannot create a slot from `e` on, because the mark never passes `e` and those seals are never deleted.
+
+## Do the tests notice a missing rule?
+
+Each clause was removed in turn. The race test runs 200 seeds on `faulty` with three takers, a follower, pauses and drift at the margin.
+
+| Removed | Directed test fails | Race test fails |
+|---|---|---|
+| A3: waiting for earlier slots | yes | yes |
+| T1: far seal | yes | no |
+| T2: fill | yes | yes |
+| T3: second read of the mark | yes | no |
+| T4: wait | yes | yes |
+| F1: probe only inside the window | yes | yes |
+| F4: trim mark check | yes | yes |
+| G2: keeping seals | yes | no |
+| watermark | yes | no |
+
+The random race misses T3. The scan looks `W + 256` slots ahead, so a trim must remove more than that during one takeover before
+the taker seals a deleted slot. The directed test trims 400.
