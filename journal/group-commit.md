@@ -47,6 +47,9 @@ Acknowledging per database (A3) gains 11 ms at p50. The design's model predicted
 under Zipf(1) many commits belong to databases that appear in most slots, and for those A3 is stream order.
 Without hedging, the 0.05% of PUTs that stall for 2 s set the p99.
 
+The `single` mode now runs for 30 virtual seconds instead of 180, which is noisier. On `standard` it gives 65.2 / 157 ms, the same in
+stream order and with `W` = 32 or 256; 66.7 / 165 with `W` = 16; 78.8 / 179 with `W` = 4; and 72.9 / 987 without hedging.
+
 ## Decision
 
 - 14 ms: the shortest measured interval within the PUT budget (1,900 PUT/s). It leaves only 0.7 ms of the p50 target for SQL and HTTP.
