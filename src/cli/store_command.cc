@@ -6,6 +6,7 @@
 #include "localstore/server.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/signals.h"
+#include "server/authenticator.h"
 
 namespace wakedb {
 namespace {
@@ -21,6 +22,11 @@ Status RunStore(StoreCommandOptions options) {
   BlockTerminationSignals();
   Result<std::unique_ptr<LocalStore>> store;
   RunOnRealRuntime({.worker_count = options.thread_count}, [&] {
+    if (IsLoopbackHost(options.store.address.host)) {
+      // Keeps web pages from reaching the store by DNS rebinding.
+      options.store.authorize_request = std::bind_front(&Authenticator::CheckRequestOrigin,
+                                                        Authenticator({.is_insecure_dev = true}));
+    }
     store = StartLocalStore(options.store);
     if (!store) return;
     spdlog::info("store_listening url={} profile={}", (*store)->GetUrl(), options.store.profile);

@@ -1,6 +1,6 @@
 #include "http/message.h"
 
-#include <strings.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -17,7 +17,8 @@ std::optional<std::string_view> FindHeaderInRange(const auto& headers, std::stri
 }  // namespace
 
 bool EqualsIgnoringCase(std::string_view left, std::string_view right) {
-  return left.size() == right.size() && strncasecmp(left.data(), right.data(), left.size()) == 0;
+  return left.size() == right.size() &&
+         absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
 }
 
 std::optional<std::string_view> FindHeader(std::span<const HttpHeaderView> headers,

@@ -88,7 +88,7 @@ std::shared_ptr<Extent> DataFiles::AllocateExtent(uint64_t size) {
 }
 
 Result<ExtentRef> DataFiles::WriteExtent(uint64_t size, const ByteSource& source) {
-  const std::shared_ptr<Extent> extent = AllocateExtent(size);
+  std::shared_ptr<Extent> extent = AllocateExtent(size);
   std::string block;
   for (uint64_t offset = 0; offset < size; offset += block.size()) {
     block.resize(std::min(kWriteBlockSize, size - offset));

@@ -34,7 +34,10 @@ Result<std::unique_ptr<LocalStore>> StartLocalStore(const LocalStoreOptions& opt
   auto service = std::make_shared<S3Service>(std::move(table), std::move(profile));
 
   // Weak, so that idle connections do not keep the directory locked after destruction.
-  const auto handle_request = [weak_service = std::weak_ptr(service)](HttpExchange& exchange) {
+  const auto handle_request = [weak_service = std::weak_ptr(service),
+                               authorize = options.authorize_request](HttpExchange& exchange) {
+    const Status status = authorize ? authorize(exchange.GetRequest().headers) : Status();
+    if (!status) return SendS3Error(exchange, {403, "AccessDenied", status.error().message});
     if (const auto service = weak_service.lock()) service->HandleRequest(exchange);
   };
   ASSIGN_OR_RETURN(auto server, StartHttpServer({.address = options.address,

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "http/message.h"
 #include "runtime/network.h"
 
 namespace wakedb {
@@ -20,6 +21,8 @@ struct LocalStoreOptions {
   std::string profile = "local";
   // Created if they are missing.
   std::vector<std::string> buckets;
+  // If set, a request for which it fails gets 403. Called from every worker.
+  std::function<Status(std::span<const HttpHeaderView> headers)> authorize_request;
 };
 
 // Serves until it is destroyed.
