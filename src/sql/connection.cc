@@ -88,15 +88,13 @@ class SqliteConnection final : public Connection {
 
  private:
   void RunGuarded(absl::FunctionRef<void()> function) {
-    if (!state_.handle || state_.governor.GetStackGuard().RunGuarded(function)) return;
+    if (!state_.handle) return;
+    const Status status = state_.governor.GetExecutionGuard().RunGuarded(function);
+    if (status) return;
     // The governor frees their memory and files.
     state_.statements.AbandonStatements();
     std::ignore = state_.handle.release();
-    state_.governor.RecordFatalError(
-        {ErrorCode::kLimitExceeded,
-         "statement or schema is nested too deeply: it overflowed the stack"});
-    RegisterCounter("wakedb_sql_stack_overflows_total", "Connections ended by a stack overflow")
-        .Increment();
+    state_.governor.RecordFatalError(status.error());
   }
 
   template <typename Function>

@@ -80,7 +80,8 @@ class Connection {
 
   // SQL errors and exceeded limits are step errors inside the results. An error of the host, the
   // storage or the result sink stops the program and is returned; the connection must then be
-  // discarded.
+  // discarded. The same holds for kLimitExceeded after a stack overflow or an operation that SQLite
+  // cannot interrupt. Earlier steps may have committed.
   virtual Status ExecuteProgram(const Program& program, ExecutionContext& context) = 0;
 
   virtual bool IsInTransaction() const = 0;

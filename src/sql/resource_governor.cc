@@ -9,8 +9,8 @@ namespace wakedb {
 namespace {
 
 // SQLite does not limit the nesting of views, triggers or common table expressions, but it
-// allocates at each level and unwinds when that fails. Unlike StackGuard, this keeps the connection
-// usable.
+// allocates at each level and unwinds when that fails. Unlike ExecutionGuard, this keeps the
+// connection usable.
 constexpr size_t kMaxStackBytes = 512 * kKiB;
 
 constexpr Duration kTimeSlice = 1ms;
@@ -45,14 +45,14 @@ VfsFile* ResourceGovernor::AddFile(std::unique_ptr<VfsFile> file) {
 }
 
 void ResourceGovernor::DestroyFile(VfsFile* file) {
-  stack_guard_.AbandonIfLow();
+  execution_guard_.AbandonIfOverLimit();
   std::erase_if(files_, [&](const auto& owner) { return owner.get() == file; });
 }
 
 bool ResourceGovernor::MayAllocate(int64_t delta_bytes) {
-  stack_guard_.AbandonIfLow();
+  execution_guard_.AbandonIfOverLimit();
   if (delta_bytes > 0) {
-    if (stack_guard_.GetUsedBytes() > kMaxStackBytes) {
+    if (execution_guard_.GetUsedStackBytes() > kMaxStackBytes) {
       limit_error_ = ReportLimit(
           "stack", "SQLITE_TOOBIG",
           fmt::format("statement is nested too deeply: it exceeds the stack limit of {} bytes",
@@ -89,7 +89,8 @@ TimePoint ResourceGovernor::StartTimeSlice() {
 }
 
 void ResourceGovernor::YieldIfDue() {
-  stack_guard_.AbandonIfLow();
+  execution_guard_.RecordProgress();
+  execution_guard_.AbandonIfOverLimit();
   if (!slice_start_) return;
   const TimePoint now = GetTime();
   // Virtual time stands still while a fiber computes. Sleeping charges it for the work, so that an

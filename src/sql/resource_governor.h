@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "sql/connection.h"
+#include "sql/execution_guard.h"
 #include "sql/sqlite_api.h"
-#include "sql/stack_guard.h"
 #include "sql/vfs_file.h"
 
 namespace wakedb {
@@ -44,7 +44,7 @@ class ResourceGovernor {
 
   template <typename Function>
   static auto RunSuspending(Function function) {
-    current_->stack_guard_.AbandonIfLow();
+    current_->execution_guard_.AbandonIfOverLimit();
     struct Restorer {
       ~Restorer() { current_ = governor; }
       ResourceGovernor* governor;
@@ -53,7 +53,7 @@ class ResourceGovernor {
   }
 
   const SqlOptions& GetOptions() const { return options_; }
-  StackGuard& GetStackGuard() { return stack_guard_; }
+  ExecutionGuard& GetExecutionGuard() { return execution_guard_; }
 
   void AddBlock(BlockHeader& header);
   void RemoveBlock(BlockHeader& header);
@@ -84,7 +84,7 @@ class ResourceGovernor {
   static inline thread_local constinit ResourceGovernor* current_ = nullptr;
 
   const SqlOptions options_;
-  StackGuard stack_guard_;
+  ExecutionGuard execution_guard_;
   boost::intrusive::list<BlockHeader> blocks_;
   std::vector<std::unique_ptr<VfsFile>> files_;
   int64_t memory_bytes_ = 0;

@@ -32,7 +32,7 @@ void* ResizeBlock(void* block, int size) {
 
 void FreeBlock(void* block) {
   if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
-    governor->GetStackGuard().AbandonIfLow();
+    governor->GetExecutionGuard().AbandonIfOverLimit();
     governor->RemoveBlock(*GetBlockHeader(block));
   }
   std::free(GetBlockHeader(block));
@@ -42,7 +42,7 @@ void (*enter_default_mutex)(sqlite3_mutex*) = nullptr;
 
 void EnterMutex(sqlite3_mutex* mutex) {
   if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
-    governor->GetStackGuard().AbandonIfLow();
+    governor->GetExecutionGuard().AbandonIfOverLimit();
   }
   enter_default_mutex(mutex);
 }

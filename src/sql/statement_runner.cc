@@ -232,6 +232,7 @@ SqlResult<uint64_t> StatementRunner::StepToCompletion(sqlite3_stmt* statement) {
   const bool writes_rows = writes_columns && GetStep().returns_rows;
   for (uint64_t row_count = 0;; ++row_count) {
     const int code = sqlite3_step(statement);
+    governor_.GetExecutionGuard().RecordProgress();
     if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(handle_);
     // Some statements, such as PRAGMA integrity_check, turn an I/O error into rows.
     RETURN_IF_ERROR(CheckFatalError(governor_.GetFatalStatus()));
@@ -244,6 +245,7 @@ SqlResult<uint64_t> StatementRunner::StepToCompletion(sqlite3_stmt* statement) {
       if (is_query) RETURN_IF_ERROR(DrainResults());
       return row_count;
     }
+    if (row_count > 0) governor_.YieldIfDue();
     if (writes_rows) RETURN_IF_ERROR(WriteCurrentRow(statement, writer_));
     RETURN_IF_ERROR(DrainResults());
   }

@@ -35,6 +35,14 @@ SQL_TEST(LimitsTest, TimesOutAndYields) {
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
 }
 
+SQL_TEST(LimitsTest, AbandonsOperationThatSqliteCannotInterrupt) {
+  TestDatabase database;
+  const Program program = MakeProgram(
+      {"CREATE TABLE t AS SELECT instr(zeroblob(60000000), zeroblob(30000000) || x'01')"});
+  EXPECT_ERROR(TestSession(database).TryProgram(program), ErrorCode::kLimitExceeded, "CPU time");
+  TestSession(database).RunScript("CREATE TABLE t(a)");
+}
+
 SQL_TEST(LimitsTest, RollsBackStatementWhoseResultIsTooLarge) {
   TestDatabase database;
   TestSession session(database, {.max_result_bytes = 1000});
@@ -115,8 +123,8 @@ SQL_TEST(LimitsTest, AllowsOrdinaryNesting) {
 
 TEST(LimitsTest, RecoversFromStackOverflowOnEveryWorker) {
   const Program program =
-      MakeProgram({"BEGIN", "CREATE VIRTUAL TABLE f USING fts4(b)",
-                   "SELECT * FROM f WHERE f MATCH printf('%.*c', 1000000, '(')", "COMMIT"});
+      MakeProgram({"BEGIN", "CREATE TABLE t(a)",
+                   "SELECT 'a'" + RepeatText(" COLLATE nocase", 100'000), "COMMIT"});
   Future<bool> finished[2];
   RunOnRealRuntime({.worker_count = std::size(finished)}, [&] {
     for (size_t worker_index = 0; worker_index < std::size(finished); ++worker_index) {
