@@ -82,7 +82,6 @@ TEST_P(ConformanceTest, CopiesAndDeletesALargeObject) {
 
 TEST_P(ConformanceTest, ExactlyOneConditionalWriteWins) {
   RunWithStore([](ObjectStore& backend) {
-    // MinIO closes the connection after a 412, so the next attempt on it needs a retry.
     const auto store = CreateScheduledStore({std::shared_ptr<void>(), &backend});
     EXPECT_OK(CheckConditionalWrites(*store, MakeContext().deadline));
     PutCondition condition = PutCondition::RequireAbsent();
@@ -101,6 +100,7 @@ TEST_P(ConformanceTest, ExactlyOneConditionalWriteWins) {
   });
 }
 
+// MinIO closes the connection after a 412 without saying so.
 TEST_P(ConformanceTest, RefusalsAreDefinite) {
   RunWithStore([](ObjectStore& store) {
     ASSERT_OK_AND_ASSIGN(const std::string stale_etag, PutText(store, "key", "first"));
