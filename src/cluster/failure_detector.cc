@@ -10,6 +10,7 @@ namespace {
 // In a larger cluster, about this many nodes outside a node's region probe it.
 constexpr uint64_t kRemoteProberCount = 32;
 constexpr Duration kMaxVerifiedAge = 3s;
+constexpr Duration kMaxStarvationTime = 10s;
 constexpr Duration kEndedMemberRetention = 10min;
 // Heartbeats that a killed node can have written without this node having seen them.
 constexpr uint64_t kMaxUnseenHeartbeats = 2;
@@ -27,7 +28,7 @@ auto GetRank(const Member& member) {
 
 FailureDetector::FailureDetector(NodeRef local_node, const MembershipOptions& options)
     : local_node_(std::move(local_node)), options_(options) {
-  members_[local_node_->id] = {.node = local_node_, .is_verified = true};
+  members_[local_node_->id] = {.node = local_node_, .advance_time = GetTime(), .is_verified = true};
 }
 
 Member* FailureDetector::RecordHeartbeat(const Heartbeat& heartbeat) {
@@ -44,6 +45,7 @@ Member* FailureDetector::RecordHeartbeat(const Heartbeat& heartbeat) {
   }
   if (heartbeat.sequence > member.heartbeat.sequence) {
     if (member.has_stopped) member.answer_silence = 0s;  // It was not probed meanwhile.
+    member.is_partitioned = member.answer_silence >= options_.failure_timeout / 2;
     member.heartbeat = heartbeat;
     member.advance_time = GetTime();
     member.is_verified = true;
@@ -54,13 +56,20 @@ Member* FailureDetector::RecordHeartbeat(const Heartbeat& heartbeat) {
   return &member;
 }
 
-void FailureDetector::RecordLocalWrite(const Heartbeat& heartbeat, TimePoint start_time) {
-  // While this node could not write, the store may have refused the other nodes' writes too.
-  if (GetTime() - GetLocalMember().advance_time > options_.failure_timeout) {
+void FailureDetector::RecordLocalWrite(const Heartbeat& heartbeat) {
+  if (IsLocalWriteLate()) late_write_time_ = GetTime();
+  if (GetLocalWriteAge() > options_.failure_timeout) {
     for (auto& [id, member] : members_) member.first_read_time.reset();
   }
   RecordHeartbeat(heartbeat);
-  local_write_time_ = start_time;
+}
+
+void FailureDetector::RecordAnswer(Member& member) const {
+  // A member that was paused or starved of CPU has had no chance to write.
+  if (IsSilent(member) && GetTime() - member.advance_time < kMaxStarvationTime) {
+    member.first_read_time.reset();
+  }
+  member.answer_silence = 0s;
 }
 
 bool FailureDetector::RecordRead(std::string_view node_id, const Result<Heartbeat>& result,
@@ -76,15 +85,33 @@ bool FailureDetector::RecordRead(std::string_view node_id, const Result<Heartbea
   if (!is_unchanged) return false;
   member->last_read_time = GetTime();
   if (!member->first_read_time) member->first_read_time = GetTime();
-  member->has_stopped = start_time >= GetStopTime(*member) &&
-                        local_write_time_ >= *member->first_read_time + GetTickInterval();
+  member->has_stopped = start_time >= GetStopTime(*member);
   return member->has_stopped;
 }
 
-// A silent member became a suspect one heartbeat interval after its last answer.
 TimePoint FailureDetector::GetStopTime(const Member& member) const {
-  return *member.first_read_time + options_.failure_timeout -
-         (IsSilent(member) ? options_.heartbeat_interval : 0s);
+  const Duration timeout = options_.failure_timeout;
+  const TimePoint first_read_time = *member.first_read_time;
+  // Whatever delays this node's own writes may delay the member's too.
+  if (GetLocalWriteAge() > timeout) return GetTime() + timeout;
+  if (IsLocalWriteLate() || late_write_time_ + timeout > first_read_time) {
+    return first_read_time + 2 * timeout;
+  }
+  // It answers, so it is slow or cannot reach the store.
+  if (member.answer_silence < timeout - options_.heartbeat_interval / 2) {
+    return std::max(first_read_time, member.advance_time + timeout) + timeout;
+  }
+  // Reads began one heartbeat interval after the last answer. That interval counts, unless a
+  // partition already explains the silence.
+  return first_read_time + timeout - (member.is_partitioned ? 0s : options_.heartbeat_interval);
+}
+
+Duration FailureDetector::GetLocalWriteAge() const {
+  return GetTime() - members_.at(local_node_->id).advance_time;
+}
+
+bool FailureDetector::IsLocalWriteLate() const {
+  return GetLocalWriteAge() > options_.heartbeat_interval * 3 / 2;
 }
 
 bool FailureDetector::IsSilent(const Member& member) const {
@@ -157,6 +184,12 @@ ReachabilityReport FailureDetector::GetReachability() const {
     } else if (member.answer_silence >= options_.failure_timeout) {
       report.silent_nodes.push_back(member.node->incarnation);
     }
+  }
+  // When a partition heals, probes arrive before answers do. An isolated node must not gain rank
+  // while it still reports the others as silent.
+  const ReachabilityReport& previous = members_.at(local_node_->id).heartbeat.reachability;
+  if (!previous.silent_nodes.empty() && !report.silent_nodes.empty()) {
+    report.prober_count = std::min(report.prober_count, previous.prober_count);
   }
   return report;
 }

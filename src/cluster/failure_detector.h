@@ -24,6 +24,8 @@ struct Member {
   TimePoint last_read_time;
   TimePoint next_read_time;
 
+  // It wrote `heartbeat` long after its last answer.
+  bool is_partitioned = false;
   bool is_probed = false;
   // Since its last answer and its last probe. They grow by ticks and not by the clock, so that a
   // pause of this process is not blamed on the member.
@@ -45,8 +47,8 @@ class FailureDetector {
 
   // Returns the member, or null if `heartbeat` is of an older incarnation.
   Member* RecordHeartbeat(const Heartbeat& heartbeat);
-  // Records this node's write that began after `start_time`.
-  void RecordLocalWrite(const Heartbeat& heartbeat, TimePoint start_time);
+  void RecordLocalWrite(const Heartbeat& heartbeat);
+  void RecordAnswer(Member& member) const;
   // Records a store read. Returns true if it is the one that shows that the heartbeat has stopped.
   bool RecordRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time);
   // Advances the silence counters by one tick and forgets nodes that ended long ago.
@@ -69,12 +71,16 @@ class FailureDetector {
 
  private:
   bool IsSilent(const Member& member) const;
+  // A read that starts at this time and shows no change means that the heartbeat has stopped.
   TimePoint GetStopTime(const Member& member) const;
+  Duration GetLocalWriteAge() const;
+  bool IsLocalWriteLate() const;
 
   const NodeRef local_node_;
   const MembershipOptions options_;
   MemberMap members_;
-  TimePoint local_write_time_;
+  // When a write of this node's heartbeat last finished late.
+  TimePoint late_write_time_;
 };
 
 }  // namespace wakedb

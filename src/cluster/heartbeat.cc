@@ -95,14 +95,12 @@ Status HeartbeatWriter::WriteHeartbeat() {
   heartbeat.wall_time = GetWallTime();
 
   const TimePoint start_time = GetTime();
-  if (!first_unconfirmed_time_) first_unconfirmed_time_ = start_time;
   const PutCondition condition = *std::exchange(condition_, std::nullopt);
   ASSIGN_OR_RETURN(std::string etag, store_.PutObject(key_, ShareBytes(EncodeObject(heartbeat)),
                                                       condition, MakeStoreContext()));
   condition_ = PutCondition::RequireEtag(std::move(etag));
   request_timeout_ = std::max(options_.heartbeat_interval, 2 * (GetTime() - start_time));
-  first_unconfirmed_time_.reset();
-  ConfirmHeartbeat(heartbeat, start_time);
+  ConfirmHeartbeat(heartbeat);
   return {};
 }
 
@@ -116,7 +114,7 @@ Status HeartbeatWriter::ReadCondition() {
   // A heartbeat holds nothing durable, so a damaged one is overwritten.
   const Heartbeat stored = DecodeObject<Heartbeat>(object->bytes, key_).value_or(Heartbeat());
   if (stored.node.incarnation == incarnation_ && stored.generation == generation_) {
-    ConfirmHeartbeat(stored, *first_unconfirmed_time_);
+    ConfirmHeartbeat(stored);
   } else if (confirmed_heartbeat_.sequence == 0) {
     generation_ = std::max(generation_, stored.generation + 1);
   } else if (stored.generation > generation_) {
@@ -127,8 +125,8 @@ Status HeartbeatWriter::ReadCondition() {
   return {};
 }
 
-void HeartbeatWriter::ConfirmHeartbeat(const Heartbeat& heartbeat, TimePoint start_time) {
-  handle_confirmation_(heartbeat, start_time);
+void HeartbeatWriter::ConfirmHeartbeat(const Heartbeat& heartbeat) {
+  handle_confirmation_(heartbeat);
   const std::lock_guard lock(mutex_);
   confirmed_heartbeat_ = heartbeat;
   changed_.NotifyAll();

@@ -47,8 +47,8 @@ struct Heartbeat {
 // the process. Thread-safe.
 class HeartbeatWriter {
  public:
-  // Receives each heartbeat that is known to be stored, and a time before its write began.
-  using ConfirmationHandler = std::function<void(const Heartbeat&, TimePoint start_time)>;
+  // Receives each heartbeat that is known to be stored.
+  using ConfirmationHandler = std::function<void(const Heartbeat&)>;
 
   HeartbeatWriter(ObjectStore& store, const NodeInfo& node, const MembershipOptions& options,
                   ConfirmationHandler handle_confirmation);
@@ -65,7 +65,7 @@ class HeartbeatWriter {
  private:
   Status WriteHeartbeat();
   Status ReadCondition();
-  void ConfirmHeartbeat(const Heartbeat& heartbeat, TimePoint start_time);
+  void ConfirmHeartbeat(const Heartbeat& heartbeat);
   StoreContext MakeStoreContext() const;
 
   ObjectStore& store_;
@@ -76,7 +76,6 @@ class HeartbeatWriter {
 
   // Only the writing fiber uses these. The condition is unknown after a failed write.
   std::optional<PutCondition> condition_;
-  std::optional<TimePoint> first_unconfirmed_time_;
   Duration request_timeout_;
   uint64_t generation_ = 0;
 

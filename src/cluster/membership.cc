@@ -68,7 +68,7 @@ class HeartbeatMembership final : public Membership {
     // only delays the discovery of its nodes.
     peers_.SetCallHandler(PeerMethod::kMembership,
                           [this](std::string_view request, const ByteSink&) -> Result<std::string> {
-                            RETURN_IF_ERROR(HandleMessage(request, &Member::probe_silence));
+                            RETURN_IF_ERROR(HandleMessage(request, /*is_answer=*/false));
                             return EncodeMessage();
                           });
     SpawnFiber([this] {
@@ -184,7 +184,7 @@ class HeartbeatMembership final : public Membership {
     RefreshView();
   }
 
-  void HandleLocalWrite(const Heartbeat& heartbeat, TimePoint start_time) {
+  void HandleLocalWrite(const Heartbeat& heartbeat) {
     const std::lock_guard lock(mutex_);
     const Member& member = detector_.GetLocalMember();
     // After such a gap the other nodes may consider this one stopped, and no longer probe it.
@@ -193,7 +193,7 @@ class HeartbeatMembership final : public Membership {
         GetTime() - member.advance_time > options_.failure_timeout - options_.heartbeat_interval) {
       announcement_count_ = 2;  // The write that was in flight may be the one that they last saw.
     }
-    detector_.RecordLocalWrite(heartbeat, start_time);
+    detector_.RecordLocalWrite(heartbeat);
     if (announcement_count_ == 0) return;
     --announcement_count_;
     AnnounceToAll();
@@ -213,8 +213,7 @@ class HeartbeatMembership final : public Membership {
     return SerializeValue(MembershipMessage{member.heartbeat, member.state, stopped_heartbeat});
   }
 
-  // `silence` is the sender's counter that this message resets.
-  Status HandleMessage(std::string_view bytes, Duration Member::* silence) {
+  Status HandleMessage(std::string_view bytes, bool is_answer) {
     ASSIGN_OR_RETURN(const auto message,
                      DeserializeValue<MembershipMessage>(bytes, "membership message"));
     const std::lock_guard lock(mutex_);
@@ -224,7 +223,11 @@ class HeartbeatMembership final : public Membership {
     if (Member* sender = detector_.RecordHeartbeat(message.heartbeat)) {
       sender->state = std::max(sender->state, message.state);
       sender->is_verified = true;
-      sender->*silence = 0s;
+      if (is_answer) {
+        detector_.RecordAnswer(*sender);
+      } else {
+        sender->probe_silence = 0s;
+      }
     }
     if (const auto& stopped = message.stopped_heartbeat) {
       Member* member = detector_.RecordHeartbeat(*stopped);
@@ -240,7 +243,7 @@ class HeartbeatMembership final : public Membership {
     ASSIGN_OR_RETURN(const std::string response,
                      peers_.CallPeer(node, PeerMethod::kMembership, request,
                                      GetTime() + options_.failure_timeout, nullptr));
-    return HandleMessage(response, &Member::answer_silence);
+    return HandleMessage(response, /*is_answer=*/true);
   }
 
   // Never suspends. The future is set when every node has answered or failed.

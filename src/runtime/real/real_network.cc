@@ -22,6 +22,7 @@ using TcpSocket = asio::basic_stream_socket<tcp, asio::io_context::executor_type
 
 constexpr Duration kLingerTimeout = 2s;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr size_t kMaxAcceptsPerPass = 256;
 constexpr size_t kMaxBuffersPerWrite = 64;
 // Not ETIMEDOUT, with which the kernel reports a broken connection.
 constexpr auto kDeadlineExceeded = asio::error::would_block;
@@ -240,6 +241,7 @@ class RealNetwork final : public Network {
     const auto state = std::make_shared<ListenerState>();
     try {
       state->acceptor.emplace(current_worker->GetIoContext(), endpoints[0], /*reuse_addr=*/true);
+      state->acceptor->non_blocking(true);
       state->address = {address.host, state->acceptor->local_endpoint().port()};
     } catch (const boost::system::system_error& exception) {
       return MakeSocketError("listening on " + address.ToString(), exception.code());
@@ -259,14 +261,21 @@ class RealNetwork final : public Network {
 
   void AcceptConnections(const std::shared_ptr<ListenerState>& state) {
     for (size_t accept_count = 0;; ++accept_count) {
+      if (accept_count % kMaxAcceptsPerPass == 0) YieldFiber();
       Worker& worker = workers_[accept_count % workers_.size()];
       TcpSocket accepted(worker.GetIoContext());
       Future<error_code> completion;
       {
         const std::lock_guard lock(state->mutex);
         if (!state->acceptor) return;
-        state->acceptor->async_accept(accepted,
-                                      [&](error_code error) { completion.SetValue(error); });
+        // An asynchronous accept takes a whole pass of a busy event loop for each connection.
+        error_code error;
+        if (state->acceptor->accept(accepted, error) == asio::error::would_block) {
+          state->acceptor->async_accept(accepted,
+                                        [&](error_code result) { completion.SetValue(result); });
+        } else {
+          completion.SetValue(error);
+        }
       }
       if (const error_code error = *completion.WaitForValue()) {
         if (!state->IsOpen()) return;

@@ -1,0 +1,64 @@
+# Membership and failure detection
+
+## Problem
+
+Writes must resume within 5 s of a node's failure and sealing takes 2 s, so detection has about 2.2 s. A false verdict
+loses no data, but deposes every database of the node. Reading every heartbeat at each interval would take
+1,100 GET/s at 24 nodes and 80,000 at 200 (computed).
+
+## Design
+
+- A node rewrites `nodes/<region>/<id>` every 500 ms by CAS. With a plain PUT, a stalled request could land 2 s late and
+  remove a live stream from the heartbeat.
+- It probes its region and about 32 other nodes every 250 ms. Both directions carry the sender's stored heartbeat, so a
+  healthy cluster reads none. Joins, drains and verdicts go to all nodes. A LIST about every 30 s repairs lost announcements.
+- A node that answers no probe for 500 ms is a suspect, and its heartbeat is read twice a second.
+- Silence is counted in the observer's ticks, so an observer that was paused suspects nobody.
+
+| Evidence | Verdict after the heartbeat is seen unchanged for |
+|---|---|
+| No answer to probes | 1.5 s |
+| No answer, but it kept writing while silent (a partition) | 2 s |
+| It answers probes | 2 s, once the heartbeat is 2 s old |
+| The observer's own heartbeat was recently over 250 ms late | 4 s |
+| The observer has not written for 2 s | never |
+
+Each heartbeat also lists the nodes of its region that are silent or refuse connections. A node that all others list is
+down. Two nodes that list each other are ranked by how many probers reach them, then by id, so only one is deposed.
+
+## Measurements
+
+Simulation, `standard` store profile, 500 seeds each: seconds until `IsStreamAbandoned` returns true.
+
+| Failure | p50 | p99 | max |
+|---|---|---|---|
+| Killed, and its region sees the refused port | 0.44 | 0.68 | 0.73 |
+| Killed, alone in its region | 1.88 | 2.14 | 4.40 |
+| Paused | 1.95 | 2.14 | 2.17 |
+| Killed while cut off from the observer | 2.12 | 2.58 | 2.62 |
+| Answers probes but cannot write | 4.24 | 4.57 | 6.24 |
+
+The outliers match the 4 s rule: those scenarios have a single observer. With more, the first verdict is announced to all.
+At 48 nodes the fleet made 1,027 PUTs and 22 GETs in 10 s, which scales to 51 PUT/s at 24 nodes. The first guess was
+960 and 0; the excess comes from the store scheduler's hedges, and without them the counts are under 1,008 and 10.
+`GetPlacement` takes 49 ns with 2 nodes in the region and 120 ns with 17.
+
+## What failed
+
+The first version had only the 1.5 s rule (2 s for a node that answers), and required one successful write by the observer
+inside the window. The simulation found three false takeovers within 11 seeds. After the fixes, 500 seeds of each scenario show none.
+
+1. **A healing partition.** Probes reached the isolated node before answers did. Its rank rose while it still listed the
+   healthy node as silent, so it deposed that node. Rank now cannot rise while a node reports anyone as silent.
+2. **A starved node**, which ran 5 ms in every 1.2 s on the `faulty` profile. Each step of a retry took a whole pause.
+   Giving the longer window to a node that had answered recently only moved the failure from seed 0 to seed 8. Now an
+   answer after silence restarts the window, until the heartbeat is 10 s old.
+3. **A store outage during a partition.** The diagnosis, by reasoning: retries inside a GET hide a short outage, and one
+   write by the observer does not show that the store was writable throughout. The partition rule and the late-write rule
+   were added together, so their separate effects are unknown. The partition rule adds 0.5 s to a real failure behind a partition.
+
+## Limits
+
+- A firewall that rejects connections looks like a killed node for two heartbeats, and can cause a needless takeover.
+- The streams of a dead node whose heartbeat is undecodable are not abandoned until it restarts or the heartbeat is deleted, after an hour.
+- The largest simulated cluster has 48 nodes.

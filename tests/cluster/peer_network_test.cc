@@ -1,0 +1,272 @@
+#include "cluster/peer_network.h"
+
+#include "runtime/real/real_runtime.h"
+#include "runtime/simulation/simulation.h"
+#include "tests/runtime/socket_pair.h"
+#include "tests/support/assertions.h"
+#include "tests/support/test_certificate.h"
+
+namespace wakedb {
+namespace {
+
+constexpr PeerMethod kMethod = PeerMethod::kExecuteProgram;
+
+void EchoMessages(const std::shared_ptr<PeerChannel>& channel) {
+  while (auto message = channel->ReceiveMessage()) {
+    if (!channel->SendMessage(std::move(*message))) return;
+  }
+}
+
+// The client runs in the main process and the server in its own.
+class PeerNetworkTest : public testing::Test {
+ protected:
+  void RunTest(const std::function<void(Simulation&)>& test, uint64_t seed = 1) {
+    RunSimulation(seed, [&](Simulation& simulation) {
+      StartServer(simulation);
+      client_ = StartPeerNetwork({.id = "client"}, client_options_).value();
+      test(simulation);
+    });
+  }
+
+  void StartServer(Simulation& simulation) {
+    server_process_ = &simulation.StartProcess("server", [&] {
+      server_options_.listen_address = server_node_.peer_address;
+      const auto network = StartPeerNetwork(server_node_, server_options_).value();
+      server_ = network.get();
+      server_->SetCallHandler(kMethod, [&](std::string_view request, const ByteSink&) {
+        ++execution_count_;
+        SleepFor(handler_duration_);
+        return std::string(request);
+      });
+      SleepUntil(kNoDeadline);
+    });
+    SleepFor(1ms);
+  }
+
+  Result<std::string> CallServer(std::string_view request = "", Duration timeout = 1min,
+                                 const ByteSink& sink = nullptr) {
+    return client_->CallPeer(server_node_, kMethod, request, GetTime() + timeout,
+                             sink ? &sink : nullptr);
+  }
+
+  std::shared_ptr<PeerChannel> OpenChannel(PeerNetwork::ChannelHandler handler) {
+    server_->SetChannelHandler(std::move(handler));
+    return client_->OpenChannel(server_node_, kNoDeadline).value();
+  }
+
+  NodeInfo server_node_{.id = "server", .region = "far", .peer_address = {"server", 7000}};
+  PeerNetworkOptions server_options_{.cluster_secret = "secret"};
+  PeerNetworkOptions client_options_ = server_options_;
+  SimulatedProcess* server_process_ = nullptr;
+  PeerNetwork* server_ = nullptr;
+  std::unique_ptr<PeerNetwork> client_;
+  Duration handler_duration_{};
+  int execution_count_ = 0;
+};
+
+TEST_F(PeerNetworkTest, ReturnsResponsesAndErrors) {
+  RunTest([&](Simulation&) {
+    const std::string request(5 * kMiB, 'x');
+    EXPECT_TRUE(CallServer(request).value() == request);
+    EXPECT_ERROR(CallServer(std::string(64 * kMiB + 1, 'x')), ErrorCode::kLimitExceeded);
+    EXPECT_ERROR(client_->CallPeer(server_node_, PeerMethod::kMaxValue, "", kNoDeadline, nullptr),
+                 ErrorCode::kUnavailable, "no handler");
+    EXPECT_ERROR(client_->OpenChannel(server_node_, kNoDeadline), ErrorCode::kUnavailable,
+                 "no channel handler");
+    server_->SetCallHandler(kMethod, [](auto, auto) { return MakeError(ErrorCode::kFenced, "x"); });
+    EXPECT_ERROR(CallServer(), ErrorCode::kFenced, "x");
+  });
+}
+
+TEST_F(PeerNetworkTest, RejectsWrongSecret) {
+  client_options_.cluster_secret = "other";
+  RunTest([&](Simulation&) { EXPECT_ERROR(CallServer(), ErrorCode::kUnavailable, "secrets"); });
+  EXPECT_EQ(execution_count_, 0);
+}
+
+TEST_F(PeerNetworkTest, RejectsWrongNodeId) {
+  RunTest([&](Simulation&) {
+    server_node_.id = "previous-user-of-the-address";
+    EXPECT_ERROR(CallServer(), ErrorCode::kUnavailable, "belongs to node \"server\"");
+  });
+}
+
+TEST_F(PeerNetworkTest, ClosesConnectionOfAnotherProtocol) {
+  RunTest([&](Simulation&) {
+    const auto socket = GetRuntime().GetNetwork().Connect(server_node_.peer_address, kNoDeadline);
+    ASSERT_OK(socket.value()->WriteBytes("GET / HTTP/1.1\r\n\r\n", kNoDeadline));
+    EXPECT_OK(ReadBytes(**socket, SIZE_MAX, GetTime() + 10ms));
+    EXPECT_OK(CallServer());
+  });
+}
+
+TEST_F(PeerNetworkTest, CallsOverTls) {
+  const TestCertificate certificate("DNS:server");
+  client_options_.tls = server_options_.tls = CreateTlsContext(certificate.GetTlsOptions()).value();
+  RunTest([&](Simulation&) { EXPECT_EQ(CallServer("a").value(), "a"); });
+  client_options_.tls = nullptr;
+  RunTest([&](Simulation&) { EXPECT_ERROR(CallServer(), ErrorCode::kUnavailable); });
+}
+
+TEST_F(PeerNetworkTest, OnlyDeadlineLimitsSlowHandler) {
+  handler_duration_ = 30s;
+  RunTest([&](Simulation&) {
+    EXPECT_ERROR(CallServer("a", 20s), ErrorCode::kOutcomeUnknown);
+    EXPECT_EQ(CallServer("b").value(), "b");
+  });
+}
+
+TEST_F(PeerNetworkTest, RefusesCallsBeyondLimit) {
+  handler_duration_ = 1s;
+  server_options_.max_calls_per_worker = 3;
+  RunTest([&](Simulation&) {
+    TaskGroup group;
+    for (int index = 0; index < 3; ++index) group.SpawnTask([&] { EXPECT_OK(CallServer()); });
+    SleepFor(100ms);
+    EXPECT_ERROR(CallServer(), ErrorCode::kOverloaded);
+    group.JoinAll();
+    EXPECT_OK(CallServer());
+  });
+}
+
+TEST_F(PeerNetworkTest, DetectsPausedPeerThenFailsFastUntilItResumes) {
+  RunTest([&](Simulation&) {
+    ASSERT_OK(CallServer());
+    const auto channel = OpenChannel(EchoMessages);
+    SleepFor(3s);
+    server_process_->SetPaused(true);
+    const TimePoint pause_time = GetTime();
+    EXPECT_ERROR(CallServer(), ErrorCode::kOutcomeUnknown, "pings");
+    EXPECT_ERROR(CallServer(), ErrorCode::kUnavailable);
+    EXPECT_ERROR(channel->ReceiveMessage(), ErrorCode::kUnavailable);
+    EXPECT_NEAR(ToSeconds(GetTime() - pause_time), 1.65, 0.15);
+    server_process_->SetPaused(false);
+    SleepFor(200ms);
+    EXPECT_OK(CallServer());
+  });
+}
+
+TEST_F(PeerNetworkTest, NeverResendsRequestToRestartedPeer) {
+  handler_duration_ = 1s;
+  RunTest([&](Simulation& simulation) {
+    TaskGroup group;
+    group.SpawnTask([&] { EXPECT_ERROR(CallServer(), ErrorCode::kOutcomeUnknown); });
+    SleepFor(100ms);
+    server_process_->Kill();
+    group.JoinAll();
+    EXPECT_ERROR(CallServer(), ErrorCode::kUnavailable, "refused");
+    StartServer(simulation);
+    SleepFor(200ms);
+    EXPECT_OK(CallServer());
+    EXPECT_EQ(execution_count_, 2);
+  });
+}
+
+TEST_F(PeerNetworkTest, SlowChunkSinkLimitsOnlyItsOwnCall) {
+  RunTest([&](Simulation&) {
+    size_t sent_size = 0;
+    Future<bool> cancelled;
+    server_->SetCallHandler(kMethod, [&](std::string_view request, const ByteSink& sink) {
+      if (request.empty()) return "";
+      while (sink(request)) sent_size += request.size();
+      cancelled.SetValue(true);
+      return "";
+    });
+    size_t received_size = 0;
+    const ByteSink sink = [&](std::string_view chunk) -> Status {
+      SleepFor(100ms);
+      EXPECT_OK(CallServer("", 5ms));
+      received_size += chunk.size();
+      EXPECT_LE(sent_size, received_size + 2 * kMiB);
+      return received_size < 8 * kMiB ? Status() : MakeError(ErrorCode::kUnavailable, "sink full");
+    };
+    EXPECT_ERROR(CallServer(std::string(64 * kKiB, 'x'), 1min, sink), ErrorCode::kOutcomeUnknown,
+                 "sink full");
+    EXPECT_NE(cancelled.WaitForValue(GetTime() + 1s), nullptr);
+  });
+}
+
+TEST_F(PeerNetworkTest, PreparedCallTakesOneSimulatedRoundTrip) {
+  client_options_.simulated_round_trips["far"] = 150ms;
+  RunTest([&](Simulation&) {
+    client_->PrepareConnections(std::make_shared<NodeInfo>(server_node_));
+    SleepFor(1min);
+    const TimePoint start_time = GetTime();
+    EXPECT_OK(CallServer(std::string(kMiB, 'x')));
+    EXPECT_NEAR(ToMilliseconds(GetTime() - start_time), 152, 2);
+  });
+}
+
+TEST_F(PeerNetworkTest, ChannelAppliesBackpressureAndDeliversInOrderBeforeClosing) {
+  client_options_.simulated_round_trips["far"] = 150ms;
+  RunTest([&](Simulation&) {
+    Future<std::string> received;
+    const auto channel = OpenChannel([&](const auto& accepted) {
+      EXPECT_EQ(accepted->GetPeer().id, "client");
+      SleepFor(10s);
+      std::string first_bytes;
+      while (const auto message = accepted->ReceiveMessage()) first_bytes += message->front();
+      received.SetValue(first_bytes);
+    });
+    const TimePoint start_time = GetTime();
+    const std::string expected = "abcdefghijklmnopqrstuvwxyz";
+    for (const char byte : expected) ASSERT_OK(channel->SendMessage(std::string(kMiB, byte)));
+    EXPECT_GT(ToSeconds(GetTime() - start_time), 9);
+    channel->Close();
+    EXPECT_ERROR(channel->SendMessage("a"), ErrorCode::kUnavailable);
+    EXPECT_EQ(*received.WaitForValue(), expected);
+  });
+}
+
+TEST_F(PeerNetworkTest, DrainLeavesNoUnknownOutcome) {
+  handler_duration_ = 3ms;
+  int success_count = 0;
+  const auto test = [&](Simulation&) {
+    TaskGroup group;
+    for (int index = 0; index < 10; ++index) {
+      group.SpawnTask([&] {
+        Result<std::string> result;
+        for (SleepFor(AddJitter(2ms)); (result = CallServer());) ++success_count;
+        EXPECT_ERROR(result, ErrorCode::kUnavailable);
+      });
+    }
+    SleepFor(GenerateRandom() % 30'000 * 1us);
+    server_->DrainCalls(kNoDeadline);
+    server_process_->Kill();
+  };
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    client_options_.simulated_round_trips["far"] = seed % 2 * 5ms;
+    RunTest(test, seed);
+    ASSERT_EQ(success_count, execution_count_) << "seed " << seed;
+  }
+  EXPECT_GT(success_count, 0);
+}
+
+TEST(RealPeerNetwork, ServesCallsAndChannelFromEveryWorker) {
+  constexpr size_t kWorkerCount = 3;
+  std::unique_ptr<PeerNetwork> network;
+  std::shared_ptr<PeerChannel> channel;
+  RunOnRealRuntime({.worker_count = kWorkerCount}, [&] {
+    const Address address{"127.0.0.1", 0};
+    network = StartPeerNetwork({.id = "a", .peer_address = address}, {address, "secret"}).value();
+    network->SetCallHandler(kMethod, [](auto request, auto) { return std::string(request); });
+    network->SetChannelHandler(EchoMessages);
+    const NodeInfo& node = *network->GetLocalNode();
+    channel = network->OpenChannel(node, kNoDeadline).value();
+    for (size_t worker_index = 0; worker_index < kWorkerCount; ++worker_index) {
+      GetRuntime().SpawnFiber(worker_index, [&] {
+        EXPECT_OK(RunConcurrently(500, 16, [&](size_t index) {
+          const std::string text = std::to_string(index);
+          EXPECT_EQ(network->CallPeer(node, kMethod, text, kNoDeadline, nullptr).value(), text);
+          return Status();
+        }));
+        EXPECT_OK(channel->SendMessage("finished"));
+      });
+    }
+    for (size_t index = 0; index < kWorkerCount; ++index) EXPECT_OK(channel->ReceiveMessage());
+    network->DrainCalls(kNoDeadline);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
