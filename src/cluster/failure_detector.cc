@@ -140,7 +140,8 @@ std::vector<NodeRef> FailureDetector::TakeDueReads() {
     const bool is_decisive = member.first_read_time && now >= GetStopTime(member) &&
                              member.last_read_time < GetStopTime(member) + GetTickInterval();
     if (!is_suspect || (now < member.next_read_time && !is_decisive)) continue;
-    member.next_read_time = now + options_.heartbeat_interval;
+    // Behind a partition, reads take over the job of probes and their rate.
+    member.next_read_time = now + options_.heartbeat_interval / (member.is_partitioned ? 2 : 1);
     nodes.push_back(member.node);
   }
   return nodes;
