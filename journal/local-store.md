@@ -57,8 +57,13 @@ miss the page cache were not measured.
 With 3.1 M objects, nearly all copies of one: 487 MiB RSS, 4 ms for a LIST of 1,000 keys, and 12 s
 to restart after SIGKILL with the same object count.
 
-With 4,000 connections, 160 requests passed wrk's 2 s timeout. The likely cause was the runtime
-accepting one connection per pass of a busy event loop.
+With 4,000 connections, 88 to 1,125 requests per run passed wrk's 2 s timeout, because the runtime
+accepted one connection per pass of a busy event loop. A build that drains the backlog had no
+timeouts and a p99 of 125 ms.
+
+A GET reads on its worker with `RWF_NOWAIT` and uses the thread pool only on a cache miss. The wrong
+guess was that this suits tmpfs too: it refuses the flag, so every read took two thread switches and
+the store served 23,500 GETs/s. Reading directly in that case gives 121,000.
 
 ## Injected latency
 

@@ -45,7 +45,10 @@ Status File::ReadAt(uint64_t offset, std::span<char> buffer) const {
 
 bool File::TryReadCached(uint64_t offset, std::span<char> buffer) const {
   const iovec vector = {buffer.data(), buffer.size()};
-  return preadv2(descriptor_, &vector, 1, offset, RWF_NOWAIT) == std::ssize(buffer);
+  const ssize_t size = preadv2(descriptor_, &vector, 1, offset, RWF_NOWAIT);
+  // tmpfs refuses RWF_NOWAIT, although all its data is in the page cache.
+  if (size < 0 && errno == EOPNOTSUPP) return ReadAt(offset, buffer).has_value();
+  return size == std::ssize(buffer);
 }
 
 Result<std::string> File::ReadAll() const {
