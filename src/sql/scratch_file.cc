@@ -6,58 +6,75 @@
 
 namespace wakedb {
 
-size_t ScratchFile::CountDiskBytes(uint64_t offset, size_t size) const {
-  return offset < tail_offset_ ? std::min(size, tail_offset_ - offset) : 0;
-}
-
-int ScratchFile::ReadAt(uint64_t offset, std::span<char> buffer) {
-  if (const size_t disk_bytes = CountDiskBytes(offset, buffer.size()); disk_bytes > 0) {
-    const Status status = ResourceGovernor::RunSuspending(
-        [&] { return disk_file_->ReadAt(offset, buffer.first(disk_bytes)); });
+template <typename Function>
+int ScratchFile::VisitBlocks(uint64_t offset, size_t size, Function visit) {
+  for (const uint64_t end_offset = offset + size; offset < end_offset;) {
+    const size_t index = offset % block_bytes_;
+    const Status status =
+        ResourceGovernor::RunSuspending([&] { return LoadBlock(offset - index); });
     if (!status) return governor_.RecordFatalError(status.error());
-    offset += disk_bytes;
-    buffer = buffer.subspan(disk_bytes);
+    const size_t part_size = std::min(end_offset - offset, block_bytes_ - index);
+    visit(blocks_.front(), index, part_size);
+    offset += part_size;
   }
-  if (!buffer.empty() && offset < GetSizeBytes()) {
-    buffer = buffer.subspan(tail_.copy(buffer.data(), buffer.size(), offset - tail_offset_));
-  }
-  std::ranges::fill(buffer, 0);
-  return buffer.empty() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
+  return SQLITE_OK;
 }
 
-int ScratchFile::WriteAt(uint64_t offset, std::string_view bytes) {
-  const uint64_t new_size = std::max(GetSizeBytes(), offset + bytes.size());
-  if (!governor_.ChargeTemporaryStorage(new_size - GetSizeBytes())) return SQLITE_FULL;
-  const Status status = ResourceGovernor::RunSuspending([&] { return StoreBytes(offset, bytes); });
-  return status ? SQLITE_OK : governor_.RecordFatalError(status.error());
+Status ScratchFile::LoadBlock(uint64_t offset) {
+  if (const auto found = std::ranges::find(blocks_, offset, &Block::offset);
+      found != blocks_.end()) {
+    blocks_.splice(blocks_.begin(), blocks_, found);
+    return {};
+  }
+  if (blocks_.size() == max_block_count_) RETURN_IF_ERROR(EvictLastBlock());
+  blocks_.push_front({.offset = offset});
+  if (offset >= disk_size_bytes_) return {};
+  blocks_.front().bytes.resize(block_bytes_);
+  return disk_file_->ReadAt(offset, blocks_.front().bytes);
 }
 
-Status ScratchFile::StoreBytes(uint64_t offset, std::string_view bytes) {
-  const uint64_t end_offset = offset + bytes.size();
-  if (end_offset > tail_offset_ + max_tail_bytes_) {
+Status ScratchFile::EvictLastBlock() {
+  if (const Block& block = blocks_.back(); block.is_dirty) {
     if (!disk_file_) {
       ASSIGN_OR_RETURN(disk_file_, GetRuntime().GetDisk().CreateTemporaryFile());
     }
-    RETURN_IF_ERROR(disk_file_->WriteAt(tail_offset_, tail_));
-    tail_.clear();
-    tail_offset_ = end_offset;
+    RETURN_IF_ERROR(disk_file_->WriteAt(block.offset, block.bytes));
+    disk_size_bytes_ = std::max(disk_size_bytes_, block.offset + block.bytes.size());
   }
-  const size_t disk_bytes = CountDiskBytes(offset, bytes.size());
-  if (disk_bytes > 0) RETURN_IF_ERROR(disk_file_->WriteAt(offset, bytes.substr(0, disk_bytes)));
-  if (disk_bytes < bytes.size()) {
-    const size_t tail_index = offset + disk_bytes - tail_offset_;
-    if (tail_index > tail_.size()) tail_.resize(tail_index);
-    tail_.replace(tail_index, bytes.size() - disk_bytes, bytes.substr(disk_bytes));
-  }
+  blocks_.pop_back();
   return {};
 }
 
+int ScratchFile::ReadAt(uint64_t offset, std::span<char> buffer) {
+  std::ranges::fill(buffer, 0);
+  const size_t available_size = offset < size_bytes_ ? size_bytes_ - offset : 0;
+  const auto read_part = [&](const Block& block, size_t index, size_t size) {
+    if (index < block.bytes.size()) block.bytes.copy(buffer.data(), size, index);
+    buffer = buffer.subspan(size);
+  };
+  const int code = VisitBlocks(offset, std::min(buffer.size(), available_size), read_part);
+  return code == SQLITE_OK && !buffer.empty() ? SQLITE_IOERR_SHORT_READ : code;
+}
+
+int ScratchFile::WriteAt(uint64_t offset, std::string_view bytes) {
+  const uint64_t new_size = std::max(size_bytes_, offset + bytes.size());
+  if (!governor_.ChargeTemporaryStorage(new_size - size_bytes_)) return SQLITE_FULL;
+  size_bytes_ = new_size;
+  return VisitBlocks(offset, bytes.size(), [&](Block& block, size_t index, size_t size) {
+    if (index > block.bytes.size()) block.bytes.resize(index);
+    block.bytes.replace(index, size, bytes.substr(0, size));
+    block.is_dirty = true;
+    bytes.remove_prefix(size);
+  });
+}
+
 int ScratchFile::TruncateTo(uint64_t size_bytes) {
-  if (size_bytes >= GetSizeBytes()) return SQLITE_OK;
-  governor_.ChargeTemporaryStorage(-static_cast<int64_t>(GetSizeBytes() - size_bytes));
-  tail_offset_ = std::min(tail_offset_, size_bytes);
-  tail_.resize(size_bytes - tail_offset_);
-  if (tail_offset_ == 0) disk_file_.reset();
+  if (size_bytes >= size_bytes_) return SQLITE_OK;
+  governor_.ChargeTemporaryStorage(-static_cast<int64_t>(size_bytes_ - size_bytes));
+  size_bytes_ = size_bytes;
+  blocks_.remove_if([&](const Block& block) { return block.offset >= size_bytes; });
+  disk_size_bytes_ = std::min(disk_size_bytes_, size_bytes);
+  if (size_bytes == 0) disk_file_.reset();
   return SQLITE_OK;
 }
 

@@ -9,7 +9,7 @@ SQL_TEST(ScratchFileTest, MatchesStringUnderRandomAccess) {
   ResourceGovernor governor({.max_temporary_bytes = 1200});
   const ResourceGovernor::Activation activation(governor);
   for (int file_index = 0; file_index < 50; ++file_index) {
-    ScratchFile file(governor, /*max_tail_bytes=*/100);
+    ScratchFile file(governor, /*block_bytes=*/50, /*max_block_count=*/3);
     std::string expected;
     for (size_t index = 1; index <= 100; ++index) {
       const size_t offset = GenerateRandom() % (10 * index);
