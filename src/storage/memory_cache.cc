@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <mutex>
+#include <shared_mutex>
 
 #include "base/bytes.h"
 #include "base/metrics.h"
@@ -19,11 +21,17 @@ constexpr size_t kMaxShardCount = 64;
 constexpr size_t kMinShardBytes = 16 * kMiB;
 // The entry, its hash table slot, its share of a tenant, and the value's control block.
 constexpr size_t kEntryOverheadBytes = 256;
+// Bounds the time that closing a database takes, because a destructor cannot yield.
+constexpr size_t kMaxReleasedEntriesPerShard = 128;
 
 enum Segment : uint8_t { kProbation, kProtected };
 
 using ShardHook = intrusive::list_base_hook<intrusive::tag<struct ShardTag>>;
 using TenantHook = intrusive::list_base_hook<intrusive::tag<struct TenantTag>>;
+
+bool IsPageOfHistory(const CacheKey& key, uint64_t history_id) {
+  return key.kind == CacheKind::kPage && key.object_id == history_id;
+}
 
 prometheus::Gauge& GetSizeGauge() {
   static auto& gauge = RegisterGauge("wakedb_memory_cache_bytes",
@@ -39,7 +47,7 @@ class alignas(64) MemoryCache::Shard {
   ~Shard() { GetSizeGauge().Decrement(GetSizeBytes()); }
 
   CacheValue FindEntry(const CacheKey& key, bool mark_referenced) {
-    const std::lock_guard lock(mutex_);
+    const std::shared_lock lock(mutex_);
     const auto slot = entries_.find(key);
     if (slot == entries_.end()) return {};
     Entry& entry = *slot->second;
@@ -76,14 +84,16 @@ class alignas(64) MemoryCache::Shard {
     if (const auto slot = entries_.find(key); slot != entries_.end()) DestroyEntry(*slot->second);
   }
 
-  std::vector<CacheKey> ListKeys(DatabaseId database_id, std::optional<uint64_t> object_id) {
-    const std::lock_guard lock(mutex_);
+  // Returns protected entries first.
+  std::vector<CacheKey> ListKeys(DatabaseId database_id, size_t max_count = SIZE_MAX) {
+    const std::shared_lock lock(mutex_);
     std::vector<CacheKey> keys;
     const auto slot = tenants_.find(database_id);
     if (slot == tenants_.end()) return keys;
-    for (const auto& queue : slot->second->queues) {
-      for (const Entry& entry : queue.entries) {
-        if (!object_id || entry.key.object_id == *object_id) keys.push_back(entry.key);
+    for (const Segment segment : {kProtected, kProbation}) {
+      for (const Entry& entry : slot->second->queues[segment].entries) {
+        if (keys.size() == max_count) return keys;
+        keys.push_back(entry.key);
       }
     }
     return keys;
@@ -94,7 +104,7 @@ class alignas(64) MemoryCache::Shard {
 
   struct Entry : ShardHook, TenantHook {
     CacheValue value;
-    bool is_referenced = false;
+    std::atomic<bool> is_referenced = false;
     Segment segment = kProbation;
     CacheKey key;
     size_t size_bytes = 0;
@@ -170,7 +180,7 @@ class alignas(64) MemoryCache::Shard {
   void EvictOrPromoteEntry(Entry& entry) {
     static auto& eviction_count =
         RegisterCounter("wakedb_memory_cache_evictions_total", "Entries evicted from the cache.");
-    if (std::exchange(entry.is_referenced, false)) {
+    if (entry.is_referenced.exchange(false)) {
       UnlinkEntry(entry);
       entry.segment = kProtected;
       LinkEntry(entry);
@@ -180,7 +190,7 @@ class alignas(64) MemoryCache::Shard {
     }
   }
 
-  std::mutex mutex_;
+  std::shared_mutex mutex_;
   absl::flat_hash_map<CacheKey, std::unique_ptr<Entry>> entries_;
   absl::flat_hash_map<DatabaseId, std::unique_ptr<Tenant>> tenants_;
   std::array<Queue<ShardHook>, 2> queues_;
@@ -219,17 +229,25 @@ void MemoryCache::EraseEntry(const CacheKey& key) { GetShard(key).EraseEntry(key
 std::vector<PageNumber> MemoryCache::ListPages(DatabaseId database_id, uint64_t history_id) {
   std::vector<PageNumber> page_numbers;
   for (const auto& shard : shards_) {
-    for (const CacheKey& key : shard->ListKeys(database_id, history_id)) {
-      if (key.kind == CacheKind::kPage) page_numbers.push_back(key.position);
+    for (const CacheKey& key : shard->ListKeys(database_id)) {
+      if (IsPageOfHistory(key, history_id)) page_numbers.push_back(key.position);
     }
   }
   std::ranges::sort(page_numbers);
   return page_numbers;
 }
 
-void MemoryCache::EraseEntries(DatabaseId database_id, std::optional<uint64_t> object_id) {
+void MemoryCache::ReleasePages(DatabaseId database_id, uint64_t history_id) {
   for (const auto& shard : shards_) {
-    for (const CacheKey& key : shard->ListKeys(database_id, object_id)) shard->EraseEntry(key);
+    for (const CacheKey& key : shard->ListKeys(database_id, kMaxReleasedEntriesPerShard)) {
+      if (IsPageOfHistory(key, history_id)) shard->EraseEntry(key);
+    }
+  }
+}
+
+void MemoryCache::EraseDatabase(DatabaseId database_id) {
+  for (const auto& shard : shards_) {
+    for (const CacheKey& key : shard->ListKeys(database_id)) shard->EraseEntry(key);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -51,10 +50,12 @@ class MemoryCache {
   void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes);
   void EraseEntry(const CacheKey& key);
 
+  // Erases a bounded number of the pages of a closed history. Eviction removes the others.
+  void ReleasePages(DatabaseId database_id, uint64_t history_id);
+
   // These take time proportional to the database's entries.
   std::vector<PageNumber> ListPages(DatabaseId database_id, uint64_t history_id);
-  // Erases the entries with `object_id`, or all of the database's.
-  void EraseEntries(DatabaseId database_id, std::optional<uint64_t> object_id);
+  void EraseDatabase(DatabaseId database_id);
 
  private:
   class Shard;

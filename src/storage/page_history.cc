@@ -39,7 +39,7 @@ PageHistory::PageHistory(DatabaseId database_id, LayerSet base, std::shared_ptr<
       generation_(std::make_shared<Generation>(std::move(base))),
       read_ahead_detector_(options, page_size_) {}
 
-PageHistory::~PageHistory() { cache_->EraseEntries(database_id_, id_); }
+PageHistory::~PageHistory() { cache_->ReleasePages(database_id_, id_); }
 
 CacheKey PageHistory::MakePageKey(PageNumber page_number) const {
   return {database_id_, id_, page_number, CacheKind::kPage};

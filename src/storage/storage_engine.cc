@@ -17,7 +17,7 @@ class LayeredStorageEngine final : public StorageEngine {
   }
 
   void DropCachedData(DatabaseId database_id) override {
-    resources_.cache->EraseEntries(database_id, std::nullopt);
+    resources_.cache->EraseDatabase(database_id);
   }
 
   TransferLimits& GetTransferLimits() override { return *resources_.transfer_limits; }

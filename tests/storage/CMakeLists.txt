@@ -1,4 +1,4 @@
 add_wakedb_test(storage wakedb_storage sqlite)
 
-add_executable(storage_benchmark EXCLUDE_FROM_ALL benchmark/storage_benchmark.cc)
+add_executable(storage_benchmark benchmark/storage_benchmark.cc)
 target_link_libraries(storage_benchmark PRIVATE mimalloc wakedb_storage)

@@ -23,7 +23,7 @@ std::string BuildSqliteFile(const std::string& pragmas = "", int reserved_bytes 
 }
 
 std::string SetByte(std::string file, size_t offset, uint8_t value) {
-  file.at(offset) = static_cast<char>(value);
+  file.replace(offset, 1, 1, static_cast<char>(value));
   return file;
 }
 

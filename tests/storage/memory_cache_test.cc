@@ -47,7 +47,7 @@ TEST_F(MemoryCacheTest, EvictsIdleTenants) {
 TEST_F(MemoryCacheTest, ErasesOnlyTheGivenDatabase) {
   InsertPages(1, 10);
   InsertPages(2, 10);
-  cache_.EraseEntries({0, 1}, std::nullopt);
+  cache_.EraseDatabase({0, 1});
   EXPECT_EQ(CountPages(1), 0);
   EXPECT_EQ(CountPages(2), 10);
 }

@@ -3,6 +3,7 @@
 
 #include <zstd.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <fstream>
 #include <map>
