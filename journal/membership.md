@@ -33,12 +33,12 @@ Simulation, `standard` store profile, 500 seeds each: seconds until `IsStreamAba
 | Failure | p50 | p99 | max |
 |---|---|---|---|
 | Killed, and its region sees the refused port | 0.44 | 0.68 | 0.73 |
-| Killed, alone in its region | 1.88 | 2.14 | 4.40 |
+| Killed, alone in its region | 1.88 | 2.14 | 4.42 |
 | Paused | 1.95 | 2.14 | 2.17 |
-| Killed while cut off from the observer | 2.12 | 2.58 | 2.62 |
-| Answers probes but cannot write | 4.24 | 4.57 | 6.24 |
+| Killed while cut off from the observer | 2.03 | 2.36 | 2.40 |
+| Answers probes but cannot write | 4.23 | 4.58 | 4.67 |
 
-The outliers match the 4 s rule: those scenarios have a single observer. With more, the first verdict is announced to all.
+The 4.42 s outlier matches the 4 s rule: that scenario has a single observer. With more, the first verdict is announced to all.
 At 48 nodes the fleet made 1,027 PUTs and 22 GETs in 10 s, which scales to 51 PUT/s at 24 nodes. The first guess was
 960 and 0; the excess comes from the store scheduler's hedges, and without them the counts are under 1,008 and 10.
 `GetPlacement` takes 49 ns with 2 nodes in the region and 120 ns with 17.
@@ -55,7 +55,8 @@ inside the window. The simulation found three false takeovers within 11 seeds. A
    answer after silence restarts the window, until the heartbeat is 10 s old.
 3. **A store outage during a partition.** The diagnosis, by reasoning: retries inside a GET hide a short outage, and one
    write by the observer does not show that the store was writable throughout. The partition rule and the late-write rule
-   were added together, so their separate effects are unknown. The partition rule adds 0.5 s to a real failure behind a partition.
+   were added together, so their separate effects are unknown. The partition rule raised p99 for a real failure behind a
+   partition to 2.58 s. Reading such a suspect every 250 ms instead of 500 ms cut it to 2.36 s, for twice the GETs.
 
 ## Limits
 

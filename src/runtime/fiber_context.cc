@@ -76,7 +76,7 @@ thread_local StackPool stack_pool;
 
 AbandonableTask::~AbandonableTask() {
   if (!function) return;
-  [[maybe_unused]] const Task* abandoned_task = new Task(std::move(function));
+  [[maybe_unused]] const Task* abandoned_task = new (std::nothrow) Task(std::move(function));
   IF_ASAN(__lsan_ignore_object(abandoned_task));
 }
 

@@ -73,7 +73,8 @@ TEST_F(PeerNetworkTest, ReturnsResponsesAndErrors) {
                  ErrorCode::kUnavailable, "no handler");
     EXPECT_ERROR(client_->OpenChannel(server_node_, kNoDeadline), ErrorCode::kUnavailable,
                  "no channel handler");
-    server_->SetCallHandler(kMethod, [](auto, auto) { return MakeError(ErrorCode::kFenced, "x"); });
+    server_->SetCallHandler(kMethod,
+                            [](auto, const auto&) { return MakeError(ErrorCode::kFenced, "x"); });
     EXPECT_ERROR(CallServer(), ErrorCode::kFenced, "x");
   });
 }
@@ -249,7 +250,8 @@ TEST(RealPeerNetwork, ServesCallsAndChannelFromEveryWorker) {
   RunOnRealRuntime({.worker_count = kWorkerCount}, [&] {
     const Address address{"127.0.0.1", 0};
     network = StartPeerNetwork({.id = "a", .peer_address = address}, {address, "secret"}).value();
-    network->SetCallHandler(kMethod, [](auto request, auto) { return std::string(request); });
+    network->SetCallHandler(kMethod,
+                            [](auto request, const auto&) { return std::string(request); });
     network->SetChannelHandler(EchoMessages);
     const NodeInfo& node = *network->GetLocalNode();
     channel = network->OpenChannel(node, kNoDeadline).value();
