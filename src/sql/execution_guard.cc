@@ -8,6 +8,10 @@
 #include "base/metrics.h"
 #include "sql/resource_governor.h"
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#endif
+
 namespace wakedb {
 namespace {
 
@@ -120,7 +124,13 @@ void ExecutionGuard::HandleCpuTick() {
 }
 
 void ExecutionGuard::AbandonFunction(Cause cause) const {
-  if (recovery_point_ != nullptr) siglongjmp(*recovery_point_, cause);
+  if (recovery_point_ == nullptr) return;
+#ifdef __SANITIZE_ADDRESS__
+  // The skipped frames would leave their redzones on the fiber's stack.
+  __asan_unpoison_memory_region(reinterpret_cast<void*>(base_address_ - kStackRegionBytes),
+                                kStackRegionBytes);
+#endif
+  siglongjmp(*recovery_point_, cause);
 }
 
 }  // namespace wakedb

@@ -133,7 +133,8 @@ TEST(LimitsTest, RecoversFromStackOverflowOnEveryWorker) {
           // Each attempt needs the write lock that the previous one held.
           TestDatabase database;
           for (int attempt = 0; attempt < 3; ++attempt) {
-            EXPECT_ERROR(TestSession(database).TryProgram(program), ErrorCode::kLimitExceeded);
+            EXPECT_ERROR(TestSession(database).TryProgram(program), ErrorCode::kLimitExceeded,
+                         "nested too deeply");
           }
           EXPECT_EQ(database.GetHeadLsn(), 0);
         }
@@ -213,7 +214,8 @@ TEST_P(NestingTest, DoesNotCrash) {
         EXPECT_TRUE(depth > 1 || results->at(0).error_code.empty()) << results->at(0).error_message;
         EXPECT_EQ(results->at(1).rows, std::vector<Row>{Row{1}}) << results->at(1).error_message;
       } else {
-        EXPECT_ERROR(results, ErrorCode::kLimitExceeded, "nested too deeply");
+        // The machine's speed decides whether the stack or the CPU time limit comes first.
+        EXPECT_ERROR(results, ErrorCode::kLimitExceeded);
         EXPECT_GT(depth, 500);
       }
     }
