@@ -117,7 +117,10 @@ SQL_TEST(LimitsTest, AllowsOrdinaryNesting) {
   constexpr std::string_view kLevel = ", c{0} AS (SELECT a FROM c{1})";
   EXPECT_EQ(session.QueryValue(first + FormatLevels(kLevel, 100) + " SELECT a FROM c100"),
             Value(1));
-  EXPECT_STEP_ERROR(session.RunSql(first + FormatLevels(kLevel, 9000) + " SELECT a FROM c9000"),
+  // SQLite's name lookup is quadratic in the number of table expressions, so each adds 9 levels.
+  const std::string deep_level =
+      ", c{0} AS (" + RepeatText("SELECT a FROM (", 8) + "SELECT a FROM c{1}" + RepeatText(")", 9);
+  EXPECT_STEP_ERROR(session.RunSql(first + FormatLevels(deep_level, 1000) + " SELECT a FROM c1000"),
                     "SQLITE_TOOBIG", "nested too deeply");
 }
 
