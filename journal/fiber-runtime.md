@@ -48,5 +48,6 @@ Alternatives in this section were rejected by reasoning and were not built.
 ## What failed
 
 - The first listener accepted one connection per event-loop pass. With `wrk -c4000` at 80,000 requests/s, p50 was 15 ms,
-  p99 was 640 ms and 160 connections waited over 2 s. It now accepts up to 256 per pass; that run was not repeated.
+  p99 was 640 ms and 160 connections waited over 2 s. In a second comparison, draining the backlog cut p99 from 1.23 s
+  to 125 ms and timeouts from 1,125 to 0. The code adds a cap of 256 per pass, which that run did not have.
 - A read with an expired deadline suspended once. The HTTP client's check of a pooled connection needs a plain poll.
