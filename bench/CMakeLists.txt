@@ -4,4 +4,8 @@ add_wakedb_library(bench wakedb_store sqlite CLI11::CLI11 nlohmann_json::nlohman
 target_include_directories(wakedb_bench PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(wakedb-bench main.cc)
-target_link_libraries(wakedb-bench PRIVATE $<$<NOT:$<BOOL:${WAKEDB_SANITIZE}>>:mimalloc> wakedb_bench)
+# Sanitizers replace the allocator themselves.
+if(NOT WAKEDB_SANITIZE)
+  target_link_libraries(wakedb-bench PRIVATE mimalloc)
+endif()
+target_link_libraries(wakedb-bench PRIVATE wakedb_bench)
