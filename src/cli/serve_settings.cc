@@ -86,6 +86,14 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_bound_sessions", database.max_bound_sessions, "Sessions with a transaction or temporary objects."),
     BindSetting("max_waiting_writers", database.max_waiting_writers, "Writers waiting for one database's write lock."),
 
+    // Retention
+    BindSetting("retention_period", database.collection.retention_period, "How far back a fork at a token or timestamp can reach.", kAllowZero),
+    BindSetting("collection_grace_period", database.collection.grace_period, "How long readers and exports can use a dropped layer."),
+    BindSetting("creation_timeout", database.collection.creation_timeout, "A fork or import that takes longer is cancelled."),
+    BindSetting("collection_step_interval", database.collection.step_interval, "Pause of garbage collection after each listing and each database."),
+    BindSetting("collection_pass_interval", database.collection.pass_interval, "Pause between two passes over the databases."),
+    BindSetting("collection_stream_pass_interval", database.collection.stream_pass_interval, "Pause between two passes over the log streams."),
+
     // SQL
     BindSetting("read_statement_timeout", sql.read_statement_timeout, "Run time of a statement that only reads."),
     BindSetting("write_statement_timeout", sql.write_statement_timeout, "Run time of a statement that writes."),

@@ -21,14 +21,6 @@ std::string MakeCatalogPath(std::string_view name) {
   return fmt::format("{}{}", kCatalogPrefix, name);
 }
 
-// Represents a manifest that does not exist as a tombstone without an ETag.
-Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store, const std::string& name,
-                                                  const StoreContext& context) {
-  auto stored = ReadManifest(store, name, context);
-  if (stored.HasError(ErrorCode::kNotFound)) return VersionedManifest{{.is_tombstone = true}};
-  return stored;
-}
-
 Result<VersionedManifest> ReadTombstone(ObjectStore& store, const std::string& name,
                                         const StoreContext& context) {
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
@@ -89,16 +81,33 @@ Result<VersionedManifest> Catalog::ReserveName(const std::string& name,
   return tombstone;
 }
 
-Result<VersionedManifest> Catalog::RegisterDatabase(const std::string& name,
+Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Manifest& manifest,
+                                              std::string pin_path, const StoreContext& context) {
+  ObjectStore& home = node_.stores.GetStore(manifest.home_region);
+  ASSIGN_OR_RETURN(const VersionedManifest tombstone, ReadTombstone(home, name, context));
+  DatabaseRecord record{manifest.database_id, name, tombstone.manifest.revision,
+                        std::move(pin_path)};
+  RETURN_IF_ERROR(PutImmutableObject(home, MakeDatabaseRecordPath(record.database_id),
+                                     EncodeObject(record), context));
+  return record;
+}
+
+Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record,
                                                     const Manifest& manifest,
                                                     const StoreContext& context) {
+  const std::string& name = record.name;
+  bool is_cancelled = false;
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);
   bool may_exist = false;
   auto result = RetryUntilDeadline(
       context.deadline, ErrorCode::kUnavailable, [&]() -> Result<VersionedManifest> {
         ASSIGN_OR_RETURN(const VersionedManifest tombstone,
                          ReserveName(name, manifest.home_region, context));
+        is_cancelled = tombstone.manifest.revision != record.tombstone_revision;
+        // Ends the retries.
+        if (is_cancelled) return MakeNameInUseError(name);
         VersionedManifest created{manifest, tombstone.etag};
+        created.manifest.creation_time = GetWallTime();
         created.manifest.revision = tombstone.manifest.revision;
         created.manifest.epoch = tombstone.manifest.epoch;
         auto swapped = SwapManifest(home, name, std::move(created), context);
@@ -107,6 +116,11 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const std::string& name,
         may_exist = true;
         return MakeError(ErrorCode::kInternal, "{}", swapped.error().message);
       });
+  if (is_cancelled) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "the creation of database {} was cancelled by a timeout or a concurrent creation", name);
+  }
   if (!may_exist) return result;
   auto stored = ReadManifest(home, name, context);
   if (stored && stored->manifest.database_id == manifest.database_id) return stored;

@@ -5,7 +5,7 @@
 
 #include "database/hint_cache.h"
 #include "database/node_context.h"
-#include "storage/manifest.h"
+#include "storage/database_record.h"
 
 namespace wakedb {
 
@@ -25,8 +25,12 @@ class Catalog {
   // Returns the live manifest, or kNotFound. In the home region this is one local GET.
   Result<VersionedManifest> FindManifest(const std::string& name, const StoreContext& context);
 
+  // Stores the record that must precede every other object of a new database.
+  Result<DatabaseRecord> BeginCreation(const std::string& name, const Manifest& manifest,
+                                       std::string pin_path, const StoreContext& context);
+
   // Creates the database in the bucket of `manifest.home_region`, or fails with kAlreadyExists.
-  Result<VersionedManifest> RegisterDatabase(const std::string& name, const Manifest& manifest,
+  Result<VersionedManifest> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest,
                                              const StoreContext& context);
 
   Result<NamePage> ListNames(const std::string& start_after, size_t max_count,

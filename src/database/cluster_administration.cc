@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "database/collection/fork_point.h"
+#include "database/collection/pins.h"
 #include "database/retry.h"
 #include "storage/database_file.h"
 
@@ -42,24 +44,39 @@ class ClusterAdministration final : public Administration {
                                         const DatabaseSettings& settings) override {
     ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
     manifest.snapshot = {node_.options.default_page_size, {.commit_time = GetWallTime()}};
-    return RegisterDatabase(name, manifest);
+    ASSIGN_OR_RETURN(const auto record,
+                     catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
+    return RegisterDatabase(record, manifest);
   }
 
   Result<DatabaseStatus> ForkDatabase(const std::string& name, const ForkSource& source,
                                       const DatabaseSettings& settings) override {
     RETURN_IF_ERROR(ValidateName("database", source.database_name));
-    if (source.token || source.timestamp) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "forks at a token or timestamp are not supported");
-    }
     ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
-    ASSIGN_OR_RETURN(VersionedManifest parent,
+    ASSIGN_OR_RETURN(const VersionedManifest parent,
                      control_.FlushDatabase(source.database_name, MakeDeadline()));
-    manifest.snapshot = std::move(parent.manifest.snapshot);
     manifest.home_region = parent.manifest.home_region;
     ApplySettings({parent.manifest.primary_region, parent.manifest.max_size_bytes}, manifest);
     ApplySettings(settings, manifest);
-    return RegisterDatabase(name, manifest);
+
+    ObjectStore& store = node_.stores.GetStore(manifest.home_region);
+    ASSIGN_OR_RETURN(const ForkPoint point,
+                     FindForkPoint(store, parent.manifest, source,
+                                   node_.options.collection.retention_period, {MakeDeadline()}));
+    const DatabaseId source_id = parent.manifest.database_id;
+    const uint64_t version = point.base.lineage.version;
+    ASSIGN_OR_RETURN(const auto record,
+                     catalog_.BeginCreation(name, manifest,
+                                            MakePinPath(source_id, version, manifest.database_id),
+                                            {MakeDeadline()}));
+    // G4: the pin counts only if the snapshot is still retained after the pin is stored.
+    RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, {MakeDeadline()}));
+    RETURN_IF_ERROR(
+        CheckVersionIsRetained(store, source.database_name, source_id, version, {MakeDeadline()}));
+    ASSIGN_OR_RETURN(
+        manifest.snapshot,
+        BuildForkSnapshot(node_.storage, store, manifest.database_id, point, MakeDeadline()));
+    return RegisterDatabase(record, manifest);
   }
 
   Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
@@ -70,6 +87,8 @@ class ClusterAdministration final : public Administration {
       RETURN_IF_ERROR(existing);
       return MakeNameInUseError(name);
     }
+    ASSIGN_OR_RETURN(const auto record,
+                     catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
     auto snapshot =
         ImportDatabaseFile(node_.stores.GetStore(manifest.home_region), manifest.database_id, file,
                            manifest.max_size_bytes, node_.options.storage);
@@ -77,7 +96,7 @@ class ClusterAdministration final : public Administration {
     if (snapshot.HasError(ErrorCode::kOutcomeUnknown))
       snapshot.error().code = ErrorCode::kUnavailable;
     ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
-    return RegisterDatabase(name, manifest);
+    return RegisterDatabase(record, manifest);
   }
 
   Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
@@ -87,7 +106,13 @@ class ClusterAdministration final : public Administration {
     const Manifest& manifest = stored.manifest;
     RETURN_IF_ERROR(on_start(manifest.snapshot.GetSizeBytes(),
                              {manifest.database_id, manifest.snapshot.commit.lsn}));
-    return ExportDatabaseFile(node_.stores.GetStore(manifest.home_region), manifest.snapshot, sink);
+    ObjectStore& store = node_.stores.GetStore(manifest.home_region);
+    Status exported = ExportDatabaseFile(store, manifest.snapshot, sink);
+    if (exported.HasError(ErrorCode::kCorrupt)) {
+      RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest.database_id,
+                                             manifest.snapshot.lineage.version, {MakeDeadline()}));
+    }
+    return exported;
   }
 
   Result<DatabaseStatus> InspectDatabase(const std::string& name) override {
@@ -190,10 +215,10 @@ class ClusterAdministration final : public Administration {
     return manifest;
   }
 
-  Result<DatabaseStatus> RegisterDatabase(const std::string& name, const Manifest& manifest) {
+  Result<DatabaseStatus> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest) {
     ASSIGN_OR_RETURN(const auto stored,
-                     catalog_.RegisterDatabase(name, manifest, {MakeDeadline()}));
-    return DescribeManifest(name, stored.manifest);
+                     catalog_.RegisterDatabase(record, manifest, {MakeDeadline()}));
+    return DescribeManifest(record.name, stored.manifest);
   }
 
   const NodeContext& node_;

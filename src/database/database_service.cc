@@ -1,6 +1,7 @@
 #include "database/database_service.h"
 
 #include "database/cluster_administration.h"
+#include "database/collection/collector.h"
 #include "database/replication/publisher.h"
 #include "database/routed_session.h"
 
@@ -29,6 +30,7 @@ class NodeDatabaseService final : public DatabaseService {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
+    StartGarbageCollection(node_, control_);
     return {};
   }
 

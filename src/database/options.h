@@ -6,7 +6,23 @@
 
 namespace wakedb {
 
+// These periods are policy: no live database or fork depends on them or on any clock.
+struct CollectionOptions {
+  // How far back a fork at a token or timestamp can reach.
+  Duration retention_period = 24h;
+  // How long readers, replicas and exports can use a layer after it was dropped.
+  Duration grace_period = 1h;
+  // A creation, fork or import that takes longer is cancelled.
+  Duration creation_timeout = 24h;
+  // Pause of a scan after each listing and each database. It fixes the request rate.
+  Duration step_interval = 500ms;
+  // Pause between two passes of a scan over the databases, and over the log streams.
+  Duration pass_interval = 10min;
+  Duration stream_pass_interval = 1min;
+};
+
 struct DatabaseOptions {
+  CollectionOptions collection;
   StreamOptions stream;
   StorageOptions storage;
   SqlOptions sql;

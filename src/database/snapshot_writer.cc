@@ -54,6 +54,10 @@ Status SnapshotWriter::CompactLayers() {
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(last_bulk_lsn_, context.deadline));
   StoredSnapshot snapshot = *pages.GetBase();
   if (!ApplyCompaction(compaction, snapshot)) return {};
+  ++snapshot.lineage.version;
+  snapshot.lineage.RecordDrop(GetWallTime());
+  // Compactions are serial and the lock excludes flushes, so no other upload is in progress.
+  snapshot.lineage.floor = {epoch_, snapshot.commit.lsn};
   return StoreSnapshotLocked(std::move(snapshot));
 }
 
@@ -79,6 +83,7 @@ Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& stop_vouching) 
   return UpdateManifestLocked([&](Manifest& manifest) {
     manifest.owner.reset();
     manifest.snapshot = snapshot;
+    manifest.snapshot.lineage.floor = {epoch_ + 1, 0};
   });
 }
 

@@ -7,8 +7,10 @@
 namespace wakedb {
 
 Status StreamManager::OpenStream(TimePoint deadline) {
-  ASSIGN_OR_RETURN(auto stream,
-                   CreateStream(node_.GetLocalStore(), node_.options.stream, deadline));
+  StreamOptions options = node_.options.stream;
+  options.writer_region = node_.GetLocalNode().region;
+  options.writer_node_id = node_.GetLocalNode().id;
+  ASSIGN_OR_RETURN(auto stream, CreateStream(node_.GetLocalStore(), options, deadline));
   // Any node may take over from a stream that the heartbeat does not name.
   if (Status published = node_.membership.PublishStreams({stream->GetId()}, deadline); !published) {
     stream->CloseStream(deadline);

@@ -12,8 +12,11 @@ struct TrimMark {
   SlotNumber first_retained_slot = 0;
   uint32_t window = 0;
   Duration lease_duration{};
+  std::string writer_region;
+  std::string writer_node_id;
 
-  WAKEDB_FIELDS(stream_id, first_retained_slot, window, lease_duration)
+  WAKEDB_FIELDS(stream_id, first_retained_slot, window, lease_duration, writer_region,
+                writer_node_id)
 };
 
 std::string MakeTrimMarkKey(StreamId stream_id);

@@ -346,7 +346,9 @@ Result<std::shared_ptr<StreamWriter>> CreateStream(ObjectStore& store, const Str
                                                    TimePoint deadline) {
   RETURN_IF_ERROR(ValidateOptions(options));
   const StreamObjects objects(store, GenerateUniqueId());
-  const TrimMark mark{objects.GetId(), 0, options.window, options.lease_duration};
+  const TrimMark mark{objects.GetId(),       0,
+                      options.window,        options.lease_duration,
+                      options.writer_region, options.writer_node_id};
   RETURN_IF_ERROR(objects.CreateTrimMark(mark, {deadline, StorePriority::kCommit}));
   auto writer = std::make_shared<PipelinedWriter>(objects, options);
   writer->StartFibers();

@@ -30,6 +30,9 @@ struct StreamOptions {
   // commit then waits for the slowest earlier PUT. Turn it on only to measure against A3
   // (journal/group-commit.md).
   bool acknowledge_in_stream_order = false;
+  // Stored in the trim mark, so that garbage collection can find the heartbeat of the writer.
+  std::string writer_region;
+  std::string writer_node_id;
 };
 
 // Appends the records of one database in one epoch to a stream. Thread-safe.

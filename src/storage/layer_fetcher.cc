@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "storage/database_record.h"
 #include "storage/layer_key.h"
 
 namespace wakedb {
@@ -241,7 +242,10 @@ Result<std::string> LayerFetcher::ReadRange(const LayerId& id, ByteRange range,
   request_count.Increment();
   Result<StoredObject> object = store_.GetObject(MakeLayerKey(id), range, context);
   // Absence never means "empty" (G4).
-  if (object.HasError(ErrorCode::kNotFound)) return MakeLayerError(id, "the object is missing");
+  if (object.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(CheckLayerIsCurrent(store_, database_id_, id, context));
+    return MakeLayerError(id, "the object is missing");
+  }
   if (!object) return std::unexpected(std::move(object).error());
   if (object->bytes.size() != range.size) return MakeLayerError(id, "the object is truncated");
   byte_count.Increment(range.size);

@@ -7,7 +7,8 @@
 namespace wakedb {
 
 std::string MakeLayerPath(const LayerId& id) {
-  return fmt::format("layers/{}/{}-{:016x}", id.database_id.ToString(), id.epoch, id.nonce);
+  return fmt::format("layers/{}/{}-{}-{:016x}", id.database_id.ToString(), id.epoch, id.lsn,
+                     id.nonce);
 }
 
 std::string MakeLayerKey(const LayerId& id) { return MakePartitionedKey(MakeLayerPath(id)); }
@@ -18,6 +19,7 @@ std::optional<LayerId> ParseLayerPath(std::string_view path) {
   LayerId id{.database_id = *database_id};
   // The comparison below detects every parse error.
   std::from_chars(path.begin() + (path.rfind('/') + 1), path.end(), id.epoch);
+  std::from_chars(path.begin() + (path.find('-') + 1), path.end(), id.lsn);
   std::from_chars(path.begin() + (path.rfind('-') + 1), path.end(), id.nonce, 16);
   if (MakeLayerPath(id) != path) return std::nullopt;
   return id;

@@ -8,7 +8,7 @@
 
 namespace wakedb {
 
-// Returns "layers/<database id>/<epoch>-<nonce>".
+// Returns "layers/<database id>/<epoch>-<LSN>-<nonce>".
 std::string MakeLayerPath(const LayerId& id);
 
 // Returns the path with its partition prefix.

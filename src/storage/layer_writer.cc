@@ -30,7 +30,7 @@ LayerWriter::LayerWriter(ObjectStore& store, TransferLimits& limits, const Param
 
 Status LayerWriter::AppendBatch(const PageBatch& batch) {
   WAKEDB_CHECK(pages_.cardinality() % pages_per_block_ == 0);
-  if (blocks_.empty()) id_ = {parameters_.database_id, parameters_.epoch, GenerateRandom()};
+  if (blocks_.empty()) id_ = GenerateLayerId();
   pages_.addMany(batch.page_numbers.size(), batch.page_numbers.data());
   CompressBatch(batch);
   if (batch.is_last) EndLayer();
@@ -62,6 +62,10 @@ void LayerWriter::CompressBatch(const PageBatch& batch) {
   }
 }
 
+LayerId LayerWriter::GenerateLayerId() const {
+  return {parameters_.database_id, parameters_.epoch, GenerateRandom(), parameters_.lsn};
+}
+
 void LayerWriter::EndLayer() {
   if (blocks_.empty()) return;
   auto index = std::make_shared<LayerIndex>(
@@ -90,6 +94,7 @@ void LayerWriter::EndLayer() {
                      .index_size_bytes = static_cast<uint32_t>(encoded_index.size())});
   if (encoded_index.size() <= kMaxInlineIndexBytes) layers_.back().inline_index = encoded_index;
   if (parameters_.fetcher) parameters_.fetcher->CacheIndex(id_, std::move(index));
+  if (layers_.size() == 1) bytes += parameters_.trailer;
 
   // Without a free permit the writer waits for its own PUT, and so holds only one layer.
   if (!limits_.background_uploads.AcquirePermit(GetTime())) {
@@ -122,6 +127,10 @@ void LayerWriter::UploadLayer(const LayerId& id, SharedBytes bytes) {
 
 Result<std::vector<LayerInfo>> LayerWriter::FinishLayers() {
   EndLayer();
+  if (layers_.empty() && !parameters_.trailer.empty()) {
+    id_ = GenerateLayerId();
+    UploadLayer(id_, ShareBytes(parameters_.trailer));
+  }
   uploads_.JoinAll();
   RETURN_IF_ERROR(upload_status_);
   return layers_;

@@ -21,6 +21,8 @@ class LayerWriter {
     StorePriority priority = StorePriority::kBackground;
     // If set, caches the index of each new layer.
     LayerFetcher* fetcher = nullptr;
+    // Stored after the index of the first layer, or in an object of its own if there is no layer.
+    std::string trailer;
   };
 
   LayerWriter(ObjectStore& store, TransferLimits& limits, const Parameters& parameters);
@@ -32,8 +34,13 @@ class LayerWriter {
   // Tries to delete every layer written so far. No manifest may list them.
   void DeleteLayers();
 
+  // Where the trailer is, after FinishLayers().
+  const LayerId& GetTrailerObjectId() const { return layers_.empty() ? id_ : layers_.front().id; }
+  uint64_t GetTrailerOffset() const { return layers_.empty() ? 0 : layers_.front().size_bytes; }
+
  private:
   void CompressBatch(const PageBatch& batch);
+  LayerId GenerateLayerId() const;
   void EndLayer();
   void UploadLayer(const LayerId& id, SharedBytes bytes);
   StoreContext MakeStoreContext(Duration timeout) const;

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "storage/compaction_policy.h"
 #include "storage/layer_writer.h"
+#include "storage/restore_history.h"
 #include "storage/spilling_write_set.h"
 
 namespace wakedb {
@@ -67,9 +68,13 @@ class LayeredPageStore final : public PageStore {
       return images;
     };
     Compaction replacement;
-    ASSIGN_OR_RETURN(replacement.outputs, UploadPages(snapshot, pages, read_pages, epoch, context));
+    EncodedHistoryEntry entry = EncodeHistoryEntry(*layers.GetSnapshot(), {});
+    ASSIGN_OR_RETURN(replacement.outputs,
+                     UploadPages(snapshot, pages, read_pages, epoch, context, &entry));
+    AppendHistoryLink(entry.link, snapshot);
     RunBlocking([&] { replacement.inputs = FindSupersededLayers(snapshot, page_sets, pages); });
     ApplyCompaction(replacement, snapshot);
+    if (!replacement.inputs.empty()) snapshot.lineage.RecordDrop(GetWallTime());
     return snapshot;
   }
 
@@ -89,6 +94,14 @@ class LayeredPageStore final : public PageStore {
   Result<StoredSnapshot> UploadTail(Epoch epoch, ReadContext& context) override {
     const HistorySnapshotRef visible = LoadSnapshot(visible_);
     StoredSnapshot snapshot = visible->GetGeneration().GetBase();
+    const Lsn base_lsn = snapshot.commit.lsn;
+    if (visible->GetCommit().lsn == base_lsn) return snapshot;
+    auto records = visible->GetHistory()->GetRecordsAfter(base_lsn, SIZE_MAX);
+    if (!records) {
+      return MakeError(ErrorCode::kUnavailable, "the base advanced past LSN {} during a flush",
+                       base_lsn);
+    }
+    records->resize(visible->GetCommit().lsn - base_lsn);
     snapshot.commit = visible->GetCommit();
     const PageSet pages =
         visible->GetHistory()->ListChangedPages(visible->GetGeneration(), snapshot.commit.lsn);
@@ -100,7 +113,10 @@ class LayeredPageStore final : public PageStore {
       return visible->ReadPages(page_numbers, CachePolicy::kBypass, context);
     };
     Compaction extension;
-    ASSIGN_OR_RETURN(extension.outputs, UploadPages(snapshot, pages, read_pages, epoch, context));
+    EncodedHistoryEntry entry = EncodeHistoryEntry(visible->GetGeneration().GetBase(), *records);
+    ASSIGN_OR_RETURN(extension.outputs,
+                     UploadPages(snapshot, pages, read_pages, epoch, context, &entry));
+    AppendHistoryLink(entry.link, snapshot);
     ApplyCompaction(extension, snapshot);
     return snapshot;
   }
@@ -175,10 +191,12 @@ class LayeredPageStore final : public PageStore {
     head_.swap(head);
   }
 
-  // Writes `pages` as layers at the commit of `snapshot`.
+  // Writes `pages` as layers at the commit of `snapshot`. Stores `entry` with them and completes
+  // its link.
   Result<std::vector<LayerInfo>> UploadPages(const StoredSnapshot& snapshot, const PageSet& pages,
                                              const PageReader& reader, Epoch epoch,
-                                             const ReadContext& context) {
+                                             const ReadContext& context,
+                                             EncodedHistoryEntry* entry = nullptr) {
     LayerWriter writer(store_, *resources_.transfer_limits,
                        {.database_id = database_id_,
                         .epoch = epoch,
@@ -187,7 +205,8 @@ class LayeredPageStore final : public PageStore {
                         .block_bytes = resources_.options.block_bytes,
                         .deadline = context.deadline,
                         .priority = context.priority,
-                        .fetcher = fetcher_.get()});
+                        .fetcher = fetcher_.get(),
+                        .trailer = entry ? std::move(entry->bytes) : std::string()});
     std::vector<PageSet> page_sets;
     RunCpuTask(pages.cardinality() * sizeof(PageNumber), [&] {
       page_sets = SplitIntoLayers(pages, snapshot.commit.page_count,
@@ -195,7 +214,12 @@ class LayeredPageStore final : public PageStore {
     });
     RETURN_IF_ERROR(StreamPages(page_sets, snapshot.page_size, reader,
                                 [&](const PageBatch& batch) { return writer.AppendBatch(batch); }));
-    return writer.FinishLayers();
+    Result<std::vector<LayerInfo>> layers = writer.FinishLayers();
+    if (entry) {
+      entry->link.object_id = writer.GetTrailerObjectId();
+      entry->link.offset = writer.GetTrailerOffset();
+    }
+    return layers;
   }
 
   const StorageResources resources_;

@@ -9,6 +9,7 @@ void ConvertToTombstone(Manifest& manifest) {
   manifest.is_tombstone = true;
   manifest.owner.reset();
   manifest.snapshot = {};
+  manifest.snapshot.lineage.RecordDrop(GetWallTime());
 }
 
 std::string MakeManifestKey(std::string_view database_name) {
@@ -21,6 +22,14 @@ Result<VersionedManifest> ReadManifest(ObjectStore& store, std::string_view data
   ASSIGN_OR_RETURN(StoredObject object, store.GetObject(key, std::nullopt, context));
   ASSIGN_OR_RETURN(Manifest manifest, DecodeObject<Manifest>(object.bytes, key));
   return VersionedManifest{std::move(manifest), std::move(object.etag)};
+}
+
+Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store,
+                                                  std::string_view database_name,
+                                                  const StoreContext& context) {
+  auto stored = ReadManifest(store, database_name, context);
+  if (stored.HasError(ErrorCode::kNotFound)) return VersionedManifest{{.is_tombstone = true}};
+  return stored;
 }
 
 Result<VersionedManifest> SwapManifest(ObjectStore& store, std::string_view database_name,

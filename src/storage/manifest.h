@@ -22,7 +22,8 @@ struct Owner {
 };
 
 // The authority on one database's ownership and snapshot. It is written only by compare-and-swap
-// and never deleted (G3). While it has an owner, other nodes may change only the settings.
+// and never deleted (G3). While it has an owner, other nodes may change only the settings and
+// `min_retained_version`.
 struct Manifest {
   static constexpr ObjectFormat kFormat = {"WKMF", 1};
 
@@ -36,13 +37,16 @@ struct Manifest {
   StoredSnapshot snapshot;
   // The region whose bucket holds this manifest and the layers.
   std::string home_region;
+  WallTime creation_time;
+  // Snapshots of a lower version can no longer be pinned (G4). It only rises.
+  uint64_t min_retained_version = 0;
 
   // Settings.
   std::string primary_region;
   uint64_t max_size_bytes = 64 * kGiB;
 
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
-                primary_region, max_size_bytes)
+                creation_time, min_retained_version, primary_region, max_size_bytes)
 };
 
 struct VersionedManifest {
@@ -59,6 +63,11 @@ std::string MakeManifestKey(std::string_view database_name);
 // Returns tombstones too. Fails with kNotFound if the bucket never held the name.
 Result<VersionedManifest> ReadManifest(ObjectStore& store, std::string_view database_name,
                                        const StoreContext& context);
+
+// Represents a manifest that does not exist as a tombstone without an ETag.
+Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store,
+                                                  std::string_view database_name,
+                                                  const StoreContext& context);
 
 // Writes `update.manifest` with the next revision and a new nonce if the stored ETag is still
 // `update.etag`. Has the three outcomes of ObjectStore::PutObject().

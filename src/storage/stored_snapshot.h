@@ -10,6 +10,9 @@
 
 namespace wakedb {
 
+// Orders the layers of one database by when they were written.
+using LayerPosition = std::pair<Epoch, Lsn>;
+
 // Names a layer object. Names are never reused (G4).
 struct LayerId {
   // The database that wrote it. A fork also lists layers of its ancestors.
@@ -17,9 +20,13 @@ struct LayerId {
   // The epoch whose manifest first lists it.
   Epoch epoch = 0;
   uint64_t nonce = 0;
+  // Equals LayerInfo::lsn. Garbage collection sees only the name.
+  Lsn lsn = 0;
+
+  LayerPosition GetPosition() const { return {epoch, lsn}; }
 
   auto operator<=>(const LayerId&) const = default;
-  WAKEDB_FIELDS(database_id, epoch, nonce)
+  WAKEDB_FIELDS(database_id, epoch, nonce, lsn)
 };
 
 // Describes an immutable sorted set of page images.
@@ -45,17 +52,57 @@ struct LayerInfo {
                 inline_index)
 };
 
+// Locates the history entry of one flush or bulk commit (storage/restore_history.h).
+struct HistoryLink {
+  // Counts the database's entries, from 1.
+  uint64_t sequence = 0;
+  // The version of the snapshot that the entry starts from, and the commit that it ends with.
+  uint64_t base_version = 0;
+  Lsn end_lsn = 0;
+  WallTime end_time;
+  LayerId object_id;
+  uint64_t offset = 0;
+  uint64_t base_size_bytes = 0;
+  uint64_t records_size_bytes = 0;
+
+  bool operator==(const HistoryLink&) const = default;
+  WAKEDB_FIELDS(sequence, base_version, end_lsn, end_time, object_id, offset, base_size_bytes,
+                records_size_bytes)
+};
+
+// Relates a snapshot to the earlier and later snapshots of its database.
+struct SnapshotLineage {
+  // Each flush, bulk commit and compaction adds 1.
+  uint64_t version = 0;
+  // No later snapshot adds a layer or a history entry below this position (G4).
+  LayerPosition floor;
+  // The latest version that dropped a layer, and when it did.
+  uint64_t drop_version = 0;
+  WallTime drop_time;
+  // Skip pointers, oldest first. The last one is the entry that produced this commit.
+  std::vector<HistoryLink> history;
+
+  void RecordDrop(WallTime time) {
+    drop_version = version;
+    drop_time = time;
+  }
+
+  bool operator==(const SnapshotLineage&) const = default;
+  WAKEDB_FIELDS(version, floor, drop_version, drop_time, history)
+};
+
 // A whole database at one commit, made of layers alone.
 struct StoredSnapshot {
   uint32_t page_size = 4096;
   CommitInfo commit;
   // Oldest first: the last layer that holds a page has its image.
   std::vector<LayerInfo> layers;
+  SnapshotLineage lineage;
 
   uint64_t GetSizeBytes() const { return uint64_t{commit.page_count} * page_size; }
 
   bool operator==(const StoredSnapshot&) const = default;
-  WAKEDB_FIELDS(page_size, commit, layers)
+  WAKEDB_FIELDS(page_size, commit, layers, lineage)
 };
 
 }  // namespace wakedb

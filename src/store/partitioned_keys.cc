@@ -8,14 +8,13 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kPartitionCount = 16;
 constexpr size_t kPartitionPrefixSize = 2;
+
+}  // namespace
 
 std::string AddPartitionPrefix(size_t partition_index, std::string_view path) {
   return fmt::format("{:x}/{}", partition_index, path);
 }
-
-}  // namespace
 
 std::string MakePartitionedKey(std::string_view path) {
   return AddPartitionPrefix(ComputeChecksum(path) % kPartitionCount, path);

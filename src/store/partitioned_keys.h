@@ -10,6 +10,10 @@
 
 namespace wakedb {
 
+inline constexpr size_t kPartitionCount = 16;
+
+std::string AddPartitionPrefix(size_t partition_index, std::string_view path);
+
 std::string MakePartitionedKey(std::string_view path);
 
 // Lists all 16 partitions in parallel and merges them. The arguments and the returned

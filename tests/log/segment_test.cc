@@ -27,7 +27,7 @@ TEST(SegmentTest, EncodingsMatchGoldenBytes) {
   EXPECT_EQ(absl::BytesToHexString(EncodeSeal(kStream, 5)),
             "24574c4f47010011000000000000002200000000000000050100000000eeb0b14494f2d588");
   EXPECT_EQ(absl::BytesToHexString(EncodeObject(TrimMark{kStream, 5, 64, 1s})),
-            "5754524d010011000000000000002200000000000000054080a8d6b907128aa1cebb13a31c");
+            "5754524d010011000000000000002200000000000000054080a8d6b9070000ee38304446b0889e");
 }
 
 TEST(SegmentTest, RoundTripsArbitraryRecords) {

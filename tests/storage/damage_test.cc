@@ -13,6 +13,8 @@ struct DamagedDatabase : TestDatabase {
     pages->InstallBase(base);
     key = MakeLayerKey(base.layers[0].id);
     original_bytes = GetValueOrAbort(store.GetObject(key, std::nullopt, {kNoDeadline})).bytes;
+    // Page reads do not use the history entry that follows the index.
+    original_bytes.resize(base.layers[0].size_bytes);
     block_size = (original_bytes.size() - base.layers[0].index_size_bytes) / 2;
   }
 

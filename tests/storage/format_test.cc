@@ -13,7 +13,7 @@ namespace {
 constexpr LayerId kLayerId = {{1, 2}, 3, 0xab};
 
 TEST(FormatTest, LayerPathIsPinned) {
-  const std::string path = "layers/00000000000000010000000000000002/3-00000000000000ab";
+  const std::string path = "layers/00000000000000010000000000000002/3-0-00000000000000ab";
   EXPECT_EQ(MakeLayerPath(kLayerId), path);
   EXPECT_EQ(ParseLayerPath(path), kLayerId);
   EXPECT_EQ(ParseLayerPath(path + "0"), std::nullopt);
@@ -42,8 +42,9 @@ TEST(FormatTest, StoredSnapshotIsPinned) {
       512, {9, 8, 7, WallTime(6us)}, {{kLayerId, 9, 1, 8, 300, 5, 44, "index"}}};
   EXPECT_EQ(absl::BytesToHexString(SerializeValue(snapshot)),
             "80040908070c01"
-            "0100000000000000020000000000000003ab01"
-            "090108ac02052c05696e646578");
+            "0100000000000000020000000000000003ab0100"
+            "090108ac02052c05696e646578"
+            "000000000000");
 }
 
 // Compressed bytes may differ between zstd versions, so this pins the decoder.

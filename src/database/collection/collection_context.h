@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+
+#include "database/node_context.h"
+
+namespace wakedb {
+
+// What one step of a scan works with.
+struct CollectionContext {
+  const CollectionOptions& options;
+  ObjectStore& store;
+  StoreContext request;
+  // The earlier of the node's and the store's wall clock, so that one clock that jumps forward
+  // expires nothing.
+  WallTime now;
+
+  bool HasElapsed(WallTime start_time, Duration period) const { return now - start_time >= period; }
+
+  // `paths` have no partition prefix.
+  Status DeletePaths(std::span<const std::string> paths) const;
+};
+
+}  // namespace wakedb

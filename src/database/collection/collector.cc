@@ -1,0 +1,89 @@
+#include "database/collection/collector.h"
+
+#include "database/collection/layer_collection.h"
+#include "database/collection/object_scan.h"
+#include "database/collection/pins.h"
+#include "database/collection/stream_collection.h"
+
+namespace wakedb {
+namespace {
+
+// Orphans are rare and finding them takes one LIST per partition, so one visit in this many does.
+constexpr uint64_t kVisitsPerOrphanSearch = 16;
+// In a pin's path.
+constexpr size_t kForkIdComponentIndex = 3;
+
+using Objects = std::span<const ObjectInfo>;
+
+Result<UniqueId> ParseId(const std::string& component) {
+  if (const auto id = UniqueId::ParseHex(component)) return *id;
+  return MakeError(ErrorCode::kInvalidArgument, "path component {} is not an id", component);
+}
+
+Status VisitDatabase(const NodeContext& node, OwnerControl& control,
+                     const CollectionContext& context, const std::string& component,
+                     Objects records) {
+  ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
+  ASSIGN_OR_RETURN(const auto state,
+                   ReadDatabaseState(context.store, database_id, context.request));
+  if (state.phase == DatabasePhase::kDeleted) return CollectDeletedDatabase(context, state);
+  if (state.phase == DatabasePhase::kCreating &&
+      context.HasElapsed(records.front().modified_time, context.options.creation_timeout)) {
+    // G5: a new revision of the tombstone fences the creator. The next pass deletes its objects.
+    RETURN_IF_ERROR(SwapManifest(context.store, state.record.name, state.stored, context.request));
+  }
+  if (state.phase != DatabasePhase::kLive) return {};
+  const std::optional<Owner>& owner = state.stored.manifest.owner;
+  if (owner && node.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id,
+                                                 GetTime() + node.options.request_timeout)) {
+    return RecoverDatabase(control, state);
+  }
+  return CollectLiveDatabase(context, state, GenerateRandom() % kVisitsPerOrphanSearch == 0);
+}
+
+Status VisitStream(const NodeContext& node, OwnerControl& control, const CollectionContext& context,
+                   const std::string& component, Objects slots) {
+  ASSIGN_OR_RETURN(const StreamId stream_id, ParseId(component));
+  return CollectStream(context, node, control, stream_id, slots);
+}
+
+// Deletes the layers and pins that a paused writer stored after their database was retired.
+Status VisitLateObjects(const CollectionContext& context, const std::string& component,
+                        Objects objects) {
+  ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
+  ASSIGN_OR_RETURN(const bool is_retired,
+                   IsDatabaseRetired(context.store, database_id, context.request));
+  if (!is_retired) return {};
+  std::vector<std::string> paths;
+  for (const ObjectInfo& object : objects) paths.push_back(object.key);
+  return context.DeletePaths(paths);
+}
+
+// A pack is a cache, so deleting that of a database re-created meanwhile costs only time.
+Status VisitWakePack(const CollectionContext& context, const std::string& name, Objects packs) {
+  ASSIGN_OR_RETURN(const auto stored,
+                   ReadManifestOrTombstone(context.store, name, context.request));
+  if (!stored.manifest.is_tombstone) return {};
+  return context.DeletePaths(std::array{packs.front().key});
+}
+
+}  // namespace
+
+void StartGarbageCollection(const NodeContext& node, OwnerControl& control) {
+  const CollectionOptions& options = node.options.collection;
+  const auto bind_node = [&](auto visit) {
+    return std::bind_front(visit, std::cref(node), std::ref(control));
+  };
+  const std::vector<ObjectScan> scans = {
+      {kDatabaseRecordPrefix, 1, options.pass_interval, bind_node(VisitDatabase)},
+      {"log/", 1, options.stream_pass_interval, bind_node(VisitStream)},
+      {kLayerPrefix, 1, options.pass_interval, VisitLateObjects},
+      {kPinPrefix, kForkIdComponentIndex, options.pass_interval, VisitLateObjects},
+      {kPackPrefix, 1, options.pass_interval, VisitWakePack},
+  };
+  for (const ObjectScan& scan : scans) {
+    SpawnFiberOnAnyWorker([&node, scan] { RunObjectScan(node, scan); });
+  }
+}
+
+}  // namespace wakedb

@@ -1,0 +1,95 @@
+#include "database/collection/fork_point.h"
+
+#include "database/collection/pins.h"
+#include "database/takeover.h"
+#include "storage/restore_history.h"
+
+namespace wakedb {
+namespace {
+
+std::unexpected<Error> MakeTargetError(const ForkSource& source, std::string_view relation) {
+  return MakeError(ErrorCode::kInvalidArgument, "{} {} database {}",
+                   source.token ? "token " + source.token->ToString() : "the timestamp", relation,
+                   source.database_name);
+}
+
+Status ValidateTarget(const Manifest& manifest, const ForkSource& source) {
+  if (source.token && source.timestamp) {
+    return MakeError(ErrorCode::kInvalidArgument, "a fork takes a token or a timestamp, not both");
+  }
+  if (source.token && source.token->database_id != manifest.database_id) {
+    return MakeTargetError(source, "does not belong to");
+  }
+  if (source.token && source.token->lsn > manifest.snapshot.commit.lsn) {
+    return MakeTargetError(source, "is beyond the last commit of");
+  }
+  if (source.timestamp && *source.timestamp > GetWallTime()) {
+    return MakeTargetError(source, "is in the future of");
+  }
+  if (source.timestamp && *source.timestamp < manifest.creation_time) {
+    return MakeTargetError(source, "is before the creation of");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ForkPoint> FindForkPoint(ObjectStore& store, const Manifest& manifest,
+                                const ForkSource& source, Duration retention_period,
+                                const StoreContext& context) {
+  RETURN_IF_ERROR(ValidateTarget(manifest, source));
+  const auto is_after_target = [&](Lsn lsn, WallTime commit_time) {
+    return source.token ? lsn > source.token->lsn
+                        : source.timestamp && commit_time > *source.timestamp;
+  };
+  HistoryCursor cursor{manifest.snapshot};
+  const auto read_records = [&]() -> Result<std::vector<LogRecord>> {
+    RETURN_IF_ERROR(
+        SeekHistory(store, is_after_target, manifest.min_retained_version, context, cursor));
+    if (!cursor.link) return {};
+    return ReadHistoryRecords(store, *cursor.link, context);
+  };
+  Result<std::vector<LogRecord>> records = read_records();
+  if (records.HasError(ErrorCode::kCorrupt) && cursor.link) {
+    RETURN_IF_ERROR(CheckVersionIsRetained(store, source.database_name, manifest.database_id,
+                                           cursor.link->base_version, context));
+  }
+  ForkPoint point{std::move(cursor.snapshot)};
+  ASSIGN_OR_RETURN(point.records, std::move(records));
+
+  constexpr std::string_view kExpired = "is outside the retention period of";
+  if (is_after_target(point.base.commit.lsn, point.base.commit.commit_time)) {
+    return MakeTargetError(
+        source, point.base.lineage.history.empty() ? "is before the creation of" : kExpired);
+  }
+  if (!cursor.link) return point;
+  // A commit is retained while the commit that replaced it is within the period.
+  WallTime replacement_time = cursor.link->end_time;
+  while (!point.records.empty()) {
+    const CommitInfo& commit = point.records.back().commit;
+    if (!is_after_target(commit.lsn, commit.commit_time)) break;
+    replacement_time = commit.commit_time;
+    point.records.pop_back();
+  }
+  if (GetWallTime() - replacement_time > retention_period) return MakeTargetError(source, kExpired);
+  return point;
+}
+
+Result<StoredSnapshot> BuildForkSnapshot(StorageEngine& storage, ObjectStore& store,
+                                         DatabaseId fork_id, const ForkPoint& point,
+                                         TimePoint deadline) {
+  StoredSnapshot snapshot = point.base;
+  if (!point.records.empty()) {
+    const std::shared_ptr<PageStore> pages = storage.OpenPageStore(store, fork_id, point.base);
+    for (const LogRecord& record : point.records) {
+      RETURN_IF_ERROR(ApplyCommittedRecord(*pages, std::make_shared<const LogRecord>(record)));
+    }
+    ReadContext context{deadline};
+    ASSIGN_OR_RETURN(snapshot, pages->UploadTail(0, context));
+  }
+  // The pin does not cover the source's history.
+  snapshot.lineage = {};
+  return snapshot;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "database/administration.h"
+#include "storage/manifest.h"
+#include "storage/storage_engine.h"
+
+namespace wakedb {
+
+// One commit of a database: a stored snapshot and the records to apply to it.
+struct ForkPoint {
+  StoredSnapshot base;
+  std::vector<LogRecord> records;
+};
+
+// Finds the commit that `source` selects in the history of `manifest`. A token or timestamp that
+// selects no retained commit is kInvalidArgument.
+Result<ForkPoint> FindForkPoint(ObjectStore& store, const Manifest& manifest,
+                                const ForkSource& source, Duration retention_period,
+                                const StoreContext& context);
+
+// Returns the first snapshot of a fork, uploading the records as its own layers of epoch 0.
+// `point.base` must be pinned.
+Result<StoredSnapshot> BuildForkSnapshot(StorageEngine& storage, ObjectStore& store,
+                                         DatabaseId fork_id, const ForkPoint& point,
+                                         TimePoint deadline);
+
+}  // namespace wakedb

@@ -1,0 +1,127 @@
+#include "database/collection/layer_collection.h"
+
+#include <algorithm>
+
+#include "database/collection/pins.h"
+#include "database/retry.h"
+#include "storage/layer_key.h"
+#include "storage/restore_history.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kListPageSize = 1000;
+constexpr Duration kSwapTimeout = 30s;
+
+Result<std::set<LayerId>> ListStoredLayers(const CollectionContext& context,
+                                           DatabaseId database_id) {
+  const std::string prefix = fmt::format("{}{}/", kLayerPrefix, database_id.ToString());
+  std::set<LayerId> layer_ids;
+  std::string cursor;
+  while (true) {
+    ASSIGN_OR_RETURN(
+        const ObjectListing listing,
+        ListPartitionedPaths(context.store, prefix, cursor, kListPageSize, context.request));
+    for (const ObjectInfo& object : listing.objects) {
+      if (const auto layer_id = ParseLayerPath(object.key)) layer_ids.insert(*layer_id);
+    }
+    if (!listing.is_truncated) return layer_ids;
+    cursor = listing.objects.back().key;
+  }
+}
+
+Status RaiseMinRetainedVersion(const CollectionContext& context, const DatabaseRecord& record,
+                               uint64_t version) {
+  return RetryUntilDeadline(GetTime() + kSwapTimeout, ErrorCode::kUnavailable, [&]() -> Status {
+    ASSIGN_OR_RETURN(auto stored, ReadManifest(context.store, record.name, context.request));
+    Manifest& manifest = stored.manifest;
+    // A deleted database retains no version.
+    if (manifest.is_tombstone || manifest.database_id != record.database_id ||
+        manifest.min_retained_version >= version) {
+      return {};
+    }
+    manifest.min_retained_version = version;
+    RETURN_IF_ERROR(SwapManifest(context.store, record.name, std::move(stored), context.request));
+    return {};
+  });
+}
+
+// Deletes the `candidates` that no fork pins and, with `releases_pin`, the database's own pin
+// unless a fork inherits layers through it. The manifest must already refuse new pins on all of
+// them. Returns whether no layer is pinned.
+Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const DatabaseRecord& record,
+                                   const std::set<LayerId>& candidates, bool releases_pin) {
+  ASSIGN_OR_RETURN(const auto pinned,
+                   ListPinnedLayers(context.store, record.database_id, context.request));
+  std::vector<std::string> paths;
+  for (const LayerId& layer_id : candidates) {
+    if (!pinned.contains(layer_id)) paths.push_back(MakeLayerPath(layer_id));
+  }
+  const auto is_inherited = [&](const LayerId& id) { return id.database_id != record.database_id; };
+  if (releases_pin && std::ranges::none_of(pinned, is_inherited)) paths.push_back(record.pin_path);
+  RETURN_IF_ERROR(context.DeletePaths(paths));
+  return pinned.empty();
+}
+
+}  // namespace
+
+Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,
+                           bool finds_orphans) {
+  const Manifest& manifest = state.stored.manifest;
+  const auto may_have_garbage = [&](const StoredSnapshot& snapshot) {
+    return finds_orphans || snapshot.lineage.drop_version > manifest.min_retained_version;
+  };
+  if (!may_have_garbage(manifest.snapshot)) return {};
+
+  const CollectionOptions& options = context.options;
+  const auto is_retained = [&](Lsn, WallTime commit_time) {
+    return !context.HasElapsed(commit_time, options.retention_period + options.grace_period);
+  };
+  HistoryCursor cursor{manifest.snapshot};
+  RETURN_IF_ERROR(SeekHistory(context.store, is_retained, manifest.min_retained_version,
+                              context.request, cursor));
+  const StoredSnapshot& oldest = cursor.snapshot;
+  if (!may_have_garbage(oldest) ||
+      !context.HasElapsed(oldest.lineage.drop_time, options.grace_period)) {
+    return {};
+  }
+
+  // A later snapshot has only layers of the oldest one, and objects from its floor upward.
+  ASSIGN_OR_RETURN(auto candidates, ListStoredLayers(context, manifest.database_id));
+  std::erase_if(candidates,
+                [&](const LayerId& id) { return id.GetPosition() >= oldest.lineage.floor; });
+  bool releases_pin = !state.record.pin_path.empty();
+  for (const LayerInfo& layer : oldest.layers) {
+    candidates.erase(layer.id);
+    if (layer.id.database_id != manifest.database_id) releases_pin = false;
+  }
+  if (releases_pin) {
+    ASSIGN_OR_RETURN(releases_pin,
+                     HasObject(context.store, state.record.pin_path, context.request));
+  }
+  if (candidates.empty() && !releases_pin &&
+      oldest.lineage.drop_version <= manifest.min_retained_version) {
+    return {};
+  }
+  RETURN_IF_ERROR(RaiseMinRetainedVersion(context, state.record, oldest.lineage.version));
+  RETURN_IF_ERROR(DeleteUnpinnedObjects(context, state.record, candidates, releases_pin));
+  return {};
+}
+
+Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state) {
+  const DatabaseRecord& record = state.record;
+  const Manifest& manifest = state.stored.manifest;
+  if (manifest.database_id == record.database_id &&
+      !context.HasElapsed(manifest.snapshot.lineage.drop_time, context.options.grace_period)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto candidates, ListStoredLayers(context, record.database_id));
+  ASSIGN_OR_RETURN(const bool is_unpinned,
+                   DeleteUnpinnedObjects(context, record, candidates, !record.pin_path.empty()));
+  if (!is_unpinned) return {};
+  RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
+  return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});
+}
+
+}  // namespace wakedb

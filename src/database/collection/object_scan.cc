@@ -1,0 +1,100 @@
+#include "database/collection/object_scan.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "cluster/heartbeat.h"
+#include "cluster/placement.h"
+#include "runtime/runtime.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kListPageSize = 1000;
+constexpr Duration kStepTimeout = 10min;
+
+StoreContext MakeStepContext() { return {GetTime() + kStepTimeout, StorePriority::kBackground}; }
+
+void ReportFailure(std::string_view path, const Status& status) {
+  static auto& failure_count = RegisterCounter("wakedb_collection_failures_total",
+                                               "Garbage collection steps left to the next pass.");
+  if (status) return;
+  failure_count.Increment();
+  spdlog::warn("collection_deferred path={:?} error={:?}", path, status.error().message);
+}
+
+bool IsAssignedToNode(const NodeContext& node, std::string_view key_prefix) {
+  std::vector<std::string> node_ids;
+  for (const auto& [peer, state] : node.membership.ListNodes()) {
+    if (state == NodeState::kActive &&
+        &node.stores.GetStore(peer->region) == &node.GetLocalStore()) {
+      node_ids.push_back(peer->id);
+    }
+  }
+  return !node_ids.empty() && *SelectPlacement(node_ids, key_prefix) == node.GetLocalNode().id;
+}
+
+// Returns a recent time of the store's clock: when it stored this node's heartbeat.
+Result<WallTime> ReadStoreTime(const NodeContext& node) {
+  const std::string key = MakeHeartbeatKey(node.GetLocalNode().region, node.GetLocalNode().id);
+  ASSIGN_OR_RETURN(const auto listing,
+                   node.GetLocalStore().ListObjects(key, "", 1, MakeStepContext()));
+  if (listing.objects.empty())
+    return MakeError(ErrorCode::kNotFound, "heartbeat {} is missing", key);
+  return listing.objects.front().modified_time;
+}
+
+Status ScanPartition(const NodeContext& node, const ObjectScan& scan, size_t partition_index) {
+  const CollectionOptions& options = node.options.collection;
+  ObjectStore& store = node.GetLocalStore();
+  const std::string key_prefix = AddPartitionPrefix(partition_index, scan.path_prefix);
+  std::string cursor;
+  while (IsAssignedToNode(node, key_prefix)) {
+    SleepFor(options.step_interval);
+    ASSIGN_OR_RETURN(auto listing,
+                     store.ListObjects(key_prefix, cursor, kListPageSize, MakeStepContext()));
+    if (listing.objects.empty()) break;
+    cursor = listing.objects.back().key;
+    std::map<std::string, std::vector<ObjectInfo>> groups;
+    for (ObjectInfo& object : listing.objects) {
+      object.key.erase(0, key_prefix.size() - scan.path_prefix.size());
+      const std::vector<std::string> components = absl::StrSplit(object.key, '/');
+      if (scan.component_index >= components.size()) continue;
+      groups[components[scan.component_index]].push_back(std::move(object));
+    }
+    ASSIGN_OR_RETURN(const WallTime store_time, ReadStoreTime(node));
+    for (const auto& [component, objects] : groups) {
+      SleepFor(options.step_interval);
+      const CollectionContext context{options, store, MakeStepContext(),
+                                      std::min(store_time, GetWallTime())};
+      ReportFailure(objects.front().key, scan.visit_group(context, component, objects));
+    }
+    if (!listing.is_truncated) break;
+  }
+  return {};
+}
+
+}  // namespace
+
+void RunObjectScan(const NodeContext& node, const ObjectScan& scan) {
+  auto& pass_seconds = RegisterGauge("wakedb_collection_pass_seconds",
+                                     "Duration of the last garbage collection pass.",
+                                     {{"prefix", std::string(scan.path_prefix)}});
+  // A node that restarts often must not always start with the same partition.
+  const size_t first_index = GenerateRandom() % kPartitionCount;
+  while (true) {
+    SleepFor(AddJitter(scan.pass_interval));
+    const TimePoint start_time = GetTime();
+    for (size_t offset = 0; offset < kPartitionCount; ++offset) {
+      ReportFailure(scan.path_prefix,
+                    ScanPartition(node, scan, (first_index + offset) % kPartitionCount));
+    }
+    pass_seconds.Set(ToSeconds(GetTime() - start_time));
+  }
+}
+
+}  // namespace wakedb

@@ -1,0 +1,77 @@
+#include "database/collection/pins.h"
+
+#include "runtime/sync.h"
+#include "storage/database_record.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kListPageSize = 256;
+constexpr size_t kReadConcurrency = 16;
+
+struct Pin {
+  static constexpr ObjectFormat kFormat = {"WKPN", 1};
+
+  std::vector<LayerId> layer_ids;
+
+  WAKEDB_FIELDS(layer_ids)
+};
+
+std::string MakeSourcePrefix(DatabaseId source_id) {
+  return fmt::format("{}{}/", kPinPrefix, source_id.ToString());
+}
+
+}  // namespace
+
+std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_id) {
+  return fmt::format("{}{}/{}", MakeSourcePrefix(source_id), version, fork_id.ToString());
+}
+
+Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapshot& snapshot,
+                const StoreContext& context) {
+  Pin pin;
+  for (const LayerInfo& layer : snapshot.layers) pin.layer_ids.push_back(layer.id);
+  return PutImmutableObject(store, path, EncodeObject(pin), context);
+}
+
+Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, DatabaseId database_id,
+                              uint64_t version, const StoreContext& context) {
+  ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store, name, context));
+  const Manifest& manifest = stored.manifest;
+  if (!manifest.is_tombstone && manifest.database_id == database_id &&
+      manifest.min_retained_version <= version) {
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "snapshot version {} of database {} expired during the operation", version,
+                   name);
+}
+
+Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
+                                           const StoreContext& context) {
+  std::set<LayerId> layer_ids;
+  std::string cursor;
+  while (true) {
+    ASSIGN_OR_RETURN(
+        const ObjectListing listing,
+        ListPartitionedPaths(store, MakeSourcePrefix(source_id), cursor, kListPageSize, context));
+    std::vector<std::string> keys;
+    for (const ObjectInfo& object : listing.objects) {
+      if (object.key < cursor) continue;
+      keys.push_back(MakePartitionedKey(object.key));
+      // Sorts after every other pin of this version.
+      cursor = object.key.substr(0, object.key.rfind('/')) + "/~";
+    }
+    RETURN_IF_ERROR(RunConcurrently(keys.size(), kReadConcurrency, [&](size_t index) -> Status {
+      // A pin deleted since the listing fails the call, because it stood for its whole version.
+      ASSIGN_OR_RETURN(const auto object, store.GetObject(keys[index], std::nullopt, context));
+      ASSIGN_OR_RETURN(const Pin pin, DecodeObject<Pin>(object.bytes, keys[index]));
+      layer_ids.insert(pin.layer_ids.begin(), pin.layer_ids.end());
+      return {};
+    }));
+    if (!listing.is_truncated) return layer_ids;
+  }
+}
+
+}  // namespace wakedb

@@ -1,0 +1,30 @@
+#pragma once
+
+// A pin keeps the layers of one snapshot for one fork (G4). The creator stores the pin and then
+// reads the source's manifest. The collector writes that manifest and then lists the pins. So at
+// least one of them sees the other's write.
+
+#include <set>
+
+#include "storage/manifest.h"
+
+namespace wakedb {
+
+inline constexpr std::string_view kPinPrefix = "pins/";
+
+// Returns "pins/<source id>/<version>/<fork id>".
+std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_id);
+
+Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapshot& snapshot,
+                const StoreContext& context);
+
+// Fails with kUnavailable if collection of that snapshot version may have begun.
+Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, DatabaseId database_id,
+                              uint64_t version, const StoreContext& context);
+
+// Includes the layers that the source inherited. Reads one pin per pinned snapshot, whatever the
+// number of forks.
+Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
+                                           const StoreContext& context);
+
+}  // namespace wakedb

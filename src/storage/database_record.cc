@@ -1,0 +1,89 @@
+#include "storage/database_record.h"
+
+#include <algorithm>
+
+#include "storage/layer_key.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr ObjectFormat kRetirementFormat = {"WKRT", 1};
+
+std::string MakeRetirementPath(DatabaseId database_id) {
+  return "retired/" + database_id.ToString();
+}
+
+DatabasePhase DeterminePhase(const DatabaseRecord& record, const Manifest& manifest) {
+  if (!manifest.is_tombstone && manifest.database_id == record.database_id) {
+    return DatabasePhase::kLive;
+  }
+  return manifest.revision > record.tombstone_revision ? DatabasePhase::kDeleted
+                                                       : DatabasePhase::kCreating;
+}
+
+}  // namespace
+
+std::string MakeDatabaseRecordPath(DatabaseId database_id) {
+  return fmt::format("{}{}", kDatabaseRecordPrefix, database_id.ToString());
+}
+
+Result<DatabaseState> ReadDatabaseState(ObjectStore& store, DatabaseId database_id,
+                                        const StoreContext& context) {
+  const std::string key = MakePartitionedKey(MakeDatabaseRecordPath(database_id));
+  const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
+  if (object.HasError(ErrorCode::kNotFound)) {
+    ASSIGN_OR_RETURN(const bool is_retired, IsDatabaseRetired(store, database_id, context));
+    return DatabaseState{is_retired ? DatabasePhase::kRetired : DatabasePhase::kUnknown};
+  }
+  RETURN_IF_ERROR(object);
+  DatabaseState state;
+  ASSIGN_OR_RETURN(state.record, DecodeObject<DatabaseRecord>(object->bytes, key));
+  ASSIGN_OR_RETURN(state.stored, ReadManifestOrTombstone(store, state.record.name, context));
+  state.phase = DeterminePhase(state.record, state.stored.manifest);
+  return state;
+}
+
+Result<bool> IsDatabaseRetired(ObjectStore& store, DatabaseId database_id,
+                               const StoreContext& context) {
+  return HasObject(store, MakeRetirementPath(database_id), context);
+}
+
+Status MarkDatabaseRetired(ObjectStore& store, DatabaseId database_id,
+                           const StoreContext& context) {
+  return PutImmutableObject(store, MakeRetirementPath(database_id),
+                            EncodeEnvelope(kRetirementFormat, ""), context);
+}
+
+Status CheckLayerIsCurrent(ObjectStore& store, DatabaseId database_id, const LayerId& layer_id,
+                           const StoreContext& context) {
+  ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, database_id, context));
+  if (state.phase < DatabasePhase::kLive) return {};
+  if (state.phase == DatabasePhase::kLive) {
+    const StoredSnapshot& snapshot = state.stored.manifest.snapshot;
+    if (std::ranges::count(snapshot.layers, layer_id, &LayerInfo::id) > 0 ||
+        (layer_id.database_id == database_id && layer_id.GetPosition() >= snapshot.lineage.floor)) {
+      return {};
+    }
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "the snapshot has expired: layer {} was garbage collected",
+                   MakeLayerKey(layer_id));
+}
+
+Status PutImmutableObject(ObjectStore& store, std::string_view path, std::string bytes,
+                          const StoreContext& context) {
+  auto etag = store.PutObject(MakePartitionedKey(path), ShareBytes(std::move(bytes)), {}, context);
+  if (etag.HasError(ErrorCode::kOutcomeUnknown)) etag.error().code = ErrorCode::kUnavailable;
+  RETURN_IF_ERROR(etag);
+  return {};
+}
+
+Result<bool> HasObject(ObjectStore& store, std::string_view path, const StoreContext& context) {
+  const auto object = store.GetObject(MakePartitionedKey(path), std::nullopt, context);
+  if (object.HasError(ErrorCode::kNotFound)) return false;
+  RETURN_IF_ERROR(object);
+  return true;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,97 @@
+#include "storage/restore_history.h"
+
+#include <algorithm>
+
+#include "base/compression.h"
+#include "base/envelope.h"
+#include "storage/layer_key.h"
+#include "storage/page.h"
+
+namespace wakedb {
+namespace {
+
+constexpr ObjectFormat kBaseFormat = {"WKHB", 1};
+constexpr ObjectFormat kRecordsFormat = {"WKHR", 1};
+constexpr uint64_t kSkipRadix = 4;
+constexpr size_t kMaxSectionBytes = 4 * kGiB;
+
+template <typename T>
+Result<T> ReadSection(ObjectStore& store, const LayerId& object_id, ByteRange range,
+                      const ObjectFormat& format, const StoreContext& context) {
+  const std::string key = MakeLayerKey(object_id);
+  const Result<StoredObject> object = store.GetObject(key, range, context);
+  if (object.HasError(ErrorCode::kNotFound)) {
+    return MakeError(ErrorCode::kCorrupt, "history object {} is missing", key);
+  }
+  RETURN_IF_ERROR(object);
+  ASSIGN_OR_RETURN(const std::string_view frame, DecodeEnvelope(format, object->bytes, key));
+  ASSIGN_OR_RETURN(const std::string fields, DecompressBytes(frame, kMaxSectionBytes));
+  return DeserializeValue<T>(fields, key);
+}
+
+// An entry stays linked until the next multiple of the lowest power of the radix that does not
+// divide its sequence number.
+bool IsSkipTarget(uint64_t sequence, uint64_t newest_sequence) {
+  uint64_t stride = kSkipRadix;
+  while (stride <= sequence && sequence % stride == 0) stride *= kSkipRadix;
+  return sequence / stride == newest_sequence / stride;
+}
+
+}  // namespace
+
+EncodedHistoryEntry EncodeHistoryEntry(StoredSnapshot base, std::span<const RecordRef> records) {
+  for (LayerInfo& layer : base.layers) layer.inline_index.clear();
+  size_t payload_bytes = 0;
+  for (const RecordRef& record : records) payload_bytes += record->payload.size();
+  EncodedHistoryEntry entry;
+  RunCpuTask(payload_bytes, [&] {
+    entry.bytes = EncodeEnvelope(kBaseFormat, CompressBytes(SerializeValue(base)));
+    entry.link.base_size_bytes = entry.bytes.size();
+    // The encoding of std::vector<LogRecord>, without copying the records.
+    std::string fields = SerializeValue(records.size());
+    for (const RecordRef& record : records) WriteFields(fields, *record);
+    entry.bytes += EncodeEnvelope(kRecordsFormat, CompressBytes(fields));
+    entry.link.records_size_bytes = entry.bytes.size() - entry.link.base_size_bytes;
+  });
+  return entry;
+}
+
+void AppendHistoryLink(HistoryLink link, StoredSnapshot& snapshot) {
+  SnapshotLineage& lineage = snapshot.lineage;
+  link.sequence = lineage.history.empty() ? 1 : lineage.history.back().sequence + 1;
+  link.base_version = lineage.version++;
+  link.end_lsn = snapshot.commit.lsn;
+  link.end_time = snapshot.commit.commit_time;
+  // A compaction of this epoch may still be uploading layers with a lower LSN.
+  lineage.floor = std::max(lineage.floor, LayerPosition{link.object_id.epoch, 0});
+  std::erase_if(lineage.history, [&](const HistoryLink& older) {
+    return !IsSkipTarget(older.sequence, link.sequence);
+  });
+  lineage.history.push_back(link);
+}
+
+Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uint64_t min_version,
+                   const StoreContext& context, HistoryCursor& cursor) {
+  while (is_after_target(cursor.snapshot.commit.lsn, cursor.snapshot.commit.commit_time)) {
+    const std::vector<HistoryLink>& links = cursor.snapshot.lineage.history;
+    const auto link = std::ranges::find_if(links, [&](const HistoryLink& candidate) {
+      return candidate.base_version >= min_version &&
+             is_after_target(candidate.end_lsn, candidate.end_time);
+    });
+    if (link == links.end()) break;
+    cursor.link = *link;
+    ASSIGN_OR_RETURN(
+        cursor.snapshot,
+        ReadSection<StoredSnapshot>(store, link->object_id, {link->offset, link->base_size_bytes},
+                                    kBaseFormat, context));
+  }
+  return {};
+}
+
+Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const HistoryLink& link,
+                                                  const StoreContext& context) {
+  const ByteRange range{link.offset + link.base_size_bytes, link.records_size_bytes};
+  return ReadSection<std::vector<LogRecord>>(store, link.object_id, range, kRecordsFormat, context);
+}
+
+}  // namespace wakedb
