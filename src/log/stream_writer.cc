@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "base/metrics.h"
-#include "log/commit_pipeline.h"
+#include "log/segment_pipeline.h"
 #include "log/stream_objects.h"
 #include "runtime/sync.h"
 
@@ -309,7 +309,7 @@ class PipelinedWriter final : public StreamWriter,
 
   // Guards the members below. The atomics are written under it and may be read without it.
   std::mutex mutex_;
-  CommitPipeline pipeline_;
+  SegmentPipeline pipeline_;
   ConditionVariable batch_ready_;
   // Capacity or the lease may have become available.
   ConditionVariable progress_;

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "log/commit_pipeline.h"
+#include "log/segment_pipeline.h"
 #include "runtime/real/real_runtime.h"
 #include "tests/log/log_harness.h"
 
@@ -222,7 +222,7 @@ TEST(StreamWriterTest, ConfirmsRecordsFromSeveralWorkers) {
 
 TEST(CommitPipelineTest, ConfirmsTheLongestStoredPrefixOfEachDatabaseInAnyOrder) {
   EXPECT_TRUE(rc::check([](const std::vector<std::pair<bool, uint8_t>>& slots) {
-    CommitPipeline pipeline({1, 1}, {.window = 4096});
+    SegmentPipeline pipeline({1, 1}, {.window = 4096});
     const std::array appenders = {std::make_shared<AppenderState>(),
                                   std::make_shared<AppenderState>()};
     std::array<std::vector<SlotNumber>, 2> database_slots;

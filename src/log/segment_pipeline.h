@@ -39,9 +39,9 @@ struct Confirmation {
 
 // The bookkeeping of a stream writer, without I/O or time: assigns records to slots (A1), and
 // decides which are confirmed (A3) and which slots can be trimmed (G1). Not thread-safe.
-class CommitPipeline {
+class SegmentPipeline {
  public:
-  CommitPipeline(StreamId stream_id, const StreamOptions& options)
+  SegmentPipeline(StreamId stream_id, const StreamOptions& options)
       : stream_id_(stream_id), options_(options) {}
 
   Status QueueRecord(const std::shared_ptr<AppenderState>& appender, RecordRef record);

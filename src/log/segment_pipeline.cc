@@ -1,4 +1,4 @@
-#include "log/commit_pipeline.h"
+#include "log/segment_pipeline.h"
 
 #include <algorithm>
 #include <unordered_map>
@@ -11,8 +11,8 @@ size_t GetRecordSize(const LogRecord& record) { return sizeof(record) + record.p
 
 }  // namespace
 
-Status CommitPipeline::QueueRecord(const std::shared_ptr<AppenderState>& appender,
-                                   RecordRef record) {
+Status SegmentPipeline::QueueRecord(const std::shared_ptr<AppenderState>& appender,
+                                    RecordRef record) {
   if (record->payload.size() > kMaxRecordPayloadBytes) {
     return MakeError(ErrorCode::kLimitExceeded, "log record of {} bytes exceeds the limit of {}",
                      record->payload.size(), kMaxRecordPayloadBytes);
@@ -35,7 +35,7 @@ Status CommitPipeline::QueueRecord(const std::shared_ptr<AppenderState>& appende
   return {};
 }
 
-SegmentBatch CommitPipeline::StartSlot() {
+SegmentBatch SegmentPipeline::StartSlot() {
   WAKEDB_CHECK(CanStartSlot());
   SegmentBatch batch{.header = {.stream_id = stream_id_,
                                 .slot = GetNextSlot(),
@@ -69,7 +69,7 @@ SegmentBatch CommitPipeline::StartSlot() {
   return batch;
 }
 
-std::vector<Confirmation> CommitPipeline::ConfirmSlot(SlotNumber slot) {
+std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot) {
   GetSlot(slot).is_confirmed = true;
   unconfirmed_bytes_ -= GetSlot(slot).byte_count;
   std::vector<Confirmation> confirmations;
@@ -80,13 +80,13 @@ std::vector<Confirmation> CommitPipeline::ConfirmSlot(SlotNumber slot) {
   return confirmations;
 }
 
-bool CommitPipeline::CanAcknowledgeSlot(SlotNumber slot) {
+bool SegmentPipeline::CanAcknowledgeSlot(SlotNumber slot) {
   return slot < confirmed_watermark_ ||
          (!options_.acknowledge_in_stream_order && GetSlot(slot).is_confirmed);
 }
 
-void CommitPipeline::CollectConfirmations(SlotNumber slot,
-                                          std::vector<Confirmation>& confirmations) {
+void SegmentPipeline::CollectConfirmations(SlotNumber slot,
+                                           std::vector<Confirmation>& confirmations) {
   for (std::shared_ptr<AppenderState>& appender : std::exchange(GetSlot(slot).appenders, {})) {
     std::deque<AppenderState::Run>& runs = appender->unconfirmed_runs;
     std::optional<Lsn> confirmed_lsn;
@@ -97,7 +97,7 @@ void CommitPipeline::CollectConfirmations(SlotNumber slot,
   }
 }
 
-void CommitPipeline::ReleaseRecords(AppenderState& appender, Lsn lsn) {
+void SegmentPipeline::ReleaseRecords(AppenderState& appender, Lsn lsn) {
   appender.released_lsn = std::max(appender.released_lsn, lsn);
   std::deque<AppenderState::Run>& runs = appender.unreleased_runs;
   for (; !runs.empty() && runs.front().last_lsn <= lsn; runs.pop_front()) {
@@ -105,7 +105,7 @@ void CommitPipeline::ReleaseRecords(AppenderState& appender, Lsn lsn) {
   }
 }
 
-SlotNumber CommitPipeline::AdvanceTrimSlot() {
+SlotNumber SegmentPipeline::AdvanceTrimSlot() {
   while (first_slot_ < confirmed_watermark_ && slots_.front().unreleased_run_count == 0) {
     slots_.pop_front();
     ++first_slot_;
@@ -113,7 +113,7 @@ SlotNumber CommitPipeline::AdvanceTrimSlot() {
   return first_slot_;
 }
 
-bool CommitPipeline::IsHoldingBackTrim(const AppenderState& appender) const {
+bool SegmentPipeline::IsHoldingBackTrim(const AppenderState& appender) const {
   return !appender.unreleased_runs.empty() &&
          GetNextSlot() - appender.unreleased_runs.front().slot > options_.max_retained_slots;
 }
