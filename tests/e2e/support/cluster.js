@@ -1,0 +1,28 @@
+import { existsSync, readFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
+
+import { TestEnvironment, waitUntil, WAKEDB_PATH } from "./processes.js";
+
+/** Runs `wakedb dev FLAGS` on free ports until the test ends. */
+export async function startCluster(context, ...flags) {
+  const environment = new TestEnvironment(context);
+  const { directory } = environment;
+  const descriptionPath = join(directory, "cluster.json");
+  await environment.startServer(
+    [WAKEDB_PATH, "dev", "--data-dir", directory, "--base-port=0", ...flags],
+    () => existsSync(descriptionPath),
+  );
+  return {
+    directory,
+    nodes: JSON.parse(readFileSync(descriptionPath)).nodes,
+    async killAndWipeNode(node) {
+      process.kill(node.pid, "SIGKILL");
+      await waitUntil(`${node.id} exits`, () => !existsSync(`/proc/${node.pid}`));
+      rmSync(join(directory, "nodes", node.id), { recursive: true });
+    },
+    async restartNode(node) {
+      const isReady = async () => (await fetch(`${node.url}/readyz`)).ok;
+      node.pid = (await environment.startServer(node.argv, isReady)).child.pid;
+    },
+  };
+}
