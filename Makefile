@@ -2,7 +2,7 @@
 export JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 / 2^21) + 1; \
   print jobs < cores ? jobs : cores }' /proc/meminfo)
 # release, asan or tsan
-PRESET ?= release
+export PRESET ?= release
 
 .PHONY: build configure run test lint
 
@@ -20,7 +20,9 @@ test: configure
 	scripts/install-dependencies test
 	cmake --build build/$(PRESET) -j $(JOBS)
 	ctest --test-dir build/$(PRESET) -j $(JOBS) --output-on-failure --no-tests=error
+	npm test
 
 lint: configure
 	scripts/install-dependencies lint
 	scripts/lint
+	npm run lint
