@@ -56,6 +56,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("heartbeat_interval", node.membership.heartbeat_interval, "Time between heartbeats in the store."),
     BindSetting("failure_timeout", node.membership.failure_timeout, "A node whose heartbeat is unchanged for this long is down."),
     BindSetting("peer_liveness_timeout", node.peers.liveness_timeout, "A peer connection that answers no ping for this long fails."),
+    BindSetting("peer_max_calls_per_worker", node.peers.max_calls_per_worker, "Concurrent calls from other nodes, per thread."),
     BindSetting("simulated_rtt_ms", config.simulated_round_trips_ms, "REGION=MS entries: delay to that region's nodes and bucket, for tests."),
 
     // Client protocols
@@ -82,9 +83,12 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("idle_transaction_timeout", database.idle_transaction_timeout, "A transaction without requests for this long is rolled back."),
     BindSetting("idle_session_timeout", database.idle_session_timeout, "A session without requests for this long loses its temporary objects."),
     BindSetting("max_open_databases", database.max_open_databases, "Awake databases."),
+    BindSetting("max_replicas", database.max_replicas, "Replicas. Further reads are forwarded."),
     BindSetting("max_concurrent_wakes", database.max_concurrent_wakes, "Wakes in progress."),
     BindSetting("max_bound_sessions", database.max_bound_sessions, "Sessions with a transaction or temporary objects."),
     BindSetting("max_waiting_writers", database.max_waiting_writers, "Writers waiting for one database's write lock."),
+    BindSetting("replica_probe_interval", database.replica_probe_interval, "Time between freshness probes to each owner node."),
+    BindSetting("replicate_through_store", database.replicate_through_store, "Make replicas follow the log in the store, which raises their lag."),
 
     // Retention
     BindSetting("retention_period", database.collection.retention_period, "How far back a fork at a token or timestamp can reach.", kAllowZero),
@@ -98,6 +102,10 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("read_statement_timeout", sql.read_statement_timeout, "Run time of a statement that only reads."),
     BindSetting("write_statement_timeout", sql.write_statement_timeout, "Run time of a statement that writes."),
     BindSetting("max_result_bytes", sql.max_result_bytes, "Size of the results of a request, except a cursor's."),
+    BindSetting("max_sql_bytes", sql.max_sql_bytes, "Size of the text of one statement."),
+    BindSetting("max_value_bytes", sql.max_value_bytes, "Size of one value or stored row."),
+    BindSetting("max_connection_memory_bytes", sql.max_connection_memory_bytes, "Heap memory of one SQLite connection."),
+    BindSetting("max_temporary_bytes", sql.max_temporary_bytes, "Temporary files of one SQLite connection, beyond twice the database size."),
 
     // Log
     BindSetting("log_window", stream.window, "Log slots in flight (W)."),
@@ -115,6 +123,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction spills to disk."),
     BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the unit that a ranged GET reads."),
     BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
+    BindSetting("read_ahead", storage.read_ahead, "Prefetch after sequential cache misses."),
+    BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read adjacent blocks of a layer with one GET."),
   };
   // clang-format on
 }

@@ -98,7 +98,7 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
   if (status && !request.pipeline.EndsWithClose()) {
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
   } else if (!status && IsRetryable(status.error().code) && request.pipeline.baton) {
-    // A refusal has no effect on the stream either, so the client can repeat the same request.
+    // The baton stays valid after a refusal. The session decides whether the stream can continue.
     stream.sql_store = std::move(previous_sql_store);
     streams_.ReleaseStream(stream, /*consumes_baton=*/false);
   } else {
