@@ -177,6 +177,20 @@ TEST_F(HranaHttpTest, RefusedRequestHasNoEffect) {
   });
 }
 
+TEST_F(HranaHttpTest, UnansweredCommitHasUnknownOutcome) {
+  options.membership.failure_timeout = 1h;
+  RunWithNodes([&] {
+    const bool is_first_owner =
+        GetBodyField(SendRequest("GET", "/admin/v1/databases/shop"), "/owner") == "node0";
+    node_index = is_first_owner ? 1 : 0;
+    const Json baton = OpenStream({MakeExecute("BEGIN"), MakeExecute("INSERT INTO t VALUES (1)")});
+    nodes[1 - node_index].process->SetPaused(true);
+    const HttpResponse response = SendPipeline({MakeExecute("COMMIT")}, baton);
+    EXPECT_TRUE(IsHttpError(response, 504, "OUTCOME_UNKNOWN"));
+    EXPECT_EQ(GetHeader(response, "Retry-After"), "");
+  });
+}
+
 TEST_F(HranaHttpTest, CursorStreamsThroughAnyNodeAndEndsWithToken) {
   options.database.sql.max_result_bytes = 256 * kKiB;
   RunWithNodes([&] {
