@@ -1,0 +1,152 @@
+#include "storage/layer_key.h"
+#include "storage/restore_history.h"
+#include "tests/collection/collection_fixture.h"
+
+namespace wakedb {
+namespace {
+
+TestClusterOptions MakeLongRetentionOptions() {
+  TestClusterOptions options = MakeShortPeriodOptions();
+  options.database.collection.retention_period = 1h;
+  return options;
+}
+
+// Unlike an export, it causes no flush.
+std::string ReadRows(CollectionFixture& fixture, const std::string& name) {
+  const auto result = TestCluster::Client(fixture.cluster, "us-0", name)
+                          .ExecuteSql({"SELECT group_concat(hex(substr(value, 1, 4))) FROM items"});
+  return std::get<std::string>(result.value().steps.at(0).rows.at(0).at(0));
+}
+
+TEST(Restore, IsExactAcrossFlushesSleepsTakeoversBulkCommitsAndCompactions) {
+  struct Commit {
+    CommitToken token;
+    WallTime time;
+    std::string rows;
+  };
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    std::vector<Commit> commits;
+    for (int index = 1; index <= 200; ++index) {
+      ASSERT_OK_AND_ASSIGN(const CommitToken token,
+                           index % 90 < 2 ? fixture.UpdateAllRows("db") : fixture.UpdateRow("db"));
+      commits.push_back({token, GetWallTime(), ReadRows(fixture, "db")});
+      if (index % 45 == 0) {
+        const std::string owner = fixture.GetManifest("db").owner.value().node_id;
+        fixture.cluster.GetProcess(owner).Kill();
+        fixture.cluster.StartNode(owner);
+        SleepFor(5s);
+      }
+      if (index % 70 == 0) {
+        ASSERT_OK(fixture.SleepDatabase("db"));
+      }
+      SleepFor(300ms);
+    }
+    WaitForCollection();
+    const SnapshotLineage lineage = fixture.GetManifest("db").snapshot.lineage;
+    EXPECT_GT(lineage.version, lineage.history.back().sequence) << "no compaction ran";
+    for (const auto& [token, time, rows] : commits) {
+      for (const ForkSource& source : {ForkSource{"db", token}, ForkSource{"db", {}, time}}) {
+        const std::string name = fmt::format("fork-{}-{}", token.lsn, source.token.has_value());
+        ASSERT_OK_AND_ASSIGN(const DatabaseStatus status, fixture.ForkDatabase(name, source));
+        EXPECT_EQ(status.token.lsn, token.lsn);
+        EXPECT_EQ(ReadRows(fixture, name), rows);
+        EXPECT_OK(fixture.ExportDatabase(name));
+      }
+    }
+  };
+  RunWithFixture(test, MakeLongRetentionOptions());
+}
+
+TEST(Restore, RefusesTargetsThatSelectNoRetainedCommit) {
+  RunWithFixture([](CollectionFixture& fixture) {
+    const auto expect_refusal = [&](const ForkSource& source, const std::string& message) {
+      EXPECT_ERROR(fixture.ForkDatabase("refused", source), ErrorCode::kInvalidArgument, message);
+    };
+    ASSERT_OK_AND_ASSIGN(const CommitToken first, fixture.CreateDatabase("db"));
+    const WallTime first_time = GetWallTime();
+    SleepFor(1s);
+    ASSERT_OK_AND_ASSIGN(const CommitToken last, fixture.UpdateRow("db"));
+    ASSERT_OK_AND_ASSIGN(const DatabaseStatus fork, fixture.ForkDatabase("fork", {"db"}));
+    expect_refusal({"fork", first}, "does not belong");
+    expect_refusal({"fork", CommitToken{fork.token.database_id, first.lsn}}, "before the creation");
+    expect_refusal({"db", CommitToken{last.database_id, last.lsn + 1}}, "beyond the last commit");
+    expect_refusal({"db", {}, GetWallTime() + 1min}, "future");
+    expect_refusal({"db", {}, first_time - 10s}, "before the creation");
+    expect_refusal({"db", first, first_time}, "not both");
+    WaitForCollection();
+    expect_refusal({"db", first}, "retention period");
+    expect_refusal({"db", {}, first_time}, "retention period");
+    // An old commit that was current until recently is retained.
+    ASSERT_OK(fixture.ReplaceAllLayers("db"));
+    SleepFor(15s);
+    ASSERT_OK(fixture.ForkDatabase("restored", {"db", last}));
+    EXPECT_TRUE(fixture.HasContent("restored", fixture.ExportDatabase("fork").value()));
+  });
+}
+
+TEST(Restore, NodeClocksThatJumpForwardExpireNothing) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.CreateDatabase("db"));
+    ASSERT_OK_AND_ASSIGN(const std::string file, fixture.ExportDatabase("db"));
+    ASSERT_OK(fixture.ReplaceAllLayers("db"));
+    for (const Duration offset : {100h, -100h}) {
+      for (const char* node_id : {"us-0", "us-1", "us-2"}) {
+        fixture.cluster.GetProcess(node_id).ShiftWallClock(offset);
+      }
+      WaitForCollection();
+    }
+    ASSERT_OK(fixture.ForkDatabase("restored", {"db", token}));
+    EXPECT_TRUE(fixture.HasContent("restored", file));
+  };
+  RunWithFixture(test, MakeLongRetentionOptions());
+}
+
+TEST(Restore, DamagedHistoryIsReportedWithItsKey) {
+  RunWithFixture([](CollectionFixture& fixture) {
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.UpdateRow("db"));
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    const HistoryLink link = fixture.GetManifest("db").snapshot.lineage.history.back();
+    const std::string key = MakeLayerKey(link.object_id);
+    ASSERT_OK_AND_ASSIGN(const auto object, fixture.store->GetObject(key, {}, {kNoDeadline}));
+    for (const uint64_t offset : {link.offset, link.offset + link.base_size_bytes}) {
+      std::string bytes = object.bytes;
+      bytes.at(offset + 20) ^= 1;
+      ASSERT_OK(fixture.store->PutObject(key, ShareBytes(bytes), {}, {kNoDeadline}));
+      EXPECT_ERROR(fixture.ForkDatabase("fork", {"db", token}), ErrorCode::kCorrupt, key);
+      EXPECT_OK(fixture.ExportDatabase("db"));
+    }
+  });
+}
+
+TEST(Restore, SeekAmong100000FlushesTakesAtMost9Requests) {
+  RunSimulation(1, [](Simulation&) {
+    constexpr Lsn kFlushCount = 100000;
+    const auto store = CreateMemoryStore();
+    StoredSnapshot snapshot;
+    size_t max_lineage_bytes = 0;
+    for (Lsn lsn = 1; lsn <= kFlushCount; ++lsn) {
+      EncodedHistoryEntry entry = EncodeHistoryEntry(snapshot, {});
+      entry.link.object_id = {{1, 2}, 1, GenerateRandom(), lsn};
+      ASSERT_OK(store->PutObject(MakeLayerKey(entry.link.object_id), ShareBytes(entry.bytes), {},
+                                 {kNoDeadline}));
+      snapshot.commit = {.lsn = lsn, .commit_time = GetWallTime()};
+      AppendHistoryLink(entry.link, snapshot);
+      max_lineage_bytes = std::max(max_lineage_bytes, SerializeValue(snapshot.lineage).size());
+    }
+    RecordProperty("max_lineage_bytes", std::to_string(max_lineage_bytes));
+    EXPECT_LT(max_lineage_bytes, 1500);
+    for (Lsn target_lsn = 0; target_lsn < kFlushCount; target_lsn += 97) {
+      const uint64_t get_count = store->GetStatistics().get_count;
+      HistoryCursor cursor{snapshot};
+      const auto is_after_target = [&](Lsn lsn, WallTime) { return lsn > target_lsn; };
+      ASSERT_OK(SeekHistory(*store, is_after_target, 0, {kNoDeadline}, cursor));
+      ASSERT_EQ(cursor.snapshot.commit.lsn, target_lsn);
+      ASSERT_LE(store->GetStatistics().get_count - get_count, 9);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
