@@ -14,7 +14,8 @@ TestClusterOptions MakeZeroRetentionOptions() {
 }
 
 bool IsBackgroundPut(const InterceptedRequest& request, std::string_view key_part) {
-  return request.operation == StoreOperation::kPut && request.priority == StorePriority::kBackground && request.key.contains(key_part);
+  return request.operation == StoreOperation::kPut &&
+         request.priority == StorePriority::kBackground && request.key.contains(key_part);
 }
 
 TEST(Collection, ObjectCountStaysBoundedForADatabaseThatNeverSleeps) {
@@ -39,18 +40,20 @@ TEST(Collection, ObjectCountStaysBoundedForADatabaseThatNeverSleeps) {
 }
 
 TEST(Collection, OutputOfACompactionThatOverlapsManyFlushesIsKept) {
-  RunWithFixture([](CollectionFixture& fixture) {
-    fixture.bucket.SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
-      if (IsBackgroundPut(request, "layers/")) SleepFor(4s);
-    });
-    ASSERT_OK(fixture.CreateDatabase("db"));
-    for (int index = 0; index < 200; ++index) {
-      ASSERT_OK(fixture.UpdateRow("db"));
-      ASSERT_OK(fixture.ExportDatabase("db"));
-      SleepFor(300ms);
-    }
-    EXPECT_GT(fixture.GetManifest("db").min_retained_version, 0);
-  }, MakeZeroRetentionOptions());
+  RunWithFixture(
+      [](CollectionFixture& fixture) {
+        fixture.bucket.SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+          if (IsBackgroundPut(request, "layers/")) SleepFor(4s);
+        });
+        ASSERT_OK(fixture.CreateDatabase("db"));
+        for (int index = 0; index < 200; ++index) {
+          ASSERT_OK(fixture.UpdateRow("db"));
+          ASSERT_OK(fixture.ExportDatabase("db"));
+          SleepFor(300ms);
+        }
+        EXPECT_GT(fixture.GetManifest("db").min_retained_version, 0);
+      },
+      MakeZeroRetentionOptions());
 }
 
 TEST(Collection, AddsFewPutsPerWakeWriteSleepCycle) {
@@ -82,15 +85,19 @@ TEST(Collection, ScanRateIsFixedAndSleepingDatabasesGetNoWrite) {
     const auto counts = std::make_shared<std::map<StoreOperation, size_t>>();
     fixture.bucket.SetInterceptor([counts](const InterceptedRequest& request, RequestBehavior&) {
       // The stream writer has yet to delete the segments of "db".
- if (request.key.contains("/log/") && request.operation == StoreOperation::kDelete) return;
-if (request.priority == StorePriority::kBackground) ++(*counts)[request.operation];
+      if (request.key.contains("/log/") && request.operation == StoreOperation::kDelete) return;
+      if (request.priority == StorePriority::kBackground) ++(*counts)[request.operation];
     });
+    constexpr size_t kForkCount = 3000;
     const TimePoint start_time = GetTime();
-    ASSERT_OK(RunConcurrently(3000, 3000, [&](size_t index) -> Status {
-      RETURN_IF_ERROR(fixture.ForkDatabase(fmt::format("fork{}", index), {"db"}));
+    ASSERT_OK(RunConcurrently(kForkCount, 3000, [&](size_t index) -> Status {
+      RETURN_IF_ERROR(fixture.cluster.CallAdministration(
+          fmt::format("us-{}", index % 3), &Administration::ForkDatabase,
+          fmt::format("fork{}", index), ForkSource{"db"}, DatabaseSettings{}));
       return {};
     }));
-    RecordProperty("forks_per_second", std::to_string(3000 / ToSeconds(GetTime() - start_time)));
+    RecordProperty("forks_per_second",
+                   std::to_string(kForkCount / ToSeconds(GetTime() - start_time)));
     EXPECT_EQ(fixture.GetManifest("db").revision, revision);
 
     counts->clear();

@@ -13,20 +13,26 @@ namespace {
 
 constexpr size_t kListPageSize = 1000;
 constexpr Duration kSwapTimeout = 30s;
+// Raising min_retained_version costs a PUT, so it waits for this many versions, bytes of garbage,
+// or retention periods without a commit (journal/garbage-collection.md).
+constexpr uint64_t kBatchVersionCount = 32;
+constexpr uint64_t kBatchBytes = 64 * kMiB;
+constexpr int kIdlePeriodCount = 8;
 
-Result<std::set<LayerId>> ListStoredLayers(const CollectionContext& context,
-                                           DatabaseId database_id) {
+using LayerSizes = std::map<LayerId, uint64_t>;
+
+Result<LayerSizes> ListStoredLayers(const CollectionContext& context, DatabaseId database_id) {
   const std::string prefix = fmt::format("{}{}/", kLayerPrefix, database_id.ToString());
-  std::set<LayerId> layer_ids;
+  LayerSizes layers;
   std::string cursor;
   while (true) {
     ASSIGN_OR_RETURN(
         const ObjectListing listing,
         ListPartitionedPaths(context.store, prefix, cursor, kListPageSize, context.request));
     for (const ObjectInfo& object : listing.objects) {
-      if (const auto layer_id = ParseLayerPath(object.key)) layer_ids.insert(*layer_id);
+      if (const auto layer_id = ParseLayerPath(object.key)) layers[*layer_id] = object.size;
     }
-    if (!listing.is_truncated) return layer_ids;
+    if (!listing.is_truncated) return layers;
     cursor = listing.objects.back().key;
   }
 }
@@ -51,11 +57,11 @@ Status RaiseMinRetainedVersion(const CollectionContext& context, const DatabaseR
 // unless a fork inherits layers through it. The manifest must already refuse new pins on all of
 // them. Returns whether no layer is pinned.
 Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const DatabaseRecord& record,
-                                   const std::set<LayerId>& candidates, bool releases_pin) {
+                                   const LayerSizes& candidates, bool releases_pin) {
   ASSIGN_OR_RETURN(const auto pinned,
                    ListPinnedLayers(context.store, record.database_id, context.request));
   std::vector<std::string> paths;
-  for (const LayerId& layer_id : candidates) {
+  for (const auto& [layer_id, size_bytes] : candidates) {
     if (!pinned.contains(layer_id)) paths.push_back(MakeLayerPath(layer_id));
   }
   const auto is_inherited = [&](const LayerId& id) { return id.database_id != record.database_id; };
@@ -69,28 +75,35 @@ Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const Datab
 Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,
                            bool finds_orphans) {
   const Manifest& manifest = state.stored.manifest;
-  const auto may_have_garbage = [&](const StoredSnapshot& snapshot) {
-    return finds_orphans || snapshot.lineage.drop_version > manifest.min_retained_version;
-  };
-  if (!may_have_garbage(manifest.snapshot)) return {};
-
   const CollectionOptions& options = context.options;
-  const auto is_retained = [&](Lsn, WallTime commit_time) {
-    return !context.HasElapsed(commit_time, options.retention_period + options.grace_period);
+  const Duration period = options.retention_period + options.grace_period;
+  const bool is_idle =
+      (context.now - manifest.snapshot.commit.commit_time) / kIdlePeriodCount >= period;
+  const auto is_batch_complete = [&](const StoredSnapshot& snapshot) {
+    return is_idle ||
+           snapshot.lineage.version >= manifest.min_retained_version + kBatchVersionCount;
   };
+  const auto is_due = [&](const StoredSnapshot& snapshot) {
+    return snapshot.lineage.drop_version > manifest.min_retained_version &&
+           is_batch_complete(snapshot);
+  };
+  if (!finds_orphans && !is_due(manifest.snapshot)) return {};
+
+  const auto is_retained = [&](Lsn, WallTime time) { return !context.HasElapsed(time, period); };
   HistoryCursor cursor{manifest.snapshot};
   RETURN_IF_ERROR(SeekHistory(context.store, is_retained, manifest.min_retained_version,
                               context.request, cursor));
   const StoredSnapshot& oldest = cursor.snapshot;
-  if (!may_have_garbage(oldest) ||
+  if ((!finds_orphans && !is_due(oldest)) ||
       !context.HasElapsed(oldest.lineage.drop_time, options.grace_period)) {
     return {};
   }
 
   // A later snapshot has only layers of the oldest one, and objects from its floor upward.
   ASSIGN_OR_RETURN(auto candidates, ListStoredLayers(context, manifest.database_id));
-  std::erase_if(candidates,
-                [&](const LayerId& id) { return id.GetPosition() >= oldest.lineage.floor; });
+  std::erase_if(candidates, [&](const auto& entry) {
+    return entry.first.GetPosition() >= oldest.lineage.floor;
+  });
   bool releases_pin = !state.record.pin_path.empty();
   for (const LayerInfo& layer : oldest.layers) {
     candidates.erase(layer.id);
@@ -100,10 +113,10 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
     ASSIGN_OR_RETURN(releases_pin,
                      HasObject(context.store, state.record.pin_path, context.request));
   }
-  if (candidates.empty() && !releases_pin &&
-      oldest.lineage.drop_version <= manifest.min_retained_version) {
-    return {};
-  }
+  if (candidates.empty() && !releases_pin && !is_due(oldest)) return {};
+  uint64_t garbage_bytes = 0;
+  for (const auto& [layer_id, size_bytes] : candidates) garbage_bytes += size_bytes;
+  if (!is_batch_complete(oldest) && garbage_bytes < kBatchBytes) return {};
   RETURN_IF_ERROR(RaiseMinRetainedVersion(context, state.record, oldest.lineage.version));
   RETURN_IF_ERROR(DeleteUnpinnedObjects(context, state.record, candidates, releases_pin));
   return {};

@@ -1,0 +1,69 @@
+/* G4 and G5: forks of a source's snapshot and of a fork, beside collectors that pause anywhere.
+ * Database 0 wrote the layer, 1 is a fork of 0, and 2 is a fork of 1. Each store request is one step.
+ *
+ *   spin -run -E specs/fork_pins.pml
+ *
+ * Each of -DNO_RECHECK, -DNO_RAISE, -DNO_FENCE and -DNO_INHERITANCE, given before -run, removes one
+ * rule and produces a counterexample. */
+
+mtype = {ABSENT, CREATING, LIVE, DELETED};
+mtype phase[3] = {LIVE, ABSENT, ABSENT};
+bool has_dropped_layer[3];
+bool has_raised_version[3]; /* min_retained_version is above every snapshot with the layer. */
+bool has_pin[4];            /* The pin of database i on database i - 1. */
+bool has_layer = true;
+
+proctype CreateFork(byte fork) {
+  phase[fork - 1] == LIVE && !has_dropped_layer[fork - 1];
+  phase[fork] = CREATING;
+  has_pin[fork] = true;
+#ifndef NO_RECHECK
+  phase[fork - 1] == LIVE && !has_raised_version[fork - 1];
+#endif
+  atomic {
+#ifndef NO_FENCE
+    phase[fork] == CREATING;
+#endif
+    phase[fork] = LIVE
+  }
+}
+
+proctype UseDatabase(byte database) {
+  do
+  :: atomic { phase[database] == LIVE -> has_dropped_layer[database] = true }
+  :: atomic { phase[database] != ABSENT -> phase[database] = DELETED }; break
+  od
+}
+
+proctype CollectDatabase(byte database) {
+  if
+  :: phase[database] == DELETED
+  :: has_dropped_layer[database];
+#ifndef NO_RAISE
+     has_raised_version[database] = true
+#endif
+  fi;
+#ifdef NO_INHERITANCE
+  database > 0 ||
+#endif
+  !has_pin[database + 1];
+  if
+  :: database == 0 -> has_layer = false
+  :: else -> has_pin[database] = false
+  fi
+}
+
+#define NEEDS_LAYER(database) (phase[database] == LIVE && !has_dropped_layer[database])
+
+init {
+  byte database;
+  atomic {
+    run CreateFork(1);
+    run CreateFork(2);
+    for (database : 0 .. 2) {
+      run UseDatabase(database);
+      run CollectDatabase(database)
+    }
+  };
+  assert(has_layer || !(NEEDS_LAYER(0) || NEEDS_LAYER(1) || NEEDS_LAYER(2)))
+}
