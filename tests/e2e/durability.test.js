@@ -13,6 +13,7 @@ import {
   selectColumnFromFile,
 } from "./support/api.js";
 import { startCluster } from "./support/cluster.js";
+import { waitUntil } from "./support/processes.js";
 import { CREATE_WRITES, REFUSAL_CODES, SELECT_WRITE_IDS, WriteLoad } from "./support/write_load.js";
 
 const PAUSE_MS = 30_000;
@@ -91,6 +92,22 @@ test("a primary paused for 30 s loses no write and serves no stale read", async 
   for (const client of [...clients, openClient(context, otherNode, "app")]) {
     load.checkStoredIds(await selectColumn(client, SELECT_WRITE_IDS));
   }
+});
+
+test("statements pipelined in a transaction whose primary died do not autocommit", async (context) => {
+  const { cluster, load, owner, otherNode } = await startLoadedCluster(context);
+  await load.stopWriters();
+  const client = openClient(context, otherNode, "app", "ws");
+  const transaction = await client.transaction("write");
+  await transaction.execute("DELETE FROM writes WHERE id = 1");
+  await cluster.killAndWipeNode(owner);
+
+  const deleteRows = () => assert.rejects(transaction.execute("DELETE FROM writes"));
+  await Promise.all([deleteRows(), deleteRows()]);
+  await waitUntil("another node takes over", () => client.execute(SELECT_WRITE_IDS));
+  await deleteRows();
+  await assert.rejects(transaction.commit());
+  load.checkStoredIds(await selectColumn(client, SELECT_WRITE_IDS));
 });
 
 test("the checker detects lost, refused and duplicate writes", (context) => {
