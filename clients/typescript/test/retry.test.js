@@ -42,7 +42,10 @@ async function startMockServer(context, replies, config) {
     (replies[requests.length - 1] ?? replyWithSuccess())(response, body);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
+  context.after(() => {
+    server.close();
+    server.closeAllConnections();
+  });
   const url = `http://127.0.0.1:${server.address().port}/db/test`;
   return { client: createClient({ url, ...config }), requests };
 }
