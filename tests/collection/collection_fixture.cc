@@ -111,12 +111,14 @@ void CollectionFixture::ExpectNoDatabaseObjects() {
   }
 }
 
-void CollectionFixture::HoldRequests(StoreOperation operation, const std::string& key_part) {
+void CollectionFixture::HoldRequests(StoreOperation operation, const std::string& key_part,
+                                     std::optional<StorePriority> priority) {
   held_ = std::make_shared<Future<bool>>();
   released_ = std::make_shared<Future<bool>>();
-  bucket.SetInterceptor([operation, key_part, held = held_, released = released_](
+  bucket.SetInterceptor([operation, key_part, priority, held = held_, released = released_](
                             const InterceptedRequest& request, RequestBehavior&) {
     if (request.operation != operation || !request.key.contains(key_part)) return;
+    if (priority && request.priority != *priority) return;
     held->SetValue(true);
     released->WaitForValue();
   });

@@ -42,7 +42,8 @@ class CollectionFixture {
   void ExpectNoDatabaseObjects();
 
   // Holds back the matching requests until ReleaseRequests().
-  void HoldRequests(StoreOperation operation, const std::string& key_part);
+  void HoldRequests(StoreOperation operation, const std::string& key_part,
+                    std::optional<StorePriority> priority = std::nullopt);
   void WaitForHeldRequest() const;
   void ReleaseRequests();
 

@@ -215,7 +215,7 @@ TEST(Collection, LayersThatOnlyALogRecordNamesAreKept) {
   RunWithFixture([](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));
     SleepFor(1s);
-    fixture.HoldRequests(StoreOperation::kPut, "manifests/");
+    fixture.HoldRequests(StoreOperation::kPut, "manifests/", StorePriority::kFlush);
     ASSERT_OK_AND_ASSIGN(const CommitToken expected_token, fixture.UpdateAllRows("db"));
     const PathSet paths = fixture.ListPaths("layers/");
     WaitForCollection();

@@ -26,12 +26,14 @@ class FaultWorkload {
     const std::string name = MakeName(GenerateRandom());
     if (!histories_.contains(name)) return CreateOrRestore(name);
     const uint64_t choice = GenerateRandom() % 12;
-    ASSERT_TRUE(fixture_.HasContent(name, histories_[name].back().file));
+    CheckDatabase(name);
     if (choice == 0) return DeleteDatabase(name);
-    histories_[name].back().current_time = GetTime();
     for (int index = 0; index < 3; ++index) {
-      ASSERT_OK(RetryOperation(
-          [&] { return choice < 3 ? fixture_.UpdateAllRows(name) : fixture_.UpdateRow(name); }));
+      ASSERT_OK(RetryOperation([&] {
+        auto token = choice < 3 ? fixture_.UpdateAllRows(name) : fixture_.UpdateRow(name);
+        if (token.HasError(ErrorCode::kOutcomeUnknown)) ++unknown_write_counts_[name];
+        return token;
+      }));
       SleepFor(AddJitter(800ms));
     }
     RecordRestorePoint(name);
@@ -44,9 +46,7 @@ class FaultWorkload {
   }
 
   void CheckAllDatabases() {
-    for (const auto& [name, points] : histories_) {
-      EXPECT_TRUE(fixture_.HasContent(name, points.back().file));
-    }
+    for (const auto& [name, points] : histories_) CheckDatabase(name);
     EXPECT_GT(restore_count_, 0);
   }
 
@@ -55,7 +55,7 @@ class FaultWorkload {
     CommitToken token;
     std::string file;
     // A time at which it was still the latest commit.
-    TimePoint current_time = kNoDeadline;
+    TimePoint current_time = GetTime();
   };
 
   void RecordRestorePoint(const std::string& name) {
@@ -63,6 +63,18 @@ class FaultWorkload {
     ASSERT_OK_AND_ASSIGN(
         point.file, RetryOperation([&] { return fixture_.ExportDatabase(name, &point.token); }));
     histories_[name].push_back(std::move(point));
+  }
+
+  // Only a write with an unknown outcome may commit after the last restore point, and only once.
+  void CheckDatabase(const std::string& name) {
+    std::vector<RestorePoint>& points = histories_[name];
+    ASSERT_NO_FATAL_FAILURE(RecordRestorePoint(name));
+    const RestorePoint& previous = points[points.size() - 2];
+    ASSERT_EQ(points.back().token.database_id, previous.token.database_id);
+    const Lsn late_write_count = points.back().token.lsn - previous.token.lsn;
+    ASSERT_LE(late_write_count, unknown_write_counts_[name]);
+    unknown_write_counts_[name] -= late_write_count;
+    ASSERT_TRUE(late_write_count > 0 || points.back().file == previous.file) << name;
   }
 
   void CreateOrRestore(const std::string& name) {
@@ -91,6 +103,7 @@ class FaultWorkload {
 
   CollectionFixture& fixture_;
   std::map<std::string, std::vector<RestorePoint>> histories_;
+  std::map<std::string, uint64_t> unknown_write_counts_;
   size_t restore_count_ = 0;
 };
 
