@@ -19,6 +19,7 @@ run: build
 test: configure
 	scripts/install-dependencies test
 	cmake --build build/$(PRESET) -j $(JOBS)
+	npm run build
 	ctest --test-dir build/$(PRESET) -j $(JOBS) --output-on-failure --no-tests=error
 	npm test
 

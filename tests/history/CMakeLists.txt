@@ -1,0 +1,55 @@
+# `make test` compiles the TypeScript before it runs these. See docs/history-checker.md.
+set(scripts ${CMAKE_CURRENT_SOURCE_DIR}/dist)
+
+add_library(monotonic_timers MODULE faults/monotonic_timers.cc)
+set_target_properties(monotonic_timers PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+# Runs a cluster of `target`. Further arguments are flags of main.js.
+function(add_history_test name target)
+  # A sanitizer's runtime must be the first library, which excludes preloading libfaketime.
+  if(WAKEDB_SANITIZE)
+    set(skip_flag --skip-fault=clock-jump)
+  endif()
+  add_test(NAME history.${name}
+    COMMAND node ${scripts}/main.js --binary=$<TARGET_FILE:${target}> ${skip_flag} ${ARGN})
+  set_tests_properties(history.${name} PROPERTIES TIMEOUT 900 PROCESSORS 4 COST 100)
+endfunction()
+
+# Builds wakedb_with_<name> from a copy of src/<FILE> with one substitution. The linker prefers that
+# object to the library's. The test passes if FAULT leads to a violation of the guarantee VIOLATES.
+function(add_planted_bug name)
+  cmake_parse_arguments(PARSE_ARGV 1 bug "" "FILE;ORIGINAL;REPLACEMENT;FAULT;VIOLATES" "")
+  set(input ${PROJECT_SOURCE_DIR}/src/${bug_FILE})
+  add_custom_command(OUTPUT ${name}.cc DEPENDS ${input} plant_bug.cmake VERBATIM
+    COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${name}.cc "-DORIGINAL=${bug_ORIGINAL}"
+      "-DREPLACEMENT=${bug_REPLACEMENT}" -P ${CMAKE_CURRENT_SOURCE_DIR}/plant_bug.cmake)
+  set(target wakedb_with_${name})
+  add_executable(${target} ${name}.cc ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+  target_compile_definitions(${target} PRIVATE WAKEDB_VERSION="${name}")
+  target_link_libraries(${target} PRIVATE wakedb_cli)
+  target_link_options(${target} PRIVATE LINKER:--strip-debug)
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  add_history_test(detects_${name} ${target} --expect-violation=${bug_VIOLATES}
+    --faults=${bug_FAULT} --duration-s=20 -- --admin-interval-ms=0)
+endfunction()
+
+add_test(NAME history.checker COMMAND node --test ${scripts}/checker/checker.test.js)
+add_history_test(default_settings wakedb)
+add_history_test(short_settings wakedb --settings=short --overlap --seed=2 --duration-s=120)
+
+add_planted_bug(early_acknowledgement FAULT isolate VIOLATES durability
+  FILE database/primary_executor.cc
+  ORIGINAL "lsn > pipeline.GetConfirmedLsn())"
+  REPLACEMENT "!has_committed_ && lsn > pipeline.GetConfirmedLsn())")
+add_planted_bug(no_seal FAULT isolate VIOLATES single-writer
+  FILE log/stream_recovery.cc
+  ORIGINAL "objects_.CreateSlot(slot, seal, context_)"
+  REPLACEMENT "Result<std::optional<SlotContent>>()")
+add_planted_bug(no_lease_check FAULT isolate VIOLATES linearizability
+  FILE log/stream_writer.cc
+  ORIGINAL "GetTime() < lease_expiry_.load()"
+  REPLACEMENT "true")
+add_planted_bug(ignored_token FAULT partition-regions VIOLATES min-token
+  FILE database/replication/replica.cc
+  ORIGINAL "freshness.min_token->lsn <= applied_lsn_"
+  REPLACEMENT "true")

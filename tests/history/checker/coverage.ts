@@ -1,0 +1,64 @@
+// A history without violations proves little unless it contains each kind of operation.
+
+import { type HistoryEvent, isLinearizable, isOperation, type Operation } from "../history.js";
+import { classifyError } from "./errors.js";
+
+const TRANSPORTS = ["pipeline", "cursor", "websocket"];
+
+/** The counters that must be positive, by feature. */
+export const REQUIRED_COUNTERS: Record<string, string[]> = {
+  sql: [
+    ...TRANSPORTS.flatMap((transport) => [
+      ...["autocommit", "batch", "interactive"].map((form) => `write ${transport} ${form}`),
+      `read ${transport} linearizable`,
+      `read ${transport} transaction`,
+    ]),
+    "recovery",
+  ],
+  replicas: [
+    ...["staleness", "token"].flatMap((hint) => [
+      ...TRANSPORTS.map((transport) => `replica ${transport} ${hint} comment`),
+      `replica pipeline ${hint} header`,
+      `replica cursor ${hint} header`,
+    ]),
+    "replica token chain",
+  ],
+  administration: ["sleep", "move", "fork", "export"],
+  faults: ["write refused", "write unknown"],
+};
+
+function listCounters(operation: Operation): string[] {
+  const { type, error } = operation;
+  if (error)
+    return [`${type} ${classifyError(error)}`, `error ${error.status ?? "-"} ${error.code}`];
+  if (type === "write") {
+    return [operation.state ? `write ${operation.source} ${operation.form}` : "write rolled back"];
+  }
+  if (type !== "read") return [type];
+  const { source, servedBy, hintCarrier = "" } = operation;
+  if (source === "fork" || source === "export") return [source];
+  if (operation.snapshot) return [`read ${source} transaction`];
+  if (isLinearizable(operation)) return [`read ${source} linearizable`];
+  if (!servedBy?.includes("role=replica")) return [`read ${source} with hint on primary`];
+  if (operation.sessions?.some((session) => session.startsWith("chain")))
+    return ["replica token chain"];
+  return [`replica ${source} ${operation.minToken ? "token" : "staleness"} ${hintCarrier}`];
+}
+
+export function countCoverage(events: HistoryEvent[]): Map<string, number> {
+  const counters = new Map<string, number>();
+  for (const event of events) {
+    for (const name of isOperation(event) ? listCounters(event) : [event.type]) {
+      counters.set(name, (counters.get(name) ?? 0) + 1);
+    }
+  }
+  return counters;
+}
+
+export function findMissingCoverage(counters: Map<string, number>, features: string[]): string[] {
+  return features.flatMap((feature) => {
+    const names = REQUIRED_COUNTERS[feature];
+    if (!names) throw new Error(`unknown feature ${feature}`);
+    return names.filter((name) => !counters.has(name));
+  });
+}

@@ -1,0 +1,87 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Random, waitUntil } from "../support.js";
+import { type Cluster, queryAdminApi } from "./cluster.js";
+import type { TrafficFilter } from "./network.js";
+import type { ServerProcess } from "./server-process.js";
+
+const TAKEOVER_TIMEOUT_MS = 20_000;
+
+/** The node that a fault applies to, and a database that it owned when it was selected. */
+export interface Target {
+  node: ServerProcess;
+  database: string;
+}
+
+/** Injects a fault, and ends it before it returns. */
+export type Fault = (driver: FaultDriver, target: Target) => Promise<void>;
+
+/** Runs faults one after another. It knows nothing of the workload but its database names. */
+export class FaultDriver {
+  takeoverCount = 0;
+  /** Partitions that matched no connection. */
+  ineffectivePartitionCount = 0;
+
+  constructor(
+    readonly cluster: Cluster,
+    readonly random: Random,
+    private readonly databases: string[],
+    private readonly logEvent: (message: string) => void,
+  ) {}
+
+  /** Runs each of `faults` once in a random order, and repeats them until `durationMs` has passed. */
+  async runFaults(faults: [string, Fault][], durationMs: number): Promise<void> {
+    const deadline = performance.now() + durationMs;
+    for (let round = 0; faults.length > 0; round++) {
+      for (const [name, injectFault] of this.random.drawPermutation(faults)) {
+        await sleep(1500 + this.random.drawInteger(1500));
+        if (round > 0 && performance.now() > deadline) return;
+        const target = await this.selectTarget();
+        this.logEvent(`begin ${name} node=${target.node.name} database=${target.database}`);
+        await injectFault(this, target);
+        this.logEvent(`end ${name}`);
+      }
+    }
+  }
+
+  /** The range includes times below and above the lease duration and the failure timeout. */
+  readonly waitRandomTime = (): Promise<void> => sleep(500 + this.random.drawInteger(5000));
+
+  /** Waits until another node owns the database of `target`, whose node must be unresponsive. */
+  async waitForTakeover({ node, database }: Target): Promise<void> {
+    const peers = this.cluster.nodes.filter((peer) => peer !== node);
+    if ((await this.findOwner(database, peers)) !== node) return;
+    const hasNewOwner = async () => ((await this.findOwner(database, peers)) ?? node) !== node;
+    if (!(await waitUntil(hasNewOwner, TAKEOVER_TIMEOUT_MS))) return;
+    this.takeoverCount++;
+    this.logEvent(`takeover database=${database}`);
+  }
+
+  async blockTraffic(filter: TrafficFilter, action = this.waitRandomTime): Promise<void> {
+    if (!(await this.cluster.network.blockTraffic(filter, action)))
+      this.ineffectivePartitionCount++;
+  }
+
+  private async selectTarget(): Promise<Target> {
+    const database = this.random.drawElement(this.databases);
+    let node = this.random.drawElement(this.cluster.nodes);
+    await waitUntil(async () => {
+      const owner = await this.findOwner(database, this.cluster.nodes);
+      node = owner ?? node;
+      return owner !== undefined;
+    }, 5000);
+    return { node, database };
+  }
+
+  private async findOwner(database: string, observers: ServerProcess[]) {
+    const queries = observers.map(async (observer) => {
+      const status = await queryAdminApi<{ owner: string | null }>(
+        observer,
+        `databases/${database}`,
+      );
+      if (!status) throw new Error(`${observer.name} returned no status`);
+      return status.owner;
+    });
+    const owner = await Promise.any(queries).catch(() => null);
+    return this.cluster.nodes.find(({ name }) => name === owner);
+  }
+}

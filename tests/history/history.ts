@@ -1,0 +1,107 @@
+// The record that the workload writes and the checker reads: one JSON event per line.
+// Times are milliseconds on the workload's monotonic clock.
+
+export type Transport = "pipeline" | "cursor" | "websocket";
+
+export interface RequestError {
+  /** The HTTP status. Absent for a Hrana error and for a broken connection. */
+  status?: number;
+  code: string;
+  message: string;
+  retryAfter?: string;
+}
+
+/** Codes of the errors that the workload itself reports. */
+export const CONNECTION_FAILED = "CONNECTION_FAILED";
+export const EMPTY_RESULT = "EMPTY_RESULT";
+
+/** Every write appends its id to the database's log, so a state is a list of write ids. */
+export interface State {
+  length: number;
+  /** The ids folded with `extendHash`, which identifies their order. */
+  hash: number;
+  /** The sum of the ids, which each transaction maintains in another table. */
+  total?: number;
+  /** The hash stored in an earlier log row, usually on a page that is not cached. */
+  sample?: { length: number; hash: number };
+}
+
+export const HASH_MULTIPLIER = 48271;
+export const HASH_MODULUS = 137438953447; // The largest prime below 2^37: products fit a double.
+
+export function extendHash(hash: number, writeId: number): number {
+  return (hash * HASH_MULTIPLIER + writeId) % HASH_MODULUS;
+}
+
+export interface Freshness {
+  maxStalenessMs?: number;
+  minToken?: string;
+}
+
+interface OperationFields {
+  database: string;
+  node: string;
+  /** Taken before the first byte is sent. */
+  start: number;
+  /** Taken after the last byte is received. */
+  end: number;
+  /** The streams, connections and token chains that the operation belongs to. */
+  sessions?: string[];
+  state?: State;
+  token?: string;
+  /** A later statement of the same request produced `token`, which thus does not name `state`. */
+  isIntermediate?: boolean;
+  servedBy?: string;
+  error?: RequestError;
+}
+
+/** It is acknowledged if it has a `state`, which is the state that it produced. */
+export interface Write extends OperationFields {
+  type: "write";
+  source: Transport;
+  form: "autocommit" | "batch" | "interactive";
+  writeId: number;
+  /** False if nothing that could commit it to `database` was sent or executed. */
+  isCommitAttempted: boolean;
+}
+
+export interface Read extends OperationFields, Freshness {
+  type: "read";
+  source: Transport | "fork" | "export";
+  hintCarrier?: "header" | "comment";
+  /** Reads of one transaction or one fork share this id, and must return the same state. */
+  snapshot?: string;
+  /** The result of `PRAGMA integrity_check` on an exported file. */
+  integrity?: string;
+}
+
+export interface Administration extends OperationFields {
+  type: "sleep" | "move";
+}
+
+export type Operation = Write | Read | Administration;
+
+/** Whether `node` served a write and a read of `database` after the faults ended. */
+export interface Recovery {
+  type: "recovery";
+  database: string;
+  node: string;
+  isRecovered: boolean;
+}
+
+/** The log in the database's last export, which follows all other operations. */
+export interface FinalLog {
+  type: "final";
+  database: string;
+  writeIds: number[];
+}
+
+export type HistoryEvent = Operation | Recovery | FinalLog;
+
+export function isOperation(event: HistoryEvent): event is Operation {
+  return "start" in event;
+}
+
+export function isLinearizable(freshness: Freshness): boolean {
+  return freshness.maxStalenessMs === undefined && freshness.minToken === undefined;
+}

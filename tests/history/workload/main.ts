@@ -1,0 +1,49 @@
+// Runs the workload against existing nodes and writes a history. See docs/history-checker.md.
+
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+import { parseCount } from "../support.js";
+import { Endpoint } from "./endpoint.js";
+import { Recorder } from "./recorder.js";
+import { Workload } from "./workload.js";
+
+const { values: flags, positionals: urls } = parseArgs({
+  allowPositionals: true,
+  options: {
+    output: { type: "string", default: "history.jsonl" },
+    seed: { type: "string", default: "1" },
+    "duration-s": { type: "string", default: "60" },
+    "database-count": { type: "string", default: "4" },
+    "database-prefix": { type: "string", default: `history-${randomUUID().slice(0, 8)}` },
+    "think-time-ms": { type: "string", default: "15" },
+    "admin-interval-ms": { type: "string", default: "4000" },
+    "recovery-timeout-s": { type: "string", default: "60" },
+  },
+});
+if (urls.length === 0) throw new Error("expected at least one node URL as an argument");
+
+const durationMs = parseCount(flags, "duration-s") * 1000;
+const recorder = new Recorder(flags.output);
+const workload = new Workload(
+  {
+    endpoints: urls.map((url) => new Endpoint(new URL(url).origin, process.env.WAKEDB_TOKEN)),
+    databases: Array.from(
+      { length: parseCount(flags, "database-count") },
+      (_, index) => `${flags["database-prefix"]}-${index}`,
+    ),
+    seed: flags.seed,
+    thinkTimeMs: parseCount(flags, "think-time-ms"),
+    adminIntervalMs: parseCount(flags, "admin-interval-ms"),
+    recoveryTimeoutMs: parseCount(flags, "recovery-timeout-s") * 1000,
+  },
+  recorder,
+);
+await workload.createDatabases();
+const stopEvents: Promise<unknown>[] = [once(process, "SIGTERM")];
+if (durationMs > 0) stopEvents.push(sleep(durationMs, undefined, { ref: false }));
+console.log("workload started");
+await workload.runClients(Promise.race(stopEvents));
+await workload.recordFinalState();
+await recorder.close();

@@ -1,0 +1,194 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Freshness } from "../history.js";
+import { Random, waitUntil } from "../support.js";
+import { AdminClient } from "./admin-client.js";
+import type { Endpoint } from "./endpoint.js";
+import { HttpStream } from "./http-stream.js";
+import type { Recorder } from "./recorder.js";
+import { SqlClient, type TokenChain } from "./sql-client.js";
+import { createSessionId } from "./stream.js";
+import { WebSocketConnection } from "./websocket-connection.js";
+
+export interface WorkloadOptions {
+  endpoints: Endpoint[];
+  databases: string[];
+  seed: string;
+  /** The mean delay between two operations of one client. */
+  thinkTimeMs: number;
+  /** The mean delay between two administration requests on one database. 0 disables them. */
+  adminIntervalMs: number;
+  recoveryTimeoutMs: number;
+}
+
+/** Permits any replica, so that only the session constrains the read. */
+const UNBOUNDED: Freshness = { maxStalenessMs: 3_600_000 };
+const STALENESS_BOUNDS_MS = [0, 20, 100, 500, 3000];
+
+type Action = (client: SqlClient) => Promise<boolean>;
+
+export class Workload {
+  private readonly random: Random;
+  private readonly admin: AdminClient;
+  private regions: string[] = [];
+  private isStopped = false;
+
+  constructor(
+    private readonly options: WorkloadOptions,
+    private readonly recorder: Recorder,
+  ) {
+    this.random = new Random(options.seed);
+    this.admin = new AdminClient(options.endpoints, recorder, this.random);
+  }
+
+  async createDatabases(): Promise<void> {
+    this.regions = await this.admin.listRegions();
+    for (const [index, database] of this.options.databases.entries()) {
+      const region = this.regions[index % this.regions.length] ?? "";
+      if (!(await this.retryAction(() => this.admin.createDatabase(database, region)))) {
+        throw new Error(`cannot create database ${database} in region ${region}`);
+      }
+    }
+  }
+
+  /** Runs all clients until `stopEvent` resolves and their requests have ended. */
+  async runClients(stopEvent: Promise<unknown>): Promise<void> {
+    void stopEvent.then(() => (this.isStopped = true));
+    await Promise.all(
+      this.options.databases.flatMap((database) => [
+        this.runAdministration(database),
+        this.runTokenChain(database),
+        this.runTokenChain(database),
+        ...this.options.endpoints.flatMap((endpoint) => this.startClients(endpoint, database)),
+      ]),
+    );
+  }
+
+  /** Records whether every node serves every database, then exports all databases and forks. */
+  async recordFinalState(): Promise<void> {
+    const { databases, endpoints } = this.options;
+    await Promise.all(
+      databases.map(async (database) => {
+        await Promise.all(endpoints.map((endpoint) => this.recordRecovery(endpoint, database)));
+        await this.retryAction(async () => {
+          const writeIds = await this.admin.exportDatabase(database);
+          if (writeIds) this.recorder.recordEvent({ type: "final", database, writeIds });
+          return writeIds !== undefined;
+        });
+      }),
+    );
+    for (const { name, creation } of this.admin.forks) {
+      const isRecovered = await this.retryAction(
+        async () => (await this.admin.exportDatabase(name, creation)) !== undefined,
+      );
+      this.recorder.recordEvent({ type: "recovery", database: name, node: "any", isRecovered });
+      if (!isRecovered) break;
+    }
+  }
+
+  // Each client keeps to one node and one kind of operation. Otherwise all clients would soon wait
+  // for a paused node, and none would read from an isolated node whose writes block.
+  private startClients(endpoint: Endpoint, database: string): Promise<void>[] {
+    const { random } = this;
+    const drawBound = () => ({ maxStalenessMs: random.drawElement(STALENESS_BOUNDS_MS) });
+    const drawTokenFreshness = () => ({
+      ...(random.drawBoolean(0.25) && drawBound()),
+      minToken: this.recorder.highestTokens.get(database),
+    });
+    const startClient = (thinkTimeFactor: number, action: Action) =>
+      this.runClient(endpoint, database, thinkTimeFactor, action);
+    return [
+      startClient(1, (client) => client.readState({}, true)),
+      startClient(1, (client) => client.readState(drawBound(), true)),
+      startClient(1, (client) => client.readState(drawTokenFreshness(), true)),
+      // A replica that is cut off from its primary can still serve this bound.
+      startClient(2, (client) => client.readState({ maxStalenessMs: 2500 }, true)),
+      startClient(2, (client) => client.runAutocommitWrites(1 + random.drawInteger(2), true)),
+      startClient(2, (client) => client.runBatchWrite(true)),
+      startClient(4, (client) => client.runReadTransaction()),
+      // These hold the write lock for several round trips.
+      startClient(30, (client) =>
+        client.runInteractiveWrite(random.drawBoolean(0.8) ? "COMMIT" : "ROLLBACK"),
+      ),
+      startClient(
+        2,
+        async (client) =>
+          (await (random.drawBoolean()
+            ? client.runBatchWrite(false)
+            : client.readState({}, false))) &&
+          (await client.readState(UNBOUNDED, false)) &&
+          (await client.readState(UNBOUNDED, true)),
+      ),
+    ];
+  }
+
+  private async runClient(
+    endpoint: Endpoint,
+    database: string,
+    thinkTimeFactor: number,
+    action: Action,
+  ) {
+    let connection = new WebSocketConnection(endpoint, database);
+    while (!this.isStopped) {
+      if (connection.isClosed) connection = new WebSocketConnection(endpoint, database);
+      const transport = this.random.drawElement(["pipeline", "cursor", "websocket"] as const);
+      const stream =
+        transport === "websocket"
+          ? connection.openStream()
+          : new HttpStream(endpoint, database, transport);
+      const isSuccess = await action(new SqlClient(stream, this.recorder, this.random));
+      await stream.close();
+      await this.waitRandomTime(this.options.thinkTimeMs * thinkTimeFactor + (isSuccess ? 0 : 100));
+    }
+    connection.close();
+  }
+
+  private async runTokenChain(database: string): Promise<void> {
+    const chain: TokenChain = { session: createSessionId("chain") };
+    while (!this.isStopped) {
+      const client = this.createClient(
+        this.random.drawElement(this.options.endpoints),
+        database,
+        chain,
+      );
+      if (this.random.drawBoolean(0.3)) await client.runAutocommitWrites(1, true);
+      else await client.readState({ minToken: chain.token }, true);
+      await this.waitRandomTime(this.options.thinkTimeMs / 10);
+    }
+  }
+
+  private async runAdministration(database: string): Promise<void> {
+    if (this.options.adminIntervalMs === 0) return;
+    const actions = this.random.drawPermutation<() => Promise<unknown>>([
+      () => this.admin.sleepDatabase(database),
+      () => this.admin.moveDatabase(database, this.random.drawElement(this.regions)),
+      () => this.admin.forkDatabase(database),
+      () => this.admin.exportDatabase(database),
+    ]);
+    for (let index = 0; !this.isStopped; index++) {
+      await this.waitRandomTime(this.options.adminIntervalMs);
+      await actions[index % actions.length]?.();
+    }
+  }
+
+  private async recordRecovery(endpoint: Endpoint, database: string): Promise<void> {
+    const isRecovered = await this.retryAction(
+      async () =>
+        (await this.createClient(endpoint, database).runAutocommitWrites(1, true)) &&
+        (await this.createClient(endpoint, database).readState({}, true)),
+    );
+    this.recorder.recordEvent({ type: "recovery", database, node: endpoint.url, isRecovered });
+  }
+
+  private createClient(endpoint: Endpoint, database: string, chain?: TokenChain): SqlClient {
+    const stream = new HttpStream(endpoint, database, "pipeline");
+    return new SqlClient(stream, this.recorder, this.random, chain);
+  }
+
+  private retryAction(action: () => Promise<boolean>): Promise<boolean> {
+    return waitUntil(action, this.options.recoveryTimeoutMs);
+  }
+
+  private waitRandomTime(meanMs: number): Promise<void> {
+    return sleep(this.random.drawInteger(2 * meanMs));
+  }
+}
