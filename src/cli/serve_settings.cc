@@ -106,6 +106,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_value_bytes", sql.max_value_bytes, "Size of one value or stored row."),
     BindSetting("max_connection_memory_bytes", sql.max_connection_memory_bytes, "Heap memory of one SQLite connection."),
     BindSetting("max_temporary_bytes", sql.max_temporary_bytes, "Temporary files of one SQLite connection, beyond twice the database size."),
+    BindSetting("runahead", sql.runahead, "On a page miss, find the request's other missing pages and fetch them in parallel."),
 
     // Log
     BindSetting("log_window", stream.window, "Log slots in flight (W)."),

@@ -44,6 +44,7 @@ class SqliteConnection final : public Connection {
     ASSIGN_OR_RETURN(state_.handle, OpenVfsHandle());
     sqlite3* const handle = state_.handle.get();
     state_.file = &GetSnapshotFile(handle);
+    if (state_.governor.GetOptions().runahead) state_.file->EnableRunahead(state_.runahead);
     RETURN_IF_ERROR(
         ConfigureSandbox(handle, page_size, state_.max_size_bytes, state_.governor.GetOptions()));
     state_.authorizer.AttachTo(handle);
@@ -63,7 +64,9 @@ class SqliteConnection final : public Connection {
       RETURN_IF_ERROR(
           TransferPragmas([&] { return pragmas.ReplaceValues(handle, context.state.pragmas); }));
     }
-    RETURN_IF_ERROR(RunSteps(program, context));
+    const Status status = RunSteps(program, context);
+    ResourceGovernor::RunSuspending([&] { state_.runahead.FinishProgram(); });
+    RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(handle); }));
     context.state.pragmas = pragmas.GetValues();
     return {};
@@ -77,6 +80,7 @@ class SqliteConnection final : public Connection {
   }
 
   void ReleaseMemory() override {
+    state_.runahead.ReleaseMemory();
     const ResourceGovernor::Activation activation(state_.governor);
     RunGuarded([&] {
       state_.statements.TrimTo(kIdleStatementCacheBytes);
@@ -84,7 +88,9 @@ class SqliteConnection final : public Connection {
     });
   }
 
-  size_t GetMemoryBytes() const override { return state_.governor.GetMemoryBytes(); }
+  size_t GetMemoryBytes() const override {
+    return state_.governor.GetMemoryBytes() + state_.runahead.GetMemoryBytes();
+  }
 
  private:
   void RunGuarded(absl::FunctionRef<void()> function) {

@@ -55,6 +55,8 @@ struct SqlOptions {
   // Limit on one connection's journals, sort runs and temporary tables, in addition to twice the
   // database size, which VACUUM needs.
   uint64_t max_temporary_bytes = 2 * kGiB;
+  // Whether a page miss starts speculative execution, which fetches later pages in parallel.
+  bool runahead = true;
 };
 
 struct ExecutionContext {

@@ -2,6 +2,7 @@
 
 #include "sql/authorizer.h"
 #include "sql/resource_governor.h"
+#include "sql/runahead/runahead.h"
 #include "sql/session_counters.h"
 #include "sql/snapshot_file.h"
 #include "sql/statement_cache.h"
@@ -21,6 +22,7 @@ struct SqlConnectionState {
   // Owned by `handle`.
   SnapshotFile* file = nullptr;
   StatementCache statements;
+  Runahead runahead;
 
   // Whether the open transaction began with BEGIN TRANSACTION READONLY.
   bool is_transaction_read_only = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/runtime.h"
+#include "sql/runahead/runahead.h"
 
 namespace wakedb {
 namespace {
@@ -15,6 +16,11 @@ constexpr char kRollbackJournalFormat = 1;
 constexpr char kWalFormat = 2;
 
 }  // namespace
+
+void ClearWalFormat(std::span<char> first_page) {
+  std::ranges::replace(first_page.subspan(kJournalFormatOffset, 2), kWalFormat,
+                       kRollbackJournalFormat);
+}
 
 void SnapshotFile::PinForRead(bool may_write) {
   snapshot_ = ResourceGovernor::RunSuspending([&] { return context_->host.BeginRead(may_write); });
@@ -86,9 +92,20 @@ void SnapshotFile::ReadFileVersion(std::span<char> buffer) {
 }
 
 Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
+  const auto read_page = [&](ReadContext& context) {
+    return write_set_ ? write_set_->ReadPage(page_number, context)
+                      : snapshot_->ReadPage(page_number, context);
+  };
   return ResourceGovernor::RunSuspending([&] {
-    return write_set_ ? write_set_->ReadPage(page_number, context_->read_context)
-                      : snapshot_->ReadPage(page_number, context_->read_context);
+    ReadContext& context = context_->read_context;
+    if (runahead_ == nullptr) return read_page(context);
+    // With an expired deadline a hit needs no second lookup, and a miss starts its request.
+    ReadContext probe_context{TimePoint(), context.priority};
+    Result<PageRef> page = read_page(probe_context);
+    context.request_count += probe_context.request_count;
+    if (!page.HasError(ErrorCode::kTimeout)) return page;
+    return runahead_->RunDuringMiss(page_number, snapshot_, context,
+                                    [&] { return read_page(context); });
   });
 }
 
@@ -108,9 +125,7 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   std::copy_n(page->get() + offset % page_size, buffer.size(), buffer.data());
   if (offset == 0 && buffer.size() == page_size) {
     std::copy_n(&buffer[kFileVersionOffset], file_version_.size(), file_version_.data());
-    // An imported file can be marked as WAL, which this VFS does not have.
-    std::ranges::replace(buffer.subspan(kJournalFormatOffset, 2), kWalFormat,
-                         kRollbackJournalFormat);
+    ClearWalFormat(buffer);
   }
   return SQLITE_OK;
 }

@@ -7,6 +7,11 @@
 
 namespace wakedb {
 
+class Runahead;
+
+// An imported file can be marked as WAL, which this VFS does not have.
+void ClearWalFormat(std::span<char> first_page);
+
 // The main database file: a pinned snapshot, and in a write transaction the write set over it.
 // The connection pins and releases them around SQLite's own locking, so that checking the schema,
 // preparing and running a statement see one snapshot. Until the first pin the file is empty.
@@ -16,6 +21,8 @@ class SnapshotFile final : public VfsFile {
 
   // `context` must stay valid while the program runs.
   void SetContext(ExecutionContext& context) { context_ = &context; }
+  // Reports each miss to `runahead`.
+  void EnableRunahead(Runahead& runahead) { runahead_ = &runahead; }
   // Whether the running statement may write.
   void SetWritable(bool is_writable) { is_writable_ = is_writable; }
 
@@ -47,6 +54,7 @@ class SnapshotFile final : public VfsFile {
 
   ResourceGovernor& governor_;
   ExecutionContext* context_ = nullptr;
+  Runahead* runahead_ = nullptr;
   bool is_writable_ = false;
   SnapshotRef snapshot_;
   std::shared_ptr<WriteSet> write_set_;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "sql/pragmas.h"
 
@@ -166,6 +167,33 @@ StatementKind ClassifyStatement(std::string_view sql) {
     if (token == keyword) return kOtherWrite;
   }
   return kUnknown;
+}
+
+std::optional<uint64_t> FindRowLimit(std::string_view sql) {
+  constexpr uint32_t kDefaultRowCount = 20;
+  Tokenizer tokenizer(sql);
+  const auto read_operand = [&] {
+    const std::string_view text = tokenizer.ReadToken().GetUnquotedText();
+    uint32_t row_count = kDefaultRowCount;
+    std::from_chars(text.begin(), text.end(), row_count);
+    return row_count;
+  };
+  std::optional<uint64_t> row_limit;
+  for (Token token = tokenizer.ReadFirstToken(); !token.EndsStatement();
+       token = tokenizer.ReadToken()) {
+    if (token == "LIMIT") row_limit = std::max<uint64_t>(row_limit.value_or(0), read_operand());
+    if (token == "OFFSET" && row_limit) *row_limit += read_operand();
+    if (token == "EXISTS" && !row_limit) row_limit = kDefaultRowCount;
+  }
+  return row_limit;
+}
+
+std::string AddIgnoreClauseToUpdate(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  if (tokenizer.ReadFirstToken() != "UPDATE") return std::string(sql);
+  const std::string_view remaining = tokenizer.GetRemaining();
+  if (tokenizer.ReadToken() == "OR") return std::string(sql);
+  return std::string("UPDATE OR IGNORE ").append(remaining);
 }
 
 std::string_view SkipStatement(std::string_view sql) {

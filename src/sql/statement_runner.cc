@@ -71,6 +71,8 @@ SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
 }
 
 SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& summary) {
+  connection_.runahead.StartStatement(
+      {std::span(program_.steps).subspan(step_index_), sql_offset_, &context_.state});
   SqlStatus status = PrepareAndRun(kind, summary);
   connection_.statements.TrimTo(kMaxStatementCacheBytes);
   if (!connection_.IsInTransaction()) {

@@ -17,6 +17,12 @@ struct FileHandle : sqlite3_file {
 
 VfsFile& GetFile(sqlite3_file* handle) { return *static_cast<FileHandle*>(handle)->file; }
 
+FileHandle& GetMainFileHandle(sqlite3* handle) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(handle, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  return *static_cast<FileHandle*>(file);
+}
+
 // After a fatal error no I/O runs, so closing a connection never suspends. Yielding here covers the
 // loops in which SQLite does not call the progress handler, such as count(*) and VACUUM's copy.
 template <typename Function>
@@ -142,9 +148,13 @@ SqlResult<SqliteHandle> OpenVfsHandle() {
 }
 
 SnapshotFile& GetSnapshotFile(sqlite3* handle) {
-  sqlite3_file* file = nullptr;
-  sqlite3_file_control(handle, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
-  return static_cast<SnapshotFile&>(GetFile(file));
+  return static_cast<SnapshotFile&>(*GetMainFileHandle(handle).file);
+}
+
+void ReplaceMainFile(sqlite3* handle, std::unique_ptr<VfsFile> file) {
+  ResourceGovernor& governor = *ResourceGovernor::GetCurrent();
+  governor.DestroyFile(
+      std::exchange(GetMainFileHandle(handle).file, governor.AddFile(std::move(file))));
 }
 
 }  // namespace wakedb

@@ -12,4 +12,7 @@ SqlResult<SqliteHandle> OpenVfsHandle();
 // The file lives as long as `handle`.
 SnapshotFile& GetSnapshotFile(sqlite3* handle);
 
+// Destroys the SnapshotFile of `handle`, which must never have been pinned.
+void ReplaceMainFile(sqlite3* handle, std::unique_ptr<VfsFile> file);
+
 }  // namespace wakedb

@@ -1,0 +1,182 @@
+#include "sql/runahead/btree_page.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kDatabaseHeaderBytes = 100;
+constexpr size_t kCellCountOffset = 3;
+constexpr size_t kContentStartOffset = 5;
+constexpr size_t kLastChildOffset = 8;
+constexpr size_t kMinCellBytes = 4;
+constexpr size_t kMaxVarintBytes = 9;
+
+size_t GetHeaderSize(BtreePageType type) { return type >= BtreePageType::kIndexLeaf ? 8 : 12; }
+
+size_t LoadUint16(const char* source) {
+  return boost::endian::load_big_u16(reinterpret_cast<const unsigned char*>(source));
+}
+
+void StoreUint16(char* destination, size_t value) {
+  boost::endian::store_big_u16(reinterpret_cast<unsigned char*>(destination), value);
+}
+
+// Returns false if `bytes` ends within the value.
+bool ConsumeSqliteVarint(std::string_view& bytes, uint64_t& value) {
+  value = 0;
+  for (size_t size = 1; size <= bytes.size(); ++size) {
+    const auto byte = static_cast<uint8_t>(bytes[size - 1]);
+    value = size == kMaxVarintBytes ? value << 8 | byte : value << 7 | (byte & 0x7f);
+    if (size == kMaxVarintBytes || byte < 0x80) {
+      bytes.remove_prefix(size);
+      return true;
+    }
+  }
+  return false;
+}
+
+void AppendSqliteVarint(std::string& output, uint64_t value) {
+  const bool has_max_size = value >> 56 != 0;
+  const uint64_t prefix = value >> (has_max_size ? 8 : 7);
+  for (size_t index = has_max_size ? 8 : (std::bit_width(prefix) + 6) / 7; index-- > 0;) {
+    output.push_back(static_cast<char>(prefix >> (7 * index) | 0x80));
+  }
+  output.push_back(static_cast<char>(has_max_size ? value : value & 0x7f));
+}
+
+// Returns how many bytes of a payload are stored in the cell itself.
+uint64_t ComputeLocalSize(uint64_t payload_size, size_t usable_size, bool is_table) {
+  const size_t max_size = is_table ? usable_size - 35 : (usable_size - 12) * 64 / 255 - 23;
+  if (payload_size <= max_size) return payload_size;
+  const size_t min_size = (usable_size - 12) * 32 / 255 - 23;
+  const size_t size = min_size + (payload_size - min_size) % (usable_size - sizeof(PageNumber));
+  return size <= max_size ? size : min_size;
+}
+
+}  // namespace
+
+uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index) {
+  constexpr uint8_t kFixedSizes[] = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0};
+  std::string_view header = record;
+  // The size of the header, then that of each column.
+  uint64_t size = 0;
+  if (!ConsumeSqliteVarint(header, size)) return 0;
+  for (size_t index = 0; index <= column_index; ++index) {
+    uint64_t type = 0;
+    if (size > record.size() || !ConsumeSqliteVarint(header, type)) return 0;
+    record.remove_prefix(size);
+    size = type < std::size(kFixedSizes) ? kFixedSizes[type] : (type - std::size(kFixedSizes)) / 2;
+  }
+  uint64_t value = 0;
+  for (const char byte : record.substr(0, size)) value = value << 8 | static_cast<uint8_t>(byte);
+  return value;
+}
+
+PageNumber LoadPageNumber(std::string_view bytes) {
+  if (bytes.size() < sizeof(PageNumber)) return 0;
+  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
+}
+
+void StorePageNumber(char* destination, PageNumber page_number) {
+  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(destination), page_number);
+}
+
+std::optional<BtreePage> BtreePage::ParseImage(PageNumber page_number, std::string_view image) {
+  using enum BtreePageType;
+  if (image.size() < kMinUsablePageBytes) return std::nullopt;
+  const std::string_view header = image.substr(page_number == 1 ? kDatabaseHeaderBytes : 0);
+  BtreePage page;
+  page.image_ = image;
+  page.type_ = static_cast<BtreePageType>(header[0]);
+  const bool is_index = page.type_ == kIndexInterior || page.type_ == kIndexLeaf;
+  if (!is_index && !page.IsTable()) return std::nullopt;
+  const size_t cell_count = LoadUint16(&header[kCellCountOffset]);
+  page.cell_pointers_ = header.substr(GetHeaderSize(page.type_), 2 * cell_count);
+  if (page.GetCellCount() != cell_count) return std::nullopt;
+  page.last_child_ = LoadPageNumber(header.substr(kLastChildOffset));
+  return page;
+}
+
+std::string_view BtreePage::GetBytesFromCell(size_t cell_index) const {
+  return image_.substr(std::min(LoadUint16(&cell_pointers_[2 * cell_index]), image_.size()));
+}
+
+std::optional<BtreeCell> BtreePage::ParseCell(size_t cell_index) const {
+  if (cell_index >= GetCellCount()) return std::nullopt;
+  std::string_view remaining = GetBytesFromCell(cell_index);
+  if (!IsLeaf()) remaining.remove_prefix(std::min(sizeof(PageNumber), remaining.size()));
+  const char* const body_start = remaining.data();
+  uint64_t payload_size = 0;
+  uint64_t rowid = 0;
+  const bool has_payload = type_ != BtreePageType::kTableInterior;
+  if (has_payload && !ConsumeSqliteVarint(remaining, payload_size)) return std::nullopt;
+  if (IsTable() && !ConsumeSqliteVarint(remaining, rowid)) return std::nullopt;
+
+  const uint64_t local_size = ComputeLocalSize(payload_size, image_.size(), IsTable());
+  const bool has_overflow = local_size < payload_size;
+  const uint64_t stored_size = local_size + (has_overflow ? sizeof(PageNumber) : 0);
+  if (stored_size > remaining.size()) return std::nullopt;
+  BtreeCell cell{static_cast<int64_t>(rowid),
+                 {body_start, remaining.data() + stored_size},
+                 remaining.substr(0, local_size)};
+  if (has_overflow) {
+    cell.overflow = {LoadPageNumber(remaining.substr(local_size)),
+                     (payload_size - local_size - 1) / (image_.size() - sizeof(PageNumber)) + 1};
+  }
+  return cell;
+}
+
+PageNumber BtreePage::GetChild(size_t child_index) const {
+  if (child_index >= GetChildCount()) return 0;
+  if (child_index == GetCellCount()) return last_child_;
+  return LoadPageNumber(GetBytesFromCell(child_index));
+}
+
+std::optional<size_t> BtreePage::FindChildIndex(PageNumber child) const {
+  for (size_t index = 0; index < GetChildCount(); ++index) {
+    if (GetChild(index) == child) return index;
+  }
+  return std::nullopt;
+}
+
+BtreePageBuilder::BtreePageBuilder(BtreePageType type, std::span<char> image)
+    : image_(image),
+      header_size_(GetHeaderSize(type)),
+      pointers_end_(header_size_),
+      content_start_(image.size()) {
+  image_[0] = static_cast<char>(type);
+}
+
+void BtreePageBuilder::AddCell(std::string_view cell) {
+  const size_t size = std::max(cell.size(), kMinCellBytes);
+  if (pointers_end_ + 2 + size > content_start_) return;
+  content_start_ -= size;
+  std::ranges::copy(cell, &image_[content_start_]);
+  StoreUint16(&image_[pointers_end_], content_start_);
+  pointers_end_ += 2;
+}
+
+void BtreePageBuilder::AddTableRow(int64_t rowid, std::string_view record) {
+  std::string cell;
+  AppendSqliteVarint(cell, record.size());
+  AppendSqliteVarint(cell, rowid);
+  AddCell(cell.append(record));
+}
+
+void BtreePageBuilder::AddTableChild(PageNumber child, int64_t last_rowid) {
+  std::string cell(sizeof(PageNumber), '\0');
+  StorePageNumber(cell.data(), child);
+  AppendSqliteVarint(cell, last_rowid);
+  AddCell(cell);
+}
+
+void BtreePageBuilder::FinishPage(PageNumber last_child) {
+  StoreUint16(&image_[kCellCountOffset], (pointers_end_ - header_size_) / 2);
+  StoreUint16(&image_[kContentStartOffset],
+              std::min(content_start_, pointers_end_ + image_.size() / 2));
+  if (last_child != 0) StorePageNumber(&image_[kLastChildOffset], last_child);
+}
+
+}  // namespace wakedb

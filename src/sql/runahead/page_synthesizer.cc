@@ -1,0 +1,176 @@
+#include "sql/runahead/page_synthesizer.h"
+
+#include <algorithm>
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxPayloadPageCount = 8;
+// SQLite's limit. It also ends a cycle of child pointers.
+constexpr size_t kMaxTreeDepth = 20;
+constexpr uint64_t kVirtualFanout = 16;
+// The assumed extent of a table past its last divider.
+constexpr int64_t kOpenRangeSize = int64_t{1} << 48;
+constexpr size_t kMaxRowOverheadBytes = 12;
+constexpr uint64_t kSparseLeafRowCount = 8;
+constexpr size_t kMaxDividerCopyCount = 64;
+
+constexpr std::string_view kNullRecord("\x02\x00", 2);
+// (NULL, x'00000004'): an FTS5 leaf without terms, after which a search tries the next segment.
+constexpr std::string_view kFullTextRecord("\x03\x00\x14\x00\x00\x00\x04", 7);
+
+}  // namespace
+
+PageSynthesizer::PageSynthesizer(size_t usable_size, PageNumber page_count,
+                                 std::vector<PageNumber> full_text_roots)
+    : usable_size_(usable_size),
+      page_count_(page_count),
+      full_text_roots_(std::move(full_text_roots)) {}
+
+void PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
+  const std::string_view bytes(image.get(), usable_size_);
+  if (const std::optional<BtreePage> page = BtreePage::ParseImage(page_number, bytes)) {
+    if (!page->IsLeaf()) interior_pages_.push_back({page_number, *page, image});
+    if (page->IsLeaf() || !page->IsTable()) {
+      payload_pages_.push_front({page_number, *page, std::move(image)});
+      if (payload_pages_.size() > kMaxPayloadPageCount) payload_pages_.pop_back();
+    }
+  } else if (const auto position = FindOverflowPosition(page_number)) {
+    overflow_positions_[LoadPageNumber(bytes)] = {position->remaining_page_count - 1,
+                                                  position->is_guess};
+  }
+}
+
+PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number,
+                                                          std::span<char> image) {
+  std::ranges::fill(image, '\0');
+  image = image.first(usable_size_);
+  if (page_number > page_count_) {
+    const size_t index = page_number - page_count_ - 1;
+    if (index < virtual_ranges_.size()) BuildTablePage(RowidRange(virtual_ranges_[index]), image);
+    return {};
+  }
+  if (const auto parent =
+          overflow_positions_.contains(page_number) ? std::nullopt : FindParent(page_number)) {
+    if (parent->page.IsTable()) {
+      BuildTablePage(FindRowidRange(*parent), image);
+    } else {
+      BuildIndexPage(*parent, image);
+    }
+    size_t scan_length = 1;
+    for (const size_t index : {parent->child_index - 1, parent->child_index + 1}) {
+      const auto sibling = scan_lengths_.find(parent->page.GetChild(index));
+      if (sibling != scan_lengths_.end()) scan_length = sibling->second + 1;
+    }
+    return {.scan_length = scan_lengths_.try_emplace(page_number, scan_length).first->second};
+  }
+  const std::optional<OverflowPosition> position = FindOverflowPosition(page_number);
+  if (position && position->remaining_page_count > 1) {
+    StorePageNumber(image.data(), page_number + 1);
+    overflow_positions_[page_number + 1] = {position->remaining_page_count - 1, true};
+  }
+  return {.is_guess = position && position->is_guess};
+}
+
+std::optional<PageSynthesizer::ParentLink> PageSynthesizer::FindParent(PageNumber page_number) {
+  for (auto entry = interior_pages_.end(); entry != interior_pages_.begin();) {
+    --entry;
+    searched_cell_count_ += entry->page.GetCellCount();
+    if (const std::optional<size_t> index = entry->page.FindChildIndex(page_number)) {
+      const ParentLink link{entry->page_number, entry->page, *index};
+      std::rotate(entry, entry + 1, interior_pages_.end());
+      return link;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<PageSynthesizer::OverflowPosition> PageSynthesizer::FindOverflowPosition(
+    PageNumber page_number) const {
+  const auto known = overflow_positions_.find(page_number);
+  if (known != overflow_positions_.end()) return known->second;
+  for (const ObservedPage& entry : payload_pages_) {
+    for (size_t index = 0; index < entry.page.GetCellCount(); ++index) {
+      const std::optional<BtreeCell> cell = entry.page.ParseCell(index);
+      if (cell && cell->overflow.first_page == page_number) return {{cell->overflow.page_count}};
+    }
+  }
+  return std::nullopt;
+}
+
+PageSynthesizer::RowidRange PageSynthesizer::FindRowidRange(const ParentLink& parent) {
+  std::optional<BtreeCell> lower;
+  std::optional<BtreeCell> upper;
+  PageNumber ancestor = 0;
+  std::optional<ParentLink> link = parent;
+  for (size_t depth = 0; link && depth < kMaxTreeDepth; ++depth) {
+    if (!lower) lower = link->page.ParseCell(link->child_index - 1);
+    if (!upper) upper = link->page.ParseCell(link->child_index);
+    if (lower && upper && full_text_roots_.empty()) break;
+    ancestor = link->page_number;
+    link = FindParent(ancestor);
+  }
+  // Rowids are rarely negative.
+  int64_t lower_bound = lower ? lower->rowid : -1;
+  if (!lower && upper && upper->rowid < 0) {
+    lower_bound = std::max(upper->rowid, INT64_MIN + kOpenRangeSize) - kOpenRangeSize;
+  }
+  return {lower_bound,
+          upper ? upper->rowid : std::min(lower_bound, INT64_MAX - kOpenRangeSize) + kOpenRangeSize,
+          std::ranges::count(full_text_roots_, ancestor) > 0};
+}
+
+void PageSynthesizer::BuildTablePage(const RowidRange& range, std::span<char> image) {
+  if (range.lower_bound >= range.upper_bound) return;
+  const uint64_t row_count = static_cast<uint64_t>(range.upper_bound) - range.lower_bound;
+  const auto get_rowid = [&](uint64_t offset) -> int64_t { return range.lower_bound + offset; };
+  const std::string_view record = range.is_full_text ? kFullTextRecord : kNullRecord;
+  const bool fits_in_leaf = row_count < image.size() / (kMaxRowOverheadBytes + record.size());
+  // A seek from an index fails unless its rowid exists. A scan, which arrives from the adjacent
+  // leaf, needs no particular rowid and must not visit all of a large range.
+  const bool is_scan = leaf_upper_bounds_.contains(range.lower_bound) ||
+                       leaf_lower_bounds_.contains(range.upper_bound);
+  if (fits_in_leaf || is_scan) {
+    BtreePageBuilder builder(BtreePageType::kTableLeaf, image);
+    const uint64_t cell_count = fits_in_leaf ? row_count : kSparseLeafRowCount;
+    for (uint64_t index = 1; index <= cell_count; ++index) {
+      const uint64_t skipped_count = index > cell_count / 2 ? row_count - cell_count : 0;
+      builder.AddTableRow(get_rowid(index + skipped_count), record);
+    }
+    builder.FinishPage();
+    leaf_lower_bounds_.insert(range.lower_bound);
+    leaf_upper_bounds_.insert(range.upper_bound);
+    return;
+  }
+  if (virtual_ranges_.size() + kVirtualFanout > kMaxVirtualPageCount) return;
+  BtreePageBuilder builder(BtreePageType::kTableInterior, image);
+  RowidRange remaining = range;
+  for (uint64_t index = 1; index < kVirtualFanout; ++index) {
+    const int64_t divider = get_rowid(row_count / kVirtualFanout * index);
+    virtual_ranges_.push_back(
+        {std::exchange(remaining.lower_bound, divider), divider, range.is_full_text});
+    builder.AddTableChild(page_count_ + virtual_ranges_.size(), divider);
+  }
+  virtual_ranges_.push_back(remaining);
+  builder.FinishPage(page_count_ + virtual_ranges_.size());
+}
+
+// The first missing leaf has one entry, because a seek may end at its last one. Later leaves of a
+// scan have many, so that they count towards a LIMIT. They repeat the divider at their far end,
+// which satisfies the scan's condition only if all of the real leaf does.
+void PageSynthesizer::BuildIndexPage(const ParentLink& parent, std::span<char> image) const {
+  const size_t index = parent.child_index;
+  const bool is_ascending = scan_lengths_.contains(parent.page.GetChild(index - 1));
+  const bool is_descending = scan_lengths_.contains(parent.page.GetChild(index + 1));
+  const bool uses_lower = index == parent.page.GetCellCount() || (is_descending && index > 0);
+  const std::optional<BtreeCell> divider = parent.page.ParseCell(uses_lower ? index - 1 : index);
+  if (!divider) return;
+  const size_t copy_count =
+      std::clamp<size_t>(image.size() / 2 / divider->body.size(), 1,
+                         is_ascending || is_descending ? kMaxDividerCopyCount : 1);
+  BtreePageBuilder builder(BtreePageType::kIndexLeaf, image);
+  for (size_t count = 0; count < copy_count; ++count) builder.AddCell(divider->body);
+  builder.FinishPage();
+}
+
+}  // namespace wakedb

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <vector>
+
+#include "sql/runahead/btree_page.h"
+
+namespace wakedb {
+
+// Builds substitutes for missing pages that let SQLite continue to its next independent miss. It
+// infers a page's role from the real pages that SQLite read before it in the same pass.
+//
+//   table page     Every rowid of the parent's key range, with NULL columns. A range that exceeds
+//                  one leaf becomes a subtree of virtual pages, numbered past the end of the file.
+//   index page     A leaf with copies of a divider cell of the parent.
+//   overflow page  Zeros, followed by the next page of the file.
+//   other pages    Zeros, which usually end the statement with SQLITE_CORRUPT.
+class PageSynthesizer {
+ public:
+  static constexpr PageNumber kMaxVirtualPageCount = 1 << 17;
+
+  struct PageRole {
+    // Whether the page number came from a synthetic overflow page.
+    bool is_guess = false;
+    // The number of consecutive missing siblings that end with this page.
+    size_t scan_length = 0;
+  };
+
+  // `usable_size` is at least kMinUsablePageBytes. `full_text_roots` are the root pages of FTS5's
+  // data tables.
+  PageSynthesizer(size_t usable_size, PageNumber page_count,
+                  std::vector<PageNumber> full_text_roots);
+
+  void ObservePage(PageNumber page_number, PageRef image);
+  // `image` has the page size.
+  PageRole SynthesizePage(PageNumber page_number, std::span<char> image);
+
+  size_t GetRetainedBytes() const { return interior_pages_.size() * usable_size_; }
+  // Returns and resets the number of cells examined in searches for parents.
+  size_t TakeSearchedCellCount() { return std::exchange(searched_cell_count_, 0); }
+
+ private:
+  struct ObservedPage {
+    PageNumber page_number = 0;
+    BtreePage page;
+    PageRef image;
+  };
+  struct ParentLink {
+    PageNumber page_number = 0;
+    BtreePage page;
+    size_t child_index = 0;
+  };
+  // The rowids above `lower_bound`, up to and including `upper_bound`.
+  struct RowidRange {
+    int64_t lower_bound = 0;
+    int64_t upper_bound = 0;
+    bool is_full_text = false;
+  };
+  struct OverflowPosition {
+    // Includes the page itself.
+    uint64_t remaining_page_count = 0;
+    bool is_guess = false;
+  };
+
+  std::optional<ParentLink> FindParent(PageNumber page_number);
+  std::optional<OverflowPosition> FindOverflowPosition(PageNumber page_number) const;
+  RowidRange FindRowidRange(const ParentLink& parent);
+  void BuildTablePage(const RowidRange& range, std::span<char> image);
+  void BuildIndexPage(const ParentLink& parent, std::span<char> image) const;
+
+  size_t usable_size_;
+  PageNumber page_count_;
+  std::vector<PageNumber> full_text_roots_;
+  // Most recently used last.
+  std::vector<ObservedPage> interior_pages_;
+  // The last pages whose cells can have overflow chains, newest first.
+  std::deque<ObservedPage> payload_pages_;
+  absl::flat_hash_map<PageNumber, OverflowPosition> overflow_positions_;
+  absl::flat_hash_map<PageNumber, size_t> scan_lengths_;
+  // The range of each virtual page, and the bounds of the synthetic table leaves.
+  std::vector<RowidRange> virtual_ranges_;
+  absl::flat_hash_set<int64_t> leaf_lower_bounds_;
+  absl::flat_hash_set<int64_t> leaf_upper_bounds_;
+  size_t searched_cell_count_ = 0;
+};
+
+}  // namespace wakedb

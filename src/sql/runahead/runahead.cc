@@ -1,0 +1,182 @@
+#include "sql/runahead/runahead.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "runtime/sync.h"
+
+namespace wakedb {
+namespace {
+
+// Lets the real request leave first, and a read from the local disk finish without a pass.
+constexpr Duration kStartDelay = 300us;
+constexpr Duration kPollInterval = 3ms;
+constexpr size_t kMaxWarmProgramCount = 16;
+
+// Each pass repeats the running statement from its start. Passes spend a budget that grows only
+// with the requests that they start, so their total cost is linear in the requests.
+constexpr int64_t kInitialBudget = 500'000;
+constexpr int64_t kBudgetPerRequest = 10'000;
+constexpr int64_t kBudgetPerStatement = 50'000;
+constexpr int64_t kMinCostPerPass = 5'000;
+
+prometheus::Counter& RegisterRequestCounter(const std::string& kind) {
+  return RegisterCounter("wakedb_runahead_requests_total", "Store requests started by runahead",
+                         {{"kind", kind}});
+}
+
+}  // namespace
+
+// Decides when to run a pass. Its fiber shares the worker of the program's fiber, so the two never
+// run at the same time.
+class Runahead::PassScheduler {
+ public:
+  PassScheduler(Runahead& runahead, const SnapshotRef& snapshot, ReadContext& context)
+      : runahead_(runahead), snapshot_(snapshot), context_(context) {
+    tasks_.SpawnTask([this] { RunPasses(); });
+  }
+
+  ~PassScheduler() {
+    is_stopped_ = true;
+    NotifyFiber();
+    tasks_.JoinAll();
+  }
+
+  void BeginMiss(PageNumber page_number, bool is_new_statement) {
+    if (is_new_statement) budget_ += kBudgetPerStatement;
+    awaited_page_ = page_number;
+    miss_time_ = GetTime();
+    is_miss_unpredicted_ = std::ranges::count(pending_pages_, page_number) == 0;
+    if (budget_ > 0) NotifyFiber();
+  }
+
+  void EndMiss() { awaited_page_.reset(); }
+
+ private:
+  void NotifyFiber() {
+    const std::lock_guard lock(mutex_);
+    changed_.NotifyOne();
+  }
+
+  void WaitForChange(TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    changed_.WaitForNotification(lock, deadline);
+  }
+
+  void RunPasses() {
+    while (!is_stopped_) {
+      const TimePoint now = GetTime();
+      if (!CanFindMisses()) {
+        WaitForChange(kNoDeadline);
+      } else if (now < miss_time_ + kStartDelay) {
+        WaitForChange(miss_time_ + kStartDelay);
+      } else if (std::exchange(is_miss_unpredicted_, false) || HaveEnoughPagesArrived()) {
+        RunPassAndPrefetch();
+      } else {
+        WaitForChange(now + std::max(kPollInterval, (now - miss_time_) / 16));
+      }
+    }
+  }
+
+  bool CanFindMisses() const {
+    return awaited_page_ && budget_ > 0 && (is_miss_unpredicted_ || pending_pages_.size() > 1);
+  }
+
+  // Waiting for all pages would add the slowest request of each level to the critical path.
+  bool HaveEnoughPagesArrived() const {
+    const size_t arrived_count = std::ranges::count_if(pending_pages_, [&](PageNumber page) {
+      return snapshot_->FindCachedPage(page) != nullptr;
+    });
+    return 2 * arrived_count >= pending_pages_.size();
+  }
+
+  void RunPassAndPrefetch() {
+    static auto& pass_count =
+        RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program");
+    static auto& pass_seconds = RegisterCounter(
+        "wakedb_runahead_seconds_total", "Time in speculative executions, with their yields");
+    static auto& required_count = RegisterRequestCounter("required");
+    static auto& guessed_count = RegisterRequestCounter("guessed");
+    const TimePoint start_time = GetTime();
+    PassResult result = runahead_.RunPass(snapshot_);
+    pass_count.Increment();
+    pass_seconds.Increment(ToSeconds(GetTime() - start_time));
+    budget_ -= std::max(result.cost, kMinCostPerPass);
+    pending_pages_.clear();
+    if (is_stopped_ || !snapshot_) return;
+
+    pending_pages_ = std::move(result.required_pages);
+    required_count.Increment(PrefetchPages(pending_pages_, context_.priority));
+    // A guess that the store scheduler has shed is not repeated.
+    std::erase_if(result.guessed_pages,
+                  [&](PageNumber page) { return !guessed_pages_.insert(page).second; });
+    guessed_count.Increment(
+        PrefetchPages(result.guessed_pages, std::max(context_.priority, StorePriority::kPrefetch)));
+  }
+
+  // Returns the number of requests that it started.
+  uint32_t PrefetchPages(std::span<const PageNumber> page_numbers, StorePriority priority) {
+    ReadContext context{context_.deadline, priority};
+    snapshot_->PrefetchPages(page_numbers, context);
+    context_.request_count += context.request_count;
+    budget_ += kBudgetPerRequest * context.request_count;
+    return context.request_count;
+  }
+
+  Runahead& runahead_;
+  // Pinned at least while `awaited_page_` is set.
+  const SnapshotRef& snapshot_;
+  ReadContext& context_;
+  std::optional<PageNumber> awaited_page_;
+  TimePoint miss_time_;
+  bool is_miss_unpredicted_ = false;
+  bool is_stopped_ = false;
+  int64_t budget_ = kInitialBudget;
+  // The required pages of the last pass.
+  std::vector<PageNumber> pending_pages_;
+  absl::flat_hash_set<PageNumber> guessed_pages_;
+  std::mutex mutex_;
+  ConditionVariable changed_;
+  TaskGroup tasks_;
+};
+
+Runahead::Runahead() = default;
+Runahead::~Runahead() = default;
+
+Result<PageRef> Runahead::RunDuringMiss(PageNumber page_number, const SnapshotRef& snapshot,
+                                        ReadContext& context,
+                                        absl::FunctionRef<Result<PageRef>()> wait_for_page) {
+  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, snapshot, context);
+  scheduler_->BeginMiss(page_number, std::exchange(is_new_statement_, false));
+  Result<PageRef> page = wait_for_page();
+  scheduler_->EndMiss();
+  return page;
+}
+
+void Runahead::FinishProgram() {
+  if (scheduler_) {
+    if (connection_) connection_->CancelPass();
+    scheduler_.reset();
+    warm_program_count_ = 0;
+  } else if (++warm_program_count_ == kMaxWarmProgramCount) {
+    ReleaseMemory();
+  }
+}
+
+PassResult Runahead::RunPass(const SnapshotRef& snapshot) {
+  const std::optional<DatabaseHeader> header = FindDatabaseHeader(*snapshot);
+  if (!header) return {};
+  if (!connection_ || connection_->GetHeader() != *header) {
+    SchemaPages schema = InspectSchemaPages(*snapshot, *header, kMaxMissesPerPass);
+    if (!schema.missing_pages.empty()) return {.required_pages = std::move(schema.missing_pages)};
+    connection_ = std::make_unique<SpeculativeConnection>(snapshot, *header,
+                                                          std::move(schema.full_text_roots));
+  }
+  // A copy, because the real program can advance while the pass yields.
+  const RemainingProgram program = program_;
+  PassResult result = connection_->RunPass(program);
+  if (!connection_->IsReusable()) connection_.reset();
+  return result;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,56 @@
+#include "sql/runahead/schema_pages.h"
+
+#include "sql/runahead/btree_page.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kReservedSizeOffset = 20;
+constexpr size_t kSchemaCookieOffset = 40;
+// Also ends a cycle of child pointers.
+constexpr size_t kMaxSchemaBytes = 4 * kMiB;
+constexpr size_t kRootPageColumnIndex = 3;
+constexpr std::string_view kFullTextDataColumns = "(id INTEGER PRIMARY KEY, block BLOB)";
+
+}  // namespace
+
+std::optional<DatabaseHeader> FindDatabaseHeader(const Snapshot& snapshot) {
+  const PageRef image = snapshot.FindCachedPage(1);
+  if (!image) return std::nullopt;
+  const std::string_view bytes(image.get(), snapshot.GetPageSize());
+  const size_t usable_size = bytes.size() - static_cast<uint8_t>(bytes[kReservedSizeOffset]);
+  if (usable_size < kMinUsablePageBytes) return std::nullopt;
+  return {{usable_size, LoadPageNumber(bytes.substr(kSchemaCookieOffset))}};
+}
+
+SchemaPages InspectSchemaPages(const Snapshot& snapshot, const DatabaseHeader& header,
+                               size_t max_count) {
+  SchemaPages schema;
+  std::vector<PageNumber> queue = {1};
+  const auto enqueue_page = [&](PageNumber page_number) {
+    if (page_number != 0 && page_number <= snapshot.GetCommit().page_count &&
+        queue.size() * header.usable_size < kMaxSchemaBytes) {
+      queue.push_back(page_number);
+    }
+  };
+  for (size_t next = 0; next < queue.size() && schema.missing_pages.size() < max_count; ++next) {
+    const PageRef image = snapshot.FindCachedPage(queue[next]);
+    if (!image) {
+      schema.missing_pages.push_back(queue[next]);
+      continue;
+    }
+    const auto page = BtreePage::ParseImage(queue[next], {image.get(), header.usable_size});
+    for (size_t index = 0; page && index <= page->GetCellCount(); ++index) {
+      enqueue_page(page->GetChild(index));
+      const std::optional<BtreeCell> cell = page->ParseCell(index);
+      if (!cell) continue;
+      enqueue_page(cell->overflow.first_page);
+      if (cell->payload.ends_with(kFullTextDataColumns)) {
+        schema.full_text_roots.push_back(ReadUnsignedColumn(cell->payload, kRootPageColumnIndex));
+      }
+    }
+  }
+  return schema;
+}
+
+}  // namespace wakedb

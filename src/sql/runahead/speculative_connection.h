@@ -1,0 +1,63 @@
+#pragma once
+
+#include "sql/authorizer.h"
+#include "sql/resource_governor.h"
+#include "sql/runahead/schema_pages.h"
+#include "sql/runahead/speculative_file.h"
+#include "sql/statement_cache.h"
+
+namespace wakedb {
+
+// The statements of a program from the running one on.
+struct RemainingProgram {
+  std::span<const Step> steps;
+  // Where the running statement starts in the SQL of the first step.
+  size_t sql_offset = 0;
+  const PortableState* state = nullptr;
+};
+
+// A SQLite connection over a SpeculativeFile, for one version of the schema. It shares no state
+// with the real connection, and has no access to the TransactionHost.
+class SpeculativeConnection {
+ public:
+  // `snapshot` is as for SpeculativeFile.
+  SpeculativeConnection(const SnapshotRef& snapshot, const DatabaseHeader& header,
+                        std::vector<PageNumber> full_text_roots);
+  // Never suspends.
+  ~SpeculativeConnection();
+
+  // Runs the queries and row changes of `program` in a transaction that it rolls back. It yields,
+  // but never waits for the store. The snapshot must be pinned, and no governor may be active.
+  PassResult RunPass(const RemainingProgram& program);
+  // Makes a pass that has yielded return soon.
+  void CancelPass();
+
+  // False if it has failed, or if SQLite may have cached schema data from a synthetic page.
+  bool IsReusable() const { return is_reusable_; }
+  const DatabaseHeader& GetHeader() const { return header_; }
+  size_t GetMemoryBytes() const { return governor_.GetMemoryBytes(); }
+
+ private:
+  void RunGuarded(absl::FunctionRef<void()> function);
+  SqlStatus OpenHandle();
+  void RunStatements(const RemainingProgram& program);
+  void RunStatement(std::string_view sql, const Step& step);
+  // Returns null on an error. The cache owns the statement.
+  sqlite3_stmt* PrepareStatement(std::string_view sql);
+  void RollBackTransaction();
+
+  const SnapshotRef& snapshot_;
+  const DatabaseHeader header_;
+  const std::vector<PageNumber> full_text_roots_;
+  ResourceGovernor governor_;
+  SqlAuthorizer authorizer_;
+  SessionPragmas pragmas_;
+  SqliteHandle handle_;
+  // Owned by `governor_`.
+  SpeculativeFile* file_ = nullptr;
+  StatementCache statements_;
+  bool is_reusable_ = true;
+  bool is_writing_ = false;
+};
+
+}  // namespace wakedb
