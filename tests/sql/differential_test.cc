@@ -21,8 +21,12 @@ void RunDifferentialTest(uint64_t seed, const std::string& file_settings) {
     reference.ExecuteProgram(MakeProgram({file_settings, "CREATE TABLE imported AS SELECT 'é' a"}));
     file = reference.SerializeFile();
   }
-  TestDatabase database(file, 4096, {.max_write_set_memory_bytes = 256 * kKiB});
-  TestSession sessions[] = {TestSession(database), TestSession(database), TestSession(database)};
+  StorageOptions options{.max_write_set_memory_bytes = 256 * kKiB};
+  // Small blocks make most first reads of a page a miss.
+  options.block_bytes = 4 * kKiB;
+  TestDatabase database(file, 4096, options);
+  TestSession sessions[] = {TestSession(database), TestSession(database),
+                            TestSession(database, {.runahead = false})};
   SqlGenerator generator(seed);
   constexpr int kProgramCount = 600;
   for (int index = 0; index <= kProgramCount; ++index) {
@@ -36,6 +40,7 @@ void RunDifferentialTest(uint64_t seed, const std::string& file_settings) {
         << "seed " << seed << ", program " << index;
     ASSERT_FALSE(session.connection->IsBoundToSession());
     if (GenerateRandom() % 20 == 0) session.connection->ReleaseMemory();
+    if (seed % 2 == 0 && GenerateRandom() % 3 == 0) database.DropCache();
     if (GenerateRandom() % 50 == 0) {
       ASSERT_OK(database.FlushTail());
     }

@@ -1,7 +1,6 @@
 #include "tests/sql/test_database.h"
 
 #include "storage/database_file.h"
-#include "store/memory_store.h"
 
 namespace wakedb {
 namespace {
@@ -12,8 +11,7 @@ constexpr Epoch kEpoch = 1;
 
 TestDatabase::TestDatabase(std::string_view file_bytes, uint32_t page_size,
                            const StorageOptions& options)
-    : store_(CreateMemoryStore()), engine_(CreateStorageEngine(options)) {
-  const DatabaseId database_id = GenerateUniqueId();
+    : options_(options), store_(CreateMemoryStore()), engine_(CreateStorageEngine(options)) {
   StoredSnapshot base{.page_size = page_size};
   if (!file_bytes.empty()) {
     const ByteSource source = [&](std::span<char> buffer) -> Result<size_t> {
@@ -21,10 +19,13 @@ TestDatabase::TestDatabase(std::string_view file_bytes, uint32_t page_size,
       file_bytes.remove_prefix(size);
       return size;
     };
-    base = ImportDatabaseFile(*store_, database_id, source, kGiB, options).value();
+    base = ImportDatabaseFile(*store_, database_id_, source, 64 * kGiB, options).value();
   }
-  pages_ = engine_->OpenPageStore(*store_, database_id, base);
+  pages_ = engine_->OpenPageStore(*store_, database_id_, base);
 }
+
+// A prefetch that is still in flight refers to the store.
+TestDatabase::~TestDatabase() { SleepFor(10 * kReadLatency); }
 
 SnapshotRef TestDatabase::BeginRead(bool may_write) {
   last_read_may_write = may_write;
@@ -67,6 +68,19 @@ void TestDatabase::LoseStoredObjects() {
   EXPECT_OK(FlushTail());
   empty_store_ = CreateMemoryStore();
   pages_ = engine_->OpenPageStore(*empty_store_, GenerateUniqueId(), *pages_->GetBase());
+}
+
+void TestDatabase::DropCache() {
+  EXPECT_OK(FlushTail());
+  const StoredSnapshot base = *std::exchange(pages_, nullptr)->GetBase();
+  engine_ = CreateStorageEngine(options_);
+  pages_ = engine_->OpenPageStore(*store_, database_id_, base);
+  store_->SetInterceptor([this](const InterceptedRequest& request, RequestBehavior& behavior) {
+    if (request.operation != StoreOperation::kGet) return;
+    behavior.first_byte_delay = kReadLatency;
+    ++get_count;
+    prefetch_get_count += request.priority == StorePriority::kPrefetch;
+  });
 }
 
 TestSession::TestSession(TestDatabase& database, const SqlOptions& options, uint64_t max_size_bytes)

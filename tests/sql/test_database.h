@@ -4,6 +4,7 @@
 #include "runtime/sync.h"
 #include "sql/connection.h"
 #include "storage/storage_engine.h"
+#include "store/memory_store.h"
 #include "tests/support/assertions.h"
 #include "tests/support/result_collector.h"
 
@@ -15,6 +16,7 @@ class TestDatabase final : public TransactionHost {
   // Imports `file_bytes` unless it is empty.
   explicit TestDatabase(std::string_view file_bytes = {}, uint32_t page_size = 4096,
                         const StorageOptions& options = {});
+  ~TestDatabase();
 
   SnapshotRef BeginRead(bool may_write) override;
   Result<std::shared_ptr<WriteSet>> BeginWrite() override;
@@ -25,15 +27,23 @@ class TestDatabase final : public TransactionHost {
   Status FlushTail();
   // Reopens the flushed database on an empty bucket, so that every page read fails.
   void LoseStoredObjects();
+  // Reopens the flushed database with an empty cache. Each GET then takes kReadLatency.
+  void DropCache();
+  static constexpr Duration kReadLatency = 100ms;
 
   // If false, commits stay unconfirmed: writers see them and readers do not.
   bool publishes_commits = true;
   Status commit_status;
   size_t write_lock_count = 0;
   bool last_read_may_write = false;
+  // Counted from the first DropCache() on.
+  size_t get_count = 0;
+  size_t prefetch_get_count = 0;
 
  private:
-  std::shared_ptr<ObjectStore> store_;
+  StorageOptions options_;
+  DatabaseId database_id_ = GenerateUniqueId();
+  std::shared_ptr<MemoryStore> store_;
   std::shared_ptr<ObjectStore> empty_store_;
   std::unique_ptr<StorageEngine> engine_;
   std::shared_ptr<PageStore> pages_;
