@@ -81,7 +81,9 @@ class PrimaryExecution final : public TransactionHost {
     }
     observed_lsn_ = lsn;
     has_committed_ = true;
-    return {};
+    // The program's next statement must see this commit, and a bulk commit reaches the head only
+    // when it is confirmed.
+    return write_set.IsBulk() ? WaitUntilResultsAreValid() : Status();
   }
 
   bool HasCommitted() const { return has_committed_; }

@@ -79,6 +79,15 @@ TEST(Primary, TransactionReadsItsSnapshotBesideTheWriter) {
   });
 }
 
+TEST(Primary, ProgramReadsItsOwnBulkCommit) {
+  TestClusterOptions options;
+  options.database.storage.max_write_set_memory_bytes = 128 * kKiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertBulk, kCountItems}).value().GetInteger(), 200);
+  });
+}
+
 TEST(Primary, IdleTransactionIsRolledBack) {
   RunWithCluster({}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
