@@ -1,7 +1,8 @@
 #include "tests/database/test_cluster.h"
 
+#include <ranges>
+
 #include "store/delayed_store.h"
-#include "store/scheduled_store.h"
 
 namespace wakedb {
 namespace {
@@ -12,17 +13,19 @@ std::string GetRegion(const std::string& node_id) { return node_id.substr(0, nod
 
 TestCluster::Client::Client(TestCluster& cluster, const std::string& node_id,
                             const std::string& database_name)
-    : runtime_(*cluster.nodes_.at(node_id)->runtime),
-      session_(cluster.nodes_.at(node_id)->service->OpenSession(database_name)) {}
+    : node_(*cluster.nodes_.at(node_id)), session_(node_.service->OpenSession(database_name)) {}
 
 TestCluster::Client::~Client() {
-  runtime_.SpawnFiber(0, [session = std::move(session_)]() mutable { session.reset(); });
+  node_.runtime->SpawnFiber(0, [session = std::move(session_)]() mutable { session.reset(); });
+}
+
+Result<QueryResponse> TestCluster::Client::ExecuteQuery(const QueryRequest& request,
+                                                        const ByteSink* result_sink) {
+  return CallInProcess(node_, [&] { return session_->ExecuteQuery(request, result_sink); });
 }
 
 Result<QueryResult> TestCluster::Client::SendRequest(const QueryRequest& request) {
-  ASSIGN_OR_RETURN(QueryResponse response, CallInProcess(runtime_, [&] {
-                     return session_->ExecuteQuery(request, nullptr);
-                   }));
+  ASSIGN_OR_RETURN(QueryResponse response, ExecuteQuery(request, nullptr));
   ASSIGN_OR_RETURN(std::vector<StepResult> steps, CollectResults(response.results));
   return QueryResult{std::move(response), std::move(steps)};
 }
@@ -40,7 +43,10 @@ Result<QueryResult> TestCluster::Client::ExecuteSql(const std::vector<std::strin
 
 TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
     : simulation_(simulation), options_(std::move(options)) {
-  for (const std::string& region : options_.regions) buckets_[region] = CreateMemoryStore();
+  for (const std::string& region : options_.regions) {
+    const bool is_shared = options_.shares_bucket && !buckets_.empty();
+    buckets_[region] = is_shared ? buckets_.at(options_.regions.front()) : CreateMemoryStore();
+  }
   for (const std::string& region : options_.regions) {
     for (size_t index = 0; index < options_.nodes_per_region; ++index)
       StartNode(fmt::format("{}-{}", region, index));
@@ -49,33 +55,71 @@ TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
   SleepFor(1s);
 }
 
-void TestCluster::StartNode(const std::string& node_id) {
+Status TestCluster::TryStartNode(const std::string& node_id) {
   Future<Status> started;
-  SimulatedProcess& process = simulation_.StartProcess(node_id, [&] {
-    Node node{.runtime = &GetRuntime()};
+  SimulatedProcess* process = nullptr;
+  process = &simulation_.StartProcess(node_id, [&] {
+    Node node{.process = process, .runtime = &GetRuntime()};
     nodes_[node_id] = &node;
     started.SetValue(InitializeNode(node_id, node));
     SleepUntil(kNoDeadline);
   });
-  EXPECT_OK(*started.WaitForValue());
-  nodes_[node_id]->process = &process;
+  Status status = *started.WaitForValue();
+  if (!status) KillNode(node_id);
+  return status;
+}
+
+void TestCluster::KillNode(const std::string& node_id) {
+  Node& node = *nodes_.at(node_id);
+  node.process->Kill();
+  node.is_killed = true;
+  for (const auto& handler : node.kill_handlers) handler();
+}
+
+void TestCluster::StopNode(const std::string& node_id, Duration timeout) {
+  Node& node = *nodes_.at(node_id);
+  // The process exits whether or not the store has its last heartbeat.
+  std::ignore = CallInProcess(node, [&] {
+    const TimePoint deadline = GetTime() + timeout;
+    node.service->DrainDatabases(deadline);
+    node.peers->DrainCalls(deadline);
+    return node.membership->PublishState(NodeState::kDown, deadline);
+  });
+  KillNode(node_id);
+}
+
+bool TestCluster::IsRunning(const std::string& node_id) const {
+  const Node& node = *nodes_.at(node_id);
+  return node.service && !node.is_killed;
+}
+
+std::vector<std::string> TestCluster::ListNodeIds() const {
+  const auto node_ids = std::views::keys(nodes_);
+  return {node_ids.begin(), node_ids.end()};
 }
 
 Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
   const NodeInfo info{node_id, GetRegion(node_id), GenerateUniqueId(), {node_id, 7000}};
   PeerNetworkOptions peer_options{info.peer_address, "a cluster secret for the database tests"};
   for (const auto& [region, bucket] : buckets_) {
-    std::shared_ptr<ObjectStore> store = bucket;
     if (region != info.region) {
-      store = CreateDelayedStore(store, options_.region_round_trip);
       peer_options.simulated_round_trips[region] = options_.region_round_trip;
     }
-    node.stores.stores_by_region[region] = CreateScheduledStore(store);
+    if (options_.shares_bucket && region != options_.regions.front()) continue;
+    std::shared_ptr<ObjectStore> store = bucket;
+    if (region != info.region) store = CreateDelayedStore(store, options_.region_round_trip);
+    if (options_.wrap_store) store = options_.wrap_store(node_id, store);
+    node.stores.stores_by_region[region] = CreateScheduledStore(store, options_.store_scheduler);
   }
   node.stores.default_store = node.stores.stores_by_region.at(options_.regions.front());
   const TimePoint deadline = GetTime() + 30s;
   ASSIGN_OR_RETURN(node.peers, StartPeerNetwork(info, peer_options));
-  ASSIGN_OR_RETURN(node.membership, JoinCluster(node.stores, *node.peers, {}, deadline));
+  ASSIGN_OR_RETURN(node.membership,
+                   JoinCluster(node.stores, *node.peers, options_.membership, deadline));
+  if (options_.wrap_membership) {
+    node.membership =
+        options_.wrap_membership(node.peers->GetLocalNode(), std::move(node.membership));
+  }
   ASSIGN_OR_RETURN(node.service, StartDatabaseService(node.stores, *node.peers, *node.membership,
                                                       options_.database, deadline));
   return {};

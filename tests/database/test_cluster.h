@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <string>
@@ -9,6 +10,7 @@
 #include "runtime/simulation/simulation.h"
 #include "runtime/sync.h"
 #include "store/memory_store.h"
+#include "store/scheduled_store.h"
 #include "tests/support/assertions.h"
 #include "tests/support/result_collector.h"
 
@@ -20,7 +22,17 @@ struct TestClusterOptions {
   size_t nodes_per_region = 3;
   std::string store_profile = "standard";
   Duration region_round_trip = 100ms;
+  bool shares_bucket = false;
   DatabaseOptions database;
+  MembershipOptions membership;
+  StoreSchedulerOptions store_scheduler;
+
+  // Optional decorators, called in the node's process each time it starts.
+  std::function<std::shared_ptr<ObjectStore>(const std::string& node_id,
+                                             std::shared_ptr<ObjectStore>)>
+      wrap_store;
+  std::function<std::unique_ptr<Membership>(const NodeRef&, std::unique_ptr<Membership>)>
+      wrap_membership;
 };
 
 struct QueryResult {
@@ -33,6 +45,8 @@ struct QueryResult {
 
 // The database layer of several nodes, each in its own simulated process, called without HTTP.
 class TestCluster {
+  struct Node;
+
  public:
   // A session that stays on one node.
   class Client {
@@ -41,19 +55,28 @@ class TestCluster {
     ~Client();
 
     Result<QueryResult> SendRequest(const QueryRequest& request);
+    Result<QueryResponse> ExecuteQuery(const QueryRequest& request, const ByteSink* result_sink);
     // Also fails if a statement fails.
     Result<QueryResult> ExecuteSql(const std::vector<std::string>& statements,
                                    const Freshness& freshness = {});
 
    private:
-    Runtime& runtime_;
+    Node& node_;
     std::unique_ptr<Session> session_;
   };
 
   TestCluster(Simulation& simulation, TestClusterOptions options);
 
   // Also restarts a killed node.
-  void StartNode(const std::string& node_id);
+  void StartNode(const std::string& node_id) { EXPECT_OK(TryStartNode(node_id)); }
+  // After a failure the node is killed.
+  Status TryStartNode(const std::string& node_id);
+  // Unlike SimulatedProcess::Kill(), also fails the calls into the node with kOutcomeUnknown.
+  void KillNode(const std::string& node_id);
+  // A graceful shutdown.
+  void StopNode(const std::string& node_id, Duration timeout);
+  bool IsRunning(const std::string& node_id) const;
+  std::vector<std::string> ListNodeIds() const;
   SimulatedProcess& GetProcess(const std::string& node_id) { return *nodes_.at(node_id)->process; }
   MemoryStore& GetBucket(const std::string& region) { return *buckets_.at(region); }
   void SetRegionsPartitioned(const std::string& first, const std::string& second,
@@ -63,7 +86,7 @@ class TestCluster {
   template <typename Function>
   auto CallService(const std::string& node_id, Function function) {
     Node& node = *nodes_.at(node_id);
-    return CallInProcess(*node.runtime, [&] { return function(*node.service); });
+    return CallInProcess(node, [&] { return function(*node.service); });
   }
 
   template <typename Method, typename... Arguments>
@@ -93,13 +116,23 @@ class TestCluster {
     std::unique_ptr<PeerNetwork> peers;
     std::unique_ptr<Membership> membership;
     std::unique_ptr<DatabaseService> service;
+    bool is_killed = false;
+    std::list<std::function<void()>> kill_handlers;
   };
 
   template <typename Function>
-  static auto CallInProcess(Runtime& runtime, Function function) {
+  static auto CallInProcess(Node& node, Function function) {
     Future<decltype(function())> result;
-    runtime.SpawnFiber(0, [&] { result.SetValue(function()); });
-    return std::move(*result.WaitForValue());
+    const auto handler = node.kill_handlers.emplace(node.kill_handlers.end(), [&] {
+      if constexpr (requires { function().error(); }) {
+        result.SetValue(MakeError(ErrorCode::kOutcomeUnknown, "the node was killed"));
+      }
+    });
+    if (node.is_killed) (*handler)();
+    node.runtime->SpawnFiber(0, [&] { result.SetValue(function()); });
+    auto& value = *result.WaitForValue();
+    node.kill_handlers.erase(handler);
+    return std::move(value);
   }
 
   Status InitializeNode(const std::string& node_id, Node& node);

@@ -1,0 +1,124 @@
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/simulator/random_choice.h"
+#include "tests/simulation/simulator/schema.h"
+#include "tests/simulation/simulator/workload.h"
+
+namespace wakedb {
+namespace {
+
+template <typename T>
+Status CheckOutcome(Workload& workload, const std::string& operation, const SentRequest& request,
+                    const Result<T>& result) {
+  spdlog::info("{} database={} elapsed_ms={:.1f} outcome={:?}", operation, request.database_name,
+               ToMilliseconds(GetTime() - request.send_time),
+               result ? "ok" : result.error().message);
+  if (result) {
+    ++workload.event_counts[operation];
+    return {};
+  }
+  if (!result.HasError(ErrorCode::kAlreadyExists) &&
+      !result.error().message.contains("retention period")) {
+    workload.checker.CheckError(request, result.error());
+  }
+  return std::unexpected(result.error());
+}
+
+DatabaseSettings DrawSettings(const Workload& workload) {
+  return {DrawElement(workload.options.regions)};
+}
+
+}  // namespace
+
+Status RunImport(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  const SentRequest request{database_name};
+  std::string_view remaining = workload.initial_file;
+  const ByteSource file = [&](std::span<char> buffer) {
+    const size_t size = remaining.copy(buffer.data(), buffer.size());
+    remaining.remove_prefix(size);
+    return size;
+  };
+  const auto created = workload.cluster.CallAdministration(
+      node_id, &Administration::ImportDatabase, database_name, file, DrawSettings(workload));
+  if (created) workload.checker.RecordCreation(request, created->token.database_id);
+  return CheckOutcome(workload, "import", request, created);
+}
+
+Status RunExport(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  const SentRequest request{database_name};
+  CommitToken token;
+  std::string file;
+  const auto store_token = [&](uint64_t, const CommitToken& exported_token) {
+    token = exported_token;
+    return Status();
+  };
+  const auto append_bytes = [&](std::string_view bytes) {
+    file.append(bytes);
+    return Status();
+  };
+  RETURN_IF_ERROR(
+      CheckOutcome(workload, "export", request,
+                   workload.cluster.CallAdministration(node_id, &Administration::ExportDatabase,
+                                                       database_name, store_token, append_bytes)));
+  auto write_ids = ReadWriteIdsFromFile(file);
+  if (write_ids && write_ids->size() != token.lsn) {
+    write_ids = MakeError(ErrorCode::kCorrupt, "the export at LSN {} has {} writes", token.lsn,
+                          write_ids->size());
+  }
+  RETURN_IF_ERROR(CheckOutcome(workload, "verify_export", request, write_ids));
+  workload.checker.CheckFreshness(request, token);
+  workload.checker.RecordPrefix(token.database_id, *write_ids);
+  workload.last_tokens[database_name] = token;
+  return {};
+}
+
+Status RunSleep(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  const SentRequest request{database_name};
+  return CheckOutcome(workload, "sleep", request,
+                      workload.cluster.CallAdministration(node_id, &Administration::SleepDatabase,
+                                                          database_name, DrawOneIn(2)));
+}
+
+Status RunUpdate(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  const SentRequest request{database_name};
+  return CheckOutcome(workload, "move", request,
+                      workload.cluster.CallAdministration(node_id, &Administration::UpdateDatabase,
+                                                          database_name, DrawSettings(workload)));
+}
+
+Status RunInspect(Workload& workload, const std::string& node_id,
+                  const std::string& database_name) {
+  const SentRequest request{database_name};
+  return CheckOutcome(workload, "inspect", request,
+                      workload.cluster.CallAdministration(node_id, &Administration::InspectDatabase,
+                                                          database_name));
+}
+
+Status RunDelete(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  const SentRequest request{database_name};
+  workload.checker.BeginDeletion(request);
+  const Status deleted =
+      workload.cluster.CallAdministration(node_id, &Administration::DeleteDatabase, database_name);
+  workload.checker.EndDeletion(request, deleted.has_value());
+  return CheckOutcome(workload, "delete", request, deleted);
+}
+
+Status RunFork(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  const SentRequest creation{DrawElement(workload.transient_names)};
+  SentRequest source{database_name};
+  if (const auto token = workload.last_tokens[database_name]; token && DrawOneIn(2)) {
+    source.freshness = {std::nullopt, token};
+    SleepFor(DrawDuration(DrawValue<Duration>({0s, 2s})));
+    if (!workload.cluster.IsRunning(node_id)) return {};
+  }
+  const auto fork = workload.cluster.CallAdministration(
+      node_id, &Administration::ForkDatabase, creation.database_name,
+      ForkSource{database_name, source.freshness.min_token}, DrawSettings(workload));
+  if (fork) {
+    workload.checker.RecordCreation(creation, fork->token.database_id);
+    workload.checker.RecordFork(source, fork->token);
+  }
+  return CheckOutcome(workload, source.freshness.min_token ? "restore" : "fork", source, fork);
+}
+
+}  // namespace wakedb

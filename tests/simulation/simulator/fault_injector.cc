@@ -1,0 +1,231 @@
+#include "tests/simulation/simulator/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "log/stream_recovery.h"
+#include "tests/simulation/simulator/random_choice.h"
+
+namespace wakedb {
+namespace {
+
+// Selects a kind of object. The empty string selects all.
+std::string DrawKeyPart() {
+  return DrawValue({"manifests/", "manifests/", "/log/", "/log/", "layers/", "streams/", "catalog/",
+                    "nodes/", ""});
+}
+
+class FaultInjector {
+ public:
+  FaultInjector(const FaultTargets& targets, const Schedule& schedule)
+      : targets_(targets), cluster_(targets.cluster), schedule_(schedule) {}
+
+  size_t InjectFaults() {
+    static constexpr FaultKind kKinds[] = {
+        {"crash", &FaultInjector::CrashNode, true},
+        {"drain", &FaultInjector::DrainNode, true},
+        {"pause", &FaultInjector::PauseNode, true},
+        {"link_partition", &FaultInjector::BlockLinks},
+        {"store_partition", &FaultInjector::BlockStoreAccess},
+        {"false_suspicion", &FaultInjector::SuspectAllNodes},
+        {"unnoticed_takeover", &FaultInjector::TakeOverUnnoticed},
+        {"clock_drift", &FaultInjector::ChangeClockRate},
+        {"wall_clock_jump", &FaultInjector::ShiftWallClock},
+        {"full_disk", &FaultInjector::FillDisk},
+        {"store_outage", &FaultInjector::StopBucket},
+        {"slow_requests", &FaultInjector::DelayRequests},
+        {"failed_requests", &FaultInjector::FailRequests},
+    };
+    std::vector<FaultKind> kinds = {DrawElement(kKinds)};
+    std::ranges::copy_if(kKinds, std::back_inserter(kinds),
+                         [](const auto&) { return DrawOneIn(3); });
+    SetInterceptors([this](const InterceptedRequest& request, RequestBehavior& behavior) {
+      for (const auto& rule : request_rules_) rule(request, behavior);
+    });
+    const auto mean_interval = DrawValue<Duration>({300ms, 1s, 2s});
+    TaskGroup faults;
+    while (schedule_.WaitForNextEvent(mean_interval)) {
+      faults.SpawnTask([&] { RunFault(DrawElement(kinds)); });
+    }
+    faults.JoinAll();
+    SetInterceptors(nullptr);
+    return fault_count_;
+  }
+
+ private:
+  struct FaultKind {
+    std::string_view name;
+    // Returns when the fault has ended.
+    void (FaultInjector::*inject)(const std::string& node_id);
+    // A node has one such fault at a time.
+    bool stops_process = false;
+  };
+
+  void SetInterceptors(const MemoryStore::Interceptor& interceptor) {
+    for (const std::string& region : targets_.options.regions)
+      cluster_.GetBucket(region).SetInterceptor(interceptor);
+  }
+
+  void RunFault(const FaultKind& kind) {
+    const std::string node_id = DrawElement(cluster_.ListNodeIds());
+    if (DrawOneIn(2)) WaitForStoreAccess(node_id);
+    if (kind.stops_process && !stopped_node_ids_.insert(node_id).second) return;
+    ++fault_count_;
+    spdlog::info("fault_started kind={} node={}", kind.name, node_id);
+    (this->*kind.inject)(node_id);
+    spdlog::info("fault_ended kind={} node={}", kind.name, node_id);
+    if (kind.stops_process) stopped_node_ids_.erase(node_id);
+  }
+
+  // A uniformly random instant rarely falls between two steps of the protocol.
+  void WaitForStoreAccess(const std::string& node_id) {
+    auto& observer = targets_.node_faults[node_id].observe_store_access;
+    if (observer) return;
+    Future<bool> accessed;
+    observer = [&accessed, key_part = DrawKeyPart()](const std::string& key) {
+      if (key.contains(key_part) && DrawOneIn(3)) accessed.SetValue(true);
+    };
+    accessed.WaitForValue(GetTime() + 1s);
+    observer = nullptr;
+  }
+
+  void WaitForFaultEnd() const {
+    if (GetTime() < schedule_.idle_start_time && DrawOneIn(5)) SleepUntil(schedule_.idle_end_time);
+    SleepFor(AddJitter(
+        DrawValue<Duration>({20ms, 300ms, targets_.options.database.stream.lease_duration, 3s})));
+  }
+
+  void SetUntilFaultEnd(bool& flag) const {
+    flag = true;
+    WaitForFaultEnd();
+    flag = false;
+  }
+
+  void RestartNode(const std::string& node_id) {
+    WaitForFaultEnd();
+    while (!cluster_.TryStartNode(node_id)) SleepFor(1s);
+  }
+
+  void CrashNode(const std::string& node_id) {
+    cluster_.KillNode(node_id);
+    RestartNode(node_id);
+  }
+
+  void DrainNode(const std::string& node_id) {
+    cluster_.StopNode(node_id, DrawValue<Duration>({200ms, 5s}));
+    RestartNode(node_id);
+  }
+
+  void PauseNode(const std::string& node_id) {
+    cluster_.GetProcess(node_id).SetPaused(true);
+    WaitForFaultEnd();
+    cluster_.GetProcess(node_id).SetPaused(false);
+  }
+
+  // Isolates the node, or blocks a random subset of its links in one direction each.
+  void BlockLinks(const std::string& node_id) {
+    const uint64_t one_in = DrawValue({1, 2, 3});
+    std::vector<std::pair<std::string, std::string>> links;
+    for (const std::string& peer_id : cluster_.ListNodeIds()) {
+      if (DrawOneIn(one_in)) links.emplace_back(node_id, peer_id);
+      if (DrawOneIn(one_in)) links.emplace_back(peer_id, node_id);
+    }
+    for (const auto& [source, destination] : links)
+      targets_.simulation.SetLinkBlocked(source, destination, true);
+    WaitForFaultEnd();
+    for (const auto& [source, destination] : links)
+      targets_.simulation.SetLinkBlocked(source, destination, false);
+  }
+
+  void BlockStoreAccess(const std::string& node_id) {
+    NodeFaults& faults = targets_.node_faults[node_id];
+    SetUntilFaultEnd(DrawOneIn(2) ? faults.drops_store_requests : faults.drops_store_replies);
+  }
+
+  void SuspectAllNodes(const std::string& node_id) {
+    SetUntilFaultEnd(targets_.node_faults[node_id].suspects_all_nodes);
+  }
+
+  // The node still serves clients and replicas but cannot read its seal: only its lease stops it.
+  void TakeOverUnnoticed(const std::string& node_id) {
+    NodeFaults& successor = targets_.node_faults[cluster_.GetOtherNodeId(node_id)];
+    NodeFaults& owner = targets_.node_faults[node_id];
+    successor.suspects_all_nodes = owner.drops_store_requests = true;
+    SleepFor(targets_.options.database.stream.lease_duration);
+    WaitForFaultEnd();
+    successor.suspects_all_nodes = owner.drops_store_requests = false;
+  }
+
+  // No clock is slower than simulated time, so staleness bounds hold without a tolerance.
+  void ChangeClockRate(const std::string& node_id) {
+    cluster_.GetProcess(node_id).SetClockRate(1 + DrawValue({0.0, 0.5, 1.0, 1.0}) *
+                                                      kClockRateMarginPercent / 100);
+  }
+
+  void ShiftWallClock(const std::string& node_id) {
+    const auto offset = DrawValue<Duration>({1s, 1min, 48h});
+    cluster_.GetProcess(node_id).ShiftWallClock(DrawOneIn(2) ? offset : -offset);
+  }
+
+  void FillDisk(const std::string& node_id) {
+    cluster_.GetProcess(node_id).SetDiskFull(true);
+    WaitForFaultEnd();
+    cluster_.GetProcess(node_id).SetDiskFull(false);
+  }
+
+  void StopBucket(const std::string& /*node_id*/) {
+    MemoryStore& bucket = cluster_.GetBucket(DrawElement(targets_.options.regions));
+    bucket.SetOutage(true);
+    WaitForFaultEnd();
+    bucket.SetOutage(false);
+  }
+
+  // Applies `change` to a fraction of the requests for one kind of object.
+  void ChangeRequests(const MemoryStore::Interceptor& change) {
+    const std::string key_part = DrawKeyPart();
+    const uint64_t one_in = DrawValue({1, 2, 5});
+    const auto rule = request_rules_.emplace(
+        request_rules_.end(), [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (request.key.contains(key_part) && DrawOneIn(one_in)) change(request, behavior);
+        });
+    WaitForFaultEnd();
+    request_rules_.erase(rule);
+  }
+
+  void DelayRequests(const std::string& /*node_id*/) {
+    const auto max_delay = DrawValue<Duration>({300ms, 2s, 8s});
+    const bool delays_reads = DrawOneIn(2);
+    ChangeRequests([&](const InterceptedRequest& request, RequestBehavior& behavior) {
+      if (delays_reads || IsWrite(request.operation))
+        behavior.first_byte_delay += DrawDuration(max_delay);
+    });
+  }
+
+  void FailRequests(const std::string& /*node_id*/) {
+    const StoreFault fault = DrawValue({StoreFault::kLateWrite, StoreFault::kLateWrite,
+                                        StoreFault::kReplyLost, StoreFault::kSlowDown});
+    const auto max_delay = DrawValue<Duration>({300ms, 3s, 40s});
+    ChangeRequests([&](const InterceptedRequest& request, RequestBehavior& behavior) {
+      if (fault != StoreFault::kSlowDown && !IsWrite(request.operation)) return;
+      behavior.fault = fault;
+      behavior.late_write_delay = DrawDuration(max_delay);
+    });
+  }
+
+  const FaultTargets& targets_;
+  TestCluster& cluster_;
+  const Schedule& schedule_;
+  std::set<std::string> stopped_node_ids_;
+  // They never suspend.
+  std::list<MemoryStore::Interceptor> request_rules_;
+  size_t fault_count_ = 0;
+};
+
+}  // namespace
+
+size_t InjectFaults(const FaultTargets& targets, const Schedule& schedule) {
+  return FaultInjector(targets, schedule).InjectFaults();
+}
+
+}  // namespace wakedb

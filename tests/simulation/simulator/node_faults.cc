@@ -1,0 +1,109 @@
+#include "tests/simulation/simulator/node_faults.h"
+
+#include "tests/simulation/simulator/random_choice.h"
+
+namespace wakedb {
+namespace {
+
+class FaultyStore final : public ObjectStore {
+ public:
+  FaultyStore(std::shared_ptr<ObjectStore> backend, const NodeFaults& faults)
+      : backend_(std::move(backend)), faults_(faults) {}
+
+  Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
+                                 const StoreContext& context) override {
+    return CallBackend(StoreOperation::kGet, &ObjectStore::GetObject, context, key, range);
+  }
+  Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
+                                const PutCondition& condition,
+                                const StoreContext& context) override {
+    return CallBackend(StoreOperation::kPut, &ObjectStore::PutObject, context, key, bytes,
+                       condition);
+  }
+  Status CopyObject(const std::string& source_key, const std::string& destination_key,
+                    const StoreContext& context) override {
+    return CallBackend(StoreOperation::kCopy, &ObjectStore::CopyObject, context, source_key,
+                       destination_key);
+  }
+  Status DeleteObject(const std::string& key, const StoreContext& context) override {
+    return CallBackend(StoreOperation::kDelete, &ObjectStore::DeleteObject, context, key);
+  }
+  Result<ObjectListing> ListObjects(const std::string& prefix, const std::string& start_after,
+                                    size_t max_count, const StoreContext& context) override {
+    return CallBackend(StoreOperation::kList, &ObjectStore::ListObjects, context, prefix,
+                       start_after, max_count);
+  }
+
+ private:
+  template <typename T, typename... Parameters>
+  Result<T> CallBackend(StoreOperation operation, Result<T> (ObjectStore::*method)(Parameters...),
+                        const StoreContext& context, const std::string& key,
+                        const auto&... arguments) {
+    ReportAccess(key);
+    if (!faults_.drops_store_requests) {
+      Result<T> result = (*backend_.*method)(key, arguments..., context);
+      ReportAccess(key);
+      if (!faults_.drops_store_replies) return result;
+    }
+    SleepUntil(std::min(context.deadline, GetTime() + DrawDuration(3s)));
+    return MakeStoreError(IsWrite(operation) ? ErrorCode::kOutcomeUnknown : ErrorCode::kTimeout,
+                          operation, key, "no response");
+  }
+
+  void ReportAccess(const std::string& key) const {
+    if (!faults_.observe_store_access) return;
+    faults_.observe_store_access(key);
+    YieldFiber();  // A fault that the observer triggers starts here.
+  }
+
+  const std::shared_ptr<ObjectStore> backend_;
+  const NodeFaults& faults_;
+};
+
+class FaultyMembership final : public Membership {
+ public:
+  FaultyMembership(NodeRef local_node, std::unique_ptr<Membership> backend,
+                   const NodeFaults& faults)
+      : local_node_(std::move(local_node)), backend_(std::move(backend)), faults_(faults) {}
+
+  NodeRef GetPlacement(std::string_view region, std::string_view database_name) override {
+    if (faults_.suspects_all_nodes && region == local_node_->region) return local_node_;
+    return backend_->GetPlacement(region, database_name);
+  }
+  bool IsStreamAbandoned(std::string_view region, std::string_view node_id, StreamId stream_id,
+                         TimePoint deadline) override {
+    return (faults_.suspects_all_nodes && node_id != local_node_->id) ||
+           backend_->IsStreamAbandoned(region, node_id, stream_id, deadline);
+  }
+  std::vector<NodeStatus> ListNodes() override { return backend_->ListNodes(); }
+  Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
+                           TimePoint deadline) override {
+    return backend_->FindNode(region, node_id, deadline);
+  }
+  Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) override {
+    return backend_->PublishStreams(std::move(stream_ids), deadline);
+  }
+  Status PublishState(NodeState state, TimePoint deadline) override {
+    return backend_->PublishState(state, deadline);
+  }
+
+ private:
+  const NodeRef local_node_;
+  const std::unique_ptr<Membership> backend_;
+  const NodeFaults& faults_;
+};
+
+}  // namespace
+
+std::shared_ptr<ObjectStore> CreateFaultyStore(std::shared_ptr<ObjectStore> backend,
+                                               const NodeFaults& faults) {
+  return std::make_shared<FaultyStore>(std::move(backend), faults);
+}
+
+std::unique_ptr<Membership> CreateFaultyMembership(NodeRef local_node,
+                                                   std::unique_ptr<Membership> backend,
+                                                   const NodeFaults& faults) {
+  return std::make_unique<FaultyMembership>(std::move(local_node), std::move(backend), faults);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "cluster/membership.h"
+#include "store/object_store.h"
+
+namespace wakedb {
+
+// The current faults in one node's access to the store and in its view of the cluster.
+struct NodeFaults {
+  bool drops_store_requests = false;
+  bool drops_store_replies = false;
+  // The node places every database on itself and considers every other node's stream abandoned.
+  bool suspects_all_nodes = false;
+  // If set, runs in the node's process before each store request and after each reply.
+  std::function<void(const std::string& key)> observe_store_access;
+};
+
+// `faults` must outlive the results.
+std::shared_ptr<ObjectStore> CreateFaultyStore(std::shared_ptr<ObjectStore> backend,
+                                               const NodeFaults& faults);
+std::unique_ptr<Membership> CreateFaultyMembership(NodeRef local_node,
+                                                   std::unique_ptr<Membership> backend,
+                                                   const NodeFaults& faults);
+
+}  // namespace wakedb

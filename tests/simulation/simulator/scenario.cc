@@ -1,0 +1,103 @@
+#include "tests/simulation/simulator/scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/simulator/random_choice.h"
+
+namespace wakedb {
+namespace {
+
+template <typename T>
+void VarySetting(T& setting, std::initializer_list<std::type_identity_t<T>> values,
+                 uint64_t one_in = 2) {
+  if (DrawOneIn(one_in)) setting = DrawElement(values);
+}
+
+void VaryStream(StreamOptions& stream) {
+  stream.window = DrawValue<uint32_t>({1, 2, 2, 3, 4, 4, stream.window});
+  VarySetting(stream.lease_duration, {700ms, 3s});
+  VarySetting(stream.batch_interval, {0ms, 1ms, 100ms});
+  VarySetting(stream.target_segment_bytes, {1, 2 * kKiB});
+  VarySetting(stream.max_unconfirmed_bytes, {1, 8 * kKiB}, 8);
+  VarySetting(stream.max_retained_slots, {1, 8});
+  VarySetting(stream.trim_interval, {50ms, 300ms});
+  VarySetting(stream.delete_delay, {30ms, 300ms});
+  VarySetting(stream.acknowledge_in_stream_order, {true}, 10);
+}
+
+void VaryStorage(StorageOptions& storage) {
+  VarySetting(storage.memory_cache_bytes, {64 * kKiB, kMiB});
+  VarySetting(storage.max_write_set_memory_bytes, {16 * kKiB, 24 * kKiB});
+  VarySetting(storage.block_bytes, {4 * kKiB, 16 * kKiB});
+  VarySetting(storage.base_layer_bytes, {16 * kKiB, 64 * kKiB});
+  VarySetting(storage.merge_adjacent_blocks, {false}, 4);
+  VarySetting(storage.read_ahead, {false}, 4);
+}
+
+void VaryCollection(CollectionOptions& collection) {
+  if (DrawOneIn(2)) return;
+  collection.step_interval = DrawValue<Duration>({5ms, 50ms});
+  collection.pass_interval = DrawValue<Duration>({1s, 4s});
+  collection.stream_pass_interval = DrawValue<Duration>({1s, 4s});
+  collection.retention_period = DrawValue<Duration>({0s, 0s, 3s, 24h});
+  collection.grace_period = DrawValue<Duration>({0s, 0s, 2s});
+  VarySetting(collection.creation_timeout, {0s, 1s});
+}
+
+void VaryDatabase(DatabaseOptions& database) {
+  VaryStream(database.stream);
+  VaryStorage(database.storage);
+  VaryCollection(database.collection);
+  VarySetting(database.default_page_size, {512, 1024});
+  VarySetting(database.idle_timeout, {10ms, 300ms, 2s});
+  VarySetting(database.flush_tail_bytes, {1, 2 * kKiB});
+  VarySetting(database.flush_interval, {100ms, 2s});
+  VarySetting(database.max_tail_bytes, {1, 4 * kKiB}, 6);
+  VarySetting(database.request_timeout, {3s});
+  VarySetting(database.commit_timeout, {3s});
+  VarySetting(database.idle_transaction_timeout, {300ms});
+  VarySetting(database.replica_probe_interval, {100ms, 250ms});
+  VarySetting(database.replicate_through_store, {true}, 3);
+  VarySetting(database.max_replicas, {1}, 10);
+  VarySetting(database.max_concurrent_wakes, {1}, 10);
+  VarySetting(database.max_bound_sessions, {1}, 10);
+  VarySetting(database.max_waiting_writers, {1}, 10);
+}
+
+}  // namespace
+
+bool Schedule::WaitForNextEvent(Duration mean_interval) const {
+  SleepFor(DrawDuration(2 * mean_interval));
+  if (GetTime() >= idle_start_time) SleepUntil(idle_end_time);
+  return GetTime() < end_time;
+}
+
+Schedule DrawSchedule() {
+  Duration idle_duration = DrawOneIn(6) ? 30s : 0s;
+  // Long enough for nodes to forget a failed member and its closed stream.
+  if (DrawOneIn(300)) idle_duration = 11min;
+  const TimePoint idle_start_time = GetTime() + 6s;
+  return {idle_start_time, idle_start_time + idle_duration, idle_start_time + idle_duration + 6s};
+}
+
+TestClusterOptions DrawClusterOptions() {
+  TestClusterOptions options{.regions = {"us", "eu", "ap"}};
+  options.regions.resize(DrawValue({1, 2, 2, 2, 3}));
+  options.nodes_per_region = options.regions.size() == 1 ? DrawValue({2, 3}) : DrawValue({1, 2, 2});
+  options.store_profile = DrawValue({"express", "standard", "faulty", "faulty"});
+  options.region_round_trip = DrawValue<Duration>({2ms, 30ms, 150ms});
+  options.shares_bucket = DrawOneIn(3);
+  VarySetting(options.membership, {{250ms, 750ms}, {1s, 3s}});
+  VarySetting(options.store_scheduler.hedge_requests, {false});
+  VarySetting(options.store_scheduler.max_concurrency, {32});
+  VaryDatabase(options.database);
+  spdlog::info(
+      "scenario regions={} nodes_per_region={} profile={} shares_bucket={} round_trip_ms={} "
+      "window={} replicate_through_store={}",
+      options.regions.size(), options.nodes_per_region, options.store_profile,
+      options.shares_bucket, ToMilliseconds(options.region_round_trip),
+      options.database.stream.window, options.database.replicate_through_store);
+  return options;
+}
+
+}  // namespace wakedb

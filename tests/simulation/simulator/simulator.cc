@@ -1,0 +1,152 @@
+#include "tests/simulation/simulator/simulator.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/simulator/fault_injector.h"
+#include "tests/simulation/simulator/random_choice.h"
+#include "tests/simulation/simulator/schema.h"
+
+namespace wakedb {
+namespace {
+
+// Once the faults have ended: for one operation to succeed, and for every request to return.
+constexpr Duration kRecoveryTimeout = 60s;
+constexpr Duration kCompletionTimeout = 5min;
+
+using Operation = Status (*)(Workload&, const std::string& node_id,
+                             const std::string& database_name);
+
+class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    fmt::print(stderr, "{:10.6f} {}\n", ToSeconds(runtime_.GetTime() - start_time_),
+               message.payload);
+  }
+  void flush_() override {}
+
+  Runtime& runtime_ = GetRuntime();
+  const TimePoint start_time_ = GetTime();
+};
+
+std::string DrawDatabaseName(const Workload& workload) {
+  const bool is_transient = !workload.transient_names.empty() && DrawOneIn(3);
+  return DrawElement(is_transient ? workload.transient_names : workload.permanent_names);
+}
+
+// Open loop: clients that wait for a stopped node do not reduce the load on the others.
+void RunClients(Workload& workload, const Schedule& schedule, Duration mean_interval,
+                const std::function<void(const std::string& node_id)>& run_client) {
+  TaskGroup clients;
+  while (schedule.WaitForNextEvent(mean_interval)) {
+    clients.SpawnTask([&] {
+      const std::string node_id = DrawElement(workload.cluster.ListNodeIds());
+      if (workload.cluster.IsRunning(node_id)) run_client(node_id);
+    });
+  }
+}
+
+void RunSessions(Workload& workload, const Schedule& schedule) {
+  RunClients(workload, schedule, DrawValue<Duration>({50ms, 100ms, 300ms}),
+             [&](const std::string& node_id) {
+               RunRandomSession(workload, node_id, DrawDatabaseName(workload));
+             });
+}
+
+void RunAdministrators(Workload& workload, const Schedule& schedule) {
+  std::vector<Operation> operations = {RunInspect};
+  for (const Operation operation : {RunExport, RunSleep, RunUpdate}) {
+    if (DrawOneIn(2)) operations.push_back(operation);
+  }
+  if (!workload.transient_names.empty())
+    operations.insert(operations.end(), {RunImport, RunFork, RunFork, RunDelete});
+  RunClients(workload, schedule, DrawValue<Duration>({250ms, 1s}), [&](const std::string& node_id) {
+    const Operation operation = DrawElement(operations);
+    const bool needs_transient = operation == RunImport || operation == RunDelete;
+    // The checker has seen the outcome.
+    std::ignore = operation(
+        workload, node_id,
+        needs_transient ? DrawElement(workload.transient_names) : DrawDatabaseName(workload));
+  });
+}
+
+// Retries `operation` through one node. Returns false if it fails or the database does not exist.
+bool RequireProgress(Workload& workload, Operation operation, const std::string& database_name) {
+  const std::string node_id = DrawElement(workload.cluster.ListNodeIds());
+  for (const TimePoint deadline = GetTime() + kRecoveryTimeout;; SleepFor(500ms)) {
+    const Status status = operation(workload, node_id, database_name);
+    if (status || status.HasError(ErrorCode::kAlreadyExists)) return true;
+    if (status.HasError(ErrorCode::kNotFound)) return false;
+    if (GetTime() < deadline) continue;
+    workload.checker.ReportViolation(fmt::format("no progress: {} through {}: {}", database_name,
+                                                 node_id, status.error().message));
+    return false;
+  }
+}
+
+void CheckFinalState(Workload& workload, const std::string& name) {
+  if (RequireProgress(workload, RunSingleWrite, name) &&
+      RequireProgress(workload, RunExport, name)) {
+    workload.checker.CheckFinalToken(workload.last_tokens[name].value());
+  }
+}
+
+void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& schedule) {
+  TaskGroup tasks;
+  tasks.SpawnTask([&] { RunSessions(workload, schedule); });
+  tasks.SpawnTask([&] { RunAdministrators(workload, schedule); });
+  workload.event_counts["fault"] = InjectFaults(targets, schedule);
+  tasks.JoinAll();
+  for (const auto* names : {&workload.permanent_names, &workload.transient_names}) {
+    for (const std::string& name : *names)
+      tasks.SpawnTask([&workload, name] { CheckFinalState(workload, name); });
+  }
+}
+
+SeedOutcome RunScenario(Simulation& simulation) {
+  std::map<std::string, NodeFaults> node_faults;
+  TestClusterOptions options = DrawClusterOptions();
+  options.wrap_store = [&](const std::string& node_id, std::shared_ptr<ObjectStore> store) {
+    return CreateFaultyStore(std::move(store), node_faults[node_id]);
+  };
+  options.wrap_membership = [&](const NodeRef& node, std::unique_ptr<Membership> membership) {
+    return CreateFaultyMembership(node, std::move(membership), node_faults[node->id]);
+  };
+  TestCluster cluster(simulation, options);
+
+  Workload workload{cluster,
+                    options,
+                    MakeInitialFile(options.database.default_page_size, DrawOneIn(3)),
+                    {"first", "second", "third"}};
+  workload.permanent_names.resize(DrawValue({1, 2, 3}));
+  if (DrawOneIn(2)) workload.transient_names = {"transient-a", "transient-b"};
+  for (const std::string& name : workload.permanent_names)
+    RequireProgress(workload, RunImport, name);
+
+  const Schedule schedule = DrawSchedule();
+  Future<bool> finished;
+  SpawnFiber([&] {
+    RunPhases(workload, {simulation, cluster, options, node_faults}, schedule);
+    finished.SetValue(true);
+  });
+  if (finished.WaitForValue(schedule.end_time + kCompletionTimeout) == nullptr) {
+    workload.checker.ReportViolation("no progress: a request or a restart never returned");
+  }
+  return {workload.checker.GetViolations(), workload.event_counts, simulation.GetTraceHash()};
+}
+
+}  // namespace
+
+SeedOutcome SimulateSeed(uint64_t seed, bool prints_log) {
+  const auto previous_logger = spdlog::default_logger();
+  SeedOutcome outcome;
+  RunSimulation(seed, [&](Simulation& simulation) {
+    spdlog::set_default_logger(
+        std::make_shared<spdlog::logger>("simulation", std::make_shared<SimulatedTimeSink>()));
+    spdlog::default_logger()->set_level(prints_log ? spdlog::level::debug : spdlog::level::off);
+    outcome = RunScenario(simulation);
+  });
+  spdlog::set_default_logger(previous_logger);
+  return outcome;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "tests/simulation/simulator/workload.h"
+
+namespace wakedb {
+
+struct SeedOutcome {
+  // Empty if every promise held.
+  std::vector<std::string> violations;
+  EventCounts event_counts;
+  // Of every scheduling decision.
+  uint64_t trace_hash = 0;
+
+  bool operator==(const SeedOutcome&) const = default;
+};
+
+// Runs a cluster under the settings, workload and faults that `seed` selects. It leaks what the
+// cluster's fibers own. `prints_log` prints the nodes' and clients' log with simulated times.
+SeedOutcome SimulateSeed(uint64_t seed, bool prints_log = false);
+
+}  // namespace wakedb

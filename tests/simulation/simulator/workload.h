@@ -1,0 +1,45 @@
+#pragma once
+
+#include "tests/database/test_cluster.h"
+#include "tests/simulation/simulator/promise_checker.h"
+
+namespace wakedb {
+
+// By event name, such as "replica_read".
+using EventCounts = std::map<std::string, uint64_t>;
+
+// What the clients of one simulation share.
+struct Workload {
+  TestCluster& cluster;
+  const TestClusterOptions& options;
+  std::string initial_file;
+  // These databases are never deleted.
+  std::vector<std::string> permanent_names;
+  // These are deleted, and created again by imports and forks.
+  std::vector<std::string> transient_names;
+
+  PromiseChecker checker;
+  EventCounts event_counts;
+  WriteId last_write_id = 0;
+  // By database name: the token of the latest response to any client.
+  std::map<std::string, std::optional<CommitToken>> last_tokens;
+};
+
+// Runs a few random reads and transactions in one session.
+void RunRandomSession(Workload& workload, const std::string& node_id,
+                      const std::string& database_name);
+// Returns the error if the write was not acknowledged.
+Status RunSingleWrite(Workload& workload, const std::string& node_id,
+                      const std::string& database_name);
+
+// Each calls the Administration function of that name and checks its outcome.
+Status RunImport(Workload& workload, const std::string& node_id, const std::string& database_name);
+Status RunExport(Workload& workload, const std::string& node_id, const std::string& database_name);
+Status RunSleep(Workload& workload, const std::string& node_id, const std::string& database_name);
+Status RunUpdate(Workload& workload, const std::string& node_id, const std::string& database_name);
+Status RunInspect(Workload& workload, const std::string& node_id, const std::string& database_name);
+Status RunDelete(Workload& workload, const std::string& node_id, const std::string& database_name);
+// `database_name` is the source. The fork gets a transient name.
+Status RunFork(Workload& workload, const std::string& node_id, const std::string& database_name);
+
+}  // namespace wakedb
