@@ -77,8 +77,10 @@ bool FailureDetector::RecordRead(std::string_view node_id, const Result<Heartbea
   Member* member = result ? RecordHeartbeat(*result) : FindMember(node_id);
   if (member == nullptr || member->node == local_node_ || member->HasEnded()) return false;
   // A failed read or a gap between reads may hide an outage in which the member could not write.
-  const bool is_unchanged = result ? result->sequence == member->heartbeat.sequence
-                                   : result.HasError(ErrorCode::kNotFound);
+  // A live member replaces a missing or damaged heartbeat with its next write.
+  const bool is_unchanged =
+      result ? result->sequence == member->heartbeat.sequence
+             : result.HasError(ErrorCode::kNotFound) || result.HasError(ErrorCode::kCorrupt);
   if (!is_unchanged || GetTime() - member->last_read_time > options_.failure_timeout) {
     member->first_read_time.reset();
   }

@@ -121,7 +121,9 @@ class HeartbeatMembership final : public Membership {
     const Status status = reader_.ReadSharedHeartbeat(region, node_id, deadline);
     lock.lock();
     member = detector_.FindMember(node_id);
-    if (status.HasError(ErrorCode::kNotFound)) return member == nullptr || member->HasEnded();
+    if (status.HasError(ErrorCode::kNotFound) || status.HasError(ErrorCode::kCorrupt)) {
+      return member == nullptr || member->HasEnded();
+    }
     return status && member != nullptr && !IsStreamLive(*member, stream_id);
   }
 
