@@ -1,12 +1,16 @@
 #include "database/catalog.h"
 
+#include <set>
+
 #include "database/retry.h"
+#include "runtime/sync.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
 namespace {
 
 constexpr std::string_view kCatalogPrefix = "catalog/";
+constexpr Duration kBucketSearchTimeout = 1s;
 
 struct CatalogEntry {
   static constexpr ObjectFormat kFormat = {"WKCT", 1};
@@ -28,6 +32,33 @@ Result<VersionedManifest> ReadTombstone(ObjectStore& store, const std::string& n
   return stored;
 }
 
+// For a name without a catalog entry or a live manifest in `checked_store`: fails with kCorrupt if
+// another bucket has one. A bucket that does not answer in time is skipped, so that its outage
+// does not block the creation of databases elsewhere.
+Status CheckEntryWasNotLost(const RegionalStores& stores, ObjectStore& checked_store,
+                            const std::string& name, const StoreContext& context) {
+  const StoreContext search_context{std::min(context.deadline, GetTime() + kBucketSearchTimeout)};
+  bool has_live_manifest = false;
+  std::set<ObjectStore*> searched_stores = {&checked_store};
+  TaskGroup reads;
+  const auto search_store = [&](ObjectStore* store) {
+    if (!searched_stores.insert(store).second) return;
+    reads.SpawnTask([&, store] {
+      const auto stored = ReadManifest(*store, name, search_context);
+      has_live_manifest |= stored && !stored->manifest.is_tombstone;
+    });
+  };
+  search_store(stores.default_store.get());
+  for (const auto& [region, store] : stores.stores_by_region) search_store(store.get());
+  reads.JoinAll();
+  if (!has_live_manifest) return {};
+  // A concurrent creation has stored its entry by now.
+  const std::string path = MakeCatalogPath(name);
+  ASSIGN_OR_RETURN(const bool has_entry, HasObject(*stores.default_store, path, context));
+  if (has_entry) return {};
+  return MakeError(ErrorCode::kCorrupt, "catalog entry {} is missing", MakePartitionedKey(path));
+}
+
 }  // namespace
 
 std::unexpected<Error> MakeNameInUseError(std::string_view name) {
@@ -45,26 +76,35 @@ Result<VersionedManifest> Catalog::FindManifest(const std::string& name,
   if (!object.HasError(ErrorCode::kNotFound)) {
     RETURN_IF_ERROR(object);
     ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
-    if (ObjectStore* const home = &node_.stores.GetStore(entry.home_region); home != likely_home) {
-      remote_homes_.StoreHint(name, home);
+    ObjectStore* const home = &node_.stores.GetStore(entry.home_region);
+    if (home != likely_home) remote_homes_.StoreHint(name, home);
+    if (home != likely_home || stored.etag.empty()) {
       ASSIGN_OR_RETURN(stored, ReadManifestOrTombstone(*home, name, context));
+      // A tombstone is stored before the entry, and no manifest is ever deleted (G3).
+      if (stored.etag.empty()) return MakeMissingManifestError(name);
       if (!stored.manifest.is_tombstone) return stored;
     }
+  } else {
+    RETURN_IF_ERROR(CheckEntryWasNotLost(node_.stores, *likely_home, name, context));
   }
   return MakeError(ErrorCode::kNotFound, "database {} does not exist", name);
 }
 
 // Points the catalog entry at `home_region`, and returns the tombstone there as it was before. A
 // later creator rewrites that tombstone before it changes the entry, which cancels the reservation.
-Result<VersionedManifest> Catalog::ReserveName(const std::string& name,
+Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
                                                const std::string& home_region,
                                                const StoreContext& context) {
+  const std::string& name = record.name;
   ObjectStore& catalog_store = *node_.stores.default_store;
   ObjectStore& home = node_.stores.GetStore(home_region);
   const std::string key = MakePartitionedKey(MakeCatalogPath(name));
   PutCondition condition = PutCondition::RequireAbsent();
-  if (const auto object = catalog_store.GetObject(key, std::nullopt, context);
-      !object.HasError(ErrorCode::kNotFound)) {
+  const auto object = catalog_store.GetObject(key, std::nullopt, context);
+  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
+  // A cancelled creator must not cancel the one that cancelled it.
+  if (tombstone.manifest.revision != record.tombstone_revision) return tombstone;
+  if (!object.HasError(ErrorCode::kNotFound)) {
     RETURN_IF_ERROR(object);
     condition = PutCondition::RequireEtag(object->etag);
     ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
@@ -74,17 +114,31 @@ Result<VersionedManifest> Catalog::ReserveName(const std::string& name,
       RETURN_IF_ERROR(SwapManifest(previous_home, name, std::move(previous), context));
     }
   }
-  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
   const CatalogEntry entry{home_region, GenerateUniqueId()};
   RETURN_IF_ERROR(
       catalog_store.PutObject(key, ShareBytes(EncodeObject(entry)), condition, context));
   return tombstone;
 }
 
+// The first object of a name is a tombstone, so a missing manifest is never an unfinished creation.
+Result<VersionedManifest> Catalog::ReadOrCreateTombstone(ObjectStore& home, const std::string& name,
+                                                         const StoreContext& context) {
+  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
+  if (!tombstone.etag.empty()) return tombstone;
+  // A tombstone in place of a lost manifest would let garbage collection delete its layers.
+  if (const auto existing = FindManifest(name, context); !existing.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(existing);
+    return MakeNameInUseError(name);
+  }
+  return SwapManifest(home, name, std::move(tombstone), context);
+}
+
 Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Manifest& manifest,
                                               std::string pin_path, const StoreContext& context) {
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);
-  ASSIGN_OR_RETURN(const VersionedManifest tombstone, ReadTombstone(home, name, context));
+  ASSIGN_OR_RETURN(const VersionedManifest tombstone,
+                   RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable,
+                                      [&] { return ReadOrCreateTombstone(home, name, context); }));
   DatabaseRecord record{manifest.database_id, name, tombstone.manifest.revision,
                         std::move(pin_path)};
   RETURN_IF_ERROR(PutImmutableObject(home, MakeDatabaseRecordPath(record.database_id),
@@ -102,7 +156,7 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
   auto result = RetryUntilDeadline(
       context.deadline, ErrorCode::kUnavailable, [&]() -> Result<VersionedManifest> {
         ASSIGN_OR_RETURN(const VersionedManifest tombstone,
-                         ReserveName(name, manifest.home_region, context));
+                         ReserveName(record, manifest.home_region, context));
         is_cancelled = tombstone.manifest.revision != record.tombstone_revision;
         // Ends the retries.
         if (is_cancelled) return MakeNameInUseError(name);

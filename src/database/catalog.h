@@ -39,7 +39,10 @@ class Catalog {
   void ForgetLocation(const std::string& name) { remote_homes_.EraseHint(name); }
 
  private:
-  Result<VersionedManifest> ReserveName(const std::string& name, const std::string& home_region,
+  Result<VersionedManifest> ReadOrCreateTombstone(ObjectStore& home, const std::string& name,
+                                                  const StoreContext& context);
+  Result<VersionedManifest> ReserveName(const DatabaseRecord& record,
+                                        const std::string& home_region,
                                         const StoreContext& context);
 
   const NodeContext& node_;

@@ -40,6 +40,9 @@ Result<DatabaseState> ReadDatabaseState(ObjectStore& store, DatabaseId database_
   DatabaseState state;
   ASSIGN_OR_RETURN(state.record, DecodeObject<DatabaseRecord>(object->bytes, key));
   ASSIGN_OR_RETURN(state.stored, ReadManifestOrTombstone(store, state.record.name, context));
+  // The tombstone is stored before the record. Without this check the id would seem to be in
+  // creation, and garbage collection would cancel it and delete its layers.
+  if (state.stored.etag.empty()) return MakeMissingManifestError(state.record.name);
   state.phase = DeterminePhase(state.record, state.stored.manifest);
   return state;
 }

@@ -15,7 +15,7 @@ struct DatabaseRecord {
 
   DatabaseId database_id;
   std::string name;
-  // The database's first manifest may replace only this revision (G5). 0 means no manifest.
+  // The database's first manifest may replace only this revision (G5).
   uint64_t tombstone_revision = 0;
   // Empty unless the database is a fork.
   std::string pin_path;

@@ -60,6 +60,10 @@ void ConvertToTombstone(Manifest& manifest);
 
 std::string MakeManifestKey(std::string_view database_name);
 
+inline std::unexpected<Error> MakeMissingManifestError(std::string_view database_name) {
+  return MakeError(ErrorCode::kCorrupt, "manifest {} is missing", MakeManifestKey(database_name));
+}
+
 // Returns tombstones too. Fails with kNotFound if the bucket never held the name.
 Result<VersionedManifest> ReadManifest(ObjectStore& store, std::string_view database_name,
                                        const StoreContext& context);
