@@ -135,9 +135,20 @@ void CommitPipeline::ReleaseRecords(Lsn lsn) {
   const std::lock_guard lock(mutex_);
   if (lsn <= released_lsn_) return;
   released_lsn_ = lsn;
+  trim_deadline_ = kNoDeadline;
   appender_->ReleaseRecords(lsn);
   flush_deadline_ = GetTime() + options_.flush_interval;
   writer_unblocked_.NotifyAll();
+}
+
+bool CommitPipeline::IsBlockingTrim() {
+  const std::lock_guard lock(mutex_);
+  if (confirmed_lsn_ <= released_lsn_ || !appender_->IsHoldingBackTrim()) return false;
+  // Without a lease the stream's own bucket is failing, and another stream would not help.
+  if (trim_deadline_ == kNoDeadline || !stream_.HasLease()) {
+    trim_deadline_ = GetTime() + 2 * options_.flush_interval;
+  }
+  return GetTime() >= trim_deadline_;
 }
 
 bool CommitPipeline::NeedsFlush() {

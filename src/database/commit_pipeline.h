@@ -42,6 +42,9 @@ class CommitPipeline {
   void ReleaseRecords(Lsn lsn);
   // Whether the log tail's size, age or position calls for a flush.
   bool NeedsFlush();
+  // Whether one record has held back the stream's trim mark for two flush intervals, which means
+  // that flushes keep failing. Called periodically.
+  bool IsBlockingTrim();
 
  private:
   Status AppendRecordLocked(RecordRef record);
@@ -62,6 +65,8 @@ class CommitPipeline {
   Lsn released_lsn_;
   // The latest time at which the oldest unreleased record is flushed.
   TimePoint flush_deadline_ = kNoDeadline;
+  // When IsBlockingTrim() becomes true, unless a record is released first.
+  TimePoint trim_deadline_ = kNoDeadline;
   // An appended bulk commit. The head stays before it until it is confirmed.
   std::optional<StoredSnapshot> unconfirmed_snapshot_;
   // Wakes the holder of the write lock.

@@ -71,8 +71,7 @@ std::optional<OwnerStatus> OwnerControl::InspectOwner(const std::string& name,
                                                       const Manifest& manifest) {
   if (!manifest.owner) return std::nullopt;
   const TimePoint deadline = GetTime() + kInspectTimeout;
-  const auto owner =
-      node_.membership.FindNode(manifest.owner->region, manifest.owner->node_id, deadline);
+  const auto owner = FindOwnerNode(node_, *manifest.owner, deadline);
   if (!owner) return std::nullopt;
   const auto reply =
       SendRequest(**owner, {ControlOperation::kInspect, name, manifest.database_id}, deadline);
@@ -96,11 +95,10 @@ Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manife
                                  ControlOperation operation, TimePoint deadline) {
   const Owner& owner = *manifest.owner;
   Membership& membership = node_.membership;
-  ASSIGN_OR_RETURN(
-      const NodeRef target,
-      membership.IsStreamAbandoned(owner.region, owner.node_id, owner.stream_id, deadline)
-          ? PlacePrimary(node_, manifest.primary_region, name)
-          : membership.FindNode(owner.region, owner.node_id, deadline));
+  ASSIGN_OR_RETURN(const NodeRef target, membership.IsStreamAbandoned(owner.region, owner.node_id,
+                                                                      owner.stream_id, deadline)
+                                             ? PlacePrimary(node_, manifest.primary_region, name)
+                                             : FindOwnerNode(node_, owner, deadline));
   RETURN_IF_ERROR(SendRequest(*target, {operation, name, manifest.database_id}, deadline));
   return {};
 }

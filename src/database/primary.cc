@@ -116,7 +116,10 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
 }
 
 Status Primary::FlushTail() {
-  RETURN_IF_ERROR(WaitUntilVouching(GetTime() + GetNode().options.request_timeout));
+  const TimePoint deadline = GetTime() + GetNode().options.request_timeout;
+  RETURN_IF_ERROR(WaitUntilVouching(deadline));
+  // A replica that follows the store may have shown a commit that is still unconfirmed here (F4).
+  RETURN_IF_ERROR(pipeline_.WaitForConfirmation(pipeline_.GetAppendedLsn(), deadline));
   RETURN_IF_ERROR(snapshots_.FlushTail());
   NotifyObservers();
   return {};

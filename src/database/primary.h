@@ -68,7 +68,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   Status CommitWrite(WriteSet& write_set, ReadContext& context);
   CommitPipeline& GetPipeline() { return pipeline_; }
 
-  // Puts every confirmed commit into the manifest's snapshot.
+  // Puts every commit appended before the call into the manifest's snapshot.
   Status FlushTail();
 
   // The database does not sleep while an observer exists.

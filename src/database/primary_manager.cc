@@ -1,5 +1,7 @@
 #include "database/primary_manager.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/metrics.h"
 
 namespace wakedb {
@@ -13,6 +15,13 @@ prometheus::Histogram& RegisterWakePhase(const std::string& phase) {
 }
 
 }  // namespace
+
+Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimePoint deadline) {
+  Result<NodeRef> owner_node = node.membership.FindNode(owner.region, owner.node_id, deadline);
+  if (!owner_node && !IsRetryable(owner_node.error().code))
+    owner_node.error().code = ErrorCode::kUnavailable;
+  return owner_node;
+}
 
 Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
                              const std::string& name) {
@@ -86,11 +95,13 @@ Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
   // whose outcome was unknown. Nothing was appended in that epoch.
   const bool has_other_owner = owner && owner->stream_id != streams_.GetLiveStreamId();
   if (has_other_owner && !takeovers_.MayTakeOver(*owner, deadline)) {
-    ASSIGN_OR_RETURN(NodeRef remote,
-                     node_.membership.FindNode(owner->region, owner->node_id, deadline));
+    ASSIGN_OR_RETURN(NodeRef remote, FindOwnerNode(node_, *owner, deadline));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
-  if (manifest.primary_region != node_.GetLocalNode().region || is_draining_) {
+  // No other node takes over from a live stream, so this one replaces its own claim even if the
+  // database has moved since. The new primary then releases it.
+  const bool has_own_claim = owner && !has_other_owner;
+  if ((manifest.primary_region != node_.GetLocalNode().region && !has_own_claim) || is_draining_) {
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
@@ -136,8 +147,12 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
   for (std::shared_ptr<Primary>& entry : primaries_.ListEntries()) {
     const std::shared_ptr<Primary> primary = std::move(entry);
     primary->RunMaintenance();
-    if (primary->GetState() == Primary::State::kClosed)
+    if (primary->GetState() == Primary::State::kClosed) {
       primaries_.EraseEntry(primary->GetName(), primary);
+    } else if (!is_draining_ && primary->GetPipeline().IsBlockingTrim() &&
+               !is_rotating_.exchange(true)) {
+      SpawnFiber([this] { RotateStream(); });
+    }
     if (trims_memory) primary->GetConnections().TrimConnections();
     const uint64_t tail_bytes = primary->GetPages().GetTailBytes();
     total_tail_bytes += tail_bytes;
@@ -151,16 +166,30 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
 }
 
 void PrimaryManager::DrainPrimaries(TimePoint deadline) {
-  // Each database pauses only for its own release, and the store sees a bounded burst.
-  constexpr size_t kReleaseConcurrency = 128;
   is_draining_ = true;
   // A resolution that started earlier can still add a primary.
   for (const auto& resolution : resolutions_.ListEntries()) resolution->WaitForValue(deadline);
+  ReleasePrimaries(deadline, Duration::max());
+}
+
+void PrimaryManager::RotateStream() {
+  const Duration timeout = node_.options.commit_timeout;
+  const Status rotated = streams_.RotateStream([&] { ReleasePrimaries(kNoDeadline, timeout); });
+  spdlog::warn("stream_rotated outcome={:?}", rotated ? "ok" : rotated.error().message);
+  is_rotating_ = false;
+}
+
+void PrimaryManager::ReleasePrimaries(TimePoint deadline, Duration timeout_per_primary) {
+  // Each database pauses only for its own release, and the store sees a bounded burst.
+  constexpr size_t kReleaseConcurrency = 128;
   const auto primaries = primaries_.ListEntries();
   // Whatever is not released by the deadline is taken over like after a crash.
   std::ignore = RunConcurrently(primaries.size(), kReleaseConcurrency, [&](size_t index) {
     primaries[index]->StartRelease(Primary::ReleaseMode::kSleep);
-    return primaries[index]->WaitForState(Primary::State::kClosed, deadline);
+    const TimePoint now = GetTime();
+    const Status closed = primaries[index]->WaitForState(
+        Primary::State::kClosed, now + std::min(deadline - now, timeout_per_primary));
+    return GetTime() < deadline ? Status() : closed;
   });
 }
 

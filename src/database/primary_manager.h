@@ -44,6 +44,9 @@ class PrimaryManager {
  private:
   using Resolution = Future<Result<PrimaryLocation>>;
 
+  // Moves the primaries to a new stream, except those that cannot be flushed.
+  void RotateStream();
+  void ReleasePrimaries(TimePoint deadline, Duration timeout_per_primary);
   Result<PrimaryLocation> RunResolution(const std::string& name);
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
                                         TimePoint read_time, TimePoint deadline);
@@ -55,7 +58,11 @@ class PrimaryManager {
   NameTable<Primary> primaries_;
   NameTable<Resolution> resolutions_;
   std::atomic<bool> is_draining_ = false;
+  std::atomic<bool> is_rotating_ = false;
 };
+
+// A missing or damaged heartbeat is kUnavailable: it says nothing about the database.
+Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimePoint deadline);
 
 // Returns the node that should wake the database in `region`, or kUnavailable.
 Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,

@@ -1,5 +1,7 @@
 #include "database/snapshot_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "database/retry.h"
 
 namespace wakedb {
@@ -18,6 +20,7 @@ SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& data
       stream_(stream),
       pipeline_(pipeline),
       epoch_(manifest.manifest.epoch + 1),
+      has_changed_settings_(manifest.manifest.primary_region != node.GetLocalNode().region),
       stored_(std::move(manifest)) {}
 
 Status SnapshotWriter::ClaimEpoch() {
@@ -65,6 +68,7 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(write_set.GetBase()->GetCommit().lsn,
                                                 GetTime() + node_.options.commit_timeout));
   const std::lock_guard lock(mutex_);
+  if (!IsOwnerLocked()) return MakeEpochEndedError();
   RETURN_IF_ERROR(FlushTailLocked());
   ASSIGN_OR_RETURN(StoredSnapshot snapshot,
                    database_.GetPages().UploadBulkCommit(write_set, epoch_, context));
@@ -93,6 +97,17 @@ Status SnapshotWriter::WriteTombstone(const std::function<void()>& stop_vouching
   return UpdateManifestLocked(ConvertToTombstone);
 }
 
+bool SnapshotWriter::IsOwnerLocked() const {
+  const Manifest& manifest = stored_.manifest;
+  return manifest.database_id == database_.GetId() && manifest.epoch == epoch_ && manifest.owner &&
+         manifest.owner->stream_id == stream_.GetId();
+}
+
+std::unexpected<Error> SnapshotWriter::MakeEpochEndedError() const {
+  return MakeError(ErrorCode::kFenced, "epoch {} of database {} has ended", epoch_,
+                   database_.GetName());
+}
+
 Status SnapshotWriter::StoreSnapshotLocked(StoredSnapshot snapshot) {
   RETURN_IF_ERROR(UpdateManifestLocked([&](Manifest& manifest) { manifest.snapshot = snapshot; }));
   const Lsn lsn = snapshot.commit.lsn;
@@ -104,18 +119,22 @@ Status SnapshotWriter::StoreSnapshotLocked(StoredSnapshot snapshot) {
 // Retries until the outcome is known or the stream is sealed. A primary therefore never forgets a
 // record that the manifest still attributes to this node's live stream, which C4 relies on.
 Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>& update) {
-  const auto is_owned = [&] { return stored_.manifest.owner && stored_.manifest.epoch == epoch_; };
   const auto make_context = [&] {
     return StoreContext{GetTime() + node_.options.request_timeout, StorePriority::kFlush};
   };
   bool is_updated = false;
-  for (Backoff backoff(2s); is_owned() && !stream_.IsStopped(); backoff.WaitBeforeRetry()) {
+  for (Backoff backoff(2s); IsOwnerLocked() && !stream_.IsStopped(); backoff.WaitBeforeRetry()) {
     VersionedManifest next = stored_;
     update(next.manifest);
     auto current = SwapManifest(store_, database_.GetName(), std::move(next), make_context());
     is_updated = current.has_value();
     if (!is_updated) current = ReadManifest(store_, database_.GetName(), make_context());
-    if (!current) continue;
+    if (!current) {
+      if (IsRetryable(current.error().code)) continue;
+      spdlog::error("manifest_unreadable database={} error={:?}", database_.GetName(),
+                    current.error().message);
+      continue;
+    }
     if (current->manifest.primary_region != stored_.manifest.primary_region ||
         current->manifest.max_size_bytes != stored_.manifest.max_size_bytes) {
       has_changed_settings_ = true;
@@ -123,10 +142,9 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
     stored_ = *std::move(current);
     if (is_updated) break;
   }
-  if (!is_owned()) pipeline_.ReleaseRecords(pipeline_.RejectCommits());
+  if (!IsOwnerLocked()) pipeline_.ReleaseRecords(pipeline_.RejectCommits());
   if (is_updated) return {};
-  return MakeError(ErrorCode::kFenced, "epoch {} of database {} has ended", epoch_,
-                   database_.GetName());
+  return MakeEpochEndedError();
 }
 
 ReadContext SnapshotWriter::MakeFlushContext() const {

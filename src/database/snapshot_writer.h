@@ -18,7 +18,7 @@ class SnapshotWriter {
                  StreamWriter& stream, CommitPipeline& pipeline);
 
   Epoch GetEpoch() const { return epoch_; }
-  // Whether another node has changed the settings since the claim.
+  // Whether another node has changed the settings since the claim, or they name another region.
   bool HasChangedSettings() const { return has_changed_settings_; }
 
   // Makes one attempt. If its outcome is unknown, a later wake finds and replaces the claim (C4).
@@ -36,6 +36,9 @@ class SnapshotWriter {
   Status WriteTombstone(const std::function<void()>& stop_vouching);
 
  private:
+  // C2: whether the last manifest seen shows this database, epoch and stream.
+  bool IsOwnerLocked() const;
+  std::unexpected<Error> MakeEpochEndedError() const;
   Status FlushTailLocked();
   Status StoreSnapshotLocked(StoredSnapshot snapshot);
   Status UpdateManifestLocked(const std::function<void(Manifest&)>& update);

@@ -3,14 +3,6 @@
 namespace wakedb {
 namespace {
 
-const std::string kInsertBulk =
-    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) "
-    "INSERT INTO items(value) SELECT zeroblob(4000) FROM n";
-
-bool IsPut(const InterceptedRequest& request, std::string_view key_part) {
-  return request.operation == StoreOperation::kPut && request.key.contains(key_part);
-}
-
 // Holds back the matching PUTs that arrive within `duration` until its end.
 void DelayPuts(TestCluster& cluster, const std::string& key_part, Duration duration) {
   cluster.GetBucket("us").SetInterceptor([key_part, end_time = GetTime() + duration](

@@ -5,19 +5,10 @@ namespace {
 
 const TestClusterOptions kTwoRegions{.regions = {"us", "eu"}, .nodes_per_region = 2};
 
-// Reads from "eu" until a replica answers, and returns that count, or -1 after 20 s.
-int64_t CountOnReplica(TestCluster& cluster, const Freshness& freshness) {
-  for (const TimePoint deadline = GetTime() + 20s; GetTime() < deadline; SleepFor(50ms)) {
-    const auto result = cluster.ExecuteSql("eu-0", {kCountItems}, freshness);
-    if (result && result->response.is_replica) return result->GetInteger();
-  }
-  return -1;
-}
-
 TEST(Replica, ServesEachFreshnessLevel) {
   RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_EQ(CountOnReplica(cluster, {200ms}), 0);
+    ASSERT_EQ(cluster.CountOnReplica({200ms}), 0);
     for (int64_t count = 1; count <= 20; ++count) {
       ASSERT_OK_AND_ASSIGN(const QueryResult write, cluster.ExecuteSql("eu-1", {kInsertItem}));
       ASSERT_OK_AND_ASSIGN(
@@ -38,17 +29,17 @@ TEST(Replica, ServesEachFreshnessLevel) {
 TEST(Replica, SurvivesSleepAndTakeoverAndThenSleepsItself) {
   RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_EQ(CountOnReplica(cluster, {200ms}), 0);
+    ASSERT_EQ(cluster.CountOnReplica({200ms}), 0);
     ASSERT_OK(cluster.CallAdministration("eu-0", &Administration::SleepDatabase, "db", false));
     const std::string owner = cluster.ExecuteSql("us-0", {kInsertItem}).value().response.node_id;
     SleepFor(201ms);
-    EXPECT_EQ(CountOnReplica(cluster, {200ms}), 1);
+    EXPECT_EQ(cluster.CountOnReplica({200ms}), 1);
 
     cluster.GetProcess(owner).Kill();
     SleepFor(10ms);
     ASSERT_OK(cluster.ExecuteSql(cluster.GetOtherNodeId(owner), {kInsertItem}));
     SleepFor(201ms);
-    EXPECT_EQ(CountOnReplica(cluster, {200ms}), 2);
+    EXPECT_EQ(cluster.CountOnReplica({200ms}), 2);
     EXPECT_EQ(cluster.InspectDatabase("eu-1").replicas.size(), 1);
     SleepFor(10min);
     EXPECT_EQ(cluster.InspectDatabase("eu-1").owner_node_id, std::nullopt);
@@ -58,24 +49,24 @@ TEST(Replica, SurvivesSleepAndTakeoverAndThenSleepsItself) {
 TEST(Replica, FollowsTheStoreOrRefusesWhileCutOff) {
   RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_EQ(CountOnReplica(cluster, {200ms}), 0);
+    ASSERT_EQ(cluster.CountOnReplica({200ms}), 0);
     cluster.SetRegionsPartitioned("us", "eu", true);
     ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
     SleepFor(3001ms);
-    EXPECT_EQ(CountOnReplica(cluster, {3s}), 1);
+    EXPECT_EQ(cluster.CountOnReplica({3s}), 1);
     const auto refused = cluster.ExecuteSql("eu-0", {kCountItems});
     EXPECT_TRUE(!refused && IsRetryable(refused.error().code));
     EXPECT_EQ(cluster.InspectDatabase("us-0").epoch, 1);
 
     cluster.SetRegionsPartitioned("us", "eu", false);
-    EXPECT_EQ(CountOnReplica(cluster, {200ms}), 1);
+    EXPECT_EQ(cluster.CountOnReplica({200ms}), 1);
   });
 }
 
 TEST(Regions, TransactionThatReadsFirstReachesThePrimary) {
   RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_EQ(CountOnReplica(cluster, {1s}), 0);
+    ASSERT_EQ(cluster.CountOnReplica({1s}), 0);
     TestCluster::Client client(cluster, "eu-0", "db");
     for (const std::string& sql :
          {std::string("BEGIN"), kCountItems, kInsertItem, std::string("COMMIT")}) {

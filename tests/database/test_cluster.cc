@@ -148,6 +148,14 @@ Result<QueryResult> TestCluster::ExecuteSql(const std::string& node_id,
   return Client(*this, node_id, "db").ExecuteSql(statements, freshness);
 }
 
+int64_t TestCluster::CountOnReplica(const Freshness& freshness) {
+  for (const TimePoint deadline = GetTime() + 20s; GetTime() < deadline; SleepFor(50ms)) {
+    const auto result = ExecuteSql("eu-0", {kCountItems}, freshness);
+    if (result && result->response.is_replica) return result->GetInteger();
+  }
+  return -1;
+}
+
 DatabaseStatus TestCluster::InspectDatabase(const std::string& node_id) {
   return CallAdministration(node_id, &Administration::InspectDatabase, "db").value();
 }

@@ -103,6 +103,8 @@ class TestCluster {
   Result<QueryResult> ExecuteSql(const std::string& node_id,
                                  const std::vector<std::string>& statements,
                                  const Freshness& freshness = {});
+  // Reads from "eu" until a replica answers, and returns that count, or -1 after 20 s.
+  int64_t CountOnReplica(const Freshness& freshness);
   DatabaseStatus InspectDatabase(const std::string& node_id);
 
   // Returns a node of the same region.
@@ -149,5 +151,12 @@ void RunWithCluster(const TestClusterOptions& options,
 
 inline const std::string kCountItems = "SELECT count(*) FROM items";
 inline const std::string kInsertItem = "INSERT INTO items(value) VALUES ('item')";
+inline const std::string kInsertBulk =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) "
+    "INSERT INTO items(value) SELECT zeroblob(4000) FROM n";
+
+inline bool IsPut(const InterceptedRequest& request, std::string_view key_part) {
+  return request.operation == StoreOperation::kPut && request.key.contains(key_part);
+}
 
 }  // namespace wakedb

@@ -18,7 +18,8 @@ void PromiseChecker::CheckFreshness(const SentRequest& request, const CommitToke
   }
   if (!max_staleness) return;
   const TimePoint fresh_time = request.send_time - *max_staleness;
-  const Lsn expected_lsn = std::prev(database.acknowledged_lsns.upper_bound(fresh_time))->second;
+  // An acknowledgement at that very instant may be concurrent with the request.
+  const Lsn expected_lsn = std::prev(database.acknowledged_lsns.lower_bound(fresh_time))->second;
   if (token.lsn < expected_lsn) {
     ReportViolation(
         fmt::format("stale read: {} at LSN {}, expected at least {} for a bound of {} ms",

@@ -111,6 +111,7 @@ class CheckedSession {
   Result<QueryResult> SendStatements(const std::vector<std::string>& statements,
                                      const Freshness& freshness = {},
                                      std::string* streamed_events = nullptr) {
+    SleepFor(1ns);  // Orders the request strictly after every response so far.
     const SentRequest request{name_, freshness};
     const SentRequest session_request{name_, {std::nullopt, token_}};
     const ByteSink sink = [&](std::string_view events) {

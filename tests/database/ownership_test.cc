@@ -1,0 +1,218 @@
+// Directed tests of the protocol clauses whose removal breaks a promise in the model.
+
+#include "storage/manifest.h"
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+const TestClusterOptions kOneNodePerRegion{.regions = {"us", "eu"}, .nodes_per_region = 1};
+
+VersionedManifest ReadStoredManifest(TestCluster& cluster) {
+  return ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value();
+}
+
+// For `duration`, matching PUTs take effect or are held back, and their sender learns nothing.
+void HidePutOutcomes(TestCluster& cluster, const std::string& key_part, Duration duration,
+                     bool takes_effect) {
+  cluster.GetBucket("us").SetInterceptor(
+      [=, end_time = GetTime() + duration](const InterceptedRequest& request,
+                                           RequestBehavior& behavior) {
+        if (GetTime() >= end_time || !request.key.contains(key_part)) return;
+        if (IsPut(request, key_part)) {
+          takes_effect ? void(behavior.fault = StoreFault::kReplyLost) : SleepUntil(end_time);
+        } else if (takes_effect && request.priority != StorePriority::kQuery) {
+          behavior.fault = StoreFault::kInternalError;
+        }
+      });
+}
+
+TEST(Ownership, FlushLeavesOutUnconfirmedCommits) {  // C2
+  TestClusterOptions options;
+  options.database.flush_interval = 1s;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    HidePutOutcomes(cluster, "/log/", 5s, false);
+    TaskGroup group;
+    group.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem})); });
+    SleepFor(3s);
+    EXPECT_EQ(ReadStoredManifest(cluster).manifest.snapshot.commit.lsn, 1);
+  });
+}
+
+TEST(Ownership, FlushLeavesTheManifestOfAnotherDatabaseUnchanged) {  // C2
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    VersionedManifest replaced = ReadStoredManifest(cluster);
+    replaced.manifest.database_id = GenerateUniqueId();
+    ASSERT_OK_AND_ASSIGN(replaced,
+                         SwapManifest(cluster.GetBucket("us"), "db", replaced, {kNoDeadline}));
+    SleepFor(40s);
+    EXPECT_EQ(ReadStoredManifest(cluster).etag, replaced.etag);
+  });
+}
+
+TEST(Ownership, ReleaseWaitsForUnconfirmedCommits) {  // C3
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    HidePutOutcomes(cluster, "/log/", 8s, false);
+    TaskGroup group;
+    group.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem})); });
+    SleepFor(100ms);
+    EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    EXPECT_EQ(ReadStoredManifest(cluster).manifest.snapshot.commit.lsn, 2);
+  });
+}
+
+// C3, F3: the owner keeps its lease and its subscriptions, but does not learn that it has released.
+TEST(Ownership, SendingTheReleaseEndsTheEpochForOwnerAndReplica) {
+  const TestClusterOptions options{
+      .regions = {"us", "eu", "ap"}, .nodes_per_region = 1, .region_round_trip = 10ms};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({200ms}), 0);
+    // Only the owner uses kFlush. Its first GET returns the new settings, and then all replies are
+    // lost.
+    cluster.GetBucket("us").SetInterceptor(
+        [end_time = GetTime() + 8s, has_read = false](const InterceptedRequest& request,
+                                                      RequestBehavior& behavior) mutable {
+          if (GetTime() >= end_time || request.priority != StorePriority::kFlush ||
+              !request.key.contains("manifests/"))
+            return;
+          if (has_read) behavior.fault = StoreFault::kReplyLost;
+          has_read |= request.operation == StoreOperation::kGet;
+        });
+    TaskGroup group;
+    group.SpawnTask([&] {
+      EXPECT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                           DatabaseSettings{"ap"}));
+    });
+    SleepFor(2s);
+    EXPECT_EQ(cluster.ExecuteSql("ap-0", {kInsertItem}).value().response.node_id, "ap-0");
+    SleepFor(300ms);
+    for (const std::string node_id : {"us-0", "eu-0"}) {
+      group.SpawnTask([&, node_id] {
+        EXPECT_EQ(cluster.ExecuteSql(node_id, {kCountItems}, {200ms}).value().GetInteger(), 1);
+      });
+    }
+  });
+}
+
+TEST(Ownership, BulkCommitBehindAReleaseIsRefusedAsRetryable) {
+  TestClusterOptions options;
+  options.database.storage.max_write_set_memory_bytes = 128 * kKiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TestCluster::Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN", kInsertBulk}));
+    HidePutOutcomes(cluster, "layers/", 8s, false);
+    TaskGroup group;
+    group.SpawnTask([&] {
+      EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    });
+    SleepFor(3s);
+    EXPECT_OK(client.ExecuteSql({"SELECT 1"}));
+    SleepFor(3s);
+    EXPECT_ERROR(client.ExecuteSql({"COMMIT"}), ErrorCode::kFenced);
+  });
+}
+
+// C4: the manifest shows the claimed epoch, but another node's claim wrote it.
+TEST(Ownership, ClaimWithUnknownOutcomeIsNotConfirmedByItsEpoch) {
+  RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    cluster.GetBucket("us").SetInterceptor(
+        [end_time = GetTime() + 4s](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (GetTime() < end_time && IsPut(request, "manifests/") &&
+              request.bytes->contains("us-0"))
+            behavior.fault = StoreFault::kInternalError;
+        });
+    TaskGroup group;
+    group.SpawnTask([&] {
+      EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertItem, kCountItems}).value().GetInteger(), 2);
+    });
+    SleepFor(500ms);
+    EXPECT_OK(cluster.CallAdministration("eu-0", &Administration::UpdateDatabase, "db",
+                                         DatabaseSettings{"eu"}));
+    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kInsertItem, kCountItems}).value().GetInteger(), 1);
+  });
+}
+
+TEST(Ownership, ClaimThatLandedLateDoesNotBlockAMove) {  // C4
+  RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    HidePutOutcomes(cluster, "manifests/", 15s, false);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
+    SleepFor(20s);
+    ASSERT_TRUE(ReadStoredManifest(cluster).manifest.owner);
+    ASSERT_OK(cluster.CallAdministration("eu-0", &Administration::UpdateDatabase, "db",
+                                         DatabaseSettings{"eu"}));
+    EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertItem}).value().response.region, "eu");
+  });
+}
+
+TEST(Ownership, ReplicaReceivesNoUnconfirmedCommit) {  // A3
+  RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    HidePutOutcomes(cluster, "/log/", 8s, false);
+    TaskGroup group;
+    group.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem})); });
+    EXPECT_EQ(cluster.CountOnReplica({200ms}), 0);
+    group.JoinAll();
+    SleepFor(201ms);
+    EXPECT_EQ(cluster.CountOnReplica({200ms}), 1);
+  });
+}
+
+TEST(Ownership, ReplicaAheadOfItsOwnerServesNoLinearizableRead) {  // F4
+  TestClusterOptions options = kOneNodePerRegion;
+  options.database.replicate_through_store = true;
+  options.database.stream.lease_duration = 10s;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({2s}), 0);
+    HidePutOutcomes(cluster, "/log/", 6s, true);
+    TaskGroup group;
+    group.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem})); });
+    SleepFor(3s);
+    ASSERT_EQ(cluster.CountOnReplica({2s}), 1);
+    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}).value().GetInteger(), 0);
+
+    // The replica's token is valid on the owner, for a read and for a fork.
+    const CommitToken token =
+        cluster.ExecuteSql("eu-0", {kCountItems}, {2s}).value().response.token;
+    group.SpawnTask([&, token] {
+      EXPECT_EQ(cluster.ExecuteSql("us-0", {kCountItems}, {0s, token}).value().GetInteger(), 1);
+    });
+    EXPECT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "fork",
+                                         ForkSource{"db", token}, DatabaseSettings{}));
+  });
+}
+
+TEST(Ownership, ReplicaDoesNotMistakeATrimmedSlotForTheEndOfTheLog) {  // F4
+  TestClusterOptions options = kOneNodePerRegion;
+  options.database.replicate_through_store = true;
+  options.database.stream = {.window = 1, .trim_interval = 20ms, .delete_delay = 20ms};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({2s}), 0);
+    cluster.GetBucket("us").SetInterceptor(
+        [end_time = GetTime() + 4s](const InterceptedRequest& request, RequestBehavior&) {
+          if (request.key.contains("/log/") && request.priority == StorePriority::kQuery)
+            SleepUntil(end_time);
+        });
+    SleepFor(1s);
+    for (int index = 0; index < 5; ++index) ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    // A fork flushes its source, which lets the owner trim the five slots.
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "fork",
+                                         ForkSource{"db"}, DatabaseSettings{}));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    SleepFor(5s);
+    EXPECT_EQ(cluster.CountOnReplica({2s}), 6);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
