@@ -67,6 +67,7 @@ export interface Write extends OperationFields {
 
 export interface Read extends OperationFields, Freshness {
   type: "read";
+  /** A fork that has a `token` was requested at that token. */
   source: Transport | "fork" | "export";
   hintCarrier?: "header" | "comment";
   /** Reads of one transaction or one fork share this id, and must return the same state. */
@@ -76,7 +77,7 @@ export interface Read extends OperationFields, Freshness {
 }
 
 export interface Administration extends OperationFields {
-  type: "sleep" | "move";
+  type: "sleep" | "move" | "verify";
 }
 
 export type Operation = Write | Read | Administration;

@@ -175,8 +175,18 @@ testHistory(
   [createFailedWrite({ status: 503, retryAfter: undefined })],
 );
 
+testHistory("a fork at a token", [], [createRead(30, [1], { source: "fork" })]);
+testHistory(
+  "a fork past its token",
+  ["token-order"],
+  [createRead(30, [1, 2], { source: "fork", token: "t1" })],
+);
 for (const source of ["fork", "export"] as const) {
-  testHistory(`a stale ${source}`, ["copy-freshness"], [createRead(30, [1], { source })]);
+  testHistory(
+    `a stale ${source}`,
+    ["copy-freshness"],
+    [createRead(30, [1], { source, token: undefined })],
+  );
 }
 testHistory(
   "a corrupt export",

@@ -205,7 +205,8 @@ function checkFreshness(observations: Observation[], reportViolation: ReportViol
     if (type === "write") {
       requireFreshness("linearizability", ordered, start);
     } else if (isCopy(observation)) {
-      requireFreshness("copy-freshness", acknowledged, start);
+      // checkTokens requires a fork at a token to have exactly that token's state.
+      if (!observation.token) requireFreshness("copy-freshness", acknowledged, start);
     } else if (isLinearizable(observation)) {
       requireFreshness(
         "linearizability",

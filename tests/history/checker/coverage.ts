@@ -23,7 +23,7 @@ export const REQUIRED_COUNTERS: Record<string, string[]> = {
     ]),
     "replica token chain",
   ],
-  administration: ["sleep", "move", "fork", "export"],
+  administration: ["sleep", "move", "verify", "fork", "fork at token", "export"],
   faults: ["write refused", "write unknown"],
 };
 
@@ -36,6 +36,7 @@ function listCounters(operation: Operation): string[] {
   }
   if (type !== "read") return [type];
   const { source, servedBy, hintCarrier = "" } = operation;
+  if (source === "fork" && operation.token) return ["fork at token"];
   if (source === "fork" || source === "export") return [source];
   if (operation.snapshot) return [`read ${source} transaction`];
   if (isLinearizable(operation)) return [`read ${source} linearizable`];

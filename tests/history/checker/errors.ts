@@ -30,5 +30,7 @@ const CLASS_BY_CODE = new Map<string, ErrorClass>([
 
 export function classifyError({ status, code, message }: RequestError): ErrorClass {
   if (message.includes("no such table")) return "missing";
+  // Retention is measured on wall clocks, so a clock jump can end it for a recent token.
+  if (status === 400 && /retention|retained/.test(message)) return "refused";
   return CLASS_BY_STATUS.get(status) ?? CLASS_BY_CODE.get(code) ?? "unexpected";
 }

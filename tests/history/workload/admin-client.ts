@@ -54,10 +54,22 @@ export class AdminClient {
     this.recorder.recordEvent({ type: "move", ...fields });
   }
 
-  async forkDatabase(database: string): Promise<void> {
+  async verifyDatabase(database: string): Promise<void> {
+    const { fields } = await this.sendRequest("POST", database, "/verify");
+    this.recorder.recordEvent({ type: "verify", ...fields });
+  }
+
+  async forkDatabase(database: string, token?: string): Promise<void> {
     const name = createSessionId(`${database}-fork`);
-    const { fields } = await this.sendRequest("PUT", name, "", { fork_from: { database } });
-    const creation: Read = { type: "read", source: "fork", ...fields, database, snapshot: name };
+    const { fields } = await this.sendRequest("PUT", name, "", { fork_from: { database, token } });
+    const creation: Read = {
+      type: "read",
+      source: "fork",
+      ...fields,
+      database,
+      token,
+      snapshot: name,
+    };
     if (creation.error) {
       this.recorder.recordEvent(creation);
       return;

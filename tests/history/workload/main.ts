@@ -18,7 +18,7 @@ const { values: flags, positionals: urls } = parseArgs({
     "database-count": { type: "string", default: "4" },
     "database-prefix": { type: "string", default: `history-${randomUUID().slice(0, 8)}` },
     "think-time-ms": { type: "string", default: "15" },
-    "admin-interval-ms": { type: "string", default: "4000" },
+    "admin-interval-ms": { type: "string", default: "2500" },
     "recovery-timeout-s": { type: "string", default: "60" },
   },
 });

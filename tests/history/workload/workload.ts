@@ -162,6 +162,8 @@ export class Workload {
       () => this.admin.sleepDatabase(database),
       () => this.admin.moveDatabase(database, this.random.drawElement(this.regions)),
       () => this.admin.forkDatabase(database),
+      () => this.admin.forkDatabase(database, this.recorder.highestTokens.get(database)),
+      () => this.admin.verifyDatabase(database),
       () => this.admin.exportDatabase(database),
     ]);
     for (let index = 0; !this.isStopped; index++) {
