@@ -56,35 +56,40 @@ class Subscription final : public PrimaryObserver {
     return status_;
   }
 
-  void RecordReport(Lsn applied_lsn) {
+  void RecordReport(Lsn applied_lsn, Duration& min_round_trip) {
     static auto& lag_seconds = RegisterLatencyHistogram(
         "wakedb_replica_lag_seconds", "Time from sending a commit to the replica's report of it.");
     const std::lock_guard lock(mutex_);
     lag_seconds.Observe(ToSeconds(window_.GetLag(GetTime())));
     status_.applied_token.lsn = applied_lsn;
-    window_.RecordReport(applied_lsn, GetTime());
+    window_.RecordReport(applied_lsn, GetTime(), min_round_trip);
     NotifyChange();
   }
 
   // Returns nothing if the replica has everything or the window is full.
   std::optional<UpdateMessage> TakeNextUpdate() {
-    if (const std::lock_guard lock(mutex_); !window_.HasCapacity()) return std::nullopt;
+    std::unique_lock lock(mutex_);
+    const size_t max_bytes = std::min(kUpdateBytes, window_.GetFreeBytes());
+    lock.unlock();
+    if (max_bytes == 0) return std::nullopt;
     // The state of a takeover counts only once its claim is confirmed (T5).
     if (!sent_base_ && !primary_->CanVouch()) return std::nullopt;
 
     // A replica that is behind the base skips to it.
     const auto base = primary_->GetPages().GetBase();
     const Lsn start_lsn = std::max(sent_lsn_, base->commit.lsn);
-    const auto records = primary_->GetPages().GetRecordsAfter(start_lsn, kUpdateBytes);
+    auto records = primary_->GetPages().GetRecordsAfter(start_lsn, max_bytes);
     // Without `records`, a flush has just replaced the base, and its notification follows.
     if (!records || (records->empty() && base == sent_base_)) return std::nullopt;
 
+    // The first update is small, so that its report measures the round trip without queueing.
+    if (!sent_base_) records->clear();
     std::string changes = SerializeValue(base == sent_base_ ? std::nullopt : std::optional(*base));
     for (const RecordRef& record : *records) WriteFields(changes, *record);
     UpdateMessage update{id_, CompressBytes(changes)};
     sent_base_ = base;
     sent_lsn_ = start_lsn + records->size();
-    const std::lock_guard lock(mutex_);
+    lock.lock();
     window_.RecordSend(sent_lsn_, update.changes.size(), GetTime());
     return update;
   }
@@ -150,7 +155,8 @@ class Publisher {
 
   Status HandleMessage(const ProbeMessage& probe) {
     for (const auto& [id, applied_lsn] : probe.applied_lsns) {
-      if (const auto subscription = FindSubscription(id)) subscription->RecordReport(applied_lsn);
+      if (const auto subscription = FindSubscription(id))
+        subscription->RecordReport(applied_lsn, min_round_trip_);
     }
     queue_->UpdateQueue([&] { queue_->probe_send_time = probe.send_time; });
     return {};
@@ -219,6 +225,7 @@ class Publisher {
   PeerChannel& channel_;
   const std::shared_ptr<SendQueue> queue_ = std::make_shared<SendQueue>();
   std::map<SubscriptionId, std::shared_ptr<Subscription>> subscriptions_;
+  Duration min_round_trip_ = 1h;
 };
 
 }  // namespace

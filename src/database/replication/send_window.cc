@@ -15,7 +15,7 @@ void SendWindow::RecordSend(Lsn last_lsn, size_t size, TimePoint now) {
   unreported_bytes_ += size;
 }
 
-void SendWindow::RecordReport(Lsn applied_lsn, TimePoint now) {
+void SendWindow::RecordReport(Lsn applied_lsn, TimePoint now, Duration& min_round_trip) {
   const size_t previous_bytes = unreported_bytes_;
   Duration round_trip{};
   for (; !unreported_.empty() && unreported_.front().last_lsn <= applied_lsn;
@@ -25,14 +25,15 @@ void SendWindow::RecordReport(Lsn applied_lsn, TimePoint now) {
   }
   if (unreported_bytes_ == previous_bytes) return;
 
-  min_round_trip_ = std::min(min_round_trip_, round_trip);
-  const Duration target_round_trip = min_round_trip_ + tolerated_delay_;
+  min_round_trip = std::min(min_round_trip, round_trip);
+  const Duration target_round_trip = min_round_trip + tolerated_delay_;
   if (round_trip > target_round_trip) {
+    has_seen_queueing_ = true;
     // What the link delivers in the target round trip.
     limit_bytes_ =
         static_cast<size_t>(previous_bytes * ToSeconds(target_round_trip) / ToSeconds(round_trip));
   } else if (2 * previous_bytes > limit_bytes_) {
-    limit_bytes_ += (previous_bytes - unreported_bytes_) / 4;
+    limit_bytes_ += (previous_bytes - unreported_bytes_) / (has_seen_queueing_ ? 4 : 1);
   }
   limit_bytes_ = std::clamp(limit_bytes_, kMinLimitBytes, kMaxLimitBytes);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/bytes.h"
@@ -16,9 +17,11 @@ class SendWindow {
   // `tolerated_delay` is how much longer than the fastest report a report may take.
   explicit SendWindow(Duration tolerated_delay) : tolerated_delay_(tolerated_delay) {}
 
-  bool HasCapacity() const { return unreported_bytes_ < limit_bytes_; }
+  size_t GetFreeBytes() const { return limit_bytes_ - std::min(limit_bytes_, unreported_bytes_); }
   void RecordSend(Lsn last_lsn, size_t size, TimePoint now);
-  void RecordReport(Lsn applied_lsn, TimePoint now);
+  // `min_round_trip` is shared by the windows of one connection, because a busy subscription
+  // alone never measures the link without its own queue.
+  void RecordReport(Lsn applied_lsn, TimePoint now, Duration& min_round_trip);
   // The age of the oldest unreported update.
   Duration GetLag(TimePoint now) const;
 
@@ -32,8 +35,9 @@ class SendWindow {
   const Duration tolerated_delay_;
   std::deque<SentUpdate> unreported_;
   size_t unreported_bytes_ = 0;
-  size_t limit_bytes_ = 2 * kMiB;
-  Duration min_round_trip_ = 1h;
+  // It starts small and doubles with each round trip until the first delayed report.
+  size_t limit_bytes_ = 128 * kKiB;
+  bool has_seen_queueing_ = false;
 };
 
 }  // namespace wakedb

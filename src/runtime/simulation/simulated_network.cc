@@ -20,15 +20,17 @@ struct Endpoint {
   void SendPacket(Packet packet) {
     const std::shared_ptr<Endpoint> receiver = peer.lock();
     if (!receiver) return;
-    unread_output_size += packet.bytes.size();
+    const size_t size_bytes = packet.bytes.size();
+    unread_output_size += size_bytes;
     receiver->packets_in_flight.push_back(std::move(packet));
-    link.SendPacket([receiver] {
+    const auto deliver = [receiver] {
       const Packet& oldest = receiver->packets_in_flight.front();
       receiver->input += oldest.bytes;
       receiver->peer_state = oldest.sender_state;
       receiver->packets_in_flight.pop_front();
       receiver->ResumeFibers();
-    });
+    };
+    link.SendPacket(deliver, size_bytes);
   }
 
   void CloseEndpoint(State final_state) {
@@ -153,8 +155,10 @@ class SimulatedListener final : public Listener {
 
 }  // namespace
 
-void Link::SendPacket(Task deliver) {
-  scheduler_.ScheduleEvent(scheduler_.GenerateDelay(20us, 250us),
+void Link::SendPacket(Task deliver, size_t size_bytes) {
+  const Duration now = scheduler_.GetSimulatedTime();
+  idle_time_ = std::max(idle_time_, now) + time_per_byte_ * static_cast<int64_t>(size_bytes);
+  scheduler_.ScheduleEvent(idle_time_ - now + scheduler_.GenerateDelay(20us, 250us),
                            [this, deliver = std::move(deliver)]() mutable {
                              blocked_ ? blocked_packets_.push_back(std::move(deliver)) : deliver();
                            });

@@ -20,11 +20,15 @@ class Link {
   explicit Link(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // Runs `deliver` outside any fiber, after a random delay and once the link is not blocked.
-  void SendPacket(Task deliver);
+  void SendPacket(Task deliver, size_t size_bytes = 0);
+  void SetBandwidth(uint64_t bytes_per_second) { time_per_byte_ = Duration(1s) / bytes_per_second; }
   void SetBlocked(bool blocked);
 
  private:
   Scheduler& scheduler_;
+  Duration time_per_byte_{};
+  // The simulated time at which the last packet has been transmitted.
+  Duration idle_time_{};
   bool blocked_ = false;
   std::vector<Task> blocked_packets_;
 };

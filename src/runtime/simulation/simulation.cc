@@ -134,6 +134,10 @@ class Simulator final : public Simulation {
     topology_.GetLink(source_host, destination_host).SetBlocked(blocked);
   }
 
+  void SetLinkBandwidth(const std::string& source_host, const std::string& destination_host,
+                        uint64_t bytes_per_second) override {
+    topology_.GetLink(source_host, destination_host).SetBandwidth(bytes_per_second);
+  }
   uint64_t GetTraceHash() const override { return scheduler_.GetTraceHash(); }
 
  private:

@@ -34,6 +34,10 @@ class Simulation {
   // Holds back what `source_host` sends to `destination_host`: a one-way partition.
   virtual void SetLinkBlocked(const std::string& source_host, const std::string& destination_host,
                               bool blocked) = 0;
+  // Limits the rate of all connections from `source_host` to `destination_host` together.
+  virtual void SetLinkBandwidth(const std::string& source_host, const std::string& destination_host,
+                                uint64_t bytes_per_second) = 0;
+
   // Returns a hash of every scheduling decision so far, to check that a seed replays.
   virtual uint64_t GetTraceHash() const = 0;
 

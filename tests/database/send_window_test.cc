@@ -1,0 +1,73 @@
+#include "database/replication/send_window.h"
+
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+// Fills the window with updates of 1 KiB, reports them after `round_trip`, and returns their size.
+size_t RunRound(SendWindow& window, Duration round_trip) {
+  Lsn update_count = 0;
+  while (window.GetFreeBytes() > 0) window.RecordSend(++update_count, kKiB, TimePoint());
+  EXPECT_EQ(window.GetLag(TimePoint(round_trip)), round_trip);
+  Duration min_round_trip = 100ms;
+  window.RecordReport(update_count, TimePoint(round_trip), min_round_trip);
+  EXPECT_EQ(window.GetLag(TimePoint(round_trip)), 0s);
+  return update_count * kKiB;
+}
+
+TEST(SendWindow, GrowsWithoutQueueingAndShrinksInProportionToIt) {
+  SendWindow window(50ms);
+  for (int round = 0; round < 40; ++round) RunRound(window, 100ms);
+  EXPECT_EQ(RunRound(window, 150ms), 16 * kMiB);
+  EXPECT_EQ(RunRound(window, 600ms), 16 * kMiB);
+  EXPECT_EQ(RunRound(window, 1h), 4 * kMiB);
+  EXPECT_EQ(RunRound(window, 100ms), 64 * kKiB);
+  EXPECT_GT(RunRound(window, 100ms), 64 * kKiB);
+}
+
+// Also F3: the probe replies must exclude the subscription that is behind.
+TEST(SendWindow, DatabaseThatOutrunsTheLinkFallsBehindAlone) {
+  RunSimulation(1, [](Simulation& simulation) {
+    TestCluster cluster(simulation, {.regions = {"us", "eu"}, .nodes_per_region = 1});
+    simulation.SetLinkBandwidth("us-0", "eu-0", 512 * kKiB);
+    const auto execute_on_hot = [&](const std::string& node_id, const std::string& sql) {
+      return TestCluster::Client(cluster, node_id, "hot").ExecuteSql({sql}, {500ms}).value();
+    };
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "hot",
+                                         ForkSource{"db"}, DatabaseSettings{}));
+    while (!execute_on_hot("eu-0", "SELECT 1").response.is_replica) SleepFor(50ms);
+    ASSERT_EQ(cluster.CountOnReplica({200ms}), 0);
+
+    const TimePoint end_time = GetTime() + 20s;
+    std::map<TimePoint, Lsn> acknowledged_lsns = {{TimePoint::min(), 0}};
+    TaskGroup group;
+    group.SpawnTask([&] {
+      // About three times the link's bandwidth.
+      while (GetTime() < end_time) {
+        const QueryResult write =
+            execute_on_hot("us-0", "REPLACE INTO items VALUES (1, randomblob(80000))");
+        acknowledged_lsns[GetTime()] = write.response.token.lsn;
+      }
+    });
+    group.SpawnTask([&] {
+      for (; GetTime() < end_time; SleepFor(100ms)) {
+        const Lsn expected_lsn =
+            std::prev(acknowledged_lsns.lower_bound(GetTime() - 500ms))->second;
+        EXPECT_GE(execute_on_hot("eu-0", "SELECT 1").response.token.lsn, expected_lsn);
+      }
+    });
+    Duration max_latency{};
+    for (; GetTime() < end_time; SleepFor(20ms)) {
+      const TimePoint start_time = GetTime();
+      EXPECT_OK(cluster.ExecuteSql("eu-0", {kCountItems}, {750ms}));
+      max_latency = std::max(max_latency, GetTime() - start_time);
+    }
+    // No read waited or was forwarded.
+    EXPECT_LT(ToMilliseconds(max_latency), 1);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
