@@ -14,9 +14,11 @@ class ConnectionPool {
   ConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options)
       : page_size_(page_size), max_size_bytes_(max_size_bytes), options_(options) {}
 
-  Result<std::unique_ptr<Connection>> AcquireConnection();
+  // The connection that made the last commit is kept for the next writer: its caches are those of
+  // the head, while readers use the older, confirmed state.
+  Result<std::unique_ptr<Connection>> AcquireConnection(bool is_writer = false);
   // `connection` must not be bound to a session.
-  void ReleaseConnection(std::unique_ptr<Connection> connection);
+  void ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed = false);
 
   // Closes the connections that were not needed since the previous call. The last one stays open,
   // without its caches, so that the next query does not parse the schema.
@@ -30,6 +32,8 @@ class ConnectionPool {
   std::mutex mutex_;
   // Most recently used last.
   std::vector<std::unique_ptr<Connection>> connections_;
+  std::unique_ptr<Connection> last_writer_;
+  bool has_committed_since_trim_ = false;
   // The lowest size of `connections_` since the previous trim.
   size_t unused_count_ = 0;
   bool is_trimmed_ = true;

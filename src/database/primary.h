@@ -8,6 +8,7 @@
 #include "database/commit_pipeline.h"
 #include "database/database_copy.h"
 #include "database/snapshot_writer.h"
+#include "database/write_queue.h"
 
 namespace wakedb {
 
@@ -66,6 +67,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   Result<std::shared_ptr<WriteSet>> BeginWrite();
   // After an error the commit did not and will not take effect.
   Status CommitWrite(WriteSet& write_set, ReadContext& context);
+  WriteQueue& GetWriteQueue() { return *write_queue_; }
   CommitPipeline& GetPipeline() { return pipeline_; }
 
   // Puts every commit appended before the call into the manifest's snapshot.
@@ -86,6 +88,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   const std::shared_ptr<StreamWriter> stream_;
   const TimePoint fresh_as_of_;
   const TimePoint wake_time_ = GetTime();
+  const std::shared_ptr<WriteQueue> write_queue_ =
+      std::make_shared<WriteQueue>(GetNode().options.max_waiting_writers);
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
   std::atomic<bool> is_flushing_ = false;

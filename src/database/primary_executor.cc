@@ -27,21 +27,18 @@ class PrimaryExecution final : public TransactionHost {
                              answer.response.results,
                              query_.result_sink ? &validating_sink : nullptr,
                              query_.request.is_read_only};
-    std::unique_ptr<Connection>& connection = binding_.connection;
-    const Status executed = connection->ExecuteProgram(query_.request.program, context);
+    const auto execute = [&] { return ExecuteOnConnection(context); };
+    const Status executed = UsesWriteQueue() ? primary_.GetWriteQueue().RunInOrder(
+                                                   GetTime() + options_.request_timeout, execute)
+                                             : execute();
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
     if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(WaitUntilVouching());
     RETURN_IF_ERROR(executed);
-    // Neither the connection nor the write lock is held while the log confirms a commit.
-    if (!connection->IsBoundToSession()) {
-      primary_.GetConnections().ReleaseConnection(std::exchange(connection, nullptr));
-    } else if (query_.request.closes_session) {
-      connection.reset();
-    }
     RETURN_IF_ERROR(WaitUntilResultsAreValid());
 
     answer.response.token = {primary_.GetId(), observed_lsn_};
-    answer.response.is_in_transaction = connection && connection->IsInTransaction();
+    answer.response.is_in_transaction =
+        binding_.connection && binding_.connection->IsInTransaction();
     answer.response.timing = {.page_wait_time = read_context_.wait_time,
                               .commit_wait_time = commit_wait_time_,
                               .store_round_count = read_context_.round_count,
@@ -89,6 +86,31 @@ class PrimaryExecution final : public TransactionHost {
   bool HasCommitted() const { return has_committed_; }
 
  private:
+  // A result sink writes to a socket, which only the caller's worker may do.
+  bool UsesWriteQueue() const {
+    return !query_.envelope.is_stateless_read && !binding_.connection && !query_.result_sink &&
+           !query_.request.is_read_only && HoldsWriteLockThroughout(query_.request.program);
+  }
+
+  Status ExecuteOnConnection(ExecutionContext& context) {
+    ConnectionPool& pool = primary_.GetConnections();
+    std::unique_ptr<Connection>& connection = binding_.connection;
+    if (!connection) {
+      ASSIGN_OR_RETURN(connection, pool.AcquireConnection(!query_.envelope.is_stateless_read));
+    }
+    if (Status status = connection->ExecuteProgram(query_.request.program, context); !status) {
+      connection.reset();
+      return status;
+    }
+    // Neither the connection nor the write lock is held while the log confirms a commit.
+    if (!connection->IsBoundToSession()) {
+      pool.ReleaseConnection(std::exchange(connection, nullptr), has_committed_);
+    } else if (query_.request.closes_session) {
+      connection.reset();
+    }
+    return {};
+  }
+
   std::optional<Lsn> GetPinnedLsn() const {
     const SnapshotRef pinned = binding_.pinned_snapshot.lock();
     return pinned ? std::optional(pinned->GetCommit().lsn) : std::nullopt;
@@ -173,7 +195,6 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> prima
     RETURN_IF_ERROR(binding.primary->WaitForState(Primary::State::kClosed, query.deadline));
     return MakeError(ErrorCode::kFenced, "database {} was released", binding.primary->GetName());
   }
-  ASSIGN_OR_RETURN(binding.connection, binding.primary->GetConnections().AcquireConnection());
   return ExecuteOnBinding(std::move(binding), query);
 }
 

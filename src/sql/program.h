@@ -71,4 +71,8 @@ struct Program {
 // retried. False when in doubt. This decides routing only: the TransactionHost enforces access.
 bool IsStatelessRead(const Program& program);
 
+// Whether every statement of `program`, started in autocommit mode, is a write or part of a
+// transaction that writes. It is only a scheduling hint: conditions and failures are ignored.
+bool HoldsWriteLockThroughout(const Program& program);
+
 }  // namespace wakedb

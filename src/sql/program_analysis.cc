@@ -65,6 +65,28 @@ bool IsStatelessRead(const Program& program) {
   return !may_be_in_transaction;
 }
 
+bool HoldsWriteLockThroughout(const Program& program) {
+  bool is_in_transaction = false;
+  bool has_written = false;
+  for (const Step& step : program.steps) {
+    if (step.kind == Step::Kind::kGetAutocommit) continue;
+    if (step.kind != Step::Kind::kExecute) return false;
+    const StatementKind kind = ClassifyStatement(step.sql);
+    if (IsBegin(kind)) {
+      is_in_transaction = true;
+      has_written = IsWrite(kind);
+    } else if (IsWrite(kind)) {
+      has_written = true;
+    } else if (kind == StatementKind::kEndTransaction) {
+      if (!has_written) return false;
+      is_in_transaction = false;
+    } else if (!is_in_transaction) {
+      return false;
+    }
+  }
+  return has_written;
+}
+
 Result<bool> EvaluateCondition(std::span<const ConditionTerm> condition,
                                std::span<const StepOutcome> outcomes, bool is_autocommit) {
   using enum ConditionTerm::Kind;

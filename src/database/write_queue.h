@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <boost/intrusive/list.hpp>
+#include <memory>
+
+#include "runtime/sync.h"
+
+namespace wakedb {
+
+// Runs one database's write transactions one at a time, in arrival order. Under contention one
+// fiber runs them back to back on behalf of their callers, so that the write lock never waits for
+// another worker to be scheduled (journal/commit-path.md). Thread-safe.
+class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
+ public:
+  explicit WriteQueue(size_t max_waiter_count) : max_waiter_count_(max_waiter_count) {}
+
+  // Returns the result of `function`, which may suspend and may run on any worker. Fails with
+  // kOverloaded, without calling it, if the queue is full or `deadline` passes before its turn.
+  Status RunInOrder(TimePoint deadline, absl::FunctionRef<Status()> function);
+
+ private:
+  struct Waiter : boost::intrusive::list_base_hook<> {
+    absl::FunctionRef<Status()> function;
+    std::optional<Status> result;
+    ConditionVariable finished;
+  };
+
+  void RunWaiters();
+
+  const size_t max_waiter_count_;
+  std::mutex mutex_;
+  bool is_running_ = false;
+  boost::intrusive::list<Waiter> waiters_;
+};
+
+}  // namespace wakedb
