@@ -10,7 +10,7 @@
 namespace wakedb {
 namespace {
 
-constexpr int kKeyCount = 100;
+constexpr int kKeyCount = 30;
 constexpr const char* kOperationNames[] = {"index lookup", "key lookup", "list",  "join",
                                            "range",        "page load",  "insert"};
 
@@ -97,6 +97,7 @@ void MeasureDataset(std::string_view file) {
       }
     }
     fmt::print("\n");
+    std::fflush(stdout);
   }
 }
 

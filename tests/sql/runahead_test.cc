@@ -1,0 +1,291 @@
+#include <gmock/gmock.h>
+
+#include "base/metrics.h"
+#include "tests/sql/test_database.h"
+#include "tests/support/reference_database.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kPageSize = 1024;
+
+// Small pages give trees of three levels. Each customer has 20 scattered orders.
+const std::string& GetTestFile() {
+  static const std::string file = [] {
+    ReferenceDatabase reference;
+    const auto results = reference.ExecuteProgram({{{.kind = Step::Kind::kSequence, .sql = R"sql(
+      PRAGMA page_size = 1024;
+      CREATE TABLE customers(id INTEGER PRIMARY KEY, email TEXT UNIQUE, padding);
+      CREATE TABLE products(id INTEGER PRIMARY KEY, name);
+      CREATE TABLE orders(id INTEGER PRIMARY KEY, customer INT REFERENCES customers ON DELETE CASCADE,
+                          product INT REFERENCES products, total INT NOT NULL, padding);
+      CREATE INDEX orders_by_customer ON orders(customer);
+      CREATE INDEX orders_by_product ON orders(product);
+      CREATE TABLE tasks(id TEXT PRIMARY KEY, owner INT, padding) WITHOUT ROWID;
+      CREATE INDEX tasks_by_owner ON tasks(owner);
+      CREATE TABLE events(id INTEGER PRIMARY KEY, source INT, padding);
+      CREATE INDEX events_by_source ON events(source);
+      CREATE TABLE files(content);
+      CREATE VIRTUAL TABLE search USING fts5(body);
+      INSERT INTO search(search, rank) VALUES ('automerge', 0), ('pgsz', 500), ('hashsize', 200000);
+      CREATE TEMP TABLE numbers AS WITH RECURSIVE r(n) AS
+        (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 40000) SELECT n, printf('%80d', n) text FROM r;
+      INSERT INTO customers SELECT n, 'user' || n, text FROM numbers LIMIT 2000;
+      INSERT INTO products SELECT n, text FROM numbers LIMIT 9973;
+      INSERT INTO orders SELECT n, n % 2000 + 1, n * 7919 % 9973 + 1, n, text FROM numbers;
+      INSERT INTO tasks SELECT 'task' || (n * 7919 % 20011), n % 1000, text FROM numbers LIMIT 20000;
+      INSERT INTO events SELECT (n - 5000) << 40, n % 1000, text FROM numbers LIMIT 20000;
+      INSERT INTO search SELECT 'tag' || (n % 1000) || ' word' || n FROM numbers LIMIT 20000;
+      INSERT INTO files VALUES (printf('%100000d', 1)), (zeroblob(100000));
+      ANALYZE main;
+      DELETE FROM files WHERE rowid = 2;
+    )sql"}}});
+    EXPECT_EQ(results.at(0).error_message, "");
+    return reference.SerializeFile();
+  }();
+  return file;
+}
+
+// Each page is one GET, so that rounds do not depend on the layout of the file.
+StorageOptions MakePageGranularOptions() {
+  StorageOptions options;
+  options.block_bytes = kPageSize;
+  options.merge_adjacent_blocks = false;
+  options.read_ahead = false;
+  return options;
+}
+
+struct Measurement {
+  std::vector<StepResult> results;
+  int64_t round_count = 0;
+  size_t get_count = 0;
+};
+
+Measurement MeasureProgram(TestSession& session, const Program& program) {
+  session.database.get_count = 0;
+  const TimePoint start_time = GetTime();
+  return {session.RunProgram(program), (GetTime() - start_time) / TestDatabase::kReadLatency,
+          session.database.get_count};
+}
+
+// A session with only the schema in the cache.
+struct ColdSession {
+  explicit ColdSession(bool runahead = true,
+                       const StorageOptions& options = MakePageGranularOptions())
+      : database(GetTestFile(), kPageSize, options), session(database, {.runahead = runahead}) {
+    database.DropCache();
+    session.QueryValue("SELECT count(*) FROM sqlite_master");
+  }
+
+  TestDatabase database;
+  TestSession session;
+};
+
+double GetPassCount() {
+  return RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program")
+      .Value();
+}
+
+struct QueryShape {
+  std::string name;
+  std::vector<std::string> statements;
+  int64_t max_round_count = 0;
+  // GETs in addition to those without runahead.
+  size_t max_extra_get_count = 0;
+};
+
+void PrintTo(const QueryShape& shape, std::ostream* output) { *output << shape.name; }
+
+std::vector<QueryShape> ListQueryShapes() {
+  const std::string join = "SELECT name FROM orders CROSS JOIN products ON products.id = product ";
+  return {
+      {"IndexList", {"SELECT * FROM orders WHERE customer = 700"}, 0, 0},
+      {"Join", {join + "WHERE customer = 700"}, 0, 0},
+      {"JoinWithLimit", {join + "WHERE orders.id > 9000 LIMIT 10"}, 0, 0},
+      {"InList", {"SELECT * FROM orders WHERE id IN (5, 5000, 11000, 19000, 27000, 39999)"}, 0, 0},
+      {"AscendingRange", {"SELECT sum(total) FROM orders WHERE id BETWEEN 7000 AND 8000"}, 0, 0},
+      {"DescendingRange",
+       {"SELECT total FROM orders WHERE id BETWEEN 7000 AND 8000 ORDER BY id DESC"},
+       0,
+       0},
+      {"AscendingIndexRange",
+       {"SELECT count(*) FROM orders WHERE customer BETWEEN 300 AND 500"},
+       0,
+       0},
+      {"DescendingIndexRange",
+       {"SELECT id FROM orders WHERE customer BETWEEN 300 AND 400 ORDER BY customer DESC"},
+       0,
+       0},
+      {"IndexRangeWithLimit",
+       {"SELECT * FROM orders WHERE product > 5000 ORDER BY product LIMIT 20"},
+       0,
+       0},
+      {"FilterWithLimit", {"SELECT id FROM orders WHERE total = 1000 LIMIT 1"}, 0, 0},
+      {"SortWithLimit",
+       {"SELECT id FROM orders WHERE customer IN (1, 500, 900) ORDER BY total LIMIT 1"},
+       0,
+       0},
+      {"SparseRowidList", {"SELECT * FROM events WHERE source = 1"}, 0, 0},
+      {"SparseRowidRange",
+       {"SELECT sum(source) FROM events WHERE id BETWEEN 0 AND 500 << 40"},
+       0,
+       0},
+      {"WithoutRowidList", {"SELECT * FROM tasks WHERE owner = 77"}, 0, 0},
+      {"WithoutRowidRange",
+       {"SELECT max(padding) FROM tasks WHERE id BETWEEN 'task30' AND 'task35'"},
+       0,
+       0},
+      {"OverflowChain", {"SELECT content FROM files"}, 0, 0},
+      {"FullTextSearch", {"SELECT body FROM search('tag77')"}, 0, 0},
+      {"Pipeline",
+       {"SELECT * FROM customers WHERE email = 'user5'", "SELECT * FROM missing",
+        "SELECT * FROM orders WHERE id = 777", "SELECT * FROM products WHERE id = 5000"},
+       0,
+       0},
+      {"Insert", {"INSERT INTO orders VALUES (NULL, 700, 5000, 1, '')"}, 0, 0},
+      {"InsertIntoFreePages",
+       {"INSERT INTO products VALUES (NULL, zeroblob(9000))",
+        "INSERT INTO files VALUES (zeroblob(9000))"},
+       0,
+       0},
+      {"Transaction",
+       {"BEGIN", "INSERT INTO customers VALUES (NULL, 'user55x', '')",
+        "INSERT INTO orders VALUES (NULL, last_insert_rowid(), 5000, 1, '')",
+        "UPDATE tasks SET padding = 1 WHERE id = 'task7919'", "COMMIT"},
+       0,
+       0},
+      {"Update", {"UPDATE orders SET total = total + 1 WHERE customer = 700"}, 0, 0},
+      {"Delete", {"DELETE FROM orders WHERE customer = 700"}, 0, 0},
+      {"CascadingDelete", {"DELETE FROM customers WHERE id = 700"}, 0, 0},
+  };
+}
+
+class RunaheadShapeTest : public testing::TestWithParam<QueryShape> {};
+
+TEST_P(RunaheadShapeTest, ReducesRoundsWithoutChangingResults) {
+  RunSimulation(1, [](Simulation&) {
+    const Program program = MakeProgram(GetParam().statements);
+    ColdSession disabled(false);
+    ColdSession enabled(true);
+    const Measurement baseline = MeasureProgram(disabled.session, program);
+    const Measurement actual = MeasureProgram(enabled.session, program);
+    fmt::print("| {} | {} / {} | {} / {} |\n", GetParam().name, baseline.round_count,
+               baseline.get_count, actual.round_count, actual.get_count);
+    EXPECT_EQ(actual.results.back().error_message, "");
+    EXPECT_OK(CompareResults(program, baseline.results, actual.results));
+    EXPECT_EQ(enabled.database.BeginRead(false)->GetCommit().database_checksum,
+              disabled.database.BeginRead(false)->GetCommit().database_checksum);
+    EXPECT_EQ(enabled.database.write_lock_count, disabled.database.write_lock_count);
+    EXPECT_EQ(enabled.session.state.total_change_count, disabled.session.state.total_change_count);
+    EXPECT_LT(actual.round_count, baseline.round_count);
+    EXPECT_LE(actual.round_count, GetParam().max_round_count);
+    EXPECT_LE(actual.get_count, baseline.get_count + GetParam().max_extra_get_count);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, RunaheadShapeTest, testing::ValuesIn(ListQueryShapes()),
+                         testing::PrintToStringParamName());
+
+SQL_TEST(RunaheadTest, RunsNoPassWhenWarmAndFreesItsConnection) {
+  ColdSession cold;
+  const std::string sql = "SELECT sum(total) FROM orders WHERE customer = 700";
+  const double initial_pass_count = GetPassCount();
+  cold.session.QueryValue(sql);
+  const double pass_count = GetPassCount();
+  EXPECT_GT(pass_count, initial_pass_count);
+  const size_t memory_bytes = cold.session.connection->GetMemoryBytes();
+  for (int index = 0; index < 20; ++index) cold.session.QueryValue(sql);
+  EXPECT_EQ(GetPassCount(), pass_count);
+  EXPECT_LT(cold.session.connection->GetMemoryBytes(), memory_bytes);
+}
+
+SQL_TEST(RunaheadTest, UsesPrefetchPriorityOnlyForGuesses) {
+  ColdSession cold;
+  cold.session.RunStep({.sql = "SELECT * FROM orders WHERE customer IN (7, 700) LIMIT ?",
+                        .positional_arguments = {int64_t{40}}});
+  EXPECT_EQ(cold.database.prefetch_get_count, 0);
+  cold.session.QueryValue("SELECT content FROM files");
+  EXPECT_GT(cold.database.prefetch_get_count, 0);
+}
+
+SQL_TEST(RunaheadTest, PreservesAnInteractiveTransaction) {
+  ColdSession cold;
+  cold.session.RunScript("BEGIN; INSERT INTO orders VALUES (NULL, 700, 1, 1, ''); SAVEPOINT s");
+  const Measurement actual = MeasureProgram(
+      cold.session,
+      MakeProgram({"SELECT count(total), last_insert_rowid() FROM orders WHERE customer = 700"}));
+  EXPECT_THAT(actual.results.at(0).rows, testing::ElementsAre(Row{int64_t{21}, int64_t{40001}}));
+  EXPECT_LE(actual.round_count, 3);
+  cold.session.RunScript("RELEASE s; ROLLBACK");
+  EXPECT_EQ(cold.session.QueryValue("SELECT max(id) FROM orders"), Value(int64_t{40000}));
+}
+
+SQL_TEST(RunaheadTest, DoesNotApplyASkippedWrite) {
+  ColdSession cold;
+  Program program = MakeProgram({"SELECT * FROM orders WHERE customer = 700", "DELETE FROM files"});
+  program.steps[1].condition = {{ConditionTerm::Kind::kStepFailed, 0}};
+  EXPECT_EQ(cold.session.RunProgram(program).size(), 1);
+  EXPECT_EQ(cold.database.write_lock_count, 0);
+  EXPECT_EQ(cold.session.QueryValue("SELECT count(*) FROM files"), Value(int64_t{1}));
+}
+
+SQL_TEST(RunaheadTest, EndsALoopThatOnlySyntheticRowsMakeInfinite) {
+  ColdSession cold;
+  const Measurement actual = MeasureProgram(cold.session, MakeProgram({R"sql(
+      WITH RECURSIVE r(n) AS (SELECT total FROM orders WHERE id = 9000
+                              UNION ALL SELECT n FROM r WHERE n IS NULL) SELECT n FROM r)sql"}));
+  EXPECT_EQ(actual.results.at(0).rows.size(), 1);
+  EXPECT_EQ(actual.round_count, 3);
+}
+
+SQL_TEST(RunaheadTest, BoundsThePassesOfLongStatements) {
+  for (const char* sql : {"SELECT sum(length(padding)) FROM (SELECT padding FROM orders UNION ALL "
+                          "SELECT padding FROM events)",
+                          "CREATE INDEX i ON orders(total)"}) {
+    ColdSession disabled(false, {});
+    ColdSession enabled(true, {});
+    const double initial_pass_count = GetPassCount();
+    EXPECT_LE(MeasureProgram(enabled.session, MakeProgram({sql})).round_count,
+              MeasureProgram(disabled.session, MakeProgram({sql})).round_count)
+        << sql;
+    EXPECT_LE(GetPassCount() - initial_pass_count, 20) << sql;
+  }
+}
+
+SQL_TEST(RunaheadTest, LoadsALargeSchemaLevelByLevel) {
+  TestDatabase database({}, kPageSize, MakePageGranularOptions());
+  TestSession writer(database);
+  for (int index = 0; index < 100; ++index) {
+    writer.RunScript(fmt::format("CREATE TABLE t{}(a UNIQUE, b DEFAULT '{:300}')", index, ""));
+  }
+  for (const bool runahead : {false, true}) {
+    database.DropCache();
+    TestSession session(database, {.runahead = runahead});
+    const int64_t round_count =
+        MeasureProgram(session, MakeProgram({"SELECT * FROM t50"})).round_count;
+    EXPECT_TRUE(runahead ? round_count <= 4 : round_count > 50) << round_count;
+  }
+}
+
+SQL_TEST(RunaheadTest, GivesTheSameResultsOnACorruptFile) {
+  Program program;
+  for (const QueryShape& shape : ListQueryShapes())
+    program.steps.push_back({.sql = shape.statements.back()});
+  for (int iteration = 0; iteration < 5; ++iteration) {
+    std::string file = GetTestFile();
+    for (size_t offset = 32 * kPageSize; offset < file.size(); offset += kPageSize) {
+      const bool is_interior = file[offset] == 2 || file[offset] == 5;
+      if (is_interior)
+        file[offset + GenerateRandom() % kPageSize] = static_cast<char>(GenerateRandom());
+    }
+    const auto run_program = [&](bool runahead) {
+      TestDatabase database(file, kPageSize, MakePageGranularOptions());
+      database.DropCache();
+      return TestSession(database, {.runahead = runahead}).RunProgram(program);
+    };
+    EXPECT_OK(CompareResults(program, run_program(false), run_program(true)));
+  }
+}
+
+}  // namespace
+}  // namespace wakedb
