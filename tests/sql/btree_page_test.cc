@@ -10,6 +10,7 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kPageSize = 512;
+const RootPages kRootPages = {{2, TreeKind::kTable}};
 
 // Random bytes with a plausible header and cell pointers, some of which point past the page.
 std::string GenerateMalformedPage() {
@@ -59,7 +60,7 @@ TEST(BtreePageTest, KeepsCellsOfMalformedPagesWithinTheImage) {
 TEST(PageSynthesizerTest, BuildsValidPagesFromMalformedParents) {
   EXPECT_TRUE(rc::check([] {
     const std::string parent_image = GenerateMalformedPage();
-    PageSynthesizer synthesizer(kPageSize, 1U << 31, {2});
+    PageSynthesizer synthesizer(kPageSize, 1U << 31, kRootPages);
     synthesizer.ObservePage(2, CopyPage(parent_image));
     const std::optional<BtreePage> parent = BtreePage::ParseImage(2, parent_image);
     for (size_t index = 0; parent && index <= parent->GetChildCount(); ++index) {
@@ -83,7 +84,7 @@ TEST(PageSynthesizerTest, SubtreeContainsEveryRowidOfTheParentRange) {
     builder.AddTableChild(3, rowids[0]);
     builder.AddTableChild(4, rowids[2]);
     builder.FinishPage(5);
-    PageSynthesizer synthesizer(kPageSize, 5, {});
+    PageSynthesizer synthesizer(kPageSize, 5, kRootPages);
     synthesizer.ObservePage(2, CopyPage(image));
     for (int depth = 1;; ++depth) {
       RC_ASSERT(depth < 20);

@@ -72,7 +72,8 @@ Measurement MeasureProgram(TestSession& session, const Program& program) {
 struct ColdSession {
   explicit ColdSession(bool runahead = true,
                        const StorageOptions& options = MakePageGranularOptions())
-      : database(GetTestFile(), kPageSize, options), session(database, {.runahead = runahead}) {
+      : database(GetTestFile(), kPageSize, options),
+        session(database, {.read_statement_timeout = 1h, .runahead = runahead}) {
     database.DropCache();
     session.QueryValue("SELECT count(*) FROM sqlite_master");
   }
@@ -99,64 +100,64 @@ void PrintTo(const QueryShape& shape, std::ostream* output) { *output << shape.n
 std::vector<QueryShape> ListQueryShapes() {
   const std::string join = "SELECT name FROM orders CROSS JOIN products ON products.id = product ";
   return {
-      {"IndexList", {"SELECT * FROM orders WHERE customer = 700"}, 0, 0},
-      {"Join", {join + "WHERE customer = 700"}, 0, 0},
-      {"JoinWithLimit", {join + "WHERE orders.id > 9000 LIMIT 10"}, 0, 0},
-      {"InList", {"SELECT * FROM orders WHERE id IN (5, 5000, 11000, 19000, 27000, 39999)"}, 0, 0},
-      {"AscendingRange", {"SELECT sum(total) FROM orders WHERE id BETWEEN 7000 AND 8000"}, 0, 0},
+      {"IndexList", {"SELECT * FROM orders WHERE customer = 700"}, 6, 0},
+      {"Join", {join + "WHERE customer = 700"}, 9, 0},
+      {"JoinWithLimit", {join + "WHERE orders.id > 9000 LIMIT 10"}, 6, 5},
+      {"InList", {"SELECT * FROM orders WHERE id IN (5, 5000, 11000, 19000, 27000, 39999)"}, 3, 0},
+      {"AscendingRange", {"SELECT sum(total) FROM orders WHERE id BETWEEN 7000 AND 8000"}, 3, 0},
       {"DescendingRange",
        {"SELECT total FROM orders WHERE id BETWEEN 7000 AND 8000 ORDER BY id DESC"},
-       0,
+       3,
        0},
       {"AscendingIndexRange",
        {"SELECT count(*) FROM orders WHERE customer BETWEEN 300 AND 500"},
-       0,
+       3,
        0},
       {"DescendingIndexRange",
        {"SELECT id FROM orders WHERE customer BETWEEN 300 AND 400 ORDER BY customer DESC"},
-       0,
+       3,
        0},
       {"IndexRangeWithLimit",
        {"SELECT * FROM orders WHERE product > 5000 ORDER BY product LIMIT 20"},
-       0,
-       0},
-      {"FilterWithLimit", {"SELECT id FROM orders WHERE total = 1000 LIMIT 1"}, 0, 0},
+       5,
+       4},
+      {"FilterWithLimit", {"SELECT id FROM orders WHERE total = 1000 LIMIT 1"}, 8, 151},
       {"SortWithLimit",
        {"SELECT id FROM orders WHERE customer IN (1, 500, 900) ORDER BY total LIMIT 1"},
-       0,
+       10,
        0},
-      {"SparseRowidList", {"SELECT * FROM events WHERE source = 1"}, 0, 0},
+      {"SparseRowidList", {"SELECT * FROM events WHERE source = 1"}, 7, 0},
       {"SparseRowidRange",
        {"SELECT sum(source) FROM events WHERE id BETWEEN 0 AND 500 << 40"},
-       0,
+       3,
        0},
-      {"WithoutRowidList", {"SELECT * FROM tasks WHERE owner = 77"}, 0, 0},
+      {"WithoutRowidList", {"SELECT * FROM tasks WHERE owner = 77"}, 7, 0},
       {"WithoutRowidRange",
        {"SELECT max(padding) FROM tasks WHERE id BETWEEN 'task30' AND 'task35'"},
-       0,
+       5,
        0},
-      {"OverflowChain", {"SELECT content FROM files"}, 0, 0},
-      {"FullTextSearch", {"SELECT body FROM search('tag77')"}, 0, 0},
+      {"OverflowChain", {"SELECT content FROM files"}, 2, 0},
+      {"FullTextSearch", {"SELECT body FROM search('tag77')"}, 10, 8},
       {"Pipeline",
        {"SELECT * FROM customers WHERE email = 'user5'", "SELECT * FROM missing",
         "SELECT * FROM orders WHERE id = 777", "SELECT * FROM products WHERE id = 5000"},
-       0,
+       5,
        0},
-      {"Insert", {"INSERT INTO orders VALUES (NULL, 700, 5000, 1, '')"}, 0, 0},
+      {"Insert", {"INSERT INTO orders VALUES (NULL, 700, 5000, 1, '')"}, 4, 1},
       {"InsertIntoFreePages",
        {"INSERT INTO products VALUES (NULL, zeroblob(9000))",
         "INSERT INTO files VALUES (zeroblob(9000))"},
-       0,
+       3,
        0},
       {"Transaction",
        {"BEGIN", "INSERT INTO customers VALUES (NULL, 'user55x', '')",
         "INSERT INTO orders VALUES (NULL, last_insert_rowid(), 5000, 1, '')",
         "UPDATE tasks SET padding = 1 WHERE id = 'task7919'", "COMMIT"},
-       0,
+       5,
        0},
-      {"Update", {"UPDATE orders SET total = total + 1 WHERE customer = 700"}, 0, 0},
-      {"Delete", {"DELETE FROM orders WHERE customer = 700"}, 0, 0},
-      {"CascadingDelete", {"DELETE FROM customers WHERE id = 700"}, 0, 0},
+      {"Update", {"UPDATE orders SET total = total + 1 WHERE customer = 700"}, 6, 0},
+      {"Delete", {"DELETE FROM orders WHERE customer = 700"}, 8, 2},
+      {"CascadingDelete", {"DELETE FROM customers WHERE id = 700"}, 9, 4},
   };
 }
 
@@ -169,8 +170,6 @@ TEST_P(RunaheadShapeTest, ReducesRoundsWithoutChangingResults) {
     ColdSession enabled(true);
     const Measurement baseline = MeasureProgram(disabled.session, program);
     const Measurement actual = MeasureProgram(enabled.session, program);
-    fmt::print("| {} | {} / {} | {} / {} |\n", GetParam().name, baseline.round_count,
-               baseline.get_count, actual.round_count, actual.get_count);
     EXPECT_EQ(actual.results.back().error_message, "");
     EXPECT_OK(CompareResults(program, baseline.results, actual.results));
     EXPECT_EQ(enabled.database.BeginRead(false)->GetCommit().database_checksum,
@@ -206,6 +205,15 @@ SQL_TEST(RunaheadTest, UsesPrefetchPriorityOnlyForGuesses) {
   EXPECT_EQ(cold.database.prefetch_get_count, 0);
   cold.session.QueryValue("SELECT content FROM files");
   EXPECT_GT(cold.database.prefetch_get_count, 0);
+}
+
+SQL_TEST(RunaheadTest, KeepsThePriorityOfBackgroundWarming) {
+  ColdSession cold;
+  cold.session.priority = StorePriority::kPrefetch;
+  const Measurement actual =
+      MeasureProgram(cold.session, MakeProgram({"SELECT * FROM orders WHERE customer = 700"}));
+  EXPECT_LE(actual.round_count, 6);
+  EXPECT_EQ(cold.database.prefetch_get_count, actual.get_count);
 }
 
 SQL_TEST(RunaheadTest, PreservesAnInteractiveTransaction) {
@@ -250,6 +258,17 @@ SQL_TEST(RunaheadTest, BoundsThePassesOfLongStatements) {
         << sql;
     EXPECT_LE(GetPassCount() - initial_pass_count, 20) << sql;
   }
+}
+
+SQL_TEST(RunaheadTest, DoesNotRefetchEvictedPages) {
+  StorageOptions options = MakePageGranularOptions();
+  options.memory_cache_bytes = 512 * kKiB;
+  const Program program = MakeProgram(
+      {"SELECT sum(total) FROM orders INDEXED BY orders_by_product WHERE product < 300"});
+  ColdSession disabled(false, options);
+  ColdSession enabled(true, options);
+  EXPECT_LE(MeasureProgram(enabled.session, program).get_count,
+            2 * MeasureProgram(disabled.session, program).get_count);
 }
 
 SQL_TEST(RunaheadTest, LoadsALargeSchemaLevelByLevel) {

@@ -89,7 +89,7 @@ TestSession::TestSession(TestDatabase& database, const SqlOptions& options, uint
                      .value()) {}
 
 Result<std::vector<StepResult>> TestSession::TryProgram(const Program& program) {
-  ReadContext read_context;
+  ReadContext read_context{.priority = priority};
   std::string results;
   ExecutionContext context{
       database, read_context, state, results, result_sink ? &result_sink : nullptr, is_read_only};

@@ -68,6 +68,7 @@ struct TestSession {
   std::unique_ptr<Connection> connection;
   PortableState state;
   bool is_read_only = false;
+  StorePriority priority = StorePriority::kQuery;
   ByteSink result_sink;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <cstring>
 
 namespace wakedb {
 namespace {
@@ -57,20 +58,24 @@ uint64_t ComputeLocalSize(uint64_t payload_size, size_t usable_size, bool is_tab
 
 }  // namespace
 
-uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index) {
+std::string_view ReadColumn(std::string_view record, size_t column_index) {
   constexpr uint8_t kFixedSizes[] = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0};
   std::string_view header = record;
   // The size of the header, then that of each column.
   uint64_t size = 0;
-  if (!ConsumeSqliteVarint(header, size)) return 0;
+  if (!ConsumeSqliteVarint(header, size)) return {};
   for (size_t index = 0; index <= column_index; ++index) {
     uint64_t type = 0;
-    if (size > record.size() || !ConsumeSqliteVarint(header, type)) return 0;
+    if (size > record.size() || !ConsumeSqliteVarint(header, type)) return {};
     record.remove_prefix(size);
     size = type < std::size(kFixedSizes) ? kFixedSizes[type] : (type - std::size(kFixedSizes)) / 2;
   }
+  return record.substr(0, size);
+}
+
+uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index) {
   uint64_t value = 0;
-  for (const char byte : record.substr(0, size)) value = value << 8 | static_cast<uint8_t>(byte);
+  for (const uint8_t byte : ReadColumn(record, column_index)) value = value << 8 | byte;
   return value;
 }
 
@@ -135,10 +140,18 @@ PageNumber BtreePage::GetChild(size_t child_index) const {
 }
 
 std::optional<size_t> BtreePage::FindChildIndex(PageNumber child) const {
-  for (size_t index = 0; index < GetChildCount(); ++index) {
-    if (GetChild(index) == child) return index;
+  if (IsLeaf()) return std::nullopt;
+  // The hottest loop of a pass, so it compares the stored bytes without decoding them.
+  char expected[sizeof(PageNumber)];
+  StorePageNumber(expected, child);
+  for (size_t index = 0; index < GetCellCount(); ++index) {
+    const size_t offset = LoadUint16(&cell_pointers_[2 * index]);
+    if (offset + sizeof(expected) <= image_.size() &&
+        std::memcmp(&image_[offset], expected, sizeof(expected)) == 0) {
+      return index;
+    }
   }
-  return std::nullopt;
+  return child == last_child_ ? std::optional(GetCellCount()) : std::nullopt;
 }
 
 BtreePageBuilder::BtreePageBuilder(BtreePageType type, std::span<char> image)

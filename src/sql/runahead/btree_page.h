@@ -87,7 +87,9 @@ class BtreePageBuilder {
 // SQLite's lower limit on the page size less the reserved bytes.
 inline constexpr size_t kMinUsablePageBytes = 480;
 
-// Reads the bytes of a column as a big-endian integer. Returns 0 if `record` is malformed.
+// Returns the stored bytes of a column, or none if `record` is malformed.
+std::string_view ReadColumn(std::string_view record, size_t column_index);
+// Interprets those bytes as a big-endian integer.
 uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index);
 
 // Returns 0 if `bytes` is shorter than a page number.

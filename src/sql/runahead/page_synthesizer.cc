@@ -22,10 +22,8 @@ constexpr std::string_view kFullTextRecord("\x03\x00\x14\x00\x00\x00\x04", 7);
 }  // namespace
 
 PageSynthesizer::PageSynthesizer(size_t usable_size, PageNumber page_count,
-                                 std::vector<PageNumber> full_text_roots)
-    : usable_size_(usable_size),
-      page_count_(page_count),
-      full_text_roots_(std::move(full_text_roots)) {}
+                                 const RootPages& root_pages)
+    : usable_size_(usable_size), page_count_(page_count), root_pages_(root_pages) {}
 
 void PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
   const std::string_view bytes(image.get(), usable_size_);
@@ -48,6 +46,14 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
   if (page_number > page_count_) {
     const size_t index = page_number - page_count_ - 1;
     if (index < virtual_ranges_.size()) BuildTablePage(RowidRange(virtual_ranges_[index]), image);
+    return {};
+  }
+  if (const auto root = root_pages_.find(page_number); root != root_pages_.end()) {
+    if (root->second == TreeKind::kIndex) {
+      BtreePageBuilder(BtreePageType::kIndexLeaf, image).FinishPage();
+    } else {
+      BuildTablePage({-1, kOpenRangeSize}, image);
+    }
     return {};
   }
   if (const auto parent =
@@ -101,14 +107,16 @@ std::optional<PageSynthesizer::OverflowPosition> PageSynthesizer::FindOverflowPo
 PageSynthesizer::RowidRange PageSynthesizer::FindRowidRange(const ParentLink& parent) {
   std::optional<BtreeCell> lower;
   std::optional<BtreeCell> upper;
-  PageNumber ancestor = 0;
+  bool is_full_text = false;
   std::optional<ParentLink> link = parent;
   for (size_t depth = 0; link && depth < kMaxTreeDepth; ++depth) {
     if (!lower) lower = link->page.ParseCell(link->child_index - 1);
     if (!upper) upper = link->page.ParseCell(link->child_index);
-    if (lower && upper && full_text_roots_.empty()) break;
-    ancestor = link->page_number;
-    link = FindParent(ancestor);
+    if (const auto root = root_pages_.find(link->page_number); root != root_pages_.end()) {
+      is_full_text = root->second == TreeKind::kFullTextData;
+      break;
+    }
+    link = FindParent(link->page_number);
   }
   // Rowids are rarely negative.
   int64_t lower_bound = lower ? lower->rowid : -1;
@@ -117,7 +125,7 @@ PageSynthesizer::RowidRange PageSynthesizer::FindRowidRange(const ParentLink& pa
   }
   return {lower_bound,
           upper ? upper->rowid : std::min(lower_bound, INT64_MAX - kOpenRangeSize) + kOpenRangeSize,
-          std::ranges::count(full_text_roots_, ancestor) > 0};
+          is_full_text};
 }
 
 void PageSynthesizer::BuildTablePage(const RowidRange& range, std::span<char> image) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/runahead/btree_page.h"
+#include "sql/runahead/schema_pages.h"
 
 namespace wakedb {
 
@@ -15,7 +16,7 @@ namespace wakedb {
 //
 //   table page     Every rowid of the parent's key range, with NULL columns. A range that exceeds
 //                  one leaf becomes a subtree of virtual pages, numbered past the end of the file.
-//   index page     A leaf with copies of a divider cell of the parent.
+//   index page     A leaf with copies of a divider cell of the parent, or an empty root.
 //   overflow page  Zeros, followed by the next page of the file.
 //   other pages    Zeros, which usually end the statement with SQLITE_CORRUPT.
 class PageSynthesizer {
@@ -29,10 +30,8 @@ class PageSynthesizer {
     size_t scan_length = 0;
   };
 
-  // `usable_size` is at least kMinUsablePageBytes. `full_text_roots` are the root pages of FTS5's
-  // data tables.
-  PageSynthesizer(size_t usable_size, PageNumber page_count,
-                  std::vector<PageNumber> full_text_roots);
+  // `usable_size` is at least kMinUsablePageBytes. `root_pages` must outlive this object.
+  PageSynthesizer(size_t usable_size, PageNumber page_count, const RootPages& root_pages);
 
   void ObservePage(PageNumber page_number, PageRef image);
   // `image` has the page size.
@@ -73,7 +72,7 @@ class PageSynthesizer {
 
   size_t usable_size_;
   PageNumber page_count_;
-  std::vector<PageNumber> full_text_roots_;
+  const RootPages& root_pages_;
   // Most recently used last.
   std::vector<ObservedPage> interior_pages_;
   // The last pages whose cells can have overflow chains, newest first.

@@ -93,29 +93,27 @@ class Runahead::PassScheduler {
   void RunPassAndPrefetch() {
     static auto& pass_count =
         RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program");
-    static auto& pass_seconds = RegisterCounter(
-        "wakedb_runahead_seconds_total", "Time in speculative executions, with their yields");
     static auto& required_count = RegisterRequestCounter("required");
     static auto& guessed_count = RegisterRequestCounter("guessed");
-    const TimePoint start_time = GetTime();
     PassResult result = runahead_.RunPass(snapshot_);
     pass_count.Increment();
-    pass_seconds.Increment(ToSeconds(GetTime() - start_time));
     budget_ -= std::max(result.cost, kMinCostPerPass);
     pending_pages_.clear();
     if (is_stopped_ || !snapshot_) return;
 
     pending_pages_ = std::move(result.required_pages);
     required_count.Increment(PrefetchPages(pending_pages_, context_.priority));
-    // A guess that the store scheduler has shed is not repeated.
-    std::erase_if(result.guessed_pages,
-                  [&](PageNumber page) { return !guessed_pages_.insert(page).second; });
     guessed_count.Increment(
         PrefetchPages(result.guessed_pages, std::max(context_.priority, StorePriority::kPrefetch)));
   }
 
   // Returns the number of requests that it started.
-  uint32_t PrefetchPages(std::span<const PageNumber> page_numbers, StorePriority priority) {
+  uint32_t PrefetchPages(std::vector<PageNumber> page_numbers, StorePriority priority) {
+    // Repeating a request would retry a guess that was shed, or fetch a page that the statement has
+    // already read and the cache has evicted.
+    std::erase_if(page_numbers, [&](PageNumber page) {
+      return !requested_pages_.emplace(page, priority).second;
+    });
     ReadContext context{context_.deadline, priority};
     snapshot_->PrefetchPages(page_numbers, context);
     context_.request_count += context.request_count;
@@ -134,7 +132,7 @@ class Runahead::PassScheduler {
   int64_t budget_ = kInitialBudget;
   // The required pages of the last pass.
   std::vector<PageNumber> pending_pages_;
-  absl::flat_hash_set<PageNumber> guessed_pages_;
+  absl::flat_hash_set<std::pair<PageNumber, StorePriority>> requested_pages_;
   std::mutex mutex_;
   ConditionVariable changed_;
   TaskGroup tasks_;
@@ -169,8 +167,8 @@ PassResult Runahead::RunPass(const SnapshotRef& snapshot) {
   if (!connection_ || connection_->GetHeader() != *header) {
     SchemaPages schema = InspectSchemaPages(*snapshot, *header, kMaxMissesPerPass);
     if (!schema.missing_pages.empty()) return {.required_pages = std::move(schema.missing_pages)};
-    connection_ = std::make_unique<SpeculativeConnection>(snapshot, *header,
-                                                          std::move(schema.full_text_roots));
+    connection_ =
+        std::make_unique<SpeculativeConnection>(snapshot, *header, std::move(schema.root_pages));
   }
   // A copy, because the real program can advance while the pass yields.
   const RemainingProgram program = program_;

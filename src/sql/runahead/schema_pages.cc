@@ -1,5 +1,7 @@
 #include "sql/runahead/schema_pages.h"
 
+#include <absl/strings/match.h>
+
 #include "sql/runahead/btree_page.h"
 
 namespace wakedb {
@@ -11,6 +13,14 @@ constexpr size_t kSchemaCookieOffset = 40;
 constexpr size_t kMaxSchemaBytes = 4 * kMiB;
 constexpr size_t kRootPageColumnIndex = 3;
 constexpr std::string_view kFullTextDataColumns = "(id INTEGER PRIMARY KEY, block BLOB)";
+
+// The record ends with the CREATE statement. A wrong result only ends a speculative statement.
+TreeKind InferTreeKind(std::string_view record) {
+  if (record.ends_with(kFullTextDataColumns)) return TreeKind::kFullTextData;
+  const bool is_index = ReadColumn(record, 0) == "index" ||
+                        absl::EndsWithIgnoreCase({record.data(), record.size()}, "ROWID");
+  return is_index ? TreeKind::kIndex : TreeKind::kTable;
+}
 
 }  // namespace
 
@@ -45,8 +55,8 @@ SchemaPages InspectSchemaPages(const Snapshot& snapshot, const DatabaseHeader& h
       const std::optional<BtreeCell> cell = page->ParseCell(index);
       if (!cell) continue;
       enqueue_page(cell->overflow.first_page);
-      if (cell->payload.ends_with(kFullTextDataColumns)) {
-        schema.full_text_roots.push_back(ReadUnsignedColumn(cell->payload, kRootPageColumnIndex));
+      if (const PageNumber root = ReadUnsignedColumn(cell->payload, kRootPageColumnIndex)) {
+        schema.root_pages[root] = InferTreeKind(cell->payload);
       }
     }
   }

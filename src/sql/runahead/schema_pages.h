@@ -2,6 +2,8 @@
 
 // Reads the database header and the schema's B-tree from cached pages, without SQLite.
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -20,11 +22,14 @@ struct DatabaseHeader {
 // Returns nothing if page 1 is not cached or is invalid.
 std::optional<DatabaseHeader> FindDatabaseHeader(const Snapshot& snapshot);
 
+// A WITHOUT ROWID table is stored as an index.
+enum class TreeKind : uint8_t { kTable, kIndex, kFullTextData };
+using RootPages = absl::flat_hash_map<PageNumber, TreeKind>;
+
 struct SchemaPages {
   // Uncached pages of the schema table that its cached pages refer to.
   std::vector<PageNumber> missing_pages;
-  // The root pages of FTS5's data tables.
-  std::vector<PageNumber> full_text_roots;
+  RootPages root_pages;
 };
 
 // Stops after `max_count` missing pages.

@@ -30,11 +30,10 @@ std::optional<uint64_t> FindBoundRowLimit(sqlite3_stmt* statement) {
 }  // namespace
 
 SpeculativeConnection::SpeculativeConnection(const SnapshotRef& snapshot,
-                                             const DatabaseHeader& header,
-                                             std::vector<PageNumber> full_text_roots)
+                                             const DatabaseHeader& header, RootPages root_pages)
     : snapshot_(snapshot),
       header_(header),
-      full_text_roots_(std::move(full_text_roots)),
+      root_pages_(std::move(root_pages)),
       governor_(kLimits) {}
 
 SpeculativeConnection::~SpeculativeConnection() {
@@ -88,7 +87,7 @@ PassResult SpeculativeConnection::RunPass(const RemainingProgram& program) {
       is_reusable_ = false;
       return;
     }
-    file_->StartPass(header_.usable_size, full_text_roots_);
+    file_->StartPass(header_.usable_size, root_pages_);
     governor_.StartTimeSlice();
     RunStatements(program);
     RollBackTransaction();

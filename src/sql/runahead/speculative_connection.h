@@ -22,7 +22,7 @@ class SpeculativeConnection {
  public:
   // `snapshot` is as for SpeculativeFile.
   SpeculativeConnection(const SnapshotRef& snapshot, const DatabaseHeader& header,
-                        std::vector<PageNumber> full_text_roots);
+                        RootPages root_pages);
   // Never suspends.
   ~SpeculativeConnection();
 
@@ -48,7 +48,7 @@ class SpeculativeConnection {
 
   const SnapshotRef& snapshot_;
   const DatabaseHeader header_;
-  const std::vector<PageNumber> full_text_roots_;
+  const RootPages root_pages_;
   ResourceGovernor governor_;
   SqlAuthorizer authorizer_;
   SessionPragmas pragmas_;

@@ -15,17 +15,17 @@ constexpr size_t kSearchedCellsPerCostUnit = 16;
 // Synthetic rows fail most filters and joins, so they do not count towards a LIMIT. These bound
 // the misses of such a statement instead, with windows that grow as it proves to need more pages.
 constexpr size_t kMinScanWindow = 4;
-constexpr size_t kWindowGrowthFactor = 4;
+constexpr size_t kWindowGrowthFactor = 2;
 // Pages that a statement reads in its first descents, which are no evidence of a long scan.
 constexpr size_t kDescentPageCount = 8;
 
 }  // namespace
 
-void SpeculativeFile::StartPass(size_t usable_size, std::vector<PageNumber> full_text_roots) {
+void SpeculativeFile::StartPass(size_t usable_size, const RootPages& root_pages) {
   lsn_ = snapshot_->GetCommit().lsn;
   page_size_ = snapshot_->GetPageSize();
   page_count_ = snapshot_->GetCommit().page_count;
-  synthesizer_.emplace(usable_size, page_count_, std::move(full_text_roots));
+  synthesizer_.emplace(usable_size, page_count_, root_pages);
   statement_ = {};
 }
 

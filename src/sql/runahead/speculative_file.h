@@ -26,7 +26,7 @@ class SpeculativeFile final : public VfsFile {
   explicit SpeculativeFile(const SnapshotRef& snapshot) : snapshot_(snapshot) {}
 
   // The snapshot must be pinned.
-  void StartPass(size_t usable_size, std::vector<PageNumber> full_text_roots);
+  void StartPass(size_t usable_size, const RootPages& root_pages);
   // `row_limit` is set if the statement may stop after that many rows.
   void StartStatement(std::optional<uint64_t> row_limit);
   PassResult FinishPass();
