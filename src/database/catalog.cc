@@ -177,7 +177,10 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
   }
   if (!may_exist) return result;
   auto stored = ReadManifest(home, name, context);
-  if (stored && stored->manifest.database_id == manifest.database_id) return stored;
+  if (stored && stored->manifest.database_id == manifest.database_id) {
+    // The stored manifest may already show later commits, or a deletion.
+    return VersionedManifest{manifest};
+  }
   return MakeError(ErrorCode::kOutcomeUnknown, "{}", result.error().message);
 }
 

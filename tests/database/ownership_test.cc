@@ -153,6 +153,33 @@ TEST(Ownership, ClaimThatLandedLateDoesNotBlockAMove) {  // C4
   });
 }
 
+TEST(Ownership, ForkWithALostReplyReportsItsForkPoint) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    cluster.GetBucket("us").SetInterceptor(
+        [&, is_done = false](const InterceptedRequest& request, RequestBehavior& behavior) mutable {
+          if (is_done || !IsPut(request, "manifests/fork") ||
+              DecodeObject<Manifest>(*request.bytes, "").value().is_tombstone)
+            return;
+          is_done = true;
+          behavior.fault = StoreFault::kReplyLost;
+          cluster.GetProcess("us-0").SetPaused(true);
+        });
+    TaskGroup group;
+    group.SpawnTask([&] {
+      EXPECT_EQ(cluster
+                    .CallAdministration("us-0", &Administration::ForkDatabase, "fork",
+                                        ForkSource{"db"}, DatabaseSettings{})
+                    .value()
+                    .token.lsn,
+                1);
+    });
+    SleepFor(8s);
+    EXPECT_OK(cluster.CallAdministration("us-1", &Administration::DeleteDatabase, "fork"));
+    cluster.GetProcess("us-0").SetPaused(false);
+  });
+}
+
 TEST(Ownership, ReplicaReceivesNoUnconfirmedCommit) {  // A3
   RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));

@@ -8,8 +8,9 @@
 
 namespace wakedb::simulation {
 
-// A long double represents every int64_t, so both conversions are exact at rate 1.
+// A long double represents every int64_t, but converting it is slow.
 TimePoint ProcessState::ToLocalTime(Duration simulated_time) const {
+  if (clock_rate == 1) return clock_origin + (simulated_time - clock_origin_simulated_time);
   const long double elapsed = (simulated_time - clock_origin_simulated_time).count();
   return clock_origin + Duration(static_cast<int64_t>(elapsed * clock_rate));
 }

@@ -48,6 +48,7 @@ void VaryDatabase(DatabaseOptions& database) {
   VaryStream(database.stream);
   VaryStorage(database.storage);
   VaryCollection(database.collection);
+  VarySetting(database.sql.runahead, {false}, 4);
   VarySetting(database.default_page_size, {512, 1024});
   VarySetting(database.idle_timeout, {10ms, 300ms, 2s});
   VarySetting(database.flush_tail_bytes, {1, 2 * kKiB});
@@ -73,11 +74,11 @@ bool Schedule::WaitForNextEvent(Duration mean_interval) const {
 }
 
 Schedule DrawSchedule() {
-  Duration idle_duration = DrawOneIn(6) ? 30s : 0s;
+  Duration idle_duration = DrawOneIn(8) ? 30s : 0s;
   // Long enough for nodes to forget a failed member and its closed stream.
-  if (DrawOneIn(300)) idle_duration = 11min;
-  const TimePoint idle_start_time = GetTime() + 6s;
-  return {idle_start_time, idle_start_time + idle_duration, idle_start_time + idle_duration + 6s};
+  if (DrawOneIn(500)) idle_duration = 11min;
+  const TimePoint idle_start_time = GetTime() + 3s;
+  return {idle_start_time, idle_start_time + idle_duration, idle_start_time + idle_duration + 5s};
 }
 
 TestClusterOptions DrawClusterOptions() {

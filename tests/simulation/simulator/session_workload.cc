@@ -213,7 +213,7 @@ void RunRandomSession(Workload& workload, const std::string& node_id,
   CheckedSession session(workload, node_id, database_name);
   const bool may_write = DrawOneIn(2);
   while ((may_write && DrawOneIn(2) ? RunRandomWrite(session) : session.RunRead()) &&
-         !DrawOneIn(3)) {
+         GetTime() < workload.end_time && !DrawOneIn(3)) {
     SleepFor(DrawDuration(DrawValue<Duration>({0ms, 100ms})));
   }
 }

@@ -123,6 +123,7 @@ SeedOutcome RunScenario(Simulation& simulation) {
     RequireProgress(workload, RunImport, name);
 
   const Schedule schedule = DrawSchedule();
+  workload.end_time = schedule.end_time;
   Future<bool> finished;
   SpawnFiber([&] {
     RunPhases(workload, {simulation, cluster, options, node_faults}, schedule);

@@ -18,6 +18,9 @@ struct Workload {
   // These are deleted, and created again by imports and forks.
   std::vector<std::string> transient_names;
 
+  // Sessions start no transaction after this time.
+  TimePoint end_time;
+
   PromiseChecker checker;
   EventCounts event_counts;
   WriteId last_write_id = 0;
