@@ -50,6 +50,7 @@ Status SnapshotFile::FinishTransaction() {
     write_state_ = WriteState::kUnchanged;
     write_set_.reset();
     snapshot_.reset();
+    prefetcher_.ForgetPages();
     return status;
   });
 }
@@ -92,21 +93,32 @@ void SnapshotFile::ReadFileVersion(std::span<char> buffer) {
 }
 
 Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
+  return ResourceGovernor::RunSuspending([&] {
+    ReadContext& context = context_->read_context;
+    const uint32_t round_count = context.round_count;
+    Result<PageRef> page = ReadWithRunahead(page_number);
+    if (page && context.round_count >= SiblingPrefetcher::kMinRoundCount) {
+      prefetcher_.RecordRead(*snapshot_, page_number, *page, context.round_count > round_count,
+                             context);
+    }
+    return page;
+  });
+}
+
+Result<PageRef> SnapshotFile::ReadWithRunahead(PageNumber page_number) {
   const auto read_page = [&](ReadContext& context) {
     return write_set_ ? write_set_->ReadPage(page_number, context)
                       : snapshot_->ReadPage(page_number, context);
   };
-  return ResourceGovernor::RunSuspending([&] {
-    ReadContext& context = context_->read_context;
-    if (runahead_ == nullptr) return read_page(context);
-    // With an expired deadline a hit needs no second lookup, and a miss starts its request.
-    ReadContext probe_context{TimePoint(), context.priority};
-    Result<PageRef> page = read_page(probe_context);
-    context.request_count += probe_context.request_count;
-    if (!page.HasError(ErrorCode::kTimeout)) return page;
-    return runahead_->RunDuringMiss(page_number, snapshot_, context,
-                                    [&] { return read_page(context); });
-  });
+  ReadContext& context = context_->read_context;
+  if (runahead_ == nullptr) return read_page(context);
+  // With an expired deadline a hit needs no second lookup, and a miss starts its request.
+  ReadContext probe_context{TimePoint(), context.priority};
+  Result<PageRef> page = read_page(probe_context);
+  context.request_count += probe_context.request_count;
+  if (!page.HasError(ErrorCode::kTimeout)) return page;
+  return runahead_->RunDuringMiss(page_number, snapshot_, context,
+                                  [&] { return read_page(context); });
 }
 
 int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {

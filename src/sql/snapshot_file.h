@@ -3,6 +3,7 @@
 #include <array>
 
 #include "sql/resource_governor.h"
+#include "sql/sibling_prefetcher.h"
 #include "sql/vfs_file.h"
 
 namespace wakedb {
@@ -51,6 +52,7 @@ class SnapshotFile final : public VfsFile {
   void ReadFileVersion(std::span<char> buffer);
   // Every page that SQLite reads comes through here: the only call that waits for the store.
   Result<PageRef> LoadPage(PageNumber page_number);
+  Result<PageRef> ReadWithRunahead(PageNumber page_number);
 
   ResourceGovernor& governor_;
   ExecutionContext* context_ = nullptr;
@@ -59,6 +61,7 @@ class SnapshotFile final : public VfsFile {
   SnapshotRef snapshot_;
   std::shared_ptr<WriteSet> write_set_;
   WriteState write_state_ = WriteState::kUnchanged;
+  SiblingPrefetcher prefetcher_;
 
   // The states that SQLite's page cache and parsed schema belong to.
   std::optional<Lsn> page_cache_lsn_;
