@@ -1,5 +1,6 @@
-# wakedb_store supplies only the store profiles, for the roofline.
-add_wakedb_library(bench wakedb_store sqlite CLI11::CLI11 nlohmann_json::nlohmann_json
+# wakedb_store supplies only the store profiles, for the roofline. wakedb_cli supplies
+# ChildProcess and CommitToken.
+add_wakedb_library(bench wakedb_cli wakedb_store sqlite CLI11::CLI11 nlohmann_json::nlohmann_json
   simdjson::simdjson)
 target_include_directories(wakedb_bench PUBLIC ${PROJECT_SOURCE_DIR})
 

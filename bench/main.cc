@@ -15,9 +15,9 @@ namespace wakedb::bench {
 namespace {
 
 constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
-    {"wake-storm", ConfigureWakeStorm},
-    {"reads", ConfigureReads},
-    {"commits", ConfigureCommits},
+    {"wake-storm", ConfigureWakeStorm}, {"reads", ConfigureReads},
+    {"commits", ConfigureCommits},      {"replicas", ConfigureReplicas},
+    {"failover", ConfigureFailover},
 };
 
 struct RunOptions {

@@ -20,6 +20,15 @@ Result<double> GetNumberField(const Json& object, const char* field) {
   return MakeError(ErrorCode::kInternal, "the response has no numeric field {}", field);
 }
 
+HttpHeaders BuildFreshnessHeaders(const Freshness& freshness) {
+  HttpHeaders headers;
+  if (freshness.min_token)
+    headers.emplace_back("Wakedb-Min-Token", freshness.min_token->ToString());
+  if (freshness.max_staleness && (freshness.min_token || *freshness.max_staleness > 0ms))
+    headers.emplace_back("Wakedb-Max-Staleness-Ms", std::to_string(*freshness.max_staleness / 1ms));
+  return headers;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Cluster>> Cluster::ConnectToNodes(ClusterOptions options) {
@@ -43,9 +52,12 @@ Status Cluster::ReadClusterFile(ClusterOptions& options) try {
   const Json file = Json::parse(std::ifstream(options.cluster_file));
   options.store_urls.push_back(file.at("store").at("url"));
   for (const Json& node : file.at("nodes")) {
-    if (node.at("region") != file.at("nodes").at(0).at("region")) continue;
-    options.node_urls.push_back(node.at("url"));
-    node_pids_.push_back(node.at("pid"));
+    ASSIGN_OR_RETURN(Endpoint endpoint,
+                     Endpoint::CreateFromUrl(node.at("url"), options.bearer_token));
+    processes_.push_back(
+        {node.at("region"), std::move(endpoint), node.at("pid"), node.at("argv"), node.at("log")});
+    if (processes_.back().region == processes_[0].region)
+      options.node_urls.push_back(node.at("url"));
   }
   return {};
 } catch (const Json::exception& exception) {
@@ -66,17 +78,26 @@ Status Cluster::FetchNodeIds() try {
                    exception.what());
 }
 
-Result<HttpResponse> Cluster::SendPipeline(size_t node_index, std::string_view database,
-                                           std::span<const Query> queries, Outcome& outcome) {
+Result<HttpResponse> Cluster::SendPipeline(const Endpoint& node, std::string_view database,
+                                           std::span<const Query> queries, Outcome& outcome,
+                                           const Freshness& freshness) {
   const std::string body = EncodePipeline(queries);
-  return nodes_[node_index % nodes_.size()].SendRequest(
-      {.method = "POST", .target = fmt::format("/db/{}/v2/pipeline", database), .body = body},
-      outcome.retry_count);
+  return node.SendRequest({.method = "POST",
+                           .target = fmt::format("/db/{}/v2/pipeline", database),
+                           .headers = BuildFreshnessHeaders(freshness),
+                           .body = body},
+                          outcome.retry_count);
 }
 
-Status Cluster::CheckPipeline(size_t node_index, std::string_view database,
-                              std::span<const Query> queries, Outcome& outcome) {
-  ASSIGN_OR_RETURN(const auto response, SendPipeline(node_index, database, queries, outcome));
+Status Cluster::CheckPipeline(const Endpoint& node, std::string_view database,
+                              std::span<const Query> queries, Outcome& outcome,
+                              const Freshness& freshness) {
+  ASSIGN_OR_RETURN(const auto response, SendPipeline(node, database, queries, outcome, freshness));
+  outcome.token =
+      CommitToken::ParseText(FindHeader(response.headers, "Wakedb-Commit-Token").value_or(""))
+          .value_or(CommitToken());
+  outcome.is_replica =
+      FindHeader(response.headers, "Wakedb-Served-By").value_or("").ends_with("role=replica");
   outcome.timing.AddHeader(FindHeader(response.headers, "Server-Timing").value_or(""));
   Status status = CheckPipelineResponse(response.body, queries);
   if (!status) status.error().message.insert(0, fmt::format("database {}: ", database));
@@ -85,11 +106,17 @@ Status Cluster::CheckPipeline(size_t node_index, std::string_view database,
 
 Outcome Cluster::ExecuteOperation(size_t node_index, std::string_view database,
                                   const Operation& operation, TimePoint scheduled_time) {
+  return ExecuteOperation(nodes_[node_index % nodes_.size()], database, operation, scheduled_time);
+}
+
+Outcome Cluster::ExecuteOperation(const Endpoint& node, std::string_view database,
+                                  const Operation& operation, TimePoint scheduled_time,
+                                  const Freshness& freshness) {
   Outcome outcome{.lateness = GetTime() - scheduled_time};
   const size_t request_size = operation.IsWrite() ? operation.queries.size() : 1;
   for (std::span queries = operation.queries; outcome.status && !queries.empty();
        queries = queries.subspan(request_size)) {
-    outcome.status = CheckPipeline(node_index, database, queries.first(request_size), outcome);
+    outcome.status = CheckPipeline(node, database, queries.first(request_size), outcome, freshness);
   }
   outcome.latency = GetTime() - scheduled_time;
   if (!outcome.status && error_count_++ < kMaxLoggedErrors) {
@@ -100,13 +127,13 @@ Outcome Cluster::ExecuteOperation(size_t node_index, std::string_view database,
 
 Status Cluster::CheckQuery(size_t node_index, std::string_view database, const Query& query) {
   Outcome outcome;
-  return CheckPipeline(node_index, database, {&query, 1}, outcome);
+  return CheckPipeline(nodes_[node_index % nodes_.size()], database, {&query, 1}, outcome);
 }
 
 Result<std::vector<Row>> Cluster::FetchRows(std::string_view database, const std::string& sql) {
   Outcome outcome;
   const Query query{.sql = sql};
-  ASSIGN_OR_RETURN(const auto response, SendPipeline(0, database, {&query, 1}, outcome));
+  ASSIGN_OR_RETURN(const auto response, SendPipeline(nodes_[0], database, {&query, 1}, outcome));
   ASSIGN_OR_RETURN(auto answers, DecodePipelineResponse(response.body, 1));
   return std::move(answers[0]);
 }
@@ -114,7 +141,7 @@ Result<std::vector<Row>> Cluster::FetchRows(std::string_view database, const std
 Result<size_t> Cluster::FindServingNode(std::string_view database) {
   Outcome outcome;
   const Query query{.sql = "SELECT count(*) FROM sqlite_schema"};
-  ASSIGN_OR_RETURN(const auto response, SendPipeline(0, database, {&query, 1}, outcome));
+  ASSIGN_OR_RETURN(const auto response, SendPipeline(nodes_[0], database, {&query, 1}, outcome));
   const std::string_view header = FindHeader(response.headers, "Wakedb-Served-By").value_or("");
   for (size_t index = 0; index < nodes_.size(); ++index) {
     if (header.starts_with(fmt::format("node={};", node_ids_[index]))) return index;
@@ -191,13 +218,10 @@ Result<StoreCounters> Cluster::FetchStoreCounters(const StoreCounters& start) {
 }
 
 double Cluster::ReadNodeCpuSeconds() const {
-  double seconds = node_pids_.empty() ? NAN : 0;
-  for (const int pid : node_pids_) {
-    clockid_t clock{};
-    timespec time{};
-    if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return NAN;
-    seconds += time.tv_sec + time.tv_nsec / 1e9;
-  }
+  if (processes_.empty()) return NAN;
+  double seconds = 0;
+  for (size_t index = 0; index < nodes_.size(); ++index)
+    seconds += processes_[index].ReadCpuSeconds();
   return seconds;
 }
 

@@ -8,12 +8,13 @@
 
 #include "bench/core/endpoint.h"
 #include "bench/core/measurements.h"
+#include "bench/core/node_process.h"
 #include "bench/dataset/operation.h"
 
 namespace wakedb::bench {
 
 struct ClusterOptions {
-  // The cluster.json of `wakedb dev`. Only the nodes of its first region are used.
+  // The cluster.json of `wakedb dev`. Databases are created in its first region.
   std::string cluster_file;
   // Instead of `cluster_file`. Databases are created in the first node's region.
   std::vector<std::string> node_urls;
@@ -39,10 +40,15 @@ class Cluster {
 
   // A `node_index` is taken modulo the node count, so a random number selects a random node.
   size_t GetNodeCount() const { return nodes_.size(); }
+  // The nodes of all regions, starting with those of GetNodeCount(). Empty without a cluster file.
+  std::span<NodeProcess> GetProcesses() { return processes_; }
 
   // Sends the operation and checks its answers. It does not send the read-back query.
   Outcome ExecuteOperation(size_t node_index, std::string_view database, const Operation& operation,
                            TimePoint scheduled_time);
+  Outcome ExecuteOperation(const Endpoint& node, std::string_view database,
+                           const Operation& operation, TimePoint scheduled_time,
+                           const Freshness& freshness = {});
   // Sends one untimed query and checks its answer.
   Status CheckQuery(size_t node_index, std::string_view database, const Query& query);
   Result<std::vector<Row>> FetchRows(std::string_view database, const std::string& sql);
@@ -66,17 +72,19 @@ class Cluster {
  private:
   Status ReadClusterFile(ClusterOptions& options);
   Status FetchNodeIds();
-  Result<HttpResponse> SendPipeline(size_t node_index, std::string_view database,
-                                    std::span<const Query> queries, Outcome& outcome);
-  Status CheckPipeline(size_t node_index, std::string_view database, std::span<const Query> queries,
-                       Outcome& outcome);
+  Result<HttpResponse> SendPipeline(const Endpoint& node, std::string_view database,
+                                    std::span<const Query> queries, Outcome& outcome,
+                                    const Freshness& freshness = {});
+  Status CheckPipeline(const Endpoint& node, std::string_view database,
+                       std::span<const Query> queries, Outcome& outcome,
+                       const Freshness& freshness = {});
   Result<Json> CallAdmin(std::string_view method, std::string_view path,
                          std::string_view body = "");
 
   std::vector<Endpoint> nodes_;
   // Empty for a node whose URL is not the one that it advertises.
   std::vector<std::string> node_ids_;
-  std::vector<int> node_pids_;
+  std::vector<NodeProcess> processes_;
   std::vector<Endpoint> stores_;
   std::atomic<uint64_t> error_count_ = 0;
 };

@@ -54,6 +54,11 @@ Result<HttpResponse> Endpoint::SendRequest(HttpRequest request, uint64_t& retry_
   }
 }
 
+bool Endpoint::CheckTarget(std::string target, Duration timeout) const {
+  const auto response = client_->SendRequest({.target = std::move(target)}, GetTime() + timeout);
+  return response && response->status == 200;
+}
+
 Result<Json> Endpoint::CallJson(std::string_view method, std::string target,
                                 std::string_view body) const {
   uint64_t retry_count = 0;

@@ -26,6 +26,9 @@ class Endpoint {
   Result<Json> CallJson(std::string_view method, std::string target,
                         std::string_view body = "") const;
 
+  // Whether one GET of `target`, without a retry, returns 200 within `timeout`.
+  bool CheckTarget(std::string target, Duration timeout) const;
+
   const std::string& GetUrl() const { return url_; }
 
  private:

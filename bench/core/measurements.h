@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "bench/core/histogram.h"
+#include "database/freshness.h"
 
 namespace wakedb::bench {
 
@@ -29,6 +30,9 @@ struct Outcome {
   Duration latency{};
   uint64_t retry_count = 0;
   ServerTiming timing;
+  // From the headers of the last response.
+  CommitToken token;
+  bool is_replica = false;
 };
 
 // Latencies include those of operations that failed. Durations are in nanoseconds.

@@ -12,6 +12,8 @@ namespace wakedb::bench {
 Scenario ConfigureWakeStorm(CLI::App& command);
 Scenario ConfigureReads(CLI::App& command);
 Scenario ConfigureCommits(CLI::App& command);
+Scenario ConfigureReplicas(CLI::App& command);
+Scenario ConfigureFailover(CLI::App& command);
 
 template <typename Number>
 void AddNumberOption(CLI::App& command, const char* name, Number& value, double minimum,
