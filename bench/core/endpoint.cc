@@ -41,7 +41,7 @@ Result<HttpResponse> Endpoint::SendRequest(HttpRequest request, uint64_t& retry_
     Result<HttpResponse> response = client_->SendRequest(request, deadline);
     if (response && response->status / 100 == 2) return response;
     const std::optional<Duration> delay = GetRetryDelay(response);
-    if (delay && !request.body_source && GetTime() + *delay < deadline) {
+    if (may_retry_ && delay && !request.body_source && GetTime() + *delay < deadline) {
       SleepFor(*delay);
       continue;
     }

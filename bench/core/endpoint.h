@@ -29,12 +29,15 @@ class Endpoint {
   // Whether one GET of `target`, without a retry, returns 200 within `timeout`.
   bool CheckTarget(std::string target, Duration timeout) const;
 
+  // Makes SendRequest() behave like a driver that never retries. No request may be in flight.
+  void DisableRetries() { may_retry_ = false; }
   const std::string& GetUrl() const { return url_; }
 
  private:
   std::string url_;
   std::string authorization_;
   std::unique_ptr<HttpClient> client_;
+  bool may_retry_ = true;
 };
 
 }  // namespace wakedb::bench

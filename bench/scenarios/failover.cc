@@ -46,6 +46,7 @@ class FailoverRun {
     RETURN_IF_ERROR(
         RunOnAllWorkers(fleet_.GetSize(), std::bind_front(&FailoverRun::PrepareDatabase, this)));
     RETURN_IF_ERROR(cluster_.SetStoreProfile(context_.profile));
+    for (NodeProcess& node : nodes_) node.endpoint.DisableRetries();
     RETURN_IF_ERROR(RunLoadWithFault());
     RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
     context_.report.AddReadBack("all", VerifyWrites());
@@ -72,7 +73,7 @@ class FailoverRun {
     for (size_t index = 0; index < nodes_.size(); ++index) {
       if (is_ready_[index]) indexes.push_back(index);
     }
-    return indexes.empty() ? GenerateRandom() : indexes[GenerateRandom() % indexes.size()];
+    return indexes.empty() ? 0 : indexes[GenerateRandom() % indexes.size()];
   }
 
   Outcome SendWrite(size_t node_index, size_t index, TimePoint scheduled_time) {
@@ -80,8 +81,8 @@ class FailoverRun {
     Operation operation = context_.dataset.BuildOperation(
         OperationKind::kInsert, HashNumber(context_.seed + index, id % kKeysPerDatabase), id);
     operation.queries.push_back({.sql = "INSERT INTO bench_writes VALUES (?)", .arguments = {id}});
-    Outcome outcome =
-        cluster_.ExecuteOperation(node_index, fleet_.GetName(index), operation, scheduled_time);
+    Outcome outcome = cluster_.ExecuteOperation(nodes_[node_index].endpoint, fleet_.GetName(index),
+                                                operation, scheduled_time);
     if (outcome.status) histories_[index].RecordAcknowledgement(id);
     return outcome;
   }
@@ -163,7 +164,7 @@ class FailoverRun {
     const size_t surviving_node = index % (nodes_.size() - 1);
     const Operation read = context_.dataset.BuildOperation(OperationKind::kIndexLookup,
                                                            HashNumber(context_.seed - 1, index));
-    for (;; SleepFor(10ms)) {
+    for (;; SleepFor(AddJitter(100ms))) {
       Outcome outcome =
           options_.probes_with_reads
               ? cluster_.ExecuteOperation(surviving_node, fleet_.GetName(index), read, fault_time)
@@ -192,19 +193,17 @@ class FailoverRun {
   void ReportMeasurements() {
     Report& report = context_.report;
     Measurements during = writes_during_.MergeWorkers();
-    // A write that is in flight to a failed node has an unknown outcome, which is no violation.
+    // While a node fails, a refusal or an unknown outcome is no violation.
     const uint64_t error_count = std::exchange(during.failure_count, 0);
-    if (options_.fault == "restart" && error_count + during.retry_count > 0) {
-      report.violations.push_back(fmt::format("{} errors and {} retries in a rolling restart",
-                                              error_count, during.retry_count));
-    }
+    if (options_.fault == "restart" && error_count > 0)
+      report.violations.push_back(
+          fmt::format("{} client errors in a rolling restart", error_count));
     const Measurements recoveries = recoveries_.MergeWorkers();
     report.AddMeasurements("writes_before_fault", writes_before_.MergeWorkers());
     report.AddMeasurements("writes_during_fault", during);
     report.sections["latency"]["writes_during_fault"]["failed"] = error_count;
     report.AddMeasurements("recovery", recoveries);
     report.sections["headline"] = {{"client_errors", error_count},
-                                   {"client_retries", during.retry_count},
                                    {"recovery_p50_ms", GetQuantileMs(recoveries.latency, 0.5)},
                                    {"recovery_p99_ms", GetQuantileMs(recoveries.latency, 0.99)}};
   }
