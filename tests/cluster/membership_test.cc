@@ -303,12 +303,12 @@ TEST(Membership, LongDeadNodeNeverEntersPlacementAndItsHeartbeatIsDeleted) {
 }
 
 TEST(Membership, RequestRateIsLinearAndEveryNodeLearnsOfFailure) {
-  const auto test = [](TestCluster& cluster) {
+  const auto test = [](double attempts_per_put, double attempts_per_get, TestCluster& cluster) {
     const StoreStatistics before = cluster.store->GetStatistics();
     SleepFor(10s);
     const StoreStatistics after = cluster.store->GetStatistics();
-    EXPECT_LE(after.put_count - before.put_count, 21 * cluster.nodes.size());
-    EXPECT_LE(after.get_count - before.get_count, 10);
+    EXPECT_LE(after.put_count - before.put_count, attempts_per_put * 21 * cluster.nodes.size());
+    EXPECT_LE(after.get_count - before.get_count, attempts_per_get * 10);
     cluster.nodes[0].process->SetPaused(true);
     SleepFor(2300ms);
     for (const TestNode& node : std::span(cluster.nodes).subspan(1)) {
@@ -317,8 +317,9 @@ TEST(Membership, RequestRateIsLinearAndEveryNodeLearnsOfFailure) {
   };
   std::string regions;
   while (regions.size() < 48) regions += "abcdefghijkl";
-  // Hedges have their own budget in the store scheduler.
-  RunSeeds(regions, test, 1, {.hedge_requests = false});
+  RunSeeds(regions, std::bind_front(test, 1, 1), 1, {.hedge_requests = false});
+  // With the default hedges, within the store scheduler's budget.
+  RunSeeds(regions, std::bind_front(test, 1.1, 2.5), 1);
 }
 
 }  // namespace
