@@ -32,6 +32,7 @@ foreach(directory base runtime http store log storage sql cluster database serve
 endforeach()
 
 add_subdirectory(bench)
+add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)

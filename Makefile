@@ -4,7 +4,7 @@ export JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 /
 # release, asan or tsan
 export PRESET ?= release
 
-.PHONY: build configure run test lint
+.PHONY: build configure run tarball package test lint
 
 build: configure
 	cmake --build build/$(PRESET) -j $(JOBS) --target wakedb
@@ -15,6 +15,17 @@ configure:
 
 run: build
 	build/$(PRESET)/wakedb dev
+
+# WITH_BENCH=1 adds wakedb-bench.
+tarball: build
+	$(if $(WITH_BENCH),cmake --build build/$(PRESET) -j $(JOBS) --target wakedb-bench)
+	packaging/build-tarball build/$(PRESET) build/packages
+
+package: tarball
+	scripts/install-dependencies package
+	cpack --config build/$(PRESET)/CPackConfig.cmake -B build/packages
+	rm -r build/packages/_CPack_Packages
+	npm pack --workspace clients/typescript --pack-destination build/packages
 
 test: configure
 	scripts/install-dependencies test
