@@ -1,4 +1,5 @@
-add_wakedb_library(cli wakedb_localstore wakedb_server CLI11::CLI11)
+add_wakedb_library(cli wakedb_localstore wakedb_server CLI11::CLI11 edit simdjson::simdjson
+  sqlite)
 
 add_executable(wakedb main.cc)
 target_compile_definitions(wakedb PRIVATE WAKEDB_VERSION="${PROJECT_VERSION}")

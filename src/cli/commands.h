@@ -17,5 +17,7 @@ void AddServeCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
 void AddDevCommand(CLI::App& app);
 void AddStoreCommand(CLI::App& app);
+void AddDbCommand(CLI::App& app);
+void AddShellCommand(CLI::App& app);
 
 }  // namespace wakedb

@@ -24,6 +24,8 @@ int main(int argc, char** argv) {
 
   wakedb::AddDevCommand(app);
   wakedb::AddServeCommand(app);
+  wakedb::AddDbCommand(app);
+  wakedb::AddShellCommand(app);
   wakedb::AddStoreCommand(app);
   wakedb::AddTokenCommand(app);
 

@@ -29,7 +29,8 @@ std::string RemoveSpaces(std::string_view text) {
 // NAME_PORT* and NAME_SERVICE_* for each service.
 bool IsForeignVariable(std::string_view name) {
   return name == "WAKEDB_CONFIG" || name == "WAKEDB_URL" || name == "WAKEDB_TOKEN" ||
-         name.contains("_SERVICE_") || name.contains("_PORT_") || name.ends_with("_PORT");
+         name == "WAKEDB_CA_FILE" || name.contains("_SERVICE_") || name.contains("_PORT_") ||
+         name.ends_with("_PORT");
 }
 
 Result<std::string> ConvertTomlScalar(const toml::node& node) {

@@ -1,0 +1,94 @@
+#include "cli/client/line_editor.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <clocale>
+#include <csignal>
+#include <cwchar>
+
+namespace wakedb {
+namespace {
+
+constexpr int kHistoryLength = 1000;
+constexpr int kPollTimeoutMs = 200;
+
+std::atomic<bool> is_interrupted = false;
+
+EditLine* CreateEditor() {
+  // SQL is UTF-8 whatever the locale, and in the C locale libedit drops non-ASCII input.
+  std::ignore = std::setlocale(LC_CTYPE, "C.UTF-8");
+  // The prompt goes to stderr, so that stdout can be redirected.
+  return el_init("wakedb", stdin, stderr, stderr);
+}
+
+}  // namespace
+
+LineEditor::LineEditor(std::function<void(Duration)> on_tick)
+    : on_tick_(std::move(on_tick)), history_(history_init()), editor_(CreateEditor()) {
+  HistEvent event;
+  history(history_, &event, H_SETSIZE, kHistoryLength);
+  el_set(editor_, EL_CLIENTDATA, this);
+  el_set(editor_, EL_EDITOR, "emacs");
+  el_set(editor_, EL_SIGNAL, 1);
+  el_set(editor_, EL_HIST, history, history_);
+  el_set(editor_, EL_PROMPT, GetPrompt);
+  el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
+  el_wset(editor_, EL_GETCFN, ReadCharacter);
+}
+
+LineEditor::~LineEditor() {
+  el_end(editor_);
+  history_end(history_);
+}
+
+LineEditor::Outcome LineEditor::ReadLine(std::string prompt, std::string& line) {
+  prompt_ = std::move(prompt);
+  is_interrupted = false;
+  const auto previous_handler = signal(SIGINT, [](int) { is_interrupted = true; });
+  int length = 0;
+  const char* const text = el_gets(editor_, &length);
+  std::ignore = signal(SIGINT, previous_handler);
+  if (is_interrupted) return Outcome::kInterrupted;
+  if (text == nullptr) return Outcome::kEndOfInput;
+  line = text;
+  HistEvent event;
+  if (line != "\n") history(history_, &event, H_ENTER, text);
+  return Outcome::kLine;
+}
+
+LineEditor& LineEditor::GetInstance(EditLine* editor) {
+  void* instance = nullptr;
+  el_get(editor, EL_CLIENTDATA, &instance);
+  return *static_cast<LineEditor*>(instance);
+}
+
+char* LineEditor::GetPrompt(EditLine* editor) { return GetInstance(editor).prompt_.data(); }
+
+int LineEditor::ReadCharacter(EditLine* editor, wchar_t* character) {
+  std::mbstate_t state{};
+  while (GetInstance(editor).WaitForInput()) {
+    char byte = 0;
+    if (read(STDIN_FILENO, &byte, 1) != 1) return 0;
+    const size_t length = std::mbrtowc(character, &byte, 1, &state);
+    if (length <= 1) return 1;
+    if (length == static_cast<size_t>(-1)) state = {};  // Invalid UTF-8.
+  }
+  return -1;
+}
+
+bool LineEditor::WaitForInput() {
+  const auto start_time = std::chrono::steady_clock::now();
+  while (!is_interrupted) {
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_tick_time_) {
+      next_tick_time_ = now + 1s;
+      on_tick_(now - start_time);
+    }
+    pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+    if (poll(&input, 1, kPollTimeoutMs) > 0) return true;
+  }
+  return false;
+}
+
+}  // namespace wakedb

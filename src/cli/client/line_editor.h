@@ -1,0 +1,42 @@
+#pragma once
+
+#include <histedit.h>
+
+#include <functional>
+#include <string>
+
+#include "base/time.h"
+
+namespace wakedb {
+
+// Reads lines from the terminal with libedit. The history is in memory only, as SQL can hold
+// secrets.
+class LineEditor {
+ public:
+  enum class Outcome : uint8_t { kLine, kInterrupted, kEndOfInput };
+
+  // `on_tick` is called every second during ReadLine(), with the time since the last key.
+  explicit LineEditor(std::function<void(Duration idle_time)> on_tick);
+  LineEditor(const LineEditor&) = delete;
+  LineEditor& operator=(const LineEditor&) = delete;
+  ~LineEditor();
+
+  // `line` includes its newline.
+  Outcome ReadLine(std::string prompt, std::string& line);
+
+ private:
+  static LineEditor& GetInstance(EditLine* editor);
+  static char* GetPrompt(EditLine* editor);
+  static int ReadCharacter(EditLine* editor, wchar_t* character);
+
+  // Returns false after Ctrl-C.
+  bool WaitForInput();
+
+  std::function<void(Duration)> on_tick_;
+  std::chrono::steady_clock::time_point next_tick_time_;
+  std::string prompt_;
+  History* history_;
+  EditLine* editor_;
+};
+
+}  // namespace wakedb

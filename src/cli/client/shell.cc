@@ -1,0 +1,193 @@
+#include "cli/client/shell.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "cli/client/line_editor.h"
+#include "cli/client/local_file.h"
+#include "cli/client/terminal_output.h"
+
+namespace wakedb {
+namespace {
+
+using Json = NodeClient::Json;
+
+// An open transaction can block every other writer, so an unattended prompt lets it expire.
+constexpr Duration kIdleTransactionTimeout = 60s;
+
+constexpr std::string_view kHelpText = R"(End each SQL statement with a semicolon.
+.tables [PATTERN]            List tables and views. PATTERN is as in LIKE.
+.schema [PATTERN]            Show the CREATE statements of the matching tables.
+.mode table|json             Set the output format.
+.freshness linearizable|MS   Set how stale a read may be.
+.status                      Show the commit token and the node that answered last.
+.help                        Show this text.
+.quit                        Exit, rolling back an open transaction.
+)";
+
+std::string FormatTableValue(const Json& value) {
+  if (value.at("type") == "null") return "NULL";
+  if (value["type"] == "blob") {
+    std::string bytes;
+    absl::Base64Unescape(value.at("base64").get<std::string>(), &bytes);
+    return "x'" + absl::BytesToHexString(bytes) + "'";
+  }
+  const Json& content = value.at("value");
+  return content.is_string() ? content.get<std::string>() : content.dump();
+}
+
+std::string FormatJsonValue(const Json& value) {
+  if (value.at("type") == "null") return "null";
+  if (value["type"] == "blob") {
+    auto base64 = value.at("base64").get<std::string>();
+    base64.resize((base64.size() + 3) / 4 * 4, '=');
+    return Json{{"base64", base64}}.dump();
+  }
+  return value["type"] == "text" ? value.at("value").dump() : FormatTableValue(value);
+}
+
+std::string FormatResultAsTable(const Json& result) {
+  std::vector<TableRow> rows(2);
+  for (const Json& column : result.at("cols")) {
+    rows[0].push_back(column.at("name").get<std::string>());
+    rows[1].emplace_back(rows[0].back().size(), '-');
+  }
+  for (const Json& values : result.at("rows")) {
+    std::ranges::transform(values, std::back_inserter(rows.emplace_back()), FormatTableValue);
+  }
+  return FormatTable(std::move(rows));
+}
+
+// Builds text, because a Json object would drop one of two columns with the same name.
+std::string FormatResultAsJson(const Json& result) {
+  std::vector<std::string> rows;
+  for (const Json& values : result.at("rows")) {
+    std::vector<std::string> fields;
+    for (const Json& column : result.at("cols")) {
+      fields.push_back(column.at("name").dump() + ':' + FormatJsonValue(values.at(fields.size())));
+    }
+    rows.push_back(fmt::format("{{{}}}", fmt::join(fields, ",")));
+  }
+  return fmt::format("[{}]\n", fmt::join(rows, ","));
+}
+
+}  // namespace
+
+Status Shell::RunScript(std::istream& input) {
+  Status status;
+  for (std::string line; status && !has_quit_ && std::getline(input, line);) {
+    status = ProcessLine(line + '\n');
+  }
+  if (const ScriptStatement last = splitter_.TakeRemainder(); status && last.line_number != 0) {
+    status = RunStatement(last);
+  }
+  if (!status) {
+    // Never a retryable code: the earlier statements took effect.
+    return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", command_line_number_,
+                     status.error().message);
+  }
+  if (!session_.IsInTransaction()) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the input ended without COMMIT: the transaction was rolled back");
+}
+
+void Shell::RunPrompt(const std::string& database_name) {
+  Status keep_alive_status;
+  LineEditor editor([&](Duration idle_time) {
+    if (!keep_alive_status) return;
+    if (session_.IsInTransaction() && idle_time > kIdleTransactionTimeout) return;
+    keep_alive_status = session_.SendKeepAlive();
+  });
+  fmt::print(stderr, "Connected to {}. Enter .help for the commands.\n", database_name);
+  while (!has_quit_) {
+    const std::string label = database_name + (session_.IsInTransaction() ? "*" : "");
+    std::string line;
+    const LineEditor::Outcome outcome = editor.ReadLine(
+        fmt::format("{:>{}}> ", splitter_.IsIncomplete() ? "..." : label, label.size()), line);
+    if (outcome != LineEditor::Outcome::kLine) {
+      fmt::print(stderr, "\n");
+      has_quit_ = outcome == LineEditor::Outcome::kEndOfInput;
+    } else if (const Status lost = std::exchange(keep_alive_status, {}); !lost) {
+      // The line was typed for a transaction or session state that no longer exists.
+      fmt::print(stderr, "Error: {}. The line was not run.\n", lost.error().message);
+    } else if (const Status status = ProcessLine(line); !status) {
+      fmt::print(stderr, "Error: {}\n", status.error().message);
+    } else {
+      continue;
+    }
+    splitter_.TakeRemainder();
+  }
+  if (session_.IsInTransaction()) fmt::print(stderr, "The open transaction was rolled back.\n");
+}
+
+Status Shell::ProcessLine(const std::string& line) {
+  command_line_number_ = ++line_count_;
+  if (const std::string command(absl::StripAsciiWhitespace(line));
+      !splitter_.IsIncomplete() && command.starts_with('.')) {
+    splitter_.AppendText("\n");  // Keeps its line numbers right.
+    return RunDotCommand(command);
+  }
+  for (const ScriptStatement& statement : splitter_.AppendText(line)) {
+    RETURN_IF_ERROR(RunStatement(statement));
+  }
+  return {};
+}
+
+Status Shell::RunStatement(const ScriptStatement& statement) {
+  command_line_number_ = statement.line_number;
+  ASSIGN_OR_RETURN(const Json result, session_.ExecuteStatement(statement.sql));
+  if (result.at("cols").empty()) return {};
+  return WriteStandardOutput(prints_json_ ? FormatResultAsJson(result)
+                                          : FormatResultAsTable(result));
+}
+
+Status Shell::RunDotCommand(const std::string& line) {
+  std::pair<std::string, std::string> words = absl::StrSplit(line, absl::MaxSplits(' ', 1));
+  auto& [command, argument] = words;
+  absl::StripAsciiWhitespace(&argument);
+  SqlSession::State& state = session_.GetState();
+  if (line == ".help") return WriteStandardOutput(kHelpText);
+  if (line == ".status") {
+    return WriteStandardOutput(
+        FormatTable({{"token", state.commit_token}, {"served_by", state.served_by}}));
+  }
+  if (command == ".tables") {
+    return PrintSchemaQuery(
+        "SELECT name FROM sqlite_schema WHERE type IN ('table', 'view') AND name LIKE ? "
+        "AND name NOT GLOB 'sqlite_*' ORDER BY name",
+        argument);
+  }
+  if (command == ".schema") {
+    return PrintSchemaQuery(
+        "SELECT sql || ';' AS sql FROM sqlite_schema WHERE sql NOT NULL AND tbl_name LIKE ?",
+        argument);
+  }
+  if (line == ".quit" || line == ".exit") {
+    has_quit_ = true;
+  } else if (command == ".mode" && (argument == "table" || argument == "json")) {
+    prints_json_ = argument == "json";
+  } else if (command == ".freshness" && argument == "linearizable") {
+    state.max_staleness_ms.reset();
+    state.accepts_token_reads = false;
+  } else if (uint64_t bound = 0; command == ".freshness" && absl::SimpleAtoi(argument, &bound)) {
+    state.max_staleness_ms = bound;
+  } else {
+    return MakeError(ErrorCode::kInvalidArgument, "unknown command or argument {:?}: see .help",
+                     line);
+  }
+  return {};
+}
+
+Status Shell::PrintSchemaQuery(const std::string& sql, const std::string& pattern) {
+  const Json argument = {{"type", "text"}, {"value", pattern.empty() ? "%" : pattern}};
+  ASSIGN_OR_RETURN(const Json result, session_.ExecuteStatement(sql, Json::array({argument})));
+  if (prints_json_) return WriteStandardOutput(FormatResultAsJson(result));
+  std::string text;
+  for (const Json& values : result.at("rows")) text += FormatTableValue(values.at(0)) + '\n';
+  return WriteStandardOutput(EscapeControlCharacters(text, "\t\r\n"));
+}
+
+}  // namespace wakedb

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <istream>
+
+#include "cli/client/sql_session.h"
+#include "cli/client/statement_splitter.h"
+
+namespace wakedb {
+
+// Runs SQL and dot commands on a session, and prints the results to stdout.
+class Shell {
+ public:
+  Shell(SqlSession& session, bool prints_json) : session_(session), prints_json_(prints_json) {}
+
+  // Stops at the first error, which names its line. Ending inside a transaction is an error.
+  Status RunScript(std::istream& input);
+
+  // Reads from the terminal, and continues after errors.
+  void RunPrompt(const std::string& database_name);
+
+ private:
+  // `line` includes its newline.
+  Status ProcessLine(const std::string& line);
+  Status RunStatement(const ScriptStatement& statement);
+  Status RunDotCommand(const std::string& line);
+  // Prints the single column of `sql`, which takes `pattern` as its argument.
+  Status PrintSchemaQuery(const std::string& sql, const std::string& pattern);
+
+  SqlSession& session_;
+  bool prints_json_;
+  bool has_quit_ = false;
+  StatementSplitter splitter_;
+  size_t line_count_ = 0;
+  // Where the last statement or dot command started.
+  size_t command_line_number_ = 0;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cli/client/node_client.h"
+
+namespace wakedb {
+
+// One Hrana stream over HTTP. After a failed request it continues on a new stream, and still never
+// reads an older state.
+class SqlSession {
+ public:
+  struct State {
+    std::optional<uint64_t> max_staleness_ms;
+    // The highest commit token seen.
+    std::string commit_token;
+    // If false and without max_staleness_ms, reads are linearizable.
+    bool accepts_token_reads = false;
+    std::string served_by;
+  };
+
+  SqlSession(NodeClient& client, const std::string& database_name, State state)
+      : client_(client),
+        target_("/db/" + database_name + "/v3/pipeline"),
+        state_(std::move(state)) {}
+
+  // Returns Hrana's StmtResult, with an infinite float as the string "1e999" or "-1e999".
+  // `arguments` are Hrana values. A SQL error is kInvalidArgument.
+  Result<NodeClient::Json> ExecuteStatement(
+      const std::string& sql, const NodeClient::Json& arguments = NodeClient::Json::array());
+
+  // Restarts the node's idle timeouts of the stream and of its transaction.
+  Status SendKeepAlive();
+
+  // Rolls back an open transaction.
+  void CloseStream();
+
+  bool IsInTransaction() const { return is_in_transaction_; }
+  State& GetState() { return state_; }
+
+ private:
+  Result<NodeClient::Json> SendPipeline(NodeClient::Json requests);
+
+  NodeClient& client_;
+  std::string target_;
+  State state_;
+  NodeClient::Json baton_;
+  bool is_in_transaction_ = false;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,67 @@
+#include "cli/client/statement_splitter.h"
+
+#include <absl/strings/ascii.h>
+#include <simdjson.h>
+#include <sqlite3.h>
+
+namespace wakedb {
+
+std::vector<ScriptStatement> StatementSplitter::AppendText(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::vector<ScriptStatement> statements;
+  for (const char character : text) {
+    current_.sql += character;
+    if (current_.sql == kByteOrderMark) {
+      current_ = {};
+    } else if (ScanCharacter(character)) {
+      statements.push_back(std::exchange(current_, {}));
+    }
+    if (character == '\n') ++line_number_;
+  }
+  return statements;
+}
+
+ScriptStatement StatementSplitter::TakeRemainder() {
+  terminator_.clear();
+  previous_character_ = 0;
+  return std::exchange(current_, {});
+}
+
+bool StatementSplitter::ScanCharacter(char character) {
+  const char characters[] = {std::exchange(previous_character_, character), character};
+  const std::string_view pair(characters, 2);
+  if (!terminator_.empty()) {
+    if (pair.ends_with(terminator_)) {
+      terminator_.clear();
+      previous_character_ = 0;
+    }
+    return false;
+  }
+  if (pair == "--" || pair == "/*") {
+    terminator_ = pair == "--" ? "\n" : "*/";
+    previous_character_ = 0;
+    if (first_token_offset_ + 2 == current_.sql.size()) current_.line_number = 0;
+    return false;
+  }
+  if (character == ';') {
+    if (current_.line_number == 0) current_.sql.clear();
+    // SQLite knows whether this is inside a trigger. Asking it at the semicolons of strings too
+    // would take quadratic time.
+    return sqlite3_complete(current_.sql.c_str()) != 0;
+  }
+  if (current_.line_number == 0 && !absl::ascii_isspace(character)) {
+    current_.line_number = line_number_;
+    first_token_offset_ = current_.sql.size() - 1;
+  }
+  if (character == '\'' || character == '"' || character == '`') terminator_ = character;
+  if (character == '[') terminator_ = "]";
+  return false;
+}
+
+Status ValidateSqlText(std::string_view sql) {
+  if (!sql.contains('\0') && simdjson::validate_utf8(sql)) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the SQL is not UTF-8 text: decompress it, or convert it with iconv");
+}
+
+}  // namespace wakedb

@@ -1,0 +1,297 @@
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "cli/client/import_source.h"
+#include "cli/client/node_client.h"
+#include "cli/client/terminal_output.h"
+#include "cli/commands.h"
+#include "cli/settings.h"
+#include "runtime/runtime.h"
+
+namespace wakedb {
+namespace {
+
+using Json = NodeClient::Json;
+
+constexpr std::string_view kDatabasesPath = "/admin/v1/databases";
+
+// The options of all subcommands.
+struct DbOptions {
+  std::string name;
+  std::string region;
+  std::string max_size;
+  std::string source_name;
+  // Optional, so that an empty value is an error and not a fork of the current state.
+  std::optional<std::string> commit_token;
+  std::optional<std::string> timestamp;
+  std::string file_path;
+  bool drops_cache = false;
+  bool is_confirmed = false;
+  bool overwrites = false;
+  bool prints_json = false;
+
+  std::string MakeTarget(std::string_view suffix = "") const {
+    return fmt::format("{}/{}{}", kDatabasesPath, name, suffix);
+  }
+};
+
+Result<Json> MakeSettings(const DbOptions& options) {
+  Json settings = Json::object();
+  if (!options.region.empty()) settings["primary_region"] = options.region;
+  if (!options.max_size.empty()) {
+    uint64_t size = 0;
+    RETURN_IF_ERROR(
+        ApplySetting(BindSetting("max_size", size, ""), {&options.max_size, 1}, "--max-size"));
+    settings["max_size_bytes"] = size;
+  }
+  return settings;
+}
+
+std::string FormatScalar(const Json& value) {
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+Result<Json> CreateDatabase(NodeClient& client, const DbOptions& options) {
+  ASSIGN_OR_RETURN(Json body, MakeSettings(options));
+  if (!options.source_name.empty()) body["fork_from"]["database"] = options.source_name;
+  if (options.commit_token) body["fork_from"]["token"] = *options.commit_token;
+  if (options.timestamp) body["fork_from"]["timestamp"] = *options.timestamp;
+  return client.SendJson("PUT", options.MakeTarget(), body);
+}
+
+Result<Json> ListDatabases(NodeClient& client, const DbOptions& /*options*/) {
+  Json databases = Json::array();
+  std::string cursor_parameter;
+  while (true) {
+    ASSIGN_OR_RETURN(
+        Json page,
+        client.SendJson("GET", fmt::format("{}?limit=1000{}", kDatabasesPath, cursor_parameter)));
+    for (Json& database : page.at("databases")) databases.push_back(std::move(database));
+    if (page.at("next_cursor").is_null()) return databases;
+    cursor_parameter = "&cursor=" + EncodePercent(FormatScalar(page["next_cursor"]));
+  }
+}
+
+Result<Json> ShowDatabase(NodeClient& client, const DbOptions& options) {
+  return client.SendJson("GET", options.MakeTarget());
+}
+
+Result<Json> ImportDatabase(NodeClient& client, const DbOptions& options) {
+  ASSIGN_OR_RETURN(const Json settings, MakeSettings(options));
+  std::string query;
+  for (const auto& [name, value] : settings.items()) {
+    query +=
+        fmt::format("{}{}={}", query.empty() ? '?' : '&', name, EncodePercent(FormatScalar(value)));
+  }
+  // Loading a dump can take minutes, so first check the URL, the token and the name.
+  Result<Json> existing = ShowDatabase(client, options);
+  if (existing)
+    return MakeError(ErrorCode::kAlreadyExists, "database \"{}\" already exists", options.name);
+  if (!existing.HasError(ErrorCode::kNotFound)) return existing;
+
+  std::optional<Result<ImportSource>> opened;
+  RunBlocking([&] { opened.emplace(ImportSource::OpenPath(options.file_path)); });
+  ASSIGN_OR_RETURN(ImportSource source, std::move(*opened));
+  ProgressBar progress("Uploading", source.GetSize());
+  Result<size_t> last_read = 0;
+  const auto read_source = [&](std::span<char> buffer) {
+    last_read = source.ReadBytes(buffer);
+    progress.AddBytes(last_read.value_or(0));
+    return last_read;
+  };
+  const Result<HttpResponse> response =
+      client.SendRequest({.method = "POST",
+                          .target = options.MakeTarget("/import" + query),
+                          .body_source = read_source,
+                          .body_source_size = source.GetSize()},
+                         NodeClient::RetryPolicy::kNever);
+  RETURN_IF_ERROR(last_read);
+  RETURN_IF_ERROR(response);
+  return Json::parse(response->body);
+}
+
+Result<Json> ExportDatabase(NodeClient& client, const DbOptions& options) {
+  for (const char* suffix : {"-wal", "-journal"}) {
+    if (!HasFile(options.file_path + suffix)) continue;
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "{}{} exists, and SQLite would apply it to the export: choose another path",
+                     options.file_path, suffix);
+  }
+  ASSIGN_OR_RETURN(const Json status, ShowDatabase(client, options));
+  ProgressBar progress("Downloading", status.at("size_bytes").get<uint64_t>());
+  uint64_t size_bytes = 0;
+  const auto download_file = [&](const ByteSink& sink) -> Status {
+    Status last_write;
+    const auto write_bytes = [&](std::string_view bytes) {
+      size_bytes += bytes.size();
+      progress.AddBytes(bytes.size());
+      return last_write = sink(bytes);
+    };
+    const Result<HttpResponse> response =
+        client.SendRequest({.target = options.MakeTarget("/export"), .response_sink = write_bytes});
+    RETURN_IF_ERROR(last_write);
+    RETURN_IF_ERROR(response);
+    return {};
+  };
+  RETURN_IF_ERROR(WriteFileAtomically(options.file_path, options.overwrites, download_file));
+  return Json{{"name", options.name}, {"file", options.file_path}, {"size_bytes", size_bytes}};
+}
+
+Result<Json> SleepDatabase(NodeClient& client, const DbOptions& options) {
+  RETURN_IF_ERROR(
+      client.SendJson("POST", options.MakeTarget("/sleep"), {{"drop_cache", options.drops_cache}}));
+  return ShowDatabase(client, options);
+}
+
+Result<Json> MoveDatabase(NodeClient& client, const DbOptions& options) {
+  return client.SendJson("PATCH", options.MakeTarget(), {{"primary_region", options.region}});
+}
+
+Result<Json> VerifyDatabase(NodeClient& client, const DbOptions& options) {
+  const ProgressBar progress("Verifying", 0);
+  return client.SendJson("POST", options.MakeTarget("/verify"));
+}
+
+Status ConfirmDeletion(const std::string& name) {
+  if (isatty(STDIN_FILENO) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "stdin is not a terminal: give --yes to delete {}", name);
+  }
+  fmt::print(stderr, "Deleting {} cannot be undone. Type its name to confirm: ", name);
+  std::string answer;
+  if (std::getline(std::cin, answer) && answer == name) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{} was not deleted", name);
+}
+
+Result<Json> DeleteDatabase(NodeClient& client, const DbOptions& options) {
+  if (!options.is_confirmed) RETURN_IF_ERROR(ConfirmDeletion(options.name));
+  RETURN_IF_ERROR(client.SendJson("DELETE", options.MakeTarget()));
+  return Json{{"name", options.name}};
+}
+
+std::string FormatField(std::string_view name, const Json& value) {
+  if (value.is_null()) return "-";
+  return name.ends_with("_bytes") ? FormatByteCount(value.get<uint64_t>()) : FormatScalar(value);
+}
+
+std::string FormatLabel(const std::string& field_name) {
+  return field_name.substr(0, field_name.find("_bytes"));
+}
+
+std::string FormatObjects(const Json& objects, const std::vector<std::string>& field_names) {
+  std::vector<TableRow> rows(1);
+  for (const std::string& name : field_names)
+    rows[0].push_back(absl::AsciiStrToUpper(FormatLabel(name)));
+  for (const Json& object : objects) {
+    TableRow& row = rows.emplace_back();
+    for (const std::string& name : field_names) row.push_back(FormatField(name, object.at(name)));
+  }
+  return FormatTable(std::move(rows));
+}
+
+std::string FormatListing(const Json& databases) {
+  return FormatObjects(databases, {"name", "state", "primary_region", "owner", "size_bytes"});
+}
+
+std::string FormatStatus(const Json& status) {
+  std::vector<TableRow> rows;
+  for (const auto& [name, value] : status.items()) {
+    if (name != "replicas") rows.push_back({FormatLabel(name), FormatField(name, value)});
+  }
+  std::string text = FormatTable(std::move(rows));
+  if (const Json& replicas = status.at("replicas"); !replicas.empty()) {
+    text +=
+        "\nReplicas:\n" + FormatObjects(replicas, {"node", "region", "lag_ms", "applied_token"});
+  }
+  return text;
+}
+
+using ResultFormatter = std::function<std::string(const Json&)>;
+
+// Its text is a line such as "Imported shop (1.5 GiB, primary region us)".
+ResultFormatter MakeSummaryFormatter(const char* verb) {
+  return [verb](const Json& result) {
+    std::string text = fmt::format("{} {}", verb, FormatScalar(result.at("name")));
+    if (!result.contains("size_bytes")) return text + '\n';
+    text += " (" + FormatField("size_bytes", result["size_bytes"]);
+    if (result.contains("primary_region"))
+      text += ", primary region " + FormatScalar(result["primary_region"]);
+    return text + ")\n";
+  };
+}
+
+void AddNameArgument(CLI::App& command, const char* argument, std::string& name,
+                     const char* description = "Name of the database.") {
+  command.add_option(argument, name, description)->required()->check([](const std::string& text) {
+    const Status status = ValidateName("database", text);
+    return status ? std::string() : status.error().message;
+  });
+}
+
+}  // namespace
+
+void AddDbCommand(CLI::App& app) {
+  CLI::App& db = *app.add_subcommand("db", "Manage databases.");
+  db.require_subcommand(1);
+  const auto options = std::make_shared<DbOptions>();
+  const auto add_command = [&](const char* name, const char* description,
+                               Result<Json> (*action)(NodeClient&, const DbOptions&),
+                               const ResultFormatter& format_result) {
+    CLI::App* const command = db.add_subcommand(name, description);
+    command->add_flag("--json", options->prints_json, "Print the result as JSON.");
+    SetClientAction(*command, [=](NodeClient& client) -> Status {
+      ASSIGN_OR_RETURN(const Json result, action(client, *options));
+      return WriteStandardOutput(options->prints_json ? result.dump(2) + '\n'
+                                                      : format_result(result));
+    });
+    return command;
+  };
+  auto* const create = add_command("create", "Create an empty database.", CreateDatabase,
+                                   MakeSummaryFormatter("Created"));
+  add_command("list", "List all databases.", ListDatabases, FormatListing);
+  auto* const show =
+      add_command("show", "Show a database without waking it.", ShowDatabase, FormatStatus);
+  auto* const fork = add_command("fork", "Create a copy-on-write copy of a database.",
+                                 CreateDatabase, MakeSummaryFormatter("Created"));
+  auto* const upload = add_command("import", "Create a database from a SQLite file or SQL dump.",
+                                   ImportDatabase, MakeSummaryFormatter("Imported"));
+  auto* const download = add_command("export", "Write a database to a SQLite file.", ExportDatabase,
+                                     MakeSummaryFormatter("Exported"));
+  auto* const sleep = add_command("sleep", "Flush a database and release it from its node.",
+                                  SleepDatabase, MakeSummaryFormatter("Released"));
+  auto* const move = add_command("move", "Move a database's primary to another region.",
+                                 MoveDatabase, MakeSummaryFormatter("Moved"));
+  auto* const verify =
+      add_command("verify", "Read every page from the store and check the checksums.",
+                  VerifyDatabase, MakeSummaryFormatter("Verified"));
+  auto* const remove =
+      add_command("delete", "Delete a database.", DeleteDatabase, MakeSummaryFormatter("Deleted"));
+
+  AddNameArgument(*fork, "source", options->source_name, "Database to copy.");
+  for (CLI::App* command : {show, download, sleep, move, verify, remove}) {
+    AddNameArgument(*command, "name", options->name);
+  }
+  for (CLI::App* command : {create, fork, upload}) {
+    AddNameArgument(*command, "name", options->name, "Name of the new database.");
+    command->add_option("--region", options->region, "Primary region.");
+    command->add_option("--max-size", options->max_size, "Size limit, such as 10GiB.");
+  }
+  CLI::Option* const token = fork->add_option_function<std::string>(
+      "--token", [options](const std::string& text) { options->commit_token = text; },
+      "Copy the state at this commit token.");
+  fork->add_option_function<std::string>(
+          "--timestamp", [options](const std::string& text) { options->timestamp = text; },
+          "Copy the state at this RFC 3339 time.")
+      ->excludes(token);
+  upload->add_option("file", options->file_path, "SQLite file, SQL dump, or - for a dump on stdin.")
+      ->required();
+  download->add_option("file", options->file_path, "Path of the new file.")->required();
+  download->add_flag("--force", options->overwrites, "Replace an existing file.");
+  sleep->add_flag("--drop-cache", options->drops_cache, "Also drop its replicas and cached data.");
+  move->add_option("region", options->region, "New primary region.")->required();
+  remove->add_flag("-y,--yes", options->is_confirmed, "Do not ask for confirmation.");
+}
+
+}  // namespace wakedb
