@@ -70,6 +70,8 @@ export interface Read extends OperationFields, Freshness {
   /** A fork that has a `token` was requested at that token. */
   source: Transport | "fork" | "export";
   hintCarrier?: "header" | "comment";
+  /** The `State.length` that a write earlier in the same request produced. */
+  ownWriteLength?: number;
   /** Reads of one transaction or one fork share this id, and must return the same state. */
   snapshot?: string;
   /** The result of `PRAGMA integrity_check` on an exported file. */

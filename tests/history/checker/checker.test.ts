@@ -137,6 +137,11 @@ testHistory(
     createRead(32, [1], { ...UNBOUNDED, sessions: ["stream-2", "chain"] }),
   ],
 );
+testHistory(
+  "a request that misses its write",
+  ["session"],
+  [createRead(20, [1], { ownWriteLength: 2 })],
+);
 const snapshot = "transaction";
 testHistory(
   "a repeatable read",

@@ -247,6 +247,11 @@ function checkTokens(observations: Observation[], reportViolation: ReportViolati
 }
 
 function checkSessions(observations: Observation[], reportViolation: ReportViolation): void {
+  for (const read of observations) {
+    if (read.type === "read" && read.state.length < (read.ownWriteLength ?? 0)) {
+      reportViolation("session", "a read misses a write of its own request", read);
+    }
+  }
   for (const session of groupByKeys(observations, ({ sessions }) => sessions ?? []).values()) {
     const timeline = new Timeline(session);
     for (const observation of session) {

@@ -76,6 +76,24 @@ export class SqlClient {
     return !findError(reply);
   }
 
+  /** Sends a write, often a large one, and a read in one request. */
+  async runWriteAndRead(): Promise<boolean> {
+    const start = performance.now();
+    const write = this.prepareWrite("autocommit", 0.05);
+    const reply = await this.executeStatements([write.append, buildStateQuery(100)], {
+      isLast: true,
+    });
+    const [written, read] = reply.results.map(decodeResult);
+    write.recordOutcome(reply, true, { ...written, isIntermediate: true });
+    this.recorder.recordEvent({
+      type: "read",
+      ...this.describeRequest(start, reply),
+      ownWriteLength: written?.state?.length,
+      ...read,
+    });
+    return !findError(reply);
+  }
+
   async runBatchWrite(isLast: boolean): Promise<boolean> {
     const write = this.prepareWrite("batch");
     const statements = [this.drawBegin(), write.append, write.update, "COMMIT"];
@@ -106,9 +124,9 @@ export class SqlClient {
     return this.random.drawElement(["BEGIN", "BEGIN IMMEDIATE"]);
   }
 
-  private prepareWrite(form: Write["form"]) {
+  private prepareWrite(form: Write["form"], largeProbability = 0.001) {
     const writeId = this.recorder.allocateWriteId();
-    const paddingBytes = this.random.drawBoolean(0.001)
+    const paddingBytes = this.random.drawBoolean(largeProbability)
       ? LARGE_PADDING_BYTES
       : this.random.drawInteger(100);
     const start = performance.now();

@@ -104,6 +104,7 @@ export class Workload {
       startClient(2, (client) => client.readState({ maxStalenessMs: 2500 }, true)),
       startClient(2, (client) => client.runAutocommitWrites(1 + random.drawInteger(2), true)),
       startClient(2, (client) => client.runBatchWrite(true)),
+      startClient(20, (client) => client.runWriteAndRead()),
       startClient(4, (client) => client.runReadTransaction()),
       // These hold the write lock for several round trips.
       startClient(30, (client) =>
