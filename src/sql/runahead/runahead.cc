@@ -98,6 +98,8 @@ class Runahead::PassScheduler {
     PassResult result = runahead_.RunPass(snapshot_);
     pass_count.Increment();
     budget_ -= std::max(result.cost, kMinCostPerPass);
+    // The next pass would stop at the same point.
+    if (result.cost >= kMaxCostPerPass) budget_ = std::min<int64_t>(budget_, 0);
     pending_pages_.clear();
     if (is_stopped_ || !snapshot_) return;
 
