@@ -1,0 +1,169 @@
+# Runahead
+
+## Problem
+
+SQLite reads one page at a time, so a cold statement pays one store round trip per page. On the 2 GB `shop` file a 20-row list
+took 44 serial rounds and a 3-table join 77, although their data dependencies are only 6 and 9 deep.
+
+## Design
+
+- **Miss detection.** The real read first runs with an expired deadline. A hit needs no second lookup, and a miss has started
+  its GET before anything else happens.
+- **Passes.** While the statement waits, a second fiber runs the rest of the program on a separate SQLite connection, inside
+  a transaction that it rolls back. Its file serves cached pages and synthetic ones. Its only output is a list of page numbers.
+- **Priority.** Misses go out at the query's priority. Only guessed overflow pages, and misses beyond what a `LIMIT` is known
+  to need, use the priority that the store scheduler sheds.
+- **Bounds.** A pass ends at 256 misses, a cost of a million VM instructions or 16 MiB. Passes spend a budget that grows only with
+  the GETs that they start and the statements that miss. A page is requested once per priority and program.
+
+## Method
+
+- `runahead_experiments FILE` runs the benchmark's operations on the real storage engine in virtual time, with 100 ms per GET, so
+  rounds are elapsed time / 100 ms. It has no manifest read, wake pack or hedging, and it rolls back the insert.
+  "Upper levels" are the blocks that hold the schema, the roots and the pages above the lowest interior level.
+- `tests/sql/runahead_test.cc` has 24 query shapes on a file with 1 KiB pages and one page per GET, and pins their rounds.
+- Techniques were disabled, and CPU time was measured, with temporary patches. CPU times are from a machine with a load of two to
+  three times its cores, and varied by up to 60% between runs.
+
+**Tuned on:** the pass trigger on `shop`; the window growth factor and synthetic roots on the test shapes. All other constants are first
+guesses. The other three schemas' queries were read before the design, and the FTS5 row and the schema walk exist for such workloads.
+One change was tried on `documents` and rejected. No constant was fitted to those three.
+
+## Rounds
+
+Cells are mean rounds / maximum rounds / mean GETs over 30 keys.
+
+| Operation | Empty cache, off | on | Upper levels cached, off | on |
+|---|---|---|---|---|
+| `shop` index lookup | 5.0 / 5 / 5.0 | 5.0 / 5 / 5.0 | 4.0 / 4 / 4.0 | 4.0 / 4 / 4.0 |
+| `shop` key lookup | 4.0 / 4 / 4.0 | 4.0 / 4 / 4.0 | 2.0 / 2 / 2.0 | 2.0 / 2 / 2.0 |
+| `shop` list | 44.2 / 45 / 44.2 | 6.0 / 6 / 44.1 | 41.2 / 42 / 41.2 | 4.0 / 4 / 41.1 |
+| `shop` join | 77.1 / 83 / 77.1 | 8.8 / 9 / 114.2 | 75.1 / 81 / 75.1 | 7.6 / 8 / 114.2 |
+| `shop` range | 6.3 / 11 / 12.2 | 3.0 / 3 / 10.3 | 5.3 / 10 / 6.9 | 2.0 / 2 / 6.1 |
+| `shop` page load | 54.2 / 56 / 54.3 | 16.0 / 17 / 54.2 | 51.2 / 53 / 51.2 | 14.0 / 15 / 51.2 |
+| `shop` insert | 10.3 / 12 / 10.3 | 3.2 / 4 / 10.3 | 8.3 / 10 / 8.3 | 2.2 / 3 / 8.3 |
+| `wide` index lookup | 9.2 / 10 / 15.2 | 6.2 / 7 / 18.2 | 4.0 / 4 / 10.0 | 4.0 / 4 / 10.0 |
+| `wide` key lookup | 7.1 / 8 / 13.1 | 4.2 / 5 / 16.1 | 2.0 / 2 / 8.0 | 2.0 / 2 / 8.0 |
+| `wide` list | 34.8 / 38 / 40.8 | 6.4 / 8 / 43.8 | 29.6 / 33 / 35.6 | 4.2 / 5 / 35.6 |
+| `wide` join | 90.9 / 99 / 96.9 | 9.7 / 11 / 99.8 | 85.7 / 94 / 91.7 | 7.4 / 9 / 91.6 |
+| `wide` range | 78.7 / 198 / 190.1 | 4.8 / 6 / 455.1 | 73.5 / 193 / 180.9 | 2.6 / 3 / 434.7 |
+| `wide` page load | 42.3 / 46 / 48.9 | 15.8 / 18 / 51.3 | 37.1 / 41 / 43.1 | 13.6 / 15 / 43.1 |
+| `wide` insert | 12.7 / 14 / 18.7 | 4.4 / 6 / 21.7 | 7.5 / 9 / 13.5 | 2.2 / 3 / 13.5 |
+| `documents` index lookup | 6.2 / 13 / 6.2 | 6.1 / 12 / 6.3 | 5.2 / 12 / 5.2 | 5.1 / 11 / 5.3 |
+| `documents` key lookup | 4.2 / 11 / 4.2 | 4.1 / 10 / 4.3 | 3.2 / 10 / 3.2 | 3.1 / 9 / 3.3 |
+| `documents` list | 82.9 / 92 / 83.3 | 12.6 / 17 / 90.9 | 81.9 / 91 / 82.3 | 11.6 / 16 / 89.9 |
+| `documents` join | 62.3 / 65 / 62.3 | 6.0 / 6 / 62.2 | 61.3 / 64 / 61.3 | 5.0 / 5 / 61.2 |
+| `documents` range | 31.2 / 49 / 36.0 | 3.0 / 3 / 32.8 | 30.2 / 48 / 34.6 | 2.0 / 2 / 30.2 |
+| `documents` page load | 129.5 / 138 / 130.0 | 22.0 / 27 / 137.3 | 128.5 / 137 / 129.0 | 21.0 / 26 / 136.3 |
+| `documents` insert | 10.1 / 12 / 10.1 | 3.8 / 4 / 11.0 | 9.1 / 11 / 9.1 | 2.8 / 3 / 10.0 |
+| `uuid` index lookup | 5.0 / 5 / 5.0 | 5.0 / 5 / 5.0 | 3.6 / 4 / 3.6 | 3.6 / 4 / 3.6 |
+| `uuid` key lookup | 7.0 / 7 / 7.0 | 7.0 / 7 / 7.0 | 1.6 / 2 / 1.6 | 1.6 / 2 / 1.6 |
+| `uuid` list | 104.7 / 109 / 104.7 | 10.1 / 11 / 104.7 | not run | 3.0 / 3 / 31.0 |
+| `uuid` join | 222.8 / 230 / 222.8 | 17.9 / 20 / 222.8 | not run | 10.0 / 10 / 134.0 |
+| `uuid` range | 570 / 575 / 570 | 8.0 / 8 / 571.1 | not run | 3.0 / 3 / 476.0 |
+| `uuid` page load | 207.3 / 215 / 207.3 | 30.0 / 31 / 207.3 | not run | 17.7 / 19 / 74.3 |
+| `uuid` insert | 15.0 / 16 / 15.0 | 7.5 / 8 / 15.0 | not run | 3.7 / 4 / 7.7 |
+
+The last five rows have 10 keys with an empty cache (2 for the range without runahead) and 3 keys otherwise. The `WITHOUT ROWID`
+table of `uuid` is about seven levels deep, so its upper levels are unlikely to fit in a wake pack: its last column is optimistic.
+
+## Wake storm
+
+`wake-storm --fresh-forks --count 1000 --rate 40 --seed 1` on `shop`, three nodes, profile `standard`, no wake pack, one run each.
+Cells are p50 / p99 in ms. A class has only about 60 to 300 samples.
+
+| Class | Off | On | GETs off | GETs on |
+|---|---|---|---|---|
+| W1 | 127 / 233 | 125 / 212 | 5.5 | 5.5 |
+| W3 list | 1,005 / 1,763 | 208 / 305 | 45 | 45 |
+| W3 join | 1,766 / 2,493 | 293 / 492 | 78 | 119 |
+| W3 range | 189 / 420 | 111 / 176 | 14 | 11 |
+| W3 | 1,074 / 2,273 | 230 / 474 | 51 | 66 |
+| W4 | 1,262 / 2,064 | 441 / 652 | 55 | 55 |
+| W5 | 306 / 431 | 161 / 247 | 11 | 11 |
+| All | 183 / 2,164 | 147 / 514 | 24 | 29 |
+
+5% of runahead's GETs were guesses. A pair of runs at 200 wakes/s, with a machine load above 100, had a p50 of 11 s both on and off
+and shows nothing. The `throttled` profile was not run.
+
+`Server-Timing` counts waits, and the statement can wait several times within one parallel round: it reported 14.6 for the join.
+
+## Each technique by itself
+
+Rounds of the test shape that depends on it most, with every other technique on.
+
+| Technique | Shape | Without | With |
+|---|---|---|---|
+| Synthetic table leaf | 1,000-row range | 105 | 3 |
+| Virtual subtree for a large rowid range | 20-row list; the same with sparse rowids | 25; 44 | 6; 7 |
+| Sparse leaves once a scan is detected | Range over sparse rowids | 55 | 3 |
+| Synthetic index leaf | Index range; `WITHOUT ROWID` list | 48; 65 | 3; 7 |
+| Synthetic root | Insert with two indexes and two foreign keys | 8 | 4 |
+| Consecutive overflow pages | 100 KB value | 99 | 2 |
+| Empty FTS5 leaf as the synthetic row | Search; search on `documents` | 26; 29.7 | 10; 10.9 |
+| Later statements of the program | Pipeline; transaction | 11; 11 | 5; 5 |
+| Pages that are written without a read | Insert into free pages | 5 | 3 |
+| `UPDATE OR IGNORE`, since NULL violates `NOT NULL` | 20-row update | 44 | 6 |
+| Writable schema, which tolerates a missing index entry | 20-row delete | 70 | 8 |
+| Deferred foreign keys | Transaction; the same before synthetic roots | 5; 9 | 5; 6 |
+| Schema walk without SQLite (against runahead off) | Lookup on `wide`, empty cache | 9.2 | 6.2 |
+
+## Overfetch under LIMIT
+
+Synthetic rows fail filters and joins, so they never exhaust a `LIMIT n`. Such a statement gets 2n + 4 misses per pass, or a multiple of
+the pages that it has provably read if that is more. Cells are rounds / GETs.
+
+| Policy | Join, `LIMIT 10` | Filtered scan, `LIMIT 1` | Sort, `LIMIT 1` |
+|---|---|---|---|
+| No runahead | 20 / 20 | 102 / 102 | 107 / 107 |
+| No window | 6 / 304 | 3 / 296 | 7 / 107 |
+| Growth factor 4 | 6 / 25 | 7 / 341 | 10 / 107 |
+| **Growth factor 2** | 6 / 25 | 8 / 253 | 10 / 107 |
+| Growth factor 1 | 6 / 25 | 9 / 122 | 12 / 107 |
+
+Filling a scanned index leaf with copies of the divider cut an index range with `LIMIT 20` from 46 to 40 GETs (36 are needed).
+The window does nothing for the `shop` join (114.4 against 114.2 GETs): that 10 orders give 20 rows is unknown until their items arrive.
+
+## When to repeat a pass
+
+300 keys on `shop` with upper levels cached. Each GET takes the fastest of three `standard` samples, the third delayed by 25 ms, which
+approximates hedging without transfer time.
+
+| Repeat after | Join p50 / p99 ms | Passes | CPU ms | List p50 / p99 ms | Passes | CPU ms |
+|---|---|---|---|---|---|---|
+| All pending pages | 232 / 302 | 10 | 5.3 | 126 / 177 | 5 | 1.0 |
+| **Half of them** | 199 / 270 | 16 | 7.2 | 115 / 155 | 9 | 1.8 |
+| Any, polled every 3 ms | 180 / 246 | 48 | 26.7 | 107 / 160 | 20 | 3.3 |
+
+A real miss that no pass predicted also starts one. "Any" spends as much extra CPU time as it saves in latency.
+
+## Cost
+
+CPU time in passes on `shop`: 0.14 to 0.19 ms per lookup, 1.7 list, 7.3 join, 1.5 range, 2.0 page load, 0.8 insert. At the storm's mix,
+with W2 served by the wake pack, that is an estimated 1 ms per wake, or 0.45 cores at 417 wakes/s. On `wide` the second parse of the
+schema makes a lookup 1.9 ms, which adds an estimated 0.5 cores. The `uuid` join takes about 20 ms.
+
+| Long statement on `shop`, empty cache | Off: rounds / GETs | On | Passes | CPU in passes |
+|---|---|---|---|---|
+| Scan of `orders` | 66 / 2,048 | 68 / 2,466 | 7 | 68 ms of 4.3 s |
+| `CREATE INDEX` on `customers` | 68 / 2,037 | 68 / 2,037 | 97 | 2 ms of 2.7 s |
+| 2,000 rows through an index | 2,652 / 2,651 | 18 / 2,637 | 17 | 142 ms of 0.4 s |
+
+Before runahead stopped at the first pass that reaches its cost limit, the scan had 9 passes and 324 ms.
+
+## What failed
+
+- **Guessing overflow pages in both directions.** Chains in `documents` reuse free pages, and many descend. Fetching twice the chain's
+  length on each side changed a lookup from 3.0 to 2.9 rounds and from 3.2 to 3.6 GETs, and left its p99 at 9 rounds (200 keys). Nearby pages
+  already share a 64 KiB block, and the slow chains jump further. Removed.
+- **Prefetching the freelist trunk for every write** added a GET and saved no round in any shape. Removed.
+- **Letting a missing root end the statement** was a wrong guess that roots are always cached. See the table above.
+- **A tighter loop for the parent search** halved its share in `perf`, but the change in total CPU time was within the noise. Kept.
+
+## Open
+
+- Storage's read-ahead keeps guessing while runahead fetches the exact pages. The range on `wide` takes 435 GETs, against 228 in
+  the same 2.6 rounds with read-ahead off. The full scan's extra GETs probably have the same cause: blocks in flight split merged requests.
+- A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
+- Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.
+- Untried: parsing only the schema entries that the program names, and keeping synthetic pages between passes.
