@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/checksum.h"
 #include "log/stream_recovery.h"
 #include "tests/simulation/simulator/random_choice.h"
 
@@ -30,6 +31,8 @@ class FaultInjector {
         {"store_partition", &FaultInjector::BlockStoreAccess},
         {"false_suspicion", &FaultInjector::SuspectAllNodes},
         {"unnoticed_takeover", &FaultInjector::TakeOverUnnoticed},
+        {"racing_takeover", &FaultInjector::TakeOverWithSlowLog},
+        {"slow_log", &FaultInjector::DelayLogRequests},
         {"clock_drift", &FaultInjector::ChangeClockRate},
         {"wall_clock_jump", &FaultInjector::ShiftWallClock},
         {"full_disk", &FaultInjector::FillDisk},
@@ -152,9 +155,35 @@ class FaultInjector {
     NodeFaults& successor = targets_.node_faults[cluster_.GetOtherNodeId(node_id)];
     NodeFaults& owner = targets_.node_faults[node_id];
     successor.suspects_all_nodes = owner.drops_store_requests = true;
-    SleepFor(targets_.options.database.stream.lease_duration);
+    SleepFor(targets_.options.database.stream.lease_duration + 1500ms);
     WaitForFaultEnd();
     successor.suspects_all_nodes = owner.drops_store_requests = false;
+  }
+
+  void TakeOverWithSlowLog(const std::string& node_id) {
+    TaskGroup group;
+    group.SpawnTask([&] { DelayLogRequests(node_id); });
+    SleepFor(DrawDuration(500ms));
+    SuspectAllNodes(node_id);
+  }
+
+  // Slow appends leave holes in a stream. Slow takeovers and sweeps fall behind its trim mark.
+  void DelayLogRequests(const std::string& /*node_id*/) {
+    const StorePriority priority = DrawValue({StorePriority::kCommit, StorePriority::kQuery});
+    const TimePoint end_time = GetTime() + AddJitter(2s);
+    const auto rule = request_rules_.emplace(
+        request_rules_.end(), [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (request.priority != priority || !request.key.contains("/log/")) return;
+          // By key, so that a hedge is as slow as the first attempt.
+          const uint64_t key_hash = ComputeChecksum(request.key);
+          if (priority == StorePriority::kQuery) {
+            behavior.first_byte_delay += 2 * (end_time - GetTime());
+          } else if (key_hash % 3 != 0) {
+            behavior.first_byte_delay += static_cast<int>(key_hash % 4000) * 1ms;
+          }
+        });
+    SleepUntil(end_time);
+    request_rules_.erase(rule);
   }
 
   // No clock is slower than simulated time, so staleness bounds hold without a tolerance.
