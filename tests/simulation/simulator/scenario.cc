@@ -48,6 +48,7 @@ void VaryDatabase(DatabaseOptions& database) {
   VaryStream(database.stream);
   VaryStorage(database.storage);
   VaryCollection(database.collection);
+  VarySetting(database.sql.write_statement_timeout, {5s}, 4);
   VarySetting(database.sql.runahead, {false}, 4);
   VarySetting(database.default_page_size, {512, 1024});
   VarySetting(database.idle_timeout, {10ms, 300ms, 2s});
@@ -75,6 +76,8 @@ bool Schedule::WaitForNextEvent(Duration mean_interval) const {
 
 Schedule DrawSchedule() {
   Duration idle_duration = DrawOneIn(8) ? 30s : 0s;
+  // Longer than the timeouts of a takeover.
+  if (DrawOneIn(50)) idle_duration = 70s;
   // Long enough for nodes to forget a failed member and its closed stream.
   if (DrawOneIn(500)) idle_duration = 11min;
   const TimePoint idle_start_time = GetTime() + 3s;
