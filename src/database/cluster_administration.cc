@@ -89,9 +89,9 @@ class ClusterAdministration final : public Administration {
     }
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
-    auto snapshot =
-        ImportDatabaseFile(node_.stores.GetStore(manifest.home_region), manifest.database_id, file,
-                           manifest.max_size_bytes, node_.options.storage);
+    auto snapshot = ImportDatabaseFile(node_.stores.GetStore(manifest.home_region),
+                                       manifest.database_id, file, manifest.max_size_bytes,
+                                       node_.options.storage, &node_.storage.GetTransferLimits());
     // An unconfirmed layer upload creates no database.
     if (snapshot.HasError(ErrorCode::kOutcomeUnknown))
       snapshot.error().code = ErrorCode::kUnavailable;
@@ -107,7 +107,8 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(on_start(manifest.snapshot.GetSizeBytes(),
                              {manifest.database_id, manifest.snapshot.commit.lsn}));
     ObjectStore& store = node_.stores.GetStore(manifest.home_region);
-    Status exported = ExportDatabaseFile(store, manifest.snapshot, sink);
+    Status exported =
+        ExportDatabaseFile(store, manifest.snapshot, sink, &node_.storage.GetTransferLimits());
     if (exported.HasError(ErrorCode::kCorrupt)) {
       RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest.database_id,
                                              manifest.snapshot.lineage.version, {MakeDeadline()}));

@@ -111,22 +111,31 @@ Status ExportDatabase(const AdminRequest& request) {
   // The whole-database checksum is verified after the last page. Holding back the last byte until
   // then makes a failed export a truncated response.
   std::string unsent;
+  uint64_t content_length = 0;
+  std::string token_text;
+  // The head waits for the first bytes, so that an earlier failure gets its own status.
+  const auto begin_response = [&]() -> Status {
+    if (std::exchange(is_streaming, true)) return {};
+    const HttpHeaderView headers[] = {{"Content-Type", "application/vnd.sqlite3"},
+                                      {kCommitTokenHeader, token_text}};
+    return request.exchange.BeginResponse(200, headers, content_length);
+  };
   Status status = request.administration.ExportDatabase(
       request.database_name,
       [&](uint64_t size_bytes, const CommitToken& token) {
-        is_streaming = true;
-        const std::string token_text = token.ToString();
-        const HttpHeaderView headers[] = {{"Content-Type", "application/vnd.sqlite3"},
-                                          {kCommitTokenHeader, token_text}};
-        return request.exchange.BeginResponse(200, headers, size_bytes);
+        content_length = size_bytes;
+        token_text = token.ToString();
+        return Status();
       },
       [&](std::string_view bytes) -> Status {
+        RETURN_IF_ERROR(begin_response());
         unsent += bytes;
         if (unsent.size() <= 1) return {};
         RETURN_IF_ERROR(request.exchange.WriteResponseChunk({unsent.data(), unsent.size() - 1}));
         unsent.erase(0, unsent.size() - 1);
         return {};
       });
+  if (status) status = begin_response();
   if (!is_streaming) return status;
   if (status) status = request.exchange.WriteResponseChunk(unsent);
   if (status) status = request.exchange.FinishResponse();
