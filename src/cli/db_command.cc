@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <sqlite3.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -112,6 +113,19 @@ Result<Json> ImportDatabase(NodeClient& client, const DbOptions& options) {
   return Json::parse(response->body);
 }
 
+// Import cannot tell a file of 0 bytes from a failed dump, so an empty database gets a header page.
+std::string MakeEmptyDatabaseFile() {
+  sqlite3* database = nullptr;
+  WAKEDB_CHECK(sqlite3_open(":memory:", &database) == SQLITE_OK);
+  sqlite3_exec(database, "PRAGMA user_version = 0", nullptr, nullptr, nullptr);
+  sqlite3_int64 size = 0;
+  unsigned char* const bytes = sqlite3_serialize(database, "main", &size, 0);
+  std::string file(bytes, bytes + size);
+  sqlite3_free(bytes);
+  sqlite3_close(database);
+  return file;
+}
+
 Result<Json> ExportDatabase(NodeClient& client, const DbOptions& options) {
   for (const char* suffix : {"-wal", "-journal"}) {
     if (!HasFile(options.file_path + suffix)) continue;
@@ -133,7 +147,7 @@ Result<Json> ExportDatabase(NodeClient& client, const DbOptions& options) {
         client.SendRequest({.target = options.MakeTarget("/export"), .response_sink = write_bytes});
     RETURN_IF_ERROR(last_write);
     RETURN_IF_ERROR(response);
-    return {};
+    return size_bytes == 0 ? write_bytes(MakeEmptyDatabaseFile()) : Status();
   };
   RETURN_IF_ERROR(WriteFileAtomically(options.file_path, options.overwrites, download_file));
   return Json{{"name", options.name}, {"file", options.file_path}, {"size_bytes", size_bytes}};

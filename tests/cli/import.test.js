@@ -1,0 +1,89 @@
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync, rmSync, symlinkSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { CommandLine } from "./command_line.js";
+
+const CREATE_ROWS = `CREATE TABLE t (x, padding);
+  INSERT INTO t SELECT 1, zeroblob(1000) FROM generate_series(1, 500);`;
+// The small cache makes SQLite write the uncommitted pages.
+const START_UPDATE = "PRAGMA cache_size = 5; BEGIN; UPDATE t SET x = 2; SELECT 'ready';\n";
+
+function checkFileImport(cli, name, file = "a ?b.db") {
+  const readFiles = () =>
+    readdirSync(cli.directory).map((entry) => [entry, readFileSync(join(cli.directory, entry))]);
+  const expectedFiles = readFiles();
+  cli.runProgram(cli.executable, ["db", "import", name, file]);
+  assert.deepEqual(cli.runJson(`shell ${name}`, "SELECT sum(x) AS sum FROM t"), [{ sum: 500 }]);
+  assert.deepEqual(readFiles(), expectedFiles);
+}
+
+async function killWriter({ child, exited }) {
+  child.kill("SIGKILL");
+  await exited;
+}
+
+test("import includes the commits of a -wal file and modifies no file", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const writer = cli.startInteractive("sqlite3", "a ?b.db");
+  await writer.exchangeText(`PRAGMA journal_mode = WAL; ${CREATE_ROWS} ${START_UPDATE}`, /ready/);
+  checkFileImport(cli, "in_use");
+  await killWriter(writer);
+  checkFileImport(cli, "crashed");
+  rmSync(join(cli.directory, "a ?b.db-shm"));
+  symlinkSync("a ?b.db", join(cli.directory, "link.db"));
+  checkFileImport(cli, "without_shm", "link.db");
+  cli.runProgram("sqlite3", ["a ?b.db", "PRAGMA wal_checkpoint"]);
+  checkFileImport(cli, "closed");
+});
+
+test("import refuses a locked file and rolls back a hot journal in a copy", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const writer = cli.startInteractive("sqlite3", "source.db");
+  await writer.exchangeText(`${CREATE_ROWS} ${START_UPDATE}`, /ready/);
+  cli.expectFailure("db import locked source.db", /exclusive lock/);
+  await killWriter(writer);
+  checkFileImport(cli, "crashed", "source.db");
+});
+
+test("a dump with FTS5, triggers and multi-line strings survives a round trip", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const dump = cli.runProgram(
+    "sqlite3",
+    [],
+    `
+    CREATE TABLE notes (id INTEGER PRIMARY KEY AUTOINCREMENT, body, data);
+    CREATE VIRTUAL TABLE search USING fts5(body);
+    CREATE TRIGGER index_note AFTER INSERT ON notes BEGIN INSERT INTO search VALUES (new.body); END;
+    INSERT INTO notes VALUES (1, 'café;\n-- it''s text', x'00ff'), (2, 'second', 0.5);\n.dump`,
+  );
+  cli.runWakedb("db import notes -", dump);
+  assert.deepEqual(cli.runJson("shell notes", "SELECT rowid FROM search('second')"), [
+    { rowid: 2 },
+  ]);
+  cli.runWakedb("db export notes out.db");
+  assert.equal(cli.runProgram("sqlite3", ["out.db", ".dump"]), dump);
+});
+
+test("an invalid dump creates nothing", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const create = "CREATE TABLE t (x);\n";
+  for (const [dump, expectedError] of [
+    ["", /creates no table/],
+    [`BEGIN;\n${create}ROLLBACK; -- due to errors`, /creates no table/],
+    [`\nBEGIN;\n${create}`, /line 2: the transaction has no COMMIT/],
+    [`${create}DELETE FROM t`, /line 2: .* truncated/],
+    [`${create}-- comment\nINSERT INTO absent VALUES (1);`, /line 3: no such table: absent/],
+    [`${create}ATTACH 'other' || '.db' AS other;`, /line 2: .* other files/],
+    [`${create}VACUUM INTO 'other.db';`, /line 2: .* other files/],
+    [`${create}SELECT load_extension('./other');`, /line 2: not authorized/],
+    [`${create}.output other.txt\nSELECT 1;`, /line 2: .* syntax error/],
+    [Buffer.from(`${create}INSERT INTO t VALUES ('é');`, "latin1"), /line 2: .* not UTF-8/],
+    [Buffer.from(create, "utf16le"), /UTF-16/],
+  ]) {
+    cli.expectFailure("db import invalid -", expectedError, dump);
+  }
+  assert.deepEqual(cli.runJson("db list"), []);
+  assert.deepEqual(readdirSync(cli.directory), []);
+});

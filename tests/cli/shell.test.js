@@ -1,0 +1,77 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { waitUntil } from "../e2e/support/processes.js";
+import { CommandLine } from "./command_line.js";
+
+async function startWithTable(context, regions) {
+  const cli = await CommandLine.startWithCluster(context, regions);
+  cli.runWakedb("db create shop");
+  cli.runProgram(cli.executable, ["shell", "shop", "CREATE TABLE t (x)"]);
+  return cli;
+}
+
+test("shell prints every type as a table and as JSON", async (context) => {
+  const cli = await startWithTable(context);
+  const sql = "SELECT 9223372036854775807 a, -1e999 a, '日本' || char(27) b, x'ff' c, NULL d";
+  assert.equal(
+    cli.runWakedb("shell shop", sql),
+    "a                    a       b         c      d\n" +
+      "-                    -       -         -      -\n" +
+      "9223372036854775807  -1e999  日本\\x1b  x'ff'  NULL\n",
+  );
+  assert.equal(
+    cli.runWakedb("shell shop --json", sql),
+    '[{"a":9223372036854775807,"a":-1e999,"b":"日本\\u001b","c":{"base64":"/w=="},"d":null}]\n',
+  );
+  assert.equal(
+    cli.runWakedb("shell shop", ".tables\n.schema t\n.quit\ninvalid;"),
+    "t\nCREATE TABLE t (x);\n",
+  );
+});
+
+test("a script stops at its first error and rolls back", async (context) => {
+  const cli = await startWithTable(context);
+  cli.expectFailure(
+    "shell shop",
+    /line 4: .*no such table/,
+    ".mode json\nBEGIN;\nINSERT INTO t VALUES (1);\nSELECT *\nFROM absent;\nCOMMIT;",
+  );
+  cli.expectFailure("shell shop", /without COMMIT/, "BEGIN; INSERT INTO t VALUES (2);");
+  cli.expectFailure("shell shop", /unknown command/, ".tabels");
+  cli.expectFailure("shell absent", /NOT_FOUND/, "SELECT 1");
+  cli.runWakedb("shell shop", "BEGIN; INSERT INTO t\nVALUES (3); COMMIT");
+  assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), [{ x: 3 }]);
+});
+
+test("the freshness options let a replica answer", async (context) => {
+  const cli = await startWithTable(context, "us,eu");
+  const readStatus = (flags) =>
+    cli.runWakedb(
+      `shell shop --url ${cli.cluster.nodes[1].url}${flags}`,
+      "SELECT x FROM t;\n.status",
+    );
+  const { token } = cli.runJson("db show shop");
+  for (const flags of [" --max-staleness-ms 60000", ` --min-token ${token}`]) {
+    await waitUntil("a replica answers", () => readStatus(flags).includes("role=replica"));
+  }
+  assert.match(readStatus(""), /role=primary/);
+});
+
+test("the prompt edits lines, survives errors and keeps a transaction open", async (context) => {
+  const cli = await startWithTable(context);
+  const { exchangeText, exited } = cli.startOnTerminal("shell shop");
+  await exchangeText("", /shop> $/);
+  await exchangeText("BEGIN;\n", /shop\*> $/);
+  await exchangeText("DELETE FROM t\n", /\.\.\.> $/);
+  await exchangeText("\x03", /shop\*> $/); // Ctrl-C.
+  await exchangeText("INSERT INTO t VALUES ('é');\n", /\nshop\*> $/);
+  await exchangeText("\x1b[A\n", /\nshop\*> $/); // Up arrow.
+  await exchangeText("SELECT absent;\n", /no such column[^]*shop\*> $/);
+  await sleep(7000); // Longer than idle_transaction_timeout.
+  await exchangeText("COMMIT;\n", /shop> $/);
+  await exchangeText("\x04", /\n/); // Ctrl-D.
+  assert.equal((await exited)[0], 0);
+  assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), [{ x: "é" }, { x: "é" }]);
+});

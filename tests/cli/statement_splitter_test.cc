@@ -1,0 +1,40 @@
+#include "cli/client/statement_splitter.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <algorithm>
+
+namespace wakedb {
+namespace {
+
+TEST(StatementSplitterTest, FindsStatementsAndLinesForAnyChunkSize) {
+  EXPECT_TRUE(rc::check([] {
+    std::string script = *rc::gen::element<std::string>("", "\xef\xbb\xbf", "; ;");
+    std::vector<std::pair<std::string, size_t>> expected;
+    for (int count = *rc::gen::inRange(0, 10); count > 0; --count) {
+      const auto prefix =
+          *rc::gen::element<std::string>("", "\r\n", "-- it's;\n", "/*/ ;\n' **/", "/**/");
+      const auto sql = *rc::gen::element<std::string>(
+          "SELECT 1 - -2 / 3;", "SELECT ';\n''--', \";\", `;`, [;'];", "SELECT 2/**/*3 -- ;\n;",
+          "CREATE TRIGGER a AFTER INSERT ON t BEGIN SELECT CASE WHEN 1 THEN 2 END;\nEND;");
+      script += prefix;
+      expected.emplace_back(prefix + sql, 1 + std::ranges::count(script, '\n'));
+      script += sql;
+    }
+    script += " -- comment";
+
+    StatementSplitter splitter;
+    std::vector<std::pair<std::string, size_t>> actual;
+    const auto chunk_size = *rc::gen::inRange<size_t>(1, 50);
+    for (size_t offset = 0; offset < script.size(); offset += chunk_size) {
+      for (const auto& [sql, line_number] : splitter.AppendText(script.substr(offset, chunk_size)))
+        actual.emplace_back(sql, line_number);
+    }
+    RC_ASSERT(actual == expected);
+    RC_ASSERT(!splitter.IsIncomplete());
+  }));
+}
+
+}  // namespace
+}  // namespace wakedb
