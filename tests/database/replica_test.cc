@@ -63,6 +63,34 @@ TEST(Replica, FollowsTheStoreOrRefusesWhileCutOff) {
   });
 }
 
+// F3: a closed replica discards updates, so the probe reply behind them proves nothing for it.
+TEST(Replica, ReadThatWaitsOnAClosedReplicaIsNotAnsweredStale) {
+  TestClusterOptions options{.regions = {"us", "eu"}, .nodes_per_region = 1};
+  options.database.replica_probe_interval = 600ms;
+  options.database.idle_timeout = 200ms;
+  for (Duration probe_phase{}; probe_phase < 600ms; probe_phase += 50ms) {
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      const auto use_replica = [&](Duration duration) {
+        for (const TimePoint end_time = GetTime() + duration; GetTime() <= end_time; SleepFor(10ms))
+          cluster.CountOnReplica({std::nullopt});
+      };
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      TestCluster::Client reader(cluster, "us-0", "db");
+      ASSERT_OK(reader.ExecuteSql({"BEGIN"}));  // Keeps the primary awake until the subscription.
+      use_replica(2s + probe_phase);
+      cluster.GetSimulation().SetLinkBlocked("us-0", "eu-0", true);
+      ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+      use_replica(310ms);
+      TaskGroup group;
+      group.SpawnTask([&] {
+        EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}, {300ms}).value().GetInteger(), 1);
+      });
+      SleepFor(460ms);
+      cluster.GetSimulation().SetLinkBlocked("us-0", "eu-0", false);
+    });
+  }
+}
+
 TEST(Regions, TransactionThatReadsFirstReachesThePrimary) {
   RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));

@@ -78,6 +78,7 @@ class TestCluster {
   bool IsRunning(const std::string& node_id) const;
   std::vector<std::string> ListNodeIds() const;
   SimulatedProcess& GetProcess(const std::string& node_id) { return *nodes_.at(node_id)->process; }
+  Simulation& GetSimulation() { return simulation_; }
   MemoryStore& GetBucket(const std::string& region) { return *buckets_.at(region); }
   void SetRegionsPartitioned(const std::string& first, const std::string& second,
                              bool is_partitioned);

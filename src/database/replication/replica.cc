@@ -33,6 +33,8 @@ Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
 }
 
 void Replica::MarkFresh(TimePoint time) {
+  // A closed replica has discarded updates, and a read may still be waiting on it.
+  if (is_closed_) return;
   fresh_as_of_ = std::max(fresh_as_of_.load(), time);
   NotifyProgress();
 }
