@@ -22,8 +22,9 @@ or its stream is sealed, so it never forgets an epoch that has records. The only
 a claim with an unknown outcome, and C1 forbids appending in that epoch.
 
 The cost: if a flush can never succeed (a base layer was damaged after the commit read it), that
-primary stays awake and holds back its stream's trim mark until it is repaired or deleted.
-`wakedb_primary_failures_total` shows it.
+primary holds back its stream's trim mark. `wakedb_primary_failures_total` shows it. After two flush
+intervals the node moves its other databases to a new stream and closes the old one, which keeps the
+records (`simulation.md`).
 
 ## Bulk commits
 
