@@ -111,7 +111,9 @@ means not caught: in 300 seeds in the first run, and in 400 in the second. A bla
 | A session adds its token | | 2 |
 
 22 of the 28 removals were caught in at least one run. The other six have not had a longer search, so
-the simulation is not yet evidence for F4 or for the margin.
+the simulation is not yet evidence for F4 or for the margin. Directed tests in `tests/database` fail
+without either C3 clause, F3's lease, or F4's epoch or trim check. `SweepProvesNothingBehindTheSnapshot`
+still passes without F4's snapshot check, for a reason that is not known.
 
 ## Coverage
 

@@ -218,26 +218,60 @@ TEST(Ownership, ReplicaAheadOfItsOwnerServesNoLinearizableRead) {  // F4
   });
 }
 
-TEST(Ownership, ReplicaDoesNotMistakeATrimmedSlotForTheEndOfTheLog) {  // F4
+// F4. `write_item` runs while the replica is stalled between two sweeps.
+void ExpectSweepFindsItem(const std::function<void(TestCluster&)>& write_item) {
   TestClusterOptions options = kOneNodePerRegion;
   options.database.replicate_through_store = true;
+  options.database.flush_tail_bytes = 8 * kKiB;
   options.database.stream = {.window = 1, .trim_interval = 20ms, .delete_delay = 20ms};
-  RunWithCluster(options, [](TestCluster& cluster) {
+  RunWithCluster(options, [&](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_EQ(cluster.CountOnReplica({2s}), 0);
-    cluster.GetBucket("us").SetInterceptor(
-        [end_time = GetTime() + 4s](const InterceptedRequest& request, RequestBehavior&) {
-          if (request.key.contains("/log/") && request.priority == StorePriority::kQuery)
-            SleepUntil(end_time);
-        });
-    SleepFor(1s);
-    for (int index = 0; index < 5; ++index) ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
-    // A fork flushes its source, which lets the owner trim the five slots.
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "fork",
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "neighbor",
                                          ForkSource{"db"}, DatabaseSettings{}));
+    ASSERT_EQ(cluster.CountOnReplica({2s}), 0);
+    Future<bool> is_reading_manifest;
+    cluster.GetBucket("us").SetInterceptor(
+        [&](const InterceptedRequest& request, RequestBehavior&) {
+          if (request.key.contains("manifests/db")) is_reading_manifest.SetValue(true);
+        });
+    is_reading_manifest.WaitForValue();
+    cluster.GetProcess("eu-0").SetPaused(true);
+    SleepFor(500ms);
+    write_item(cluster);
+    const Lsn expected_lsn = cluster.InspectDatabase("us-0").token.lsn;
+    SleepFor(2500ms);
+    cluster.GetProcess("eu-0").SetPaused(false);
+    for (int index = 0; index < 100; ++index, SleepFor(20ms)) {
+      // It reads no page, so a cold replica does not forward it.
+      ASSERT_EQ(cluster.ExecuteSql("eu-0", {"SELECT 1"}, {2s}).value().response.token.lsn,
+                expected_lsn);
+    }
+    EXPECT_EQ(cluster.CountOnReplica({2s}), 1);
+  });
+}
+
+const std::string kInsertAndFlush = "INSERT INTO items(value) VALUES (randomblob(10000))";
+
+TEST(Ownership, SweepDoesNotMistakeATrimmedSlotForTheEndOfTheLog) {
+  ExpectSweepFindsItem([](TestCluster& cluster) {
+    TestCluster::Client neighbor(cluster, "us-0", "neighbor");
+    for (int index = 0; index < 5; ++index) ASSERT_OK(neighbor.ExecuteSql({kInsertAndFlush}));
     ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
-    SleepFor(5s);
-    EXPECT_EQ(cluster.CountOnReplica({2s}), 6);
+  });
+}
+
+TEST(Ownership, SweepProvesNothingBehindTheSnapshot) {
+  ExpectSweepFindsItem([](TestCluster& cluster) {
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"CREATE TABLE other AS SELECT randomblob(10000)"}));
+    SleepFor(500ms);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+  });
+}
+
+TEST(Ownership, SweepProvesNothingForAnotherEpoch) {
+  ExpectSweepFindsItem([](TestCluster& cluster) {
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
   });
 }
 
