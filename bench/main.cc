@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"wake-storm", ConfigureWakeStorm}, {"reads", ConfigureReads},
+    {"roofline", ConfigureRoofline},    {"interfaces", ConfigureInterfaces},
     {"commits", ConfigureCommits},      {"replicas", ConfigureReplicas},
     {"failover", ConfigureFailover},
 };

@@ -32,6 +32,7 @@ class Endpoint {
   // Makes SendRequest() behave like a driver that never retries. No request may be in flight.
   void DisableRetries() { may_retry_ = false; }
   const std::string& GetUrl() const { return url_; }
+  std::string GetBearerToken() const { return authorization_.substr(authorization_.find(' ') + 1); }
 
  private:
   std::string url_;

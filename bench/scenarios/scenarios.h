@@ -11,6 +11,8 @@ namespace wakedb::bench {
 
 Scenario ConfigureWakeStorm(CLI::App& command);
 Scenario ConfigureReads(CLI::App& command);
+Scenario ConfigureRoofline(CLI::App& command);
+Scenario ConfigureInterfaces(CLI::App& command);
 Scenario ConfigureCommits(CLI::App& command);
 Scenario ConfigureReplicas(CLI::App& command);
 Scenario ConfigureFailover(CLI::App& command);
