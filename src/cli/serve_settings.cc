@@ -112,6 +112,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("log_window", stream.window, "Log slots in flight (W)."),
     BindSetting("lease_duration", stream.lease_duration, "How long one store request lets an owner serve reads (L)."),
     BindSetting("batch_interval", stream.batch_interval, "Least time between two log segments that are not full.", kAllowZero),
+    BindSetting("min_batch_interval", stream.min_batch_interval, "On a faster store, batch_interval falls to the PUT latency, down to this.", kAllowZero),
     BindSetting("target_segment_bytes", stream.target_segment_bytes, "Size at which a log segment is full."),
     BindSetting("max_unconfirmed_bytes", stream.max_unconfirmed_bytes, "Log bytes that the store has not confirmed."),
     BindSetting("max_retained_slots", stream.max_retained_slots, "Untrimmed log slots, which a takeover must read."),

@@ -19,6 +19,7 @@ constexpr uint32_t kMaxWindow = 4096;
 constexpr int kProbesPerLease = 5;
 // Larger segments are compressed on the thread pool, so that they do not delay the worker.
 constexpr size_t kMaxInlineEncodingBytes = 64 * kKiB;
+constexpr int kLatencySmoothing = 16;
 constexpr Duration kStoreTimeout = 30s;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
 constexpr SlotNumber kDeleteBatchSize = 1024;
@@ -175,7 +176,9 @@ class PipelinedWriter final : public StreamWriter,
         return stopped_ || pipeline_.HasFullSegment() || GetTime() >= next_batch_time;
       });
       if (stopped_) return;
-      next_batch_time = GetTime() + options_.batch_interval;
+      next_batch_time =
+          GetTime() + std::min(options_.batch_interval,
+                               std::max(options_.min_batch_interval, mean_slot_latency_));
       SpawnFiber(
           [self = shared_from_this(), batch = pipeline_.StartSlot()] { self->WriteSlot(batch); });
     }
@@ -209,11 +212,15 @@ class PipelinedWriter final : public StreamWriter,
   }
 
   void ConfirmSlot(SlotNumber slot, TimePoint first_attempt_time) {
-    GetMetrics().slot_latency.Observe(ToSeconds(GetTime() - first_attempt_time));
+    const Duration latency = GetTime() - first_attempt_time;
+    GetMetrics().slot_latency.Observe(ToSeconds(latency));
     std::vector<Confirmation> confirmations;
     {
       const std::lock_guard lock(mutex_);
       if (stopped_) return;
+      // The cap keeps one stalled PUT from changing the interval.
+      mean_slot_latency_ +=
+          (std::min(latency, 2 * options_.batch_interval) - mean_slot_latency_) / kLatencySmoothing;
       if (!pipeline_.IsWindowOpen()) batch_ready_.NotifyAll();
       confirmations = pipeline_.ConfirmSlot(slot);
       ExtendLeaseLocked(first_attempt_time);
@@ -310,6 +317,7 @@ class PipelinedWriter final : public StreamWriter,
   // Guards the members below. The atomics are written under it and may be read without it.
   std::mutex mutex_;
   SegmentPipeline pipeline_;
+  Duration mean_slot_latency_ = options_.batch_interval;
   ConditionVariable batch_ready_;
   // Capacity or the lease may have become available.
   ConditionVariable progress_;

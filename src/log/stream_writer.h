@@ -14,8 +14,10 @@ struct StreamOptions {
   // L: how long a confirmed slot or a probe lets the owner vouch for its state (F1).
   Duration lease_duration = 1s;
   // Least time between the first attempts of two slots, unless a segment is full. The default keeps
-  // 24 busy nodes under 2,000 PUT/s. Use 10 ms on a low-latency store (journal/group-commit.md).
+  // 24 busy nodes under 2,000 PUT/s (journal/group-commit.md).
   Duration batch_interval = 14ms;
+  // While the mean PUT latency is below `batch_interval`, it becomes the interval, down to this.
+  Duration min_batch_interval = 8ms;
   size_t target_segment_bytes = 512 * kKiB;
   size_t max_unconfirmed_bytes = 128 * kMiB;
   // The threshold of LogAppender::IsHoldingBackTrim(). It bounds the slots that a recovery reads.
