@@ -23,12 +23,16 @@ Status WriteQueue::RunInOrder(TimePoint deadline, absl::FunctionRef<Status()> fu
   }
   Waiter waiter{{}, function};
   waiters_.push_back(waiter);
-  if (!waiter.finished.WaitForNotification(lock, deadline) && waiter.is_linked()) {
-    waiters_.erase(waiters_.iterator_to(waiter));
-    return MakeError(ErrorCode::kOverloaded, "timed out waiting for the database's write lock");
+  lock.unlock();
+  if (!waiter.finished.WaitForValue(deadline)) {
+    const std::lock_guard timeout_lock(mutex_);
+    if (waiter.is_linked()) {
+      waiters_.erase(waiters_.iterator_to(waiter));
+      return MakeError(ErrorCode::kOverloaded, "timed out waiting for the database's write lock");
+    }
   }
-  while (!waiter.result) waiter.finished.WaitForNotification(lock);
-  return *std::move(waiter.result);
+  waiter.finished.WaitForValue();
+  return std::move(waiter.result);
 }
 
 void WriteQueue::RunWaiters() {
@@ -43,11 +47,21 @@ void WriteQueue::RunWaiters() {
     Waiter& waiter = waiters_.front();
     waiters_.pop_front();
     lock.unlock();
-    Status status = waiter.function();
+    waiter.result = waiter.function();
     lock.lock();
-    waiter.result = std::move(status);
-    waiter.finished.NotifyOne();
+    finished_waiters_.push_back(&waiter);
+    // The new fiber runs when this one suspends, so a worker is woken once for many waiters.
+    if (finished_waiters_.size() == 1) {
+      SpawnFiber([self = shared_from_this()] { self->ResumeFinishedWaiters(); });
+    }
   }
+}
+
+void WriteQueue::ResumeFinishedWaiters() {
+  std::unique_lock lock(mutex_);
+  const std::vector<Waiter*> waiters = std::exchange(finished_waiters_, {});
+  lock.unlock();
+  for (Waiter* waiter : waiters) waiter->finished.SetValue(true);
 }
 
 }  // namespace wakedb

@@ -4,6 +4,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <memory>
+#include <vector>
 
 #include "runtime/sync.h"
 
@@ -23,16 +24,18 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
  private:
   struct Waiter : boost::intrusive::list_base_hook<> {
     absl::FunctionRef<Status()> function;
-    std::optional<Status> result;
-    ConditionVariable finished;
+    Status result;
+    Future<bool> finished;
   };
 
   void RunWaiters();
+  void ResumeFinishedWaiters();
 
   const size_t max_waiter_count_;
   std::mutex mutex_;
   bool is_running_ = false;
   boost::intrusive::list<Waiter> waiters_;
+  std::vector<Waiter*> finished_waiters_;
 };
 
 }  // namespace wakedb
