@@ -3,21 +3,41 @@
 #include <algorithm>
 
 namespace wakedb {
+namespace {
+
+constexpr size_t kMaxIdleCount = 256;
+// Reads on one worker between two trims.
+constexpr size_t kHotReadCount = 128;
+
+}  // namespace
 
 Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_writer) {
-  if (const std::lock_guard lock(mutex_); last_writer_ && (is_writer || connections_.empty())) {
-    return std::move(last_writer_);
-  } else if (!connections_.empty()) {
-    std::unique_ptr<Connection> connection = std::move(connections_.back());
-    connections_.pop_back();
-    unused_count_ = std::min(unused_count_, connections_.size());
-    return connection;
+  if (!is_writer) {
+    WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
+    const std::lock_guard lock(slot.mutex);
+    if (++slot.read_count == kHotReadCount) slot.is_hot = true;
+    if (slot.connection) return std::move(slot.connection);
   }
+  if (auto connection = TakeSharedConnection(is_writer)) return connection;
   return OpenConnection(page_size_, max_size_bytes_, options_);
 }
 
+std::unique_ptr<Connection> ConnectionPool::TakeSharedConnection(bool is_writer) {
+  const std::lock_guard lock(mutex_);
+  if (connections_.empty() || (is_writer && last_writer_)) return std::move(last_writer_);
+  std::unique_ptr<Connection> connection = std::move(connections_.back());
+  connections_.pop_back();
+  unused_count_ = std::min(unused_count_, connections_.size());
+  return connection;
+}
+
 void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed) {
-  constexpr size_t kMaxIdleCount = 256;
+  if (!has_committed) {
+    WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
+    const std::lock_guard lock(slot.mutex);
+    if (slot.is_hot) connection.swap(slot.connection);
+    if (!connection) return;
+  }
   const std::lock_guard lock(mutex_);
   is_trimmed_ = false;
   if (has_committed) {
@@ -33,6 +53,13 @@ void ConnectionPool::TrimConnections() {
   const std::lock_guard lock(mutex_);
   if (!std::exchange(has_committed_since_trim_, false) && last_writer_) {
     connections_.insert(connections_.begin() + unused_count_++, std::move(last_writer_));
+  }
+  for (WorkerSlot& slot : slots_) {
+    const std::lock_guard slot_lock(slot.mutex);
+    slot.is_hot = std::exchange(slot.read_count, 0) >= kHotReadCount;
+    if (slot.is_hot || !slot.connection) continue;
+    connections_.insert(connections_.begin() + unused_count_++, std::move(slot.connection));
+    is_trimmed_ = false;
   }
   if (is_trimmed_ || connections_.empty()) return;
   if (unused_count_ == connections_.size()) {

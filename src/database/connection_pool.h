@@ -1,14 +1,19 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "runtime/runtime.h"
 #include "sql/connection.h"
 
 namespace wakedb {
 
 // The idle connections of one open database. Thread-safe; never suspends.
+//
+// All workers share the connections of most databases, which saves memory. In a hot database each
+// worker keeps one to itself, so that it stays in that core's cache (journal/warm-path.md).
 class ConnectionPool {
  public:
   ConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options)
@@ -25,11 +30,22 @@ class ConnectionPool {
   void TrimConnections();
 
  private:
+  struct alignas(64) WorkerSlot {
+    std::mutex mutex;
+    std::unique_ptr<Connection> connection;
+    // Reads on this worker since the previous trim.
+    size_t read_count = 0;
+    bool is_hot = false;
+  };
+
+  std::unique_ptr<Connection> TakeSharedConnection(bool is_writer);
+
   const uint32_t page_size_;
   const uint64_t max_size_bytes_;
   const SqlOptions& options_;
+  std::vector<WorkerSlot> slots_{GetRuntime().GetWorkerCount()};
 
-  std::mutex mutex_;
+  alignas(64) std::mutex mutex_;
   // Most recently used last.
   std::vector<std::unique_ptr<Connection>> connections_;
   std::unique_ptr<Connection> last_writer_;

@@ -12,7 +12,8 @@
 namespace wakedb {
 
 // What a primary and a replica have in common: one database's pages and connections on this node.
-class DatabaseCopy {
+// The alignment keeps its fields off the cache line of its reference count.
+class alignas(64) DatabaseCopy {
  public:
   const std::string& GetName() const { return name_; }
   DatabaseId GetId() const { return id_; }

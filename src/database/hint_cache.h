@@ -2,9 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
 #include <optional>
 #include <string>
+
+#include "runtime/read_mostly_mutex.h"
 
 namespace wakedb {
 
@@ -13,7 +14,7 @@ template <typename Hint>
 class HintCache {
  public:
   std::optional<Hint> FindHint(const std::string& name) {
-    const std::lock_guard lock(mutex_);
+    const std::shared_lock lock(mutex_);
     for (const Generation* generation : {&current_, &previous_}) {
       if (const auto entry = generation->find(name); entry != generation->end())
         return entry->second;
@@ -37,7 +38,7 @@ class HintCache {
   using Generation = absl::flat_hash_map<std::string, Hint>;
   static constexpr size_t kGenerationSize = 25000;
 
-  std::mutex mutex_;
+  ReadMostlyMutex mutex_;
   Generation current_;
   Generation previous_;
 };

@@ -1,70 +1,67 @@
 #pragma once
 
-#include <array>
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
-#include "base/checksum.h"
+#include "runtime/read_mostly_mutex.h"
 
 namespace wakedb {
 
-// A sharded map from database name to a shared object, with a deterministic order. Thread-safe.
+// A map from database name to a shared object, with a deterministic order. Thread-safe.
 template <typename T>
 class NameTable {
  public:
   std::shared_ptr<T> FindEntry(const std::string& name) {
-    Shard& shard = GetShard(name);
-    const std::lock_guard lock(shard.mutex);
-    const auto entry = shard.entries.find(name);
-    return entry == shard.entries.end() ? nullptr : entry->second;
+    const std::shared_lock lock(index_mutex_);
+    const auto entry = index_.find(name);
+    return entry == index_.end() ? nullptr : entry->second;
   }
 
   // Returns the existing entry if there is one, and otherwise `value`.
   std::shared_ptr<T> InsertEntry(const std::string& name, std::shared_ptr<T> value) {
-    Shard& shard = GetShard(name);
-    const std::lock_guard lock(shard.mutex);
-    const auto [entry, is_inserted] = shard.entries.try_emplace(name, std::move(value));
-    size_ += is_inserted;
+    const std::lock_guard lock(mutex_);
+    const auto [entry, is_inserted] = entries_.try_emplace(name, std::move(value));
+    if (is_inserted) {
+      const std::lock_guard index_lock(index_mutex_);
+      index_.insert(*entry);
+      ++size_;
+    }
     return entry->second;
   }
 
   // Does nothing unless the entry is `value`.
   void EraseEntry(const std::string& name, const std::shared_ptr<T>& value) {
-    Shard& shard = GetShard(name);
-    const std::lock_guard lock(shard.mutex);
-    const auto entry = shard.entries.find(name);
-    if (entry == shard.entries.end() || entry->second != value) return;
-    shard.entries.erase(entry);
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(name);
+    if (entry == entries_.end() || entry->second != value) return;
+    const std::lock_guard index_lock(index_mutex_);
+    index_.erase(name);
+    entries_.erase(entry);
     --size_;
   }
 
   std::vector<std::shared_ptr<T>> ListEntries() {
     std::vector<std::shared_ptr<T>> values;
-    if (size_ == 0) return values;
-    for (Shard& shard : shards_) {
-      const std::lock_guard lock(shard.mutex);
-      for (const auto& [name, value] : shard.entries) values.push_back(value);
-    }
+    const std::lock_guard lock(mutex_);
+    values.reserve(entries_.size());
+    for (const auto& [name, value] : entries_) values.push_back(value);
     return values;
   }
 
   size_t GetSize() const { return size_; }
 
  private:
-  struct alignas(64) Shard {
-    std::mutex mutex;
-    std::map<std::string, std::shared_ptr<T>> entries;
-  };
+  // A copy of `entries_` for lookups, which therefore never wait for a listing.
+  absl::flat_hash_map<std::string, std::shared_ptr<T>> index_;
+  ReadMostlyMutex index_mutex_;
 
-  Shard& GetShard(const std::string& name) {
-    return shards_[ComputeChecksum(name) % shards_.size()];
-  }
-
-  std::array<Shard, 64> shards_;
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<T>> entries_;
   std::atomic<size_t> size_ = 0;
 };
 

@@ -7,8 +7,8 @@
 
 namespace wakedb {
 
-// One commit of a PageHistory.
-class HistorySnapshot final : public Snapshot {
+// One commit of a PageHistory. The alignment keeps its fields off its reference count's cache line.
+class alignas(64) HistorySnapshot final : public Snapshot {
  public:
   // `generation` includes `commit`.
   HistorySnapshot(std::shared_ptr<PageHistory> history, std::shared_ptr<Generation> generation,

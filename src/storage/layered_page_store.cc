@@ -1,6 +1,7 @@
 #include "storage/layered_page_store.h"
 
 #include "base/metrics.h"
+#include "runtime/read_mostly_mutex.h"
 #include "storage/compaction_policy.h"
 #include "storage/layer_writer.h"
 #include "storage/restore_history.h"
@@ -22,7 +23,10 @@ class LayeredPageStore final : public PageStore {
   }
 
   std::shared_ptr<const StoredSnapshot> GetBase() override { return GetLayers().GetSnapshot(); }
-  SnapshotRef GetVisibleSnapshot() override { return LoadSnapshot(visible_); }
+  SnapshotRef GetVisibleSnapshot() override {
+    const std::shared_lock lock(visible_mutex_);
+    return visible_;
+  }
   SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
   uint64_t GetTailBytes() override { return GetHistory()->GetState().tail_bytes; }
 
@@ -187,8 +191,10 @@ class LayeredPageStore final : public PageStore {
     HistorySnapshotRef visible = reuse_or_create(visible_, state.visible);
     HistorySnapshotRef head = reuse_or_create(head_, state.head);
     const std::lock_guard lock(snapshot_mutex_);
-    visible_.swap(visible);
     head_.swap(head);
+    if (visible == visible_) return;
+    const std::lock_guard visible_lock(visible_mutex_);
+    visible_.swap(visible);
   }
 
   // Writes `pages` as layers at the commit of `snapshot`. Stores `entry` with them and completes
@@ -231,8 +237,10 @@ class LayeredPageStore final : public PageStore {
   std::mutex update_mutex_;
   // Writing the two snapshots needs both mutexes, and reading them needs either.
   std::mutex snapshot_mutex_;
-  HistorySnapshotRef visible_;
   HistorySnapshotRef head_;
+  // Also held when `visible_` is written, so that a query needs only this one.
+  ReadMostlyMutex visible_mutex_;
+  HistorySnapshotRef visible_;
 };
 
 }  // namespace
