@@ -29,6 +29,7 @@ Seed numbers apply to the code of that moment. The tests are in `tests/database`
 | 21 of the first 71 seeds | **Wrong answer.** A read after a bulk commit in the same program saw the old state under the new token, because the head stays before a bulk commit until it is confirmed. | The program waits for that confirmation. | `ProgramReadsItsOwnBulkCommit` |
 | Seed 7,774 | **Stale read.** A replica that closed while a read waited on it discarded further updates, but accepted the probe reply behind them. | A closed replica is never marked fresh. | `ReadThatWaitsOnAClosedReplicaIsNotAnsweredStale` |
 | Seed 212 | **Permanent outage.** A claim landed after its timeout, and the database then moved. The claimant redirected to the new region, which saw a live owner and redirected back. | A node always replaces its own claim, and then releases it. | `ClaimThatLandedLateDoesNotBlockAMove` |
+| Seed 5,843 | A requested flush landed as its stream stopped. Background flushes then succeeded without releasing a record, in a busy loop until the next maintenance round. | A flush fails once its epoch or stream has ended. | `FlushThatLandsAsItsStreamStopsIsNotRepeated` |
 | Seed 448 | A bulk commit that waited behind a release failed with an internal error. | It checks ownership first. | `BulkCommitBehindAReleaseIsRefusedAsRetryable` |
 | Seed 107 | A fork refused the token of a replica that was ahead of its owner (F4). | A requested flush waits for the appended commits. | `ReplicaAheadOfItsOwnerServesNoLinearizableRead` |
 | Seed 329 | A fork whose reply was lost, and which was then deleted, reported LSN 0 from the tombstone. | It reports what it wrote. | `ForkWithALostReplyReportsItsForkPoint` |

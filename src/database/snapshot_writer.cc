@@ -42,6 +42,8 @@ Status SnapshotWriter::FlushTail() {
 }
 
 Status SnapshotWriter::FlushTailLocked() {
+  // The last update may have landed without installing its base or releasing its records.
+  if (!IsOwnerLocked() || stream_.IsStopped()) return MakeEpochEndedError();
   if (pipeline_.GetShownLsn() == stored_.manifest.snapshot.commit.lsn) return {};
   ReadContext context = MakeFlushContext();
   ASSIGN_OR_RETURN(StoredSnapshot snapshot, database_.GetPages().UploadTail(epoch_, context));
@@ -68,7 +70,6 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(write_set.GetBase()->GetCommit().lsn,
                                                 GetTime() + node_.options.commit_timeout));
   const std::lock_guard lock(mutex_);
-  if (!IsOwnerLocked()) return MakeEpochEndedError();
   RETURN_IF_ERROR(FlushTailLocked());
   ASSIGN_OR_RETURN(StoredSnapshot snapshot,
                    database_.GetPages().UploadBulkCommit(write_set, epoch_, context));

@@ -180,6 +180,31 @@ TEST(Ownership, ForkWithALostReplyReportsItsForkPoint) {
   });
 }
 
+// A flush that repeats without suspending stops simulated time, so this test would time out.
+TEST(Ownership, FlushThatLandsAsItsStreamStopsIsNotRepeated) {
+  const TestClusterOptions options{
+      .nodes_per_region = 1, .store_profile = "local", .database = {.flush_interval = 1s}};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    SleepFor(50ms);
+    cluster.GetBucket("us").SetInterceptor(
+        [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (IsPut(request, "manifests/db")) {
+            behavior.fault = StoreFault::kReplyLost;
+          } else if (request.key.contains("manifests/db") &&
+                     request.priority == StorePriority::kFlush) {
+            EXPECT_FALSE(cluster.CallService("us-0", [](DatabaseService& service) {
+              service.DrainDatabases(GetTime());
+              return service.IsReady();
+            }));
+          }
+        });
+    EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "fork",
+                                            ForkSource{"db"}, DatabaseSettings{}),
+                 ErrorCode::kUnavailable);
+  });
+}
+
 TEST(Ownership, ReplicaReceivesNoUnconfirmedCommit) {  // A3
   RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
