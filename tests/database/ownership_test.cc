@@ -1,5 +1,6 @@
 // Directed tests of the protocol clauses whose removal breaks a promise in the model.
 
+#include "log/stream_recovery.h"
 #include "storage/manifest.h"
 #include "tests/database/test_cluster.h"
 
@@ -183,20 +184,20 @@ TEST(Ownership, ForkWithALostReplyReportsItsForkPoint) {
 // A flush that repeats without suspending stops simulated time, so this test would time out.
 TEST(Ownership, FlushThatLandsAsItsStreamStopsIsNotRepeated) {
   const TestClusterOptions options{
-      .nodes_per_region = 1, .store_profile = "local", .database = {.flush_interval = 1s}};
+      .nodes_per_region = 1,
+      .store_profile = "local",
+      .database = {.stream = {.lease_duration = 10ms}, .flush_interval = 1s}};
   RunWithCluster(options, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
     SleepFor(50ms);
+    const StreamId stream_id = ReadStoredManifest(cluster).manifest.owner.value().stream_id;
     cluster.GetBucket("us").SetInterceptor(
         [&](const InterceptedRequest& request, RequestBehavior& behavior) {
           if (IsPut(request, "manifests/db")) {
             behavior.fault = StoreFault::kReplyLost;
           } else if (request.key.contains("manifests/db") &&
                      request.priority == StorePriority::kFlush) {
-            EXPECT_FALSE(cluster.CallService("us-0", [](DatabaseService& service) {
-              service.DrainDatabases(GetTime());
-              return service.IsReady();
-            }));
+            EXPECT_OK(SealStream(cluster.GetBucket("us"), stream_id, GetTime() + 1s));
           }
         });
     EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "fork",
