@@ -123,3 +123,9 @@ still passes without F4's snapshot check, for a reason that is not known.
 databases, list databases or restore to a timestamp. The timeouts of takeovers and layer uploads were
 not reached either, so seeds with 70 s faults and a 5 s statement timeout were added; coverage was not
 measured again.
+
+## Runs
+
+About 14,950 seeds on one build found the stale read and the busy loop above. 6,000 seeds with the
+later faults found nothing. Of 2,000 seeds after all fixes (34 s with 8 jobs), seed 50,125 failed: after
+the faults, a write kept timing out while it read a layer. It is not fixed.
