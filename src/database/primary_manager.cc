@@ -111,8 +111,11 @@ Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
   }
 
   std::shared_ptr<PageStore> pages;
+  TimePoint claim_time = TimePoint::min();
   if (has_other_owner) {
-    ASSIGN_OR_RETURN(pages, takeovers_.RecoverPages(manifest, deadline));
+    ASSIGN_OR_RETURN(RecoveredPages recovered, takeovers_.RecoverPages(manifest, deadline));
+    pages = std::move(recovered.pages);
+    claim_time = recovered.lease_expiry_time;
     takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
   } else {
     pages = OpenManifestPages(node_, manifest);
@@ -121,7 +124,8 @@ Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(pages), std::move(stream),
                                            owner ? TimePoint::min() : read_time);
   primaries_.InsertEntry(name, primary);
-  SpawnFiber([primary, start_time = GetTime()] {
+  SpawnFiber([primary, start_time = std::max(GetTime(), claim_time)] {
+    SleepUntil(start_time);  // T4
     primary->ClaimOwnership();
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });

@@ -9,6 +9,18 @@ namespace {
 
 constexpr Duration kSealTimeout = 60s;
 constexpr Duration kClosedStreamRetention = 2min;
+constexpr size_t kMaxCachedTailPageCount = 1024;
+
+// The upload of a tail bypasses the cache, so the first transactions would fetch its pages again.
+Status CacheTailPages(PageStore& pages, ReadContext& context) {
+  const SnapshotRef snapshot = pages.GetVisibleSnapshot();
+  std::vector<PageNumber> page_numbers = pages.ListTailPages();
+  if (page_numbers.size() > kMaxCachedTailPageCount) return {};
+  RETURN_IF_ERROR(snapshot->FetchPages(page_numbers, context));
+  for (const PageNumber page_number : page_numbers)
+    RETURN_IF_ERROR(snapshot->ReadPage(page_number, context));
+  return {};
+}
 
 }  // namespace
 
@@ -40,8 +52,8 @@ std::shared_ptr<TakeoverCoordinator::StreamFuture> TakeoverCoordinator::StartSea
   cached.future = std::make_shared<StreamFuture>();
   SpawnFiber([this, owner, future = cached.future] {
     spdlog::info("takeover_started node={} stream={}", owner.node_id, owner.stream_id.ToString());
-    auto stream =
-        SealStream(node_.stores.GetStore(owner.region), owner.stream_id, GetTime() + kSealTimeout);
+    auto stream = SealStreamWithoutLeaseWait(node_.stores.GetStore(owner.region), owner.stream_id,
+                                             GetTime() + kSealTimeout);
     if (!stream) {
       const std::lock_guard failure_lock(mutex_);
       streams_.erase(owner.stream_id);
@@ -51,8 +63,7 @@ std::shared_ptr<TakeoverCoordinator::StreamFuture> TakeoverCoordinator::StartSea
   return cached.future;
 }
 
-Result<std::shared_ptr<const ClosedStream>> TakeoverCoordinator::CloseOwnerStream(
-    const Owner& owner, TimePoint deadline) {
+Result<SealedStream> TakeoverCoordinator::WaitUntilSealed(const Owner& owner, TimePoint deadline) {
   const std::shared_ptr<StreamFuture> future = StartSealing(owner);
   const auto* const sealed = future->WaitForValue(deadline);
   if (sealed == nullptr) {
@@ -62,20 +73,29 @@ Result<std::shared_ptr<const ClosedStream>> TakeoverCoordinator::CloseOwnerStrea
   return *sealed;
 }
 
-Result<std::shared_ptr<PageStore>> TakeoverCoordinator::RecoverPages(const Manifest& manifest,
-                                                                     TimePoint deadline) {
+Result<std::shared_ptr<const ClosedStream>> TakeoverCoordinator::CloseOwnerStream(
+    const Owner& owner, TimePoint deadline) {
+  ASSIGN_OR_RETURN(const SealedStream sealed, WaitUntilSealed(owner, deadline));
+  RETURN_IF_ERROR(sealed.WaitForLeaseExpiry(deadline));
+  return sealed.stream;
+}
+
+Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifest,
+                                                         TimePoint deadline) {
   const Owner& owner = *manifest.owner;
-  ASSIGN_OR_RETURN(const auto stream, CloseOwnerStream(owner, deadline));
-  ASSIGN_OR_RETURN(std::vector<RecordRef> records,
-                   stream->CollectCommittedRecords(manifest.database_id, manifest.epoch,
-                                                   owner.start_slot, manifest.snapshot.commit.lsn));
+  ASSIGN_OR_RETURN(const SealedStream sealed, WaitUntilSealed(owner, deadline));
+  ASSIGN_OR_RETURN(
+      std::vector<RecordRef> records,
+      sealed.stream->CollectCommittedRecords(manifest.database_id, manifest.epoch, owner.start_slot,
+                                             manifest.snapshot.commit.lsn));
   std::shared_ptr<PageStore> pages = OpenManifestPages(node_, manifest);
   for (RecordRef& record : records)
     RETURN_IF_ERROR(ApplyCommittedRecord(*pages, std::move(record)));
   ReadContext context{deadline};
+  RETURN_IF_ERROR(CacheTailPages(*pages, context));
   ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages->UploadTail(manifest.epoch + 1, context));
   pages->InstallBase(std::move(snapshot));
-  return pages;
+  return RecoveredPages{std::move(pages), sealed.lease_expiry_time};
 }
 
 void TakeoverCoordinator::EvictUnusedStreams() {

@@ -13,6 +13,13 @@ namespace wakedb {
 // Applies a committed record of either kind to `pages` and makes it visible.
 Status ApplyCommittedRecord(PageStore& pages, RecordRef record);
 
+struct RecoveredPages {
+  // Its base holds every committed record.
+  std::shared_ptr<PageStore> pages;
+  // T4: the claim must not be sent earlier. All other work of a takeover overlaps this wait.
+  TimePoint lease_expiry_time = TimePoint::min();
+};
+
 // Recovers databases from the streams of failed owners (T1 to T5). Thread-safe.
 class TakeoverCoordinator {
  public:
@@ -26,14 +33,14 @@ class TakeoverCoordinator {
                                                                TimePoint deadline);
 
   // Closes the owner's stream and uploads the database's committed records as a layer of the next
-  // epoch. The base of the result holds them all.
-  Result<std::shared_ptr<PageStore>> RecoverPages(const Manifest& manifest, TimePoint deadline);
+  // epoch.
+  Result<RecoveredPages> RecoverPages(const Manifest& manifest, TimePoint deadline);
 
   // Frees the closed streams that no takeover has used recently.
   void EvictUnusedStreams();
 
  private:
-  using StreamFuture = Future<Result<std::shared_ptr<const ClosedStream>>>;
+  using StreamFuture = Future<Result<SealedStream>>;
 
   struct CachedStream {
     std::shared_ptr<StreamFuture> future;
@@ -41,6 +48,7 @@ class TakeoverCoordinator {
   };
 
   std::shared_ptr<StreamFuture> StartSealing(const Owner& owner);
+  Result<SealedStream> WaitUntilSealed(const Owner& owner, TimePoint deadline);
 
   const NodeContext& node_;
   std::mutex mutex_;

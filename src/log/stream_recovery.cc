@@ -61,7 +61,7 @@ class StreamSealer {
   StreamSealer(ObjectStore& store, StreamId stream_id, TimePoint deadline)
       : objects_(store, stream_id), context_{deadline, StorePriority::kQuery}, index_(stream_id) {}
 
-  Result<std::shared_ptr<const ClosedStream>> CloseStream() {
+  Result<SealedStream> CloseStream() {
     RETURN_IF_ERROR(RefreshTrimMark());
     while (true) {
       RETURN_IF_ERROR(ScanSlots());
@@ -70,9 +70,10 @@ class StreamSealer {
         RETURN_IF_ERROR(ReadSkippedSlots(*end_slot));
         RETURN_IF_ERROR(RefreshTrimMark());  // T3
         if (mark_.first_retained_slot <= *end_slot) {
-          RETURN_IF_ERROR(WaitForLeaseExpiry());
-          return std::make_shared<const IndexedClosedStream>(objects_.GetId(), std::move(index_),
-                                                             mark_.first_retained_slot, *end_slot);
+          return SealedStream{
+              std::make_shared<const IndexedClosedStream>(objects_.GetId(), std::move(index_),
+                                                          mark_.first_retained_slot, *end_slot),
+              GetTime() + mark_.lease_duration * (100 + kClockRateMarginPercent) / 100};
         }
       }
       RETURN_IF_ERROR(PlaceFarSeal(FindEndSlot()));
@@ -176,18 +177,6 @@ class StreamSealer {
     });
   }
 
-  // T4.
-  Status WaitForLeaseExpiry() const {
-    const TimePoint expiry_time =
-        GetTime() + mark_.lease_duration * (100 + kClockRateMarginPercent) / 100;
-    if (expiry_time > context_.deadline) {
-      return MakeError(ErrorCode::kTimeout, "the lease of stream {} expires after the deadline",
-                       objects_.GetId().ToString());
-    }
-    SleepUntil(expiry_time);
-    return {};
-  }
-
   const StreamObjects objects_;
   const StoreContext context_;
   SlotIndex index_;
@@ -197,10 +186,26 @@ class StreamSealer {
 
 }  // namespace
 
+Status SealedStream::WaitForLeaseExpiry(TimePoint deadline) const {
+  if (lease_expiry_time > deadline)
+    return MakeError(ErrorCode::kTimeout,
+                     "the lease of the sealed stream expires after the deadline");
+  SleepUntil(lease_expiry_time);
+  return {};
+}
+
 Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, StreamId stream_id,
                                                        TimePoint deadline) {
+  ASSIGN_OR_RETURN(const SealedStream sealed,
+                   SealStreamWithoutLeaseWait(store, stream_id, deadline));
+  RETURN_IF_ERROR(sealed.WaitForLeaseExpiry(deadline));
+  return sealed.stream;
+}
+
+Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId stream_id,
+                                                TimePoint deadline) {
   static auto& seal_latency = RegisterLatencyHistogram(
-      "wakedb_log_seal_seconds", "Time to seal and read a stream, including the lease wait.");
+      "wakedb_log_seal_seconds", "Time to seal and read a stream, excluding the lease wait.");
   const TimePoint start_time = GetTime();
   ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id, deadline).CloseStream());
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);

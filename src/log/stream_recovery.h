@@ -12,8 +12,7 @@ namespace wakedb {
 // another's.
 inline constexpr int kClockRateMarginPercent = 10;
 
-// The retained records of a stream in which no further segment can land, and whose writer's lease
-// has expired. Immutable.
+// The retained records of a stream in which no further segment can land. Immutable.
 class ClosedStream {
  public:
   virtual ~ClosedStream() = default;
@@ -34,6 +33,18 @@ class ClosedStream {
   // ended.
   virtual Status TrimSegments(ObjectStore& store, TimePoint deadline) const = 0;
 };
+
+struct SealedStream {
+  std::shared_ptr<const ClosedStream> stream;
+  TimePoint lease_expiry_time;
+
+  // T4. Until it succeeds, the caller may read `stream` but must not trim it or change a manifest.
+  Status WaitForLeaseExpiry(TimePoint deadline) const;
+};
+
+// T1 to T3, for a caller that has work to do during T4.
+Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId stream_id,
+                                                TimePoint deadline);
 
 // T1 to T4: seals the stream, reads its retained segments once for all its databases, and waits
 // for the writer's lease to expire. Any number of nodes may do so concurrently.

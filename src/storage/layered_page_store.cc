@@ -36,6 +36,15 @@ class LayeredPageStore final : public PageStore {
 
   std::vector<PageNumber> ListWorkingSet() override { return GetHistory()->ListWorkingSet(); }
 
+  std::vector<PageNumber> ListTailPages() override {
+    const HistorySnapshotRef visible = LoadSnapshot(visible_);
+    const PageSet pages =
+        visible->GetHistory()->ListChangedPages(visible->GetGeneration(), visible->GetCommit().lsn);
+    std::vector<PageNumber> page_numbers(pages.cardinality());
+    pages.toUint32Array(page_numbers.data());
+    return page_numbers;
+  }
+
   std::unique_ptr<WriteSet> CreateWriteSet() override {
     return std::make_unique<SpillingWriteSet>(LoadSnapshot(head_),
                                               resources_.options.max_write_set_memory_bytes);

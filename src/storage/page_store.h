@@ -47,6 +47,8 @@ class PageStore {
   // order. Pages that only prefetches, FindCachedPage(), flushes or compactions read are not
   // included.
   virtual std::vector<PageNumber> ListWorkingSet() = 0;
+  // Returns the pages that differ between the base and the visible snapshot, in ascending order.
+  virtual std::vector<PageNumber> ListTailPages() = 0;
 
   // Starts a transaction on the head snapshot. The caller allows one at a time.
   virtual std::unique_ptr<WriteSet> CreateWriteSet() = 0;
