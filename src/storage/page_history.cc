@@ -117,6 +117,8 @@ bool PageHistory::AdvanceBase(const LayerSet& base) {
     return false;
   }
   RaiseVisibleLsn(commit.lsn);
+  std::erase_if(retired_generations_, [](const auto& entry) { return entry.first.expired(); });
+  retired_generations_.emplace_back(generation_, commit.lsn);
   generation_ = std::make_shared<Generation>(base, *generation_);
   return true;
 }
@@ -182,16 +184,35 @@ Result<PageRef> PageHistory::ReconstructPage(const PageReconstruction& plan) con
   return image;
 }
 
+PageRef PageHistory::RedoUpToBase(PageNumber page_number, Lsn lsn, PageRef image) {
+  for (const auto& [weak_generation, end_lsn] : retired_generations_) {
+    if (end_lsn <= lsn) continue;
+    const std::shared_ptr<Generation> generation = weak_generation.lock();
+    if (!image || !generation || generation->GetBaseLsn() > lsn) return nullptr;
+    const auto changes = generation->GetChanges(page_number, lsn, end_lsn);
+    image = ReconstructPage(PlanRedo(page_number, std::move(image), changes)).value_or(nullptr);
+    lsn = end_lsn;
+  }
+  return lsn == generation_->GetBaseLsn() ? image : nullptr;
+}
+
 void PageHistory::MaterializePage(PageNumber page_number, Lsn lsn, PageRef image) {
   const CacheKey key = MakePageKey(page_number);
   if (cache_->PeekEntry(key).data) return;
   const std::lock_guard lock(mutex_);
-  if (lsn < generation_->GetBaseLsn()) return;  // The changes up to the base are unknown.
+  const bool precedes_base = lsn < generation_->GetBaseLsn();
+  if (precedes_base) {
+    image = RedoUpToBase(page_number, lsn, std::move(image));
+    if (!image) return;
+    lsn = generation_->GetBaseLsn();
+  }
   const auto earlier_changes = generation_->GetChanges(page_number, 0, lsn);
   const auto later_changes = generation_->GetChanges(page_number, lsn, visible_lsn_);
   const Lsn image_lsn =
       earlier_changes.empty() ? generation_->GetBaseLsn() : earlier_changes.back().lsn;
-  if (image_lsn > visible_lsn_ || later_changes.size() > kMaxCatchUpChanges) return;
+  if (image_lsn > visible_lsn_) return;
+  // The next reader can start from the cached block, unless a newer layer has replaced it.
+  if (!precedes_base && later_changes.size() > kMaxCatchUpChanges) return;
   if (later_changes.empty()) {
     cache_->InsertEntry(key, {std::move(image), image_lsn}, page_size_);
   } else {

@@ -72,6 +72,9 @@ class PageHistory {
   CacheKey MakePageKey(PageNumber page_number) const;
   // These need `mutex_`.
   void RaiseVisibleLsn(Lsn lsn);
+  // Derives the base's image from the one at `lsn`. Returns null if a generation in between is
+  // gone.
+  PageRef RedoUpToBase(PageNumber page_number, Lsn lsn, PageRef image);
   void CacheChangedPage(PageRef previous_image, std::span<const PageChange> changes);
 
   const DatabaseId database_id_;
@@ -84,6 +87,9 @@ class PageHistory {
   // Kept off the cache line of the fields above, which every warm read loads.
   alignas(64) std::mutex mutex_;
   std::shared_ptr<Generation> generation_;
+  // The earlier generations that snapshots may still hold, oldest first, each with the base LSN of
+  // its successor.
+  std::vector<std::pair<std::weak_ptr<Generation>, Lsn>> retired_generations_;
   ReadAheadDetector read_ahead_detector_;
 };
 

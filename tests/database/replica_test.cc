@@ -1,3 +1,4 @@
+#include "database/replication/send_window.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -89,6 +90,58 @@ TEST(Replica, ReadThatWaitsOnAClosedReplicaIsNotAnsweredStale) {
       cluster.GetSimulation().SetLinkBlocked("us-0", "eu-0", false);
     });
   }
+}
+
+TEST(SendWindow, TakesNoRoundTripFromAnUpdateWithoutRecords) {
+  SendWindow window(50ms);
+  Duration min_round_trip = 1h;
+  window.RecordSend(7, 1000, TimePoint(0ms));
+  window.RecordSend(7, 100, TimePoint(140ms));
+  window.RecordReport(7, TimePoint(150ms), min_round_trip);
+  EXPECT_EQ(min_round_trip, 150ms);
+}
+
+// Every commit changes the table's first and last leaf, and a flush takes less than a round trip.
+void RunWithFrequentFlushes(TestClusterOptions options,
+                            const std::function<void(TestCluster&)>& test) {
+  options.region_round_trip = 300ms;
+  options.database.flush_tail_bytes = 1;
+  RunWithCluster(options, [&](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    bool is_finished = false;
+    TaskGroup writer;
+    writer.SpawnTask([&] {
+      while (!is_finished) {
+        ASSERT_OK(cluster.ExecuteSql("us-0", {"INSERT INTO items(value) VALUES (zeroblob(3000))",
+                                              "UPDATE items SET value = random() WHERE id = 1"}));
+      }
+    });
+    SleepFor(2s);
+    test(cluster);
+    is_finished = true;
+  });
+}
+
+void ExpectWarmReplica(TestCluster& cluster) {
+  for (int index = 0; index < 30; ++index, SleepFor(1s)) {
+    ASSERT_OK_AND_ASSIGN(
+        const QueryResult read,
+        cluster.ExecuteSql(
+            "eu-0", {"SELECT value FROM items WHERE id = 1", "SELECT max(id) FROM items"}, {6s}));
+    EXPECT_TRUE(index < 20 || read.response.is_replica) << "read " << index;
+  }
+}
+
+TEST(Replica, StaysWarmAcrossFrequentFlushes) {
+  RunWithFrequentFlushes(kTwoRegions, ExpectWarmReplica);
+}
+
+TEST(Replica, StaysWarmAcrossFrequentFlushesWhileFollowingTheStore) {
+  TestClusterOptions options = kTwoRegions;
+  options.database.replicate_through_store = true;
+  // A trim that overtakes a sweep makes the replica skip to a snapshot.
+  options.database.stream.trim_interval = 1h;
+  RunWithFrequentFlushes(options, ExpectWarmReplica);
 }
 
 TEST(Regions, TransactionThatReadsFirstReachesThePrimary) {

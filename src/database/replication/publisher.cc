@@ -3,16 +3,19 @@
 #include <map>
 #include <set>
 
-#include "base/compression.h"
 #include "base/metrics.h"
 #include "database/replication/messages.h"
 #include "database/replication/send_window.h"
+#include "database/replication/update_encoder.h"
+#include "storage/generation.h"
 
 namespace wakedb {
 namespace {
 
 // The record bytes that one subscription sends before the others have their turn.
 constexpr size_t kUpdateBytes = 128 * kKiB;
+// A replica that is further behind skips to the primary's base. Subscriptions share the records.
+constexpr size_t kMaxBacklogBytes = 16 * kMiB;
 
 // The sender's pending work. Primaries add to it from any worker.
 struct SendQueue {
@@ -41,7 +44,12 @@ class Subscription final : public PrimaryObserver {
         sent_lsn_(request.applied_lsn),
         // A report waits for the next probe.
         window_(2 * node.options.replica_probe_interval),
-        status_{peer.id, peer.region, {request.database_id, request.applied_lsn}} {}
+        status_{peer.id, peer.region, {request.database_id, request.applied_lsn}} {
+    for (const auto& observer : primary_->GetObservers()) {
+      if (const auto* other = dynamic_cast<const Subscription*>(observer.get()))
+        encoder_ = other->encoder_;
+    }
+  }
 
   Primary& GetPrimary() const { return *primary_; }
   Lsn GetSentLsn() const { return sent_lsn_; }
@@ -68,27 +76,28 @@ class Subscription final : public PrimaryObserver {
 
   // Returns nothing if the replica has everything or the window is full.
   std::optional<UpdateMessage> TakeNextUpdate() {
+    // The state of a takeover counts only once its claim is confirmed (T5).
+    if (!sent_base_ && !primary_->CanVouch()) return std::nullopt;
+    ExtendBacklog();
     std::unique_lock lock(mutex_);
     const size_t max_bytes = std::min(kUpdateBytes, window_.GetFreeBytes());
     lock.unlock();
-    if (max_bytes == 0) return std::nullopt;
-    // The state of a takeover counts only once its claim is confirmed (T5).
-    if (!sent_base_ && !primary_->CanVouch()) return std::nullopt;
+    const bool sends_base =
+        next_base_ != sent_base_ && next_base_->commit.lsn <= backlog_start_lsn_;
+    if (max_bytes == 0 || (backlog_.empty() && !sends_base)) return std::nullopt;
 
-    // A replica that is behind the base skips to it.
-    const auto base = primary_->GetPages().GetBase();
-    const Lsn start_lsn = std::max(sent_lsn_, base->commit.lsn);
-    auto records = primary_->GetPages().GetRecordsAfter(start_lsn, max_bytes);
-    // Without `records`, a flush has just replaced the base, and its notification follows.
-    if (!records || (records->empty() && base == sent_base_)) return std::nullopt;
-
-    // The first update is small, so that its report measures the round trip without queueing.
-    if (!sent_base_) records->clear();
-    std::string changes = SerializeValue(base == sent_base_ ? std::nullopt : std::optional(*base));
-    for (const RecordRef& record : *records) WriteFields(changes, *record);
-    UpdateMessage update{id_, CompressBytes(changes)};
-    sent_base_ = base;
-    sent_lsn_ = start_lsn + records->size();
+    // A base travels alone. The first report then measures the round trip without queueing.
+    std::vector<RecordRef> records;
+    for (const size_t start_bytes = backlog_bytes_;
+         !sends_base && !backlog_.empty() && start_bytes - backlog_bytes_ < max_bytes;
+         backlog_.pop_front()) {
+      backlog_bytes_ -= GetRecordBytes(*backlog_.front());
+      records.push_back(std::move(backlog_.front()));
+    }
+    UpdateMessage update{id_,
+                         sends_base ? EncodeBase(*next_base_) : encoder_->EncodeRecords(records)};
+    if (sends_base) sent_base_ = next_base_;
+    sent_lsn_ = backlog_start_lsn_ += records.size();
     lock.lock();
     window_.RecordSend(sent_lsn_, update.changes.size(), GetTime());
     return update;
@@ -97,12 +106,47 @@ class Subscription final : public PrimaryObserver {
   bool HasSentUpdate() const { return sent_base_ != nullptr; }
 
  private:
+  // Takes the new records before a flush removes them from the primary.
+  void ExtendBacklog() {
+    static auto& skip_count = RegisterCounter(
+        "wakedb_replica_skips_total",
+        "Times that a lagging replica skipped to a snapshot, which drops its cached pages.");
+    const auto base = primary_->GetPages().GetBase();
+    if (next_base_ == sent_base_) next_base_ = base;
+    const Lsn reachable_lsn =
+        backlog_start_lsn_ + (backlog_bytes_ < kMaxBacklogBytes ? backlog_.size() : 0);
+    if (reachable_lsn < base->commit.lsn) {
+      if (sent_base_) skip_count.Increment();
+      backlog_.clear();
+      backlog_bytes_ = 0;
+      backlog_start_lsn_ = base->commit.lsn;
+      next_base_ = base;
+    }
+    if (backlog_bytes_ >= kMaxBacklogBytes) return;
+    auto records = primary_->GetPages().GetRecordsAfter(backlog_start_lsn_ + backlog_.size(),
+                                                        kMaxBacklogBytes - backlog_bytes_);
+    // Without `records`, a flush has just replaced the base, and its notification follows.
+    if (!records) return;
+    for (RecordRef& record : *records) {
+      backlog_bytes_ += GetRecordBytes(*record);
+      backlog_.push_back(std::move(record));
+    }
+  }
+
   const SubscriptionId id_;
   const std::shared_ptr<Primary> primary_;
   const std::shared_ptr<SendQueue> queue_;
+  // Constant after construction.
+  std::shared_ptr<UpdateEncoder> encoder_ = std::make_shared<UpdateEncoder>();
   // Used by the sender alone.
   Lsn sent_lsn_;
   std::shared_ptr<const StoredSnapshot> sent_base_;
+  // Sent once the replica has every record that it covers, or at once after a skip.
+  std::shared_ptr<const StoredSnapshot> next_base_;
+  // The unsent records after `backlog_start_lsn_`, which exceeds `sent_lsn_` only after a skip.
+  std::deque<RecordRef> backlog_;
+  Lsn backlog_start_lsn_ = sent_lsn_;
+  size_t backlog_bytes_ = 0;
 
   std::mutex mutex_;
   SendWindow window_;

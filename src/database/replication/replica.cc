@@ -7,6 +7,18 @@ namespace {
 
 // A replica that lacks more than this is stalled, not merely one round trip behind.
 constexpr Duration kMaxAwaitedShortfall = 400ms;
+// Several serial fetches from the most distant bucket.
+constexpr Duration kSnapshotRetention = 3s;
+
+// The log holds the whole image of an appended page. Unless it is cached before the next flush, the
+// first read of a new row fetches it from the distant bucket.
+void CacheAppendedPages(const Snapshot& snapshot, PageNumber previous_page_count) {
+  ReadContext expired_context{TimePoint(), StorePriority::kPrefetch};
+  for (PageNumber page = snapshot.GetCommit().page_count; page > previous_page_count; --page) {
+    // The read that needs the page reports an error.
+    std::ignore = snapshot.ReadPage(page, expired_context);
+  }
+}
 
 }  // namespace
 
@@ -17,18 +29,27 @@ Replica::Replica(const NodeContext& node, std::string name, const Manifest& mani
 void Replica::InstallBase(StoredSnapshot base) {
   if (base == *GetPages().GetBase()) return;
   const Lsn lsn = base.commit.lsn;
+  {
+    const std::lock_guard lock(mutex_);
+    retained_snapshots_.emplace_back(GetTime() + kSnapshotRetention,
+                                     GetPages().GetVisibleSnapshot());
+  }
   GetPages().InstallBase(std::move(base));
   applied_lsn_ = std::max(applied_lsn_.load(), lsn);
   NotifyProgress();
 }
 
 Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
+  const PageNumber page_count = GetPages().GetVisibleSnapshot()->GetCommit().page_count;
+  bool has_bulk_commit = false;
   for (const RecordRef& record : records) {
     if (record->commit.lsn <= applied_lsn_) continue;
     RETURN_IF_ERROR(ApplyCommittedRecord(GetPages(), record));
     applied_lsn_ = record->commit.lsn;
+    has_bulk_commit |= record->kind == RecordKind::kSnapshot;
   }
   NotifyProgress();
+  if (!has_bulk_commit) CacheAppendedPages(*GetPages().GetVisibleSnapshot(), page_count);
   return {};
 }
 
@@ -60,6 +81,9 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
   if (!query.AcceptsFreshTime(fresh_as_of)) {
     shortfall = query.arrival_time - fresh_as_of - *freshness.max_staleness;
   }
+  // A token from another region precedes its commit by at most half a round trip, and a round trip
+  // is at most the age of the last answered probe.
+  if (!has_token()) shortfall = std::max(shortfall, (GetTime() - fresh_as_of) / 2);
   const TimePoint deadline = GetTime() + shortfall + 2 * GetNode().options.replica_probe_interval;
   return shortfall <= kMaxAwaitedShortfall && progressed_.WaitUntil(lock, deadline, is_satisfied);
 }
@@ -68,6 +92,15 @@ void Replica::WaitForDemand(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   demanded_.WaitUntil(lock, deadline, [&] { return has_demand_ || is_closed_; });
   has_demand_ = false;
+}
+
+void Replica::ReleaseOldSnapshots() {
+  std::vector<SnapshotRef> expired;  // Freed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  for (; !retained_snapshots_.empty() && retained_snapshots_.front().first <= GetTime();
+       retained_snapshots_.pop_front()) {
+    expired.push_back(std::move(retained_snapshots_.front().second));
+  }
 }
 
 void Replica::Close() {

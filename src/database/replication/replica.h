@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 
 #include "database/database_copy.h"
@@ -32,6 +33,9 @@ class Replica final : public DatabaseCopy {
   // Returns once a query has found the replica too old since the last call, or at `deadline`.
   void WaitForDemand(TimePoint deadline);
 
+  // Called periodically.
+  void ReleaseOldSnapshots();
+
   void Close();
   bool IsClosed() const { return is_closed_; }
 
@@ -47,6 +51,9 @@ class Replica final : public DatabaseCopy {
   ConditionVariable progressed_;
   ConditionVariable demanded_;
   bool has_demand_ = false;
+  // The last snapshot before each recent base, with its expiry time. They keep the records that
+  // update a page whose fetch from the distant bucket outlasts a flush.
+  std::deque<std::pair<TimePoint, SnapshotRef>> retained_snapshots_;
 };
 
 }  // namespace wakedb

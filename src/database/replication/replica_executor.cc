@@ -28,8 +28,10 @@ class CachedSnapshot final : public Snapshot {
 
   Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const override {
     if (may_fetch_) return snapshot_->ReadPage(page_number, context);
-    if (PageRef page = FindCachedPage(page_number)) return page;
-    return MakeMissError();
+    // Unlike FindCachedPage(), this caches the page image, which later commits then update. An
+    // expired deadline makes a miss fail at once, after it has started its request.
+    ReadContext expired_context{TimePoint(), StorePriority::kPrefetch};
+    return snapshot_->ReadPage(page_number, expired_context);
   }
 
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override {

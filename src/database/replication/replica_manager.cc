@@ -44,9 +44,12 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   }
   if (!feed.replica)
     feed.replica = replicas_.InsertEntry(name, std::make_shared<Replica>(node_, name, manifest));
-  feed.replica->InstallBase(manifest.snapshot);
+  if (manifest.epoch != feed.manifest.epoch || manifest.owner != feed.manifest.owner)
+    feed.follower.reset();
+  // Skipping to a snapshot drops the cached pages, so a follower first tries to reach it by a
+  // sweep.
+  if (!feed.follower) feed.replica->InstallBase(manifest.snapshot);
   if (!manifest.owner) feed.replica->MarkFresh(read_time);  // F2
-  if (manifest.owner != feed.manifest.owner) feed.follower.reset();
   feed.manifest = std::move(manifest);
   return {};
 }
@@ -67,7 +70,10 @@ Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
       if (subscriber_.FollowOwner(*owner_node, feed.replica)) return RefreshManifest(name, feed);
     }
   }
-  if (!feed.follower) feed.follower = GetFollower(*owner);
+  if (!feed.follower) {
+    feed.follower = GetFollower(*owner);
+    feed.pending_sweep_time.reset();
+  }
   return SweepStream(name, feed);
 }
 
@@ -76,18 +82,27 @@ Status ReplicaManager::SweepStream(const std::string& name, Feed& feed) {
   Replica& replica = *feed.replica;
   const Epoch epoch = feed.manifest.epoch;
   const Owner owner = *feed.manifest.owner;
+  const std::optional<TimePoint> previous_sweep_time = std::exchange(feed.pending_sweep_time, {});
   const TimePoint now = GetTime();
   ASSIGN_OR_RETURN(
       const FollowedRecords swept,
       feed.follower->ReadRecords(replica.GetId(), epoch, owner.start_slot, replica.GetAppliedLsn(),
                                  now - kMinRefreshInterval, now + node_.options.request_timeout));
   RETURN_IF_ERROR(replica.ApplyRecords(swept.records));
-  // Skipping to the manifest's snapshot would not add the records after it that the sweep saw.
-  const Lsn swept_lsn = replica.GetAppliedLsn();
+  if (replica.GetAppliedLsn() < feed.manifest.snapshot.commit.lsn) {
+    // Records were trimmed. Skipping to the snapshot does not add the later ones that the sweep
+    // saw.
+    replica.InstallBase(feed.manifest.snapshot);
+    return RefreshManifest(name, feed);
+  }
+  if (previous_sweep_time) replica.MarkFresh(*previous_sweep_time);
+  replica.InstallBase(feed.manifest.snapshot);
   RETURN_IF_ERROR(RefreshManifest(name, feed));
-  if (feed.manifest.epoch == epoch && feed.manifest.owner == owner &&
-      feed.manifest.snapshot.commit.lsn <= swept_lsn) {
+  if (feed.manifest.epoch != epoch || feed.manifest.owner != owner) return {};
+  if (feed.manifest.snapshot.commit.lsn <= replica.GetAppliedLsn()) {
     replica.MarkFresh(swept.complete_as_of);
+  } else {
+    feed.pending_sweep_time = swept.complete_as_of;
   }
   return {};
 }
@@ -109,6 +124,7 @@ void ReplicaManager::RunMaintenance(bool trims_memory) {
   size_t visited_count = 0;
   for (const std::shared_ptr<Replica>& replica : replicas_.ListEntries()) {
     if (replica->IsIdle()) replica->Close();
+    replica->ReleaseOldSnapshots();
     if (trims_memory) replica->GetConnections().TrimConnections();
     if (++visited_count % 64 == 0) YieldFiber();
   }

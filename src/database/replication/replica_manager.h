@@ -33,6 +33,9 @@ class ReplicaManager {
     Manifest manifest;
     // Set while the replica is cut off from the owner in `manifest`.
     std::shared_ptr<StreamFollower> follower;
+    // When the last sweep of `follower` began, if it meets F4 once the replica reaches the snapshot
+    // in `manifest` through the log.
+    std::optional<TimePoint> pending_sweep_time;
   };
 
   void RunFeed(const std::string& name, Feed& feed);

@@ -11,7 +11,7 @@ constexpr size_t kMaxLimitBytes = 16 * kMiB;
 }  // namespace
 
 void SendWindow::RecordSend(Lsn last_lsn, size_t size, TimePoint now) {
-  unreported_.push_back({last_lsn, size, now});
+  unreported_.push_back({last_lsn, size, now, std::exchange(last_sent_lsn_, last_lsn) != last_lsn});
   unreported_bytes_ += size;
 }
 
@@ -20,14 +20,18 @@ void SendWindow::RecordReport(Lsn applied_lsn, TimePoint now, Duration& min_roun
   Duration round_trip{};
   for (; !unreported_.empty() && unreported_.front().last_lsn <= applied_lsn;
        unreported_.pop_front()) {
-    round_trip = now - unreported_.front().send_time;
+    if (unreported_.front().has_new_lsn) round_trip = now - unreported_.front().send_time;
     unreported_bytes_ -= unreported_.front().size;
   }
-  if (unreported_bytes_ == previous_bytes) return;
+  if (round_trip == Duration::zero()) return;
 
   min_round_trip = std::min(min_round_trip, round_trip);
   const Duration target_round_trip = min_round_trip + tolerated_delay_;
+  first_delayed_time_ =
+      round_trip > target_round_trip ? std::min(first_delayed_time_, now) : kNoDeadline;
   if (round_trip > target_round_trip) {
+    // A queue persists, whereas a stall of either node delays only the reports during it.
+    if (now - first_delayed_time_ < 2 * tolerated_delay_) return;
     has_seen_queueing_ = true;
     // What the link delivers in the target round trip.
     limit_bytes_ =

@@ -30,13 +30,19 @@ class SendWindow {
     Lsn last_lsn = 0;
     size_t size = 0;
     TimePoint send_time;
+    // False for an update with only a new base. The report of its predecessor covers it too, sooner
+    // than one round trip.
+    bool has_new_lsn = true;
   };
 
   const Duration tolerated_delay_;
   std::deque<SentUpdate> unreported_;
   size_t unreported_bytes_ = 0;
+  std::optional<Lsn> last_sent_lsn_;
   // It starts small and doubles with each round trip until the first delayed report.
   size_t limit_bytes_ = 128 * kKiB;
+  // When the current run of delayed reports began, if there is one.
+  TimePoint first_delayed_time_ = kNoDeadline;
   bool has_seen_queueing_ = false;
 };
 
