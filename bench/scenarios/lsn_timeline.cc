@@ -32,14 +32,13 @@ Status LsnTimeline::CheckRead(const Freshness& freshness, TimePoint send_time, L
                    required_lsn);
 }
 
-Result<Histogram> LsnTimeline::ComputeLag(const LsnTimeline& replica, TimePoint start_time) const {
+Histogram LsnTimeline::ComputeLag(const LsnTimeline& replica, TimePoint start_time,
+                                  TimePoint end_time) const {
   Histogram lag;
   for (Lsn lsn = GetLsnAt(start_time) + 1; const auto acknowledgement_time = FindFirstTime(lsn);
        ++lsn) {
-    const std::optional<TimePoint> visibility_time = replica.FindFirstTime(lsn);
-    if (!visibility_time)
-      return MakeError(ErrorCode::kTimeout, "LSN {} never became visible on a replica", lsn);
-    lag.RecordValue(std::max(*visibility_time - *acknowledgement_time, Duration::zero()).count());
+    const TimePoint visibility_time = replica.FindFirstTime(lsn).value_or(end_time);
+    lag.RecordValue(std::max(visibility_time - *acknowledgement_time, Duration::zero()).count());
   }
   return lag;
 }

@@ -20,8 +20,8 @@ class LsnTimeline {
   // Fails with kCorrupt if `read_lsn` is below that.
   Status CheckRead(const Freshness& freshness, TimePoint send_time, Lsn read_lsn) const;
   // Returns the nanoseconds from acknowledgement to visibility in `replica` for each commit
-  // acknowledged after `start_time`. Fails if one never became visible.
-  Result<Histogram> ComputeLag(const LsnTimeline& replica, TimePoint start_time) const;
+  // acknowledged after `start_time`. One that never became visible counts until `end_time`.
+  Histogram ComputeLag(const LsnTimeline& replica, TimePoint start_time, TimePoint end_time) const;
 
  private:
   struct Entry {

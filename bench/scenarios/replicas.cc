@@ -25,7 +25,7 @@ struct ReplicasOptions {
   double read_rate = 300;
   size_t key_count = 500;
   double seconds = 30;
-  size_t warmup_seconds = 10;
+  size_t warmup_seconds = 15;
   bool weakens_reads = false;
 };
 
@@ -53,6 +53,7 @@ struct Region {
 struct ResourceUsage {
   double cpu_seconds = 0;
   double pushed_bytes = 0;
+  double skip_count = 0;
   double store_bytes = 0;
   double store_request_count = 0;
 };
@@ -61,10 +62,11 @@ Result<ResourceUsage> FetchUsage(std::span<const NodeProcess> nodes,
                                  const ResourceUsage& start = {}) {
   constexpr std::pair<const char*, double ResourceUsage::*> kMetrics[] = {
       {"wakedb_replication_sent_bytes_total", &ResourceUsage::pushed_bytes},
+      {"wakedb_replica_skips_total", &ResourceUsage::skip_count},
       {"wakedb_store_bytes_total", &ResourceUsage::store_bytes},
       {"wakedb_store_attempts_total", &ResourceUsage::store_request_count}};
-  ResourceUsage usage{-start.cpu_seconds, -start.pushed_bytes, -start.store_bytes,
-                      -start.store_request_count};
+  ResourceUsage usage{-start.cpu_seconds, -start.pushed_bytes, -start.skip_count,
+                      -start.store_bytes, -start.store_request_count};
   for (const NodeProcess& node : nodes) {
     usage.cpu_seconds += node.ReadCpuSeconds();
     for (const auto& [name, field] : kMetrics) {
@@ -118,10 +120,19 @@ class ReplicasRun {
     });
   }
 
+  // A miss under the write lock stalls all writers. Each key therefore gets enough inserts to split
+  // its index page, which reads the page's siblings.
   Status WarmOwner() {
+    RETURN_IF_ERROR(hot_.CreateWriteTable());
+    RETURN_IF_ERROR(quiet_.CreateWriteTable());
     RETURN_IF_ERROR(quiet_.SendWrite(GetOwner(), 0, GetTime()).status);
-    return RunOnAllWorkers(options_.key_count * kQueriesPerKey, [&](size_t index) -> Status {
-      RETURN_IF_ERROR(hot_.SendWrite(GetOwner(), index, GetTime()).status);
+    Recorder writes;
+    RunArrivals(
+        {.concurrency = 1024, .count = options_.key_count * 150}, [&](const Arrival& arrival) {
+          writes.RecordOutcome(hot_.SendWrite(GetOwner(), arrival.index, arrival.scheduled_time));
+        });
+    context_.report.AddMeasurements("setup_writes", writes.MergeWorkers());
+    return RunOnAllWorkers(options_.key_count * kQueriesPerKey, [&](size_t index) {
       return hot_.SendRead(GetOwner(), index, {}, GetTime()).status;
     });
   }
@@ -197,8 +208,8 @@ class ReplicasRun {
                                      arrival.scheduled_time);
     session_writes_.RecordOutcome(outcome);
     for (int step = 0; step < 2 && outcome.status; ++step) {
-      outcome = hot_.SendRead(SelectRegion(HashNumber(key_index, step)).node->endpoint,
-                              key_index * kQueriesPerKey, {std::nullopt, outcome.token}, GetTime());
+      outcome = hot_.SendRead(SelectRegion(HashNumber(key_index, step)).node->endpoint, 0,
+                              {std::nullopt, outcome.token}, GetTime());
       session_reads_.RecordOutcome(outcome);
       session_share_.RecordOutcome(outcome);
     }
@@ -249,14 +260,13 @@ class ReplicasRun {
     double max_excess_ms = -INFINITY;
     double min_percent = 100;
     for (const Region& region : regions_) {
-      ASSIGN_OR_RETURN(const Histogram lag,
-                       ReportRegion(region.node->region, hot_, region, start_time));
+      const Histogram lag = ReportRegion(region.node->region, hot_, region, start_time);
       commit_count = lag.GetCount();
       max_excess_ms =
           std::max(max_excess_ms, GetQuantileMs(lag, 0.99) - ToSeconds(region.round_trip) * 500);
       min_percent = std::min(min_percent, region.share.GetPercent());
     }
-    RETURN_IF_ERROR(ReportRegion("quiet_database", quiet_, quiet_region_, start_time));
+    ReportRegion("quiet_database", quiet_, quiet_region_, start_time);
     const double replica_count = regions_.size();
     report.sections["headline"] = {
         {"commits_per_second", commit_count / seconds},
@@ -267,16 +277,17 @@ class ReplicasRun {
         {"store_requests_per_second_and_replica",
          replicas.store_request_count / seconds / replica_count},
         {"store_dollars_per_hour", store.ComputeDollars() / seconds * 3600},
+        {"snapshot_skips", owner.skip_count},
         {"session_replica_percent", session_share_.GetPercent()},
         {"max_p99_lag_over_half_rtt_ms", max_excess_ms},
         {"min_replica_percent", min_percent}};
     return {};
   }
 
-  Result<Histogram> ReportRegion(const std::string& name, const ReplicatedDatabase& database,
-                                 const Region& region, TimePoint start_time) {
-    ASSIGN_OR_RETURN(Histogram lag,
-                     database.GetAcknowledgements().ComputeLag(region.visibility, start_time));
+  Histogram ReportRegion(const std::string& name, const ReplicatedDatabase& database,
+                         const Region& region, TimePoint start_time) {
+    Histogram lag =
+        database.GetAcknowledgements().ComputeLag(region.visibility, start_time, GetTime());
     context_.report.sections["replicas"][name] = {{"rtt_ms", region.round_trip / 1ms},
                                                   {"lag_p50_ms", GetQuantileMs(lag, 0.5)},
                                                   {"lag_p99_ms", GetQuantileMs(lag, 0.99)},

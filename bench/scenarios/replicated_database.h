@@ -20,11 +20,14 @@ class ReplicatedDatabase {
       : context_(context),
         name_(std::move(name)),
         weakens_reads_(weakens_reads),
-        nonces_(key_count) {}
+        key_count_(key_count) {}
 
-  // Runs the insert transaction. `key_index` is taken modulo the key count.
+  // Must precede the first write.
+  Status CreateWriteTable();
+  // Runs the insert transaction, which also adds a row to that table. `key_index` is taken modulo
+  // the key count.
   Outcome SendWrite(const Endpoint& node, size_t key_index, TimePoint scheduled_time);
-  // `query_index` is a key index times kQueriesPerKey, plus 0 for the key's newest write that
+  // `query_index` is a key index times kQueriesPerKey, plus 0 for a recent write that
   // `freshness` requires, 1 for the row that its writes update, or 2 for a row that never changes.
   Outcome SendRead(const Endpoint& node, size_t query_index, const Freshness& freshness,
                    TimePoint scheduled_time);
@@ -38,11 +41,12 @@ class ReplicatedDatabase {
   ScenarioContext& context_;
   const std::string name_;
   const bool weakens_reads_;
+  const size_t key_count_;
   LsnTimeline acknowledgements_;
-  std::atomic<uint64_t> write_count_ = 0;
+  std::atomic<int64_t> write_count_ = 0;
   std::mutex mutex_;
-  // The acknowledged writes, by key index and LSN.
-  std::vector<std::map<Lsn, uint64_t>> nonces_;
+  // The acknowledged writes, by LSN.
+  std::map<Lsn, int64_t> nonces_;
 };
 
 }  // namespace wakedb::bench
