@@ -1,4 +1,3 @@
-#include "database/replication/send_window.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -90,15 +89,6 @@ TEST(Replica, ReadThatWaitsOnAClosedReplicaIsNotAnsweredStale) {
       cluster.GetSimulation().SetLinkBlocked("us-0", "eu-0", false);
     });
   }
-}
-
-TEST(SendWindow, TakesNoRoundTripFromAnUpdateWithoutRecords) {
-  SendWindow window(50ms);
-  Duration min_round_trip = 1h;
-  window.RecordSend(7, 1000, TimePoint(0ms));
-  window.RecordSend(7, 100, TimePoint(140ms));
-  window.RecordReport(7, TimePoint(150ms), min_round_trip);
-  EXPECT_EQ(min_round_trip, 150ms);
 }
 
 // Every commit changes the table's first and last leaf, and a flush takes less than a round trip.

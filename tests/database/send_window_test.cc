@@ -20,10 +20,21 @@ TEST(SendWindow, GrowsWithoutQueueingAndShrinksInProportionToIt) {
   SendWindow window(50ms);
   for (int round = 0; round < 40; ++round) RunRound(window, 100ms);
   EXPECT_EQ(RunRound(window, 150ms), 16 * kMiB);
+  // The first delayed report changes nothing.
+  EXPECT_EQ(RunRound(window, 300ms), 16 * kMiB);
   EXPECT_EQ(RunRound(window, 600ms), 16 * kMiB);
   EXPECT_EQ(RunRound(window, 1h), 4 * kMiB);
   EXPECT_EQ(RunRound(window, 100ms), 64 * kKiB);
   EXPECT_GT(RunRound(window, 100ms), 64 * kKiB);
+}
+
+TEST(SendWindow, TakesNoRoundTripFromAnUpdateWithoutRecords) {
+  SendWindow window(50ms);
+  Duration min_round_trip = 1h;
+  window.RecordSend(7, 1000, TimePoint(0ms));
+  window.RecordSend(7, 100, TimePoint(140ms));
+  window.RecordReport(7, TimePoint(150ms), min_round_trip);
+  EXPECT_EQ(min_round_trip, 150ms);
 }
 
 // Also F3: the probe replies must exclude the subscription that is behind.
