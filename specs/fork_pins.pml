@@ -1,10 +1,5 @@
 /* G4 and G5: forks of a source's snapshot and of a fork, beside collectors that pause anywhere.
- * Database 0 wrote the layer, 1 is a fork of 0, and 2 is a fork of 1. Each store request is one step.
- *
- *   spin -run -E specs/fork_pins.pml
- *
- * Each of -DNO_RECHECK, -DNO_RAISE, -DNO_FENCE and -DNO_INHERITANCE, given before -run, removes one
- * rule and produces a counterexample. */
+ * Database 0 wrote the layer, 1 is a fork of 0, and 2 is a fork of 1. Each store request is one step. */
 
 mtype = {ABSENT, CREATING, LIVE, DELETED};
 mtype phase[3] = {LIVE, ABSENT, ABSENT};
@@ -17,11 +12,11 @@ proctype CreateFork(byte fork) {
   phase[fork - 1] == LIVE && !has_dropped_layer[fork - 1];
   phase[fork] = CREATING;
   has_pin[fork] = true;
-#ifndef NO_RECHECK
+#if !NO_G4_RECHECK
   phase[fork - 1] == LIVE && !has_raised_version[fork - 1];
 #endif
   atomic {
-#ifndef NO_FENCE
+#if !NO_G5_FENCE
     phase[fork] == CREATING;
 #endif
     phase[fork] = LIVE
@@ -39,11 +34,11 @@ proctype CollectDatabase(byte database) {
   if
   :: phase[database] == DELETED
   :: has_dropped_layer[database];
-#ifndef NO_RAISE
+#if !NO_G4_RAISE
      has_raised_version[database] = true
 #endif
   fi;
-#ifdef NO_INHERITANCE
+#if NO_G4_INHERITANCE
   database > 0 ||
 #endif
   !has_pin[database + 1];
