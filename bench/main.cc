@@ -2,8 +2,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include <fstream>
-#include <random>
 #include <thread>
 
 #include "bench/dataset/generator.h"
@@ -21,22 +19,8 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"failover", ConfigureFailover},
 };
 
-struct RunOptions {
-  ClusterOptions cluster;
-  std::string dataset_file;
-  std::string source;
-  std::string profile = "standard";
-  uint64_t seed = std::random_device()();
-  size_t thread_count = 4;
-  std::string json_file;
-};
-
-Status MeasureScenario(const RunOptions& options, const Scenario& scenario, Cluster& cluster) {
-  const std::string source = options.source.empty()
-                                 ? std::filesystem::path(options.dataset_file).stem().string()
-                                 : options.source;
-  if (source.empty()) return MakeError(ErrorCode::kInvalidArgument, "pass --dataset or --source");
-  RETURN_IF_ERROR(ValidateName("source database", source));
+Status MeasureScenario(const Scenario& scenario, const RunOptions& options, Cluster& cluster) {
+  ASSIGN_OR_RETURN(const std::string source, options.GetSourceName());
   RETURN_IF_ERROR(StoreProfile::CreateFromName(options.profile));
   RETURN_IF_ERROR(cluster.SetStoreProfile("local"));
   ASSIGN_OR_RETURN(const auto dataset, PrepareSource(cluster, source, options.dataset_file));
@@ -50,26 +34,17 @@ Status MeasureScenario(const RunOptions& options, const Scenario& scenario, Clus
                             {"profile", options.profile},
                             {"seed", options.seed}};
   RETURN_IF_ERROR(scenario(context));
-  std::cout << report.FormatTables() << std::flush;
-  if (!options.json_file.empty() &&
-      !(std::ofstream(options.json_file) << report.sections.dump(2) << '\n'
-                                         << std::flush)) {
-    return MakeError(ErrorCode::kInvalidArgument, "cannot write --json file {}", options.json_file);
-  }
-  if (!report.violations.empty()) {
-    return MakeError(ErrorCode::kInternal, "{}", fmt::join(report.violations, "; "));
-  }
+  RETURN_IF_ERROR(report.WriteOutput(options.json_file));
   for (const Fleet& fleet : context.fleets) RETURN_IF_ERROR(fleet.DeleteDatabases());
   return {};
 }
 
-Status RunScenario(const RunOptions& options, const Scenario& scenario) {
+Status RunScenario(const RunOptions& options, const ClusterCommand& scenario) {
   spdlog::info("starting seed={}", options.seed);
   Status status;
   RunOnRealRuntime({.worker_count = options.thread_count}, [&] {
     auto cluster = Cluster::ConnectToNodes(options.cluster);
-    status =
-        cluster ? MeasureScenario(options, scenario, **cluster) : std::unexpected(cluster.error());
+    status = cluster ? scenario(options, **cluster) : std::unexpected(cluster.error());
   });
   return status;
 }
@@ -83,7 +58,7 @@ void SetAction(CLI::App& command, std::function<Status()> action) {
   });
 }
 
-void AddScenarioOptions(CLI::App& command, Scenario scenario) {
+void AddScenarioOptions(CLI::App& command, ClusterCommand scenario) {
   auto options = std::make_shared<RunOptions>();
   CLI::Option* cluster_file =
       command
@@ -144,7 +119,11 @@ int main(int argc, char** argv) {
   AddGenerateOptions(*app.add_subcommand("generate", "Write a dataset as a SQLite file"));
   for (const auto& [name, configure] : kScenarios) {
     CLI::App& command = *app.add_subcommand(name);
-    AddScenarioOptions(command, configure(command));
+    AddScenarioOptions(command, std::bind_front(MeasureScenario, configure(command)));
   }
+  CLI::App& peak_command = *app.add_subcommand("peak");
+  AddScenarioOptions(peak_command, ConfigurePeak(peak_command));
+  CLI::App& merge_command = *app.add_subcommand("peak-merge");
+  SetAction(merge_command, ConfigurePeakMerge(merge_command));
   CLI11_PARSE(app, argc, argv);
 }

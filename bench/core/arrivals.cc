@@ -8,8 +8,6 @@
 namespace wakedb::bench {
 namespace {
 
-constexpr size_t kSetupConcurrency = 128;
-
 void RunPerWorker(const std::function<void(size_t worker)>& function) {
   const size_t worker_count = GetRuntime().GetWorkerCount();
   Semaphore finished(0);
@@ -25,10 +23,6 @@ void RunPerWorker(const std::function<void(size_t worker)>& function) {
 // Returns how many of the integers below `total` equal `worker` modulo `worker_count`.
 size_t GetWorkerShare(size_t total, size_t worker, size_t worker_count) {
   return (total + worker_count - 1 - worker) / worker_count;
-}
-
-Duration ToDuration(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 
 }  // namespace
@@ -64,10 +58,11 @@ Duration RunArrivals(const ArrivalOptions& options,
   return GetTime() - start;
 }
 
-Status RunOnAllWorkers(size_t count, const std::function<Status(size_t index)>& function) {
+Status RunOnAllWorkers(size_t count, const std::function<Status(size_t index)>& function,
+                       size_t concurrency) {
   Future<Error> first_error;
   const auto get_error = [&] { return first_error.WaitForValue(TimePoint()); };
-  RunArrivals({.concurrency = kSetupConcurrency, .count = count}, [&](const Arrival& arrival) {
+  RunArrivals({.concurrency = concurrency, .count = count}, [&](const Arrival& arrival) {
     if (get_error()) return;
     if (Status status = function(arrival.index); !status) first_error.SetValue(status.error());
   });

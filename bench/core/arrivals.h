@@ -7,6 +7,10 @@
 
 namespace wakedb::bench {
 
+inline Duration ToDuration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
 struct Arrival {
   // Unique within a run.
   uint64_t index = 0;
@@ -31,6 +35,7 @@ Duration RunArrivals(const ArrivalOptions& options,
                      const std::function<void(const Arrival&)>& handler);
 
 // RunConcurrently() on all workers, for untimed set-up.
-Status RunOnAllWorkers(size_t count, const std::function<Status(size_t index)>& function);
+Status RunOnAllWorkers(size_t count, const std::function<Status(size_t index)>& function,
+                       size_t concurrency = 128);
 
 }  // namespace wakedb::bench

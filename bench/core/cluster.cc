@@ -20,15 +20,6 @@ Result<double> GetNumberField(const Json& object, const char* field) {
   return MakeError(ErrorCode::kInternal, "the response has no numeric field {}", field);
 }
 
-HttpHeaders BuildFreshnessHeaders(const Freshness& freshness) {
-  HttpHeaders headers;
-  if (freshness.min_token)
-    headers.emplace_back("Wakedb-Min-Token", freshness.min_token->ToString());
-  if (freshness.max_staleness && (freshness.min_token || *freshness.max_staleness > 0ms))
-    headers.emplace_back("Wakedb-Max-Staleness-Ms", std::to_string(*freshness.max_staleness / 1ms));
-  return headers;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Cluster>> Cluster::ConnectToNodes(ClusterOptions options) {
@@ -82,23 +73,14 @@ Result<HttpResponse> Cluster::SendPipeline(const Endpoint& node, std::string_vie
                                            std::span<const Query> queries, Outcome& outcome,
                                            const Freshness& freshness) {
   const std::string body = EncodePipeline(queries);
-  return node.SendRequest({.method = "POST",
-                           .target = fmt::format("/db/{}/v2/pipeline", database),
-                           .headers = BuildFreshnessHeaders(freshness),
-                           .body = body},
-                          outcome.retry_count);
+  return node.SendRequest(BuildPipelineRequest(database, body, freshness), outcome.retry_count);
 }
 
 Status Cluster::CheckPipeline(const Endpoint& node, std::string_view database,
                               std::span<const Query> queries, Outcome& outcome,
                               const Freshness& freshness) {
   ASSIGN_OR_RETURN(const auto response, SendPipeline(node, database, queries, outcome, freshness));
-  outcome.token =
-      CommitToken::ParseText(FindHeader(response.headers, "Wakedb-Commit-Token").value_or(""))
-          .value_or(CommitToken());
-  outcome.is_replica =
-      FindHeader(response.headers, "Wakedb-Served-By").value_or("").ends_with("role=replica");
-  outcome.timing.AddHeader(FindHeader(response.headers, "Server-Timing").value_or(""));
+  ReadPipelineHeaders(response.headers, outcome);
   Status status = CheckPipelineResponse(response.body, queries);
   if (!status) status.error().message.insert(0, fmt::format("database {}: ", database));
   return status;

@@ -41,6 +41,7 @@ class Cluster {
   // A `node_index` is taken modulo the node count, so a random number selects a random node.
   size_t GetNodeCount() const { return nodes_.size(); }
   const Endpoint& GetNode(size_t node_index) const { return nodes_[node_index % nodes_.size()]; }
+  std::span<const Endpoint> GetStores() const { return stores_; }
   // The nodes of all regions, starting with those of GetNodeCount(). Empty without a cluster file.
   std::span<NodeProcess> GetProcesses() { return processes_; }
 

@@ -8,11 +8,18 @@
 namespace wakedb::bench {
 namespace {
 
+ErrorCode GetErrorCode(int status) {
+  if (status == 429 || status == 503) return ErrorCode::kOverloaded;
+  if (status == 504) return ErrorCode::kOutcomeUnknown;
+  if (status == 409) return ErrorCode::kAlreadyExists;
+  return status == 404 ? ErrorCode::kNotFound : ErrorCode::kInternal;
+}
+
 // Returns nothing if the request must not be retried.
 std::optional<Duration> GetRetryDelay(const Result<HttpResponse>& response) {
   constexpr Duration kDefaultDelay = 100ms;
   if (response.HasError(ErrorCode::kUnavailable)) return AddJitter(kDefaultDelay);
-  if (!response || (response->status != 429 && response->status != 503)) return std::nullopt;
+  if (!response || GetErrorCode(response->status) != ErrorCode::kOverloaded) return std::nullopt;
   const std::string_view header = FindHeader(response->headers, "Retry-After").value_or("");
   uint16_t seconds = 0;
   std::from_chars(header.begin(), header.end(), seconds);
@@ -49,8 +56,8 @@ Result<HttpResponse> Endpoint::SendRequest(HttpRequest request, uint64_t& retry_
     if (!response) {
       return MakeError(response.error().code, "{}: {}", description, response.error().message);
     }
-    return MakeError(response->status == 404 ? ErrorCode::kNotFound : ErrorCode::kInternal,
-                     "{}: status {} {:.500}", description, response->status, response->body);
+    return MakeError(GetErrorCode(response->status), "{}: status {} {:.500}", description,
+                     response->status, response->body);
   }
 }
 

@@ -19,7 +19,8 @@ class Endpoint {
   static Result<Endpoint> CreateFromUrl(const std::string& url, const std::string& bearer_token);
 
   // Retries a request that had no effect (429, 503 or never sent) until `timeout` and adds the
-  // retries to `retry_count`. Any status but 2xx is an error; 404 is kNotFound.
+  // retries to `retry_count`. Any status but 2xx is an error: 404 is kNotFound, 409 is
+  // kAlreadyExists, 429 and 503 are kOverloaded, and 504 is kOutcomeUnknown.
   Result<HttpResponse> SendRequest(HttpRequest request, uint64_t& retry_count,
                                    Duration timeout = kRequestTimeout) const;
   // Returns a discarded value if the response is not JSON.

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/serialization.h"
+
 namespace wakedb::bench {
 
 // Counts non-negative integers in buckets of bounded relative width. Not thread-safe.
@@ -20,6 +22,9 @@ class Histogram {
   std::vector<uint64_t> buckets_;
   uint64_t count_ = 0;
   uint64_t max_ = 0;
+
+ public:
+  WAKEDB_FIELDS(buckets_, count_, max_)
 };
 
 }  // namespace wakedb::bench

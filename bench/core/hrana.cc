@@ -94,33 +94,64 @@ std::string FormatRows(const std::vector<Row>& rows) {
   return text;
 }
 
+HttpHeaders BuildFreshnessHeaders(const Freshness& freshness) {
+  HttpHeaders headers;
+  if (freshness.min_token)
+    headers.emplace_back("Wakedb-Min-Token", freshness.min_token->ToString());
+  if (freshness.max_staleness && (freshness.min_token || *freshness.max_staleness > 0ms))
+    headers.emplace_back("Wakedb-Max-Staleness-Ms", std::to_string(*freshness.max_staleness / 1ms));
+  return headers;
+}
+
 }  // namespace
 
-std::string EncodePipeline(std::span<const Query> queries) {
+std::string EncodePipeline(std::span<const Query> queries, QueryGrouping grouping) {
   std::string output;
   output.reserve(512);
-  if (queries.size() == 1) {
-    output += R"({"requests":[{"type":"execute",)";
-    AppendStatement(output, queries[0]);
-  } else {
-    output += R"({"requests":[{"type":"batch",)";
+  output += R"({"requests":[)";
+  if (queries.size() > 1 && grouping == QueryGrouping::kTransaction) {
+    output += R"({"type":"batch",)";
     AppendTransaction(output, queries);
+    output += "},";
+  } else {
+    for (const Query& query : queries) {
+      output += R"({"type":"execute",)";
+      AppendStatement(output, query);
+      output += "},";
+    }
   }
-  output += R"(},{"type":"close"}]})";
+  output += R"({"type":"close"}]})";
   return output;
 }
 
+HttpRequest BuildPipelineRequest(std::string_view database, std::string_view body,
+                                 const Freshness& freshness) {
+  return {.method = "POST",
+          .target = fmt::format("/db/{}/v2/pipeline", database),
+          .headers = BuildFreshnessHeaders(freshness),
+          .body = body};
+}
+
+void ReadPipelineHeaders(const HttpHeaders& headers, Outcome& outcome) {
+  outcome.token = CommitToken::ParseText(FindHeader(headers, "Wakedb-Commit-Token").value_or(""))
+                      .value_or(CommitToken());
+  outcome.is_replica =
+      FindHeader(headers, "Wakedb-Served-By").value_or("").ends_with("role=replica");
+  outcome.timing.AddHeader(FindHeader(headers, "Server-Timing").value_or(""));
+}
+
 Result<std::vector<std::vector<Row>>> DecodePipelineResponse(const std::string& body,
-                                                             size_t query_count) {
+                                                             size_t query_count,
+                                                             QueryGrouping grouping) {
   // Only its buffers are reused, and this function never suspends.
   thread_local simdjson::dom::parser parser;
-  const JsonElement stream_result = parser.parse(body)["results"].at(0);
-  RETURN_IF_ERROR(CheckNoError(stream_result["error"]));
-  const JsonElement result = stream_result["response"]["result"];
-
-  const bool is_transaction = query_count > 1;
+  const JsonElement stream_results = parser.parse(body)["results"];
+  const bool is_transaction = query_count > 1 && grouping == QueryGrouping::kTransaction;
   std::vector<std::vector<Row>> answers;
-  for (size_t step = 0; step < (is_transaction ? query_count + 2 : 1); ++step) {
+  for (size_t step = 0; step < (is_transaction ? query_count + 2 : query_count); ++step) {
+    const JsonElement stream_result = stream_results.at(is_transaction ? 0 : step);
+    RETURN_IF_ERROR(CheckNoError(stream_result["error"]));
+    const JsonElement result = stream_result["response"]["result"];
     RETURN_IF_ERROR(CheckNoError(result["step_errors"].at(step)));
     auto rows = DecodeRows(is_transaction ? result["step_results"].at(step) : result);
     if (!rows) {
@@ -133,8 +164,9 @@ Result<std::vector<std::vector<Row>>> DecodePipelineResponse(const std::string& 
   return answers;
 }
 
-Status CheckPipelineResponse(const std::string& body, std::span<const Query> queries) {
-  ASSIGN_OR_RETURN(const auto answers, DecodePipelineResponse(body, queries.size()));
+Status CheckPipelineResponse(const std::string& body, std::span<const Query> queries,
+                             QueryGrouping grouping) {
+  ASSIGN_OR_RETURN(const auto answers, DecodePipelineResponse(body, queries.size(), grouping));
   for (size_t index = 0; index < queries.size(); ++index) {
     const Query& query = queries[index];
     if (answers[index] == query.expected_rows) continue;

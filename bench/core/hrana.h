@@ -8,18 +8,32 @@
 #include <vector>
 
 #include "base/result.h"
+#include "bench/core/measurements.h"
 #include "bench/dataset/operation.h"
+#include "http/client.h"
 
 namespace wakedb::bench {
 
-// Several queries become one write transaction.
-std::string EncodePipeline(std::span<const Query> queries);
+// Whether several queries become one write transaction, or one `execute` request each.
+enum class QueryGrouping : uint8_t { kTransaction, kIndependent };
+
+std::string EncodePipeline(std::span<const Query> queries,
+                           QueryGrouping grouping = QueryGrouping::kTransaction);
+
+// The request refers to `body`.
+HttpRequest BuildPipelineRequest(std::string_view database, std::string_view body,
+                                 const Freshness& freshness);
+
+// Sets the token and role of `outcome`, and adds to its timing.
+void ReadPipelineHeaders(const HttpHeaders& headers, Outcome& outcome);
 
 // Returns each query's rows. A SQL error is kInternal and a malformed response is kCorrupt.
-Result<std::vector<std::vector<Row>>> DecodePipelineResponse(const std::string& body,
-                                                             size_t query_count);
+Result<std::vector<std::vector<Row>>> DecodePipelineResponse(
+    const std::string& body, size_t query_count,
+    QueryGrouping grouping = QueryGrouping::kTransaction);
 
 // Also fails with kCorrupt unless every query returned exactly its expected rows.
-Status CheckPipelineResponse(const std::string& body, std::span<const Query> queries);
+Status CheckPipelineResponse(const std::string& body, std::span<const Query> queries,
+                             QueryGrouping grouping = QueryGrouping::kTransaction);
 
 }  // namespace wakedb::bench

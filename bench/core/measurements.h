@@ -20,6 +20,8 @@ struct ServerTiming {
 
   // Ignores unknown metrics.
   void AddHeader(std::string_view header);
+
+  WAKEDB_FIELDS(wake_ms, pages_ms, commit_ms, round_count, get_count)
 };
 
 struct Outcome {
@@ -49,6 +51,8 @@ struct Measurements {
   uint64_t GetSuccessCount() const {
     return latency.GetCount() - failure_count - wrong_answer_count;
   }
+
+  WAKEDB_FIELDS(latency, lateness, timing, retry_count, failure_count, wrong_answer_count)
 };
 
 // Collects outcomes from all workers without a lock.

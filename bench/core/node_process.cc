@@ -15,6 +15,16 @@ constexpr Duration kRestartTimeout = 60s;
 
 }  // namespace
 
+double SumMetric(const std::string& metrics, std::string_view name) {
+  double sum = 0;
+  std::istringstream lines(metrics);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.substr(0, line.find_first_of("{ ")) == name)
+      sum += std::strtod(&line[line.rfind(' ') + 1], nullptr);
+  }
+  return sum;
+}
+
 double NodeProcess::ReadCpuSeconds() const {
   clockid_t clock{};
   timespec time{};
@@ -25,13 +35,7 @@ double NodeProcess::ReadCpuSeconds() const {
 Result<double> NodeProcess::FetchMetric(std::string_view name) const {
   uint64_t retry_count = 0;
   ASSIGN_OR_RETURN(const auto response, endpoint.SendRequest({.target = "/metrics"}, retry_count));
-  double sum = 0;
-  std::istringstream lines(response.body);
-  for (std::string line; std::getline(lines, line);) {
-    if (line.substr(0, line.find_first_of("{ ")) == name)
-      sum += std::strtod(&line[line.rfind(' ') + 1], nullptr);
-  }
-  return sum;
+  return SumMetric(response.body, name);
 }
 
 bool NodeProcess::CheckReadiness() const {

@@ -9,6 +9,9 @@
 
 namespace wakedb::bench {
 
+// Returns the sum over all labels of a metric in the Prometheus text `metrics`.
+double SumMetric(const std::string& metrics, std::string_view name);
+
 // A node of `wakedb dev` on this machine, as listed in cluster.json.
 struct NodeProcess {
   std::string region;

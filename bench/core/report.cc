@@ -1,6 +1,10 @@
 #include "bench/core/report.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
+#include <fstream>
+#include <iostream>
 
 namespace wakedb::bench {
 namespace {
@@ -95,6 +99,17 @@ std::string Report::FormatTables() const {
   for (const auto& [title, section] : sections.items())
     text += "\n" + FormatSection(title, section);
   return text;
+}
+
+Status Report::WriteOutput(const std::string& json_file) const {
+  std::cout << FormatTables() << std::flush;
+  if (!json_file.empty() && !(std::ofstream(json_file) << sections.dump(2) << '\n' << std::flush)) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot write --json file {}", json_file);
+  }
+  if (!violations.empty()) {
+    return MakeError(ErrorCode::kInternal, "{}", fmt::join(violations, "; "));
+  }
+  return {};
 }
 
 }  // namespace wakedb::bench

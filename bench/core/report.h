@@ -24,6 +24,8 @@ struct Report {
   void AddStoreCounters(const std::string& name, const StoreCounters& counters, double divisor);
 
   std::string FormatTables() const;
+  // Prints the tables and writes `json_file` unless it is empty. Fails if there is a violation.
+  Status WriteOutput(const std::string& json_file) const;
 };
 
 // `histogram` holds nanoseconds.

@@ -1,13 +1,34 @@
 #pragma once
 
 #include <deque>
+#include <filesystem>
 #include <functional>
+#include <random>
 #include <string>
 
 #include "bench/core/fleet.h"
 #include "bench/core/report.h"
 
 namespace wakedb::bench {
+
+// The options that all scenarios share.
+struct RunOptions {
+  ClusterOptions cluster;
+  std::string dataset_file;
+  std::string source;
+  std::string profile = "standard";
+  uint64_t seed = std::random_device()();
+  size_t thread_count = 4;
+  std::string json_file;
+
+  Result<std::string> GetSourceName() const {
+    std::string name =
+        source.empty() ? std::filesystem::path(dataset_file).stem().string() : source;
+    if (name.empty()) return MakeError(ErrorCode::kInvalidArgument, "pass --dataset or --source");
+    RETURN_IF_ERROR(ValidateName("source database", name));
+    return name;
+  }
+};
 
 // What a scenario runs against. The store has the profile `local` when the scenario starts.
 struct ScenarioContext {
@@ -31,5 +52,8 @@ struct ScenarioContext {
 
 // Fills the context's report, ending with the section "headline".
 using Scenario = std::function<Status(ScenarioContext&)>;
+
+// A scenario that does its own set-up and output.
+using ClusterCommand = std::function<Status(const RunOptions&, Cluster&)>;
 
 }  // namespace wakedb::bench

@@ -16,6 +16,8 @@ Scenario ConfigureInterfaces(CLI::App& command);
 Scenario ConfigureCommits(CLI::App& command);
 Scenario ConfigureReplicas(CLI::App& command);
 Scenario ConfigureFailover(CLI::App& command);
+ClusterCommand ConfigurePeak(CLI::App& command);
+std::function<Status()> ConfigurePeakMerge(CLI::App& command);
 
 template <typename Number>
 void AddNumberOption(CLI::App& command, const char* name, Number& value, double minimum,

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "bench/core/cluster.h"
+#include "bench/peak/node_router.h"
+#include "bench/peak/peak_plan.h"
+#include "bench/peak/peak_result.h"
+
+namespace wakedb::bench {
+
+// The system under test.
+struct PeakCluster {
+  std::unique_ptr<NodeRouter> router;
+  // For administration, by region index. Each has all stores.
+  std::vector<std::unique_ptr<Cluster>> regions;
+};
+
+// Runs this generator's share of the load from `start_time`. Then puts each database that it wrote
+// to sleep, drops its caches and reads back every acknowledged write.
+Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan,
+                               const Dataset& dataset, uint64_t seed, TimePoint start_time);
+
+}  // namespace wakedb::bench

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <string>
+#include <vector>
+
+#include "base/envelope.h"
+#include "bench/core/measurements.h"
+
+namespace wakedb::bench {
+
+// The first five are the wake classes W1 to W5.
+enum class PeakClass : uint8_t {
+  kLocalRead = 5,
+  kRemoteRead,
+  kRemoteLinearizableRead,
+  kCommit,
+  kFailover
+};
+
+inline constexpr auto kPeakClassNames =
+    std::to_array<const char*>({"W1", "W2", "W3", "W4", "W5", "local_read", "remote_read",
+                                "remote_linearizable_read", "commit", "failover"});
+
+// The operations that were scheduled in one interval of the run.
+struct PeakWindow {
+  std::vector<Measurements> classes{kPeakClassNames.size()};
+  // Answered point reads. A request can carry several.
+  uint64_t read_count = 0;
+  // Answered read requests that made no store request, and that a replica served.
+  uint64_t cache_hit_count = 0;
+  uint64_t replica_read_count = 0;
+  uint64_t unknown_write_count = 0;
+  // Answered wakes that reported no store request.
+  uint64_t warm_wake_count = 0;
+
+  // Rounds the latency up by at most 1.6% or 16 microseconds, which keeps result files small.
+  void RecordOutcome(PeakClass peak_class, Outcome outcome);
+  void MergeFrom(const PeakWindow& other);
+  const Measurements& GetClass(PeakClass peak_class) const {
+    return classes[std::to_underlying(peak_class)];
+  }
+
+  WAKEDB_FIELDS(classes, read_count, cache_hit_count, replica_read_count, unknown_write_count,
+                warm_wake_count)
+};
+
+// A node's metrics. They are NaN if it did not answer.
+struct NodeSample {
+  std::string node_id;
+  double cpu_seconds = NAN;
+  double resident_bytes = NAN;
+  double primary_count = NAN;
+  double replica_count = NAN;
+
+  WAKEDB_FIELDS(node_id, cpu_seconds, resident_bytes, primary_count, replica_count)
+};
+
+struct ClusterSample {
+  std::vector<NodeSample> nodes;
+  // Each store's last answer to /_stats.
+  std::vector<std::string> store_statistics;
+
+  WAKEDB_FIELDS(nodes, store_statistics)
+};
+
+// What one or more generators measured. Windows start after the ramp.
+struct PeakResult {
+  static constexpr ObjectFormat kFormat = {"WKPR", 1};
+
+  // The options that all generators must share, as JSON.
+  std::string configuration;
+  std::vector<uint64_t> generator_indexes;
+  PeakWindow ramp;
+  std::vector<PeakWindow> windows;
+  // At the start of each window and the end of the last. Only generator 0 takes them.
+  std::vector<ClusterSample> samples;
+  // Mean CPU use of each generator.
+  std::vector<double> generator_cores;
+  uint64_t acknowledged_write_count = 0;
+  uint64_t verified_write_count = 0;
+
+  // Fails if the configurations differ or both include the same generator.
+  Status MergeFrom(const PeakResult& other);
+
+  Status WriteFile(const std::string& path) const;
+  static Result<PeakResult> ReadFile(const std::string& path);
+
+  WAKEDB_FIELDS(configuration, generator_indexes, ramp, windows, samples, generator_cores,
+                acknowledged_write_count, verified_write_count)
+};
+
+}  // namespace wakedb::bench
