@@ -12,6 +12,8 @@ prometheus::Registry& GetRegistry() {
   return *registry;
 }
 
+void (*scrape_hook)() = [] {};
+
 }  // namespace
 
 prometheus::Counter& RegisterCounter(const std::string& name, const std::string& help,
@@ -35,7 +37,10 @@ prometheus::Histogram& RegisterLatencyHistogram(const std::string& name, const s
       .Add(labels, buckets);
 }
 
+void SetScrapeHook(void (*update)()) { scrape_hook = update; }
+
 std::string FormatMetrics() {
+  scrape_hook();
   return prometheus::TextSerializer().Serialize(GetRegistry().Collect());
 }
 

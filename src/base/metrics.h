@@ -22,6 +22,9 @@ prometheus::Gauge& RegisterGauge(const std::string& name, const std::string& hel
 prometheus::Histogram& RegisterLatencyHistogram(const std::string& name, const std::string& help,
                                                 const prometheus::Labels& labels = {});
 
+// Makes FormatMetrics() call `update` first, on any thread. Call it before other threads start.
+void SetScrapeHook(void (*update)());
+
 // Returns every metric in the Prometheus text format.
 std::string FormatMetrics();
 

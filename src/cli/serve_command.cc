@@ -1,6 +1,8 @@
 #include <unistd.h>
 
+#include "base/metrics.h"
 #include "cli/commands.h"
+#include "cli/process_metrics.h"
 #include "cli/serve_config.h"
 #include "runtime/disk.h"
 #include "runtime/real/real_runtime.h"
@@ -114,6 +116,7 @@ Status RunServeCommand(ServeCommand& command) {
       return MakeError(ErrorCode::kInvalidArgument, "cannot create data_dir {}: {}",
                        config.data_directory, error.message());
   }
+  SetScrapeHook(UpdateProcessMetrics);
   BlockTerminationSignals();
   Status status;
   RunOnRealRuntime(runtime_options, [&] { status = ServeUntilSignal(config, buckets); });

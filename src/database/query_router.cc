@@ -1,5 +1,6 @@
 #include "database/query_router.h"
 
+#include "base/metrics.h"
 #include "database/retry.h"
 
 namespace wakedb {
@@ -152,6 +153,12 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
 
 Result<QueryOutcome> QueryRouter::MakeLocalOutcome(Result<QueryAnswer> answer) const {
   if (!answer) return std::unexpected(std::move(answer).error());
+  if (answer->response.timing.store_round_count > 0) {
+    static auto& miss_count =
+        RegisterCounter("wakedb_cache_miss_queries_total",
+                        "Queries that waited for a manifest or pages from the store.");
+    miss_count.Increment();
+  }
   answer->response.node_id = node_.GetLocalNode().id;
   answer->response.region = node_.GetLocalNode().region;
   return *std::move(answer);
