@@ -28,6 +28,8 @@ Result<std::unique_ptr<ChildProcess>> ChildProcess::Spawn(const std::vector<std:
   sigprocmask(SIG_SETMASK, &empty_mask, nullptr);
   dup2(log.GetDescriptor(), STDOUT_FILENO);
   dup2(log.GetDescriptor(), STDERR_FILENO);
+  // The runtime's sockets lack close-on-exec, and would count against the child's descriptor limit.
+  closefrom(STDERR_FILENO + 1);
   if (getppid() == parent_pid) execv(pointers[0], pointers.data());
   _exit(127);
 }
