@@ -68,3 +68,41 @@ Each clause was removed in turn. The race test runs 200 seeds on `faulty` with t
 
 The random race misses T3. The scan looks `W + 256` slots ahead, so a trim must remove more than that during one takeover before
 the taker seals a deleted slot. The directed test trims 400.
+
+## Failover under load
+
+`THREADS=4 bench/run failover --threads 2`: three nodes, each with about 500 forks of the 2 GB shop and 1,700 commits/s on `standard`, 45 s
+before the fault. All nodes, the store and the generator shared one 8-core EPYC VM, whereas the target assumes 8 cores per node. The VMs
+differed in speed by up to a factor of 2. Wake packs and the disk cache did not exist yet. Each row is one run.
+
+| Fault | Recovery p50 / p99, s | Seal and scan, s | F1 (5 s) |
+|---|---|---|---|
+| Kill | 2.5 / 2.8 | 0.5 | met |
+| Kill | 3.5 / 3.9 | 1.1 | met |
+| Pause of 30 s | 4.2 / 4.8 | 0.8 | met |
+| Pause of 10 s | 4.7 / 5.5 | 1.1 | **missed** |
+| Pause of 30 s | 6.5 / 7.2 | 2.4 | **missed** |
+| Pause of 10 s, 400 commits/s per node | 3.7 / 3.8 | 0.4 | |
+| Kill with 1,015 databases and 71 MB of tails, all read at once | 5.1 / 6.8 | 1.0 | |
+| The same with 1,040 databases, 500 commits/s per node | 4.7 / 5.1 | 1.3 | |
+
+Every acknowledged write was read back, up to 429,000 per run, and none was stored twice. At full load clients saw 630 to 1,400 errors for a
+kill and 2,500 to 3,100 for a pause.
+
+Detection takes 0.4 s after a kill and about 2 s after a pause. With the lease wait, a pause therefore leaves under 2 s for all the work.
+Writing a tail as a layer needs the base of each changed page, about 15 GETs per database, and that burst used over 80% of the VM.
+
+The steps below used a kill after 10 s of load and 2 threads per node, each on a different VM, so differences under 0.5 s mean little.
+
+| Step | p50 / p99, s |
+|---|---|
+| Fetch and upload after the lease wait | 4.7 / 5.9 |
+| Do both during the wait. The records are fixed after T3, and nothing references the layer before the claim. | 4.1 / 4.8 |
+| Also cache the tail's pages, which the first write had fetched again | 3.3 / 4.3 |
+| Also run the first transactions during the wait, delaying only the claim | 3.4 / 4.4 |
+| Rejected: the third row with 512 store requests in flight instead of 2,048 | 4.5 / 5.3 |
+
+The fourth step gained nothing here, because the fetches outlast the wait. It stays because it should help with spare CPU, which was not
+measured. Before these steps the full-length runs had a p99 of 5.9 s (kill) and 9.0 s (pause), with 2 threads per node.
+
+Not tried: starting the read-only scan when a node first becomes silent, and storing a recovered tail as deltas, which would need no base page.
