@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxIdleCount = 256;
 // Reads on one worker between two trims.
-constexpr size_t kHotReadCount = 128;
+constexpr size_t kHotReadCount = 2048;
 
 }  // namespace
 

@@ -5,7 +5,7 @@
 
 #include "base/metrics.h"
 #include "http/server_exchange.h"
-#include "runtime/runtime.h"
+#include "runtime/sync.h"
 
 namespace wakedb {
 namespace {
@@ -86,7 +86,12 @@ void ServeRequests(ServerState& state, ServerConnection& connection) {
     }
     ServerExchange exchange(connection, state.is_draining);
     ++running_handler_count;
-    state.handler(exchange);
+    // A busy worker thus receives a batch of requests, handles them all on one recently used stack,
+    // and then sends all responses. Each stage stays in the CPU's caches (journal/warm-path.md).
+    TaskGroup handler_fiber;
+    handler_fiber.SpawnTask([&] { state.handler(exchange); });
+    handler_fiber.JoinAll();
+    exchange.SendBufferedResponse();
     --running_handler_count;
     next_action = exchange.FinishExchange();
   }

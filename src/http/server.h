@@ -34,7 +34,8 @@ class HttpExchange {
   // Streams the body instead. Returns 0 at its end, and an error if the client stopped early.
   virtual Result<size_t> ReadBodyChunk(std::span<char> buffer) = 0;
 
-  // Adds Content-Length. A write failure closes the connection.
+  // Adds Content-Length. A write failure closes the connection. A small response is written when
+  // the handler returns.
   virtual void SendResponse(int status, std::span<const HttpHeaderView> headers,
                             std::string_view body) = 0;
 
@@ -53,7 +54,7 @@ class HttpExchange {
   ~HttpExchange() = default;
 };
 
-// Runs on the connection's fiber. Returning without a response closes the connection.
+// Runs on the connection's worker. Returning without a response closes the connection.
 using HttpHandler = std::function<void(HttpExchange&)>;
 
 struct HttpServerOptions {

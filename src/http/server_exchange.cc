@@ -13,6 +13,7 @@ static_assert(MessageReader::kPadding >= HttpExchange::kBodyPadding);
 
 // Discarding an unread body of up to this size is cheaper than a new connection.
 constexpr size_t kMaxDiscardedBodySize = 256 * kKiB;
+constexpr size_t kMaxBufferedBodySize = 4 * kKiB;
 
 // Returns `prefix` before the bytes of `socket`.
 class PrefixedSocket final : public Socket {
@@ -138,9 +139,21 @@ Status ServerExchange::RecordWrite(Status status, ResponseState state_on_success
 void ServerExchange::SendResponse(int status, std::span<const HttpHeaderView> headers,
                                   std::string_view body) {
   PrepareResponse(status, headers, body.size());
-  const std::string_view buffers[] = {connection_.response_head, response_has_body_ ? body : ""};
-  std::ignore = RecordWrite(connection_.socket->WriteBuffers(buffers, GetIoDeadline()),
-                            ResponseState::kComplete);
+  if (!response_has_body_) body = {};
+  if (body.size() > kMaxBufferedBodySize) return WriteResponse(body);
+  connection_.response_head += body;
+  response_state_ = ResponseState::kBuffered;
+}
+
+void ServerExchange::SendBufferedResponse() {
+  if (response_state_ == ResponseState::kBuffered) WriteResponse({});
+}
+
+void ServerExchange::WriteResponse(std::string_view body) {
+  const std::string_view buffers[] = {connection_.response_head, body};
+  std::ignore = RecordWrite(
+      connection_.socket->WriteBuffers({buffers, body.empty() ? 1U : 2U}, GetIoDeadline()),
+      ResponseState::kComplete);
 }
 
 Status ServerExchange::BeginResponse(int status, std::span<const HttpHeaderView> headers,

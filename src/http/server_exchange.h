@@ -46,9 +46,11 @@ class ServerExchange final : public HttpExchange {
 
   // Called after the handler returns. Discards a small unread body.
   NextAction FinishExchange();
+  // Called between the handler and FinishExchange().
+  void SendBufferedResponse();
 
  private:
-  enum class ResponseState : uint8_t { kNotStarted, kStreaming, kComplete, kAborted };
+  enum class ResponseState : uint8_t { kNotStarted, kBuffered, kStreaming, kComplete, kAborted };
 
   TimePoint GetIoDeadline() const;
   bool IsClientAwaitingContinue() const;
@@ -58,6 +60,7 @@ class ServerExchange final : public HttpExchange {
   template <typename T>
   Result<T> RecordRead(Result<T> result);
   Status RecordWrite(Status status, ResponseState state_on_success);
+  void WriteResponse(std::string_view body);
   Status CheckStreaming() const;
 
   ServerConnection& connection_;

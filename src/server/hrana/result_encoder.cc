@@ -3,11 +3,15 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 
+#include "runtime/runtime.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 
 namespace wakedb {
 namespace {
+
+// About 1 ms of encoding.
+constexpr size_t kBytesPerYield = 512 * kKiB;
 
 template <typename Range, typename AppendElement>
 void AppendArray(std::string& output, const Range& elements, AppendElement append_element) {
@@ -90,7 +94,8 @@ void AppendSummary(std::string& output, const StepSummary& summary) {
 
 Status ResponseEncoder::EncodeEvents(std::string_view events, size_t step_count) {
   steps_.resize(step_count);
-  json_.reserve(768 + 2 * events.size());
+  // Regrowing a large buffer costs more than reserving memory that is never touched.
+  json_.reserve(512 + 4 * events.size());
   return DecodeResults(events, *this);
 }
 
@@ -157,7 +162,9 @@ void ResponseEncoder::VisitColumns(std::span<const ColumnView> columns) {
 
 void ResponseEncoder::VisitRow(std::span<const ValueView> values) {
   if (json_.ends_with(']')) json_ += ',';
+  const size_t previous_size = json_.size();
   AppendRow(json_, values);
+  if (json_.size() / kBytesPerYield != previous_size / kBytesPerYield) YieldFiber();
 }
 
 void ResponseEncoder::VisitDescription(const StatementDescription& description) {

@@ -28,6 +28,7 @@ struct Scenario {
   Duration duration = 180s;
   StreamOptions options;
   bool hedge_requests = true;
+  bool stream_per_database = false;
 };
 
 double GetPercentile(std::vector<double>& samples, double fraction) {
@@ -50,6 +51,9 @@ struct LoadGenerator {
         writer(CreateStream(*store, scenario.options, GetTime() + 60s).value()),
         databases(scenario.database_count) {
     for (Database& database : databases) {
+      if (scenario.stream_per_database && &database != &databases.front()) {
+        writer = CreateStream(*store, scenario.options, GetTime() + 60s).value();
+      }
       database.appender = writer->CreateAppender([this, &database](Lsn lsn) {
         for (; database.confirmed_lsn < lsn; ++database.confirmed_lsn) {
           latencies_ms.push_back(ToMilliseconds(GetTime() - database.append_times.front()));
@@ -114,13 +118,33 @@ void MeasureVariants(const Scenario& baseline) {
     MeasureCommits(scenario);
   };
   for (const Duration interval : {4ms, 8ms, 10ms, 12ms, 14ms, 16ms, 24ms}) {
-    measure_variant([&](Scenario& scenario) { scenario.options.batch_interval = interval; });
+    measure_variant([&](Scenario& scenario) {
+      scenario.options.batch_interval = scenario.options.min_batch_interval = interval;
+    });
   }
   for (const uint32_t window : {4, 16, 32, 256}) {
     measure_variant([&](Scenario& scenario) { scenario.options.window = window; });
   }
   measure_variant([](Scenario& scenario) { scenario.options.acknowledge_in_stream_order = true; });
   measure_variant([](Scenario& scenario) { scenario.hedge_requests = false; });
+}
+
+// Counts requests only while the load runs. Trim marks and lease probes are included.
+void MeasureStreamLayout(const Scenario& scenario) {
+  RunSimulation(1, [&](Simulation&) {
+    LoadGenerator load(scenario);
+    for (const auto& database : load.databases) database.appender->ReleaseRecords(UINT64_MAX);
+    const auto start = load.backend->GetStatistics();
+    load.AppendRecords(scenario.duration);
+    const auto end = load.backend->GetStatistics();
+    SleepFor(5s);
+    const double put_rate = (end.put_count - start.put_count) / ToSeconds(scenario.duration);
+    const double get_rate = (end.get_count - start.get_count) / ToSeconds(scenario.duration);
+    fmt::print("| {} | {:.1f} | {:.1f} | {:.0f} | {:.0f} | {:.2f} |\n",
+               scenario.stream_per_database ? "per database" : "shared",
+               GetPercentile(load.latencies_ms, 0.5), GetPercentile(load.latencies_ms, 0.99),
+               put_rate, get_rate, (5 * put_rate + 0.4 * get_rate) * 3600 / 1e6);
+  });
 }
 
 void MeasureRecovery(const char* profile, bool is_writer_active) {
@@ -156,10 +180,19 @@ int main(int argc, char** argv) {
   spdlog::set_level(spdlog::level::err);
   setlinebuf(stdout);
   const std::string_view mode = argc == 3 ? argv[1] : "";
-  if ((mode != "zipfian" && mode != "single" && mode != "recovery") ||
+  if ((mode != "zipfian" && mode != "single" && mode != "streams" && mode != "recovery") ||
       !wakedb::StoreProfile::CreateFromName(argv[2])) {
-    fmt::print(stderr, "usage: log_benchmark zipfian|single|recovery STORE_PROFILE\n");
+    fmt::print(stderr, "usage: log_benchmark zipfian|single|streams|recovery STORE_PROFILE\n");
     return 2;
+  }
+  if (mode == "streams") {
+    fmt::print("| Streams | p50 ms | p99 ms | PUT/s | GET/s | Dollars per hour |\n");
+    for (const bool is_separate : {false, true}) {
+      wakedb::MeasureStreamLayout({.profile = argv[2],
+                                   .duration = std::chrono::seconds(60),
+                                   .stream_per_database = is_separate});
+    }
+    return 0;
   }
   if (mode == "recovery") {
     fmt::print("| Profile | Writer | Seal median s | Seal max s | Collect all, real s |\n");

@@ -1,0 +1,65 @@
+#include "database/write_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/real/real_runtime.h"
+#include "runtime/simulation/simulation.h"
+
+namespace wakedb {
+namespace {
+
+TEST(WriteQueueTest, RunsInArrivalOrderAndNeverRunsARefusedFunction) {
+  RunSimulation(1, [](Simulation&) {
+    const auto queue = std::make_shared<WriteQueue>(3);
+    std::string executed;
+    std::string refused;
+    TaskGroup group;
+    const auto submit_function = [&](char name, Duration timeout) {
+      group.SpawnTask([&, name, timeout] {
+        const Status status = queue->RunInOrder(GetTime() + timeout, [&] {
+          SleepFor(1s);
+          executed += name;
+          return Status();
+        });
+        if (status.HasError(ErrorCode::kOverloaded)) refused += name;
+      });
+      SleepFor(10ms);
+    };
+    submit_function('a', 10s);
+    submit_function('b', 1500ms);  // Expires while it runs.
+    submit_function('c', 1500ms);  // Expires while it waits.
+    submit_function('d', 10s);
+    submit_function('e', 10s);  // Finds the queue full.
+    group.JoinAll();
+    EXPECT_EQ(executed, "abd");
+    EXPECT_EQ(refused, "ec");
+  });
+}
+
+TEST(WriteQueueTest, ExcludesFunctionsOfDifferentThreads) {
+  constexpr size_t kFiberCount = 16;
+  constexpr size_t kCallCount = 500;
+  RunOnRealRuntime({.worker_count = 4}, [&] {
+    const auto queue = std::make_shared<WriteQueue>(kFiberCount);
+    size_t counter = 0;
+    Semaphore finished(0);
+    for (size_t index = 0; index < kFiberCount; ++index) {
+      GetRuntime().SpawnFiber(index % 4, [&] {
+        for (size_t call = 0; call < kCallCount; ++call) {
+          EXPECT_TRUE(queue->RunInOrder(kNoDeadline, [&] {
+            const size_t value = counter;
+            if (value % 3 == 0) YieldFiber();
+            counter = value + 1;
+            return Status();
+          }));
+        }
+        finished.ReleasePermit();
+      });
+    }
+    for (size_t index = 0; index < kFiberCount; ++index) finished.AcquirePermit();
+    EXPECT_EQ(counter, kFiberCount * kCallCount);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
