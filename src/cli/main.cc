@@ -2,10 +2,6 @@
 
 #include "cli/commands.h"
 
-#ifdef WAKEDB_USES_MIMALLOC
-#include <mimalloc.h>
-#endif
-
 namespace {
 
 void RaiseOpenFileLimit() {
@@ -19,11 +15,6 @@ void RaiseOpenFileLimit() {
 
 int main(int argc, char** argv) {
   RaiseOpenFileLimit();
-#ifdef WAKEDB_USES_MIMALLOC
-  // Huge pages save TLB misses and page faults. MIMALLOC_LARGE_OS_PAGES=0 turns them off, for a
-  // lower RSS (journal/warm-path.md).
-  mi_option_set_default(mi_option_large_os_pages, 1);
-#endif
 
   CLI::App app("SQLite databases that sleep in object storage and wake on demand.", "wakedb");
   app.set_version_flag("--version", "wakedb " WAKEDB_VERSION);
