@@ -16,7 +16,7 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"wake-storm", ConfigureWakeStorm}, {"reads", ConfigureReads},
     {"roofline", ConfigureRoofline},    {"interfaces", ConfigureInterfaces},
     {"commits", ConfigureCommits},      {"replicas", ConfigureReplicas},
-    {"failover", ConfigureFailover},
+    {"failover", ConfigureFailover},    {"skew", ConfigureSkew},
 };
 
 Status MeasureScenario(const Scenario& scenario, const RunOptions& options, Cluster& cluster) {

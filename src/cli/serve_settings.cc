@@ -89,6 +89,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_waiting_writers", database.max_waiting_writers, "Writers waiting for one database's write lock."),
     BindSetting("replica_probe_interval", database.replica_probe_interval, "Time between freshness probes to each owner node."),
     BindSetting("replicate_through_store", database.replicate_through_store, "Make replicas follow the log in the store, which raises their lag."),
+    BindSetting("spread_hot_reads", database.balancing.spread_hot_reads, "Serve the reads of a database that overloads its node from replicas on other nodes."),
+    BindSetting("balance_placement", database.balancing.balance_placement, "Hand databases and wakes from an overloaded node to less loaded nodes of its region."),
 
     // Retention
     BindSetting("retention_period", database.collection.retention_period, "How far back a fork at a token or timestamp can reach.", kAllowZero),

@@ -24,8 +24,9 @@ struct MembershipMessage {
   NodeState state = NodeState::kActive;
   // Another node's heartbeat that the sender has just seen stop.
   std::optional<Heartbeat> stopped_heartbeat;
+  NodeLoad load;
 
-  WAKEDB_FIELDS(heartbeat, state, stopped_heartbeat)
+  WAKEDB_FIELDS(heartbeat, state, stopped_heartbeat, load)
 };
 
 bool HasStream(const Member& member, StreamId stream_id) {
@@ -100,6 +101,24 @@ class HeartbeatMembership final : public Membership {
 
   NodeRef GetPlacement(std::string_view region, std::string_view database_name) override {
     return placement_.GetPlacement(region, database_name);
+  }
+
+  void SetLocalLoad(NodeLoad load) override {
+    const std::lock_guard lock(mutex_);
+    detector_.GetLocalMember().load = load;
+  }
+
+  std::vector<PeerLoad> ListPeerLoads() override {
+    std::vector<PeerLoad> loads;
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, member] : detector_.GetMembers()) {
+      if (member.is_probed && member.node->region == local_node_->region &&
+          member.state == NodeState::kActive && !detector_.IsDown(member) &&
+          member.answer_silence <= 2 * options_.heartbeat_interval) {
+        loads.push_back({member.node, member.load});
+      }
+    }
+    return loads;
   }
 
   Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
@@ -212,7 +231,8 @@ class HeartbeatMembership final : public Membership {
   std::string EncodeMessage(const std::optional<Heartbeat>& stopped_heartbeat = {}) {
     const std::lock_guard lock(mutex_);
     const Member& member = detector_.GetLocalMember();
-    return SerializeValue(MembershipMessage{member.heartbeat, member.state, stopped_heartbeat});
+    return SerializeValue(
+        MembershipMessage{member.heartbeat, member.state, stopped_heartbeat, member.load});
   }
 
   Status HandleMessage(std::string_view bytes, bool is_answer) {
@@ -225,6 +245,7 @@ class HeartbeatMembership final : public Membership {
     if (Member* sender = detector_.RecordHeartbeat(message.heartbeat)) {
       sender->state = std::max(sender->state, message.state);
       sender->is_verified = true;
+      sender->load = message.load;
       if (is_answer) {
         detector_.RecordAnswer(*sender);
       } else {

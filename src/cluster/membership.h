@@ -18,6 +18,19 @@ struct NodeStatus {
   bool operator==(const NodeStatus&) const = default;
 };
 
+struct NodeLoad {
+  int64_t utilization_percent = 0;
+  // Whether other nodes may hand databases to it.
+  bool accepts_databases = false;
+
+  WAKEDB_FIELDS(utilization_percent, accepts_databases)
+};
+
+struct PeerLoad {
+  NodeRef node;
+  NodeLoad load;
+};
+
 struct MembershipOptions {
   Duration heartbeat_interval = 500ms;
   // A node is down when its heartbeat is seen unchanged for this long on the observer's clock.
@@ -36,6 +49,11 @@ class Membership {
 
   // Returns the active node of `region` with the highest rendezvous hash for the database, or null.
   virtual NodeRef GetPlacement(std::string_view region, std::string_view database_name) = 0;
+
+  // This node's probes and its answers to probes carry `load` from now on.
+  virtual void SetLocalLoad(NodeLoad load) = 0;
+  // Returns the other active nodes of this region that currently answer probes, sorted by id.
+  virtual std::vector<PeerLoad> ListPeerLoads() = 0;
 
   // Returns the node's newest known incarnation, reading its heartbeat if the view lacks it.
   virtual Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,

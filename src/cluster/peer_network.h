@@ -17,7 +17,8 @@ enum class PeerMethod : uint8_t {
   kExecuteProgram,
   kControlDatabase,
   kForwardHranaRequest,
-  kMaxValue = kForwardHranaRequest,
+  kAssignDatabase,
+  kMaxValue = kAssignDatabase,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "database/balancing/request_counter.h"
 #include "database/connection_pool.h"
 #include "database/node_context.h"
 #include "runtime/runtime.h"
@@ -19,6 +20,7 @@ class alignas(64) DatabaseCopy {
   DatabaseId GetId() const { return id_; }
   PageStore& GetPages() const { return *pages_; }
   ConnectionPool& GetConnections() { return connections_; }
+  RequestCounter& GetRequestCounter() { return request_counter_; }
 
   void RecordUse(TimePoint time) {
     // Skipping most stores keeps the cache line shared between the workers that read a hot
@@ -46,6 +48,7 @@ class alignas(64) DatabaseCopy {
   const std::shared_ptr<PageStore> pages_;
   ConnectionPool connections_;
   std::atomic<TimePoint> last_use_time_ = GetTime();
+  RequestCounter request_counter_;
 };
 
 inline std::shared_ptr<PageStore> OpenManifestPages(const NodeContext& node,

@@ -1,5 +1,6 @@
 #include "database/database_service.h"
 
+#include "database/balancing/load_balancer.h"
 #include "database/cluster_administration.h"
 #include "database/collection/collector.h"
 #include "database/replication/publisher.h"
@@ -31,6 +32,7 @@ class NodeDatabaseService final : public DatabaseService {
     });
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
     StartGarbageCollection(node_, control_);
+    StartLoadBalancer(node_, primaries_, replicas_, router_.GetReadSpreader());
     return {};
   }
 

@@ -21,7 +21,18 @@ struct CollectionOptions {
   Duration stream_pass_interval = 1min;
 };
 
+// journal/skew.md has the measurements of both switches.
+struct BalancingOptions {
+  // Other nodes serve the reads of a database that overloads its node from their own replicas.
+  bool spread_hot_reads = true;
+  // An overloaded node hands databases and wakes to less loaded nodes of its region.
+  bool balance_placement = true;
+  // How often a node measures its load. The policies count their delays in these intervals.
+  Duration interval = 1s;
+};
+
 struct DatabaseOptions {
+  BalancingOptions balancing;
   CollectionOptions collection;
   StreamOptions stream;
   StorageOptions storage;

@@ -56,6 +56,19 @@ void Primary::StartRelease(ReleaseMode mode) {
   });
 }
 
+bool Primary::TryStartRelease(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  delays_activities_ = true;
+  const bool is_inactive = changed_.WaitUntil(lock, deadline, [&] { return activity_count_ == 0; });
+  delays_activities_ = false;
+  changed_.NotifyAll();
+  if (!is_inactive || state_ != State::kActive) return false;
+  state_ = State::kQuiescing;
+  lock.unlock();
+  StartRelease(ReleaseMode::kSleep);
+  return true;
+}
+
 void Primary::RunRelease() {
   if (!WaitForState(State::kActive, kNoDeadline)) return;
   AdvanceState(State::kQuiescing);
@@ -159,7 +172,8 @@ Status Primary::WaitUntilVouching(TimePoint deadline) {
 }
 
 std::shared_ptr<void> Primary::BeginActivity() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  changed_.WaitUntil(lock, kNoDeadline, [&] { return !delays_activities_; });
   if (state_ > State::kActive) return nullptr;
   ++activity_count_;
   return {this, [self = shared_from_this()](void*) {

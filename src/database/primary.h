@@ -47,10 +47,14 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   void ClaimOwnership();
   // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
   void StartRelease(ReleaseMode mode);
+  // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls
+  // back no transaction. Returns whether it started the release. Calls must not overlap.
+  bool TryStartRelease(TimePoint deadline);
   // Starts a flush, compaction or idle release if one is due. Never suspends.
   void RunMaintenance();
 
   State GetState() const { return state_; }
+  TimePoint GetWakeTime() const { return wake_time_; }
   Status WaitForState(State state, TimePoint deadline);
 
   // Whether the confirmed state is fresh as of now (F1).
@@ -102,6 +106,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Written under `mutex_`.
   std::atomic<State> state_ = State::kClaiming;
   size_t activity_count_ = 0;
+  bool delays_activities_ = false;
   std::vector<std::weak_ptr<PrimaryObserver>> observers_;
 };
 

@@ -213,6 +213,8 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteBoundQuery(const ActiveQuery& query)
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
                                                       const ActiveQuery& query) {
+  binding.primary->GetRequestCounter().RecordRequest(query.arrival_time,
+                                                     query.envelope.is_stateless_read);
   binding.primary->RecordUse(query.arrival_time);
   PrimaryExecution execution(node_.options, binding, query);
   Result<QueryAnswer> answer = execution.RunProgram();

@@ -98,6 +98,10 @@ Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
     ASSIGN_OR_RETURN(NodeRef remote, FindOwnerNode(node_, *owner, deadline));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
+  if (!owner && manifest.primary_region == node_.GetLocalNode().region) {
+    if (NodeRef assignee = wake_assignments_.SelectOtherNode(name))
+      return PrimaryLocation{.remote_node = std::move(assignee)};
+  }
   // No other node takes over from a live stream, so this one replaces its own claim even if the
   // database has moved since. The new primary then releases it.
   const bool has_own_claim = owner && !has_other_owner;

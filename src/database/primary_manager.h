@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "database/balancing/wake_assignments.h"
 #include "database/catalog.h"
 #include "database/name_table.h"
 #include "database/primary.h"
@@ -26,6 +27,9 @@ class PrimaryManager {
 
   // Returns null unless this node has a primary that is not closed. Never suspends.
   std::shared_ptr<Primary> FindPrimary(const std::string& name);
+
+  std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
+  WakeAssignments& GetWakeAssignments() { return wake_assignments_; }
 
   // Reads the manifest, and wakes or takes over the database if it belongs in this region and has
   // no live owner. Concurrent calls share one attempt, which outlives them.
@@ -55,6 +59,7 @@ class PrimaryManager {
   Catalog& catalog_;
   StreamManager& streams_;
   TakeoverCoordinator takeovers_;
+  WakeAssignments wake_assignments_{node_};
   NameTable<Primary> primaries_;
   NameTable<Resolution> resolutions_;
   std::atomic<bool> is_draining_ = false;

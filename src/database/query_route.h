@@ -59,6 +59,8 @@ struct ActiveQuery {
   // Limit on everything before the program starts.
   TimePoint deadline;
 
+  bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
+
   // Whether a copy that is fresh as of `time` satisfies the staleness bound. The minimum time
   // means that nothing is known about the copy yet.
   bool AcceptsFreshTime(TimePoint time) const {
@@ -70,8 +72,10 @@ struct ActiveQuery {
 struct QueryAnswer {
   QueryResponse response;
   SessionState session;
+  // The database's reads overload the answering node, so the session's node should replicate it.
+  bool is_hot = false;
 
-  WAKEDB_FIELDS(response, session)
+  WAKEDB_FIELDS(response, session, is_hot)
 };
 
 // The query was not executed. The node that holds the session sends it to `node`.

@@ -72,7 +72,11 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
                    node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
                                         query.result_sink));
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
-  if (!outcome) outcome.error().code = ErrorCode::kOutcomeUnknown;
+  if (!outcome) {
+    outcome.error().code = ErrorCode::kOutcomeUnknown;
+  } else if (const auto* answer = std::get_if<QueryAnswer>(&*outcome); answer && answer->is_hot) {
+    read_spreader_.StartServing(query.envelope.database_name);
+  }
   return outcome;
 }
 
@@ -86,9 +90,11 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   if (reader.HasFailed()) return MakeError(ErrorCode::kCorrupt, "forwarded query is malformed");
   const TimePoint now = GetTime();
   ASSIGN_OR_RETURN(
-      const QueryOutcome outcome,
+      QueryOutcome outcome,
       DispatchQuery({envelope, request, envelope.streams_results ? &chunk_sink : nullptr, now,
                      now + std::clamp(timeout, Duration::zero(), node_.options.request_timeout)}));
+  if (auto* const answer = std::get_if<QueryAnswer>(&outcome))
+    answer->is_hot = envelope.is_stateless_read && read_spreader_.IsHot(envelope.database_name);
   return SerializeValue(outcome);
 }
 
@@ -100,10 +106,13 @@ Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
     return MakeLocalOutcome(primary_executor_.ExecuteQuery(std::move(primary), query));
   }
 
-  // A linearizable read needs a round trip to the owner in any case, so it is executed there.
+  // A linearizable read needs a round trip to the owner in any case, so it is executed there unless
+  // that overloads the owner.
   const bool may_use_replica =
       envelope.is_stateless_read && envelope.freshness.max_staleness != Duration::zero();
-  if (const auto replica = may_use_replica ? replicas_.FindReplica(name) : nullptr) {
+  const bool is_spread =
+      envelope.is_stateless_read && read_spreader_.AdmitRead(name, query.arrival_time);
+  if (const auto replica = may_use_replica || is_spread ? replicas_.FindReplica(name) : nullptr) {
     if (auto answer = replica_executor_.TryExecuteQuery(replica, query))
       return MakeLocalOutcome(*std::move(answer));
   }

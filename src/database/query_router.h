@@ -1,5 +1,6 @@
 #pragma once
 
+#include "database/balancing/read_spreader.h"
 #include "database/hint_cache.h"
 #include "database/primary_executor.h"
 #include "database/primary_manager.h"
@@ -28,6 +29,7 @@ class QueryRouter {
   Result<std::string> HandlePeerQuery(std::string_view message, const ByteSink& chunk_sink);
 
   void ForgetRoute(const std::string& name) { remote_primaries_.EraseHint(name); }
+  ReadSpreader& GetReadSpreader() { return read_spreader_; }
 
  private:
   Result<QueryAnswer> FollowRedirects(QueryEnvelope& envelope, const ActiveQuery& query);
@@ -42,6 +44,7 @@ class QueryRouter {
   ReplicaManager& replicas_;
   PrimaryExecutor& primary_executor_;
   ReplicaExecutor replica_executor_;
+  ReadSpreader read_spreader_{node_, replicas_};
   // Primaries that placement in this region does not find.
   HintCache<NodeRef> remote_primaries_;
 };

@@ -43,6 +43,9 @@ class Runtime {
 
   virtual TimePoint GetTime() = 0;
   virtual WallTime GetWallTime() = 0;
+  // The total time for which the caller's worker has run or waited for a CPU. It takes system
+  // calls.
+  virtual Duration ReadWorkerBusyTime() = 0;
   // Cryptographically secure in production, seeded in the simulation.
   virtual uint64_t GenerateRandom() = 0;
 

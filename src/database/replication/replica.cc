@@ -29,6 +29,7 @@ Replica::Replica(const NodeContext& node, std::string name, const Manifest& mani
 void Replica::InstallBase(StoredSnapshot base) {
   if (base == *GetPages().GetBase()) return;
   const Lsn lsn = base.commit.lsn;
+  MarkConfirmed(lsn);  // C2
   {
     const std::lock_guard lock(mutex_);
     retained_snapshots_.emplace_back(GetTime() + kSnapshotRetention,
@@ -60,6 +61,12 @@ void Replica::MarkFresh(TimePoint time) {
   NotifyProgress();
 }
 
+void Replica::SetProbeRequester(std::function<void()> request_probe) {
+  const std::lock_guard lock(mutex_);
+  request_probe_ = std::move(request_probe);
+  progressed_.NotifyAll();
+}
+
 bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
   const Freshness& freshness = query.envelope.freshness;
   if (is_closed_) return false;
@@ -76,6 +83,14 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
   demanded_.NotifyAll();
   const TimePoint fresh_as_of = fresh_as_of_;
   if (!is_subscribed_ || fresh_as_of == TimePoint::min()) return false;
+  if (query.IsLinearizable()) {
+    // Probes are periodic too, so an old reply shows a stalled owner.
+    if (!request_probe_ || query.arrival_time - fresh_as_of > kMaxAwaitedShortfall) return false;
+    request_probe_();
+    progressed_.WaitUntil(lock, GetTime() + kMaxAwaitedShortfall,
+                          [&] { return !request_probe_ || query.AcceptsFreshTime(fresh_as_of_); });
+    return is_satisfied();
+  }
   // A commit is pushed when it is acknowledged, and probe replies arrive at the probe interval.
   Duration shortfall{};
   if (!query.AcceptsFreshTime(fresh_as_of)) {

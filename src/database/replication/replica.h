@@ -10,7 +10,7 @@
 
 namespace wakedb {
 
-// A read-only copy of a database outside its primary region. It holds committed state only, so it
+// A read-only copy of a database that another node owns. It holds committed state only, so it
 // continues across epochs. Thread-safe; one fiber at a time feeds it.
 class Replica final : public DatabaseCopy {
  public:
@@ -26,6 +26,14 @@ class Replica final : public DatabaseCopy {
   void MarkFresh(TimePoint time);
   // Whether the owner is pushing commits, which makes a short wait for them worthwhile.
   void SetSubscribed(bool is_subscribed) { is_subscribed_ = is_subscribed; }
+  // `request_probe` makes the subscription's channel send a probe at once, and never suspends.
+  // Null once the subscription has ended.
+  void SetProbeRequester(std::function<void()> request_probe);
+
+  // F4: the applied state can be ahead of the owner's. A linearizable read may see only commits
+  // that the owner has confirmed, or a later read of another copy could miss them.
+  void MarkConfirmed(Lsn lsn) { confirmed_lsn_ = std::max(confirmed_lsn_.load(), lsn); }
+  Lsn GetConfirmedLsn() const { return confirmed_lsn_; }
 
   // F5, F6: whether the applied state satisfies the query, after a wait that is no longer than
   // forwarding it would take.
@@ -43,6 +51,7 @@ class Replica final : public DatabaseCopy {
   void NotifyProgress();
 
   std::atomic<Lsn> applied_lsn_;
+  std::atomic<Lsn> confirmed_lsn_ = applied_lsn_.load();
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
   std::atomic<bool> is_subscribed_ = false;
   std::atomic<bool> is_closed_ = false;
@@ -51,6 +60,7 @@ class Replica final : public DatabaseCopy {
   ConditionVariable progressed_;
   ConditionVariable demanded_;
   bool has_demand_ = false;
+  std::function<void()> request_probe_;
   // The last snapshot before each recent base, with its expiry time. They keep the records that
   // update a page whose fetch from the distant bucket outlasts a flush.
   std::deque<std::pair<TimePoint, SnapshotRef>> retained_snapshots_;

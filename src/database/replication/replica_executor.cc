@@ -98,6 +98,12 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     return std::nullopt;
   }
   const auto snapshot = std::make_shared<CachedSnapshot>(replica->GetPages().GetVisibleSnapshot());
+  if (query.IsLinearizable() && snapshot->GetCommit().lsn > replica->GetConfirmedLsn()) {
+    static auto& ahead_count = RegisterForwardCounter("ahead");
+    ahead_count.Increment();
+    return std::nullopt;
+  }
+  replica->GetRequestCounter().RecordRequest(query.arrival_time, /*is_read=*/true);
   const ByteSink sink = [&](std::string_view events) {
     // The client now has results, so the query can no longer start again elsewhere.
     snapshot->AllowFetching();

@@ -12,9 +12,10 @@ constexpr Duration kMaxRefreshInterval = 5s;
 
 }  // namespace
 
-void ReplicaManager::StartReplica(const std::string& name) {
+void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
   if (feeds_.GetSize() >= node_.options.max_replicas || feeds_.FindEntry(name)) return;
   const auto feed = std::make_shared<Feed>();
+  feed->is_hot = is_hot;
   if (feeds_.InsertEntry(name, feed) != feed) return;
   SpawnFiber([this, name, feed] {
     RunFeed(name, *feed);
@@ -38,8 +39,10 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   ASSIGN_OR_RETURN(VersionedManifest stored,
                    catalog_.FindManifest(name, {read_time + node_.options.request_timeout}));
   Manifest& manifest = stored.manifest;
-  if (manifest.primary_region == node_.GetLocalNode().region ||
-      (feed.replica && feed.replica->GetId() != manifest.database_id)) {
+  const NodeInfo& local_node = node_.GetLocalNode();
+  const bool is_redundant = feed.is_hot ? manifest.owner && manifest.owner->node_id == local_node.id
+                                        : manifest.primary_region == local_node.region;
+  if (is_redundant || (feed.replica && feed.replica->GetId() != manifest.database_id)) {
     return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);
   }
   if (!feed.replica)

@@ -20,8 +20,10 @@ class ReplicaManager {
   std::shared_ptr<Replica> FindReplica(const std::string& name) {
     return replicas_.FindEntry(name);
   }
-  // Does nothing if the replica exists or the node is at its limit.
-  void StartReplica(const std::string& name);
+  std::vector<std::shared_ptr<Replica>> ListReplicas() { return replicas_.ListEntries(); }
+  // Does nothing if the replica exists or the node is at its limit. Only a database that `is_hot`
+  // gets a replica in its primary region.
+  void StartReplica(const std::string& name, bool is_hot = false);
 
   // Called periodically.
   void RunMaintenance(bool trims_memory);
@@ -29,6 +31,7 @@ class ReplicaManager {
  private:
   // The state of the fiber that feeds one replica.
   struct Feed {
+    bool is_hot = false;
     std::shared_ptr<Replica> replica;
     Manifest manifest;
     // Set while the replica is cut off from the owner in `manifest`.

@@ -14,6 +14,9 @@ constexpr Duration kConnectTimeout = 3s;
 // A channel without subscriptions is kept this long, because opening one costs several round trips.
 constexpr Duration kUnusedLinkTimeout = 5min;
 constexpr size_t kMaxUpdateBytes = 128 * kMiB;
+// The work of a probe grows with the channel's subscriptions, and so does the minimum time between
+// two requested probes.
+constexpr Duration kProbeGapPerSubscription = 2us;
 
 Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
   ASSIGN_OR_RETURN(const std::string changes, DecompressBytes(update.changes, kMaxUpdateBytes));
@@ -28,6 +31,7 @@ Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
   }
   if (reader.HasFailed()) return MakeError(ErrorCode::kCorrupt, "replication update is malformed");
   if (base) replica.InstallBase(*std::move(base));
+  if (!records.empty()) replica.MarkConfirmed(records.back()->commit.lsn);
   return replica.ApplyRecords(records);
 }
 
@@ -83,25 +87,40 @@ class Subscriber::Link {
     changed_.NotifyAll();
   }
 
+  // All calls until the sender runs share one probe. The caller holds its replica's mutex.
+  void RequestProbe() {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(is_probe_requested_, true)) changed_.NotifyAll();
+  }
+
   Status SendMessages() {
-    for (TimePoint probe_time = GetTime();;) {
+    for (TimePoint probe_time = GetTime(), earliest_probe_time = probe_time;;) {
       std::unique_lock lock(mutex_);
       const TimePoint deadline =
           subscriptions_.empty() ? GetTime() + kUnusedLinkTimeout : probe_time;
       const bool was_unused = subscriptions_.empty();
-      changed_.WaitUntil(lock, deadline, [&] { return failure_ || !added_.empty(); });
+      changed_.WaitUntil(lock, deadline, [&] {
+        return failure_ || !added_.empty() ||
+               (is_probe_requested_ && !was_unused && probe_time > earliest_probe_time);
+      });
+      if (is_probe_requested_) probe_time = std::min(probe_time, earliest_probe_time);
       if (failure_) return *failure_;
       if (was_unused && added_.empty())
         return MakeError(ErrorCode::kUnavailable, "the channel is unused");
       std::vector<SubscriberMessage> messages;
-      for (auto& subscription : std::exchange(added_, {})) {
-        const Replica& replica = *subscription->replica;
+      auto added = std::exchange(added_, {});
+      const bool sends_probe = GetTime() >= probe_time;
+      if (sends_probe) is_probe_requested_ = false;
+      lock.unlock();
+      for (auto& subscription : added) {
+        Replica& replica = *subscription->replica;
+        replica.SetProbeRequester([this] { RequestProbe(); });
         messages.emplace_back(SubscribeMessage{++last_id_, replica.GetName(), replica.GetId(),
                                                replica.GetAppliedLsn()});
         subscriptions_.emplace(last_id_, std::move(subscription));
       }
-      lock.unlock();
-      if (GetTime() >= probe_time) {
+      if (sends_probe) {
+        earliest_probe_time = GetTime() + kProbeGapPerSubscription * std::ssize(subscriptions_);
         probe_time = GetTime() + node_.options.replica_probe_interval;
         AppendProbe(messages);
       }
@@ -163,6 +182,7 @@ class Subscriber::Link {
     const auto entry = subscriptions_.extract(id);
     if (entry.empty()) return;
     entry.mapped()->replica->SetSubscribed(false);
+    entry.mapped()->replica->SetProbeRequester(nullptr);
     entry.mapped()->outcome.SetValue(outcome);
   }
 
@@ -174,6 +194,7 @@ class Subscriber::Link {
 
   std::mutex mutex_;
   ConditionVariable changed_;
+  bool is_probe_requested_ = false;
   // Neither changes once `failure_` is set.
   std::vector<std::shared_ptr<Subscription>> added_;
   std::optional<Status> failure_;

@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <fstream>
 #include <thread>
 
 #include "runtime/real/real_disk.h"
@@ -41,6 +42,13 @@ class RealRuntime final : public Runtime {
 
   WallTime GetWallTime() override {
     return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+  }
+
+  Duration ReadWorkerBusyTime() override {
+    int64_t running_ns = 0;
+    int64_t runnable_ns = 0;
+    std::ifstream("/proc/thread-self/schedstat") >> running_ns >> runnable_ns;
+    return std::chrono::nanoseconds(running_ns + runnable_ns);
   }
 
   uint64_t GenerateRandom() override {

@@ -73,6 +73,15 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   }
   void SetPaused(bool paused) override { scheduler_.SetPaused(state_, paused); }
   void SetClockRate(double rate) override { scheduler_.SetClockRate(state_, rate); }
+  void SetCpuUtilization(double utilization) override {
+    busy_time_ = ReadWorkerBusyTime();
+    utilization_change_time_ = GetTime();
+    utilization_ = utilization;
+  }
+  Duration ReadWorkerBusyTime() override {
+    return busy_time_ +
+           std::chrono::round<Duration>((GetTime() - utilization_change_time_) * utilization_);
+  }
   void ShiftWallClock(Duration offset) override { wall_clock_offset_ += offset; }
   void SetDiskFull(bool full) override { disk_full_ = full; }
 
@@ -107,6 +116,10 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Scheduler& scheduler_;
   ProcessState state_;
   HostNetwork network_;
+  double utilization_ = 0;
+  TimePoint utilization_change_time_;
+  // As of `utilization_change_time_`.
+  Duration busy_time_{};
   Duration wall_clock_offset_{};
   bool disk_full_ = false;
 };

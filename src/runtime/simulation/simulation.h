@@ -17,6 +17,8 @@ class SimulatedProcess {
   virtual void SetPaused(bool paused) = 0;
   // From now on its monotonic clock runs at `rate` times simulated time.
   virtual void SetClockRate(double rate) = 0;
+  // Sets the rate of Runtime::ReadWorkerBusyTime(), initially 0. It slows nothing down.
+  virtual void SetCpuUtilization(double utilization) = 0;
   virtual void ShiftWallClock(Duration offset) = 0;
   virtual void SetDiskFull(bool full) = 0;
 

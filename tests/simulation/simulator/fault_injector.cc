@@ -48,6 +48,7 @@ class FaultInjector {
     });
     const auto mean_interval = DrawValue<Duration>({300ms, 1s, 2s});
     TaskGroup faults;
+    if (DrawOneIn(2)) faults.SpawnTask([&] { VaryCpuLoad(); });
     while (schedule_.WaitForNextEvent(mean_interval)) {
       faults.SpawnTask([&] { RunFault(DrawElement(kinds)); });
     }
@@ -195,6 +196,16 @@ class FaultInjector {
   void ShiftWallClock(const std::string& node_id) {
     const auto offset = DrawValue<Duration>({1s, 1min, 48h});
     cluster_.GetProcess(node_id).ShiftWallClock(DrawOneIn(2) ? offset : -offset);
+  }
+
+  // Runs beside the faults, so that they hit hand-offs and the replicas of hot databases.
+  void VaryCpuLoad() {
+    do {
+      for (const std::string& node_id : cluster_.ListNodeIds()) {
+        cluster_.GetProcess(node_id).SetCpuUtilization(DrawValue({0.0, 0.85, 1.0}));
+        targets_.node_faults[node_id].underestimates_peer_load = DrawOneIn(2);
+      }
+    } while (schedule_.WaitForNextEvent(1500ms));
   }
 
   void FillDisk(const std::string& node_id) {

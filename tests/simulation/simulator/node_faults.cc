@@ -76,6 +76,14 @@ class FaultyMembership final : public Membership {
            backend_->IsStreamAbandoned(region, node_id, stream_id, deadline);
   }
   std::vector<NodeStatus> ListNodes() override { return backend_->ListNodes(); }
+  void SetLocalLoad(NodeLoad load) override { backend_->SetLocalLoad(load); }
+  std::vector<PeerLoad> ListPeerLoads() override {
+    std::vector<PeerLoad> peers = backend_->ListPeerLoads();
+    if (faults_.underestimates_peer_load) {
+      for (PeerLoad& peer : peers) peer.load.utilization_percent -= 200;
+    }
+    return peers;
+  }
   Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
                            TimePoint deadline) override {
     return backend_->FindNode(region, node_id, deadline);

@@ -11,6 +11,9 @@ struct NodeFaults {
   bool drops_store_replies = false;
   // The node places every database on itself and considers every other node's stream abandoned.
   bool suspects_all_nodes = false;
+  // Other nodes seem to have capacity for any database, so an overloaded node hands off all of
+  // them.
+  bool underestimates_peer_load = false;
   // If set, runs in the node's process before each store request and after each reply.
   std::function<void(const std::string& key)> observe_store_access;
 };

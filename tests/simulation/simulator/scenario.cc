@@ -60,6 +60,9 @@ void VaryDatabase(DatabaseOptions& database) {
   VarySetting(database.idle_transaction_timeout, {300ms});
   VarySetting(database.replica_probe_interval, {100ms, 250ms});
   VarySetting(database.replicate_through_store, {true}, 3);
+  database.balancing.interval = DrawValue<Duration>({20ms, 100ms, 100ms, 1s});
+  VarySetting(database.balancing.spread_hot_reads, {false}, 6);
+  VarySetting(database.balancing.balance_placement, {false}, 3);
   VarySetting(database.max_replicas, {1}, 10);
   VarySetting(database.max_concurrent_wakes, {1}, 10);
   VarySetting(database.max_bound_sessions, {1}, 10);

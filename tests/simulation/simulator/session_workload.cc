@@ -138,8 +138,12 @@ class CheckedSession {
     }
     checker_.CheckFreshness(request, response->token);
     checker_.CheckFreshness(session_request, response->token);
-    // A replica that follows the store can be ahead of the owner (F4).
-    if (!response->is_replica) checker_.RecordAcknowledgement(response->token);
+    // A replica that follows the store can be ahead of the owner, except in a linearizable read
+    // (F4).
+    const bool is_linearizable = freshness.max_staleness == Duration::zero();
+    if (!response->is_replica || is_linearizable) checker_.RecordAcknowledgement(response->token);
+    if (response->is_replica && is_linearizable)
+      ++workload_.event_counts["linearizable_replica_read"];
     workload_.last_tokens[name_] = token_ = response->token;
     auto steps =
         CollectResults(streamed_events != nullptr ? streamed_events->append(response->results)

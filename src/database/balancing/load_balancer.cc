@@ -1,0 +1,195 @@
+#include "database/balancing/load_balancer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "database/balancing/load_projection.h"
+
+namespace wakedb {
+namespace {
+
+// A database is hot if its reads cause this fraction of an overloaded node's load.
+constexpr double kHotFraction = 0.25;
+// Consecutive overloaded intervals before placement reacts, and between two rounds of hand-offs.
+constexpr uint64_t kOverloadIntervalCount = 3;
+// A database stays on its node for at least this many intervals.
+constexpr int kResidenceIntervalCount = 20;
+constexpr size_t kMaxHandoffsPerRound = 64;
+// How long a hand-off delays new transactions while it waits for the open ones.
+constexpr Duration kQuiesceTimeout = 500ms;
+constexpr Duration kAssignTimeout = 1s;
+
+// The request of PeerMethod::kAssignDatabase.
+struct AssignRequest {
+  std::string database_name;
+  NodeInfo assignee;
+
+  WAKEDB_FIELDS(database_name, assignee)
+};
+
+// The requests of the last interval.
+struct DatabaseLoad {
+  std::string name;
+  RequestCounts counts;
+};
+
+Duration ReadTotalBusyTime() {
+  std::vector<Future<Duration>> busy_times(GetRuntime().GetWorkerCount());
+  for (size_t index = 0; index < busy_times.size(); ++index) {
+    GetRuntime().SpawnFiber(
+        index, [&, index] { busy_times[index].SetValue(GetRuntime().ReadWorkerBusyTime()); });
+  }
+  Duration total{};
+  for (Future<Duration>& busy_time : busy_times) total += *busy_time.WaitForValue();
+  return total;
+}
+
+class LoadBalancer {
+ public:
+  LoadBalancer(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas,
+               ReadSpreader& read_spreader)
+      : node_(node), primaries_(primaries), replicas_(replicas), read_spreader_(read_spreader) {}
+
+  void RunInterval() {
+    SleepFor(options_.interval);
+    const double percent = MeasureUtilization();
+    const size_t primary_count = CollectDatabaseLoads();
+    const bool has_capacity = primary_count < node_.options.max_open_databases / 4 * 3;
+    node_.membership.SetLocalLoad(
+        {static_cast<int64_t>(percent), options_.balance_placement && has_capacity});
+    overloaded_interval_count_ = percent >= kOverloadPercent ? overloaded_interval_count_ + 1 : 0;
+    if (options_.spread_hot_reads) SpreadHotReads();
+    if (options_.balance_placement) BalancePlacement(percent);
+    primaries_.GetWakeAssignments().EraseExpiredAssignments();
+  }
+
+ private:
+  // Returns the percentage since the previous call.
+  double MeasureUtilization() {
+    static auto& utilization = RegisterGauge(
+        "wakedb_worker_utilization", "Fraction of time that the workers ran or waited for a CPU.");
+    const Duration previous_busy_time = std::exchange(busy_time_, ReadTotalBusyTime());
+    const TimePoint previous_time = std::exchange(sample_time_, GetTime());
+    const double fraction =
+        std::clamp(ToSeconds(busy_time_ - previous_busy_time) /
+                       ToSeconds(sample_time_ - previous_time) / GetRuntime().GetWorkerCount(),
+                   0.0, 1.0);
+    utilization.Set(fraction);
+    return 100 * fraction;
+  }
+
+  // Returns the number of primaries, including those without requests.
+  size_t CollectDatabaseLoads() {
+    loads_.clear();
+    total_cost_ = 0;
+    size_t visited_count = 0;
+    const auto collect_load = [&](DatabaseCopy& copy) {
+      const RequestCounts counts = copy.GetRequestCounter().TakeCounts();
+      if (counts.GetCost() > 0) loads_.push_back({copy.GetName(), counts});
+      total_cost_ += counts.GetCost();
+      if (++visited_count % 256 == 0) YieldFiber();
+    };
+    for (const auto& primary : primaries_.ListPrimaries()) collect_load(*primary);
+    const size_t primary_count = visited_count;
+    for (const auto& replica : replicas_.ListReplicas()) collect_load(*replica);
+    return primary_count;
+  }
+
+  void SpreadHotReads() {
+    std::set<std::string> hot_names;
+    for (const DatabaseLoad& load : loads_) {
+      if (overloaded_interval_count_ > 0 && load.counts.read_count >= kHotFraction * total_cost_)
+        hot_names.insert(load.name);
+    }
+    read_spreader_.SetHotDatabases(std::move(hot_names));
+    read_spreader_.StopServingCooledDatabases();
+  }
+
+  void BalancePlacement(double percent) {
+    const bool sheds_load = overloaded_interval_count_ >= kOverloadIntervalCount;
+    LoadProjection projection(
+        percent, sheds_load ? node_.membership.ListPeerLoads() : std::vector<PeerLoad>());
+    primaries_.GetWakeAssignments().SetDefaultTargets(projection.ListTargets());
+    if (sheds_load && overloaded_interval_count_ % kOverloadIntervalCount == 0)
+      HandOffDatabases(projection, percent);
+  }
+
+  // Takes the largest databases that fit, so that few of them pause.
+  void HandOffDatabases(LoadProjection& projection, double percent) {
+    const TimePoint settled_time = GetTime() - kResidenceIntervalCount * options_.interval;
+    std::erase_if(attempt_times_, [&](const auto& entry) { return entry.second < settled_time; });
+    std::ranges::stable_sort(loads_, std::greater(),
+                             [](const DatabaseLoad& load) { return load.counts.GetCost(); });
+    TaskGroup handoffs;
+    size_t handoff_count = 0;
+    for (const DatabaseLoad& load : loads_) {
+      const std::shared_ptr<Primary> primary = primaries_.FindPrimary(load.name);
+      if (!primary || primary->GetWakeTime() > settled_time || attempt_times_.contains(load.name))
+        continue;
+      const NodeRef target = projection.PlanMove(percent * load.counts.GetCost() / total_cost_);
+      if (!target) continue;
+      attempt_times_[load.name] = GetTime();
+      handoffs.SpawnTask([this, primary, target] {
+        const Status status = HandOffDatabase(*primary, target);
+        RegisterCounter("wakedb_handoffs_total",
+                        "Attempts to move a database to a less loaded node.",
+                        {{"outcome", status ? "released" : "cancelled"}})
+            .Increment();
+        spdlog::info("handoff database={} target={} outcome={:?}", primary->GetName(), target->id,
+                     status ? "released" : status.error().message);
+      });
+      if (++handoff_count == kMaxHandoffsPerRound) break;
+    }
+  }
+
+  // The next request wakes the database on `target`.
+  Status HandOffDatabase(Primary& primary, const NodeRef& target) {
+    const std::string& name = primary.GetName();
+    ASSIGN_OR_RETURN(const NodeRef placement, PlacePrimary(node_, target->region, name));
+    if (placement->id == node_.GetLocalNode().id) {
+      primaries_.GetWakeAssignments().AssignWake(name, target);
+    } else {
+      RETURN_IF_ERROR(node_.peers.CallPeer(*placement, PeerMethod::kAssignDatabase,
+                                           SerializeValue(AssignRequest{name, *target}),
+                                           GetTime() + kAssignTimeout, nullptr));
+    }
+    if (primary.TryStartRelease(GetTime() + kQuiesceTimeout)) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "database {} has an open transaction or session, or is not active", name);
+  }
+
+  const NodeContext& node_;
+  const BalancingOptions& options_ = node_.options.balancing;
+  PrimaryManager& primaries_;
+  ReplicaManager& replicas_;
+  ReadSpreader& read_spreader_;
+
+  Duration busy_time_ = ReadTotalBusyTime();
+  TimePoint sample_time_ = GetTime();
+  uint64_t overloaded_interval_count_ = 0;
+  std::vector<DatabaseLoad> loads_;
+  double total_cost_ = 0;
+  // Of recent hand-offs, so that one that was cancelled does not delay writers in every round.
+  std::map<std::string, TimePoint> attempt_times_;
+};
+
+}  // namespace
+
+void StartLoadBalancer(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas,
+                       ReadSpreader& read_spreader) {
+  node.peers.SetCallHandler(
+      PeerMethod::kAssignDatabase,
+      [&primaries](std::string_view message, const ByteSink&) -> Result<std::string> {
+        ASSIGN_OR_RETURN(const auto request,
+                         DeserializeValue<AssignRequest>(message, "assign request"));
+        primaries.GetWakeAssignments().AssignWake(
+            request.database_name, std::make_shared<const NodeInfo>(request.assignee));
+        return std::string();
+      });
+  SpawnFiberOnAnyWorker([&] {
+    LoadBalancer balancer(node, primaries, replicas, read_spreader);
+    while (true) balancer.RunInterval();
+  });
+}
+
+}  // namespace wakedb

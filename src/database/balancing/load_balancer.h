@@ -1,0 +1,13 @@
+#pragma once
+
+#include "database/balancing/read_spreader.h"
+#include "database/primary_manager.h"
+
+namespace wakedb {
+
+// Starts the fiber that measures and publishes this node's load, and that sheds load while the node
+// is overloaded (journal/skew.md). The arguments live as long as the process.
+void StartLoadBalancer(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas,
+                       ReadSpreader& read_spreader);
+
+}  // namespace wakedb

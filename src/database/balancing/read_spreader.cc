@@ -1,0 +1,63 @@
+#include "database/balancing/read_spreader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+// A database has cooled when its read rate stays below this fraction of its peak for this many
+// intervals. The load of the other node is no criterion, because spreading is what lowers it.
+constexpr double kCoolFraction = 0.25;
+constexpr int kCoolIntervalCount = 10;
+
+}  // namespace
+
+void ReadSpreader::SetHotDatabases(std::set<std::string> names) {
+  const std::lock_guard lock(hot_names_mutex_);
+  hot_names_ = std::move(names);
+}
+
+bool ReadSpreader::IsHot(const std::string& name) {
+  const std::shared_lock lock(hot_names_mutex_);
+  return hot_names_.contains(name);
+}
+
+void ReadSpreader::StartServing(const std::string& name) {
+  if (!node_.options.balancing.spread_hot_reads) return;
+  if (!served_.FindEntry(name)) {
+    const auto database = std::make_shared<ServedDatabase>();
+    database->name = name;
+    database->keeps_replica = replicas_.FindReplica(name) != nullptr;
+    if (served_.InsertEntry(name, database) == database)
+      spdlog::info("read_spreading_started database={}", name);
+  }
+  replicas_.StartReplica(name, /*is_hot=*/true);
+}
+
+bool ReadSpreader::AdmitRead(const std::string& name, TimePoint arrival_time) {
+  const auto database = served_.GetSize() > 0 ? served_.FindEntry(name) : nullptr;
+  if (database) database->requests.RecordRequest(arrival_time, /*is_read=*/true);
+  return database != nullptr;
+}
+
+void ReadSpreader::StopServingCooledDatabases() {
+  static auto& served_count = RegisterGauge(
+      "wakedb_spread_databases", "Hot databases whose reads this node serves for another node.");
+  for (const std::shared_ptr<ServedDatabase>& database : served_.ListEntries()) {
+    const uint32_t read_count = database->requests.TakeCounts().read_count;
+    database->peak_read_count = std::max(database->peak_read_count, read_count);
+    if (read_count > kCoolFraction * database->peak_read_count) {
+      database->cool_interval_count = 0;
+    } else if (++database->cool_interval_count == kCoolIntervalCount) {
+      spdlog::info("read_spreading_stopped database={}", database->name);
+      served_.EraseEntry(database->name, database);
+      const std::shared_ptr<Replica> replica = replicas_.FindReplica(database->name);
+      if (replica && !database->keeps_replica) replica->Close();
+    }
+  }
+  served_count.Set(served_.GetSize());
+}
+
+}  // namespace wakedb

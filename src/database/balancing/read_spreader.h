@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+
+#include "database/replication/replica_manager.h"
+
+namespace wakedb {
+
+// Spreads the reads of hot databases (journal/skew.md). An overloaded node marks its answers to
+// forwarded reads. A node that gets such an answer serves the database's reads, linearizable ones
+// included, from a replica until its own read rate falls. Thread-safe; never suspends.
+class ReadSpreader {
+ public:
+  ReadSpreader(const NodeContext& node, ReplicaManager& replicas)
+      : node_(node), replicas_(replicas) {}
+
+  // On the overloaded node.
+  void SetHotDatabases(std::set<std::string> names);
+  bool IsHot(const std::string& name);
+
+  // On a node that receives the database's reads from clients.
+  void StartServing(const std::string& name);
+  // Returns whether this node serves the database's reads, and if so counts one.
+  bool AdmitRead(const std::string& name, TimePoint arrival_time);
+  // Called by one fiber, once per balancing interval.
+  void StopServingCooledDatabases();
+
+ private:
+  struct ServedDatabase {
+    std::string name;
+    // The replica existed before, so it outlasts this entry.
+    bool keeps_replica = false;
+    RequestCounter requests;
+    uint32_t peak_read_count = 0;
+    int cool_interval_count = 0;
+  };
+
+  const NodeContext& node_;
+  ReplicaManager& replicas_;
+  NameTable<ServedDatabase> served_;
+  ReadMostlyMutex hot_names_mutex_;
+  std::set<std::string> hot_names_;
+};
+
+}  // namespace wakedb
