@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <csignal>
 #include <ctime>
 
 #include "base/metrics.h"
@@ -83,6 +82,23 @@ class ThreadSignals {
 
 }  // namespace
 
+void ExecutionGuard::CriticalSection::EnterSection() {
+  if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
+    ExecutionGuard& guard = governor->GetExecutionGuard();
+    guard.AbandonIfOverLimit();
+    guard.critical_section_depth_ = guard.critical_section_depth_ + 1;
+  }
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+void ExecutionGuard::CriticalSection::LeaveSection() {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
+    ExecutionGuard& guard = governor->GetExecutionGuard();
+    guard.critical_section_depth_ = guard.critical_section_depth_ - 1;
+  }
+}
+
 Status ExecutionGuard::RunGuarded(absl::FunctionRef<void()> function) {
   static thread_local ThreadSignals thread_signals;
   sigjmp_buf recovery_point;
@@ -124,7 +140,7 @@ void ExecutionGuard::HandleCpuTick() {
 }
 
 void ExecutionGuard::AbandonFunction(Cause cause) const {
-  if (recovery_point_ == nullptr) return;
+  if (recovery_point_ == nullptr || critical_section_depth_ > 0) return;
 #ifdef __SANITIZE_ADDRESS__
   // The skipped frames would leave their redzones on the fiber's stack.
   __asan_unpoison_memory_region(reinterpret_cast<void*>(base_address_ - kStackRegionBytes),

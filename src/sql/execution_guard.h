@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <csetjmp>
+#include <csignal>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -16,6 +17,19 @@ namespace wakedb {
 // and a CPU timer, and jumps out of SQLite (journal/vfs.md).
 class ExecutionGuard {
  public:
+  // Covers code that takes a lock or changes shared state, such as the allocator: nothing jumps out
+  // of it. It applies to the guard of the current governor, if there is one.
+  class CriticalSection {
+   public:
+    CriticalSection() { EnterSection(); }
+    CriticalSection(const CriticalSection&) = delete;
+    ~CriticalSection() { LeaveSection(); }
+
+    // Entering the outermost section first calls AbandonIfOverLimit().
+    static void EnterSection();
+    static void LeaveSection();
+  };
+
   // Fails with kLimitExceeded if `function` was abandoned without unwinding. The SQLite connection
   // must then never be called again. Its governor must be active.
   Status RunGuarded(absl::FunctionRef<void()> function);
@@ -23,8 +37,7 @@ class ExecutionGuard {
   // Call it wherever the fiber could yield.
   void RecordProgress() { stall_tick_count_.store(0, std::memory_order_relaxed); }
 
-  // SQLite's callbacks call this before they take a lock or touch shared state. Its limits are
-  // below those of the signal handlers, which therefore interrupt only connection-private code.
+  // Its limits are below those of the signal handlers, so the caller has stack and CPU time left.
   void AbandonIfOverLimit() const {
     if (GetUsedStackBytes() > kMaxCallbackStackBytes) AbandonFunction(kStackOverflow);
     if (stall_tick_count_ >= kMaxStallTicks) AbandonFunction(kStall);
@@ -51,7 +64,7 @@ class ExecutionGuard {
     return reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
   }
 
-  // Returns only outside RunGuarded().
+  // Returns only outside RunGuarded() or inside a CriticalSection.
   void AbandonFunction(Cause cause) const;
   Status ReportAbandonment(const char* cause_label, std::string_view message);
 
@@ -59,6 +72,8 @@ class ExecutionGuard {
   uintptr_t base_address_ = 0;
   // CPU timer ticks since the last RecordProgress().
   std::atomic<int> stall_tick_count_ = 0;
+  // The signal handlers read it.
+  volatile sig_atomic_t critical_section_depth_ = 0;
 };
 
 }  // namespace wakedb

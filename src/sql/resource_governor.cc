@@ -45,12 +45,11 @@ VfsFile* ResourceGovernor::AddFile(std::unique_ptr<VfsFile> file) {
 }
 
 void ResourceGovernor::DestroyFile(VfsFile* file) {
-  execution_guard_.AbandonIfOverLimit();
+  const ExecutionGuard::CriticalSection section;
   std::erase_if(files_, [&](const auto& owner) { return owner.get() == file; });
 }
 
 bool ResourceGovernor::MayAllocate(int64_t delta_bytes) {
-  execution_guard_.AbandonIfOverLimit();
   if (delta_bytes > 0) {
     if (execution_guard_.GetUsedStackBytes() > kMaxStackBytes) {
       limit_error_ = ReportLimit(

@@ -1,6 +1,7 @@
 #include "sql/sqlite_hooks.h"
 
 #include <cstdlib>
+#include <ctime>
 
 #include "sql/resource_governor.h"
 
@@ -8,6 +9,7 @@ namespace wakedb {
 namespace {
 
 using BlockHeader = ResourceGovernor::BlockHeader;
+using CriticalSection = ExecutionGuard::CriticalSection;
 
 BlockHeader* GetBlockHeader(void* block) {
   return block == nullptr ? nullptr : static_cast<BlockHeader*>(block) - 1;
@@ -16,6 +18,7 @@ BlockHeader* GetBlockHeader(void* block) {
 int GetBlockSize(void* block) { return block == nullptr ? 0 : GetBlockHeader(block)->size_bytes; }
 
 void* ResizeBlock(void* block, int size) {
+  const CriticalSection section;
   ResourceGovernor* governor = ResourceGovernor::GetCurrent();
   BlockHeader* old_header = GetBlockHeader(block);
   if (governor != nullptr) {
@@ -31,20 +34,30 @@ void* ResizeBlock(void* block, int size) {
 }
 
 void FreeBlock(void* block) {
+  const CriticalSection section;
   if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
-    governor->GetExecutionGuard().AbandonIfOverLimit();
     governor->RemoveBlock(*GetBlockHeader(block));
   }
   std::free(GetBlockHeader(block));
 }
 
 void (*enter_default_mutex)(sqlite3_mutex*) = nullptr;
+void (*leave_default_mutex)(sqlite3_mutex*) = nullptr;
 
 void EnterMutex(sqlite3_mutex* mutex) {
-  if (ResourceGovernor* governor = ResourceGovernor::GetCurrent()) {
-    governor->GetExecutionGuard().AbandonIfOverLimit();
-  }
+  CriticalSection::EnterSection();
   enter_default_mutex(mutex);
+}
+
+void LeaveMutex(sqlite3_mutex* mutex) {
+  leave_default_mutex(mutex);
+  CriticalSection::LeaveSection();
+}
+
+// localtime_r() holds a process-wide lock of libc. Returns 0 on success.
+int ConvertToLocalTime(const void* time, void* local_time) {
+  const CriticalSection section;
+  return localtime_r(static_cast<const time_t*>(time), static_cast<tm*>(local_time)) == nullptr;
 }
 
 }  // namespace
@@ -66,6 +79,10 @@ bool InstallSqliteHooks() {
   sqlite3_mutex_methods mutexes;
   if (sqlite3_config(SQLITE_CONFIG_GETMUTEX, &mutexes) != SQLITE_OK) return false;
   enter_default_mutex = std::exchange(mutexes.xMutexEnter, EnterMutex);
+  leave_default_mutex = std::exchange(mutexes.xMutexLeave, LeaveMutex);
+  // SQLite has no other interface that replaces localtime_r().
+  constexpr int kUseReplacement = 2;
+  sqlite3_test_control(SQLITE_TESTCTRL_LOCALTIME_FAULT, kUseReplacement, ConvertToLocalTime);
   // Memory statistics would take a process-wide mutex for each allocation.
   return sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK &&
          sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator) == SQLITE_OK &&

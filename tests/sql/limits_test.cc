@@ -1,4 +1,6 @@
 #include "runtime/real/real_runtime.h"
+#include "sql/resource_governor.h"
+#include "sql/sqlite_api.h"
 #include "tests/sql/test_database.h"
 
 namespace wakedb {
@@ -41,6 +43,32 @@ SQL_TEST(LimitsTest, AbandonsOperationThatSqliteCannotInterrupt) {
       {"CREATE TABLE t AS SELECT instr(zeroblob(60000000), zeroblob(30000000) || x'01')"});
   EXPECT_ERROR(TestSession(database).TryProgram(program), ErrorCode::kLimitExceeded, "CPU time");
   TestSession(database).RunScript("CREATE TABLE t(a)");
+}
+
+SQL_TEST(LimitsTest, AbandonsNothingWhileAStaticMutexIsHeld) {
+  sqlite3_mutex* const mutex = sqlite3_mutex_alloc(SQLITE_MUTEX_STATIC_APP1);
+  ResourceGovernor governor({});
+  const ResourceGovernor::Activation activation(governor);
+  bool has_left_mutex = false;
+  const Status status = governor.GetExecutionGuard().RunGuarded([&] {
+    sqlite3_mutex_enter(mutex);
+    for (int tick_count = 0; tick_count < 10; ++tick_count) raise(SIGVTALRM);
+    sqlite3_free(sqlite3_malloc(1));
+    has_left_mutex = true;
+    sqlite3_mutex_leave(mutex);
+    sqlite3_malloc(1);
+  });
+  EXPECT_ERROR(status, ErrorCode::kLimitExceeded, "CPU time");
+  EXPECT_TRUE(has_left_mutex);
+}
+
+SQL_TEST(LimitsTest, ConvertsToLocalTime) {
+  TestDatabase database;
+  const time_t time = 1'000'000'000;
+  tm local_time;
+  EXPECT_EQ(
+      TestSession(database).QueryValue("SELECT unixepoch(1000000000, 'unixepoch', 'localtime')"),
+      Value(time + localtime_r(&time, &local_time)->tm_gmtoff));
 }
 
 SQL_TEST(LimitsTest, RollsBackStatementWhoseResultIsTooLarge) {
