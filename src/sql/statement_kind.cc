@@ -115,16 +115,18 @@ StatementKind ClassifyWith(Tokenizer& tokenizer) {
 StatementKind ClassifyBegin(Tokenizer& tokenizer) {
   Token token = tokenizer.ReadToken();
   if (token == "IMMEDIATE" || token == "EXCLUSIVE") return kBeginWrite;
+  if (token == "READONLY") return kBeginReadOnly;
   if (token == "DEFERRED") token = tokenizer.ReadToken();
   // SQLite parses READONLY as a transaction name, which it ignores.
   return token == "TRANSACTION" && tokenizer.ReadToken() == "READONLY" ? kBeginReadOnly
                                                                        : kBeginDeferred;
 }
 
-StatementKind ClassifyEnd(Tokenizer& tokenizer) {
+// The keyword TRANSACTION is optional.
+bool EndsAfterTransactionKeyword(Tokenizer& tokenizer) {
   Token token = tokenizer.ReadToken();
   if (token == "TRANSACTION") token = tokenizer.ReadToken();
-  return token.EndsStatement() ? kEndTransaction : kOtherTransactionControl;
+  return token.EndsStatement();
 }
 
 StatementKind ClassifyPragma(Tokenizer& tokenizer) {
@@ -158,7 +160,9 @@ StatementKind ClassifyStatement(std::string_view sql) {
   if (const StatementKind kind = ClassifyDataKeyword(token); kind != kUnknown) return kind;
   if (token == "WITH") return ClassifyWith(tokenizer);
   if (token == "BEGIN") return ClassifyBegin(tokenizer);
-  if (token == "COMMIT" || token == "END" || token == "ROLLBACK") return ClassifyEnd(tokenizer);
+  if (token == "COMMIT" || token == "END" || token == "ROLLBACK") {
+    return EndsAfterTransactionKeyword(tokenizer) ? kEndTransaction : kOtherTransactionControl;
+  }
   if (token == "SAVEPOINT" || token == "RELEASE") return kOtherTransactionControl;
   if (token == "PRAGMA") return ClassifyPragma(tokenizer);
   if (token == "EXPLAIN") return kExplain;
@@ -194,6 +198,12 @@ std::string AddIgnoreClauseToUpdate(std::string_view sql) {
   const std::string_view remaining = tokenizer.GetRemaining();
   if (tokenizer.ReadToken() == "OR") return std::string(sql);
   return std::string("UPDATE OR IGNORE ").append(remaining);
+}
+
+bool IsLibsqlBeginReadOnly(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  if (tokenizer.ReadFirstToken() != "BEGIN" || tokenizer.ReadToken() != "READONLY") return false;
+  return EndsAfterTransactionKeyword(tokenizer);
 }
 
 std::string_view SkipStatement(std::string_view sql) {

@@ -57,4 +57,7 @@ std::optional<uint64_t> FindRowLimit(std::string_view sql);
 // Adds OR IGNORE to a statement that starts with UPDATE and has no conflict clause.
 std::string AddIgnoreClauseToUpdate(std::string_view sql);
 
+// Whether the first statement is libSQL's BEGIN READONLY [TRANSACTION], which SQLite cannot parse.
+bool IsLibsqlBeginReadOnly(std::string_view sql);
+
 }  // namespace wakedb

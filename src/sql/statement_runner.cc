@@ -162,7 +162,12 @@ SqlResult<sqlite3_stmt*> StatementRunner::PrepareNextStatement(StatementKind kin
     if (sqlite3_stmt* cached = connection_.statements.FindStatement(step.sql)) return cached;
   }
   const char* tail = nullptr;
-  ASSIGN_OR_RETURN(owner, CompileSql(step.sql.c_str() + sql_offset_, &tail));
+  if (kind == StatementKind::kBeginReadOnly && IsLibsqlBeginReadOnly(GetRemainingSql())) {
+    ASSIGN_OR_RETURN(owner, CompileSql("BEGIN"));
+    tail = SkipStatement(GetRemainingSql()).data();
+  } else {
+    ASSIGN_OR_RETURN(owner, CompileSql(step.sql.c_str() + sql_offset_, &tail));
+  }
   sql_offset_ = tail - step.sql.c_str();
   if (step.kind != Step::Kind::kSequence &&
       ClassifyStatement(GetRemainingSql()) != StatementKind::kEmpty) {

@@ -94,6 +94,16 @@ SQL_TEST(TransactionTest, EnforcesReadOnlyAccess) {
   session.RunScript("COMMIT; DELETE FROM t");
 }
 
+// The Rust driver, and the drivers built on it, send this form.
+SQL_TEST(TransactionTest, AcceptsLibsqlBeginReadOnly) {
+  TestDatabase database;
+  TestSession session(database);
+  EXPECT_EQ(session.RunSql("BEGIN READONLY").error_message, "");
+  EXPECT_STEP_ERROR(session.RunSql("CREATE TABLE t(a)"), "SQLITE_READONLY");
+  session.RunScript("COMMIT; begin readonly transaction; COMMIT; CREATE TABLE t(a)");
+  EXPECT_STEP_ERROR(session.RunSql("BEGIN READONLY now"), "SQLITE_ERROR", "syntax error");
+}
+
 SQL_TEST(TransactionTest, DestructionRollsBackWithoutSuspending) {
   TestDatabase database;
   TestSession session(database);
