@@ -22,7 +22,10 @@ ErrorCode ClassifyError(StoreOperation operation, int status, std::string_view s
   // Absence grants leases (F1), so a 404 for the bucket or from a proxy must not count as absence.
   if (status == 404 && s3_code == "NoSuchKey") return ErrorCode::kNotFound;
   if (status == 412) return ErrorCode::kPreconditionFailed;
-  if (status == 503 || status == 429 || s3_code == "SlowDown") return ErrorCode::kOverloaded;
+  // With SSE-KMS, the key service's request quota is a 400 with a ThrottlingException.
+  if (status == 503 || status == 429 || s3_code == "SlowDown" || s3_code.contains("Throttl")) {
+    return ErrorCode::kOverloaded;
+  }
   if (status < 300 || status >= 500 || status == 408 || status == 409 ||
       s3_code == "RequestTimeout" || s3_code == "IncompleteBody" ||
       s3_code == "XAmzContentSHA256Mismatch") {
@@ -84,6 +87,12 @@ bool CoversRange(const HttpResponse& response, ByteRange range) {
          header.starts_with(fmt::format("bytes {}-", range.offset));
 }
 
+std::optional<WallTime> ParseWallTime(const char* format, const char* text) {
+  absl::Time time;
+  if (!absl::ParseTime(format, text, &time, nullptr)) return std::nullopt;
+  return WallTime(std::chrono::microseconds(absl::ToUnixMicros(time)));
+}
+
 std::optional<ObjectInfo> ParseListEntry(pugi::xml_node entry, bool is_url_encoded) {
   ObjectInfo object{.key = entry.child_value("Key"), .etag = entry.child_value("ETag")};
   if (is_url_encoded) {
@@ -92,16 +101,21 @@ std::optional<ObjectInfo> ParseListEntry(pugi::xml_node entry, bool is_url_encod
     if (!decoded_key) return std::nullopt;
     object.key = std::move(*decoded_key);
   }
-  absl::Time time;
-  if (!absl::SimpleAtoi(entry.child_value("Size"), &object.size) ||
-      !absl::ParseTime(absl::RFC3339_full, entry.child_value("LastModified"), &time, nullptr)) {
-    return std::nullopt;
-  }
-  object.modified_time = WallTime(std::chrono::microseconds(absl::ToUnixMicros(time)));
+  const auto time = ParseWallTime(absl::RFC3339_full, entry.child_value("LastModified"));
+  if (!time || !absl::SimpleAtoi(entry.child_value("Size"), &object.size)) return std::nullopt;
+  object.modified_time = *time;
   return object;
 }
 
 }  // namespace
+
+std::optional<WallTime> FindServerTimeAfterSkew(const HttpResponse& response) {
+  if (response.status != 403 || !response.body.contains("<Code>RequestTimeTooSkewed</Code>")) {
+    return std::nullopt;
+  }
+  const std::string date(FindHeader(response.headers, "date").value_or(""));
+  return ParseWallTime("%a, %d %b %Y %H:%M:%S GMT", date.c_str());
+}
 
 Result<StoredObject> ParseGetResponse(HttpResponse response, std::string_view key,
                                       std::optional<ByteRange> range) {

@@ -13,6 +13,9 @@ struct S3ListPage {
   std::string continuation_token;
 };
 
+// Returns the server's time if it refused the request for the time in its signature.
+std::optional<WallTime> FindServerTimeAfterSkew(const HttpResponse& response);
+
 Result<StoredObject> ParseGetResponse(HttpResponse response, std::string_view key,
                                       std::optional<ByteRange> range);
 // Returns the ETag.

@@ -1,6 +1,9 @@
 #include "store/s3_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <atomic>
 #include <limits>
 
 #include "http/client.h"
@@ -135,8 +138,13 @@ class S3Store final : public ObjectStore {
       return MakeStoreError(ErrorCode::kInvalidArgument, operation, key, "the key is empty");
     }
     request.headers.emplace_back("host", location_.host_header);
-    if (!options_.credentials.access_key_id.empty()) signer_.SignRequest(request, GetWallTime());
-    Result<HttpResponse> response = client_->SendRequest(request, context.deadline);
+    Result<HttpResponse> response = SignAndSendRequest(request, context.deadline);
+    if (const auto server_time = response ? FindServerTimeAfterSkew(*response) : std::nullopt) {
+      clock_offset_ = *server_time - GetWallTime();
+      spdlog::warn("store_clock_skew bucket={} offset_seconds={:.0f}", options_.bucket,
+                   ToSeconds(clock_offset_.load()));
+      response = SignAndSendRequest(request, context.deadline);
+    }
     if (response) return response;
     ErrorCode code = response.error().code;
     if (code == ErrorCode::kOutcomeUnknown && !IsWrite(operation)) {
@@ -145,10 +153,19 @@ class S3Store final : public ObjectStore {
     return MakeStoreError(code, operation, key, response.error().message);
   }
 
+  Result<HttpResponse> SignAndSendRequest(HttpRequest request, TimePoint deadline) {
+    if (!options_.credentials.access_key_id.empty()) {
+      signer_.SignRequest(request, GetWallTime() + clock_offset_.load());
+    }
+    return client_->SendRequest(request, deadline);
+  }
+
   const S3StoreOptions options_;
   const S3Location location_;
   const std::unique_ptr<HttpClient> client_;
   S3Signer signer_;
+  // The store's clock minus ours. S3 refuses a signature whose time is over 15 minutes off.
+  std::atomic<WallTime::duration> clock_offset_{};
 };
 
 }  // namespace

@@ -1,9 +1,9 @@
-// Nothing here opens a socket.
+// Nothing here opens a real socket.
 
 #include "store/s3_location.h"
 #include "store/s3_response.h"
 #include "store/s3_signer.h"
-#include "tests/support/assertions.h"
+#include "tests/http/echo_server.h"
 
 namespace wakedb {
 namespace {
@@ -109,6 +109,7 @@ TEST(S3ResponseTest, ClassifiesErrors) {
       {409, "ConditionalRequestConflict", kUnavailable, kOutcomeUnknown},
       {500, "InternalError", kUnavailable, kOutcomeUnknown},
       {501, "NotImplemented", kInternal, kInternal},
+      {400, "KMS.ThrottlingException", kOverloaded, kOverloaded},
       {503, "SlowDown", kOverloaded, kOverloaded}};
   for (const auto& [status, code, expected_for_get, expected_for_cas] : cases) {
     const HttpResponse response = MakeErrorResponse(status, code);
@@ -159,6 +160,29 @@ TEST(S3ResponseTest, ListDecodesKeysOnlyIfTheyAreEncoded) {
   EXPECT_ERROR(parse_page("<IsTruncated>true</IsTruncated>"), kUnavailable,
                "NextContinuationToken");
   EXPECT_ERROR(parse_page("<Contents>"), kUnavailable);
+}
+
+TEST(S3StoreTest, SignsWithTheServerTimeAfterClockSkew) {
+  size_t refusal_count = 0;
+  const auto handle_request = [&](HttpExchange& exchange) {
+    const HttpHeaderView headers[] = {{"Date", "Fri, 24 May 2013 00:00:00 GMT"}, {"ETag", "1"}};
+    if (FindHeader(exchange.GetRequest().headers, "x-amz-date")->starts_with("20130524T0000")) {
+      return exchange.SendResponse(200, headers, "");
+    }
+    ++refusal_count;
+    exchange.SendResponse(403, headers, MakeErrorResponse(403, "RequestTimeTooSkewed").body);
+  };
+  const auto send_requests = [](HttpServer&) {
+    ASSERT_OK_AND_ASSIGN(const auto store,
+                         CreateS3Store({.bucket = "data",
+                                        .endpoint = "http://" + kServerAddress.ToString(),
+                                        .credentials = {"id", "secret"}}));
+    EXPECT_OK(
+        store->PutObject("key", ShareBytes("a"), PutCondition::RequireAbsent(), {kNoDeadline}));
+    EXPECT_OK(store->GetObject("key", std::nullopt, {kNoDeadline}));
+  };
+  RunWithServer(send_requests, {}, handle_request);
+  EXPECT_EQ(refusal_count, 1);
 }
 
 }  // namespace
