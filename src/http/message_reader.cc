@@ -25,6 +25,24 @@ std::unexpected<Error> MakeMalformedError(std::string_view reason) {
   return MakeError(ErrorCode::kInvalidArgument, "malformed HTTP message: {}", reason);
 }
 
+size_t CountHeaders(const MessageHead& head, std::string_view name) {
+  return std::ranges::count_if(head.headers, [&](const HttpHeaderView& header) {
+    return EqualsIgnoringCase(header.first, name);
+  });
+}
+
+// RFC 9112, section 3.2.2: the authority of a target in absolute form replaces Host.
+void ConvertAbsoluteTarget(MessageHead& head) {
+  if (!head.target.starts_with("http://") && !head.target.starts_with("https://")) return;
+  head.target.remove_prefix(head.target.find("//") + 2);
+  const std::string_view authority = head.target.substr(0, head.target.find_first_of("/?"));
+  head.target.remove_prefix(authority.size());
+  std::erase_if(head.headers, [](const HttpHeaderView& header) {
+    return EqualsIgnoringCase(header.first, "Host");
+  });
+  head.headers.emplace_back("Host", authority);
+}
+
 }  // namespace
 
 const llhttp_settings_t& MessageReader::GetParserSettings() {
@@ -142,12 +160,20 @@ Status MessageReader::CompleteHead() {
   is_head_complete_ = true;
   is_chunked_ = parser_.flags & F_CHUNKED;
   if (parser_.http_major != 1) return MakeMalformedError("version is not HTTP/1.0 or HTTP/1.1");
-  if ((parser_.flags & F_TRANSFER_ENCODING) && !is_chunked_) {
-    return MakeMalformedError("Transfer-Encoding is not chunked");
-  }
   for (auto& [name, value] : head_.headers) {
     while (value.ends_with(' ') || value.ends_with('\t')) value.remove_suffix(1);
   }
+  if (parser_.flags & F_TRANSFER_ENCODING) {
+    if (parser_.http_minor == 0) return MakeMalformedError("HTTP/1.0 has no Transfer-Encoding");
+    // llhttp accepts other codings before "chunked", and leaves the body encoded.
+    if (!is_chunked_ || CountHeaders(head_, "Transfer-Encoding") != 1 ||
+        !EqualsIgnoringCase(*FindHeader(head_.headers, "Transfer-Encoding"), "chunked")) {
+      return MakeMalformedError("Transfer-Encoding is not chunked");
+    }
+  }
+  // Host can name the database, so a proxy and this node must not read different ones.
+  if (CountHeaders(head_, "Host") > 1) return MakeMalformedError("more than one Host header");
+  ConvertAbsoluteTarget(head_);
   head_.method = llhttp_method_name(static_cast<llhttp_method_t>(parser_.method));
   head_.status = parser_.status_code;
   head_.is_http_1_0 = parser_.http_minor == 0;

@@ -62,6 +62,8 @@ ServerExchange::ServerExchange(ServerConnection& connection, const std::atomic<b
               .query = separator == head.target.npos ? "" : head.target.substr(separator + 1),
               .headers = head.headers,
               .content_length = head.content_length};
+  // Only a target in absolute form can have no path.
+  if (request_.path.empty()) request_.path = "/";
 }
 
 TimePoint ServerExchange::GetIoDeadline() const { return GetTime() + connection_.io_timeout; }

@@ -78,6 +78,10 @@ TEST(HttpServer, RejectsMalformedRequestsWithJson) {
           "GET / HTTP/1.1\r\n: b\r\n\r\n", "PUT / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
           "PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
           "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n",
+          "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n",
+          "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\nTransfer-Encoding: chunked\r\n\r\n",
+          "PUT / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n",
+          "GET / HTTP/1.1\r\nHost: a\r\nhost: b\r\n\r\n",
           "PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n"}) {
       EXPECT_THAT(ExchangeBytes(request),
                   AllOf(StartsWith("HTTP/1.1 400"), HasSubstr(R"({"code":"INVALID_ARGUMENT")"),
@@ -86,6 +90,21 @@ TEST(HttpServer, RejectsMalformedRequestsWithJson) {
     }
     EXPECT_THAT(ExchangeBytes("GET /" + std::string(40000, 'a')), StartsWith("HTTP/1.1 431"));
   });
+}
+
+TEST(HttpServer, TakesHostAndPathFromAnAbsoluteTarget) {
+  const auto echo_url = [](HttpExchange& exchange) {
+    const HttpRequestHead& head = exchange.GetRequest();
+    exchange.SendResponse(
+        200, {},
+        fmt::format("[{} {} {}]", *FindHeader(head.headers, "Host"), head.path, head.query));
+  };
+  const auto send_requests = [](HttpServer&) {
+    EXPECT_THAT(ExchangeBytes("GET http://a:1/p?q HTTP/1.1\r\nHost: b\r\n\r\n"),
+                EndsWith("[a:1 /p q]"));
+    EXPECT_THAT(ExchangeBytes("GET http://a?q HTTP/1.1\r\nHost: a\r\n\r\n"), EndsWith("[a / q]"));
+  };
+  RunWithServer(send_requests, {}, echo_url);
 }
 
 TEST(HttpServer, AnswersEveryMutatedRequest) {
