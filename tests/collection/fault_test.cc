@@ -2,6 +2,7 @@
 
 #include "database/retry.h"
 #include "tests/collection/collection_fixture.h"
+#include "tests/support/reference_database.h"
 
 namespace wakedb {
 namespace {
@@ -18,6 +19,12 @@ auto RetryOperation(Attempt attempt) {
   return RetryUntilDeadline(GetTime() + 5min, ErrorCode::kTimeout, attempt);
 }
 
+std::vector<Row> ReadTable(ReferenceDatabase& database, const std::string& table) {
+  const StepResult result = database.ExecuteProgram(MakeProgram({"SELECT * FROM " + table})).at(0);
+  EXPECT_EQ(result.error_message, "");
+  return result.rows;
+}
+
 class FaultWorkload {
  public:
   explicit FaultWorkload(CollectionFixture& fixture) : fixture_(fixture) {}
@@ -29,14 +36,10 @@ class FaultWorkload {
     CheckDatabase(name);
     if (choice == 0) return DeleteDatabase(name);
     for (int index = 0; index < 3; ++index) {
-      ASSERT_OK(RetryOperation([&] {
-        auto token = choice < 3 ? fixture_.UpdateAllRows(name) : fixture_.UpdateRow(name);
-        if (token.HasError(ErrorCode::kOutcomeUnknown)) ++unknown_write_counts_[name];
-        return token;
-      }));
+      ASSERT_OK(RetryOperation([&] { return SendWrite(name, /*is_bulk=*/choice < 3); }));
       SleepFor(AddJitter(800ms));
     }
-    RecordRestorePoint(name);
+    CheckDatabase(name);
   }
 
   void DeleteDatabase(const std::string& name) {
@@ -58,32 +61,78 @@ class FaultWorkload {
     TimePoint current_time = GetTime();
   };
 
-  void RecordRestorePoint(const std::string& name) {
+  // A write that was acknowledged or has an unknown outcome, and that no export has shown yet.
+  struct UnseenWrite {
+    std::vector<std::string> statements;
+    bool is_acknowledged = false;
+  };
+
+  // The write is deterministic and appends its id to `writes`, so that it can be replayed.
+  Status SendWrite(const std::string& name, bool is_bulk) {
+    constexpr size_t kRowBytes = 3000;
+    const uint64_t row_count = is_bulk ? 40 : 1;
+    const uint64_t first_row = is_bulk ? 1 : 1 + GenerateRandom() % 40;
+    std::string digits;
+    while (digits.size() < 2 * kRowBytes * row_count)
+      digits += fmt::format("{:016x}", GenerateRandom());
+    const int64_t write_id = ++last_write_id_;
+    const std::vector<std::string> statements = {
+        "BEGIN IMMEDIATE",
+        fmt::format("UPDATE items SET value = substr(x'{0}', 1 + {1} * (rowid - {2}), {1}) "
+                    "WHERE rowid >= {2} AND rowid < {2} + {3}",
+                    digits, kRowBytes, first_row, row_count),
+        fmt::format("INSERT INTO writes VALUES ({})", write_id), "COMMIT"};
+    const auto result = TestCluster::Client(fixture_.cluster, "us-0", name).ExecuteSql(statements);
+    if (result || result.HasError(ErrorCode::kOutcomeUnknown)) {
+      unseen_writes_[name][write_id] = {statements, result.has_value()};
+    }
+    RETURN_IF_ERROR(result);
+    return {};
+  }
+
+  // Records a restore point, and checks it against the previous one.
+  void CheckDatabase(const std::string& name) {
     RestorePoint point;
     ASSERT_OK_AND_ASSIGN(
         point.file, RetryOperation([&] { return fixture_.ExportDatabase(name, &point.token); }));
-    histories_[name].push_back(std::move(point));
+    std::vector<RestorePoint>& points = histories_[name];
+    if (!points.empty()) CheckChanges(name, points.back(), point);
+    points.push_back(std::move(point));
   }
 
-  // Only a write with an unknown outcome may commit after the last restore point, and only once.
-  void CheckDatabase(const std::string& name) {
-    std::vector<RestorePoint>& points = histories_[name];
-    ASSERT_NO_FATAL_FAILURE(RecordRestorePoint(name));
-    const RestorePoint& previous = points[points.size() - 2];
-    ASSERT_EQ(points.back().token.database_id, previous.token.database_id);
-    const Lsn late_write_count = points.back().token.lsn - previous.token.lsn;
-    ASSERT_LE(late_write_count, unknown_write_counts_[name]);
-    unknown_write_counts_[name] -= late_write_count;
-    ASSERT_TRUE(late_write_count > 0 || points.back().file == previous.file) << name;
+  // `current` must equal `previous` with each acknowledged write, and some writes with an unknown
+  // outcome, applied exactly once.
+  void CheckChanges(const std::string& name, const RestorePoint& previous,
+                    const RestorePoint& current) {
+    SCOPED_TRACE(name);
+    ASSERT_EQ(current.token.database_id, previous.token.database_id);
+    ReferenceDatabase expected(previous.file);
+    ReferenceDatabase actual(current.file);
+    const size_t previous_count = ReadTable(expected, "writes").size();
+    const std::vector<Row> writes = ReadTable(actual, "writes");
+    ASSERT_EQ(previous.token.lsn + writes.size(), current.token.lsn + previous_count);
+    for (size_t index = previous_count; index < writes.size(); ++index) {
+      const auto write = unseen_writes_[name].extract(std::get<int64_t>(writes[index].at(0)));
+      ASSERT_FALSE(write.empty()) << "a refused or repeated write was committed";
+      expected.ExecuteProgram(MakeProgram(write.mapped().statements));
+    }
+    for (const auto& [write_id, write] : unseen_writes_[name]) {
+      ASSERT_FALSE(write.is_acknowledged) << "write " << write_id << " is lost";
+    }
+    for (const char* table : {"sqlite_master", "writes", "items"}) {
+      ASSERT_TRUE(ReadTable(actual, table) == ReadTable(expected, table)) << table;
+    }
+    ASSERT_TRUE(current.token.lsn > previous.token.lsn || current.file == previous.file);
   }
 
   void CreateOrRestore(const std::string& name) {
     if (histories_.empty()) {
       std::ignore = RetryOperation([&] { return fixture_.CreateDatabase(name); });
-      ASSERT_OK(RetryOperation([&] {
-        return fixture_.ExecuteSql(name, "CREATE TABLE IF NOT EXISTS items AS SELECT 0 AS value");
-      }));
-      return RecordRestorePoint(name);
+      for (const char* sql : {"CREATE TABLE IF NOT EXISTS items AS SELECT 0 AS value",
+                              "CREATE TABLE IF NOT EXISTS writes(id)"}) {
+        ASSERT_OK(RetryOperation([&] { return fixture_.ExecuteSql(name, sql); }));
+      }
+      return CheckDatabase(name);
     }
     const auto& [source, points] =
         *std::next(histories_.begin(), GenerateRandom() % histories_.size());
@@ -98,12 +147,13 @@ class FaultWorkload {
     ASSERT_TRUE(forked || forked.HasError(ErrorCode::kAlreadyExists)) << forked.error().message;
     ++restore_count_;
     ASSERT_TRUE(fixture_.HasContent(name, point.file));
-    RecordRestorePoint(name);
+    CheckDatabase(name);
   }
 
   CollectionFixture& fixture_;
   std::map<std::string, std::vector<RestorePoint>> histories_;
-  std::map<std::string, uint64_t> unknown_write_counts_;
+  std::map<std::string, std::map<int64_t, UnseenWrite>> unseen_writes_;
+  int64_t last_write_id_ = 0;
   size_t restore_count_ = 0;
 };
 
