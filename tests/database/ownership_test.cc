@@ -301,5 +301,24 @@ TEST(Ownership, SweepProvesNothingForAnotherEpoch) {
   });
 }
 
+// F3: a probe reply that left the owner before a subscription arrived says nothing about it.
+TEST(Ownership, ProbeReplyProvesNothingBeforeTheFirstUpdate) {
+  RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({500ms}), 0);  // Keeps probes in flight.
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, "other",
+                                         DatabaseSettings{}));
+    ASSERT_OK(TestCluster::Client(cluster, "us-0", "other").ExecuteSql({"CREATE TABLE t(a)"}));
+    SleepFor(501ms);
+    TaskGroup readers;
+    for (int index = 0; index < 150; ++index, SleepFor(10ms)) {
+      readers.SpawnTask([&] {
+        TestCluster::Client client(cluster, "eu-0", "other");
+        EXPECT_EQ(client.ExecuteSql({"SELECT 1"}, {500ms}).value().response.token.lsn, 1);
+      });
+    }
+  });
+}
+
 }  // namespace
 }  // namespace wakedb
