@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <ranges>
 #include <thread>
 
 #include "bench/dataset/generator.h"
@@ -13,11 +14,30 @@ namespace wakedb::bench {
 namespace {
 
 constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
-    {"wake-storm", ConfigureWakeStorm}, {"reads", ConfigureReads},
-    {"roofline", ConfigureRoofline},    {"interfaces", ConfigureInterfaces},
-    {"commits", ConfigureCommits},      {"replicas", ConfigureReplicas},
-    {"failover", ConfigureFailover},    {"skew", ConfigureSkew},
+    {"wake-storm", ConfigureWakeStorm},   {"reads", ConfigureReads},
+    {"roofline", ConfigureRoofline},      {"interfaces", ConfigureInterfaces},
+    {"commits", ConfigureCommits},        {"replicas", ConfigureReplicas},
+    {"failover", ConfigureFailover},      {"noisy-neighbor", ConfigureNoisyNeighbor},
+    {"idle-memory", ConfigureIdleMemory}, {"skew", ConfigureSkew},
 };
+
+// Adds what each node of the first region has done against overload since its start.
+void ReportNodes(Cluster& cluster, Report& report) {
+  constexpr std::pair<const char*, const char*> kCounters[] = {
+      {"memory_refusals", "wakedb_memory_refusals_total"},
+      {"early_sleeps", "wakedb_early_sleeps_total"},
+      {"shed_wakes", "wakedb_wakes_shed_total"},
+      {"isolated_requests", "wakedb_isolated_programs_total"},
+      {"fenced_streams", "wakedb_log_fenced_streams_total"}};
+  for (const NodeProcess& process :
+       cluster.GetProcesses() | std::views::take(cluster.GetNodeCount())) {
+    if (!process.CheckReadiness()) continue;
+    Json& row = report.sections["node_totals"][process.endpoint.GetUrl()];
+    row["peak_rss_mib"] = process.ReadPeakResidentBytes() / kMiB;
+    for (const auto& [column, metric] : kCounters)
+      row[column] = process.FetchMetric(metric).value_or(NAN);
+  }
+}
 
 Status MeasureScenario(const Scenario& scenario, const RunOptions& options, Cluster& cluster) {
   ASSIGN_OR_RETURN(const std::string source, options.GetSourceName());
@@ -34,6 +54,7 @@ Status MeasureScenario(const Scenario& scenario, const RunOptions& options, Clus
                             {"profile", options.profile},
                             {"seed", options.seed}};
   RETURN_IF_ERROR(scenario(context));
+  ReportNodes(cluster, report);
   RETURN_IF_ERROR(report.WriteOutput(options.json_file));
   for (const Fleet& fleet : context.fleets) RETURN_IF_ERROR(fleet.DeleteDatabases());
   return {};

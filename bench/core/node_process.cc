@@ -3,6 +3,7 @@
 #include <cmath>
 #include <csignal>
 #include <ctime>
+#include <fstream>
 #include <sstream>
 
 #include "runtime/runtime.h"
@@ -36,6 +37,14 @@ Result<double> NodeProcess::FetchMetric(std::string_view name) const {
   uint64_t retry_count = 0;
   ASSIGN_OR_RETURN(const auto response, endpoint.SendRequest({.target = "/metrics"}, retry_count));
   return SumMetric(response.body, name);
+}
+
+double NodeProcess::ReadPeakResidentBytes() const {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string word; status >> word;) {
+    if (double size_kib = 0; word == "VmHWM:" && status >> size_kib) return size_kib * kKiB;
+  }
+  return NAN;
 }
 
 bool NodeProcess::CheckReadiness() const {

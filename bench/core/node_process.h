@@ -22,8 +22,9 @@ struct NodeProcess {
   // Set after a restart. The new process ends with this object.
   std::unique_ptr<ChildProcess> child;
 
-  // Returns NaN if the process does not exist.
+  // These return NaN if the process does not exist.
   double ReadCpuSeconds() const;
+  double ReadPeakResidentBytes() const;
   // Returns the sum of the metric over all its labels.
   Result<double> FetchMetric(std::string_view name) const;
   bool CheckReadiness() const;

@@ -8,5 +8,6 @@ target_compile_definitions(wakedb PRIVATE WAKEDB_VERSION="${PROJECT_VERSION}")
 # Sanitizers replace the allocator themselves.
 if(NOT WAKEDB_SANITIZE)
   target_link_libraries(wakedb PRIVATE mimalloc)
+  target_compile_definitions(wakedb PRIVATE WAKEDB_USE_MIMALLOC)
 endif()
 target_link_libraries(wakedb PRIVATE wakedb_cli)

@@ -13,7 +13,8 @@ namespace wakedb {
 void SetCommandAction(CLI::App& command, std::function<Status()> action);
 
 // Each is defined in <name>_command.cc and called from main.cc.
-void AddServeCommand(CLI::App& app);
+// `trim_heap` is RealRuntimeOptions::trim_heap for the executable's allocator.
+void AddServeCommand(CLI::App& app, void (*trim_heap)());
 void AddTokenCommand(CLI::App& app);
 void AddDevCommand(CLI::App& app);
 void AddStoreCommand(CLI::App& app);

@@ -1,3 +1,4 @@
+#include <mimalloc.h>
 #include <sys/resource.h>
 
 #include "cli/commands.h"
@@ -9,6 +10,12 @@ void RaiseOpenFileLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void TrimHeap() {
+#ifdef WAKEDB_USE_MIMALLOC
+  mi_collect(/*force=*/true);
+#endif
 }
 
 }  // namespace
@@ -23,7 +30,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->take_last()->always_capture_default();
 
   wakedb::AddDevCommand(app);
-  wakedb::AddServeCommand(app);
+  wakedb::AddServeCommand(app, TrimHeap);
   wakedb::AddDbCommand(app);
   wakedb::AddShellCommand(app);
   wakedb::AddStoreCommand(app);

@@ -1,12 +1,10 @@
 #include "cli/process_metrics.h"
 
-#include <unistd.h>
-
 #include <ctime>
-#include <fstream>
 #include <mutex>
 
 #include "base/metrics.h"
+#include "runtime/real/process_memory.h"
 
 namespace wakedb {
 
@@ -17,10 +15,7 @@ void UpdateProcessMetrics() {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   cpu_seconds.Increment(static_cast<double>(std::clock()) / CLOCKS_PER_SEC - cpu_seconds.Value());
-  uint64_t virtual_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  resident_bytes.Set(resident_page_count * getpagesize());
+  resident_bytes.Set(ReadProcessResidentBytes());
 }
 
 }  // namespace wakedb

@@ -98,7 +98,7 @@ Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) 
   return {};
 }
 
-Status RunServeCommand(ServeCommand& command) {
+Status RunServeCommand(ServeCommand& command, void (*trim_heap)()) {
   RETURN_IF_ERROR(LoadSettings(command));
   ServeConfig& config = command.config;
   RETURN_IF_ERROR(ConfigureLogging(config.logging));
@@ -107,7 +107,11 @@ Status RunServeCommand(ServeCommand& command) {
     fmt::print("{}", FormatSettings(command.settings));
     return {};
   }
-  RealRuntimeOptions runtime_options{.worker_count = config.thread_count};
+  RealRuntimeOptions runtime_options{
+      .worker_count = config.thread_count,
+      .low_priority_worker_count = config.thread_count,
+      .low_priority_niceness = static_cast<int>(config.isolated_niceness),
+      .trim_heap = trim_heap};
   if (!config.data_directory.empty()) {
     runtime_options.scratch_directory = config.data_directory;
     std::error_code error;
@@ -138,7 +142,7 @@ const CLI::Option* AddSettingFlag(CLI::App& app, const Setting& setting) {
 
 }  // namespace
 
-void AddServeCommand(CLI::App& app) {
+void AddServeCommand(CLI::App& app, void (*trim_heap)()) {
   CLI::App& serve = *app.add_subcommand("serve", "Run one node.");
   serve.footer(
       "A flag such as --idle-timeout is also the variable WAKEDB_IDLE_TIMEOUT and the key "
@@ -150,7 +154,7 @@ void AddServeCommand(CLI::App& app) {
                  "Print the effective settings, without secrets, and exit.");
   for (const Setting& setting : command->settings)
     command->flags.push_back(AddSettingFlag(serve, setting));
-  SetCommandAction(serve, [command] { return RunServeCommand(*command); });
+  SetCommandAction(serve, [=] { return RunServeCommand(*command, trim_heap); });
 }
 
 }  // namespace wakedb

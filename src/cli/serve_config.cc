@@ -7,6 +7,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "runtime/real/process_memory.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 
@@ -50,10 +51,19 @@ void FillDerivedDefaults(ServeConfig& config) {
     sched_getaffinity(0, sizeof(cpus), &cpus);
     config.thread_count = std::max(CPU_COUNT(&cpus), 1);
   }
+  DatabaseOptions& database = config.node.database;
+  if (database.memory_limit_bytes == 0) database.memory_limit_bytes = ComputeDefaultMemoryLimit();
+  if (database.storage.memory_cache_bytes == 0)
+    database.storage.memory_cache_bytes = database.memory_limit_bytes / 2;
 }
 
 Status CheckRanges(const ServeConfig& config) {
   const NodeOptions& node = config.node;
+  RETURN_IF_ERROR(CheckCondition(node.database.memory_limit_bytes >= kMinMemoryLimitBytes,
+                                 "memory_limit must be at least {} MiB",
+                                 kMinMemoryLimitBytes / kMiB));
+  RETURN_IF_ERROR(
+      CheckCondition(config.isolated_niceness <= 19, "isolated_niceness must be at most 19"));
   RETURN_IF_ERROR(ValidateName("node", node.node_id));
   RETURN_IF_ERROR(ValidateName("region", node.region));
   RETURN_IF_ERROR(
@@ -173,6 +183,8 @@ Result<BucketConfig> ResolveServeConfig(
   ASSIGN_OR_RETURN(config.node.peers.tls, LoadTlsContext("peer_tls", config.peer_tls));
   return ResolveBuckets(config, get_variable);
 }
+
+size_t ComputeDefaultMemoryLimit() { return ReadAvailableMemoryBytes() / kMiB * 4 / 5 * kMiB; }
 
 Result<std::string> ReadConfigFile(const std::string& path) {
   constexpr size_t kMaxSize = 1 * kMiB;

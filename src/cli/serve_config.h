@@ -8,14 +8,18 @@
 
 namespace wakedb {
 
+inline constexpr size_t kMinMemoryLimitBytes = 256 * kMiB;
+
 // The values that `wakedb serve` reads. serve_settings.cc describes each one.
 struct ServeConfig {
   NodeOptions node{.region = "default",
                    .http = {.address = {"127.0.0.1", 8080}},
-                   .peers = {.listen_address = {"127.0.0.1", 0}}};
+                   .peers = {.listen_address = {"127.0.0.1", 0}},
+                   .database = {.storage = {.memory_cache_bytes = 0}}};
   StoreSchedulerOptions scheduler;
   LoggingOptions logging;
   size_t thread_count = 0;
+  size_t isolated_niceness = 10;
   std::string data_directory;
 
   std::string store_url;
@@ -42,6 +46,9 @@ std::vector<Setting> BindServeSettings(ServeConfig& config);
 // certificates into `config.node`. Makes no request.
 Result<BucketConfig> ResolveServeConfig(
     ServeConfig& config, const std::function<const char*(const char*)>& get_variable = std::getenv);
+
+// Returns the default of memory_limit for a node that has the machine or cgroup to itself.
+size_t ComputeDefaultMemoryLimit();
 
 // Reads a configuration, key or secret file of at most 1 MiB.
 Result<std::string> ReadConfigFile(const std::string& path);

@@ -25,6 +25,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("advertise_peer_address", node.advertised_peer_address, "HOST:PORT that other nodes connect to. Empty selects peer_listen."),
     BindSetting("data_dir", config.data_directory, "Directory for temporary files. Empty selects the system's."),
     BindSetting("threads", config.thread_count, "Worker threads. 0 selects one per available core.", kAllowZero),
+    BindSetting("memory_limit", database.memory_limit_bytes, "Resident memory of the process. 0 selects 80% of the machine's or cgroup's memory.", kAllowZero),
     BindSetting("log_format", config.logging.format, "text or json."),
     BindSetting("log_level", config.logging.level, "debug, info, warning, error or off."),
     BindSetting("start_timeout", node.start_timeout, "Limit on checking the store, and on joining the cluster."),
@@ -85,6 +86,10 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_open_databases", database.max_open_databases, "Awake databases."),
     BindSetting("max_replicas", database.max_replicas, "Replicas. Further reads are forwarded."),
     BindSetting("max_concurrent_wakes", database.max_concurrent_wakes, "Wakes in progress."),
+    BindSetting("wake_pacing_delay", database.wake_pacing_delay, "Scheduling delay of a thread above which its wakes are paced. 0 turns pacing off.", kAllowZero),
+    BindSetting("isolate_tenants", database.isolate_tenants, "Run a database that is over its CPU share on separate, low-priority threads."),
+    BindSetting("isolated_niceness", config.isolated_niceness, "Added to the nice value of those threads.", kAllowZero),
+    BindSetting("max_isolated_reads", database.max_isolated_reads, "Concurrent reads of one database that is over its CPU share."),
     BindSetting("max_bound_sessions", database.max_bound_sessions, "Sessions with a transaction or temporary objects."),
     BindSetting("max_waiting_writers", database.max_waiting_writers, "Writers waiting for one database's write lock."),
     BindSetting("replica_probe_interval", database.replica_probe_interval, "Time between freshness probes to each owner node."),
@@ -123,7 +128,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("acknowledge_in_stream_order", stream.acknowledge_in_stream_order, "Make a commit wait for other databases' earlier slots, for comparison."),
 
     // Storage
-    BindSetting("memory_cache_bytes", storage.memory_cache_bytes, "Cached pages, blocks and indexes of all databases."),
+    BindSetting("memory_cache_bytes", storage.memory_cache_bytes, "Cached pages, blocks and indexes of all databases. 0 selects half of memory_limit.", kAllowZero),
     BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction spills to disk."),
     BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the unit that a ranged GET reads."),
     BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),

@@ -73,4 +73,15 @@ void ConnectionPool::TrimConnections() {
   unused_count_ = connections_.size();
 }
 
+size_t ConnectionPool::CloseConnections() {
+  std::vector<std::unique_ptr<Connection>> closed;  // Closed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  closed.swap(connections_);
+  if (last_writer_) closed.push_back(std::move(last_writer_));
+  unused_count_ = 0;
+  size_t size_bytes = 0;
+  for (const auto& connection : closed) size_bytes += connection->GetMemoryBytes();
+  return size_bytes;
+}
+
 }  // namespace wakedb

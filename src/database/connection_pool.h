@@ -28,6 +28,8 @@ class ConnectionPool {
   // Closes the connections that were not needed since the previous call. The last one stays open,
   // without its caches, so that the next query does not parse the schema.
   void TrimConnections();
+  // Closes the shared connections, including the last one. Returns the size of their memory.
+  size_t CloseConnections();
 
  private:
   struct alignas(64) WorkerSlot {

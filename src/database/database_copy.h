@@ -6,6 +6,7 @@
 
 #include "database/balancing/request_counter.h"
 #include "database/connection_pool.h"
+#include "database/cpu_isolation.h"
 #include "database/node_context.h"
 #include "runtime/runtime.h"
 #include "storage/manifest.h"
@@ -21,6 +22,11 @@ class alignas(64) DatabaseCopy {
   PageStore& GetPages() const { return *pages_; }
   ConnectionPool& GetConnections() { return connections_; }
   RequestCounter& GetRequestCounter() { return request_counter_; }
+  CpuIsolation& GetIsolation() { return isolation_; }
+  TimePoint GetLastUseTime() const { return last_use_time_; }
+
+  // Returns false if the copy is in use or already closing. Never suspends.
+  virtual bool TryStartSleep() = 0;
 
   void RecordUse(TimePoint time) {
     // Skipping most stores keeps the cache line shared between the workers that read a hot
@@ -47,6 +53,7 @@ class alignas(64) DatabaseCopy {
   const DatabaseId id_;
   const std::shared_ptr<PageStore> pages_;
   ConnectionPool connections_;
+  CpuIsolation isolation_{node_.options};
   std::atomic<TimePoint> last_use_time_ = GetTime();
   RequestCounter request_counter_;
 };

@@ -3,6 +3,7 @@
 #include "database/balancing/load_balancer.h"
 #include "database/cluster_administration.h"
 #include "database/collection/collector.h"
+#include "database/memory_controller.h"
 #include "database/replication/publisher.h"
 #include "database/routed_session.h"
 
@@ -31,6 +32,7 @@ class NodeDatabaseService final : public DatabaseService {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
+    memory_controller_.StartFibers();
     StartGarbageCollection(node_, control_);
     StartLoadBalancer(node_, primaries_, replicas_, router_.GetReadSpreader());
     return {};
@@ -68,6 +70,7 @@ class NodeDatabaseService final : public DatabaseService {
   StreamManager streams_{node_};
   PrimaryManager primaries_{node_, catalog_, streams_};
   ReplicaManager replicas_{node_, catalog_};
+  MemoryController memory_controller_{node_, primaries_, replicas_};
   PrimaryExecutor primary_executor_{node_};
   QueryRouter router_{node_, primaries_, replicas_, primary_executor_};
   OwnerControl control_{node_, catalog_, primaries_, replicas_, router_};

@@ -66,6 +66,15 @@ struct DatabaseOptions {
   // it on only where regions share buckets but have no fast peer link (journal/replication.md).
   bool replicate_through_store = false;
 
+  // Limit on the resident set size of the process. 0 means none.
+  size_t memory_limit_bytes = 0;
+  // Wakes are paced while a worker's ready fibers wait for longer than this. 0 means never.
+  Duration wake_pacing_delay = 5ms;
+  // Runs the requests of a database that is over its CPU share on the low-priority workers.
+  bool isolate_tenants = true;
+  // Concurrent reads of one such database.
+  size_t max_isolated_reads = 32;
+
   // Limits per node. Excess requests get kOverloaded, or are forwarded instead of replicated.
   size_t max_open_databases = 20000;
   size_t max_replicas = 5000;

@@ -97,14 +97,16 @@ void Primary::RunMaintenance() {
       GetPages().NeedsCompaction()) {
     SpawnSnapshotTask(is_compacting_, "compaction", &SnapshotWriter::CompactLayers);
   }
-  const auto has_activity = [&] {
-    const std::lock_guard lock(mutex_);
-    return activity_count_ > 0;
-  };
-  if (snapshots_.HasChangedSettings() ||
-      (IsIdle() && !is_compacting_ && !has_activity() && GetObservers().empty())) {
-    StartRelease(ReleaseMode::kSleep);
-  }
+  if (snapshots_.HasChangedSettings()) StartRelease(ReleaseMode::kSleep);
+  if (IsIdle()) TryStartSleep();
+}
+
+bool Primary::TryStartSleep() {
+  if (is_release_started_ || is_compacting_ || !GetObservers().empty()) return false;
+  if (const std::lock_guard lock(mutex_); state_ != State::kActive || activity_count_ > 0)
+    return false;
+  StartRelease(ReleaseMode::kSleep);
+  return true;
 }
 
 void Primary::FlushIfDue() {

@@ -50,6 +50,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls
   // back no transaction. Returns whether it started the release. Calls must not overlap.
   bool TryStartRelease(TimePoint deadline);
+  bool TryStartSleep() override;
   // Starts a flush, compaction or idle release if one is due. Never suspends.
   void RunMaintenance();
 

@@ -27,7 +27,11 @@ class PrimaryExecution final : public TransactionHost {
                              answer.response.results,
                              query_.result_sink ? &validating_sink : nullptr,
                              query_.request.is_read_only};
-    const auto execute = [&] { return ExecuteOnConnection(context); };
+    const auto execute = [&] {
+      return primary_.GetIsolation().RunProgram(
+          GetProgramKind(), context,
+          [this](ExecutionContext& metered) { return ExecuteOnConnection(metered); });
+    };
     const Status executed = UsesWriteQueue() ? primary_.GetWriteQueue().RunInOrder(
                                                    GetTime() + options_.request_timeout, execute)
                                              : execute();
@@ -86,6 +90,12 @@ class PrimaryExecution final : public TransactionHost {
   bool HasCommitted() const { return has_committed_; }
 
  private:
+  CpuIsolation::ProgramKind GetProgramKind() const {
+    using enum CpuIsolation::ProgramKind;
+    if (query_.envelope.is_stateless_read) return kStatelessRead;
+    return binding_.connection ? kBound : kUnbound;
+  }
+
   // A result sink writes to a socket, which only the caller's worker may do.
   bool UsesWriteQueue() const {
     return !query_.envelope.is_stateless_read && !binding_.connection && !query_.result_sink &&

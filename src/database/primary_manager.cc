@@ -63,9 +63,27 @@ Result<PrimaryLocation> PrimaryManager::ResolvePrimary(const std::string& name,
   }
 }
 
+Status PrimaryManager::AdmitWake() {
+  RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
+  return wake_pacer_.AdmitWake();
+}
+
+Status PrimaryManager::WaitForPrimaryCapacity() {
+  const TimePoint deadline = GetTime() + 500ms;
+  while (primaries_.GetSize() >= node_.options.max_open_databases) {
+    if (GetTime() >= deadline) {
+      return MakeError(ErrorCode::kOverloaded, "node {} already has {} awake databases",
+                       node_.GetLocalNode().id, node_.options.max_open_databases);
+    }
+    SleepFor(20ms);
+  }
+  return {};
+}
+
 Result<PrimaryLocation> PrimaryManager::RunResolution(const std::string& name) {
   static auto& manifest_seconds = RegisterWakePhase("manifest");
   if (auto primary = FindPrimary(name)) return PrimaryLocation{std::move(primary)};
+  RETURN_IF_ERROR(AdmitWake());
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
   ASSIGN_OR_RETURN(const VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
@@ -109,10 +127,7 @@ Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
-  if (primaries_.GetSize() >= node_.options.max_open_databases) {
-    return MakeError(ErrorCode::kOverloaded, "node {} already has {} awake databases",
-                     node_.GetLocalNode().id, node_.options.max_open_databases);
-  }
+  RETURN_IF_ERROR(WaitForPrimaryCapacity());
 
   std::shared_ptr<PageStore> pages;
   TimePoint claim_time = TimePoint::min();

@@ -10,6 +10,7 @@
 #include "database/primary.h"
 #include "database/stream_manager.h"
 #include "database/takeover.h"
+#include "database/wake_pacer.h"
 
 namespace wakedb {
 
@@ -27,6 +28,7 @@ class PrimaryManager {
 
   // Returns null unless this node has a primary that is not closed. Never suspends.
   std::shared_ptr<Primary> FindPrimary(const std::string& name);
+  size_t GetPrimaryCount() const { return primaries_.GetSize(); }
 
   std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
   WakeAssignments& GetWakeAssignments() { return wake_assignments_; }
@@ -51,6 +53,10 @@ class PrimaryManager {
   // Moves the primaries to a new stream, except those that cannot be flushed.
   void RotateStream();
   void ReleasePrimaries(TimePoint deadline, Duration timeout_per_primary);
+  // Runs before the first store request, so that a refusal costs nothing.
+  Status AdmitWake();
+  // Waits briefly for the memory controller to put a primary to sleep.
+  Status WaitForPrimaryCapacity();
   Result<PrimaryLocation> RunResolution(const std::string& name);
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
                                         TimePoint read_time, TimePoint deadline);
@@ -60,6 +66,7 @@ class PrimaryManager {
   StreamManager& streams_;
   TakeoverCoordinator takeovers_;
   WakeAssignments wake_assignments_{node_};
+  WakePacer wake_pacer_{node_.options.wake_pacing_delay};
   NameTable<Primary> primaries_;
   NameTable<Resolution> resolutions_;
   std::atomic<bool> is_draining_ = false;

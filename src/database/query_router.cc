@@ -102,6 +102,7 @@ Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
   const QueryEnvelope& envelope = query.envelope;
   const std::string& name = envelope.database_name;
   if (envelope.session.binding) return MakeLocalOutcome(primary_executor_.ExecuteBoundQuery(query));
+  RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kQuery));
   if (auto primary = primaries_.FindPrimary(name)) {
     return MakeLocalOutcome(primary_executor_.ExecuteQuery(std::move(primary), query));
   }

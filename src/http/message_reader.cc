@@ -242,7 +242,7 @@ Result<size_t> MessageReader::DecodeChunkedBody(std::span<char> output, TimePoin
 }
 
 Status MessageReader::ReadWholeBody(std::string& body, size_t max_size,
-                                    const std::function<TimePoint()>& get_deadline) {
+                                    const std::function<Result<TimePoint>()>& get_deadline) {
   size_t size = 0;
   // Reserving touches no memory, so a declared size costs nothing until its bytes arrive.
   if (remaining_body_size_ && remaining_body_size_ <= max_size) {
@@ -251,8 +251,9 @@ Status MessageReader::ReadWholeBody(std::string& body, size_t max_size,
   while (size <= max_size && remaining_body_size_.value_or(0) <= max_size) {
     body.resize(size + std::min(kChunkedBufferSize, remaining_body_size_.value_or(SIZE_MAX)));
     if (remaining_body_size_ == 0) return {};
+    ASSIGN_OR_RETURN(const TimePoint deadline, get_deadline());
     ASSIGN_OR_RETURN(const size_t chunk_size,
-                     ReadBodyChunk(std::span(body).subspan(size), get_deadline()));
+                     ReadBodyChunk(std::span(body).subspan(size), deadline));
     size += chunk_size;
   }
   return MakeError(ErrorCode::kLimitExceeded, "HTTP body exceeds the limit of {} bytes", max_size);

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "http/message.h"
 #include "runtime/network.h"
+#include "runtime/runtime.h"
 #include "runtime/tls.h"
 
 namespace wakedb {
@@ -53,6 +54,17 @@ class HttpExchange {
  protected:
   ~HttpExchange() = default;
 };
+
+// Call it while a body or message arrives, so that a client holds only as much as it has sent.
+inline Status ReserveRequestMemory(MemoryReservation& reservation, size_t received_bytes) {
+  // The bytes, the parser's buffer, the decoded request and its forwarded copy.
+  constexpr size_t kCopyCount = 4;
+  RETURN_IF_ERROR(reservation.GrowTo(kCopyCount * received_bytes));
+  // Thousands of connections could each hold a size that is exempt from the reservation.
+  return received_bytes < 16 * kKiB
+             ? Status()
+             : GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake);
+}
 
 // Runs on the connection's worker. Returning without a response closes the connection.
 using HttpHandler = std::function<void(HttpExchange&)>;

@@ -97,8 +97,11 @@ Result<std::string_view> ServerExchange::ReadBody(size_t max_size) {
   if (!is_too_large && reader.CanReadBodyInPlace()) {
     ASSIGN_OR_RETURN(body_, RecordRead(reader.ReadBodyInPlace(GetIoDeadline())));
   } else {
-    RETURN_IF_ERROR(
-        RecordRead(reader.ReadWholeBody(large_body_, max_size, [&] { return GetIoDeadline(); })));
+    const auto prepare_read = [&]() -> Result<TimePoint> {
+      RETURN_IF_ERROR(ReserveRequestMemory(body_reservation_, large_body_.size()));
+      return GetIoDeadline();
+    };
+    RETURN_IF_ERROR(RecordRead(reader.ReadWholeBody(large_body_, max_size, prepare_read)));
     large_body_.reserve(large_body_.size() + kBodyPadding);
     body_ = large_body_;
   }

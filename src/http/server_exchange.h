@@ -70,6 +70,7 @@ class ServerExchange final : public HttpExchange {
   std::optional<std::string_view> body_;
   // Holds a body that does not fit the reader's buffer.
   std::string large_body_;
+  MemoryReservation body_reservation_;
 
   bool keep_alive_;
   ResponseState response_state_ = ResponseState::kNotStarted;

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "base/bytes.h"
@@ -53,6 +54,13 @@ class StackPool {
     stacks_.push_back(stack);
   }
 
+  // Unmaps a bounded number of the least recently used stacks.
+  void TrimStacks() {
+    const auto end = stacks_.begin() + std::min<size_t>(stacks_.size() / 2, 64);
+    std::for_each(stacks_.begin(), end, UnmapStack);
+    stacks_.erase(stacks_.begin(), end);
+  }
+
  private:
   static char* MapStack() {
     void* mapping = mmap(nullptr, kGuardSize + kStackSize, PROT_READ | PROT_WRITE,
@@ -73,6 +81,8 @@ class StackPool {
 thread_local StackPool stack_pool;
 
 }  // namespace
+
+void TrimStackPool() { stack_pool.TrimStacks(); }
 
 AbandonableTask::~AbandonableTask() {
   if (!function) return;

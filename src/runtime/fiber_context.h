@@ -55,4 +55,7 @@ class FiberContext {
   } sanitizer_ [[maybe_unused]];
 };
 
+// Frees some of the stacks that the calling thread keeps for later fibers.
+void TrimStackPool();
+
 }  // namespace wakedb

@@ -16,6 +16,7 @@
 
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "runtime/memory_budget.h"
 
 namespace wakedb {
 
@@ -50,8 +51,13 @@ class Runtime {
   virtual uint64_t GenerateRandom() = 0;
 
   virtual size_t GetWorkerCount() = 0;
+  // The workers from this index on accept no connection and have a low scheduling priority, as do
+  // their RunBlocking() tasks.
+  virtual size_t GetSharedWorkerCount() = 0;
   virtual size_t GetWorkerIndex() = 0;
   virtual Fiber& GetCurrentFiber() = 0;
+  // A clock that advances while the current fiber uses a CPU. It stands still in the simulation.
+  virtual Duration GetFiberCpuTime() = 0;
   // Queues `task` on a new fiber. Never suspends the caller or runs `task` inline.
   virtual void SpawnFiber(size_t worker_index, Task task) = 0;
   // Lets the worker poll the network and run its other fibers.
@@ -62,6 +68,14 @@ class Runtime {
 
   virtual Network& GetNetwork() = 0;
   virtual Disk& GetDisk() = 0;
+
+  virtual size_t ReadResidentBytes() = 0;
+  // Makes each worker return its unused memory to the operating system. Never suspends.
+  virtual void ReleaseFreeMemory() = 0;
+  MemoryBudget& GetMemoryBudget() { return memory_budget_; }
+
+ private:
+  MemoryBudget memory_budget_;
 };
 
 // Set by a runtime before it switches to one of its fibers.
@@ -80,9 +94,16 @@ inline void SpawnFiber(Task task) {
   GetRuntime().SpawnFiber(GetRuntime().GetWorkerIndex(), std::move(task));
 }
 
-// Starts a detached fiber on a random worker, to spread background work.
+// Starts a detached fiber on a random shared worker, to spread background work.
 inline void SpawnFiberOnAnyWorker(Task task) {
-  GetRuntime().SpawnFiber(GenerateRandom() % GetRuntime().GetWorkerCount(), std::move(task));
+  GetRuntime().SpawnFiber(GenerateRandom() % GetRuntime().GetSharedWorkerCount(), std::move(task));
+}
+
+// Returns the index of a random low-priority worker, or the caller's if there is none.
+inline size_t SelectLowPriorityWorker() {
+  const size_t first_index = GetRuntime().GetSharedWorkerCount();
+  const size_t count = GetRuntime().GetWorkerCount() - first_index;
+  return count == 0 ? GetRuntime().GetWorkerIndex() : first_index + GenerateRandom() % count;
 }
 
 inline void SleepUntil(TimePoint deadline) {

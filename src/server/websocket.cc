@@ -119,6 +119,9 @@ Result<std::string> WebSocket::ReceiveMessage(TimePoint deadline) {
       Close(CloseCode::kMessageTooBig,
             fmt::format("the first message exceeds {} bytes", kMaxFirstMessageBytes));
     }
+    if (received_bytes_ == 0) reservation_.ReleaseAll();
+    if (const Status reserved = ReserveRequestMemory(reservation_, received_bytes_); !reserved)
+      Close(CloseCode::kTryAgainLater, reserved.error().message);
     if (!IsOpen()) return MakeError(ErrorCode::kUnavailable, "the WebSocket is closed");
     WaitForSendCapacity();  // Each ping queues a pong.
     const Status status = ReadFrames(deadline);
@@ -127,6 +130,7 @@ Result<std::string> WebSocket::ReceiveMessage(TimePoint deadline) {
   }
   std::string text = std::move(received_messages_.front());
   received_messages_.pop_front();
+  received_bytes_ = 0;
   return text;
 }
 

@@ -17,6 +17,7 @@ enum class CloseCode : uint16_t {
   kUnsupportedData = 1003,
   kPolicyViolation = 1008,
   kMessageTooBig = 1009,
+  kTryAgainLater = 1013,
 };
 
 bool IsWebSocketUpgrade(const HttpRequestHead& head);
@@ -66,7 +67,9 @@ class WebSocket {
   std::deque<std::string> received_messages_;
   bool has_received_message_ = false;
   bool has_received_binary_ = false;
+  // Since the previous message was returned.
   size_t received_bytes_ = 0;
+  MemoryReservation reservation_;
   TimePoint last_receive_time_ = GetTime();
   bool is_ping_pending_ = false;
 

@@ -64,7 +64,9 @@ class SqliteConnection final : public Connection {
       RETURN_IF_ERROR(
           TransferPragmas([&] { return pragmas.ReplaceValues(handle, context.state.pragmas); }));
     }
+    state_.governor.StartProgram(context);
     const Status status = RunSteps(program, context);
+    state_.governor.FinishProgram();
     ResourceGovernor::RunSuspending([&] { state_.runahead.FinishProgram(); });
     RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(handle); }));

@@ -9,6 +9,9 @@
 
 namespace wakedb {
 
+// A program yields after running for this long.
+inline constexpr Duration kSqlTimeSlice = 1ms;
+
 // Supplies the snapshots and the write lock for one ExecuteProgram() call. A transaction that spans
 // several calls sees an equivalent host in each.
 class TransactionHost {
@@ -24,6 +27,10 @@ class TransactionHost {
   // Appends the commit to the log without waiting for its confirmation: the host holds the results
   // back instead (A4). After an error the connection must be discarded.
   virtual Status CommitWrite(WriteSet& write_set) = 0;
+
+  // Called after each yield, and may suspend. `virtual_cpu_time` is the cost of the time slice in
+  // the simulation, and otherwise zero. An error stops the program before any further commit.
+  virtual Status FinishTimeSlice(Duration /*virtual_cpu_time*/) { return {}; }
 
  protected:
   ~TransactionHost() = default;

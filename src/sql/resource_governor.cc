@@ -13,7 +13,11 @@ namespace {
 // connection usable.
 constexpr size_t kMaxStackBytes = 512 * kKiB;
 
-constexpr Duration kTimeSlice = 1ms;
+// A write set and two scratch files. Beyond that they spill to disk.
+constexpr size_t kMaxBufferedBytes = 16 * kMiB;
+// Results are copied when their buffer grows, and again when the server encodes them.
+constexpr size_t kResultCopyCount = 3;
+
 constexpr uint32_t kChecksPerVirtualTimeSlice = 100;
 
 SqlError ReportLimit(const char* limit, std::string_view code, std::string message) {
@@ -28,6 +32,32 @@ SqlError ReportLimit(const char* limit, std::string_view code, std::string messa
 ResourceGovernor::~ResourceGovernor() {
   files_.clear();
   blocks_.clear_and_dispose([](BlockHeader* header) { std::free(header); });
+}
+
+void ResourceGovernor::StartProgram(ExecutionContext& context) {
+  context_ = &context;
+  initial_memory_bytes_ = memory_bytes_;
+  buffered_bytes_ = 0;
+}
+
+void ResourceGovernor::FinishProgram() {
+  context_ = nullptr;
+  reservation_.ReleaseAll();
+}
+
+bool ResourceGovernor::ReserveMemory(int64_t pending_bytes) {
+  if (context_ == nullptr) return true;
+  const size_t size_bytes =
+      std::max<int64_t>(0, memory_bytes_ + pending_bytes - initial_memory_bytes_) +
+      buffered_bytes_ + kResultCopyCount * context_->results.size();
+  const Status status = reservation_.GrowTo(size_bytes);
+  if (!status) RecordFatalError(status.error());
+  return status.has_value();
+}
+
+void ResourceGovernor::RecordBufferedBytes(size_t size_bytes) {
+  buffered_bytes_ = std::min(buffered_bytes_ + size_bytes, kMaxBufferedBytes);
+  ReserveMemory();
 }
 
 void ResourceGovernor::AddBlock(BlockHeader& header) {
@@ -65,6 +95,7 @@ bool ResourceGovernor::MayAllocate(int64_t delta_bytes) {
                                   options_.max_connection_memory_bytes));
       return false;
     }
+    return ReserveMemory(delta_bytes);
   }
   return true;
 }
@@ -79,6 +110,7 @@ bool ResourceGovernor::ChargeTemporaryStorage(int64_t delta_bytes) {
     return false;
   }
   temporary_bytes_ += delta_bytes;
+  if (delta_bytes > 0) RecordBufferedBytes(delta_bytes);
   return true;
 }
 
@@ -95,13 +127,15 @@ void ResourceGovernor::YieldIfDue() {
   // Virtual time stands still while a fiber computes. Sleeping charges it for the work, so that an
   // endless statement reaches its timeout in the simulation too.
   same_time_count_ = now == std::exchange(last_check_time_, now) ? same_time_count_ + 1 : 0;
-  if (same_time_count_ >= kChecksPerVirtualTimeSlice) {
-    RunSuspending([] { SleepFor(kTimeSlice); });
-    StartTimeSlice();
-  } else if (now - *slice_start_ >= kTimeSlice) {
-    RunSuspending(YieldFiber);
-    StartTimeSlice();
-  }
+  const bool is_virtual = same_time_count_ >= kChecksPerVirtualTimeSlice;
+  if (!is_virtual && now - *slice_start_ < kSqlTimeSlice) return;
+  const Status status = RunSuspending([&] {
+    is_virtual ? SleepFor(kSqlTimeSlice) : YieldFiber();
+    if (context_ == nullptr || !fatal_status_) return Status();
+    return context_->host.FinishTimeSlice(is_virtual ? kSqlTimeSlice : Duration::zero());
+  });
+  if (!status) RecordFatalError(status.error());
+  StartTimeSlice();
 }
 
 bool ResourceGovernor::CheckDeadline(TimePoint deadline, Duration timeout) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/memory_budget.h"
 #include "sql/connection.h"
 #include "sql/execution_guard.h"
 #include "sql/sqlite_api.h"
@@ -55,6 +56,15 @@ class ResourceGovernor {
   const SqlOptions& GetOptions() const { return options_; }
   ExecutionGuard& GetExecutionGuard() { return execution_guard_; }
 
+  // Between these calls, the program's memory is reserved in the budget of the process. A refusal
+  // is a fatal error.
+  void StartProgram(ExecutionContext& context);
+  void FinishProgram();
+  // Covers the heap, the results and `pending_bytes` more. Returns false after a refusal.
+  bool ReserveMemory(int64_t pending_bytes = 0);
+  // Counts bytes written to the write set or a scratch file, which buffer them.
+  void RecordBufferedBytes(size_t size_bytes);
+
   void AddBlock(BlockHeader& header);
   void RemoveBlock(BlockHeader& header);
   VfsFile* AddFile(std::unique_ptr<VfsFile> file);
@@ -88,6 +98,11 @@ class ResourceGovernor {
   boost::intrusive::list<BlockHeader> blocks_;
   std::vector<std::unique_ptr<VfsFile>> files_;
   int64_t memory_bytes_ = 0;
+  // Null outside a program.
+  ExecutionContext* context_ = nullptr;
+  MemoryReservation reservation_;
+  int64_t initial_memory_bytes_ = 0;
+  size_t buffered_bytes_ = 0;
   uint64_t temporary_bytes_ = 0;
   uint64_t database_bytes_ = 0;
   // Empty until the first program runs, so that opening a connection never suspends.

@@ -148,6 +148,7 @@ int SnapshotFile::WriteAt(uint64_t offset, std::string_view bytes) {
   if (bytes.size() != page_size || offset % page_size != 0) return SQLITE_CORRUPT;
   if (offset == 0) bytes.copy(file_version_.data(), file_version_.size(), kFileVersionOffset);
   write_state_ = WriteState::kUncommitted;
+  governor_.RecordBufferedBytes(bytes.size());
   const Status status = ResourceGovernor::RunSuspending(
       [&] { return write_set_->WritePage(offset / page_size + 1, bytes); });
   return status ? SQLITE_OK : governor_.RecordFatalError(status.error());

@@ -262,7 +262,9 @@ SqlStatus StatementRunner::DrainResults() {
   std::string& results = context_.results;
   if (context_.result_sink == nullptr) {
     const size_t max_bytes = governor_.GetOptions().max_result_bytes;
-    if (results.size() <= max_bytes) return {};
+    if (results.size() <= max_bytes) {
+      return governor_.ReserveMemory() ? SqlStatus() : CheckFatalError(governor_.GetFatalStatus());
+    }
     return MakeSqlError(kResponseTooLargeCode,
                         "results exceed the limit of {} bytes: select fewer rows or use a cursor",
                         max_bytes);
@@ -282,7 +284,8 @@ bool StatementRunner::ShouldInterrupt() {
   // SQLite also calls the progress handler after a statement has halted. An interrupt would then
   // report a failure for a statement that took effect.
   if (running_statement_ != nullptr && sqlite3_stmt_busy(running_statement_) == 0) return false;
-  return !governor_.CheckDeadline(context_.read_context.deadline, timeout_);
+  return !governor_.GetFatalStatus() ||
+         !governor_.CheckDeadline(context_.read_context.deadline, timeout_);
 }
 
 SqlStatus StatementRunner::CheckFatalError(const Status& status) {

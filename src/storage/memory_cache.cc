@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/metrics.h"
+#include "runtime/runtime.h"
 
 namespace wakedb {
 namespace {
@@ -82,6 +83,19 @@ class alignas(64) MemoryCache::Shard {
   void EraseEntry(const CacheKey& key) {
     const std::lock_guard lock(mutex_);
     if (const auto slot = entries_.find(key); slot != entries_.end()) DestroyEntry(*slot->second);
+  }
+
+  size_t ReadSizeBytes() {
+    const std::shared_lock lock(mutex_);
+    return GetSizeBytes();
+  }
+
+  // Returns false if it stopped early, to bound the time for which it holds the lock.
+  bool ApproachCapacity(size_t capacity_bytes) {
+    const std::lock_guard lock(mutex_);
+    capacity_bytes_ = std::max(capacity_bytes, GetSizeBytes() - std::min(GetSizeBytes(), kMiB));
+    while (GetSizeBytes() > capacity_bytes_) EvictOrPromoteEntry(SelectEvictionCandidate());
+    return capacity_bytes_ == capacity_bytes;
   }
 
   // Returns protected entries first.
@@ -196,7 +210,7 @@ class alignas(64) MemoryCache::Shard {
   std::array<Queue<ShardHook>, 2> queues_;
   // By probation bytes, as of each tenant's last insertion.
   Tenant* largest_tenant_ = nullptr;
-  const size_t capacity_bytes_;
+  size_t capacity_bytes_;
 };
 
 MemoryCache::MemoryCache(size_t capacity_bytes)
@@ -210,6 +224,20 @@ MemoryCache::Shard& MemoryCache::GetShard(const CacheKey& key) {
   // Fibonacci hashing. absl::Hash differs between processes, so a simulation would not replay.
   const uint64_t hash = (key.database_id.low + key.object_id + key.position) * 0x9e3779b97f4a7c15;
   return *shards_[(hash >> 32) * shards_.size() >> 32];
+}
+
+size_t MemoryCache::GetSizeBytes() {
+  size_t size_bytes = 0;
+  for (const auto& shard : shards_) size_bytes += shard->ReadSizeBytes();
+  return size_bytes;
+}
+
+void MemoryCache::SetCapacity(size_t capacity_bytes) {
+  for (const auto& shard : shards_) {
+    do {
+      YieldFiber();
+    } while (!shard->ApproachCapacity(capacity_bytes / shards_.size()));
+  }
 }
 
 CacheValue MemoryCache::FindEntry(const CacheKey& key) {

@@ -43,6 +43,10 @@ class MemoryCache {
   explicit MemoryCache(size_t capacity_bytes);
   ~MemoryCache();
 
+  size_t GetSizeBytes();
+  // Evicts down to the new capacity, and yields between batches of evictions.
+  void SetCapacity(size_t capacity_bytes);
+
   CacheValue FindEntry(const CacheKey& key);
   // Like FindEntry(), but has no effect on eviction.
   CacheValue PeekEntry(const CacheKey& key);

@@ -20,6 +20,7 @@ class LayeredStorageEngine final : public StorageEngine {
     resources_.cache->EraseDatabase(database_id);
   }
 
+  MemoryCache& GetCache() override { return *resources_.cache; }
   TransferLimits& GetTransferLimits() override { return *resources_.transfer_limits; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "storage/memory_cache.h"
 #include "storage/page_store.h"
 #include "storage/transfer_limits.h"
 
@@ -32,6 +33,7 @@ class StorageEngine {
                                                    StoredSnapshot base) = 0;
 
   virtual void DropCachedData(DatabaseId database_id) = 0;
+  virtual MemoryCache& GetCache() = 0;
 
   // For ImportDatabaseFile() and ExportDatabaseFile().
   virtual TransferLimits& GetTransferLimits() = 0;

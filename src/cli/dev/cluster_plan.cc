@@ -7,6 +7,7 @@
 
 #include "base/identifiers.h"
 #include "cli/dev/world_regions.h"
+#include "cli/serve_config.h"
 
 namespace wakedb {
 namespace {
@@ -66,6 +67,12 @@ std::vector<std::string> BuildServeArgv(const DevOptions& options, const std::st
   add_flag("--store-endpoint", store.GetUrl());
   add_flag("--data-dir", options.data_directory / "nodes" / node.id);
   add_flag("--threads", std::to_string(thread_count));
+  // A flag would override the variable.
+  if (std::getenv("WAKEDB_MEMORY_LIMIT") == nullptr) {
+    const size_t limit_bytes =
+        std::max(kMinMemoryLimitBytes, ComputeDefaultMemoryLimit() / CountNodes(options));
+    add_flag("--memory-limit", fmt::format("{}MiB", limit_bytes / kMiB));
+  }
   for (const std::string& region : options.regions) {
     add_flag("--region-store", fmt::format("{}=s3://{}", region, GetBucketName(region)));
     const int rtt_ms =

@@ -34,7 +34,7 @@ struct DatabaseLoad {
 };
 
 Duration ReadTotalBusyTime() {
-  std::vector<Future<Duration>> busy_times(GetRuntime().GetWorkerCount());
+  std::vector<Future<Duration>> busy_times(GetRuntime().GetSharedWorkerCount());
   for (size_t index = 0; index < busy_times.size(); ++index) {
     GetRuntime().SpawnFiber(
         index, [&, index] { busy_times[index].SetValue(GetRuntime().ReadWorkerBusyTime()); });
@@ -70,10 +70,10 @@ class LoadBalancer {
         "wakedb_worker_utilization", "Fraction of time that the workers ran or waited for a CPU.");
     const Duration previous_busy_time = std::exchange(busy_time_, ReadTotalBusyTime());
     const TimePoint previous_time = std::exchange(sample_time_, GetTime());
-    const double fraction =
-        std::clamp(ToSeconds(busy_time_ - previous_busy_time) /
-                       ToSeconds(sample_time_ - previous_time) / GetRuntime().GetWorkerCount(),
-                   0.0, 1.0);
+    const double fraction = std::clamp(ToSeconds(busy_time_ - previous_busy_time) /
+                                           ToSeconds(sample_time_ - previous_time) /
+                                           GetRuntime().GetSharedWorkerCount(),
+                                       0.0, 1.0);
     utilization.Set(fraction);
     return 100 * fraction;
   }

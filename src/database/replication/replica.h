@@ -45,6 +45,11 @@ class Replica final : public DatabaseCopy {
   void ReleaseOldSnapshots();
 
   void Close();
+  bool TryStartSleep() override {
+    if (IsClosed()) return false;
+    Close();
+    return true;
+  }
   bool IsClosed() const { return is_closed_; }
 
  private:

@@ -72,7 +72,6 @@ class SnapshotHost final : public TransactionHost {
 Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snapshot,
                                       const QueryRequest& request, const SessionState& session,
                                       const ByteSink* result_sink, StorePriority priority) {
-  ASSIGN_OR_RETURN(auto connection, replica.GetConnections().AcquireConnection());
   SnapshotHost host(snapshot);
   ReadContext read_context{.priority = priority};
   QueryAnswer answer{{.token = {replica.GetId(), snapshot->GetCommit().lsn}, .is_replica = true},
@@ -80,9 +79,15 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snaps
   ExecutionContext context{
       host,        read_context,        answer.session.portable, answer.response.results,
       result_sink, request.is_read_only};
-  RETURN_IF_ERROR(connection->ExecuteProgram(request.program, context));
-  if (!connection->IsBoundToSession())
-    replica.GetConnections().ReleaseConnection(std::move(connection));
+  const auto execute = [&](ExecutionContext& metered) -> Status {
+    ASSIGN_OR_RETURN(auto connection, replica.GetConnections().AcquireConnection());
+    RETURN_IF_ERROR(connection->ExecuteProgram(request.program, metered));
+    if (!connection->IsBoundToSession())
+      replica.GetConnections().ReleaseConnection(std::move(connection));
+    return {};
+  };
+  RETURN_IF_ERROR(replica.GetIsolation().RunProgram(CpuIsolation::ProgramKind::kStatelessRead,
+                                                    context, execute));
   return answer;
 }
 

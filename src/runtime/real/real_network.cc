@@ -212,7 +212,10 @@ Result<std::vector<tcp::endpoint>> ResolveAddress(const Address& address, TimePo
 
 class RealNetwork final : public Network {
  public:
-  explicit RealNetwork(std::deque<Worker>& workers) : workers_(workers), sockets_(workers.size()) {}
+  RealNetwork(std::deque<Worker>& workers, size_t accepting_worker_count)
+      : workers_(workers),
+        accepting_worker_count_(accepting_worker_count),
+        sockets_(workers.size()) {}
 
   ~RealNetwork() override {
     for (RealSocket::Registry& registry : sockets_) {
@@ -262,7 +265,7 @@ class RealNetwork final : public Network {
   void AcceptConnections(const std::shared_ptr<ListenerState>& state) {
     for (size_t accept_count = 0;; ++accept_count) {
       if (accept_count % kMaxAcceptsPerPass == 0) YieldFiber();
-      Worker& worker = workers_[accept_count % workers_.size()];
+      Worker& worker = workers_[accept_count % accepting_worker_count_];
       TcpSocket accepted(worker.GetIoContext());
       Future<error_code> completion;
       {
@@ -294,6 +297,7 @@ class RealNetwork final : public Network {
   }
 
   std::deque<Worker>& workers_;
+  const size_t accepting_worker_count_;
   std::vector<RealSocket::Registry> sockets_;
   std::mutex listeners_mutex_;
   std::vector<std::weak_ptr<ListenerState>> listeners_;
@@ -301,8 +305,9 @@ class RealNetwork final : public Network {
 
 }  // namespace
 
-std::unique_ptr<Network> CreateRealNetwork(std::deque<Worker>& workers) {
-  return std::make_unique<RealNetwork>(workers);
+std::unique_ptr<Network> CreateRealNetwork(std::deque<Worker>& workers,
+                                           size_t accepting_worker_count) {
+  return std::make_unique<RealNetwork>(workers, accepting_worker_count);
 }
 
 }  // namespace wakedb

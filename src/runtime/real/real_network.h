@@ -11,6 +11,8 @@ class Worker;
 
 // TCP on the workers' event loops. Destroy it after the workers have stopped and before they are
 // destroyed: that closes every socket and listener, which may themselves be destroyed later.
-std::unique_ptr<Network> CreateRealNetwork(std::deque<Worker>& workers);
+// The first `accepting_worker_count` workers serve the inbound connections.
+std::unique_ptr<Network> CreateRealNetwork(std::deque<Worker>& workers,
+                                           size_t accepting_worker_count);
 
 }  // namespace wakedb

@@ -1,12 +1,14 @@
 #include "runtime/real/real_runtime.h"
 
 #include <openssl/rand.h>
+#include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <fstream>
 #include <thread>
 
+#include "runtime/real/process_memory.h"
 #include "runtime/real/real_disk.h"
 #include "runtime/real/real_network.h"
 #include "runtime/real/worker.h"
@@ -20,10 +22,14 @@ constexpr size_t kMinBlockingThreads = 8;
 class RealRuntime final : public Runtime {
  public:
   explicit RealRuntime(const RealRuntimeOptions& options)
-      : disk_(options.scratch_directory),
-        blocking_pool_(std::max(kMinBlockingThreads, 2 * options.worker_count)) {
-    for (size_t index = 0; index < options.worker_count; ++index) workers_.emplace_back(index);
-    network_ = CreateRealNetwork(workers_);
+      : options_(options),
+        disk_(options.scratch_directory),
+        blocking_pool_(std::max(kMinBlockingThreads, 2 * options.worker_count)),
+        low_priority_pool_(options.low_priority_worker_count) {
+    for (size_t index = 0; index < options.worker_count + options.low_priority_worker_count;
+         ++index)
+      workers_.emplace_back(index);
+    network_ = CreateRealNetwork(workers_, options.worker_count);
   }
 
   void RunMainTask(Task& main_task) {
@@ -33,7 +39,10 @@ class RealRuntime final : public Runtime {
     });
     std::vector<std::jthread> threads;
     for (size_t index = 1; index < workers_.size(); ++index) {
-      threads.emplace_back([this, index] { workers_[index].RunEventLoop(*this); });
+      threads.emplace_back([this, index] {
+        if (index >= options_.worker_count) LowerThreadPriority();
+        workers_[index].RunEventLoop(*this);
+      });
     }
     workers_[0].RunEventLoop(*this);
   }
@@ -62,8 +71,10 @@ class RealRuntime final : public Runtime {
   }
 
   size_t GetWorkerCount() override { return workers_.size(); }
+  size_t GetSharedWorkerCount() override { return options_.worker_count; }
   size_t GetWorkerIndex() override { return current_worker->GetIndex(); }
   Fiber& GetCurrentFiber() override { return current_worker->GetCurrentFiber(); }
+  Duration GetFiberCpuTime() override { return current_worker->GetFiberCpuTime(); }
   void YieldFiber() override { current_worker->YieldFiber(); }
 
   void SpawnFiber(size_t worker_index, Task task) override {
@@ -72,7 +83,9 @@ class RealRuntime final : public Runtime {
 
   void RunBlocking(Task task) override {
     Future<bool> finished;
-    boost::asio::post(blocking_pool_, [&] {
+    const bool is_low_priority = GetWorkerIndex() >= options_.worker_count;
+    boost::asio::post(is_low_priority ? low_priority_pool_ : blocking_pool_, [&] {
+      if (is_low_priority) LowerThreadPriority();
       task();
       finished.SetValue(true);
     });
@@ -82,12 +95,30 @@ class RealRuntime final : public Runtime {
   Network& GetNetwork() override { return *network_; }
   Disk& GetDisk() override { return disk_; }
 
+  size_t ReadResidentBytes() override { return ReadProcessResidentBytes(); }
+
+  void ReleaseFreeMemory() override {
+    for (Worker& worker : workers_) {
+      worker.SpawnFiber([this] {
+        TrimStackPool();
+        options_.trim_heap();
+      });
+    }
+  }
+
  private:
+  // On Linux the nice value belongs to the thread.
+  void LowerThreadPriority() const { setpriority(PRIO_PROCESS, 0, low_priority_nice_value_); }
+
+  const RealRuntimeOptions options_;
+  const int low_priority_nice_value_ =
+      getpriority(PRIO_PROCESS, 0) + options_.low_priority_niceness;
   std::deque<Worker> workers_;
   std::unique_ptr<Network> network_;
   RealDisk disk_;
-  // Destroyed first, because its running tasks use the fibers' stacks.
+  // Destroyed first, because their running tasks use the fibers' stacks.
   boost::asio::thread_pool blocking_pool_;
+  boost::asio::thread_pool low_priority_pool_;
 };
 
 }  // namespace

@@ -10,6 +10,11 @@ struct RealRuntimeOptions {
   size_t worker_count = 1;
   // Holds the unnamed temporary files.
   std::filesystem::path scratch_directory = std::filesystem::temp_directory_path();
+  // In addition to `worker_count`. Their nice value is `low_priority_niceness` above the caller's.
+  size_t low_priority_worker_count = 0;
+  int low_priority_niceness = 0;
+  // Returns the free memory of the calling thread's heap to the operating system.
+  void (*trim_heap)() = [] {};
 };
 
 // Runs `main_task` on a fiber of worker 0, which is the calling thread. When `main_task` returns,

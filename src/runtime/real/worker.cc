@@ -5,12 +5,17 @@
 #include <ctime>
 
 namespace wakedb {
+namespace {
 
-TimePoint ReadBootTime() {
+Duration ReadClock(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
+
+}  // namespace
+
+TimePoint ReadBootTime() { return TimePoint(ReadClock(CLOCK_BOOTTIME)); }
 
 void WorkerFiber::Suspend(TimePoint deadline) {
   if (std::exchange(resume_pending_, false)) return;
@@ -94,8 +99,21 @@ void Worker::RunReadyFibers() {
 
 void Worker::RunFiber(WorkerFiber& fiber) {
   current_fiber_ = &fiber;
+  slice_start_ = ReadCpuTime();
   if (fiber.context_.SwitchIn()) free_fibers_.push_back(&fiber);
+  fiber.cpu_time_ = GetFiberCpuTime();
   current_fiber_ = nullptr;
+}
+
+// The CPU clock needs a system call, so a recent sample is extrapolated with the elapsed time.
+Duration Worker::ReadCpuTime() {
+  constexpr Duration kMaxSampleAge = 200us;
+  const TimePoint now = ReadBootTime();
+  if (now - cpu_sample_time_ > kMaxSampleAge) {
+    cpu_sample_ = ReadClock(CLOCK_THREAD_CPUTIME_ID);
+    cpu_sample_time_ = now;
+  }
+  return cpu_sample_ + (now - cpu_sample_time_);
 }
 
 // The timer only moves earlier and is never cancelled, so a deadline that is not reached costs no

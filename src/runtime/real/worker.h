@@ -37,6 +37,8 @@ class WorkerFiber final : public Fiber, public boost::intrusive::set_base_hook<>
   Worker& worker_;
   FiberContext context_;
   TimePoint deadline_;
+  // Of its finished time slices.
+  Duration cpu_time_{};
   bool suspended_ = false;
   bool resume_pending_ = false;
 };
@@ -51,6 +53,7 @@ class Worker {
   void Stop();
   void SpawnFiber(Task task);
   void YieldFiber();
+  Duration GetFiberCpuTime() { return current_fiber_->cpu_time_ + ReadCpuTime() - slice_start_; }
 
   size_t GetIndex() const { return index_; }
   WorkerFiber& GetCurrentFiber() { return *current_fiber_; }
@@ -64,6 +67,7 @@ class Worker {
   void RunFiber(WorkerFiber& fiber);
   void ArmTimer(TimePoint deadline);
   void ResumeExpiredFibers();
+  Duration ReadCpuTime();
 
   const size_t index_;
   // Declared before io_context_, whose pending operations point into the fibers' stacks.
@@ -76,6 +80,10 @@ class Worker {
   std::vector<WorkerFiber*> ready_fibers_;
   std::vector<WorkerFiber*> running_batch_;
   WorkerFiber* current_fiber_ = nullptr;
+  // Readings of the thread's CPU clock.
+  Duration slice_start_{};
+  Duration cpu_sample_{};
+  TimePoint cpu_sample_time_;
   bool stopped_ = false;
 };
 

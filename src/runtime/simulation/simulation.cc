@@ -84,6 +84,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   }
   void ShiftWallClock(Duration offset) override { wall_clock_offset_ += offset; }
   void SetDiskFull(bool full) override { disk_full_ = full; }
+  void SetResidentBytes(size_t size_bytes) override { resident_bytes_ = size_bytes; }
 
   TimePoint GetTime() override { return state_.ToLocalTime(scheduler_.GetSimulatedTime()); }
   WallTime GetWallTime() override {
@@ -92,6 +93,8 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   }
   uint64_t GenerateRandom() override { return scheduler_.GenerateRandom(); }
   size_t GetWorkerCount() override { return 1; }
+  size_t GetSharedWorkerCount() override { return 1; }
+  Duration GetFiberCpuTime() override { return {}; }
   size_t GetWorkerIndex() override { return 0; }
   Fiber& GetCurrentFiber() override { return scheduler_.GetCurrentFiber(); }
   void SpawnFiber(size_t worker_index, Task task) override {
@@ -107,6 +110,8 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   }
   Network& GetNetwork() override { return network_; }
   Disk& GetDisk() override { return *this; }
+  size_t ReadResidentBytes() override { return resident_bytes_; }
+  void ReleaseFreeMemory() override {}
 
   Result<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override {
     return std::make_unique<SimulatedFile>(disk_full_);
@@ -122,6 +127,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Duration busy_time_{};
   Duration wall_clock_offset_{};
   bool disk_full_ = false;
+  size_t resident_bytes_ = 0;
 };
 
 class Simulator final : public Simulation {

@@ -21,6 +21,8 @@ class SimulatedProcess {
   virtual void SetCpuUtilization(double utilization) = 0;
   virtual void ShiftWallClock(Duration offset) = 0;
   virtual void SetDiskFull(bool full) = 0;
+  // Sets what Runtime::ReadResidentBytes() returns, initially 0.
+  virtual void SetResidentBytes(size_t size_bytes) = 0;
 
  protected:
   ~SimulatedProcess() = default;

@@ -1,0 +1,126 @@
+#include "database/memory_controller.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kSampleInterval = 20ms;
+constexpr Duration kAdjustmentInterval = 200ms;
+// A database that was used more recently is likely to wake again at once.
+constexpr Duration kMinIdleDuration = 1s;
+// Bounds the burst of PUTs.
+constexpr size_t kMaxConcurrentEvictions = 256;
+// What a database without connections holds outside the cache, about.
+constexpr size_t kIdleDatabaseBytes = 256 * kKiB;
+
+}  // namespace
+
+void MemoryController::StartFibers() {
+  const size_t limit_bytes = node_.options.memory_limit_bytes;
+  RegisterGauge("wakedb_memory_limit_bytes", "The setting memory_limit.").Set(limit_bytes);
+  budget_.SetLimit(limit_bytes);
+  if (limit_bytes > 0) {
+    SpawnFiberOnAnyWorker([this] {
+      for (;; SleepFor(kSampleInterval)) SampleResidentBytes();
+    });
+  }
+  SpawnFiberOnAnyWorker([this, limit_bytes] {
+    const size_t max_count = node_.options.max_open_databases;
+    const size_t target_count = max_count - (max_count + 9) / 10;
+    for (;; SleepFor(kAdjustmentInterval)) {
+      if (limit_bytes > 0) AdjustMemoryUse();
+      if (const size_t count = primaries_.GetPrimaryCount(); count > target_count)
+        SleepIdleCopies(count - target_count, /*includes_replicas=*/false);
+    }
+  });
+}
+
+void MemoryController::SampleResidentBytes() {
+  static auto& reserved =
+      RegisterGauge("wakedb_memory_reserved_bytes", "Memory reserved by large requests.");
+  budget_.SetResidentBytes(GetRuntime().ReadResidentBytes());
+  reserved.Set(budget_.GetReservedBytes());
+}
+
+void MemoryController::AdjustMemoryUse() {
+  const size_t max_cache_bytes = node_.options.storage.memory_cache_bytes;
+  const size_t step_bytes = node_.options.memory_limit_bytes / 32;
+  const size_t used_bytes = budget_.GetUsedBytes();
+  size_t excess_bytes =
+      used_bytes - std::min(used_bytes, budget_.GetThresholdBytes(MemoryBudget::kReclaim));
+  // A refused request has released its reservation, and its retry needs room.
+  const bool has_refused = budget_.TakeRefusalFlag();
+  if (excess_bytes == 0 && !has_refused) {
+    if (used_bytes < budget_.GetThresholdBytes(MemoryBudget::kCacheGrowth))
+      ResizeCache(std::min(max_cache_bytes, cache_capacity_bytes_ + step_bytes / 16));
+    return;
+  }
+
+  const size_t min_cache_bytes = std::min(max_cache_bytes, node_.options.memory_limit_bytes / 8);
+  const size_t cache_bytes = std::max(min_cache_bytes, node_.storage.GetCache().GetSizeBytes());
+  const size_t released_bytes =
+      std::min(cache_bytes - min_cache_bytes,
+               has_refused ? 2 * step_bytes : std::min(excess_bytes, step_bytes));
+  ResizeCache(cache_bytes - released_bytes);
+  // Reserved memory is brief and, once resident, counts twice. It puts no database to sleep.
+  excess_bytes -= std::min(excess_bytes, released_bytes + 2 * budget_.GetReservedBytes());
+  if (excess_bytes > 0) excess_bytes = CloseIdleConnections(excess_bytes);
+  if (excess_bytes > 0 && cache_capacity_bytes_ == min_cache_bytes)
+    SleepIdleCopies(excess_bytes / kIdleDatabaseBytes + 1, /*includes_replicas=*/true);
+  GetRuntime().ReleaseFreeMemory();
+}
+
+void MemoryController::ResizeCache(size_t capacity_bytes) {
+  static auto& capacity = RegisterGauge("wakedb_memory_cache_capacity_bytes",
+                                        "Capacity of the cache, which memory pressure lowers.");
+  capacity.Set(capacity_bytes);
+  if (std::exchange(cache_capacity_bytes_, capacity_bytes) != capacity_bytes)
+    node_.storage.GetCache().SetCapacity(capacity_bytes);
+}
+
+size_t MemoryController::CloseIdleConnections(size_t size_bytes) {
+  for (const auto& copy : ListIdleCopies(/*includes_replicas=*/true)) {
+    const size_t released_bytes = copy->GetConnections().CloseConnections();
+    if (released_bytes >= size_bytes) return 0;
+    size_bytes -= released_bytes;
+    if (released_bytes > 0) YieldFiber();
+  }
+  return size_bytes;
+}
+
+std::vector<std::shared_ptr<DatabaseCopy>> MemoryController::ListIdleCopies(
+    bool includes_replicas) {
+  // Other workers change the times, so the sort needs its own copy of them.
+  using Entry = std::pair<TimePoint, std::shared_ptr<DatabaseCopy>>;
+  std::vector<Entry> entries;
+  const auto add_copy = [&, now = GetTime()](std::shared_ptr<DatabaseCopy> copy) {
+    const TimePoint use_time = copy->GetLastUseTime();
+    if (now - use_time >= kMinIdleDuration) entries.emplace_back(use_time, std::move(copy));
+  };
+  std::ranges::for_each(primaries_.ListPrimaries(), add_copy);
+  if (includes_replicas) std::ranges::for_each(replicas_.ListReplicas(), add_copy);
+  std::ranges::stable_sort(entries, {}, &Entry::first);
+  std::vector<std::shared_ptr<DatabaseCopy>> copies;
+  copies.reserve(entries.size());
+  for (Entry& entry : entries) copies.push_back(std::move(entry.second));
+  return copies;
+}
+
+void MemoryController::SleepIdleCopies(size_t count, bool includes_replicas) {
+  static auto& eviction_count = RegisterCounter(
+      "wakedb_early_sleeps_total", "Idle databases put to sleep before their timeout.");
+  std::erase_if(evicted_copies_, [](const auto& copy) { return copy.expired(); });
+  count = std::min(count, kMaxConcurrentEvictions);
+  if (evicted_copies_.size() >= count) return;
+  for (const auto& copy : ListIdleCopies(includes_replicas)) {
+    if (!copy->TryStartSleep()) continue;
+    eviction_count.Increment();
+    evicted_copies_.push_back(copy);
+    if (evicted_copies_.size() == count) return;
+  }
+}
+
+}  // namespace wakedb

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "database/primary_manager.h"
+#include "database/replication/replica_manager.h"
+
+namespace wakedb {
+
+// Keeps a node below memory_limit and max_open_databases, so that it rarely has to refuse work. It
+// first shrinks the cache, and then puts the least recently used idle databases to sleep
+// (journal/admission-control.md).
+class MemoryController {
+ public:
+  MemoryController(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas)
+      : node_(node), primaries_(primaries), replicas_(replicas) {}
+
+  // Starts fibers that run as long as the process.
+  void StartFibers();
+
+ private:
+  void SampleResidentBytes();
+  void AdjustMemoryUse();
+  void ResizeCache(size_t capacity_bytes);
+  // Closes the connections of idle databases until about `size_bytes` are free. Returns the rest.
+  size_t CloseIdleConnections(size_t size_bytes);
+  // Least recently used first.
+  std::vector<std::shared_ptr<DatabaseCopy>> ListIdleCopies(bool includes_replicas);
+  void SleepIdleCopies(size_t count, bool includes_replicas);
+
+  const NodeContext& node_;
+  PrimaryManager& primaries_;
+  ReplicaManager& replicas_;
+  MemoryBudget& budget_ = GetRuntime().GetMemoryBudget();
+  size_t cache_capacity_bytes_ = node_.options.storage.memory_cache_bytes;
+  // Those that were put to sleep and still hold their memory.
+  std::vector<std::weak_ptr<DatabaseCopy>> evicted_copies_;
+};
+
+}  // namespace wakedb

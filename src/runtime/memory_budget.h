@@ -1,0 +1,82 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace wakedb {
+
+// Decides whether one process has memory for more work (journal/admission-control.md). Its usage is
+// the last sample of the resident set size plus all reservations. A reservation still counts after
+// its memory has become resident, so a burst between two samples cannot pass the limit.
+// Thread-safe; never suspends.
+class MemoryBudget {
+ public:
+  // Percentages of the limit. The cheapest work is refused last.
+  enum Threshold : uint8_t {
+    kCacheGrowth = 65,
+    kReclaim = 70,
+    kLargeRequest = 85,
+    kWake = 90,
+    kQuery = 95,
+  };
+
+  // A `limit_bytes` of 0, the initial value, admits everything.
+  void SetLimit(size_t limit_bytes) { limit_bytes_ = limit_bytes; }
+  void SetResidentBytes(size_t size_bytes) { resident_bytes_ = size_bytes; }
+
+  size_t GetReservedBytes() const { return reserved_bytes_; }
+  size_t GetUsedBytes() const { return resident_bytes_ + reserved_bytes_; }
+  size_t GetThresholdBytes(Threshold threshold) const { return limit_bytes_ / 100 * threshold; }
+
+  // Fails with kOverloaded if the usage plus `extra_bytes` is above `threshold`.
+  Status CheckUsage(Threshold threshold, size_t extra_bytes = 0) {
+    if (limit_bytes_ == 0 || GetUsedBytes() + extra_bytes <= GetThresholdBytes(threshold))
+      return {};
+    return RecordRefusal(threshold);
+  }
+
+  // Returns whether anything was refused since the previous call.
+  bool TakeRefusalFlag() { return has_refused_.exchange(false); }
+
+ private:
+  friend class MemoryReservation;
+
+  Status RecordRefusal(Threshold threshold);
+
+  std::atomic<size_t> limit_bytes_ = 0;
+  std::atomic<size_t> resident_bytes_ = 0;
+  std::atomic<size_t> reserved_bytes_ = 0;
+  std::atomic<bool> has_refused_ = false;
+};
+
+// The memory of one request, counted in the budget of the process until destruction.
+class MemoryReservation {
+ public:
+  // A request up to this size is never refused and touches no shared state.
+  static constexpr size_t kExemptBytes = 1 * kMiB;
+
+  MemoryReservation() = default;
+  MemoryReservation(const MemoryReservation&) = delete;
+  ~MemoryReservation() { ReleaseAll(); }
+
+  // Call it before allocating. Fails with kOverloaded and keeps the previous size.
+  Status GrowTo(size_t size_bytes) {
+    return CoversSize(size_bytes) ? Status() : ReserveBytes(size_bytes);
+  }
+  bool CoversSize(size_t size_bytes) const { return size_bytes <= kExemptBytes + reserved_bytes_; }
+
+  void ReleaseAll() {
+    if (reserved_bytes_ > 0) budget_->reserved_bytes_ -= std::exchange(reserved_bytes_, 0);
+  }
+
+ private:
+  Status ReserveBytes(size_t size_bytes);
+
+  MemoryBudget* budget_ = nullptr;
+  size_t reserved_bytes_ = 0;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+
+namespace wakedb {
+
+// Returns the resident set size of this process.
+size_t ReadProcessResidentBytes();
+
+// Returns the machine's memory, or the lowest limit of this process's cgroups and their ancestors
+// if that is less. Tests replace `root`.
+size_t ReadAvailableMemoryBytes(const std::filesystem::path& root = "/");
+
+}  // namespace wakedb
