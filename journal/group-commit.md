@@ -53,9 +53,9 @@ stream order and with `W` = 32 or 256; 66.7 / 165 with `W` = 16; 78.8 / 179 with
 ## Decision
 
 - 14 ms: the shortest measured interval within the PUT budget (1,900 PUT/s). It leaves only 0.7 ms of the p50 target for SQL and HTTP.
-- No measured interval meets both the budget and the `express` target. A deployment on such a store sets 10 ms, at 2,660 PUT/s.
+- No measured interval meets both the budget and the `express` target. The interval therefore adapts to the store (commit-path.md).
 - `W` = 64. 16 is enough for this load, but a full window stops both commits and lease probes (F1), and 64 slots absorb a 0.9 s stall.
   The cost is 64 seals per takeover and 65 GETs per sweep of a cut-off replica.
 - Per-database acknowledgement. `StreamOptions::acknowledge_in_stream_order` keeps the alternative.
 
-Not tried: earlier PUT hedges with a longer interval at the same PUT rate, and an interval that adapts to the store's latency.
+Not tried: earlier PUT hedges with a longer interval at the same PUT rate.

@@ -1,0 +1,47 @@
+# The commit path
+
+## One database at 10,000 commits/s
+
+One database reached 3,700 commits/s while its node used 1.2 of 8 cores. Each writer took a connection and then waited for the write lock,
+so every transaction ran on another thread and a connection with an invalid page cache, after a thread wake-up.
+
+Programs that hold the write lock throughout now enter a `WriteQueue` before they take a connection. Without contention the caller runs its
+own program. Otherwise one fiber runs the queued programs back to back, on the connection that made the last commit.
+
+| `standard`, insert transaction, 2,048 clients, idle 32-vCPU machine, 3 s | Commits/s | Node cores | Largest tail MiB |
+|---|---|---|---|
+| Lock hand-off, three runs | 3,361 to 3,728 | 1.3 | 4.8 |
+| Queue and retained connection (not measured separately), one run | 12,224 | 1.8 | 7.1 |
+
+Two more runs of the second row exceeded the 40 s allowed for the whole scenario and printed nothing. The likely cause is the read-back check,
+which scans all new orders of a hot customer for each write; `--key-skew 0 --keys 1000` avoids that.
+
+Waking each caller's worker was then a quarter of the queue fiber's profile, so callers are now resumed once per 1 ms slice.
+That change was not timed by itself. Sustained throughput is not shown: the only longer run (10 s at an offered 10,000/s over 1,000 uniform
+keys, load average 38 on 32 cores) reached 6,698 commits/s with a 7.3 MiB tail. Whether the load or page misses limited it is unknown.
+
+A page miss still stalls the whole queue for one GET, so a database with a cold working set commits far more slowly.
+
+## Batch interval
+
+The interval is now the mean PUT latency, limited to between `min_batch_interval` (8 ms) and `batch_interval` (14 ms). In the simulation this
+leaves `standard` unchanged and takes p99 on `express` from 22.4 to 16.6 ms, for 138 instead of 79 PUT/s. Equal settings give a fixed interval.
+
+With real processes (one run each, 15 s of point updates at 1,700/s over 500 databases, load average 38), p50 / p99 were 59.1 / 164 ms at
+76 PUT/s on `standard` and 14.4 / 35.9 ms at 121 PUT/s on `express`. Both miss the target and have not been repeated on an idle machine.
+
+## A shared stream or one per database
+
+`log_benchmark streams PROFILE`: the real writer in the simulation, 1,700 commits/s, Zipf(1) over 500 databases, 60 virtual seconds, one seed.
+Latency excludes CPU time, which was not compared. Dollars are per node and use the `standard` prices for both profiles.
+
+| Profile | Streams | p50 / p99 ms | PUT/s | GET/s | Dollars per hour |
+|---|---|---|---|---|---|
+| `standard` | **shared** | 54.5 / 147.5 | 79 | 3 | 1.43 |
+| `standard` | per database | 50.2 / 142.7 | 1,671 | 4,554 | 36.63 |
+| `express` | **shared** | 10.6 / 16.6 | 138 | 0 | 2.49 |
+| `express` | per database | 6.6 / 15.1 | 1,804 | 2,800 | 36.50 |
+
+Separate streams gain 4 ms for 15 to 25 times the cost, and each needs its own lease probes. The server has no switch for them; the benchmark
+keeps the comparison. Lowering `batch_interval` makes the same trade more cheaply (group-commit.md).
+The page delta encodings are compared in page-deltas.md, and have no switch either.

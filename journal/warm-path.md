@@ -1,0 +1,59 @@
+# The warm read path
+
+## Problem and roofline
+
+Point reads over HTTP ran at 18,000 to 23,000/s per core on 8 workers, against a target of 50,000. SQLite was 13% of the profile, the kernel
+41%, and no function of ours exceeded 2%. One client on one connection cost only 18 µs of CPU per read, and 512 connections 45 µs.
+
+`bench/run roofline` sends the same request from the same client to a thread that only calls `epoll_wait`, `recv` and `send`. It serves
+107,000 to 112,000/s per core alone, and 91,000 to 124,000 each when eight run at once. So loopback TCP takes 9 to 10 µs of the 20 µs budget.
+In our profile, 17 of the 30 points in `send` are the softirq that delivers to the client, which a remote client would pay for itself.
+System call entry is under 1%, so io_uring was not tried: it would run the same TCP code.
+
+## Changes
+
+An otherwise idle VM with 32 AMD EPYC vCPUs, generator on the same machine, 50 MB `shop`, 20 to 100 keys per database, closed loop for 1.2 s.
+Cells are thousands of reads per second of node CPU time: median (range) of three alternating runs. Each row adds one change to the row above.
+
+| Change | 1 worker, 64 connections | 8 workers, 1 database | 8 workers, 500 databases | 2 nodes of 4, half forwarded |
+|---|---|---|---|---|
+| Start | 35 (34-36) | 23 (22-23) | 19 (18-20) | 18 (17-18) |
+| 1. Per-worker locks and connections | 34 (32-36) | 22 (22-24) | 18 (17-18) | 19 (18-20) |
+| 2. Handler on a pooled stack | 40 (29-40) | 27 (26-28) | 23 (22-23) | 19 (18-20) |
+| **3. Responses sent after the batch** | 47 (40-51) | 32 (31-34) | 25 (24-28) | 21 (21-23) |
+| 4. LIFO cache over mimalloc (dropped) | 50 (44-52) | 32 (30-35) | 26 (25-27) | 22 (21-24) |
+| 5. Huge pages (off) | 43 (39-55) | 36 (32-36) | 30 (28-32) | 25 (25-26) |
+
+Row 3 is the prototype of today's code. At half its peak, p99 was 0.8 to 1.3 ms on 8 workers, 1.6 to 2.1 ms with forwarding and 1.5 to 5.5 ms
+on one worker. **The throughput target is missed**: 8 workers serve 229,000 to 250,000 reads/s, five times one worker.
+
+1. The first guess was lock contention: name table, connection pool and snapshot pointer. It was wrong at these rates. `ReadMostlyMutex` and a
+   connection per worker gained 5% with forwarding, where one mutex guarded all routing hints, nothing on a hot database, and lost 8% on 500.
+   The suspected cause of the loss is that too many databases got eight SQLite caches, so the threshold was raised from 64 to 1,024 reads/s
+   per worker. That last step has not been measured.
+2. A flat profile whose cost grows with the connection count points at CPU cache misses. Each request ran on its connection's own cold stack.
+   A new fiber takes the stack that the previous one released. As a side effect, a worker now does all receives before all handlers.
+3. Buffering a small response until the handler returns makes sending a third stage, so kernel and SQLite code no longer alternate.
+4. `operator new` was 5% of the profile. A per-thread LIFO of freed blocks gained less than the spread of the runs.
+5. `MIMALLOC_LARGE_OS_PAGES=1` gains 15% on many databases, but RSS with 200 awake databases went from 380 to 778 MB. It stays a switch.
+
+Not tried: dropping only the changed pages from SQLite's cache after a commit. Reads mixed with writes were not measured either. Such a
+cache must be cleared fully after the connection's own writes, because SQLite does not write freed pages and its copy can differ from the file.
+
+## Interfaces
+
+`bench/run interfaces --profile local`, one client, before changes 2 and 3. One run at a load average of 50 on 32 cores. Cells are node CPU ms per operation.
+
+| Operation | HTTP | WebSocket | HTTP cursor |
+|---|---|---|---|
+| 1 row of 4 columns | 0.018 | 0.021 | 0.036 |
+| 1,000 rows | 0.72 | 0.78 | 0.90 |
+| 100,000 rows | 167 | 223 | 72 |
+| Batch of 10 / 1,000 reads | 0.057 / 3.4 | 0.058 / 3.4 | |
+| Batch of 10 / 1,000 inserts | 0.9 / 5.1 | 1.0 / 5.5 | |
+| Interactive transaction of 1 / 100 inserts | 1.2 / 4.7 | 1.0 / 3.3 | |
+
+Export and import took 0.2 and 1.1 ms for 8 KiB, and 560 and 675 ms for 110 MB (241 and 258 ms at a lower load).
+
+The worst gap was the large buffered result. Its JSON buffer was reserved too small, and encoding never yielded. With a larger reservation and
+a yield every 512 KiB, HTTP took 120 ms in one run at a lower load, so part of that gain may be noise. WebSocket stayed at 223 ms.
