@@ -117,9 +117,11 @@ Result<TrimMark> StreamObjects::ReadTrimMark(const StoreContext& context, std::s
   ASSIGN_OR_RETURN(const auto object, ReadObject(key, context));
   if (!object) return MakeError(ErrorCode::kCorrupt, "trim mark {} is missing", key);
   ASSIGN_OR_RETURN(const TrimMark mark, DecodeObject<TrimMark>(object->bytes, key));
-  if (mark.stream_id != stream_id_ || mark.window == 0) {
-    return MakeError(ErrorCode::kCorrupt, "trim mark {} has stream {} and window {}", key,
-                     mark.stream_id.ToString(), mark.window);
+  if (mark.stream_id != stream_id_ || mark.window == 0 || mark.window > kMaxWindow ||
+      mark.lease_duration <= 0s || mark.lease_duration > kMaxLeaseDuration) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "trim mark {} has stream {}, window {} and a lease of {} s", key,
+                     mark.stream_id.ToString(), mark.window, ToSeconds(mark.lease_duration));
   }
   if (etag != nullptr) *etag = object->etag;
   return mark;

@@ -5,6 +5,9 @@
 
 namespace wakedb {
 
+inline constexpr uint32_t kMaxWindow = 4096;
+inline constexpr Duration kMaxLeaseDuration = 24h;
+
 struct TrimMark {
   static constexpr ObjectFormat kFormat = {"WTRM", 1};
 

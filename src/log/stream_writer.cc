@@ -14,7 +14,6 @@
 namespace wakedb {
 namespace {
 
-constexpr uint32_t kMaxWindow = 4096;
 // Probes overlap, so the lease lapses only if this many minus one in a row are slow.
 constexpr int kProbesPerLease = 5;
 // Larger segments are compressed on the thread pool, so that they do not delay the worker.
@@ -344,6 +343,10 @@ Status ValidateOptions(const StreamOptions& options) {
   if (std::min({options.lease_duration, options.trim_interval, options.delete_delay}) < 1ms) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "log lease_duration, trim_interval and delete_delay must be at least 1 ms");
+  }
+  if (options.lease_duration > kMaxLeaseDuration) {
+    return MakeError(ErrorCode::kInvalidArgument, "log lease_duration must be at most {} s",
+                     ToSeconds(kMaxLeaseDuration));
   }
   return {};
 }

@@ -10,7 +10,7 @@
 namespace wakedb {
 namespace {
 
-constexpr ObjectFormat kBaseFormat = {"WKHB", 1};
+constexpr ObjectFormat kBaseFormat = {"WKHS", 1};
 constexpr ObjectFormat kRecordsFormat = {"WKHR", 1};
 constexpr uint64_t kSkipRadix = 4;
 constexpr size_t kMaxSectionBytes = 4 * kGiB;
@@ -80,10 +80,15 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
     });
     if (link == links.end()) break;
     cursor.link = *link;
+    const uint64_t newer_version = cursor.snapshot.lineage.version;
     ASSIGN_OR_RETURN(
         cursor.snapshot,
         ReadSection<StoredSnapshot>(store, link->object_id, {link->offset, link->base_size_bytes},
                                     kBaseFormat, context));
+    if (cursor.snapshot.lineage.version >= newer_version) {
+      return MakeError(ErrorCode::kCorrupt, "history object {} does not precede version {}",
+                       MakeLayerKey(cursor.link->object_id), newer_version);
+    }
   }
   return {};
 }

@@ -105,4 +105,13 @@ struct StoredSnapshot {
   WAKEDB_FIELDS(page_size, commit, layers, lineage)
 };
 
+// Page buffers and divisions depend on the page size, wherever a snapshot comes from.
+template <>
+inline void Codec<StoredSnapshot>::Read(ByteReader& reader, StoredSnapshot& value) {
+  std::apply([&](auto&... fields) { ReadFields(reader, fields...); }, value.TieFields());
+  if (!std::has_single_bit(value.page_size) || value.page_size < 512 || value.page_size > 65536) {
+    reader.MarkFailed();
+  }
+}
+
 }  // namespace wakedb

@@ -15,7 +15,10 @@ struct CollectionContext {
   // expires nothing.
   WallTime now;
 
-  bool HasElapsed(WallTime start_time, Duration period) const { return now - start_time >= period; }
+  // `start_time` is stored data, so arithmetic on it could overflow.
+  bool HasElapsed(WallTime start_time, Duration period, int period_count = 1) const {
+    return start_time <= now - std::chrono::ceil<WallTime::duration>(period) * period_count;
+  }
 
   // `paths` have no partition prefix.
   Status DeletePaths(std::span<const std::string> paths) const;

@@ -78,7 +78,7 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
   const CollectionOptions& options = context.options;
   const Duration period = options.retention_period + options.grace_period;
   const bool is_idle =
-      (context.now - manifest.snapshot.commit.commit_time) / kIdlePeriodCount >= period;
+      context.HasElapsed(manifest.snapshot.commit.commit_time, period, kIdlePeriodCount);
   const auto is_batch_complete = [&](const StoredSnapshot& snapshot) {
     return is_idle ||
            snapshot.lineage.version >= manifest.min_retained_version + kBatchVersionCount;

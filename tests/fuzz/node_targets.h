@@ -1,0 +1,16 @@
+#pragma once
+
+// Fuzz targets that drive simulated nodes through their HTTP API.
+
+namespace wakedb {
+
+// Pipelines, batons, cursors, WebSocket messages and administration requests.
+void RunClientTarget();
+
+// Import, commits, bulk commits, sleep, cold reads, restore, compaction, export and collection.
+void RunStorageTarget();
+
+// Forwarding, replication by push and through the store, and takeover.
+void RunClusterTarget();
+
+}  // namespace wakedb

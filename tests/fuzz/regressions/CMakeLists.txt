@@ -1,0 +1,1 @@
+add_wakedb_test(invalid_object wakedb_database)

@@ -1,0 +1,79 @@
+#include "tests/fuzz/targets.h"
+
+#include "cluster/peer_frame.h"
+#include "server/hrana/baton.h"
+#include "server/hrana/request_decoder.h"
+#include "server/jwt.h"
+#include "tests/fuzz/hrana_samples.h"
+#include "tests/fuzz/node_targets.h"
+
+namespace wakedb {
+namespace {
+
+void DecodeHranaJson(std::string_view sample) {
+  const std::string json = InterceptPayload("json", sample);
+  // Has no spare capacity, so that a read past the padding is detected.
+  std::vector<char> padded(json.size() + kJsonPadding);
+  const std::string_view view(padded.data(), json.copy(padded.data(), json.size()));
+  std::ignore = DecodePipelineBody(view);
+  std::ignore = DecodeCursorBody(view);
+  std::ignore = DecodeClientMessage(view);
+}
+
+void VerifyTokens() {
+  // The Ed25519 key whose seed is all zeros, so that every process signs the same token.
+  const std::string private_key = fmt::format(
+      "-----BEGIN {0}-----\nMC4CAQAwBQYDK2VwBCIEI{1:A<43}\n-----END {0}-----\n", "PRIVATE KEY", "");
+  const auto keys =
+      ParsePublicKeys(InterceptPayload("key", "O2onvM62pC1io6jQKm8Nc2UyFXcd4kOmOsBIoYtZ2ik"));
+  const std::string payload = InterceptPayload(
+      "claims", R"({"id":"a","a":"ro","p":{"rw":{"ns":["b"]}},"nbf":1,"exp":2e9,"admin":false})");
+  const std::string token = InterceptPayload("jwt", SignJwt(payload, private_key).value());
+  const auto signed_payload = ReadUnverifiedPayload(token);
+  const auto claims = VerifyJwt(token, keys.value_or(std::vector<PublicKey>()));
+  CheckStep(claims.has_value(), "VerifyJwt");
+  WAKEDB_CHECK(!claims || *signed_payload == payload);
+  if (claims) std::ignore = claims->CheckValidity(WallTime(1000s));
+
+  const Baton baton{"node", "region", {1, 2}, 3, 4};
+  const auto verified =
+      VerifyBaton(InterceptPayload("baton", SignBaton(baton, "a", "secret")), "a", "secret");
+  CheckStep(verified.has_value(), "VerifyBaton");
+  WAKEDB_CHECK(!verified || *verified == baton);
+}
+
+void ParseFrameBytes() {
+  const Frame frame{FrameType::kRequest, 1, "payload", 2};
+  std::string bytes;
+  AppendFrame(bytes, frame);
+  bytes = InterceptPayload("frame bytes", bytes);
+  std::string_view input = bytes;
+  const std::optional<Frame> parsed = ParseFrame(input).value_or(std::nullopt);
+  CheckStep(parsed == frame, "ParseFrame");
+}
+
+// Needs no node, so it runs far more inputs per second than the other targets.
+void RunTextTarget() {
+  DecodeHranaJson(kSamplePipeline);
+  DecodeHranaJson(kSampleCursor);
+  for (const std::string& message : MakeSampleMessages()) DecodeHranaJson(message);
+  ParseFrameBytes();
+  if (!HasReplacedPayload()) VerifyTokens();
+}
+
+}  // namespace
+
+const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
+  static const std::map<std::string, FuzzTarget> targets = {
+      {"text", {RunTextTarget, {"json", "key", "claims", "jwt", "baton", "frame bytes"}}},
+      {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},
+      {"storage",
+       {RunStorageTarget,
+        {"sqlite file", "compressed", "WKMF", "WKLY", "WKHS", "WKHR", "WKCT", "WKDR", "WKPN"}}},
+      {"cluster",
+       {RunClusterTarget,
+        {"peer frame", "compressed", "WLOG", "WTRM", "WKMF", "WKHB", "WKPH", "WKPP"}}}};
+  return targets;
+}
+
+}  // namespace wakedb
