@@ -12,10 +12,14 @@ byte applied_lsn;
 hidden byte committed_lsn;
 
 proctype FollowStream() {
-  byte empty_slot, slot, required_lsn;
+  byte empty_slot, slot, required_lsn, pending_lsn, known_snapshot_lsn;
   do
   :: /* The sweep starts. A successor is assumed to acknowledge a write at once. */
-     required_lsn = (is_taken_over[0] -> SUCCESSOR_LSN : shown_lsn[0]);
+     d_step {
+       required_lsn = (is_taken_over[0] -> SUCCESSOR_LSN : shown_lsn[0]);
+       for (cursor : 0 .. SLOT_COUNT - 1) { seen[cursor] = (cursor < trim_mark -> EMPTY : seen[cursor]) };
+       skip
+     };
      do
      :: d_step {
           seen[empty_slot] != EMPTY || stored[empty_slot] != EMPTY;
@@ -36,15 +40,24 @@ proctype FollowStream() {
      if
      :: atomic { trim_mark > empty_slot && !NO_F4_TRIM_MARK -> empty_slot = trim_mark }
      :: else ->
-        d_step { FollowRecords(seen, 0, applied_lsn) };
-        d_step { /* The manifest GET. */
+        d_step { /* Apply the records, then read the manifest. The assertions are bounded-staleness. */
+          FollowRecords(seen, 0, applied_lsn);
           if
-          :: (!is_taken_over[0] || NO_F4_EPOCH) && (snapshot_lsn[0] <= applied_lsn || NO_F4_SNAPSHOT) ->
-             /* bounded-staleness */
-             assert(MAX(applied_lsn, snapshot_lsn[0]) >= required_lsn)
-          :: else
+          :: applied_lsn < known_snapshot_lsn ->
+             applied_lsn = known_snapshot_lsn;
+             assert(!NO_F4_NEXT_SWEEP || applied_lsn >= pending_lsn);
+             pending_lsn = 0
+          :: else ->
+             assert(applied_lsn >= pending_lsn);
+             pending_lsn = (!is_taken_over[0] || NO_F4_EPOCH -> required_lsn : 0);
+             if
+             :: snapshot_lsn[0] <= applied_lsn || NO_F4_SNAPSHOT ->
+                assert(applied_lsn >= pending_lsn);
+                pending_lsn = 0
+             :: else
+             fi
           fi;
-          applied_lsn = MAX(applied_lsn, snapshot_lsn[0]);
+          known_snapshot_lsn = (snapshot_lsn[0] > applied_lsn -> snapshot_lsn[0] : 0);
           required_lsn = 0
         }
      fi
