@@ -4,7 +4,7 @@ export JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 /
 # release, asan or tsan
 export PRESET ?= release
 
-.PHONY: build configure run tarball package test lint
+.PHONY: build configure run tarball package typescript ctest test sanitize lint
 
 build: configure
 	cmake --build build/$(PRESET) -j $(JOBS) --target wakedb
@@ -27,14 +27,27 @@ package: tarball
 	rm -r build/packages/_CPack_Packages
 	npm pack --workspace clients/typescript --pack-destination build/packages
 
-test: configure
+typescript:
 	scripts/install-dependencies test
-	cmake --build build/$(PRESET) -j $(JOBS)
 	npm run build
-	ctest --test-dir build/$(PRESET) -j $(JOBS) --output-on-failure --no-tests=error
-	npm test
 
-lint: configure
+# These simulations have one thread, and up to more fibers than ThreadSanitizer can map.
+CTEST_FLAGS_tsan = -E '^(cluster\.Membership|collection|database|simulation)\.'
+
+ctest: configure typescript
+	cmake --build build/$(PRESET) -j $(JOBS)
+	ctest --test-dir build/$(PRESET) -j $(JOBS) --output-on-failure --no-tests=error \
+	  $(CTEST_FLAGS_$(PRESET))
+
+# --ignore-scripts skips the hook that would rebuild the TypeScript while other tests use it.
+test: ctest
+	npm test --ignore-scripts
+
+sanitize:
+	$(MAKE) ctest PRESET=asan
+	$(MAKE) ctest PRESET=tsan
+
+lint: configure typescript
 	scripts/install-dependencies lint
 	scripts/lint
-	npm run lint
+	npm run lint --ignore-scripts

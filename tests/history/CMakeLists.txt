@@ -6,12 +6,8 @@ set_target_properties(monotonic_timers PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PRO
 
 # Runs a cluster of `target`. Further arguments are flags of main.js.
 function(add_history_test name target)
-  # A sanitizer's runtime must be the first library, which excludes preloading libfaketime.
-  if(WAKEDB_SANITIZE)
-    set(skip_flag --skip-fault=clock-jump)
-  endif()
   add_test(NAME history.${name}
-    COMMAND node ${scripts}/main.js --binary=$<TARGET_FILE:${target}> ${skip_flag} ${ARGN})
+    COMMAND node ${scripts}/main.js --binary=$<TARGET_FILE:${target}> ${ARGN})
   set_tests_properties(history.${name} PROPERTIES TIMEOUT 900 PROCESSORS 4 COST 100)
 endfunction()
 
@@ -32,6 +28,16 @@ function(add_planted_bug name)
   add_history_test(detects_${name} ${target} --expect-violation=${bug_VIOLATES}
     --faults=${bug_FAULT} --duration-s=20 -- --admin-interval-ms=0)
 endfunction()
+
+if(WAKEDB_SANITIZE)
+  add_history_test(sanitized wakedb --settings=short --duration-s=60
+    --faults=kill,terminate,isolate,partition-regions,store-faulty)
+  # SIGABRT counts as a crash even in a node that was told to terminate.
+  set(options halt_on_error=1:abort_on_error=1)
+  set_property(TEST history.sanitized PROPERTY ENVIRONMENT
+    ASAN_OPTIONS=${options} UBSAN_OPTIONS=${options} TSAN_OPTIONS=${options})
+  return()
+endif()
 
 add_test(NAME history.checker COMMAND node --test ${scripts}/checker/checker.test.js)
 add_history_test(default_settings wakedb)
