@@ -31,8 +31,10 @@ typescript:
 	scripts/install-dependencies test
 	npm run build
 
-# These simulations have one thread, and up to more fibers than ThreadSanitizer can map.
-CTEST_FLAGS_tsan = -E '^(cluster\.Membership|collection|database|simulation)\.'
+# These simulations have one thread, and some have more fibers than ThreadSanitizer can map.
+# database.WriteQueueTest has several threads.
+CTEST_FLAGS_tsan = \
+  -E '^(cluster\.Membership|collection\.|database\.[^W]|simulation\.|storage\.ModelTest)'
 
 ctest: configure typescript
 	cmake --build build/$(PRESET) -j $(JOBS)

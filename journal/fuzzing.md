@@ -48,4 +48,7 @@ nodes with kills, partitions, sleeps and replicas.
 
 TSan treats each fiber as a thread, with megabytes of state. The tests in `tests/cluster` took 463 s, and two
 large simulations ended with `ThreadSanitizer failed to allocate`. They have one thread and cannot race,
-so the `tsan` stage omits the simulations of whole clusters.
+so the `tsan` stage omits the largest simulations.
+
+Three stack overflow tests crashed under TSan, on the second overflow of a thread: SIGSEGV stayed blocked
+after the jump out of the handler. That build now restores the signal mask.

@@ -17,6 +17,13 @@ namespace {
 // A fiber's stack and its guard region.
 constexpr size_t kStackRegionBytes = 1 * kMiB + 128 * kKiB;
 
+// ThreadSanitizer blocks every signal during a handler, in spite of SA_NODEFER.
+#ifdef __SANITIZE_THREAD__
+constexpr int kRestoresSignalMask = 1;
+#else
+constexpr int kRestoresSignalMask = 0;
+#endif
+
 struct sigaction previous_action;
 
 void HandleSegmentationFault(int signal_number, siginfo_t* info, void*) {
@@ -102,7 +109,7 @@ void ExecutionGuard::CriticalSection::LeaveSection() {
 Status ExecutionGuard::RunGuarded(absl::FunctionRef<void()> function) {
   static thread_local ThreadSignals thread_signals;
   sigjmp_buf recovery_point;
-  switch (sigsetjmp(recovery_point, 0)) {
+  switch (sigsetjmp(recovery_point, kRestoresSignalMask)) {
     case kStackOverflow:
       return ReportAbandonment("stack_overflow",
                                "statement or schema is nested too deeply: it overflowed the stack");
