@@ -132,6 +132,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction spills to disk."),
     BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the unit that a ranged GET reads."),
     BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
+    BindSetting("working_set_pack_bytes", storage.working_set_pack_bytes, "Size of the wake pack of recently used pages. 0 disables it.", kAllowZero),
+    BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. 0 disables it.", kAllowZero),
     BindSetting("read_ahead", storage.read_ahead, "Prefetch after sequential cache misses."),
     BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read adjacent blocks of a layer with one GET."),
   };

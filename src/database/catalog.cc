@@ -4,6 +4,7 @@
 
 #include "database/retry.h"
 #include "runtime/sync.h"
+#include "storage/pack/wake_packs.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -65,9 +66,19 @@ std::unexpected<Error> MakeNameInUseError(std::string_view name) {
   return MakeError(ErrorCode::kAlreadyExists, "database {} already exists", name);
 }
 
+ObjectStore* Catalog::GetLikelyHome(const std::string& name) {
+  return remote_homes_.FindHint(name).value_or(&node_.GetLocalStore());
+}
+
+std::shared_ptr<WakePacks> Catalog::PrefetchWakePacks(const std::string& name) {
+  std::shared_ptr<WakePacks> packs = node_.storage.CreateWakePacks(name);
+  packs->StartFetches(*GetLikelyHome(name));
+  return packs;
+}
+
 Result<VersionedManifest> Catalog::FindManifest(const std::string& name,
                                                 const StoreContext& context) {
-  ObjectStore* const likely_home = remote_homes_.FindHint(name).value_or(&node_.GetLocalStore());
+  ObjectStore* const likely_home = GetLikelyHome(name);
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*likely_home, name, context));
   if (!stored.manifest.is_tombstone) return stored;
 

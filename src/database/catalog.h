@@ -25,6 +25,9 @@ class Catalog {
   // Returns the live manifest, or kNotFound. In the home region this is one local GET.
   Result<VersionedManifest> FindManifest(const std::string& name, const StoreContext& context);
 
+  // Starts to fetch the wake packs from the bucket that FindManifest() tries first.
+  std::shared_ptr<WakePacks> PrefetchWakePacks(const std::string& name);
+
   // Stores the record that must precede every other object of a new database.
   Result<DatabaseRecord> BeginCreation(const std::string& name, const Manifest& manifest,
                                        std::string pin_path, const StoreContext& context);
@@ -39,6 +42,7 @@ class Catalog {
   void ForgetLocation(const std::string& name) { remote_homes_.EraseHint(name); }
 
  private:
+  ObjectStore* GetLikelyHome(const std::string& name);
   Result<VersionedManifest> ReadOrCreateTombstone(ObjectStore& home, const std::string& name,
                                                   const StoreContext& context);
   Result<VersionedManifest> ReserveName(const DatabaseRecord& record,

@@ -4,8 +4,10 @@
 
 #include "database/collection/fork_point.h"
 #include "database/collection/pins.h"
+#include "database/database_copy.h"
 #include "database/retry.h"
 #include "storage/database_file.h"
+#include "storage/pack/wake_packs.h"
 
 namespace wakedb {
 namespace {
@@ -76,7 +78,9 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(
         manifest.snapshot,
         BuildForkSnapshot(node_.storage, store, manifest.database_id, point, MakeDeadline()));
-    return RegisterDatabase(record, manifest);
+    ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
+    node_.storage.CreateWakePacks(name)->CopyPacks(store, source.database_name, {MakeDeadline()});
+    return status;
   }
 
   Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
@@ -96,7 +100,12 @@ class ClusterAdministration final : public Administration {
     if (snapshot.HasError(ErrorCode::kOutcomeUnknown))
       snapshot.error().code = ErrorCode::kUnavailable;
     ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
-    return RegisterDatabase(record, manifest);
+    ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
+    // After a failure, the first sleep builds the pack.
+    ReadContext context{MakeDeadline(), StorePriority::kBackground};
+    std::ignore = OpenManifestPages(node_, manifest, node_.storage.CreateWakePacks(name))
+                      ->UpdateWakePacks(context);
+    return status;
   }
 
   Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,

@@ -59,9 +59,10 @@ class alignas(64) DatabaseCopy {
 };
 
 inline std::shared_ptr<PageStore> OpenManifestPages(const NodeContext& node,
-                                                    const Manifest& manifest) {
+                                                    const Manifest& manifest,
+                                                    std::shared_ptr<WakePacks> packs) {
   return node.storage.OpenPageStore(node.stores.GetStore(manifest.home_region),
-                                    manifest.database_id, manifest.snapshot);
+                                    manifest.database_id, manifest.snapshot, std::move(packs));
 }
 
 }  // namespace wakedb

@@ -148,7 +148,9 @@ Status OwnerControl::ControlPrimary(const Request& request) {
   primary->StartRelease(request.operation == ControlOperation::kDelete
                             ? Primary::ReleaseMode::kDelete
                             : Primary::ReleaseMode::kSleep);
-  return primary->WaitForState(Primary::State::kClosed, deadline);
+  RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, deadline));
+  primary->WaitForWakePacks(deadline);
+  return {};
 }
 
 }  // namespace wakedb

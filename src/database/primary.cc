@@ -10,6 +10,8 @@ namespace {
 
 // Keeps compaction away from the first queries of a wake.
 constexpr Duration kCompactionDelay = 2s;
+// Bounds the age of the wake packs that a takeover finds.
+constexpr Duration kPackUpdateInterval = 2min;
 
 void ReportFailure(std::string_view operation, std::string_view database_name, const Error& error) {
   if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kPreconditionFailed) return;
@@ -51,8 +53,14 @@ void Primary::StartRelease(ReleaseMode mode) {
   if (mode == ReleaseMode::kDelete) is_deleting_ = true;
   if (is_release_started_.exchange(true)) return;
   SpawnFiberOnAnyWorker([self = shared_from_this()] {
-    self->RunRelease();
+    const bool is_released = self->RunRelease();
+    // First, so that the next wake does not wait for the packs.
     self->AdvanceState(State::kClosed);
+    if (is_released && !self->is_deleting_) {
+      const Status updated = self->snapshots_.UpdateWakePacks();
+      if (!updated) ReportFailure("pack_update", self->GetName(), updated.error());
+    }
+    self->release_completion_.SetValue({});
   });
 }
 
@@ -69,24 +77,25 @@ bool Primary::TryStartRelease(TimePoint deadline) {
   return true;
 }
 
-void Primary::RunRelease() {
-  if (!WaitForState(State::kActive, kNoDeadline)) return;
+bool Primary::RunRelease() {
+  if (!WaitForState(State::kActive, kNoDeadline)) return false;
   AdvanceState(State::kQuiescing);
   {
     std::unique_lock lock(mutex_);
     changed_.WaitUntil(lock, GetTime() + GetNode().options.idle_transaction_timeout,
                        [&] { return activity_count_ == 0; });
   }
-  if (!pipeline_.WaitForConfirmation(pipeline_.RejectCommits(), kNoDeadline)) return;
+  if (!pipeline_.WaitForConfirmation(pipeline_.RejectCommits(), kNoDeadline)) return false;
   const auto stop_vouching = [&] { AdvanceState(State::kReleasing); };
   // Until the tail is uploaded, this primary is the only way to reach it.
   for (Backoff backoff(5s); state_ == State::kQuiescing;) {
     const Status released = is_deleting_ ? snapshots_.WriteTombstone(stop_vouching)
                                          : snapshots_.ReleaseEpoch(stop_vouching);
-    if (released) return;
+    if (released) return true;
     ReportFailure("release", GetName(), released.error());
     backoff.WaitBeforeRetry();
   }
+  return false;
 }
 
 void Primary::RunMaintenance() {
@@ -96,6 +105,10 @@ void Primary::RunMaintenance() {
   if (GetTime() - wake_time_ >= kCompactionDelay && !is_compacting_ && !IsIdle() &&
       GetPages().NeedsCompaction()) {
     SpawnSnapshotTask(is_compacting_, "compaction", &SnapshotWriter::CompactLayers);
+  }
+  if (GetTime() - pack_update_time_ >= kPackUpdateInterval && !IsIdle()) {
+    pack_update_time_ = GetTime();
+    SpawnSnapshotTask(is_updating_packs_, "pack_update", &SnapshotWriter::UpdateWakePacks);
   }
   if (snapshots_.HasChangedSettings()) StartRelease(ReleaseMode::kSleep);
   if (IsIdle()) TryStartSleep();

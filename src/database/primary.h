@@ -57,6 +57,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   State GetState() const { return state_; }
   TimePoint GetWakeTime() const { return wake_time_; }
   Status WaitForState(State state, TimePoint deadline);
+  // After StartRelease(), waits until the wake packs are written or their update has failed.
+  void WaitForWakePacks(TimePoint deadline) { release_completion_.WaitForValue(deadline); }
 
   // Whether the confirmed state is fresh as of now (F1).
   bool CanVouch();
@@ -88,7 +90,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   void FlushIfDue();
   void SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view operation,
                          Status (SnapshotWriter::*function)());
-  void RunRelease();
+  // Returns whether the release was confirmed.
+  bool RunRelease();
 
   const std::shared_ptr<StreamWriter> stream_;
   const TimePoint fresh_as_of_;
@@ -99,6 +102,10 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   SnapshotWriter snapshots_;
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;
+  std::atomic<bool> is_updating_packs_ = false;
+  // Used only by RunMaintenance().
+  TimePoint pack_update_time_ = wake_time_;
+  Future<std::monostate> release_completion_;
   std::atomic<bool> is_release_started_ = false;
   std::atomic<bool> is_deleting_ = false;
 

@@ -86,10 +86,12 @@ Result<PrimaryLocation> PrimaryManager::RunResolution(const std::string& name) {
   RETURN_IF_ERROR(AdmitWake());
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
+  std::shared_ptr<WakePacks> packs = catalog_.PrefetchWakePacks(name);
   ASSIGN_OR_RETURN(const VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
   manifest_seconds.Observe(ToSeconds(GetTime() - read_time));
 
-  Result<PrimaryLocation> location = LocatePrimary(name, stored, read_time, deadline);
+  Result<PrimaryLocation> location =
+      LocatePrimary(name, stored, std::move(packs), read_time, deadline);
   if (location.HasError(ErrorCode::kCorrupt)) {
     // Objects that only an outdated manifest needs may have been collected.
     ASSIGN_OR_RETURN(const VersionedManifest current, catalog_.FindManifest(name, {deadline}));
@@ -103,6 +105,7 @@ Result<PrimaryLocation> PrimaryManager::RunResolution(const std::string& name) {
 
 Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
                                                       const VersionedManifest& stored,
+                                                      std::shared_ptr<WakePacks> packs,
                                                       TimePoint read_time, TimePoint deadline) {
   static auto& takeover_seconds = RegisterWakePhase("takeover");
   static auto& claim_seconds = RegisterWakePhase("claim");
@@ -132,12 +135,13 @@ Result<PrimaryLocation> PrimaryManager::LocatePrimary(const std::string& name,
   std::shared_ptr<PageStore> pages;
   TimePoint claim_time = TimePoint::min();
   if (has_other_owner) {
-    ASSIGN_OR_RETURN(RecoveredPages recovered, takeovers_.RecoverPages(manifest, deadline));
+    ASSIGN_OR_RETURN(RecoveredPages recovered,
+                     takeovers_.RecoverPages(manifest, std::move(packs), deadline));
     pages = std::move(recovered.pages);
     claim_time = recovered.lease_expiry_time;
     takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
   } else {
-    pages = OpenManifestPages(node_, manifest);
+    pages = OpenManifestPages(node_, manifest, std::move(packs));
   }
   ASSIGN_OR_RETURN(auto stream, streams_.WaitForStream(deadline));
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(pages), std::move(stream),
@@ -214,6 +218,7 @@ void PrimaryManager::ReleasePrimaries(TimePoint deadline, Duration timeout_per_p
         Primary::State::kClosed, now + std::min(deadline - now, timeout_per_primary));
     return GetTime() < deadline ? Status() : closed;
   });
+  for (const auto& primary : primaries) primary->WaitForWakePacks(deadline);
 }
 
 }  // namespace wakedb

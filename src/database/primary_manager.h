@@ -59,7 +59,8 @@ class PrimaryManager {
   Status WaitForPrimaryCapacity();
   Result<PrimaryLocation> RunResolution(const std::string& name);
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
-                                        TimePoint read_time, TimePoint deadline);
+                                        std::shared_ptr<WakePacks> packs, TimePoint read_time,
+                                        TimePoint deadline);
 
   const NodeContext& node_;
   Catalog& catalog_;

@@ -8,6 +8,7 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kCompactionTimeout = 30min;
+constexpr Duration kPackUpdateTimeout = 8s;
 
 }  // namespace
 
@@ -66,6 +67,11 @@ Status SnapshotWriter::CompactLayers() {
   return StoreSnapshotLocked(std::move(snapshot));
 }
 
+Status SnapshotWriter::UpdateWakePacks() {
+  ReadContext context{GetTime() + kPackUpdateTimeout, StorePriority::kBackground};
+  return database_.GetPages().UpdateWakePacks(context);
+}
+
 Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context) {
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(write_set.GetBase()->GetCommit().lsn,
                                                 GetTime() + node_.options.commit_timeout));
@@ -85,11 +91,14 @@ Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& stop_vouching) 
   ReadContext context = MakeFlushContext();
   ASSIGN_OR_RETURN(const StoredSnapshot snapshot, database_.GetPages().UploadTail(epoch_, context));
   stop_vouching();
-  return UpdateManifestLocked([&](Manifest& manifest) {
+  RETURN_IF_ERROR(UpdateManifestLocked([&](Manifest& manifest) {
     manifest.owner.reset();
     manifest.snapshot = snapshot;
     manifest.snapshot.lineage.floor = {epoch_ + 1, 0};
-  });
+  }));
+  // The wake packs are built from the base.
+  database_.GetPages().InstallBase(stored_.manifest.snapshot);
+  return {};
 }
 
 Status SnapshotWriter::WriteTombstone(const std::function<void()>& stop_vouching) {

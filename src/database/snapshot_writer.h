@@ -27,6 +27,8 @@ class SnapshotWriter {
   // Puts every confirmed commit into the manifest's snapshot.
   Status FlushTail();
   Status CompactLayers();
+  // Needs no ownership, so it may follow ReleaseEpoch().
+  Status UpdateWakePacks();
   // Uploads the write set as layers and appends the record that names them. Needs the write lock.
   Status CommitBulkWrite(WriteSet& write_set, ReadContext& context);
 

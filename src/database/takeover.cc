@@ -81,6 +81,7 @@ Result<std::shared_ptr<const ClosedStream>> TakeoverCoordinator::CloseOwnerStrea
 }
 
 Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifest,
+                                                         std::shared_ptr<WakePacks> packs,
                                                          TimePoint deadline) {
   const Owner& owner = *manifest.owner;
   ASSIGN_OR_RETURN(const SealedStream sealed, WaitUntilSealed(owner, deadline));
@@ -88,7 +89,7 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
       std::vector<RecordRef> records,
       sealed.stream->CollectCommittedRecords(manifest.database_id, manifest.epoch, owner.start_slot,
                                              manifest.snapshot.commit.lsn));
-  std::shared_ptr<PageStore> pages = OpenManifestPages(node_, manifest);
+  std::shared_ptr<PageStore> pages = OpenManifestPages(node_, manifest, std::move(packs));
   for (RecordRef& record : records)
     RETURN_IF_ERROR(ApplyCommittedRecord(*pages, std::move(record)));
   ReadContext context{deadline};

@@ -34,7 +34,8 @@ class TakeoverCoordinator {
 
   // Closes the owner's stream and uploads the database's committed records as a layer of the next
   // epoch.
-  Result<RecoveredPages> RecoverPages(const Manifest& manifest, TimePoint deadline);
+  Result<RecoveredPages> RecoverPages(const Manifest& manifest, std::shared_ptr<WakePacks> packs,
+                                      TimePoint deadline);
 
   // Frees the closed streams that no takeover has used recently.
   void EvictUnusedStreams();

@@ -29,11 +29,11 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   const std::shared_ptr<PageHistory>& GetHistory() const { return history_; }
   // The generation that was current when the snapshot was created.
   const Generation& GetGeneration() const { return *generation_; }
-
- private:
   bool HasPage(PageNumber page_number) const {
     return page_number >= 1 && page_number <= commit_.page_count;
   }
+
+ private:
   Status ValidatePageNumber(PageNumber page_number) const;
 
   // Kept off the cache line of the reference count, which every transaction writes.

@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "storage/database_record.h"
 #include "storage/layer_key.h"
+#include "storage/pack/wake_packs.h"
 
 namespace wakedb {
 namespace {
@@ -12,14 +13,18 @@ namespace {
 // A request continues after its reader's deadline, so that the reader's retry finds the result.
 constexpr Duration kMinFetchTimeout = 5s;
 constexpr Duration kMaxFetchTimeout = 60s;
+// A prefetch may be queued or stalled, and is not hedged. This is above the p99 of a GET.
+constexpr Duration kMaxJoinedPrefetchAge = 120ms;
 
 }  // namespace
 
 LayerFetcher::LayerFetcher(ObjectStore& store, DatabaseId database_id,
-                           std::shared_ptr<MemoryCache> cache, const StorageOptions& options)
+                           std::shared_ptr<MemoryCache> cache, const StorageOptions& options,
+                           std::shared_ptr<WakePacks> packs)
     : store_(store),
       database_id_(database_id),
       cache_(std::move(cache)),
+      packs_(std::move(packs)),
       max_merged_bytes_(options.merge_adjacent_blocks ? kMiB : 0) {}
 
 CacheKey LayerFetcher::MakeIndexKey(const LayerId& id) const {
@@ -33,7 +38,6 @@ CacheKey LayerFetcher::MakeBlockKey(const BlockAddress& address) const {
 
 StoreContext LayerFetcher::MakeStoreContext(const ReadContext& context) const {
   const TimePoint now = GetTime();
-  // A query may be waiting behind a prefetch, and needs time left for its own request.
   const Duration max_timeout =
       context.priority == StorePriority::kPrefetch ? kMinFetchTimeout : kMaxFetchTimeout;
   return {.deadline = std::clamp(context.deadline, now + kMinFetchTimeout, now + max_timeout),
@@ -45,8 +49,10 @@ LayerIndexRef LayerFetcher::FindIndex(const LayerInfo& layer, uint32_t page_size
   if (Data data = cache_->FindEntry(MakeIndexKey(layer.id)).data) {
     return std::static_pointer_cast<const LayerIndex>(std::move(data));
   }
-  if (layer.inline_index.empty()) return nullptr;
-  Result<LayerIndex> decoded = DecodeLayerIndex(layer, page_size, layer.inline_index);
+  const std::string bytes =
+      layer.inline_index.empty() && packs_ ? packs_->FindIndex(layer.id) : layer.inline_index;
+  if (bytes.empty()) return nullptr;
+  Result<LayerIndex> decoded = DecodeLayerIndex(layer, page_size, bytes);
   if (!decoded) return nullptr;  // FetchIndexes() reads the original, and reports its errors.
   auto index = std::make_shared<const LayerIndex>(std::move(*decoded));
   CacheIndex(layer.id, index);
@@ -62,25 +68,31 @@ void LayerFetcher::CacheIndex(const LayerId& id, LayerIndexRef index) {
   cache_->InsertEntry(MakeIndexKey(id), {index}, index->GetMemoryBytes());
 }
 
-LayerFetcher::Lookup LayerFetcher::BeginLookup(const CacheKey& key, CachePolicy policy) {
+LayerFetcher::Lookup LayerFetcher::BeginLookup(const CacheKey& key, CachePolicy policy,
+                                               StorePriority priority) {
   // A fetch fills the cache before it leaves `fetches_`, so this finds it in one of the two.
   const std::lock_guard lock(mutex_);
   if (Data data = cache_->PeekEntry(key).data) return {.key = key, .data = std::move(data)};
-  if (const auto entry = fetches_.find(key); entry != fetches_.end()) {
+  if (const auto entry = fetches_.find(key);
+      entry != fetches_.end() && GetTime() < entry->second->GetJoinDeadline(priority)) {
     return {.key = key, .fetch = entry->second};
   }
   auto fetch = std::make_shared<Fetch>();
-  if (policy == CachePolicy::kFill) fetches_.emplace(key, fetch);
+  if (priority == StorePriority::kPrefetch) {
+    fetch->query_join_deadline = GetTime() + kMaxJoinedPrefetchAge;
+  }
+  if (policy == CachePolicy::kFill) fetches_[key] = fetch;
   return {.key = key, .fetch = std::move(fetch), .is_initiator = true};
 }
 
 void LayerFetcher::CompleteFetch(const Lookup& lookup, CachePolicy policy, Result<Data> result) {
   if (policy == CachePolicy::kFill) {
     const std::lock_guard lock(mutex_);
-    fetches_.erase(lookup.key);
+    const auto entry = fetches_.find(lookup.key);
+    if (entry != fetches_.end() && entry->second == lookup.fetch) fetches_.erase(entry);
     if (fetches_.empty()) fetches_.rehash(0);  // An idle database keeps no table.
   }
-  lookup.fetch->SetValue(std::move(result));
+  lookup.fetch->result.SetValue(std::move(result));
 }
 
 template <typename T>
@@ -91,7 +103,10 @@ Result<std::vector<std::shared_ptr<const T>>> LayerFetcher::ResolveLookups(
   const auto wait_for_fetches = [&]() -> Status {
     for (Lookup& lookup : lookups) {
       if (lookup.data) continue;
-      const Result<Data>* result = lookup.fetch->WaitForValue(context.deadline);
+      const TimePoint join_deadline = lookup.fetch->GetJoinDeadline(context.priority);
+      const Result<Data>* result =
+          lookup.fetch->result.WaitForValue(std::min(context.deadline, join_deadline));
+      if (!result && join_deadline < context.deadline) continue;
       if (!result) {
         return MakeError(ErrorCode::kTimeout, "timed out reading a layer of database {}",
                          database_id_.ToString());
@@ -136,7 +151,7 @@ LayerFetcher::Lookup LayerFetcher::StartIndexFetch(const LayerInfo& layer, uint3
   // Every index is cached. The policy only decides whether queries may join the request.
   const CachePolicy policy =
       context.priority <= StorePriority::kPrefetch ? CachePolicy::kFill : CachePolicy::kBypass;
-  Lookup lookup = BeginLookup(MakeIndexKey(layer.id), policy);
+  Lookup lookup = BeginLookup(MakeIndexKey(layer.id), policy, context.priority);
   if (!lookup.is_initiator) return lookup;
   ++context.request_count;
   SpawnFiber([self = shared_from_this(), layer, page_size, lookup, policy,
@@ -186,7 +201,7 @@ void LayerFetcher::StartBlockFetches(std::span<const BlockAddress> addresses,
   std::vector<Request> requests;
   for (size_t i = 0; i < addresses.size(); ++i) {
     if (lookups[i].data) continue;
-    lookups[i] = BeginLookup(MakeBlockKey(addresses[i]), policy);
+    lookups[i] = BeginLookup(MakeBlockKey(addresses[i]), policy, context.priority);
     if (!lookups[i].is_initiator) continue;
     if (requests.empty() || !can_merge(requests.back(), addresses[i]))
       requests.push_back({addresses[i]});

@@ -28,11 +28,15 @@ enum class CachePolicy : uint8_t { kFill, kBypass };
 
 // Gets layer indexes and decompressed blocks for one database, from the cache or the store.
 // Concurrent readers share one request, which runs on a detached fiber and outlives them. A reader
-// whose shared request fails sends its own. Thread-safe.
+// whose shared request fails sends its own, as does a query that has joined a slow prefetch.
+// Thread-safe.
 class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
  public:
   LayerFetcher(ObjectStore& store, DatabaseId database_id, std::shared_ptr<MemoryCache> cache,
-               const StorageOptions& options);
+               const StorageOptions& options, std::shared_ptr<WakePacks> packs = nullptr);
+
+  // May be null.
+  WakePacks* GetPacks() const { return packs_.get(); }
 
   // These return null if the store would be needed. They never suspend.
   LayerIndexRef FindIndex(const LayerInfo& layer, uint32_t page_size);
@@ -51,7 +55,16 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
 
  private:
   using Data = std::shared_ptr<const void>;
-  using Fetch = Future<Result<Data>>;
+
+  struct Fetch {
+    // When a reader of `priority` stops waiting for this request and sends its own.
+    TimePoint GetJoinDeadline(StorePriority priority) const {
+      return priority < StorePriority::kPrefetch ? query_join_deadline : kNoDeadline;
+    }
+
+    Future<Result<Data>> result;
+    TimePoint query_join_deadline = kNoDeadline;
+  };
 
   // An index or block that a reader needs: either `data` or `fetch` is set.
   struct Lookup {
@@ -66,7 +79,7 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
   CacheKey MakeBlockKey(const BlockAddress& address) const;
   StoreContext MakeStoreContext(const ReadContext& context) const;
 
-  Lookup BeginLookup(const CacheKey& key, CachePolicy policy);
+  Lookup BeginLookup(const CacheKey& key, CachePolicy policy, StorePriority priority);
   void CompleteFetch(const Lookup& lookup, CachePolicy policy, Result<Data> result);
   // Calls `start_fetches` for the lookups that have no data, and waits, until all have data.
   template <typename T>
@@ -85,6 +98,7 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
   ObjectStore& store_;
   const DatabaseId database_id_;
   const std::shared_ptr<MemoryCache> cache_;
+  const std::shared_ptr<WakePacks> packs_;
   // Uncompressed size up to which adjacent blocks share a GET.
   const size_t max_merged_bytes_;
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "storage/pack/page_codec.h"
+#include "storage/pack/wake_packs.h"
+
 namespace wakedb {
 namespace {
 
@@ -119,7 +122,45 @@ LayerSet::LayerSet(std::shared_ptr<LayerFetcher> fetcher, StoredSnapshot snapsho
     : fetcher_(std::move(fetcher)),
       snapshot_(std::make_shared<const StoredSnapshot>(std::move(snapshot))) {}
 
+const PackedPage* LayerSet::FindCurrentPage(const PackDirectory& directory,
+                                            PageNumber page_number) const {
+  const PackedPage* const page = directory.FindPage(page_number);
+  if (!page) return nullptr;
+  const PackedLayer* const source = &directory.layers[page->layer_index];
+  for (size_t layer_index = snapshot_->layers.size(); layer_index-- > 0;) {
+    const LayerInfo& layer = snapshot_->layers[layer_index];
+    if (page_number < layer.first_page || page_number > layer.last_page) continue;
+    const PackedLayer* const packed_layer = directory.FindLayer(layer.id);
+    if (packed_layer == source) return page;
+    if (packed_layer && packed_layer > source) continue;  // The pack states that it lacks the page.
+    const LayerIndexRef index =
+        layer.IsDense() ? nullptr : fetcher_->FindIndex(layer, snapshot_->page_size);
+    if (!index || index->pages.contains(page_number)) break;
+  }
+  return nullptr;
+}
+
+LayerSet::PackedImage LayerSet::FindPackedImage(PageNumber page_number) const {
+  WakePacks* const packs = fetcher_->GetPacks();
+  if (!packs) return {};
+  for (const PackKind kind : kPackKinds) {
+    const auto directory = packs->GetDirectory(kind);
+    const PackedPage* const page = directory ? FindCurrentPage(*directory, page_number) : nullptr;
+    if (!page) continue;
+    if (const SharedBytes data = packs->FindData(kind, *directory)) {
+      return {data, std::string_view(*data).substr(page->offset, page->size)};
+    }
+  }
+  return {};
+}
+
+PageRef LayerSet::ReadPackedPage(PageNumber page_number) const {
+  const PackedImage packed = FindPackedImage(page_number);
+  return packed.data ? DecodePackedPage(packed.bytes, snapshot_->page_size) : nullptr;
+}
+
 PageRef LayerSet::FindCachedPage(PageNumber page_number) const {
+  if (PageRef image = ReadPackedPage(page_number)) return image;
   const std::optional<ReadPlan> plan = Locator(*this, {&page_number, 1}).PlanFromMemory();
   const SharedBytes block = plan ? fetcher_->FindBlock(plan->blocks.front()) : nullptr;
   return block ? ExtractPage(*block, plan->pages.front(), snapshot_->page_size) : nullptr;
@@ -127,6 +168,71 @@ PageRef LayerSet::FindCachedPage(PageNumber page_number) const {
 
 Result<std::vector<PageRef>> LayerSet::ReadPages(std::span<const PageNumber> page_numbers,
                                                  CachePolicy policy, ReadContext& context) const {
+  // Loaded first, so that a pack that arrives during the loop ends the race at once.
+  const size_t pending_count =
+      fetcher_->GetPacks() ? fetcher_->GetPacks()->GetPendingFetchCount() : 0;
+  std::vector<PageRef> images;
+  std::vector<PageNumber> missing_pages;
+  for (const PageNumber page_number : page_numbers) {
+    if (!images.emplace_back(ReadPackedPage(page_number))) missing_pages.push_back(page_number);
+  }
+  if (missing_pages.empty()) return images;
+  ASSIGN_OR_RETURN(std::vector<PageRef> missing_images,
+                   pending_count > 0
+                       ? RaceLayersWithPacks(missing_pages, pending_count, policy, context)
+                       : ReadLayerPages(missing_pages, policy, context));
+  auto missing_image = missing_images.begin();
+  for (PageRef& image : images) {
+    if (!image) image = std::move(*missing_image++);
+  }
+  return images;
+}
+
+Result<std::vector<PageRef>> LayerSet::RaceLayersWithPacks(
+    const std::vector<PageNumber>& page_numbers, size_t pending_count, CachePolicy policy,
+    ReadContext& context) const {
+  struct LayerRead {
+    ReadContext context;
+    Result<std::vector<PageRef>> images;
+    bool is_done = false;
+  };
+  // Its fiber runs on this worker, so it needs no lock.
+  const auto read = std::make_shared<LayerRead>(LayerRead{{context.deadline, context.priority}});
+  SpawnFiber([self = *this, page_numbers, policy, read] {
+    read->images = self.ReadLayerPages(page_numbers, policy, read->context);
+    read->is_done = true;
+    self.fetcher_->GetPacks()->NotifyWaiters();
+  });
+  WakePacks& packs = *fetcher_->GetPacks();
+  const TimePoint start_time = GetTime();
+  std::vector<PageRef> images;
+  while (!read->is_done && images.size() < page_numbers.size()) {
+    pending_count = packs.WaitForFetch(pending_count, read->is_done);
+    while (!read->is_done && images.size() < page_numbers.size()) {
+      PageRef image = ReadPackedPage(page_numbers[images.size()]);
+      if (!image) break;
+      images.push_back(std::move(image));
+    }
+  }
+  // A wait for a pack is the end of the manifest's round, not another round.
+  context.round_count += read->context.round_count;
+  context.request_count += read->context.request_count;
+  context.wait_time += GetTime() - start_time;
+  if (read->is_done) return std::move(read->images);
+  return images;
+}
+
+Result<std::vector<size_t>> LayerSet::FindSourceLayers(std::span<const PageNumber> page_numbers,
+                                                       ReadContext& context) const {
+  ASSIGN_OR_RETURN(const ReadPlan plan, Locator(*this, page_numbers).PlanFromStore(context));
+  std::vector<size_t> layer_indexes(page_numbers.size());
+  for (const PageLocation& page : plan.pages) layer_indexes[page.request_index] = page.layer_index;
+  return layer_indexes;
+}
+
+Result<std::vector<PageRef>> LayerSet::ReadLayerPages(std::span<const PageNumber> page_numbers,
+                                                      CachePolicy policy,
+                                                      ReadContext& context) const {
   ASSIGN_OR_RETURN(const ReadPlan plan, Locator(*this, page_numbers).PlanFromStore(context));
   const size_t blocks_per_round =
       policy == CachePolicy::kFill ? kMaxQueryBlocksPerRound : kMaxTransferBlocksPerRound;
@@ -146,6 +252,9 @@ Result<std::vector<PageRef>> LayerSet::ReadPages(std::span<const PageNumber> pag
 }
 
 void LayerSet::PrefetchPages(std::vector<PageNumber> page_numbers, ReadContext& context) const {
+  std::erase_if(page_numbers, [&](PageNumber page_number) {
+    return FindPackedImage(page_number).data != nullptr;
+  });
   if (const std::optional<ReadPlan> plan = Locator(*this, page_numbers).PlanFromMemory()) {
     fetcher_->PrefetchBlocks(plan->blocks, context);
     return;

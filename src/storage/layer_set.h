@@ -5,10 +5,12 @@
 #include <vector>
 
 #include "storage/layer_fetcher.h"
+#include "storage/pack/pack_format.h"
 
 namespace wakedb {
 
-// Reads the pages of a stored snapshot. Immutable, thread-safe and cheap to copy.
+// Reads the pages of a stored snapshot, from wake packs or layers. Immutable, thread-safe and cheap
+// to copy.
 class LayerSet {
  public:
   LayerSet(std::shared_ptr<LayerFetcher> fetcher, StoredSnapshot snapshot);
@@ -25,9 +27,35 @@ class LayerSet {
 
   // Returns the pages of each layer.
   Result<std::vector<PageSet>> ReadPageSets(ReadContext& context) const;
+  Result<std::vector<LayerIndexRef>> ReadIndexes(std::span<const LayerInfo* const> layers,
+                                                 ReadContext& context) const {
+    return fetcher_->FetchIndexes(layers, snapshot_->page_size, context);
+  }
+  // Returns the index of the newest layer that holds each page.
+  Result<std::vector<size_t>> FindSourceLayers(std::span<const PageNumber> page_numbers,
+                                               ReadContext& context) const;
+  // Returns the pack's entry for the page if it is provably this snapshot's image, and otherwise
+  // null. Never suspends.
+  const PackedPage* FindCurrentPage(const PackDirectory& directory, PageNumber page_number) const;
 
  private:
   class Locator;
+
+  // An encoded page within `data`, which is null if no pack in memory has the current image.
+  struct PackedImage {
+    SharedBytes data;
+    std::string_view bytes;
+  };
+
+  PackedImage FindPackedImage(PageNumber page_number) const;
+  PageRef ReadPackedPage(PageNumber page_number) const;
+  Result<std::vector<PageRef>> ReadLayerPages(std::span<const PageNumber> page_numbers,
+                                              CachePolicy policy, ReadContext& context) const;
+  // Reads from the layers, but returns earlier if one of `pending_count` packs arrives with the
+  // pages.
+  Result<std::vector<PageRef>> RaceLayersWithPacks(const std::vector<PageNumber>& page_numbers,
+                                                   size_t pending_count, CachePolicy policy,
+                                                   ReadContext& context) const;
 
   std::shared_ptr<LayerFetcher> fetcher_;
   std::shared_ptr<const StoredSnapshot> snapshot_;

@@ -4,6 +4,7 @@
 #include "runtime/read_mostly_mutex.h"
 #include "storage/compaction_policy.h"
 #include "storage/layer_writer.h"
+#include "storage/pack/pack_writer.h"
 #include "storage/restore_history.h"
 #include "storage/spilling_write_set.h"
 
@@ -13,12 +14,12 @@ namespace {
 class LayeredPageStore final : public PageStore {
  public:
   LayeredPageStore(const StorageResources& resources, ObjectStore& store, DatabaseId database_id,
-                   StoredSnapshot base)
+                   StoredSnapshot base, std::shared_ptr<WakePacks> packs)
       : resources_(resources),
         store_(store),
         database_id_(database_id),
         fetcher_(std::make_shared<LayerFetcher>(store, database_id, resources.cache,
-                                                resources.options)) {
+                                                resources.options, std::move(packs))) {
     RefreshSnapshots(CreateHistory(LayerSet(fetcher_, std::move(base))));
   }
 
@@ -174,6 +175,16 @@ class LayeredPageStore final : public PageStore {
     return compaction;
   }
 
+  Status UpdateWakePacks(ReadContext& context) override {
+    WakePacks* const packs = fetcher_->GetPacks();
+    if (!packs) return {};
+    const std::shared_ptr<PageHistory> history = GetHistory();
+    const std::shared_ptr<Generation> generation = history->GetState().generation;
+    const HistorySnapshot base(history, generation, generation->GetBase().commit);
+    RETURN_IF_ERROR(UpdateWorkingSetPack(base, *packs, context));
+    return UpdateTreePack(base, *packs, *resources_.transfer_limits, context);
+  }
+
  private:
   HistorySnapshotRef LoadSnapshot(const HistorySnapshotRef& member) {
     const std::lock_guard lock(snapshot_mutex_);
@@ -256,8 +267,10 @@ class LayeredPageStore final : public PageStore {
 
 std::shared_ptr<PageStore> CreateLayeredPageStore(const StorageResources& resources,
                                                   ObjectStore& store, DatabaseId database_id,
-                                                  StoredSnapshot base) {
-  return std::make_shared<LayeredPageStore>(resources, store, database_id, std::move(base));
+                                                  StoredSnapshot base,
+                                                  std::shared_ptr<WakePacks> packs) {
+  return std::make_shared<LayeredPageStore>(resources, store, database_id, std::move(base),
+                                            std::move(packs));
 }
 
 }  // namespace wakedb

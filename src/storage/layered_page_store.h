@@ -16,6 +16,7 @@ struct StorageResources {
 
 std::shared_ptr<PageStore> CreateLayeredPageStore(const StorageResources& resources,
                                                   ObjectStore& store, DatabaseId database_id,
-                                                  StoredSnapshot base);
+                                                  StoredSnapshot base,
+                                                  std::shared_ptr<WakePacks> packs);
 
 }  // namespace wakedb

@@ -7,7 +7,7 @@
 
 namespace wakedb {
 
-enum class CacheKind : uint8_t { kPage, kBlock, kIndex };
+enum class CacheKind : uint8_t { kPage, kBlock, kIndex, kPack };
 
 struct CacheKey {
   // The database that reads the entry, so forks share nothing.

@@ -79,6 +79,9 @@ class PageStore {
   virtual bool NeedsCompaction() = 0;
   // Merges some layers of the base into new ones. Changes no state, and may run beside flushes.
   virtual Result<Compaction> UploadCompaction(Epoch epoch, ReadContext& context) = 0;
+
+  // Rewrites each wake pack from the base, if enough of it would change.
+  virtual Status UpdateWakePacks(ReadContext& context) = 0;
 };
 
 // Applies `compaction` to `snapshot`, which may have gained layers since the compaction started.

@@ -1,6 +1,7 @@
 #include "storage/storage_engine.h"
 
 #include "storage/layered_page_store.h"
+#include "storage/pack/wake_packs.h"
 
 namespace wakedb {
 namespace {
@@ -11,9 +12,17 @@ class LayeredStorageEngine final : public StorageEngine {
       : resources_{options, std::make_shared<MemoryCache>(options.memory_cache_bytes),
                    std::make_shared<TransferLimits>()} {}
 
+  std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) override {
+    return std::make_shared<WakePacks>(std::move(database_name), resources_.cache,
+                                       resources_.options);
+  }
+
   std::shared_ptr<PageStore> OpenPageStore(ObjectStore& store, DatabaseId database_id,
-                                           StoredSnapshot base) override {
-    return CreateLayeredPageStore(resources_, store, database_id, std::move(base));
+                                           StoredSnapshot base,
+                                           std::shared_ptr<WakePacks> packs) override {
+    if (packs) packs->StartFetches(store);
+    return CreateLayeredPageStore(resources_, store, database_id, std::move(base),
+                                  std::move(packs));
   }
 
   void DropCachedData(DatabaseId database_id) override {

@@ -8,6 +8,8 @@
 
 namespace wakedb {
 
+class WakePacks;
+
 struct StorageOptions {
   // Bounds the cached pages, blocks and layer indexes of all databases together.
   size_t memory_cache_bytes = 1 * kGiB;
@@ -21,6 +23,9 @@ struct StorageOptions {
   bool merge_adjacent_blocks = true;
   // Prefetches a growing window after sequential cache misses.
   bool read_ahead = true;
+  // Bound the encoded pages of the two wake packs. 0 disables a pack (journal/wake-pack.md).
+  size_t working_set_pack_bytes = 512 * kKiB;
+  size_t tree_pack_bytes = 1 * kMiB;
 };
 
 // One node's caches, shared by its open databases. It outlives them. Thread-safe.
@@ -28,9 +33,13 @@ class StorageEngine {
  public:
   virtual ~StorageEngine() = default;
 
-  // Makes no store request. `store` is the database's home bucket.
+  virtual std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) = 0;
+
+  // `store` is the database's home bucket. It starts to fetch `packs` from there unless the caller
+  // has, and makes no other store request.
   virtual std::shared_ptr<PageStore> OpenPageStore(ObjectStore& store, DatabaseId database_id,
-                                                   StoredSnapshot base) = 0;
+                                                   StoredSnapshot base,
+                                                   std::shared_ptr<WakePacks> packs = nullptr) = 0;
 
   virtual void DropCachedData(DatabaseId database_id) = 0;
   virtual MemoryCache& GetCache() = 0;

@@ -19,6 +19,7 @@ struct TransferLimits {
   Semaphore compactions{2};
   Semaphore imports{4};
   Semaphore exports{4};
+  Semaphore tree_packs{4};
   // Finished layers whose PUT runs while their writer builds the next one.
   Semaphore background_uploads{16};
 };

@@ -18,7 +18,8 @@ StorageOptions GenerateOptions() {
           .block_bytes = kPageSize << GenerateBelow(4),
           .base_layer_bytes = kPageSize * (4 + GenerateBelow(100)),
           .merge_adjacent_blocks = GenerateBelow(4) != 0,
-          .read_ahead = GenerateBelow(4) != 0};
+          .read_ahead = GenerateBelow(4) != 0,
+          .working_set_pack_bytes = kPageSize * GenerateBelow(300)};
 }
 
 class ModelRun {
@@ -41,6 +42,7 @@ class ModelRun {
     repeat_step(30ms, [&] { FlushTail(); });
     repeat_step(20ms, [&] { CompactLayers(); });
     repeat_step(6ms, [&] { AdvanceReplica(); });
+    repeat_step(15ms, [&] { WakeFromPacks(); });
     for (int i = 0; i < 4; ++i) repeat_step(300us, [&] { ReadRandomPages(); });
     tasks.JoinAll();
 
@@ -135,6 +137,18 @@ class ModelRun {
     }
     if (!records || GenerateBelow(10) == 0) replica_->InstallBase(*primary_.pages->GetBase());
     PublishPrefix(*replica_);
+  }
+
+  // Opens a random base, so the stored packs are those of an older or a newer one.
+  void WakeFromPacks() {
+    if (bases_.empty()) return;
+    const StoredSnapshot base = bases_.rbegin()[GenerateBelow(bases_.size()) >> GenerateBelow(6)];
+    const auto engine = CreateStorageEngine(GenerateOptions());
+    const auto pages =
+        engine->OpenPageStore(primary_.store, primary_.id, base, engine->CreateWakePacks("db"));
+    ReadContext context{kNoDeadline};
+    EXPECT_TRUE(HasPages(*pages->GetVisibleSnapshot(), PageImages(versions_[base.commit.lsn])));
+    EXPECT_OK(pages->UpdateWakePacks(context));
   }
 
   SnapshotRef SelectSnapshot() {

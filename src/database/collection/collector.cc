@@ -4,6 +4,7 @@
 #include "database/collection/object_scan.h"
 #include "database/collection/pins.h"
 #include "database/collection/stream_collection.h"
+#include "storage/pack/pack_format.h"
 
 namespace wakedb {
 namespace {
@@ -79,7 +80,8 @@ void StartGarbageCollection(const NodeContext& node, OwnerControl& control) {
       {"log/", 1, options.stream_pass_interval, bind_node(VisitStream)},
       {kLayerPrefix, 1, options.pass_interval, VisitLateObjects},
       {kPinPrefix, kForkIdComponentIndex, options.pass_interval, VisitLateObjects},
-      {kPackPrefix, 1, options.pass_interval, VisitWakePack},
+      {GetPackPrefix(kWorkingSetPack), 1, options.pass_interval, VisitWakePack},
+      {GetPackPrefix(kTreePack), 1, options.pass_interval, VisitWakePack},
   };
   for (const ObjectScan& scan : scans) {
     SpawnFiberOnAnyWorker([&node, scan] { RunObjectScan(node, scan); });

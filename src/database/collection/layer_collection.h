@@ -9,7 +9,6 @@
 namespace wakedb {
 
 inline constexpr std::string_view kLayerPrefix = "layers/";
-inline constexpr std::string_view kPackPrefix = "packs/";
 
 // Without `finds_orphans`, it lists the layers only if the manifest shows that some were dropped.
 Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,

@@ -22,8 +22,10 @@ void CacheAppendedPages(const Snapshot& snapshot, PageNumber previous_page_count
 
 }  // namespace
 
-Replica::Replica(const NodeContext& node, std::string name, const Manifest& manifest)
-    : DatabaseCopy(node, std::move(name), manifest, OpenManifestPages(node, manifest)),
+Replica::Replica(const NodeContext& node, std::string name, const Manifest& manifest,
+                 std::shared_ptr<WakePacks> packs)
+    : DatabaseCopy(node, std::move(name), manifest,
+                   OpenManifestPages(node, manifest, std::move(packs))),
       applied_lsn_(manifest.snapshot.commit.lsn) {}
 
 void Replica::InstallBase(StoredSnapshot base) {

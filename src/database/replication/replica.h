@@ -14,7 +14,8 @@ namespace wakedb {
 // continues across epochs. Thread-safe; one fiber at a time feeds it.
 class Replica final : public DatabaseCopy {
  public:
-  Replica(const NodeContext& node, std::string name, const Manifest& manifest);
+  Replica(const NodeContext& node, std::string name, const Manifest& manifest,
+          std::shared_ptr<WakePacks> packs);
 
   using DatabaseCopy::IsIdle;
 

@@ -37,6 +37,7 @@ void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
 
 Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   const TimePoint read_time = GetTime();
+  std::shared_ptr<WakePacks> packs = feed.replica ? nullptr : catalog_.PrefetchWakePacks(name);
   ASSIGN_OR_RETURN(VersionedManifest stored,
                    catalog_.FindManifest(name, {read_time + node_.options.request_timeout}));
   Manifest& manifest = stored.manifest;
@@ -47,7 +48,8 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
     return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);
   }
   if (!feed.replica)
-    feed.replica = replicas_.InsertEntry(name, std::make_shared<Replica>(node_, name, manifest));
+    feed.replica = replicas_.InsertEntry(
+        name, std::make_shared<Replica>(node_, name, manifest, std::move(packs)));
   if (manifest.epoch != feed.manifest.epoch || manifest.owner != feed.manifest.owner)
     feed.follower.reset();
   // Skipping to a snapshot drops the cached pages, so a follower first tries to reach it by a

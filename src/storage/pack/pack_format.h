@@ -1,0 +1,90 @@
+#pragma once
+
+// A wake pack holds copies of pages and indexes of layers. Layers are immutable and their names are
+// never reused (G4), so what a pack states is true whichever manifest it is read with.
+// See docs/formats/storage.md.
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "storage/page.h"
+#include "storage/stored_snapshot.h"
+
+namespace wakedb {
+
+// The working set changes in most awake periods, and the larger set of interior pages rarely.
+enum PackKind : uint8_t { kWorkingSetPack, kTreePack };
+inline constexpr std::array kPackKinds = {kWorkingSetPack, kTreePack};
+
+// Returns the part of the partitioned path before the database name.
+std::string_view GetPackPrefix(PackKind kind);
+std::string MakePackKey(PackKind kind, std::string_view database_name);
+
+struct PackedLayer {
+  uint64_t fingerprint = 0;
+  // 0 if the pack does not hold the layer's index.
+  uint32_t index_size = 0;
+  uint32_t index_offset = 0;
+
+  WAKEDB_FIELDS(fingerprint, index_size, index_offset)
+};
+
+struct PackedPage {
+  PageNumber page_number = 0;
+  // The image is that of this layer, and no later layer of the directory holds the page.
+  uint32_t layer_index = 0;
+  uint32_t size = 0;
+  // Ascends in the order of AddPage() calls.
+  uint32_t offset = 0;
+
+  WAKEDB_FIELDS(page_number, layer_index, size, offset)
+};
+
+struct PackDirectory {
+  // Both describe the snapshot that the pack was built from.
+  PageNumber page_count = 0;
+  std::vector<PackedLayer> layers;
+  // Sorted by page number.
+  std::vector<PackedPage> pages;
+
+  // Both return null if there is no such entry.
+  const PackedLayer* FindLayer(const LayerId& id) const;
+  const PackedPage* FindPage(PageNumber page_number) const;
+
+  WAKEDB_FIELDS(page_count, layers, pages)
+};
+
+struct DecodedPack {
+  PackDirectory directory;
+  // Every offset and size of the directory lies within it.
+  std::string data;
+
+  WAKEDB_FIELDS(directory, data)
+};
+
+// Verifies the checksum, and decompresses nothing.
+Result<DecodedPack> DecodePack(std::string_view bytes, std::string_view key);
+
+class PackBuilder {
+ public:
+  // `max_page_bytes` bounds the encoded pages together.
+  PackBuilder(const StoredSnapshot& snapshot, size_t max_page_bytes);
+
+  void AddIndex(size_t layer_index, std::string_view encoded_index);
+  // `layer_index` is the newest layer of the snapshot that holds the page. Does nothing if the pack
+  // is full or has the page.
+  void AddPage(PageNumber page_number, size_t layer_index, std::string_view image);
+  bool IsFull() const;
+
+  // Call it once, last.
+  std::string EncodePack();
+
+ private:
+  DecodedPack pack_;
+  std::map<PageNumber, PackedPage> pages_;
+  size_t remaining_bytes_;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,138 @@
+#include "storage/pack/wake_packs.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kFetchTimeout = 5s;
+
+void CountPackEvent(PackKind kind, const std::string& event) {
+  RegisterCounter("wakedb_wake_packs_total", "Wake packs fetched, missing, damaged and written.",
+                  {{"kind", kind == kTreePack ? "tree" : "working_set"}, {"event", event}})
+      .Increment();
+}
+
+}  // namespace
+
+WakePacks::WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
+                     const StorageOptions& options)
+    : database_name_(std::move(database_name)),
+      cache_(std::move(cache)),
+      max_page_bytes_{options.working_set_pack_bytes, options.tree_pack_bytes} {}
+
+WakePacks::~WakePacks() {
+  for (const Slot& slot : slots_) {
+    if (slot.directory) cache_->EraseEntry(slot.data_key);
+  }
+}
+
+void WakePacks::StartFetches(ObjectStore& store) {
+  if (store_.exchange(&store) == &store) return;
+  for (const PackKind kind : kPackKinds) {
+    if (GetMaxPageBytes(kind) == 0) continue;
+    const std::lock_guard lock(mutex_);
+    ++pending_count_;
+    SpawnFiber([this, self = shared_from_this(), kind] {
+      // Without the pack, reads use the layers.
+      std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
+      const std::lock_guard completion_lock(mutex_);
+      --pending_count_;
+      changed_.NotifyAll();
+    });
+  }
+}
+
+size_t WakePacks::GetPendingFetchCount() {
+  const std::lock_guard lock(mutex_);
+  return pending_count_;
+}
+
+size_t WakePacks::WaitForFetch(size_t pending_count, const bool& is_done) {
+  std::unique_lock lock(mutex_);
+  changed_.WaitUntil(lock, kNoDeadline, [&] { return pending_count_ < pending_count || is_done; });
+  return pending_count_;
+}
+
+void WakePacks::NotifyWaiters() {
+  const std::lock_guard lock(mutex_);
+  changed_.NotifyAll();
+}
+
+std::shared_ptr<const PackDirectory> WakePacks::GetDirectory(PackKind kind) {
+  const std::lock_guard lock(mutex_);
+  return slots_[kind].directory;
+}
+
+SharedBytes WakePacks::FindData(PackKind kind, const PackDirectory& directory) {
+  const std::lock_guard lock(mutex_);
+  const Slot& slot = slots_[kind];
+  if (slot.directory.get() != &directory) return nullptr;
+  // A pack loses its value as the database warms up, so it is never promoted.
+  return std::static_pointer_cast<const std::string>(cache_->PeekEntry(slot.data_key).data);
+}
+
+std::string WakePacks::FindIndex(const LayerId& id) {
+  const auto directory = GetDirectory(kTreePack);
+  const PackedLayer* layer = directory ? directory->FindLayer(id) : nullptr;
+  const SharedBytes data = layer ? FindData(kTreePack, *directory) : nullptr;
+  return data ? data->substr(layer->index_offset, layer->index_size) : std::string();
+}
+
+Status WakePacks::FetchPack(PackKind kind, const StoreContext& context) {
+  const Result<StoredObject> object =
+      store_.load()->GetObject(MakePackKey(kind, database_name_), std::nullopt, context);
+  if (object.HasError(ErrorCode::kNotFound)) {
+    CountPackEvent(kind, "missing");
+    return {};
+  }
+  RETURN_IF_ERROR(object);
+  CountPackEvent(kind, "fetched");
+  LoadPack(kind, object->bytes);
+  return {};
+}
+
+Status WakePacks::StorePack(PackKind kind, std::string bytes, const StoreContext& context) {
+  const SharedBytes object = ShareBytes(std::move(bytes));
+  // Any pack is safe with any manifest, so the PUT needs no condition.
+  RETURN_IF_ERROR(store_.load()->PutObject(MakePackKey(kind, database_name_), object, {}, context));
+  CountPackEvent(kind, "written");
+  LoadPack(kind, *object);
+  return {};
+}
+
+void WakePacks::CopyPacks(ObjectStore& store, std::string_view source_name,
+                          const StoreContext& context) {
+  TaskGroup copies;
+  for (const PackKind kind : kPackKinds) {
+    if (GetMaxPageBytes(kind) == 0) continue;
+    copies.SpawnTask([&, kind] {
+      const Status status = store.CopyObject(MakePackKey(kind, source_name),
+                                             MakePackKey(kind, database_name_), context);
+      if (status || status.HasError(ErrorCode::kNotFound)) return;
+      spdlog::warn("pack_copy_failed database={} error={:?}", database_name_,
+                   status.error().message);
+    });
+  }
+}
+
+void WakePacks::LoadPack(PackKind kind, std::string_view bytes) {
+  Result<DecodedPack> pack = DecodePack(bytes, MakePackKey(kind, database_name_));
+  if (!pack) {
+    CountPackEvent(kind, "damaged");
+    spdlog::warn("pack_ignored database={} error={:?}", database_name_, pack.error().message);
+    return;
+  }
+  // The database id is unknown until the manifest arrives, so the key has a random one.
+  Slot slot{std::make_shared<const PackDirectory>(std::move(pack->directory)),
+            {.database_id = GenerateUniqueId(), .kind = CacheKind::kPack}};
+  const SharedBytes data = ShareBytes(std::move(pack->data));
+  cache_->InsertEntry(slot.data_key, {data}, data->size());
+  const std::lock_guard lock(mutex_);
+  std::swap(slots_[kind], slot);
+  if (slot.directory) cache_->EraseEntry(slot.data_key);
+}
+
+}  // namespace wakedb

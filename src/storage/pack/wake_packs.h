@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "runtime/sync.h"
+#include "storage/memory_cache.h"
+#include "storage/pack/pack_format.h"
+#include "storage/storage_engine.h"
+
+namespace wakedb {
+
+// The wake packs of one database name, for one awake period. It holds their directories, and keeps
+// their data in the memory cache, which may evict it. Thread-safe.
+class WakePacks : public std::enable_shared_from_this<WakePacks> {
+ public:
+  WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
+            const StorageOptions& options);
+  ~WakePacks();
+
+  // 0 if that kind of pack is disabled.
+  size_t GetMaxPageBytes(PackKind kind) const { return max_page_bytes_[kind]; }
+
+  // Fetches the packs in the background, unless the previous call named the same store. Never
+  // suspends.
+  void StartFetches(ObjectStore& store);
+  size_t GetPendingFetchCount();
+  // Waits until `is_done` is true or fewer than `pending_count` fetches are pending. Returns how
+  // many are. Whoever sets `is_done` runs on the same worker and calls NotifyWaiters().
+  size_t WaitForFetch(size_t pending_count, const bool& is_done);
+  void NotifyWaiters();
+
+  // Null unless the pack has been loaded.
+  std::shared_ptr<const PackDirectory> GetDirectory(PackKind kind);
+  // Null if the data was evicted, or if `directory` has been replaced.
+  SharedBytes FindData(PackKind kind, const PackDirectory& directory);
+  // Returns the encoded index of the layer, or an empty string.
+  std::string FindIndex(const LayerId& id);
+
+  // These need an earlier StartFetches(). Fetching a missing or damaged pack succeeds.
+  Status FetchPack(PackKind kind, const StoreContext& context);
+  Status StorePack(PackKind kind, std::string bytes, const StoreContext& context);
+
+  // Copies the packs that `source_name` has in `store` to this name. A failure is only logged.
+  void CopyPacks(ObjectStore& store, std::string_view source_name, const StoreContext& context);
+
+ private:
+  struct Slot {
+    std::shared_ptr<const PackDirectory> directory;
+    CacheKey data_key;
+  };
+
+  void LoadPack(PackKind kind, std::string_view bytes);
+
+  const std::string database_name_;
+  const std::shared_ptr<MemoryCache> cache_;
+  const std::array<size_t, kPackKinds.size()> max_page_bytes_;
+  std::atomic<ObjectStore*> store_ = nullptr;
+
+  std::mutex mutex_;
+  ConditionVariable changed_;
+  size_t pending_count_ = 0;
+  std::array<Slot, kPackKinds.size()> slots_;
+};
+
+}  // namespace wakedb
