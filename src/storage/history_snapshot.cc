@@ -14,12 +14,14 @@ Result<PageRef> HistorySnapshot::ReadPage(PageNumber page_number, ReadContext& c
 
   const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
   PageReconstruction plan = history_->PlanReconstruction(*generation, page_number, commit_.lsn);
-  if (!plan.start_image) {
+  if (!plan.start_image && context.allows_read_ahead) {
     ReadContext prefetch_context{context.deadline,
                                  std::max(context.priority, StorePriority::kPrefetch)};
     PrefetchPages(history_->GetReadAheadDetector().RecordMiss(page_number, commit_.page_count),
                   prefetch_context);
     context.request_count += prefetch_context.request_count;
+  }
+  if (!plan.start_image) {
     ASSIGN_OR_RETURN(
         std::vector<PageRef> images,
         generation->GetLayers().ReadPages({&page_number, 1}, CachePolicy::kFill, context));

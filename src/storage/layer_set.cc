@@ -177,10 +177,10 @@ Result<std::vector<PageRef>> LayerSet::ReadPages(std::span<const PageNumber> pag
     if (!images.emplace_back(ReadPackedPage(page_number))) missing_pages.push_back(page_number);
   }
   if (missing_pages.empty()) return images;
+  const bool awaits_packs = pending_count != 0 && GetTime() < context.deadline;
   ASSIGN_OR_RETURN(std::vector<PageRef> missing_images,
-                   pending_count > 0
-                       ? RaceLayersWithPacks(missing_pages, pending_count, policy, context)
-                       : ReadLayerPages(missing_pages, policy, context));
+                   awaits_packs ? RaceLayersWithPacks(missing_pages, pending_count, policy, context)
+                                : ReadLayerPages(missing_pages, policy, context));
   auto missing_image = missing_images.begin();
   for (PageRef& image : images) {
     if (!image) image = std::move(*missing_image++);

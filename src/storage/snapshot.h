@@ -21,6 +21,9 @@ struct ReadContext {
   uint32_t round_count = 0;
   uint32_t request_count = 0;
   Duration wait_time{};
+
+  // False while the caller prefetches the exact pages itself.
+  bool allows_read_ahead = true;
 };
 
 // A database as of one LSN. It stays readable across later commits, flushes and compactions.

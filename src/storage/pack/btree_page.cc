@@ -55,6 +55,15 @@ PageHeader ParsePageHeader(std::string_view image) {
   return header;
 }
 
+void AppendRemovedCellOffsets(std::string_view image, std::vector<uint16_t>& offsets) {
+  ByteReader reader(image.substr(kInteriorHeaderBytes + 2 * offsets.size()));
+  while (!offsets.empty() && offsets.size() < image.size() / kMinBytesPerCell) {
+    const size_t offset = ReadBigEndian(reader, 2);
+    if (offset >= offsets.back() || offset < image.size() - reader.GetRemaining().size()) return;
+    offsets.push_back(offset);
+  }
+}
+
 }  // namespace
 
 void InteriorPage::AppendChildren(std::vector<PageNumber>& children) const {
@@ -62,9 +71,10 @@ void InteriorPage::AppendChildren(std::vector<PageNumber>& children) const {
   children.push_back(right_child);
 }
 
-std::optional<InteriorPage> ParseInteriorPage(std::string_view image) {
-  const PageHeader header = ParsePageHeader(image);
+std::optional<InteriorPage> ParseInteriorPage(std::string_view image, RemovedCells removed_cells) {
+  PageHeader header = ParsePageHeader(image);
   if (header.right_child == 0) return std::nullopt;
+  if (removed_cells == RemovedCells::kInclude) AppendRemovedCellOffsets(image, header.cell_offsets);
   InteriorPage page{.is_table = header.type == kTableInteriorType,
                     .right_child = header.right_child};
   page.cells.reserve(header.cell_offsets.size());

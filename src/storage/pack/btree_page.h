@@ -30,8 +30,12 @@ struct InteriorPage {
 
 inline constexpr size_t kInteriorHeaderBytes = 12;
 
+// A page split leaves the removed cells and their pointers in the unallocated space.
+enum class RemovedCells : uint8_t { kExclude, kInclude };
+
 // Returns nothing for any other kind of page.
-std::optional<InteriorPage> ParseInteriorPage(std::string_view image);
+std::optional<InteriorPage> ParseInteriorPage(std::string_view image,
+                                              RemovedCells removed_cells = RemovedCells::kExclude);
 
 // Replaces `output` by the cell as SQLite stores it.
 void EncodeInteriorCell(const InteriorCell& cell, std::string& output);

@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the serialized columns as a multiple of the page size.
 constexpr size_t kMaxExpansion = 8;
+constexpr size_t kMaxNumericPayloadBytes = 16;
 
 // Each vector has one element per cell.
 struct PageColumns {
@@ -23,6 +24,17 @@ struct PageColumns {
   WAKEDB_FIELDS(child_deltas, key_deltas, offset_gaps, payloads, residual)
 };
 
+// Adds `sign` times `previous` to `payload` as big-endian numbers. Short payloads are mostly
+// integers.
+void AddPreviousPayload(std::string& payload, std::string_view previous, int sign) {
+  if (payload.size() != previous.size() || payload.size() > kMaxNumericPayloadBytes) return;
+  int carry = 0;
+  for (size_t i = payload.size(); i-- > 0; carry >>= 8) {
+    carry += static_cast<uint8_t>(payload[i]) + sign * static_cast<uint8_t>(previous[i]);
+    payload[i] = static_cast<char>(carry);
+  }
+}
+
 // Converts `columns.residual` from the image to the residual, or back.
 bool XorCells(PageColumns& columns) {
   const size_t cell_count = columns.child_deltas.size();
@@ -36,11 +48,14 @@ bool XorCells(PageColumns& columns) {
     }
   };
   InteriorCell cell;
+  std::string payload;
   std::string bytes;
   for (size_t i = 0; i < cell_count; ++i) {
     cell.child += static_cast<uint64_t>(columns.child_deltas[i]);
     cell.key += static_cast<uint64_t>(columns.key_deltas[i]);
-    cell.payload = columns.payloads[i];
+    const std::string previous_payload = std::exchange(payload, columns.payloads[i]);
+    AddPreviousPayload(payload, previous_payload, 1);
+    cell.payload = payload;
     EncodeInteriorCell(cell, bytes);
     cell.offset -= bytes.size() + columns.offset_gaps[i];
     xor_bytes(cell.offset, bytes);
@@ -54,7 +69,7 @@ bool XorCells(PageColumns& columns) {
 
 std::string EncodePackedPage(std::string_view image) {
   PageColumns columns{.residual = std::string(image)};
-  if (const std::optional<InteriorPage> page = ParseInteriorPage(image)) {
+  if (const std::optional<InteriorPage> page = ParseInteriorPage(image, RemovedCells::kInclude)) {
     InteriorCell previous;
     std::string bytes;
     for (const InteriorCell& cell : page->cells) {
@@ -62,7 +77,7 @@ std::string EncodePackedPage(std::string_view image) {
       columns.child_deltas.push_back(int64_t{cell.child} - previous.child);
       columns.key_deltas.push_back(static_cast<int64_t>(cell.key - previous.key));
       columns.offset_gaps.push_back(previous.offset - cell.offset - std::ssize(bytes));
-      columns.payloads.emplace_back(cell.payload);
+      AddPreviousPayload(columns.payloads.emplace_back(cell.payload), previous.payload, -1);
       previous = cell;
     }
     XorCells(columns);
