@@ -20,11 +20,12 @@ constexpr Duration kMaxJoinedPrefetchAge = 120ms;
 
 LayerFetcher::LayerFetcher(ObjectStore& store, DatabaseId database_id,
                            std::shared_ptr<MemoryCache> cache, const StorageOptions& options,
-                           std::shared_ptr<WakePacks> packs)
+                           std::shared_ptr<WakePacks> packs, std::shared_ptr<DiskCache> disk_cache)
     : store_(store),
       database_id_(database_id),
       cache_(std::move(cache)),
       packs_(std::move(packs)),
+      disk_cache_(std::move(disk_cache)),
       max_merged_bytes_(options.merge_adjacent_blocks ? kMiB : 0) {}
 
 CacheKey LayerFetcher::MakeIndexKey(const LayerId& id) const {
@@ -221,22 +222,34 @@ void LayerFetcher::RunBlockFetch(const BlockAddress& first, std::span<const Look
   const LayerIndex& index = *first.index;
   const auto offsets =
       std::span(index.block_offsets).subspan(first.block_number, lookups.size() + 1);
-  const Result<std::string> bytes =
-      ReadRange(first.layer_id, {offsets.front(), offsets.back() - offsets.front()}, context);
-  if (!bytes) {
-    for (const Lookup& lookup : lookups) {
-      CompleteFetch(lookup, policy, std::unexpected(bytes.error()));
+  std::vector<Result<std::string>> blocks(lookups.size());
+  const auto slice_block = [&](std::string_view bytes, size_t i) {
+    return SliceBytes(bytes, {offsets[i] - offsets.front(), offsets[i + 1] - offsets[i]});
+  };
+  const auto decode_blocks = [&](std::string_view bytes) {
+    RunCpuTask(lookups.size() * index.pages_per_block * index.page_size, [&] {
+      for (size_t i = 0; i < lookups.size(); ++i) {
+        blocks[i] =
+            DecodeBlock(first.layer_id, index, first.block_number + i, slice_block(bytes, i));
+      }
+    });
+    return std::ranges::all_of(blocks, [](const auto& block) { return block.has_value(); });
+  };
+  std::string cached_bytes;
+  const auto read_from_disk = [&](const Lookup& lookup) {
+    return disk_cache_ && disk_cache_->ReadBlock(lookup.key, cached_bytes);
+  };
+  if (!std::ranges::all_of(lookups, read_from_disk) || !decode_blocks(cached_bytes)) {
+    const Result<std::string> bytes =
+        ReadRange(first.layer_id, {offsets.front(), offsets.back() - offsets.front()}, context);
+    if (!bytes) {
+      blocks.assign(lookups.size(), bytes);
+    } else if (decode_blocks(*bytes) && disk_cache_ && policy == CachePolicy::kFill) {
+      for (size_t i = 0; i < lookups.size(); ++i) {
+        disk_cache_->InsertBlock(lookups[i].key, slice_block(*bytes, i));
+      }
     }
-    return;
   }
-  std::vector<Result<std::string>> blocks;
-  RunCpuTask(lookups.size() * index.pages_per_block * index.page_size, [&] {
-    ByteReader reader(*bytes);
-    for (size_t i = 0; i < lookups.size(); ++i) {
-      blocks.push_back(DecodeBlock(first.layer_id, index, first.block_number + i,
-                                   reader.ReadBytes(offsets[i + 1] - offsets[i])));
-    }
-  });
   for (size_t i = 0; i < lookups.size(); ++i) {
     if (!blocks[i]) {
       CompleteFetch(lookups[i], policy, std::unexpected(blocks[i].error()));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/sync.h"
+#include "storage/disk_cache.h"
 #include "storage/layer_format.h"
 #include "storage/memory_cache.h"
 #include "storage/storage_engine.h"
@@ -33,7 +34,8 @@ enum class CachePolicy : uint8_t { kFill, kBypass };
 class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
  public:
   LayerFetcher(ObjectStore& store, DatabaseId database_id, std::shared_ptr<MemoryCache> cache,
-               const StorageOptions& options, std::shared_ptr<WakePacks> packs = nullptr);
+               const StorageOptions& options, std::shared_ptr<WakePacks> packs = nullptr,
+               std::shared_ptr<DiskCache> disk_cache = nullptr);
 
   // May be null.
   WakePacks* GetPacks() const { return packs_.get(); }
@@ -99,6 +101,7 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
   const DatabaseId database_id_;
   const std::shared_ptr<MemoryCache> cache_;
   const std::shared_ptr<WakePacks> packs_;
+  const std::shared_ptr<DiskCache> disk_cache_;
   // Uncompressed size up to which adjacent blocks share a GET.
   const size_t max_merged_bytes_;
 

@@ -19,7 +19,8 @@ class LayeredPageStore final : public PageStore {
         store_(store),
         database_id_(database_id),
         fetcher_(std::make_shared<LayerFetcher>(store, database_id, resources.cache,
-                                                resources.options, std::move(packs))) {
+                                                resources.options, std::move(packs),
+                                                resources.disk_cache)) {
     RefreshSnapshots(CreateHistory(LayerSet(fetcher_, std::move(base))));
   }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "storage/disk_cache.h"
 #include "storage/memory_cache.h"
 #include "storage/storage_engine.h"
 
@@ -12,6 +13,8 @@ struct StorageResources {
   StorageOptions options;
   std::shared_ptr<MemoryCache> cache;
   std::shared_ptr<TransferLimits> transfer_limits;
+  // Null if disabled.
+  std::shared_ptr<DiskCache> disk_cache;
 };
 
 std::shared_ptr<PageStore> CreateLayeredPageStore(const StorageResources& resources,

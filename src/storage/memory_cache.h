@@ -18,7 +18,7 @@ struct CacheKey {
   uint32_t position = 0;
   CacheKind kind = CacheKind::kPage;
 
-  bool operator==(const CacheKey&) const = default;
+  auto operator<=>(const CacheKey&) const = default;
 
   template <typename State>
   friend State AbslHashValue(State state, const CacheKey& key) {

@@ -10,7 +10,10 @@ class LayeredStorageEngine final : public StorageEngine {
  public:
   explicit LayeredStorageEngine(const StorageOptions& options)
       : resources_{options, std::make_shared<MemoryCache>(options.memory_cache_bytes),
-                   std::make_shared<TransferLimits>()} {}
+                   std::make_shared<TransferLimits>(),
+                   options.disk_cache_bytes > 0
+                       ? std::make_shared<DiskCache>(options.disk_cache_bytes)
+                       : nullptr} {}
 
   std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) override {
     return std::make_shared<WakePacks>(std::move(database_name), resources_.cache,
@@ -27,6 +30,7 @@ class LayeredStorageEngine final : public StorageEngine {
 
   void DropCachedData(DatabaseId database_id) override {
     resources_.cache->EraseDatabase(database_id);
+    if (resources_.disk_cache) resources_.disk_cache->EraseDatabase(database_id);
   }
 
   MemoryCache& GetCache() override { return *resources_.cache; }

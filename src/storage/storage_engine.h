@@ -26,6 +26,10 @@ struct StorageOptions {
   // Bound the encoded pages of the two wake packs. 0 disables a pack (journal/wake-pack.md).
   size_t working_set_pack_bytes = 512 * kKiB;
   size_t tree_pack_bytes = 1 * kMiB;
+  // Size of the block cache on the local disk, which saves the GET of a block that was evicted from
+  // memory. Off because a cold wake gains nothing and the default directory may be in memory. Turn
+  // it on where a node has a local SSD and its working sets exceed memory (journal/disk-cache.md).
+  size_t disk_cache_bytes = 0;
 };
 
 // One node's caches, shared by its open databases. It outlives them. Thread-safe.

@@ -140,7 +140,6 @@ TEST_P(DamageTest, Layer) {
   RunTest([&](TestCluster&) {
     SleepDatabase();
     DamageObjects(GetLayerPrefix());
-    DamageObjects("packs/db");  // It has copies of the pages.
     DamageObjects("packs/db");
     ExpectCorruption("eu-0", GetLayerPrefix());
     RepairAndExpectItemCount(1);

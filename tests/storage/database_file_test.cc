@@ -1,26 +1,7 @@
-#include <sqlite3.h>
-
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
 namespace {
-
-std::string BuildSqliteFile(const std::string& pragmas = "", int reserved_bytes = 0) {
-  sqlite3* connection = nullptr;
-  EXPECT_EQ(sqlite3_open(":memory:", &connection), SQLITE_OK);
-  sqlite3_file_control(connection, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes);
-  const std::string sql = pragmas + R"(;
-      CREATE TABLE items AS
-      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 2000)
-      SELECT id, printf('%080d', id * id) AS name FROM ids)";
-  EXPECT_EQ(sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
-  sqlite3_int64 size = 0;
-  unsigned char* data = sqlite3_serialize(connection, "main", &size, 0);
-  std::string file(data, data + size);
-  sqlite3_free(data);
-  sqlite3_close(connection);
-  return file;
-}
 
 std::string SetByte(std::string file, size_t offset, uint8_t value) {
   file.replace(offset, 1, 1, static_cast<char>(value));

@@ -1,6 +1,7 @@
 #include "tests/storage/storage_fixture.h"
 
 #include <absl/strings/str_join.h>
+#include <sqlite3.h>
 
 #include <numeric>
 
@@ -59,6 +60,23 @@ Result<std::string> ExportToString(ObjectStore& store, const StoredSnapshot& sna
     file += bytes;
     return Status();
   }));
+  return file;
+}
+
+std::string BuildSqliteFile(const std::string& pragmas, int reserved_bytes) {
+  sqlite3* connection = nullptr;
+  EXPECT_EQ(sqlite3_open(":memory:", &connection), SQLITE_OK);
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes);
+  const std::string sql = pragmas + R"(;
+      CREATE TABLE items AS
+      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 2000)
+      SELECT id, printf('%080d', id * id) AS name FROM ids)";
+  EXPECT_EQ(sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
+  sqlite3_int64 size = 0;
+  unsigned char* data = sqlite3_serialize(connection, "main", &size, 0);
+  std::string file(data, data + size);
+  sqlite3_free(data);
+  sqlite3_close(connection);
   return file;
 }
 

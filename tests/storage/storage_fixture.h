@@ -62,6 +62,8 @@ StorageOptions MakeSmallOptions();
 
 std::string GenerateRandomBytes(size_t size);
 std::string ConcatenatePages(const PageImages& pages);
+// One table of 2,000 rows.
+std::string BuildSqliteFile(const std::string& pragmas = "", int reserved_bytes = 0);
 ByteSource MakeByteSource(std::string_view bytes);
 Result<std::string> ExportToString(ObjectStore& store, const StoredSnapshot& snapshot);
 testing::AssertionResult HasPages(const Snapshot& snapshot, const PageImages& expected);

@@ -18,6 +18,8 @@ namespace wakedb {
 enum PackKind : uint8_t { kWorkingSetPack, kTreePack };
 inline constexpr std::array kPackKinds = {kWorkingSetPack, kTreePack};
 
+inline constexpr size_t kMaxPackedIndexBytes = 2560 * kKiB;
+
 // Returns the part of the partitioned path before the database name.
 std::string_view GetPackPrefix(PackKind kind);
 std::string MakePackKey(PackKind kind, std::string_view database_name);

@@ -14,7 +14,6 @@ constexpr size_t kTreeChangeDivisor = 8;
 constexpr size_t kMaxCompressionRatio = 4;
 // A smaller database has no interior level below its roots.
 constexpr PageNumber kMinTreePackPageCount = 64;
-constexpr size_t kMaxPackedIndexBytes = 3 * kMiB;
 constexpr size_t kPagesPerRead = 128;
 
 StoreContext MakeStoreContext(const ReadContext& context) {

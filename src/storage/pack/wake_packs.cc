@@ -8,6 +8,8 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kFetchTimeout = 5s;
+// Enough for the page limit and 20,000 layers.
+constexpr size_t kMaxDirectoryBytes = 512 * kKiB;
 
 void CountPackEvent(PackKind kind, const std::string& event) {
   RegisterCounter("wakedb_wake_packs_total", "Wake packs fetched, missing, damaged and written.",
@@ -82,8 +84,11 @@ std::string WakePacks::FindIndex(const LayerId& id) {
 }
 
 Status WakePacks::FetchPack(PackKind kind, const StoreContext& context) {
+  // With a range, the GET is hedged by the latency of large objects, not that of manifests.
+  const ByteRange range{0, GetMaxPageBytes(kind) + kMaxDirectoryBytes +
+                               (kind == kTreePack ? kMaxPackedIndexBytes : 0)};
   const Result<StoredObject> object =
-      store_.load()->GetObject(MakePackKey(kind, database_name_), std::nullopt, context);
+      store_.load()->GetObject(MakePackKey(kind, database_name_), range, context);
   if (object.HasError(ErrorCode::kNotFound)) {
     CountPackEvent(kind, "missing");
     return {};

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "runtime/disk.h"
+#include "runtime/sync.h"
+#include "storage/memory_cache.h"
+
+namespace wakedb {
+
+// Encoded blocks in a ring buffer on the local disk, evicted in insertion order. Thread-safe.
+class DiskCache : public std::enable_shared_from_this<DiskCache> {
+ public:
+  explicit DiskCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Appends the block to `output`. A miss returns false without suspending. The bytes may be
+  // damaged or overwritten, so the caller verifies the block's checksum.
+  bool ReadBlock(const CacheKey& key, std::string& output);
+  // Writes in the background, or drops the block if the disk is slow or full. Never suspends.
+  void InsertBlock(const CacheKey& key, std::string_view bytes);
+  void EraseDatabase(DatabaseId database_id);
+
+ private:
+  struct Extent {
+    // Only rises. The file offset is this modulo the capacity.
+    uint64_t position = 0;
+    size_t size = 0;
+    bool is_written = false;
+  };
+
+  Status WriteBytes(uint64_t position, std::string_view bytes);
+  // Needs `mutex_`. Returns null if the key has been erased or inserted again.
+  Extent* FindExtent(const CacheKey& key, uint64_t position);
+
+  const uint64_t capacity_bytes_;
+  FiberMutex write_mutex_;
+  // Set before any extent is written.
+  std::unique_ptr<TemporaryFile> file_;
+
+  std::mutex mutex_;
+  std::map<CacheKey, Extent> extents_;
+  std::deque<std::pair<uint64_t, CacheKey>> keys_by_position_;
+  uint64_t end_position_ = 0;
+  size_t pending_write_count_ = 0;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,47 @@
+#include "storage/disk_cache.h"
+
+#include "storage/layer_set.h"
+#include "tests/storage/storage_fixture.h"
+
+namespace wakedb {
+namespace {
+
+// Reads page 1 with an empty memory cache, and returns the number of GETs.
+size_t CountGets(TestDatabase& database, const std::shared_ptr<DiskCache>& cache) {
+  const LayerSet layers(std::make_shared<LayerFetcher>(database.store, database.id,
+                                                       std::make_shared<MemoryCache>(kMiB),
+                                                       MakeSmallOptions(), nullptr, cache),
+                        *database.pages->GetBase());
+  database.store.get_count = 0;
+  const auto images =
+      GetValueOrAbort(layers.ReadPages(std::array{1U}, CachePolicy::kFill, database.context));
+  EXPECT_EQ(std::string_view(images[0].get(), kPageSize), database.model[0]);
+  SleepFor(1s);
+  return database.store.get_count;
+}
+
+SIMULATED_TEST(DiskCacheTest, ServesBlocksUntilErasedDamagedOrEvicted) {
+  TestDatabase database;
+  database.LoadPages(1, 8);
+  const auto cache = std::make_shared<DiskCache>(30 * kKiB);
+  EXPECT_EQ(CountGets(database, cache), 1);
+  EXPECT_EQ(CountGets(database, cache), 0);
+  cache->EraseDatabase(database.id);
+  EXPECT_EQ(CountGets(database, cache), 1);
+
+  const CacheKey key{database.id, ComputeLayerFingerprint(database.pages->GetBase()->layers[0].id),
+                     0, CacheKind::kBlock};
+  std::string bytes;
+  ASSERT_TRUE(cache->ReadBlock(key, bytes));
+  bytes[100] ^= 1;
+  cache->InsertBlock(key, bytes);
+  SleepFor(1s);
+  EXPECT_EQ(CountGets(database, cache), 1);
+  EXPECT_EQ(CountGets(database, cache), 0);
+
+  for (int i = 0; i < 3; ++i) cache->InsertBlock({GenerateUniqueId()}, "block");
+  EXPECT_EQ(CountGets(database, cache), 1);
+}
+
+}  // namespace
+}  // namespace wakedb

@@ -1,0 +1,123 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "storage/pack/page_codec.h"
+#include "storage/pack/wake_packs.h"
+#include "tests/storage/storage_fixture.h"
+
+namespace wakedb {
+namespace {
+
+void OpenWithPacks(TestDatabase& database, const StoredSnapshot& base) {
+  database.pages = database.engine->OpenPageStore(database.store, database.id, base,
+                                                  database.engine->CreateWakePacks("db"));
+  database.engine->DropCachedData(database.id);
+  SleepFor(1ms);
+  database.store.get_count = database.store.put_count = 0;
+}
+
+void PackFirstPages(TestDatabase& database) {
+  database.LoadPages(1, 40);
+  OpenWithPacks(database, *database.pages->GetBase());
+  EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+  EXPECT_OK(database.pages->UpdateWakePacks(database.context));
+}
+
+size_t CountGetsOfColdScan(TestDatabase& database) {
+  OpenWithPacks(database, *database.pages->GetBase());
+  EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+  return database.store.get_count;
+}
+
+RC_GTEST_PROP(WakePackTest, CodecPreservesMutatedPages,
+              (const std::vector<std::pair<uint16_t, char>>& mutations)) {
+  static const std::string kFile = BuildSqliteFile(R"(PRAGMA page_size = 512;
+      CREATE TABLE keys(key PRIMARY KEY) WITHOUT ROWID;
+      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 5000)
+      INSERT INTO keys SELECT id * 77 FROM ids)");
+  for (size_t offset = 0; offset < kFile.size(); offset += kPageSize) {
+    std::string image = kFile.substr(offset, kPageSize);
+    for (const auto& [index, byte] : mutations) image[index % kPageSize] = byte;
+    const PageRef decoded = DecodePackedPage(EncodePackedPage(image), kPageSize);
+    RC_ASSERT(static_cast<bool>(decoded));
+    RC_ASSERT(std::string(decoded.get(), kPageSize) == image);
+  }
+}
+
+SIMULATED_TEST(WakePackTest, StalePackServesUnchangedPages) {
+  TestDatabase database;
+  PackFirstPages(database);
+  EXPECT_EQ(CountGetsOfColdScan(database), 0);
+  EXPECT_OK(database.pages->UpdateWakePacks(database.context));
+  EXPECT_EQ(database.store.put_count, 0);
+  database.CommitPages({7});
+  database.FlushTail();
+  EXPECT_EQ(CountGetsOfColdScan(database), 1);
+}
+
+SIMULATED_TEST(WakePackTest, ForeignAndDamagedPacksAreIgnored) {
+  TestDatabase database;
+  PackFirstPages(database);
+  const std::string key = MakePackKey(kWorkingSetPack, "db");
+  std::string bytes = GetValueOrAbort(database.store.GetObject(key, {}, {kNoDeadline})).bytes;
+  TestDatabase recreated;
+  recreated.LoadPages(1, 40);
+  ASSERT_OK(recreated.store.PutObject(key, ShareBytes(bytes), {}, {kNoDeadline}));
+  EXPECT_GT(CountGetsOfColdScan(recreated), 0);
+  bytes[bytes.size() / 2] ^= 1;
+  ASSERT_OK(database.store.PutObject(key, ShareBytes(bytes), {}, {kNoDeadline}));
+  EXPECT_GT(CountGetsOfColdScan(database), 0);
+}
+
+SIMULATED_TEST(WakePackTest, ReadUsesTheFasterOfPackAndLayer) {
+  for (const bool is_pack_slow : {false, true}) {
+    TestDatabase database;
+    PackFirstPages(database);
+    database.store.latency = is_pack_slow ? 2000ms : 20ms;
+    OpenWithPacks(database, *database.pages->GetBase());
+    database.store.latency = is_pack_slow ? 20ms : 2000ms;
+    const TimePoint start_time = GetTime();
+    EXPECT_OK(database.ReadPage(5));
+    EXPECT_LT(GetTime() - start_time, 25ms);
+    SleepFor(10s);
+  }
+}
+
+SIMULATED_TEST(WakePackTest, TreePackHoldsEveryInteriorPage) {
+  TestDatabase database;
+  const std::string file = BuildSqliteFile("PRAGMA page_size = 512");
+  const StoredSnapshot base = GetValueOrAbort(ImportDatabaseFile(
+      database.store, database.id, MakeByteSource(file), kGiB, MakeSmallOptions()));
+  OpenWithPacks(database, base);
+  ASSERT_OK(database.pages->UpdateWakePacks(database.context));
+  OpenWithPacks(database, base);
+  constexpr char kTableInteriorType = 5;
+  size_t interior_count = 0;
+  for (size_t offset = 0; offset < file.size(); offset += kPageSize) {
+    if (file[offset] != kTableInteriorType) continue;
+    ++interior_count;
+    ASSERT_OK_AND_ASSIGN(const PageRef image, database.ReadPage(offset / kPageSize + 1));
+    EXPECT_EQ(std::string_view(image.get(), kPageSize), file.substr(offset, kPageSize));
+  }
+  EXPECT_GT(interior_count, 5);
+  EXPECT_EQ(database.store.get_count, 0);
+}
+
+SIMULATED_TEST(WakePackTest, QueryAbandonsAStalledPrefetch) {
+  TestDatabase database;
+  database.LoadPages(1, 8);
+  database.ReopenWithoutCache();
+  database.store.request_hook = [](const StoreContext& context) {
+    SleepFor(context.priority == StorePriority::kPrefetch ? 4000ms : 20ms);
+    return Status();
+  };
+  ReadContext context{kNoDeadline, StorePriority::kPrefetch};
+  database.pages->GetVisibleSnapshot()->PrefetchPages(std::array{1U}, context);
+  const TimePoint start_time = GetTime();
+  EXPECT_OK(database.ReadPage(1));
+  EXPECT_LT(GetTime() - start_time, 150ms);
+  SleepFor(10s);
+}
+
+}  // namespace
+}  // namespace wakedb
