@@ -57,3 +57,11 @@ space from 1.12 to 1.40. The wakes never rewrote a base layer, so a fork keeps s
 
 After sustained uniformly random writes, the indexes of a 20 GiB database total over 2 MB, too much for a wake pack. No variant came close to
 fixing that (1.8 MB at best), because the bitmaps describe millions of random pages. A cold lookup in such a database pays one more parallel round for up to 23 indexes.
+
+## With wake packs
+
+The policy is unchanged. The tree pack carries up to 2.5 MiB of indexes beside its pages, which covers the 2,353 KB above. That replaces the extra round by an
+estimated 30 ms of transfer, so wake time still depends on write history in that worst case, which was not measured. The working set pack is validated without those indexes.
+
+Measured at 2 GB, after 200,000 random write transactions: W1 took 2.75 rounds against 2.78 without them, but 8.6 GETs against 3.8, and a wake read 5.0 MB against 3.6.
+The writes were offered at 5,000/s for 40 s and took 53 s on an overloaded machine, so it is still unknown whether compaction keeps up at that rate.
