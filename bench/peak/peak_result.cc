@@ -25,8 +25,12 @@ void PeakWindow::RecordOutcome(PeakClass peak_class, Outcome outcome) {
   classes[std::to_underlying(peak_class)].RecordOutcome(outcome);
   unknown_write_count += outcome.status.HasError(ErrorCode::kOutcomeUnknown);
   if (!outcome.status || peak_class >= PeakClass::kCommit) return;
-  (peak_class < PeakClass::kLocalRead ? warm_wake_count : cache_hit_count) +=
-      outcome.timing.get_count == 0 && outcome.timing.round_count == 0;
+  const bool is_cached = outcome.timing.get_count == 0 && outcome.timing.round_count == 0;
+  if (peak_class < PeakClass::kLocalRead) {
+    warm_wake_count += is_cached && outcome.retry_count == 0;
+    return;
+  }
+  cache_hit_count += is_cached;
   replica_read_count += outcome.is_replica;
 }
 

@@ -32,7 +32,7 @@ struct PeakWindow {
   uint64_t cache_hit_count = 0;
   uint64_t replica_read_count = 0;
   uint64_t unknown_write_count = 0;
-  // Answered wakes that reported no store request.
+  // Wakes whose first attempt reported no store request.
   uint64_t warm_wake_count = 0;
 
   // Rounds the latency up by at most 1.6% or 16 microseconds, which keeps result files small.
