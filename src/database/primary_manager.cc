@@ -196,7 +196,9 @@ void PrimaryManager::DrainPrimaries(TimePoint deadline) {
   is_draining_ = true;
   // A resolution that started earlier can still add a primary.
   for (const auto& resolution : resolutions_.ListEntries()) resolution->WaitForValue(deadline);
+  const auto primaries = primaries_.ListEntries();
   ReleasePrimaries(deadline, Duration::max());
+  for (const auto& primary : primaries) primary->WaitForWakePacks(deadline);
 }
 
 void PrimaryManager::RotateStream() {
@@ -218,7 +220,6 @@ void PrimaryManager::ReleasePrimaries(TimePoint deadline, Duration timeout_per_p
         Primary::State::kClosed, now + std::min(deadline - now, timeout_per_primary));
     return GetTime() < deadline ? Status() : closed;
   });
-  for (const auto& primary : primaries) primary->WaitForWakePacks(deadline);
 }
 
 }  // namespace wakedb

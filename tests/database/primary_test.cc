@@ -11,6 +11,24 @@ void DelayPuts(TestCluster& cluster, const std::string& key_part, Duration durat
   });
 }
 
+TEST(Primary, DatabaseAndForkWakeFromPacksWhileLayersStall) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "fork",
+                                         ForkSource{"db"}, DatabaseSettings{}));
+    cluster.GetBucket("us").SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+      if (request.key.contains("layers/")) SleepFor(1min);
+    });
+    for (const std::string name : {"db", "fork"}) {
+      TestCluster::Client client(cluster, "us-1", name);
+      ASSERT_OK_AND_ASSIGN(const QueryResult result, client.ExecuteSql({kCountItems}));
+      EXPECT_EQ(result.GetInteger(), 1);
+    }
+  });
+}
+
 TEST(Primary, SleepsWhenIdleAndWakesThroughAnyNode) {
   RunWithCluster({}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
