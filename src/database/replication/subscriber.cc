@@ -14,8 +14,9 @@ constexpr Duration kConnectTimeout = 3s;
 // A channel without subscriptions is kept this long, because opening one costs several round trips.
 constexpr Duration kUnusedLinkTimeout = 5min;
 constexpr size_t kMaxUpdateBytes = 128 * kMiB;
-// The work of a probe grows with the channel's subscriptions, and so does the minimum time between
-// two requested probes.
+// The minimum time between two requested probes. A probe costs the owner more than a forwarded
+// point read, and its work grows with the channel's subscriptions (journal/skew.md).
+constexpr Duration kMinProbeGap = 1ms;
 constexpr Duration kProbeGapPerSubscription = 2us;
 
 Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
@@ -120,7 +121,8 @@ class Subscriber::Link {
         subscriptions_.emplace(last_id_, std::move(subscription));
       }
       if (sends_probe) {
-        earliest_probe_time = GetTime() + kProbeGapPerSubscription * std::ssize(subscriptions_);
+        earliest_probe_time =
+            GetTime() + kMinProbeGap + kProbeGapPerSubscription * std::ssize(subscriptions_);
         probe_time = GetTime() + node_.options.replica_probe_interval;
         AppendProbe(messages);
       }
