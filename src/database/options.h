@@ -29,6 +29,9 @@ struct BalancingOptions {
   bool balance_placement = true;
   // How often a node measures its load. The policies count their delays in these intervals.
   Duration interval = 1s;
+  // The part of a node's time that executing a database's forwarded reads must take before they are
+  // spread. Below it, a replica saves less than it costs.
+  int min_forwarded_percent = 35;
 };
 
 struct DatabaseOptions {

@@ -93,8 +93,11 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
       QueryOutcome outcome,
       DispatchQuery({envelope, request, envelope.streams_results ? &chunk_sink : nullptr, now,
                      now + std::clamp(timeout, Duration::zero(), node_.options.request_timeout)}));
-  if (auto* const answer = std::get_if<QueryAnswer>(&outcome))
-    answer->is_hot = envelope.is_stateless_read && read_spreader_.IsHot(envelope.database_name);
+  if (auto* const answer = std::get_if<QueryAnswer>(&outcome);
+      answer && envelope.is_stateless_read) {
+    answer->is_hot = read_spreader_.RecordForwardedRead(
+        envelope.database_name, GetTime() - now - answer->response.timing.page_wait_time);
+  }
   return SerializeValue(outcome);
 }
 

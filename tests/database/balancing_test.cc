@@ -46,13 +46,15 @@ TEST(ReadSpreading, StartsUnderOverloadAndStopsWhenTheDatabaseCools) {
   });
 }
 
-TEST(ReadSpreading, CanBeSwitchedOff) {
-  TestClusterOptions options;
-  options.database.balancing.spread_hot_reads = false;
-  RunWithCluster(options, [](TestCluster& cluster) {
-    const std::string owner = CreateOnOverloadedNode(cluster);
-    EXPECT_EQ(ReadRepeatedly(cluster, cluster.GetOtherNodeId(owner), 30s).node_id, owner);
-  });
+TEST(ReadSpreading, DoesNotStartIfSwitchedOffOrIfForwardedReadsAreCheap) {
+  for (const BalancingOptions& balancing :
+       {BalancingOptions{.spread_hot_reads = false, .min_forwarded_percent = 0},
+        BalancingOptions{}}) {
+    RunWithCluster({.database = {balancing}}, [](TestCluster& cluster) {
+      const std::string owner = CreateOnOverloadedNode(cluster);
+      EXPECT_EQ(ReadRepeatedly(cluster, cluster.GetOtherNodeId(owner), 10s).node_id, owner);
+    });
+  }
 }
 
 TEST(ReadSpreading, LinearizableReadSeesEachWriteWithoutWaitingForThePeriodicProbe) {

@@ -23,7 +23,8 @@ struct TestClusterOptions {
   std::string store_profile = "standard";
   Duration region_round_trip = 100ms;
   bool shares_bucket = false;
-  DatabaseOptions database;
+  // A query takes no simulated time.
+  DatabaseOptions database{.balancing = {.min_forwarded_percent = 0}};
   MembershipOptions membership;
   StoreSchedulerOptions store_scheduler;
 

@@ -8,7 +8,7 @@
 namespace wakedb {
 namespace {
 
-// A database is hot if its reads cause this fraction of an overloaded node's load.
+// A database can be hot only if its reads cause this fraction of an overloaded node's load.
 constexpr double kHotFraction = 0.25;
 // Consecutive overloaded intervals before placement reacts, and between two rounds of hand-offs.
 constexpr uint64_t kOverloadIntervalCount = 3;
@@ -96,12 +96,14 @@ class LoadBalancer {
   }
 
   void SpreadHotReads() {
-    std::set<std::string> hot_names;
+    std::vector<std::string> names;
     for (const DatabaseLoad& load : loads_) {
       if (overloaded_interval_count_ > 0 && load.counts.read_count >= kHotFraction * total_cost_)
-        hot_names.insert(load.name);
+        names.push_back(load.name);
     }
-    read_spreader_.SetHotDatabases(std::move(hot_names));
+    read_spreader_.SetCandidates(names, options_.interval *
+                                            static_cast<int>(GetRuntime().GetWorkerCount()) *
+                                            options_.min_forwarded_percent / 100);
     read_spreader_.StopServingCooledDatabases();
   }
 

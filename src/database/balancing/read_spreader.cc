@@ -14,14 +14,20 @@ constexpr int kCoolIntervalCount = 10;
 
 }  // namespace
 
-void ReadSpreader::SetHotDatabases(std::set<std::string> names) {
-  const std::lock_guard lock(hot_names_mutex_);
-  hot_names_ = std::move(names);
+void ReadSpreader::SetCandidates(const std::vector<std::string>& names,
+                                 Duration min_execution_time) {
+  const std::lock_guard lock(candidates_mutex_);
+  auto previous = std::exchange(candidates_, {});
+  for (const std::string& name : names)
+    candidates_[name].is_hot = previous[name].execution_ticks >= min_execution_time.count();
 }
 
-bool ReadSpreader::IsHot(const std::string& name) {
-  const std::shared_lock lock(hot_names_mutex_);
-  return hot_names_.contains(name);
+bool ReadSpreader::RecordForwardedRead(const std::string& name, Duration execution_time) {
+  const std::shared_lock lock(candidates_mutex_);
+  const auto entry = candidates_.find(name);
+  if (entry == candidates_.end()) return false;
+  entry->second.execution_ticks += execution_time.count();
+  return entry->second.is_hot;
 }
 
 void ReadSpreader::StartServing(const std::string& name) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <map>
+#include <vector>
 
 #include "database/replication/replica_manager.h"
 
@@ -14,9 +15,11 @@ class ReadSpreader {
   ReadSpreader(const NodeContext& node, ReplicaManager& replicas)
       : node_(node), replicas_(replicas) {}
 
-  // On the overloaded node.
-  void SetHotDatabases(std::set<std::string> names);
-  bool IsHot(const std::string& name);
+  // On the overloaded node, once per balancing interval. A candidate is hot if its forwarded reads
+  // took at least `min_execution_time` since the previous call.
+  void SetCandidates(const std::vector<std::string>& names, Duration min_execution_time);
+  // Returns whether the database is hot.
+  bool RecordForwardedRead(const std::string& name, Duration execution_time);
 
   // On a node that receives the database's reads from clients.
   void StartServing(const std::string& name);
@@ -26,6 +29,11 @@ class ReadSpreader {
   void StopServingCooledDatabases();
 
  private:
+  struct Candidate {
+    bool is_hot = false;
+    std::atomic<Duration::rep> execution_ticks = 0;
+  };
+
   struct ServedDatabase {
     std::string name;
     // The replica existed before, so it outlasts this entry.
@@ -38,8 +46,8 @@ class ReadSpreader {
   const NodeContext& node_;
   ReplicaManager& replicas_;
   NameTable<ServedDatabase> served_;
-  ReadMostlyMutex hot_names_mutex_;
-  std::set<std::string> hot_names_;
+  ReadMostlyMutex candidates_mutex_;
+  std::map<std::string, Candidate> candidates_;
 };
 
 }  // namespace wakedb
