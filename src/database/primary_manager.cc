@@ -83,7 +83,8 @@ Status PrimaryManager::WaitForPrimaryCapacity() {
 Result<PrimaryLocation> PrimaryManager::RunResolution(const std::string& name) {
   static auto& manifest_seconds = RegisterWakePhase("manifest");
   if (auto primary = FindPrimary(name)) return PrimaryLocation{std::move(primary)};
-  RETURN_IF_ERROR(AdmitWake());
+  // An overloaded node must not refuse the wakes that relieve it.
+  if (!wake_assignments_.MayAssignWake(name)) RETURN_IF_ERROR(AdmitWake());
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
   std::shared_ptr<WakePacks> packs = catalog_.PrefetchWakePacks(name);

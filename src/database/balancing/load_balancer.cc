@@ -54,7 +54,10 @@ class LoadBalancer {
     SleepFor(options_.interval);
     const double percent = MeasureUtilization();
     const size_t primary_count = CollectDatabaseLoads();
-    const bool has_capacity = primary_count < node_.options.max_open_databases / 4 * 3;
+    const MemoryBudget& memory = GetRuntime().GetMemoryBudget();
+    const size_t reclaim_bytes = memory.GetThresholdBytes(MemoryBudget::kReclaim);
+    const bool has_capacity = primary_count < node_.options.max_open_databases / 4 * 3 &&
+                              (reclaim_bytes == 0 || memory.GetUsedBytes() < reclaim_bytes);
     node_.membership.SetLocalLoad(
         {static_cast<int64_t>(percent), options_.balance_placement && has_capacity});
     overloaded_interval_count_ = percent >= kOverloadPercent ? overloaded_interval_count_ + 1 : 0;
@@ -102,7 +105,7 @@ class LoadBalancer {
         names.push_back(load.name);
     }
     read_spreader_.SetCandidates(names, options_.interval *
-                                            static_cast<int>(GetRuntime().GetWorkerCount()) *
+                                            static_cast<int>(GetRuntime().GetSharedWorkerCount()) *
                                             options_.min_forwarded_percent / 100);
     read_spreader_.StopServingCooledDatabases();
   }

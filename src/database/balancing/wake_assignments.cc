@@ -34,6 +34,11 @@ NodeRef WakeAssignments::SelectOtherNode(const std::string& name) {
   return assignment.assignee;
 }
 
+bool WakeAssignments::MayAssignWake(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return assignments_.contains(name) || !default_targets_.empty();
+}
+
 void WakeAssignments::AssignWake(const std::string& name, NodeRef assignee) {
   const std::lock_guard lock(mutex_);
   assignments_[name] = {std::move(assignee), GetTime()};
