@@ -29,7 +29,8 @@ so a steady writer pays one WAN round trip. In the primary region no hint is nee
 hashing already gives the answer.
 
 Linearizable reads are executed on the owner, not on a replica after a probe. Both cost one round
-trip, and this way a replica that is ahead of its owner (F4) needs no special rule.
+trip, and this way a replica that is ahead of its owner (F4) needs no special rule. Hot databases later
+became the exception: see [skew](skew.md).
 
 ## A case found while writing it
 

@@ -14,8 +14,8 @@ constexpr Duration kConnectTimeout = 3s;
 // A channel without subscriptions is kept this long, because opening one costs several round trips.
 constexpr Duration kUnusedLinkTimeout = 5min;
 constexpr size_t kMaxUpdateBytes = 128 * kMiB;
-// The minimum time between two requested probes. A probe costs the owner more than a forwarded
-// point read, and its work grows with the channel's subscriptions (journal/skew.md).
+// The minimum time between two requested probes bounds the owner's work, which grows with the
+// channel's subscriptions (journal/skew.md).
 constexpr Duration kMinProbeGap = 1ms;
 constexpr Duration kProbeGapPerSubscription = 2us;
 
