@@ -162,7 +162,8 @@ Before runahead stopped at the first pass that reaches its cost limit, the scan 
 
 ## Open
 
-- Storage's read-ahead keeps guessing while runahead fetches the exact pages. The range on `wide` takes 435 GETs, against 228 in
+- Storage's read-ahead now pauses while runahead fetches the exact pages, and the gain is not yet measured.
+  Before that, the range on `wide` took 435 GETs, against 228 in
   the same 2.6 rounds with read-ahead off. The full scan's extra GETs probably have the same cause: blocks in flight split merged requests.
 - A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
 - Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.

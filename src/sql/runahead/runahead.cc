@@ -52,6 +52,12 @@ class Runahead::PassScheduler {
 
   void EndMiss() { awaited_page_.reset(); }
 
+  // In a longer scan read-ahead is faster, because its window grows past that of a pass.
+  bool ReplacesReadAhead() const {
+    return budget_ > 0 && pending_pages_.size() > 1 &&
+           requested_pages_.size() < 2 * kMaxMissesPerPass;
+  }
+
  private:
   void NotifyFiber() {
     const std::lock_guard lock(mutex_);
@@ -152,6 +158,8 @@ Result<PageRef> Runahead::RunDuringMiss(PageNumber page_number, const SnapshotRe
   scheduler_->EndMiss();
   return page;
 }
+
+bool Runahead::ReplacesReadAhead() const { return scheduler_ && scheduler_->ReplacesReadAhead(); }
 
 void Runahead::FinishProgram() {
   if (scheduler_) {

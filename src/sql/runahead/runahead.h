@@ -27,6 +27,9 @@ class Runahead {
                                 ReadContext& context,
                                 absl::FunctionRef<Result<PageRef>()> wait_for_page);
 
+  // Whether passes are finding the exact pages, so that the storage's read-ahead need not guess.
+  bool ReplacesReadAhead() const;
+
   // Stops and joins the fiber, if the program had a miss. No governor may be active.
   void FinishProgram();
 
