@@ -31,10 +31,11 @@ typescript:
 	scripts/install-dependencies test
 	npm run build
 
-# These simulations have one thread, and some have more fibers than ThreadSanitizer can map.
-# database.WriteQueueTest has several threads.
-CTEST_FLAGS_tsan = \
-  -E '^(cluster\.Membership|collection\.|database\.[^W]|simulation\.|storage\.ModelTest)'
+# These simulations have one thread. Their fibers exhaust ThreadSanitizer's memory or take it many
+# minutes. database.WriteQueueTest has several threads.
+CLUSTER_SIMULATIONS = cluster\.Membership|collection\.|database\.[^W]|simulation\.
+PART_SIMULATIONS = log\.TakeoverRaceTest|storage\.ModelTest|store\.FleetTest
+CTEST_FLAGS_tsan = -E '^($(CLUSTER_SIMULATIONS)|$(PART_SIMULATIONS))'
 
 ctest: configure typescript
 	cmake --build build/$(PRESET) -j $(JOBS)
