@@ -69,7 +69,8 @@ const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
       {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},
       {"storage",
        {RunStorageTarget,
-        {"sqlite file", "compressed", "WKMF", "WKLY", "WKHS", "WKHR", "WKCT", "WKDR", "WKPN"}}},
+        {"sqlite file", "compressed", "WKMF", "WKLY", "WKHS", "WKHR", "WKCT", "WKDR", "WKPN",
+         "WKPK"}}},
       {"cluster",
        {RunClusterTarget,
         {"peer frame", "compressed", "WLOG", "WTRM", "WKMF", "WKHB", "WKPH", "WKPP"}}}};

@@ -14,7 +14,7 @@ export async function startCluster(context, ...flags) {
   );
   return {
     directory,
-    nodes: JSON.parse(readFileSync(descriptionPath)).nodes,
+    ...JSON.parse(readFileSync(descriptionPath)),
     async killAndWipeNode(node) {
       process.kill(node.pid, "SIGKILL");
       await waitUntil(`${node.id} exits`, () => !existsSync(`/proc/${node.pid}`));
