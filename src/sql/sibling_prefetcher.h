@@ -2,7 +2,8 @@
 
 #include <vector>
 
-#include "sql/runahead/btree_page.h"
+#include "storage/btree_page.h"
+#include "storage/snapshot.h"
 
 namespace wakedb {
 

@@ -1,4 +1,4 @@
-#include "sql/runahead/btree_page.h"
+#include "storage/btree_page.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

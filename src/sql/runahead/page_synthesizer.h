@@ -6,8 +6,9 @@
 #include <deque>
 #include <vector>
 
-#include "sql/runahead/btree_page.h"
 #include "sql/runahead/schema_pages.h"
+#include "storage/btree_page.h"
+#include "storage/snapshot.h"
 
 namespace wakedb {
 

@@ -2,16 +2,14 @@
 
 #include <absl/strings/match.h>
 
-#include "sql/runahead/btree_page.h"
+#include "storage/btree_page.h"
 
 namespace wakedb {
 namespace {
 
-constexpr size_t kReservedSizeOffset = 20;
 constexpr size_t kSchemaCookieOffset = 40;
 // Also ends a cycle of child pointers.
 constexpr size_t kMaxSchemaBytes = 4 * kMiB;
-constexpr size_t kRootPageColumnIndex = 3;
 constexpr std::string_view kFullTextDataColumns = "(id INTEGER PRIMARY KEY, block BLOB)";
 
 // The record ends with the CREATE statement. A wrong result only ends a speculative statement.
@@ -28,7 +26,7 @@ std::optional<DatabaseHeader> FindDatabaseHeader(const Snapshot& snapshot) {
   const PageRef image = snapshot.FindCachedPage(1);
   if (!image) return std::nullopt;
   const std::string_view bytes(image.get(), snapshot.GetPageSize());
-  const size_t usable_size = bytes.size() - static_cast<uint8_t>(bytes[kReservedSizeOffset]);
+  const size_t usable_size = ReadUsableSize(bytes);
   if (usable_size < kMinUsablePageBytes) return std::nullopt;
   return {{usable_size, LoadPageNumber(bytes.substr(kSchemaCookieOffset))}};
 }
@@ -55,7 +53,7 @@ SchemaPages InspectSchemaPages(const Snapshot& snapshot, const DatabaseHeader& h
       const std::optional<BtreeCell> cell = page->ParseCell(index);
       if (!cell) continue;
       enqueue_page(cell->overflow.first_page);
-      if (const PageNumber root = ReadUnsignedColumn(cell->payload, kRootPageColumnIndex)) {
+      if (const PageNumber root = ReadRootPage(cell->payload)) {
         schema.root_pages[root] = InferTreeKind(cell->payload);
       }
     }

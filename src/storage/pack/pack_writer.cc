@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/pack/btree_page.h"
+#include "storage/btree_page.h"
 
 namespace wakedb {
 namespace {
@@ -51,6 +51,10 @@ bool IsTreePackDue(const LayerSet& layers, const PackDirectory* directory) {
   // The constant term stands for the rightmost paths, which the working set pack keeps current.
   return stale_count > directory->pages.size() / kTreeChangeDivisor + 16 ||
          (stale_count > 0 && stale_count == directory->pages.size());
+}
+
+void AppendChildren(const BtreePage& page, std::vector<PageNumber>& children) {
+  for (size_t i = 0; i < page.GetChildCount(); ++i) children.push_back(page.GetChild(i));
 }
 
 // Walks the B-trees breadth first until the pack is full. It visits no page twice in one phase, so
@@ -104,9 +108,16 @@ class TreePackBuilder {
   Result<std::vector<PageNumber>> AddSchema() {
     std::vector<PageNumber> roots;
     std::vector<PageNumber> level = {1};
-    const auto visit_page = [&](PageNumber, std::string_view image) {
-      if (const auto page = ParseInteriorPage(image)) page->AppendChildren(level);
-      std::ranges::copy(ParseSchemaRootPages(image), std::back_inserter(roots));
+    size_t usable_size = 0;
+    const auto visit_page = [&](PageNumber page_number, std::string_view image) {
+      if (page_number == 1) usable_size = ReadUsableSize(image);
+      const auto page = BtreePage::ParseImage(page_number, image.substr(0, usable_size));
+      if (!page) return;
+      AppendChildren(*page, level);
+      for (size_t i = 0; i < page->GetCellCount(); ++i) {
+        const std::optional<BtreeCell> cell = page->ParseCell(i);
+        if (const PageNumber root = cell ? ReadRootPage(cell->payload) : 0) roots.push_back(root);
+      }
     };
     while (!level.empty()) RETURN_IF_ERROR(VisitPages(std::exchange(level, {}), visit_page));
     return roots;
@@ -117,12 +128,13 @@ class TreePackBuilder {
     std::map<PageNumber, PageNumber> roots_by_page;
     for (const PageNumber root : level) roots_by_page[root] = root;
     const auto visit_page = [&](PageNumber page_number, std::string_view image) {
-      const auto page = ParseInteriorPage(image);
-      if (!page) return;
+      const auto page = BtreePage::ParseImage(page_number, image);
+      if (!page || page->IsLeaf()) return;
       const PageNumber root = roots_by_page[page_number];
       ++depths[root];
-      roots_by_page[page->right_child] = root;
-      level.push_back(page->right_child);
+      const PageNumber last_child = page->GetChild(page->GetCellCount());
+      roots_by_page[last_child] = root;
+      level.push_back(last_child);
     };
     while (!level.empty()) RETURN_IF_ERROR(VisitPages(std::exchange(level, {}), visit_page));
     return depths;
@@ -143,11 +155,11 @@ class TreePackBuilder {
       Level level = std::move(levels_by_cost.extract(levels_by_cost.begin()).mapped());
       Level next{.depth = level.depth - 1};
       size_t cost = 0;
-      const auto visit_page = [&](PageNumber, std::string_view image) {
-        const auto page = next.depth > 0 ? ParseInteriorPage(image) : std::nullopt;
-        if (!page) return;
-        page->AppendChildren(next.page_numbers);
-        cost = next.page_numbers.size() * (page->is_table ? 1 : kIndexPageCost);
+      const auto visit_page = [&](PageNumber page_number, std::string_view image) {
+        const auto page = BtreePage::ParseImage(page_number, image);
+        if (next.depth == 0 || !page || page->IsLeaf()) return;
+        AppendChildren(*page, next.page_numbers);
+        cost = next.page_numbers.size() * (page->IsTable() ? 1 : kIndexPageCost);
       };
       RETURN_IF_ERROR(VisitPages(std::move(level.page_numbers), visit_page));
       if (cost > 0) levels_by_cost.emplace(cost, std::move(next));

@@ -2,7 +2,7 @@
 
 #include "base/compression.h"
 #include "base/serialization.h"
-#include "storage/pack/btree_page.h"
+#include "storage/pack/interior_cells.h"
 
 namespace wakedb {
 namespace {
@@ -69,19 +69,17 @@ bool XorCells(PageColumns& columns) {
 
 std::string EncodePackedPage(std::string_view image) {
   PageColumns columns{.residual = std::string(image)};
-  if (const std::optional<InteriorPage> page = ParseInteriorPage(image, RemovedCells::kInclude)) {
-    InteriorCell previous;
-    std::string bytes;
-    for (const InteriorCell& cell : page->cells) {
-      EncodeInteriorCell(cell, bytes);
-      columns.child_deltas.push_back(int64_t{cell.child} - previous.child);
-      columns.key_deltas.push_back(static_cast<int64_t>(cell.key - previous.key));
-      columns.offset_gaps.push_back(previous.offset - cell.offset - std::ssize(bytes));
-      AddPreviousPayload(columns.payloads.emplace_back(cell.payload), previous.payload, -1);
-      previous = cell;
-    }
-    XorCells(columns);
+  InteriorCell previous;
+  std::string bytes;
+  for (const InteriorCell& cell : ParseInteriorCells(image)) {
+    EncodeInteriorCell(cell, bytes);
+    columns.child_deltas.push_back(int64_t{cell.child} - previous.child);
+    columns.key_deltas.push_back(static_cast<int64_t>(cell.key - previous.key));
+    columns.offset_gaps.push_back(previous.offset - cell.offset - std::ssize(bytes));
+    AddPreviousPayload(columns.payloads.emplace_back(cell.payload), previous.payload, -1);
+    previous = cell;
   }
+  XorCells(columns);
   return CompressBytes(SerializeValue(columns));
 }
 

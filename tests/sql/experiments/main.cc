@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "bench/dataset/dataset.h"
-#include "sql/runahead/btree_page.h"
+#include "storage/btree_page.h"
 #include "tests/sql/test_database.h"
 
 namespace wakedb {

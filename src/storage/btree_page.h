@@ -2,13 +2,14 @@
 
 // Reads and builds pages in SQLite's B-tree format.
 
+#include <boost/endian/conversion.hpp>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
-#include "storage/snapshot.h"
+#include "base/identifiers.h"
 
 namespace wakedb {
 
@@ -34,6 +35,10 @@ struct BtreeCell {
   OverflowChain overflow;
 };
 
+inline size_t LoadBigUint16(const char* source) {
+  return boost::endian::load_big_u16(reinterpret_cast<const unsigned char*>(source));
+}
+
 // A view of an untrusted page image. No function reads outside it.
 class BtreePage {
  public:
@@ -46,6 +51,10 @@ class BtreePage {
   }
   size_t GetCellCount() const { return cell_pointers_.size() / 2; }
   size_t GetChildCount() const { return IsLeaf() ? 0 : GetCellCount() + 1; }
+  // `cell_index` must be in range. The result may be past the end of the page.
+  size_t GetCellOffset(size_t cell_index) const {
+    return LoadBigUint16(&cell_pointers_[2 * cell_index]);
+  }
 
   // Returns nothing if the cell is malformed or `cell_index` is out of range.
   std::optional<BtreeCell> ParseCell(size_t cell_index) const;
@@ -86,11 +95,21 @@ class BtreePageBuilder {
 
 // SQLite's lower limit on the page size less the reserved bytes.
 inline constexpr size_t kMinUsablePageBytes = 480;
+inline constexpr size_t kInteriorHeaderBytes = 12;
+
+// Returns false if `bytes` ends within the value.
+bool ConsumeSqliteVarint(std::string_view& bytes, uint64_t& value);
+void AppendSqliteVarint(std::string& output, uint64_t value);
+
+// Returns the page size less the reserved bytes, given the whole image of page 1.
+size_t ReadUsableSize(std::string_view first_page);
 
 // Returns the stored bytes of a column, or none if `record` is malformed.
 std::string_view ReadColumn(std::string_view record, size_t column_index);
 // Interprets those bytes as a big-endian integer.
 uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index);
+// Returns the `rootpage` column of a row of sqlite_schema, which is 0 for a view or trigger.
+PageNumber ReadRootPage(std::string_view schema_record);
 
 // Returns 0 if `bytes` is shorter than a page number.
 PageNumber LoadPageNumber(std::string_view bytes);

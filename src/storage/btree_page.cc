@@ -1,30 +1,40 @@
-#include "sql/runahead/btree_page.h"
+#include "storage/btree_page.h"
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
+#include <bit>
 #include <cstring>
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kDatabaseHeaderBytes = 100;
+constexpr size_t kReservedSizeOffset = 20;
+constexpr size_t kLeafHeaderBytes = 8;
 constexpr size_t kCellCountOffset = 3;
 constexpr size_t kContentStartOffset = 5;
 constexpr size_t kLastChildOffset = 8;
 constexpr size_t kMinCellBytes = 4;
 constexpr size_t kMaxVarintBytes = 9;
 
-size_t GetHeaderSize(BtreePageType type) { return type >= BtreePageType::kIndexLeaf ? 8 : 12; }
-
-size_t LoadUint16(const char* source) {
-  return boost::endian::load_big_u16(reinterpret_cast<const unsigned char*>(source));
+size_t GetHeaderSize(BtreePageType type) {
+  return type >= BtreePageType::kIndexLeaf ? kLeafHeaderBytes : kInteriorHeaderBytes;
 }
 
-void StoreUint16(char* destination, size_t value) {
+void StoreBigUint16(char* destination, size_t value) {
   boost::endian::store_big_u16(reinterpret_cast<unsigned char*>(destination), value);
 }
 
-// Returns false if `bytes` ends within the value.
+// Returns how many bytes of a payload are stored in the cell itself.
+uint64_t ComputeLocalSize(uint64_t payload_size, size_t usable_size, bool is_table) {
+  const size_t max_size = is_table ? usable_size - 35 : (usable_size - 12) * 64 / 255 - 23;
+  if (payload_size <= max_size) return payload_size;
+  const size_t min_size = (usable_size - 12) * 32 / 255 - 23;
+  const size_t size = min_size + (payload_size - min_size) % (usable_size - sizeof(PageNumber));
+  return size <= max_size ? size : min_size;
+}
+
+}  // namespace
+
 bool ConsumeSqliteVarint(std::string_view& bytes, uint64_t& value) {
   value = 0;
   for (size_t size = 1; size <= bytes.size(); ++size) {
@@ -47,16 +57,9 @@ void AppendSqliteVarint(std::string& output, uint64_t value) {
   output.push_back(static_cast<char>(has_max_size ? value : value & 0x7f));
 }
 
-// Returns how many bytes of a payload are stored in the cell itself.
-uint64_t ComputeLocalSize(uint64_t payload_size, size_t usable_size, bool is_table) {
-  const size_t max_size = is_table ? usable_size - 35 : (usable_size - 12) * 64 / 255 - 23;
-  if (payload_size <= max_size) return payload_size;
-  const size_t min_size = (usable_size - 12) * 32 / 255 - 23;
-  const size_t size = min_size + (payload_size - min_size) % (usable_size - sizeof(PageNumber));
-  return size <= max_size ? size : min_size;
+size_t ReadUsableSize(std::string_view first_page) {
+  return first_page.size() - static_cast<uint8_t>(first_page[kReservedSizeOffset]);
 }
-
-}  // namespace
 
 std::string_view ReadColumn(std::string_view record, size_t column_index) {
   constexpr uint8_t kFixedSizes[] = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0};
@@ -79,6 +82,11 @@ uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index) {
   return value;
 }
 
+PageNumber ReadRootPage(std::string_view schema_record) {
+  constexpr size_t kRootPageColumnIndex = 3;
+  return ReadUnsignedColumn(schema_record, kRootPageColumnIndex);
+}
+
 PageNumber LoadPageNumber(std::string_view bytes) {
   if (bytes.size() < sizeof(PageNumber)) return 0;
   return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
@@ -97,7 +105,7 @@ std::optional<BtreePage> BtreePage::ParseImage(PageNumber page_number, std::stri
   page.type_ = static_cast<BtreePageType>(header[0]);
   const bool is_index = page.type_ == kIndexInterior || page.type_ == kIndexLeaf;
   if (!is_index && !page.IsTable()) return std::nullopt;
-  const size_t cell_count = LoadUint16(&header[kCellCountOffset]);
+  const size_t cell_count = LoadBigUint16(&header[kCellCountOffset]);
   page.cell_pointers_ = header.substr(GetHeaderSize(page.type_), 2 * cell_count);
   if (page.GetCellCount() != cell_count) return std::nullopt;
   page.last_child_ = LoadPageNumber(header.substr(kLastChildOffset));
@@ -105,7 +113,7 @@ std::optional<BtreePage> BtreePage::ParseImage(PageNumber page_number, std::stri
 }
 
 std::string_view BtreePage::GetBytesFromCell(size_t cell_index) const {
-  return image_.substr(std::min(LoadUint16(&cell_pointers_[2 * cell_index]), image_.size()));
+  return image_.substr(std::min(GetCellOffset(cell_index), image_.size()));
 }
 
 std::optional<BtreeCell> BtreePage::ParseCell(size_t cell_index) const {
@@ -145,7 +153,7 @@ std::optional<size_t> BtreePage::FindChildIndex(PageNumber child) const {
   char expected[sizeof(PageNumber)];
   StorePageNumber(expected, child);
   for (size_t index = 0; index < GetCellCount(); ++index) {
-    const size_t offset = LoadUint16(&cell_pointers_[2 * index]);
+    const size_t offset = GetCellOffset(index);
     if (offset + sizeof(expected) <= image_.size() &&
         std::memcmp(&image_[offset], expected, sizeof(expected)) == 0) {
       return index;
@@ -167,7 +175,7 @@ void BtreePageBuilder::AddCell(std::string_view cell) {
   if (pointers_end_ + 2 + size > content_start_) return;
   content_start_ -= size;
   std::ranges::copy(cell, &image_[content_start_]);
-  StoreUint16(&image_[pointers_end_], content_start_);
+  StoreBigUint16(&image_[pointers_end_], content_start_);
   pointers_end_ += 2;
 }
 
@@ -186,9 +194,9 @@ void BtreePageBuilder::AddTableChild(PageNumber child, int64_t last_rowid) {
 }
 
 void BtreePageBuilder::FinishPage(PageNumber last_child) {
-  StoreUint16(&image_[kCellCountOffset], (pointers_end_ - header_size_) / 2);
-  StoreUint16(&image_[kContentStartOffset],
-              std::min(content_start_, pointers_end_ + image_.size() / 2));
+  StoreBigUint16(&image_[kCellCountOffset], (pointers_end_ - header_size_) / 2);
+  StoreBigUint16(&image_[kContentStartOffset],
+                 std::min(content_start_, pointers_end_ + image_.size() / 2));
   if (last_child != 0) StorePageNumber(&image_[kLastChildOffset], last_child);
 }
 
