@@ -42,7 +42,9 @@ class WakeStorm {
     }
     ASSIGN_OR_RETURN(const std::string source, WriteHistory());
     ASSIGN_OR_RETURN(fleet_, context_.CreateFleet(source, options_.count));
-    RETURN_IF_ERROR(options_.use_fresh_forks ? fleet_->SleepDatabases() : RunPreviousPeriods());
+    RETURN_IF_ERROR(MeasureCostPerDatabase("per_previous_period", [&] {
+      return options_.use_fresh_forks ? fleet_->SleepDatabases() : RunPreviousPeriods();
+    }));
     RETURN_IF_ERROR(AddBackgroundLoad("reads", OperationKind::kPrimaryKeyLookup,
                                       options_.background_read_rate));
     RETURN_IF_ERROR(
@@ -51,12 +53,15 @@ class WakeStorm {
     RETURN_IF_ERROR(cluster_.SetStoreProfile(context_.profile));
     RETURN_IF_ERROR(MeasureBeforeStorm());
     spdlog::info("waking count={} rate={}", options_.count, options_.rate);
-    RETURN_IF_ERROR(RunConcurrently(2, 2, [&](size_t index) {
-      return index == 0 ? WakeFleet()
-                        : RunBackgroundLoads("during", options_.count / options_.rate);
+    RETURN_IF_ERROR(MeasureCostPerDatabase("per_wake_and_sleep", [&]() -> Status {
+      RETURN_IF_ERROR(RunConcurrently(2, 2, [&](size_t index) {
+        return index == 0 ? WakeFleet()
+                          : RunBackgroundLoads("during", options_.count / options_.rate);
+      }));
+      RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
+      return fleet_->SleepDatabases();
     }));
 
-    RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
     context_.report.AddReadBack("W5", VerifyWakeWrites());
     for (const BackgroundLoad& load : background_loads_) {
       context_.report.AddReadBack(load.name, load.workload->VerifyWrites());
@@ -70,6 +75,19 @@ class WakeStorm {
   Operation BuildOperation(size_t index) const {
     return BuildWakeOperation(context_.dataset, kWakeVariants[result_.wakes[index].variant_index],
                               GetDatabaseSeed(index));
+  }
+
+  // Reports the store requests and node CPU time of `run_phase`, and returns the request totals.
+  Result<StoreCounters> MeasureCostPerDatabase(const std::string& name,
+                                               const std::function<Status()>& run_phase) {
+    ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
+    const double start_cpu_seconds = cluster_.ReadNodeCpuSeconds();
+    RETURN_IF_ERROR(run_phase());
+    const double cpu_seconds = cluster_.ReadNodeCpuSeconds() - start_cpu_seconds;
+    ASSIGN_OR_RETURN(const StoreCounters counters, cluster_.FetchStoreCounters(start_counters));
+    context_.report.AddStoreCounters(name, counters, options_.count);
+    context_.report.sections["node_cpu_ms"][name] = 1000 * cpu_seconds / options_.count;
+    return counters;
   }
 
   // Returns the database to fork. The writes run on the measured profile, because the store's
@@ -141,9 +159,16 @@ class WakeStorm {
   }
 
   Status WakeFleet() {
+    ASSIGN_OR_RETURN(result_.store, MeasureCostPerDatabase("per_wake", [&] {
+                       SendWakes();
+                       return Status();
+                     }));
+    return {};
+  }
+
+  void SendWakes() {
     const Distribution variants = CreateVariantDistribution(options_.class_weights);
     result_.wakes.resize(options_.count);
-    ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
     const ArrivalOptions arrivals{
         .rate = options_.rate, .count = options_.count, .seed = context_.seed};
     result_.seconds = ToSeconds(RunArrivals(arrivals, [&](const Arrival& arrival) {
@@ -154,17 +179,14 @@ class WakeStorm {
           cluster_.ExecuteOperation(/*node_index=*/seed, fleet_->GetName(arrival.index),
                                     BuildOperation(arrival.index), arrival.scheduled_time);
     }));
-    ASSIGN_OR_RETURN(result_.store, cluster_.FetchStoreCounters(start_counters));
-    return {};
   }
 
-  // Reads each write back after another sleep, so that it comes from the store.
+  // The fleet has slept again, so each write is read from the store.
   Result<size_t> VerifyWakeWrites() {
     std::atomic<size_t> verified_count = 0;
     RETURN_IF_ERROR(RunOnAllWorkers(options_.count, [&](size_t index) -> Status {
       const Operation operation = BuildOperation(index);
       if (!operation.IsWrite() || !result_.wakes[index].outcome.status) return {};
-      RETURN_IF_ERROR(cluster_.SleepDatabase(fleet_->GetName(index)));
       ++verified_count;
       return cluster_.CheckQuery(index, fleet_->GetName(index), *operation.read_back);
     }));
