@@ -76,6 +76,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     // Databases
     BindSetting("default_page_size", database.default_page_size, "Page size of a database that is created empty."),
     BindSetting("idle_timeout", database.idle_timeout, "A primary or replica without requests for this long sleeps."),
+    BindSetting("ownership_timeout", database.ownership_timeout, "If longer than idle_timeout, an idle primary closes its connections and sleeps only after this time.", kAllowZero),
     BindSetting("flush_tail_bytes", database.flush_tail_bytes, "Size at which a log tail is flushed."),
     BindSetting("flush_interval", database.flush_interval, "Age at which a log tail is flushed."),
     BindSetting("max_tail_bytes", database.max_tail_bytes, "Size of a log tail at which writers wait for a flush."),

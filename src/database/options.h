@@ -46,6 +46,11 @@ struct DatabaseOptions {
 
   // A primary or replica without requests for this long sleeps.
   Duration idle_timeout = 30s;
+  // If longer, an idle primary only closes its connections, and stays the owner for this long or
+  // until memory is needed. Its next request then needs no wake and no PUT. Off because it
+  // multiplies the databases that a crash or drain affects, and a cache that has evicted their
+  // pages removes the latency gain. Turn it on if the cache holds them (journal/sleep-policy.md).
+  Duration ownership_timeout = 0s;
   // The log tail is flushed when it reaches this size or age.
   size_t flush_tail_bytes = 4 * kMiB;
   Duration flush_interval = 60s;

@@ -111,7 +111,12 @@ void Primary::RunMaintenance() {
     SpawnSnapshotTask(is_updating_packs_, "pack_update", &SnapshotWriter::UpdateWakePacks);
   }
   if (snapshots_.HasChangedSettings()) StartRelease(ReleaseMode::kSleep);
-  if (IsIdle()) TryStartSleep();
+  if (!IsIdle()) return;
+  if (GetTime() - GetLastUseTime() >= GetNode().options.ownership_timeout) {
+    TryStartSleep();
+  } else {
+    GetConnections().CloseConnections();
+  }
 }
 
 bool Primary::TryStartSleep() {

@@ -1,0 +1,271 @@
+#include "base/metrics.h"
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMemoryLimitBytes = 100 * kMiB;
+
+TestClusterOptions MakeOptions() {
+  return {.nodes_per_region = 1, .database = {.memory_limit_bytes = kMemoryLimitBytes}};
+}
+
+std::string FormatSeries(int row_count) {
+  return fmt::format(
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) ", row_count);
+}
+
+Result<QueryResult> ExecuteOn(TestCluster& cluster, const std::string& name,
+                              const std::string& sql = "SELECT 1") {
+  return TestCluster::Client(cluster, "us-0", name).ExecuteSql({sql});
+}
+
+void CreateDatabases(TestCluster& cluster, size_t count) {
+  ASSERT_OK(RunConcurrently(count, 16, [&](size_t index) -> Status {
+    RETURN_IF_ERROR(cluster.CallAdministration("us-0", &Administration::CreateDatabase,
+                                               std::to_string(index), DatabaseSettings{}));
+    return {};
+  }));
+}
+
+bool IsAwake(TestCluster& cluster, const std::string& name) {
+  return cluster.CallAdministration("us-0", &Administration::InspectDatabase, name)
+      .value()
+      .owner_node_id.has_value();
+}
+
+void SetMemoryUse(TestCluster& cluster, size_t percent, const std::string& node_id = "us-0") {
+  cluster.GetProcess(node_id).SetResidentBytes(kMemoryLimitBytes / 100 * percent);
+  SleepFor(50ms);
+}
+
+double CountIsolatedPrograms(const std::string& event) {
+  return RegisterCounter("wakedb_isolated_programs_total", "", {{"event", event}}).Value();
+}
+
+TEST(MemoryLimit, RefusesLargeRequestsThenWakesThenQueriesAndRecovers) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    const std::string large_query = "SELECT length(randomblob(3000000))";
+    CreateDatabases(cluster, 2);
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TestCluster::Client transaction(cluster, "us-0", "db");
+    ASSERT_OK(transaction.ExecuteSql({"BEGIN", kInsertItem}));
+    SetMemoryUse(cluster, 87);
+    EXPECT_TRUE(ExecuteOn(cluster, "db", large_query).HasError(ErrorCode::kOverloaded));
+    EXPECT_OK(ExecuteOn(cluster, "0"));
+    SetMemoryUse(cluster, 92);
+    EXPECT_TRUE(ExecuteOn(cluster, "1").HasError(ErrorCode::kOverloaded));
+    EXPECT_OK(ExecuteOn(cluster, "db"));
+    SetMemoryUse(cluster, 97);
+    EXPECT_TRUE(ExecuteOn(cluster, "db").HasError(ErrorCode::kOverloaded));
+    EXPECT_OK(transaction.ExecuteSql({"COMMIT"}));
+    SetMemoryUse(cluster, 50);
+    EXPECT_OK(ExecuteOn(cluster, "1", large_query));
+  });
+}
+
+TEST(MemoryLimit, RefusedResultsAndWritesHaveNoEffectAndReleaseTheirReservations) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    SetMemoryUse(cluster, 80);
+    for (const char* prefix : {"", "INSERT INTO items(value) "}) {
+      const std::string sql = std::string(prefix) + "SELECT zeroblob(4000) FROM n";
+      EXPECT_TRUE(
+          ExecuteOn(cluster, "db", FormatSeries(2000) + sql).HasError(ErrorCode::kOverloaded));
+      EXPECT_OK(ExecuteOn(cluster, "db", FormatSeries(400) + sql));
+    }
+    EXPECT_EQ(ExecuteOn(cluster, "db", kCountItems).value().GetInteger(), 400);
+  });
+}
+
+TEST(MemoryLimit, TenantsShareOneBudget) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateDatabases(cluster, 8);
+    for (int index = 0; index < 8; ++index) ASSERT_OK(ExecuteOn(cluster, std::to_string(index)));
+    SetMemoryUse(cluster, 60);
+    size_t refusal_count = 0;
+    ASSERT_OK(RunConcurrently(8, 8, [&](size_t index) {
+      const auto result =
+          ExecuteOn(cluster, std::to_string(index),
+                    FormatSeries(50000) + "SELECT length(group_concat(hex(zeroblob(100)))) FROM n");
+      EXPECT_TRUE(result || result.HasError(ErrorCode::kOverloaded));
+      refusal_count += !result;
+      return Status();
+    }));
+    EXPECT_GT(refusal_count, 0);
+    EXPECT_LT(refusal_count, 8);
+  });
+}
+
+TEST(MemoryLimit, PressureShrinksTheCacheAndSleepsOnlyIdleDatabases) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    const auto& cache_capacity = RegisterGauge("wakedb_memory_cache_capacity_bytes", "");
+    CreateDatabases(cluster, 1);
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(ExecuteOn(cluster, "db", kInsertItem));
+    TestCluster::Client session(cluster, "us-0", "0");
+    ASSERT_OK(session.ExecuteSql({"CREATE TEMP TABLE scratch(value)"}));
+    SleepFor(5s);
+    EXPECT_TRUE(IsAwake(cluster, "db"));
+    SetMemoryUse(cluster, 80);
+    SleepFor(5s);
+    EXPECT_EQ(cache_capacity.Value(), kMemoryLimitBytes / 8);
+    EXPECT_FALSE(IsAwake(cluster, "db"));
+    EXPECT_OK(session.ExecuteSql({"SELECT * FROM scratch"}));
+    SetMemoryUse(cluster, 30);
+    SleepFor(1s);
+    EXPECT_GT(cache_capacity.Value(), kMemoryLimitBytes / 8);
+    EXPECT_EQ(ExecuteOn(cluster, "db", kCountItems).value().GetInteger(), 1);
+  });
+}
+
+TEST(MemoryLimit, PressureClosesIdleReplicas) {
+  TestClusterOptions options = MakeOptions();
+  options.regions = {"us", "eu"};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({.max_staleness = 5s}), 0);
+    SleepFor(3s);
+    EXPECT_EQ(cluster.InspectDatabase("us-0").replicas.size(), 1);
+    SetMemoryUse(cluster, 80, "eu-0");
+    SleepFor(3s);
+    EXPECT_EQ(cluster.InspectDatabase("us-0").replicas.size(), 0);
+  });
+}
+
+TEST(Admission, DatabaseLimitSleepsTheLeastRecentlyUsedInsteadOfRefusing) {
+  TestClusterOptions options = MakeOptions();
+  options.database.max_open_databases = 4;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateDatabases(cluster, 8);
+    for (int index = 1; index < 8; ++index) {
+      EXPECT_OK(ExecuteOn(cluster, "0"));
+      EXPECT_OK(ExecuteOn(cluster, std::to_string(index)));
+      SleepFor(2s);
+    }
+    for (int index = 0; index < 8; ++index)
+      EXPECT_EQ(IsAwake(cluster, std::to_string(index)), index == 0 || index >= 6) << index;
+  });
+}
+
+TEST(Admission, WakeOutlivesTheRequestThatStartedIt) {
+  TestClusterOptions options = MakeOptions();
+  options.database.request_timeout = 2s;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateDatabases(cluster, 1);
+    cluster.GetBucket("us").SetInterceptor(
+        [end_time = GetTime() + 3s](const InterceptedRequest& request, RequestBehavior&) {
+          if (request.key.contains("manifests/")) SleepUntil(end_time);
+        });
+    EXPECT_TRUE(ExecuteOn(cluster, "0").HasError(ErrorCode::kUnavailable));
+    SleepFor(5s);
+    EXPECT_TRUE(IsAwake(cluster, "0"));
+  });
+}
+
+TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
+  for (const bool is_starved : {false, true}) {
+    TestClusterOptions options = MakeOptions();
+    // A simulated yield takes at least 10 us.
+    if (is_starved) options.database.wake_pacing_delay = 1us;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      CreateDatabases(cluster, 100);
+      size_t refusal_count = 0;
+      ASSERT_OK(RunConcurrently(100, 100, [&](size_t index) {
+        SleepFor(index * 2ms);
+        const TimePoint start_time = GetTime();
+        const auto result = ExecuteOn(cluster, std::to_string(index));
+        EXPECT_TRUE(result ||
+                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 5ms));
+        refusal_count += !result;
+        return Status();
+      }));
+      EXPECT_EQ(refusal_count > 0, is_starved);
+      EXPECT_LT(refusal_count, 90);
+    });
+  }
+}
+
+TEST(SleepPolicy, OwnershipTimeoutKeepsTheEpochWithoutConnections) {
+  TestClusterOptions options = MakeOptions();
+  options.database.ownership_timeout = 2min;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    const auto& connections = RegisterGauge("wakedb_sql_connections", "");
+    const double connection_count = connections.Value();
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const Epoch epoch = cluster.InspectDatabase("us-0").epoch;
+    SleepFor(90s);
+    EXPECT_EQ(connections.Value(), connection_count);
+    ASSERT_OK(ExecuteOn(cluster, "db", kInsertItem));
+    EXPECT_EQ(cluster.InspectDatabase("us-0").epoch, epoch);
+    SleepFor(125s);
+    EXPECT_FALSE(IsAwake(cluster, "db"));
+  });
+}
+
+TEST(CpuIsolation, LongWriteRestartsAndTakesEffectOnce) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    const std::string long_insert =
+        FormatSeries(500000) + "INSERT INTO items(value) SELECT count(*) FROM n";
+    CreateDatabases(cluster, 1);
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const double restart_count = CountIsolatedPrograms("restarted");
+    ASSERT_OK_AND_ASSIGN(const QueryResult result,
+                         cluster.ExecuteSql("us-0", {"BEGIN", kInsertItem, long_insert, "COMMIT",
+                                                     "SELECT total_changes()"}));
+    EXPECT_EQ(CountIsolatedPrograms("restarted"), restart_count + 1);
+    EXPECT_EQ(result.steps.size(), 5);
+    EXPECT_EQ(result.GetInteger(), 2);
+
+    // Only that database is isolated, and only until it has repaid its CPU time.
+    const double run_count = CountIsolatedPrograms("run");
+    EXPECT_EQ(ExecuteOn(cluster, "db", kCountItems).value().GetInteger(), 2);
+    EXPECT_OK(ExecuteOn(cluster, "0"));
+    SleepFor(11s);
+    EXPECT_OK(ExecuteOn(cluster, "db"));
+    EXPECT_EQ(CountIsolatedPrograms("run"), run_count + 1);
+  });
+}
+
+TEST(CpuIsolation, ProgramWithACommitATransactionOrStreamedRowsIsNotRestarted) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    const std::string long_read = FormatSeries(500000) + "SELECT count(*) FROM n";
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const double restart_count = CountIsolatedPrograms("restarted");
+    TestCluster::Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({kInsertItem, long_read}));
+    SleepFor(11s);
+    ASSERT_OK(client.ExecuteSql({"BEGIN", kInsertItem}));
+    ASSERT_OK(client.ExecuteSql({long_read, "COMMIT"}));
+    SleepFor(11s);
+    size_t streamed_bytes = 0;
+    const ByteSink sink = [&](std::string_view events) {
+      streamed_bytes += events.size();
+      return Status();
+    };
+    ASSERT_OK(client.ExecuteQuery({MakeProgram({"SELECT zeroblob(100000)", long_read})}, &sink));
+    EXPECT_EQ(streamed_bytes / 100000, 1);
+    EXPECT_EQ(CountIsolatedPrograms("restarted"), restart_count);
+    EXPECT_EQ(ExecuteOn(cluster, "db", kCountItems).value().GetInteger(), 2);
+  });
+}
+
+TEST(CpuIsolation, LimitsTheReadsOfAnIsolatedDatabaseButNotItsWrites) {
+  TestClusterOptions options = MakeOptions();
+  options.store_profile = "local";
+  options.database.max_isolated_reads = 1;
+  options.database.request_timeout = 200ms;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TaskGroup scan;
+    scan.SpawnTask([&] {
+      EXPECT_OK(ExecuteOn(cluster, "db", FormatSeries(3000000) + "SELECT count(*) FROM n"));
+    });
+    SleepFor(200ms);
+    EXPECT_OK(ExecuteOn(cluster, "db", kInsertItem));
+    EXPECT_TRUE(ExecuteOn(cluster, "db").HasError(ErrorCode::kOverloaded));
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
