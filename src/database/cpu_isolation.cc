@@ -6,7 +6,7 @@ namespace wakedb {
 namespace {
 
 // The start of each program is free, so no rate of point reads or small commits causes isolation.
-constexpr Duration kFreeCpuTime = 500us;
+constexpr Duration kFreeCpuTime = 2ms;
 // A token bucket: a database may use a tenth of a core, in bursts of kBurstCpuTime.
 constexpr int kRepaymentFactor = 10;
 constexpr Duration kBurstCpuTime = 50ms;

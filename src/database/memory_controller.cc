@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "runtime/time_slicer.h"
 
 namespace wakedb {
 namespace {
@@ -82,11 +83,12 @@ void MemoryController::ResizeCache(size_t capacity_bytes) {
 }
 
 size_t MemoryController::CloseIdleConnections(size_t size_bytes) {
+  TimeSlicer slicer;
   for (const auto& copy : ListIdleCopies(/*includes_replicas=*/true)) {
     const size_t released_bytes = copy->GetConnections().CloseConnections();
     if (released_bytes >= size_bytes) return 0;
     size_bytes -= released_bytes;
-    if (released_bytes > 0) YieldFiber();
+    slicer.YieldIfDue();
   }
   return size_bytes;
 }

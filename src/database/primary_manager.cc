@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "runtime/time_slicer.h"
 
 namespace wakedb {
 namespace {
@@ -63,9 +64,11 @@ Result<PrimaryLocation> PrimaryManager::ResolvePrimary(const std::string& name,
   }
 }
 
-Status PrimaryManager::AdmitWake() {
+Result<std::shared_ptr<void>> PrimaryManager::AdmitWake(const std::string& name) {
+  // An overloaded node must not refuse the wakes that relieve it.
+  if (resolutions_.FindEntry(name) || wake_assignments_.MayAssignWake(name)) return nullptr;
   RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
-  return wake_pacer_.AdmitWake();
+  return wake_pacer_.AcquirePermit();
 }
 
 Status PrimaryManager::WaitForPrimaryCapacity() {
@@ -83,8 +86,6 @@ Status PrimaryManager::WaitForPrimaryCapacity() {
 Result<PrimaryLocation> PrimaryManager::RunResolution(const std::string& name) {
   static auto& manifest_seconds = RegisterWakePhase("manifest");
   if (auto primary = FindPrimary(name)) return PrimaryLocation{std::move(primary)};
-  // An overloaded node must not refuse the wakes that relieve it.
-  if (!wake_assignments_.MayAssignWake(name)) RETURN_IF_ERROR(AdmitWake());
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
   std::shared_ptr<WakePacks> packs = catalog_.PrefetchWakePacks(name);
@@ -171,7 +172,7 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
   static auto& largest_tail = RegisterGauge("wakedb_log_tail_max_bytes", "Largest log tail.");
   uint64_t total_tail_bytes = 0;
   uint64_t largest_tail_bytes = 0;
-  size_t visited_count = 0;
+  TimeSlicer slicer;
   for (std::shared_ptr<Primary>& entry : primaries_.ListEntries()) {
     const std::shared_ptr<Primary> primary = std::move(entry);
     primary->RunMaintenance();
@@ -185,7 +186,7 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
     const uint64_t tail_bytes = primary->GetPages().GetTailBytes();
     total_tail_bytes += tail_bytes;
     largest_tail_bytes = std::max(largest_tail_bytes, tail_bytes);
-    if (++visited_count % 64 == 0) YieldFiber();
+    slicer.YieldIfDue();
   }
   primary_count.Set(primaries_.GetSize());
   total_tail.Set(total_tail_bytes);

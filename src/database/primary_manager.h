@@ -33,6 +33,10 @@ class PrimaryManager {
   std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
   WakeAssignments& GetWakeAssignments() { return wake_assignments_; }
 
+  // A query calls this before ResolvePrimary(), so that a refusal costs no store request, and keeps
+  // the pointer until it has finished.
+  Result<std::shared_ptr<void>> AdmitWake(const std::string& name);
+
   // Reads the manifest, and wakes or takes over the database if it belongs in this region and has
   // no live owner. Concurrent calls share one attempt, which outlives them.
   Result<PrimaryLocation> ResolvePrimary(const std::string& name, TimePoint deadline);
@@ -53,8 +57,6 @@ class PrimaryManager {
   // Moves the primaries to a new stream, except those that cannot be flushed.
   void RotateStream();
   void ReleasePrimaries(TimePoint deadline, Duration timeout_per_primary);
-  // Runs before the first store request, so that a refusal costs nothing.
-  Status AdmitWake();
   // Waits briefly for the memory controller to put a primary to sleep.
   Status WaitForPrimaryCapacity();
   Result<PrimaryLocation> RunResolution(const std::string& name);

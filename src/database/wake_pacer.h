@@ -1,27 +1,37 @@
 #pragma once
 
+#include <memory>
+#include <set>
 #include <vector>
 
-#include "base/result.h"
-#include "runtime/runtime.h"
+#include "runtime/sync.h"
 
 namespace wakedb {
 
-// Spaces out the wakes of each worker while its run queue is long, so that a node without spare CPU
-// keeps serving its awake databases (journal/admission-control.md). Thread-safe.
+// Limits the concurrent wakes of each worker, and lowers the limit while its run queue is long. A
+// node without spare CPU then finishes the wakes that it starts, and keeps serving its awake
+// databases (journal/admission-control.md). Thread-safe.
 class WakePacer {
  public:
   // A `target_delay` of zero admits every wake at once.
   explicit WakePacer(Duration target_delay) : target_delay_(target_delay) {}
 
-  // Waits briefly for the caller's turn, or fails at once with kOverloaded.
-  Status AdmitWake();
+  // Waits briefly or fails with kOverloaded. The caller destroys the permit, on the same worker,
+  // after the wake's first query.
+  Result<std::shared_ptr<void>> AcquirePermit();
 
  private:
   struct WorkerState {
-    Duration interval{};
-    TimePoint next_wake_time = TimePoint::min();
+    // Whether another wake may start. A long first query stops counting.
+    bool HasCapacity() const;
+
+    std::mutex mutex;
+    ConditionVariable released;
+    double concurrency_limit = 64;
+    std::multiset<TimePoint> start_times;
   };
+
+  void AdjustLimit(WorkerState& worker);
 
   const Duration target_delay_;
   std::vector<WorkerState> workers_{GetRuntime().GetWorkerCount()};

@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/metrics.h"
-#include "runtime/runtime.h"
+#include "runtime/time_slicer.h"
 
 namespace wakedb {
 namespace {
@@ -233,9 +233,10 @@ size_t MemoryCache::GetSizeBytes() {
 }
 
 void MemoryCache::SetCapacity(size_t capacity_bytes) {
+  TimeSlicer slicer;
   for (const auto& shard : shards_) {
     do {
-      YieldFiber();
+      slicer.YieldIfDue();
     } while (!shard->ApproachCapacity(capacity_bytes / shards_.size()));
   }
 }

@@ -87,7 +87,7 @@ TEST(MemoryLimit, TenantsShareOneBudget) {
     ASSERT_OK(RunConcurrently(8, 8, [&](size_t index) {
       const auto result =
           ExecuteOn(cluster, std::to_string(index),
-                    FormatSeries(50000) + "SELECT length(group_concat(hex(zeroblob(100)))) FROM n");
+                    FormatSeries(30000) + "SELECT length(group_concat(hex(zeroblob(100)))) FROM n");
       EXPECT_TRUE(result || result.HasError(ErrorCode::kOverloaded));
       refusal_count += !result;
       return Status();
@@ -169,19 +169,19 @@ TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
     // A simulated yield takes at least 10 us.
     if (is_starved) options.database.wake_pacing_delay = 1us;
     RunWithCluster(options, [&](TestCluster& cluster) {
-      CreateDatabases(cluster, 100);
+      CreateDatabases(cluster, 300);
       size_t refusal_count = 0;
-      ASSERT_OK(RunConcurrently(100, 100, [&](size_t index) {
-        SleepFor(index * 2ms);
+      ASSERT_OK(RunConcurrently(300, 300, [&](size_t index) {
+        SleepFor(index * 1ms);
         const TimePoint start_time = GetTime();
         const auto result = ExecuteOn(cluster, std::to_string(index));
         EXPECT_TRUE(result ||
-                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 5ms));
+                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 510ms));
         refusal_count += !result;
         return Status();
       }));
       EXPECT_EQ(refusal_count > 0, is_starved);
-      EXPECT_LT(refusal_count, 90);
+      EXPECT_LT(refusal_count, 250);
     });
   }
 }
