@@ -175,6 +175,10 @@ bool FailureDetector::IsDown(const Member& member) const {
   return is_down;
 }
 
+bool FailureDetector::IsUnresponsive(const Member& member) const {
+  return (IsSilent(member) || member.refusal_sequence) && member.is_verified && !IsDown(member);
+}
+
 ReachabilityReport FailureDetector::GetReachability() const {
   ReachabilityReport report;
   for (const auto& [id, member] : members_) {

@@ -61,6 +61,8 @@ class FailureDetector {
   bool NeedsProbes(const Member& member) const;
   // Whether the node has ended or its region agrees that it is unreachable.
   bool IsDown(const Member& member) const;
+  // Whether the node is not down yet, but answers no probe or refuses connections.
+  bool IsUnresponsive(const Member& member) const;
   ReachabilityReport GetReachability() const;
   std::vector<NodeStatus> ListNodes() const;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/metrics.h"
 #include "cluster/failure_detector.h"
@@ -146,6 +147,28 @@ class HeartbeatMembership final : public Membership {
     return status && member != nullptr && !IsStreamLive(*member, stream_id);
   }
 
+  void SetSuspectHandler(SuspectHandler handler) override {
+    const std::lock_guard lock(mutex_);
+    suspect_handler_ = std::move(handler);
+  }
+
+  bool IsSuspect(std::string_view node_id) override {
+    if (!has_suspects_) return false;
+    const std::lock_guard lock(mutex_);
+    return suspicion_times_.contains(node_id);
+  }
+
+  bool WaitForVerdict(std::string_view node_id, TimePoint deadline) override {
+    std::unique_lock lock(mutex_);
+    if (const auto entry = suspicion_times_.find(node_id); entry != suspicion_times_.end()) {
+      suspects_changed_.WaitUntil(lock,
+                                  std::min(deadline, entry->second + 2 * options_.failure_timeout),
+                                  [&] { return !suspicion_times_.contains(node_id); });
+    }
+    const Member* member = detector_.FindMember(node_id);
+    return member != nullptr && detector_.IsDown(*member);
+  }
+
   Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) override {
     return writer_.PublishChange(
         [&](Heartbeat& heartbeat) { heartbeat.stream_ids = std::move(stream_ids); }, deadline);
@@ -164,6 +187,7 @@ class HeartbeatMembership final : public Membership {
 
  private:
   using EtagMap = std::map<std::string, std::string>;
+  using SuspicionTimes = std::map<std::string, TimePoint, std::less<>>;
 
   std::vector<ObjectStore*> GetDistinctStores() const {
     std::vector<ObjectStore*> stores = {stores_.default_store.get()};
@@ -191,11 +215,29 @@ class HeartbeatMembership final : public Membership {
       member.is_probed = true;
       SpawnFiberOnAnyWorker([this, node = member.node] { RunProbes(node); });
     }
+    RefreshSuspects();
     std::vector<NodeStatus> view = detector_.ListNodes();
     if (view == view_) return;
     ReportViewChange(view_, view);
     view_ = std::move(view);
     placement_.SetNodes(view_);
+  }
+
+  // Needs mutex_.
+  void RefreshSuspects() {
+    SuspicionTimes times;
+    for (const auto& [id, member] : detector_.GetMembers()) {
+      if (member.node->region != local_node_->region || !detector_.IsUnresponsive(member)) continue;
+      if (times.insert(suspicion_times_.extract(id)).inserted) continue;
+      times[id] = GetTime();
+      spdlog::info("node_suspected node={}", id);
+      if (!suspect_handler_) continue;
+      for (const StreamId stream_id : member.heartbeat.stream_ids)
+        SpawnFiberOnAnyWorker(std::bind_front(suspect_handler_, member.node, stream_id));
+    }
+    if (!suspicion_times_.empty()) suspects_changed_.NotifyAll();
+    suspicion_times_ = std::move(times);
+    has_suspects_ = !suspicion_times_.empty();
   }
 
   void SetLocalState(NodeState state) {
@@ -241,7 +283,8 @@ class HeartbeatMembership final : public Membership {
     const std::lock_guard lock(mutex_);
     const Member* known = detector_.FindIncarnation(message.heartbeat.node);
     const bool is_routine = known != nullptr && known->is_verified && !known->has_stopped &&
-                            known->state == message.state && !message.stopped_heartbeat;
+                            known->state == message.state && !message.stopped_heartbeat &&
+                            !suspicion_times_.contains(known->node->id);
     if (Member* sender = detector_.RecordHeartbeat(message.heartbeat)) {
       sender->state = std::max(sender->state, message.state);
       sender->is_verified = true;
@@ -373,10 +416,15 @@ class HeartbeatMembership final : public Membership {
   HeartbeatWriter writer_;
   HeartbeatReader reader_;
   PlacementTable placement_;
+  std::atomic<bool> has_suspects_ = false;
 
   std::mutex mutex_;
   FailureDetector detector_;
   std::vector<NodeStatus> view_;
+  // When each suspect became one, by node id.
+  SuspicionTimes suspicion_times_;
+  ConditionVariable suspects_changed_;
+  SuspectHandler suspect_handler_;
   // The number of coming heartbeats to announce to all nodes.
   int announcement_count_ = 0;
 };

@@ -40,8 +40,13 @@ struct MembershipOptions {
 // This node's view of the cluster, built from heartbeats in the store. The view steers routing and
 // takeover policy; safety never depends on it. It lives as long as the process. Thread-safe.
 // Only the functions that take a deadline suspend.
+//
+// A suspect is a node of this region that has stopped answering probes and is not down yet.
 class Membership {
  public:
+  // Runs on its own fiber whenever a node becomes a suspect.
+  using SuspectHandler = std::function<void(const NodeRef& node, StreamId stream_id)>;
+
   virtual ~Membership() = default;
 
   // Sorted by node id.
@@ -64,6 +69,14 @@ class Membership {
   // Makes no request while the view shows the node alive with that stream.
   virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
                                  StreamId stream_id, TimePoint deadline) = 0;
+
+  // `handler` is called once for each live stream of the suspect.
+  virtual void SetSuspectHandler(SuspectHandler handler) = 0;
+  // Takes no lock while there is no suspect.
+  virtual bool IsSuspect(std::string_view node_id) = 0;
+  // Waits while the node is a suspect, for at most two failure timeouts from when it became one.
+  // Returns whether it is down.
+  virtual bool WaitForVerdict(std::string_view node_id, TimePoint deadline) = 0;
 
   // Names this node's live streams in its heartbeat, and waits until the store has it.
   virtual Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) = 0;

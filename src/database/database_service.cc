@@ -31,6 +31,8 @@ class NodeDatabaseService final : public DatabaseService {
     node_.peers.SetChannelHandler([this](std::shared_ptr<PeerChannel> channel) {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });
+    node_.membership.SetSuspectHandler(
+        std::bind_front(&TakeoverPrefetcher::PrefetchStream, &primaries_.GetTakeoverPrefetcher()));
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
     memory_controller_.StartFibers();
     StartGarbageCollection(node_, control_);

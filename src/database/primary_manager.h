@@ -44,6 +44,8 @@ class PrimaryManager {
   // Closes the owner's stream if policy allows it. Returns whether the stream is closed.
   Result<bool> FenceFailedOwner(const Owner& owner, TimePoint deadline);
 
+  TakeoverPrefetcher& GetTakeoverPrefetcher() { return takeovers_.GetPrefetcher(); }
+
   // Called periodically.
   void RunMaintenance(bool trims_memory);
 

@@ -65,6 +65,11 @@ Result<QueryAnswer> QueryRouter::FollowRedirects(QueryEnvelope& envelope,
 
 Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const ActiveQuery& query) {
   if (target.id == node_.GetLocalNode().id) return DispatchQuery(query);
+  // A write that is sent to a paused node ends with an unknown outcome. An unsent one is retried.
+  if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding &&
+      node_.membership.WaitForVerdict(target.id, query.deadline)) {
+    return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
+  }
   std::string message;
   WriteFields(message, query.envelope, query.request, query.deadline - GetTime());
   // The target enforces the statement timeouts, and the connection detects its failure.

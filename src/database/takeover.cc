@@ -1,5 +1,6 @@
 #include "database/takeover.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "database/database_copy.h"
@@ -11,7 +12,8 @@ constexpr Duration kSealTimeout = 60s;
 constexpr Duration kClosedStreamRetention = 2min;
 constexpr size_t kMaxCachedTailPageCount = 1024;
 
-// The upload of a tail bypasses the cache, so the first transactions would fetch its pages again.
+}  // namespace
+
 Status CacheTailPages(PageStore& pages, ReadContext& context) {
   const SnapshotRef snapshot = pages.GetVisibleSnapshot();
   std::vector<PageNumber> page_numbers = pages.ListTailPages();
@@ -22,18 +24,21 @@ Status CacheTailPages(PageStore& pages, ReadContext& context) {
   return {};
 }
 
-}  // namespace
-
-Status ApplyCommittedRecord(PageStore& pages, RecordRef record) {
-  if (record->kind == RecordKind::kSnapshot) {
-    ASSIGN_OR_RETURN(auto snapshot,
-                     DeserializeValue<StoredSnapshot>(record->payload, "snapshot record"));
-    pages.InstallBase(std::move(snapshot));
-    return {};
+Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& records) {
+  Lsn head_lsn = pages.GetHeadSnapshot()->GetCommit().lsn;
+  // Publishing copies and checksums each cached page that changed, so it is done once for the run.
+  const absl::Cleanup publish = [&] { pages.PublishCommits(head_lsn); };
+  for (const RecordRef& record : records) {
+    if (record->commit.lsn <= head_lsn) continue;
+    if (record->kind == RecordKind::kSnapshot) {
+      ASSIGN_OR_RETURN(auto snapshot,
+                       DeserializeValue<StoredSnapshot>(record->payload, "snapshot record"));
+      pages.InstallBase(std::move(snapshot));
+    } else {
+      RETURN_IF_ERROR(pages.AppendCommit({record}));
+    }
+    head_lsn = record->commit.lsn;
   }
-  const Lsn lsn = record->commit.lsn;
-  RETURN_IF_ERROR(pages.AppendCommit({std::move(record)}));
-  pages.PublishCommits(lsn);
   return {};
 }
 
@@ -52,8 +57,9 @@ std::shared_ptr<TakeoverCoordinator::StreamFuture> TakeoverCoordinator::StartSea
   cached.future = std::make_shared<StreamFuture>();
   SpawnFiber([this, owner, future = cached.future] {
     spdlog::info("takeover_started node={} stream={}", owner.node_id, owner.stream_id.ToString());
+    const auto scanned_slots = prefetcher_.WaitForScan(owner.stream_id);
     auto stream = SealStreamWithoutLeaseWait(node_.stores.GetStore(owner.region), owner.stream_id,
-                                             GetTime() + kSealTimeout);
+                                             GetTime() + kSealTimeout, scanned_slots.get());
     if (!stream) {
       const std::lock_guard failure_lock(mutex_);
       streams_.erase(owner.stream_id);
@@ -86,12 +92,12 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
   const Owner& owner = *manifest.owner;
   ASSIGN_OR_RETURN(const SealedStream sealed, WaitUntilSealed(owner, deadline));
   ASSIGN_OR_RETURN(
-      std::vector<RecordRef> records,
+      const std::vector<RecordRef> records,
       sealed.stream->CollectCommittedRecords(manifest.database_id, manifest.epoch, owner.start_slot,
                                              manifest.snapshot.commit.lsn));
-  std::shared_ptr<PageStore> pages = OpenManifestPages(node_, manifest, std::move(packs));
-  for (RecordRef& record : records)
-    RETURN_IF_ERROR(ApplyCommittedRecord(*pages, std::move(record)));
+  std::shared_ptr<PageStore> pages = prefetcher_.TakePages(manifest);
+  if (!pages) pages = OpenManifestPages(node_, manifest, std::move(packs));
+  RETURN_IF_ERROR(ApplyMissingRecords(*pages, records));
   ReadContext context{deadline};
   RETURN_IF_ERROR(CacheTailPages(*pages, context));
   ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages->UploadTail(manifest.epoch + 1, context));
@@ -100,6 +106,7 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
 }
 
 void TakeoverCoordinator::EvictUnusedStreams() {
+  prefetcher_.EvictExpiredEntries();
   const TimePoint cutoff_time = GetTime() - kClosedStreamRetention;
   const std::lock_guard lock(mutex_);
   std::erase_if(streams_,

@@ -4,14 +4,18 @@
 #include <memory>
 
 #include "database/node_context.h"
+#include "database/takeover_prefetcher.h"
 #include "log/stream_recovery.h"
 #include "runtime/sync.h"
 #include "storage/manifest.h"
 
 namespace wakedb {
 
-// Applies a committed record of either kind to `pages` and makes it visible.
-Status ApplyCommittedRecord(PageStore& pages, RecordRef record);
+// Applies those of the committed `records` that follow the head of `pages`, and makes them visible.
+Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& records);
+
+// The upload of a tail bypasses the cache, so the first transactions would fetch its pages again.
+Status CacheTailPages(PageStore& pages, ReadContext& context);
 
 struct RecoveredPages {
   // Its base holds every committed record.
@@ -37,6 +41,8 @@ class TakeoverCoordinator {
   Result<RecoveredPages> RecoverPages(const Manifest& manifest, std::shared_ptr<WakePacks> packs,
                                       TimePoint deadline);
 
+  TakeoverPrefetcher& GetPrefetcher() { return prefetcher_; }
+
   // Frees the closed streams that no takeover has used recently.
   void EvictUnusedStreams();
 
@@ -52,6 +58,7 @@ class TakeoverCoordinator {
   Result<SealedStream> WaitUntilSealed(const Owner& owner, TimePoint deadline);
 
   const NodeContext& node_;
+  TakeoverPrefetcher prefetcher_{node_};
   std::mutex mutex_;
   std::map<StreamId, CachedStream> streams_;
 };

@@ -7,7 +7,7 @@ namespace wakedb {
 
 void SlotIndex::AddSlot(SlotNumber slot, SlotContent content) {
   if (slots_.contains(slot)) return;
-  const SlotContent& stored = *(slots_[slot] = std::make_unique<SlotContent>(std::move(content)));
+  const SlotContent& stored = *(slots_[slot] = std::make_shared<SlotContent>(std::move(content)));
   if (stored.kind != SlotKind::kSegment) {
     non_segment_slots_.insert(slot);
     return;

@@ -9,7 +9,7 @@
 namespace wakedb {
 
 // The slots that a reader has fetched from one stream, kept compressed and indexed by database.
-// Const methods may run concurrently.
+// Const methods may run concurrently. Copies share the contents of the slots.
 class SlotIndex {
  public:
   explicit SlotIndex(StreamId stream_id) : stream_id_(stream_id) {}
@@ -48,7 +48,7 @@ class SlotIndex {
 
   StreamId stream_id_;
   SlotNumber confirmed_watermark_ = 0;
-  std::map<SlotNumber, std::unique_ptr<const SlotContent>> slots_;
+  std::map<SlotNumber, std::shared_ptr<const SlotContent>> slots_;
   std::set<SlotNumber> non_segment_slots_;
   std::map<ChunkKey, ChunkLocation> chunks_;
 };

@@ -58,13 +58,22 @@ class IndexedClosedStream final : public ClosedStream {
 // One run of T1 to T4. All its fibers are on the caller's worker, so its members need no lock.
 class StreamSealer {
  public:
-  StreamSealer(ObjectStore& store, StreamId stream_id, TimePoint deadline)
-      : objects_(store, stream_id), context_{deadline, StorePriority::kQuery}, index_(stream_id) {}
+  StreamSealer(ObjectStore& store, StreamId stream_id, TimePoint deadline,
+               const SlotIndex* scanned_slots)
+      : objects_(store, stream_id),
+        context_{deadline, StorePriority::kQuery},
+        index_(scanned_slots ? *scanned_slots : SlotIndex(stream_id)) {}
+
+  Result<SlotIndex> ScanWithoutSealing() {
+    RETURN_IF_ERROR(RefreshTrimMark());
+    RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
+    return std::move(index_);
+  }
 
   Result<SealedStream> CloseStream() {
     RETURN_IF_ERROR(RefreshTrimMark());
     while (true) {
-      RETURN_IF_ERROR(ScanSlots());
+      RETURN_IF_ERROR(ScanSlots(/*may_seal=*/true));
       ASSIGN_OR_RETURN(const std::optional<SlotNumber> end_slot, SealWindow());
       if (end_slot) {
         RETURN_IF_ERROR(ReadSkippedSlots(*end_slot));
@@ -96,7 +105,7 @@ class StreamSealer {
   }
 
   // T1. A sliding window of GETs, so that a slow one does not delay the others.
-  Status ScanSlots() {
+  Status ScanSlots(bool may_seal) {
     const SlotNumber lookahead = mark_.window + kScanLookahead;
     SlotNumber limit = FindEndSlot() + lookahead;
     Status status;
@@ -129,7 +138,9 @@ class StreamSealer {
         ++in_flight_count;
       }
       reads.SpawnTask([&read_slot, slot] { read_slot(slot); });
-      if (++started_count % kSlotsPerFarSeal == 0) RETURN_IF_ERROR(PlaceFarSeal(slot));
+      if (++started_count % kSlotsPerFarSeal != 0) continue;
+      if (!may_seal) return {};
+      RETURN_IF_ERROR(PlaceFarSeal(slot));
     }
   }
 
@@ -202,12 +213,18 @@ Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, Strea
   return sealed.stream;
 }
 
+Result<SlotIndex> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline) {
+  return StreamSealer(store, stream_id, deadline, nullptr).ScanWithoutSealing();
+}
+
 Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId stream_id,
-                                                TimePoint deadline) {
+                                                TimePoint deadline,
+                                                const SlotIndex* scanned_slots) {
   static auto& seal_latency = RegisterLatencyHistogram(
       "wakedb_log_seal_seconds", "Time to seal and read a stream, excluding the lease wait.");
   const TimePoint start_time = GetTime();
-  ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id, deadline).CloseStream());
+  ASSIGN_OR_RETURN(auto closed_stream,
+                   StreamSealer(store, stream_id, deadline, scanned_slots).CloseStream());
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);
   spdlog::info("stream_sealed stream={} seconds={:.3f}", stream_id.ToString(), elapsed_seconds);

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "log/record.h"
+#include "log/slot_index.h"
 #include "store/object_store.h"
 
 namespace wakedb {
@@ -42,9 +42,15 @@ struct SealedStream {
   Status WaitForLeaseExpiry(TimePoint deadline) const;
 };
 
-// T1 to T3, for a caller that has work to do during T4.
+// Reads the retained slots of a stream and writes nothing, so a live writer is not disturbed.
+Result<SlotIndex> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline);
+
+// T1 to T3, for a caller that has work to do during T4. `scanned_slots` is null or a result of
+// ScanStream() of any age. Those slots are not read again: at or above the trim mark they never
+// change (G2).
 Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId stream_id,
-                                                TimePoint deadline);
+                                                TimePoint deadline,
+                                                const SlotIndex* scanned_slots = nullptr);
 
 // T1 to T4: seals the stream, reads its retained segments once for all its databases, and waits
 // for the writer's lease to expire. Any number of nodes may do so concurrently.

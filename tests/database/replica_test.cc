@@ -91,6 +91,37 @@ TEST(Replica, ReadThatWaitsOnAClosedReplicaIsNotAnsweredStale) {
   }
 }
 
+// Returns whether a replica that is paused during `commit_count` flushed commits of 1 MiB keeps its
+// cached pages, which a skip to the primary's base drops.
+bool StaysWarmAfterBacklog(int commit_count) {
+  bool is_warm = false;
+  TestClusterOptions options{
+      .regions = {"us", "eu"}, .nodes_per_region = 1, .store_profile = "local"};
+  options.database.flush_tail_bytes = kMiB;
+  RunWithCluster(options, [&](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    auto write = cluster.ExecuteSql("us-0", {kInsertItem, "CREATE TABLE blobs(value)"});
+    ASSERT_EQ(cluster.CountOnReplica({200ms}), 1);
+    cluster.GetProcess("eu-0").SetPaused(true);
+    for (int index = 0; index < commit_count; ++index)
+      write = cluster.ExecuteSql("us-0", {"INSERT INTO blobs VALUES (randomblob(1 << 20))"});
+    cluster.GetProcess("eu-0").SetPaused(false);
+    SleepFor(20s);
+    const CommitToken token = write.value().response.token;
+    EXPECT_EQ(cluster.InspectDatabase("us-0").replicas.at(0).applied_token.lsn, token.lsn);
+    ASSERT_OK_AND_ASSIGN(const QueryResult read,
+                         cluster.ExecuteSql("eu-0", {kCountItems}, {std::nullopt, token}));
+    is_warm = read.response.is_replica;
+    EXPECT_EQ(cluster.CountOnReplica({std::nullopt, token}), 1);
+  });
+  return is_warm;
+}
+
+TEST(Replica, SkipsToTheBaseOnlyBeyondThePublishersBacklogLimit) {
+  EXPECT_TRUE(StaysWarmAfterBacklog(15));
+  EXPECT_FALSE(StaysWarmAfterBacklog(19));
+}
+
 // Every commit changes the table's first and last leaf, and a flush takes less than a round trip.
 void RunWithFrequentFlushes(TestClusterOptions options,
                             const std::function<void(TestCluster&)>& test) {

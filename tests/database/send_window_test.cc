@@ -28,6 +28,23 @@ TEST(SendWindow, GrowsWithoutQueueingAndShrinksInProportionToIt) {
   EXPECT_GT(RunRound(window, 100ms), 64 * kKiB);
 }
 
+TEST(SendWindow, ShrinksOnlyAfterConsecutiveDelayedReportsSpanTwiceTheToleratedDelay) {
+  SendWindow window(50ms);
+  Duration min_round_trip = 100ms;
+  Lsn lsn = 0;
+  const auto report_update = [&](Duration report_time, Duration round_trip) {
+    window.RecordSend(++lsn, window.GetFreeBytes(), TimePoint(report_time - round_trip));
+    window.RecordReport(lsn, TimePoint(report_time), min_round_trip);
+    return window.GetFreeBytes();
+  };
+  EXPECT_EQ(report_update(1000ms, 200ms), 128 * kKiB);
+  // A timely report ends the run of delayed ones.
+  EXPECT_EQ(report_update(1500ms, 150ms), 256 * kKiB);
+  EXPECT_EQ(report_update(2000ms, 200ms), 256 * kKiB);
+  EXPECT_EQ(report_update(2099ms, 200ms), 256 * kKiB);
+  EXPECT_EQ(report_update(2100ms, 300ms), 128 * kKiB);
+}
+
 TEST(SendWindow, TakesNoRoundTripFromAnUpdateWithoutRecords) {
   SendWindow window(50ms);
   Duration min_round_trip = 1h;

@@ -54,6 +54,28 @@ TEST(StreamRecoveryTest, T3RestartsAfterSealingTrimmedSlots) {
   });
 }
 
+TEST(StreamRecoveryTest, ScanLeavesTheWriterRunningAndCanBeReusedAtAnyAge) {
+  for (const size_t trimmed_slot_count : {0, 2, 400}) {
+    RunLogTest([&](LogHarness& log) {
+      TestDatabase& database = log.AddDatabase();
+      database.AppendSlots(10);
+      ASSERT_OK_AND_ASSIGN(const SlotIndex slots,
+                           ScanStream(*log.store, log.writer->GetId(), MakeDeadline()));
+      database.AppendSlots(trimmed_slot_count);
+      if (trimmed_slot_count > 0) database.FlushRecords();
+      SleepFor(30s);
+      database.AppendSlots(5);
+      EXPECT_FALSE(log.writer->IsStopped());
+      ASSERT_OK_AND_ASSIGN(
+          const SealedStream sealed,
+          SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(), MakeDeadline(), &slots));
+      EXPECT_EQ(database.RecoverLsn(*sealed.stream), 15 + trimmed_slot_count);
+      ASSERT_OK(sealed.WaitForLeaseExpiry(MakeDeadline()));
+      EXPECT_FALSE(log.writer->HasLease());
+    });
+  }
+}
+
 TEST(StreamRecoveryTest, SlotsTrimmedDuringTheScanAreNotReportedAsLost) {
   RunLogTest([](LogHarness& log) {
     TestDatabase& database = log.AddDatabase();

@@ -82,7 +82,7 @@ Result<StoredSnapshot> BuildForkSnapshot(StorageEngine& storage, ObjectStore& st
   if (!point.records.empty()) {
     const std::shared_ptr<PageStore> pages = storage.OpenPageStore(store, fork_id, point.base);
     for (const LogRecord& record : point.records) {
-      RETURN_IF_ERROR(ApplyCommittedRecord(*pages, std::make_shared<const LogRecord>(record)));
+      RETURN_IF_ERROR(ApplyMissingRecords(*pages, {std::make_shared<const LogRecord>(record)}));
     }
     ReadContext context{deadline};
     ASSIGN_OR_RETURN(snapshot, pages->UploadTail(0, context));

@@ -1,5 +1,7 @@
 #include "database/replication/replica.h"
 
+#include <algorithm>
+
 #include "database/takeover.h"
 
 namespace wakedb {
@@ -44,15 +46,13 @@ void Replica::InstallBase(StoredSnapshot base) {
 
 Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
   const PageNumber page_count = GetPages().GetVisibleSnapshot()->GetCommit().page_count;
-  bool has_bulk_commit = false;
-  for (const RecordRef& record : records) {
-    if (record->commit.lsn <= applied_lsn_) continue;
-    RETURN_IF_ERROR(ApplyCommittedRecord(GetPages(), record));
-    applied_lsn_ = record->commit.lsn;
-    has_bulk_commit |= record->kind == RecordKind::kSnapshot;
-  }
+  RETURN_IF_ERROR(ApplyMissingRecords(GetPages(), records));
+  const SnapshotRef snapshot = GetPages().GetVisibleSnapshot();
+  applied_lsn_ = snapshot->GetCommit().lsn;
   NotifyProgress();
-  if (!has_bulk_commit) CacheAppendedPages(*GetPages().GetVisibleSnapshot(), page_count);
+  const bool has_bulk_commit =
+      std::ranges::count(records, RecordKind::kSnapshot, &LogRecord::kind) > 0;
+  if (!has_bulk_commit) CacheAppendedPages(*snapshot, page_count);
   return {};
 }
 

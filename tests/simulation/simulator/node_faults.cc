@@ -75,6 +75,13 @@ class FaultyMembership final : public Membership {
     return (faults_.suspects_all_nodes && node_id != local_node_->id) ||
            backend_->IsStreamAbandoned(region, node_id, stream_id, deadline);
   }
+  void SetSuspectHandler(SuspectHandler handler) override {
+    backend_->SetSuspectHandler(std::move(handler));
+  }
+  bool IsSuspect(std::string_view node_id) override { return backend_->IsSuspect(node_id); }
+  bool WaitForVerdict(std::string_view node_id, TimePoint deadline) override {
+    return backend_->WaitForVerdict(node_id, deadline);
+  }
   std::vector<NodeStatus> ListNodes() override { return backend_->ListNodes(); }
   void SetLocalLoad(NodeLoad load) override { backend_->SetLocalLoad(load); }
   std::vector<PeerLoad> ListPeerLoads() override {
