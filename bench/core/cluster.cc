@@ -100,11 +100,39 @@ Outcome Cluster::ExecuteOperation(const Endpoint& node, std::string_view databas
        queries = queries.subspan(request_size)) {
     outcome.status = CheckPipeline(node, database, queries.first(request_size), outcome, freshness);
   }
+  FinishOutcome(outcome, scheduled_time);
+  return outcome;
+}
+
+Outcome Cluster::ExecuteInteractiveTransaction(const Endpoint& node, std::string_view database,
+                                               const Operation& operation,
+                                               TimePoint scheduled_time) {
+  Outcome outcome{.lateness = GetTime() - scheduled_time};
+  std::string baton;
+  const auto send_queries = [&](const std::vector<Query>& queries, bool closes_stream) -> Status {
+    const std::string body =
+        EncodePipeline(queries, QueryGrouping::kIndependent, {baton, closes_stream});
+    ASSIGN_OR_RETURN(const auto response, node.SendRequest(BuildPipelineRequest(database, body, {}),
+                                                           outcome.retry_count));
+    ReadPipelineHeaders(response.headers, outcome);
+    RETURN_IF_ERROR(CheckPipelineResponse(response.body, queries, QueryGrouping::kIndependent));
+    if (const Json next_baton = Json::parse(response.body)["baton"]; next_baton.is_string())
+      baton = next_baton;
+    return {};
+  };
+  std::vector<Query> queries = operation.queries;
+  queries.insert(queries.begin(), {.sql = "BEGIN IMMEDIATE"});
+  outcome.status = send_queries(queries, /*closes_stream=*/false);
+  if (outcome.status) outcome.status = send_queries({{.sql = "COMMIT"}}, /*closes_stream=*/true);
+  FinishOutcome(outcome, scheduled_time);
+  return outcome;
+}
+
+void Cluster::FinishOutcome(Outcome& outcome, TimePoint scheduled_time) {
   outcome.latency = GetTime() - scheduled_time;
   if (!outcome.status && error_count_++ < kMaxLoggedErrors) {
     spdlog::error("operation_failed error={:?}", outcome.status.error().message);
   }
-  return outcome;
 }
 
 Status Cluster::CheckQuery(size_t node_index, std::string_view database, const Query& query) {

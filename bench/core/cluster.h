@@ -51,6 +51,9 @@ class Cluster {
   Outcome ExecuteOperation(const Endpoint& node, std::string_view database,
                            const Operation& operation, TimePoint scheduled_time,
                            const Freshness& freshness = {});
+  // Executes the write `operation` in one request, and commits it in a second one.
+  Outcome ExecuteInteractiveTransaction(const Endpoint& node, std::string_view database,
+                                        const Operation& operation, TimePoint scheduled_time);
   // Sends one untimed query and checks its answer.
   Status CheckQuery(size_t node_index, std::string_view database, const Query& query);
   Result<std::vector<Row>> FetchRows(std::string_view database, const std::string& sql);
@@ -72,6 +75,7 @@ class Cluster {
   double ReadNodeCpuSeconds() const;
 
  private:
+  void FinishOutcome(Outcome& outcome, TimePoint scheduled_time);
   Status ReadClusterFile(ClusterOptions& options);
   Status FetchNodeIds();
   Result<HttpResponse> SendPipeline(const Endpoint& node, std::string_view database,

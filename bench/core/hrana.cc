@@ -105,10 +105,17 @@ HttpHeaders BuildFreshnessHeaders(const Freshness& freshness) {
 
 }  // namespace
 
-std::string EncodePipeline(std::span<const Query> queries, QueryGrouping grouping) {
+std::string EncodePipeline(std::span<const Query> queries, QueryGrouping grouping,
+                           const StreamControl& stream) {
   std::string output;
   output.reserve(512);
-  output += R"({"requests":[)";
+  output += '{';
+  if (!stream.baton.empty()) {
+    output += R"("baton":)";
+    AppendJsonString(output, stream.baton);
+    output += ',';
+  }
+  output += R"("requests":[)";
   if (queries.size() > 1 && grouping == QueryGrouping::kTransaction) {
     output += R"({"type":"batch",)";
     AppendTransaction(output, queries);
@@ -120,7 +127,9 @@ std::string EncodePipeline(std::span<const Query> queries, QueryGrouping groupin
       output += "},";
     }
   }
-  output += R"({"type":"close"}]})";
+  if (stream.closes_stream) output += R"({"type":"close"},)";
+  output.back() = ']';
+  output += '}';
   return output;
 }
 

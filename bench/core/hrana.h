@@ -17,8 +17,15 @@ namespace wakedb::bench {
 // Whether several queries become one write transaction, or one `execute` request each.
 enum class QueryGrouping : uint8_t { kTransaction, kIndependent };
 
+struct StreamControl {
+  // Empty opens a new stream.
+  std::string_view baton;
+  bool closes_stream = true;
+};
+
 std::string EncodePipeline(std::span<const Query> queries,
-                           QueryGrouping grouping = QueryGrouping::kTransaction);
+                           QueryGrouping grouping = QueryGrouping::kTransaction,
+                           const StreamControl& stream = {});
 
 // The request refers to `body`.
 HttpRequest BuildPipelineRequest(std::string_view database, std::string_view body,

@@ -26,6 +26,7 @@ struct FailoverOptions {
   // Long enough to fill the retained log: 3,000 slots at one per 14 ms.
   int warmup_seconds = 45;
   int fault_seconds = 30;
+  int interactive_percent = 0;
   bool probes_with_reads = false;
 };
 
@@ -81,8 +82,12 @@ class FailoverRun {
     Operation operation = context_.dataset.BuildOperation(
         OperationKind::kInsert, HashNumber(context_.seed + index, id % kKeysPerDatabase), id);
     operation.queries.push_back({.sql = "INSERT INTO bench_writes VALUES (?)", .arguments = {id}});
-    Outcome outcome = cluster_.ExecuteOperation(nodes_[node_index].endpoint, fleet_.GetName(index),
-                                                operation, scheduled_time);
+    const Endpoint& node = nodes_[node_index].endpoint;
+    const std::string& name = fleet_.GetName(index);
+    Outcome outcome =
+        std::cmp_less(GenerateRandom() % 100, options_.interactive_percent)
+            ? cluster_.ExecuteInteractiveTransaction(node, name, operation, scheduled_time)
+            : cluster_.ExecuteOperation(node, name, operation, scheduled_time);
     if (outcome.status) histories_[index].RecordAcknowledgement(id);
     return outcome;
   }
@@ -237,6 +242,10 @@ Scenario ConfigureFailover(CLI::App& command) {
                   "Duration of the load before the fault");
   AddNumberOption(command, "--fault-seconds", options->fault_seconds, 1,
                   "Duration of the outage, or of all restarts together");
+  command
+      .add_option("--interactive-percent", options->interactive_percent,
+                  "Share of the writes that commit in a second request")
+      ->check(CLI::Range(0, 100));
   command.add_flag("--probe-with-reads", options->probes_with_reads,
                    "Measure recovery with a lookup of a new key instead of a write");
   return [options](ScenarioContext& context) -> Status {
