@@ -107,7 +107,9 @@ Status TakeoverPrefetcher::PrefetchDatabase(DatabaseId database_id, StreamId str
     const std::lock_guard lock(mutex_);
     if (!databases_.try_emplace(database_id, std::move(database)).second) return {};
   }
-  ReadContext context{deadline, StorePriority::kPrefetch};
+  // This priority is not hedged. A hedged burst on layers that forks share is throttled by the
+  // store.
+  ReadContext context{deadline, StorePriority::kFlush};
   return CacheTailPages(*pages, context);
 }
 

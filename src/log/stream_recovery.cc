@@ -18,6 +18,8 @@ constexpr size_t kScanConcurrency = 256;
 constexpr SlotNumber kScanLookahead = 256;
 // A longer scan than the writer's retention limit explains suggests that the writer outruns it.
 constexpr SlotNumber kSlotsPerFarSeal = 4096;
+// The read-only scan hedges only stalled GETs.
+constexpr Duration kScanHedgeInterval = 100ms;
 
 class IndexedClosedStream final : public ClosedStream {
  public:
@@ -61,10 +63,12 @@ class StreamSealer {
   StreamSealer(ObjectStore& store, StreamId stream_id, TimePoint deadline,
                const SlotIndex* scanned_slots)
       : objects_(store, stream_id),
-        context_{deadline, StorePriority::kQuery},
+        // After a scan few requests remain, and all writes to the stream's databases wait for them.
+        context_{deadline, scanned_slots ? StorePriority::kCommit : StorePriority::kQuery},
         index_(scanned_slots ? *scanned_slots : SlotIndex(stream_id)) {}
 
   Result<SlotIndex> ScanWithoutSealing() {
+    context_.min_hedge_interval = kScanHedgeInterval;
     RETURN_IF_ERROR(RefreshTrimMark());
     RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
     return std::move(index_);
@@ -189,7 +193,7 @@ class StreamSealer {
   }
 
   const StreamObjects objects_;
-  const StoreContext context_;
+  StoreContext context_;
   SlotIndex index_;
   TrimMark mark_;
   SlotNumber far_seal_distance_ = 0;

@@ -44,6 +44,8 @@ struct StoreContext {
   StorePriority priority = StorePriority::kQuery;
   // Requests of one priority are served fairly between tenants. 0 is the node itself.
   uint64_t tenant = 0;
+  // Least time before each hedge. In a burst that is limited by CPU, early hedges only add to it.
+  Duration min_hedge_interval{};
 };
 
 struct ByteRange {
