@@ -40,6 +40,18 @@ p99 with retries was 4.2 s over the cold and steady phases together. The slowest
 **Cold replicas.** At 150 ms, plain forwarding took a median 150 ms, and a cold replica's forwarded reads 155 ms (p99 282 ms). The first
 local answers came after 2 s. One pass over the working set takes 5 s; the share was 97% in second 8 and 100% from second 12.
 
+## What adds to half a round trip
+
+In virtual time, where CPU is free, one replica 150 ms away showed 5,000 commits/s of 550 random bytes each with a lag of 75.6 ms at p50, 76.2 ms at
+p99 and 76.3 ms at most (one seed, 50,400 commits after 4 s of warm-up, `standard`, default flushes, `SELECT 1` every 1 ms). So the send window,
+flushes and new bases add no waiting. The excess on real processes is CPU time and scheduling.
+
+A replica published each commit by itself, which copied and checksummed every cached page that the commit changed. It now publishes once per update.
+
+The effect on lag is not measured: later runs found the shared 32-core machine saturated. Before the change, at load average 18, the regions' p99
+exceeded RTT/2 by 27 to 40 ms. In that run the quiet database, which has almost nothing to apply, exceeded it by 16.5 ms, and a poll took 4.6 ms at p99
+after its 2 ms sleep. After the change, receiving and applying updates was 14% of a replica's CPU samples.
+
 ## What the load exposed
 
 Small simulated tests had passed. At this rate the first version never caught up: each run ended with commits that a replica had not shown.

@@ -14,10 +14,13 @@ the generator shared one 8-core EPYC VM. Wake packs did not exist yet.
 | 1 with 300 databases and 900 commits/s | 0 | 0 | 1.7 to 3.0 s | 64 ms / 285 ms |
 
 The p99 before the restarts was about 155 ms. `drain_delay` 0 worked only because releasing 500 databases takes longer than the clients'
-polling interval; an idle node needs the delay. The load has no interactive transactions or WebSockets.
+polling interval; an idle node needs the delay. These runs had no interactive transactions or WebSockets.
 
 ## Failed runs
 
+- With `--interactive-percent 5`, at load average 40 on 32 cores, the hottest database refused writes after 10 s in the queue for its write lock. The queue
+  began before the first restart. The probable cause: a response inside a transaction waits for earlier commits to be confirmed (A4), about 55 ms with the
+  lock held, and that database received about 26 such transactions per second.
 - While the write lock was handed from worker to worker, the hottest database built a queue and one drain used its whole 25 s. After the write
   queue replaced that, drains took 3 to 7 s. One later run exceeded a `--fault-seconds` of 24.
 - One run had 774 errors ("Too many open files") and lost nothing. Another timed out after its restarts, probably for the same reason.

@@ -105,4 +105,36 @@ The steps below used a kill after 10 s of load and 2 threads per node, each on a
 The fourth step gained nothing here, because the fetches outlast the wait. It stays because it should help with spare CPU, which was not
 measured. Before these steps the full-length runs had a p99 of 5.9 s (kill) and 9.0 s (pause), with 2 threads per node.
 
-Not tried: starting the read-only scan when a node first becomes silent, and storing a recovered tail as deltas, which would need no base page.
+## Reading before the verdict
+
+After a pause, the steps that cannot overlap are detection (2.0 s), the seal with both reads of the mark (0.25 s), the lease (1.1 s), the
+claim and the first commit (0.1 s together): a floor of about 3.45 s. Requests already sent to the paused node fail after 1.9 s, inside detection.
+The scan and the base-page fetches are the only steps that grow with load, and they only read. So the nodes of the region now start them after
+500 ms of silence (`TakeoverPrefetcher`). The detector is unchanged, and sealing still needs its verdict.
+
+Virtual time on `standard`: three nodes, 2,900 slots, 212 forks of a 0.8 MB database on the failed node, all written at once. It has no CPU
+cost, so it shows the least that the overlap gains. Cells are the range of recovery p99 over 3 seeds, or seed 1 alone. Each row adds to the one above.
+
+| Step | Pause, s | Kill, s | GETs (pause) |
+|---|---|---|---|
+| Before | 3.79 to 3.95 | 2.31 | 17,100 |
+| Scan on suspicion | 3.66 | 2.15 | 18,600 |
+| The scan hedges only after 100 ms | 3.58 to 3.71 | | 11,100 |
+| Fetch the tails' base pages on suspicion, hedged | **5.58 to 6.07** | 2.29 | 12,300 |
+| Seal with commit priority | 3.59 to 3.75 | | 12,600 |
+| Fetch those pages without hedges | 3.54 to 3.69 | 2.20 to 2.41 | 12,900 |
+
+The first page prefetch made the seal take 1.6 to 2.7 s instead of 0.25 s. The probable cause: forks share a layer, so the burst hit one partition,
+and its 503s cut the node's adaptive concurrency limit. Commit priority is exempt from that limit, and restored the time.
+
+A query for a suspect now waits for the verdict instead of being sent to it. On real processes, client errors for a pause fell from 2,990 to 719
+(one run each). A false suspicion costs each node of the region one scan, two GETs per database, and the packs and pages of its share, at most
+once in 30 s per stream.
+
+**The gain on real processes is not measured.** Before the change, a pause took 3.9 / 4.2 s (p50 / p99) on a shared 32-core machine at load
+average 20. Every run after it found that machine saturated. At load 40 the first version took 7.0 / 8.3 s, with 3.2 to 3.6 s for the scan. At loads
+above 100, writes took seconds even before the fault: in two paired runs the p99 was 22.6 and 19.9 s with the hedged prefetch, against 21.5 and
+16.3 s without any, and the final version took 19.1 s. So the prefetch does not help a node without spare CPU, and may hurt it.
+
+Not tried: one node scanning for all, and storing a recovered tail as deltas. Claiming databases without a request was rejected, because
+it would depose a paused node that nobody needs. A takeover still requests wake packs that its prefetch already has.

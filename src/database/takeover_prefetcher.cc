@@ -107,8 +107,7 @@ Status TakeoverPrefetcher::PrefetchDatabase(DatabaseId database_id, StreamId str
     const std::lock_guard lock(mutex_);
     if (!databases_.try_emplace(database_id, std::move(database)).second) return {};
   }
-  // This priority is not hedged. A hedged burst on layers that forks share is throttled by the
-  // store.
+  // This priority is not hedged. The store throttles a hedged burst on layers that forks share.
   ReadContext context{deadline, StorePriority::kFlush};
   return CacheTailPages(*pages, context);
 }

@@ -79,8 +79,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     const TimePoint start_time = GetTime();
     std::vector<Duration> hedge_delays;
     if (plan_.hedge_policy) hedge_delays = plan_.hedge_policy->PlanHedges(plan_.size_bytes);
-    for (int count = 0; Duration & delay : hedge_delays)
-      delay = std::max(delay, ++count * plan_.context.min_hedge_interval);
+    Duration min_delay{};
+    for (Duration& delay : hedge_delays)
+      delay = std::max(delay, min_delay += plan_.context.min_hedge_interval);
     size_t hedge_index = 0;
     std::optional<Error> error;
     StartAttempt();
