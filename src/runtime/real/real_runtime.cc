@@ -24,7 +24,7 @@ class RealRuntime final : public Runtime {
   explicit RealRuntime(const RealRuntimeOptions& options)
       : options_(options),
         disk_(options.scratch_directory),
-        blocking_pool_(std::max(kMinBlockingThreads, 2 * options.worker_count)),
+        blocking_pool_(GetBlockingThreadCount()),
         low_priority_pool_(options.low_priority_worker_count) {
     for (size_t index = 0; index < options.worker_count + options.low_priority_worker_count;
          ++index)
@@ -104,9 +104,28 @@ class RealRuntime final : public Runtime {
         options_.trim_heap();
       });
     }
+    if (pending_trim_count_ > 0) return;
+    TrimPoolHeaps(blocking_pool_, GetBlockingThreadCount());
+    TrimPoolHeaps(low_priority_pool_, options_.low_priority_worker_count);
   }
 
  private:
+  size_t GetBlockingThreadCount() const {
+    return std::max(kMinBlockingThreads, 2 * options_.worker_count);
+  }
+
+  // Pool threads allocate the cached blocks, and an idle one keeps whatever other threads free.
+  void TrimPoolHeaps(boost::asio::thread_pool& pool, size_t thread_count) {
+    pending_trim_count_ += thread_count;
+    for (size_t index = 0; index < thread_count; ++index) {
+      boost::asio::post(pool, [this] {
+        options_.trim_heap();
+        std::this_thread::sleep_for(1ms);  // Makes another thread take the next task.
+        --pending_trim_count_;
+      });
+    }
+  }
+
   // On Linux the nice value belongs to the thread.
   void LowerThreadPriority() const { setpriority(PRIO_PROCESS, 0, low_priority_nice_value_); }
 
@@ -116,6 +135,7 @@ class RealRuntime final : public Runtime {
   std::deque<Worker> workers_;
   std::unique_ptr<Network> network_;
   RealDisk disk_;
+  std::atomic<size_t> pending_trim_count_ = 0;
   // Destroyed first, because their running tasks use the fibers' stacks.
   boost::asio::thread_pool blocking_pool_;
   boost::asio::thread_pool low_priority_pool_;
