@@ -10,6 +10,7 @@
 #include "runtime/real/process_memory.h"
 #include "server/json_writer.h"
 #include "server/text.h"
+#include "storage/database_header.h"
 
 namespace wakedb {
 namespace {
@@ -73,7 +74,7 @@ Status CheckRanges(const ServeConfig& config) {
                                  "threads must be at most {}", kMaxThreadCount));
   const uint32_t page_size = node.database.default_page_size;
   RETURN_IF_ERROR(CheckCondition(
-      std::has_single_bit(page_size) && page_size >= 512 && page_size <= 65536,
+      IsValidPageSize(page_size),
       "default_page_size must be a power of two from 512 to 65536, got {}", page_size));
   RETURN_IF_ERROR(CheckCondition(node.database.flush_tail_bytes <= node.database.max_tail_bytes,
                                  "flush_tail_bytes must not exceed max_tail_bytes"));

@@ -4,22 +4,13 @@
 
 #include "runtime/runtime.h"
 #include "sql/runahead/runahead.h"
+#include "storage/database_header.h"
 
 namespace wakedb {
-namespace {
-
-// Offsets in the database header.
-constexpr size_t kJournalFormatOffset = 18;
-constexpr size_t kFileVersionOffset = 24;
-
-constexpr char kRollbackJournalFormat = 1;
-constexpr char kWalFormat = 2;
-
-}  // namespace
 
 void ClearWalFormat(std::span<char> first_page) {
-  std::ranges::replace(first_page.subspan(kJournalFormatOffset, 2), kWalFormat,
-                       kRollbackJournalFormat);
+  std::ranges::replace(first_page.subspan(kWriteVersionOffset, 2), kWalVersion,
+                       kRollbackJournalVersion);
 }
 
 void SnapshotFile::PinForRead(bool may_write) {
@@ -123,7 +114,7 @@ Result<PageRef> SnapshotFile::ReadWithRunahead(PageNumber page_number) {
 }
 
 int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
-  if (IsPinned() && offset == kFileVersionOffset && buffer.size() == file_version_.size()) {
+  if (IsPinned() && offset == kChangeCounterOffset && buffer.size() == file_version_.size()) {
     ReadFileVersion(buffer);
     return SQLITE_OK;
   }
@@ -137,7 +128,7 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   if (!page) return governor_.RecordFatalError(page.error());
   std::copy_n(page->get() + offset % page_size, buffer.size(), buffer.data());
   if (offset == 0 && buffer.size() == page_size) {
-    std::copy_n(&buffer[kFileVersionOffset], file_version_.size(), file_version_.data());
+    std::copy_n(&buffer[kChangeCounterOffset], file_version_.size(), file_version_.data());
     ClearWalFormat(buffer);
   }
   return SQLITE_OK;
@@ -147,7 +138,7 @@ int SnapshotFile::WriteAt(uint64_t offset, std::string_view bytes) {
   if (!write_set_) return SQLITE_IOERR_WRITE;
   const uint32_t page_size = snapshot_->GetPageSize();
   if (bytes.size() != page_size || offset % page_size != 0) return SQLITE_CORRUPT;
-  if (offset == 0) bytes.copy(file_version_.data(), file_version_.size(), kFileVersionOffset);
+  if (offset == 0) bytes.copy(file_version_.data(), file_version_.size(), kChangeCounterOffset);
   write_state_ = WriteState::kUncommitted;
   governor_.RecordBufferedBytes(bytes.size());
   const Status status = ResourceGovernor::RunSuspending(

@@ -7,8 +7,6 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kDatabaseHeaderBytes = 100;
-constexpr size_t kReservedSizeOffset = 20;
 constexpr size_t kLeafHeaderBytes = 8;
 constexpr size_t kCellCountOffset = 3;
 constexpr size_t kContentStartOffset = 5;
@@ -55,10 +53,6 @@ void AppendSqliteVarint(std::string& output, uint64_t value) {
     output.push_back(static_cast<char>(prefix >> (7 * index) | 0x80));
   }
   output.push_back(static_cast<char>(has_max_size ? value : value & 0x7f));
-}
-
-size_t ReadUsableSize(std::string_view first_page) {
-  return first_page.size() - static_cast<uint8_t>(first_page[kReservedSizeOffset]);
 }
 
 std::string_view ReadColumn(std::string_view record, size_t column_index) {

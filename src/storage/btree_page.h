@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/identifiers.h"
+#include "storage/database_header.h"
 
 namespace wakedb {
 
@@ -93,16 +94,11 @@ class BtreePageBuilder {
   size_t content_start_;
 };
 
-// SQLite's lower limit on the page size less the reserved bytes.
-inline constexpr size_t kMinUsablePageBytes = 480;
 inline constexpr size_t kInteriorHeaderBytes = 12;
 
 // Returns false if `bytes` ends within the value.
 bool ConsumeSqliteVarint(std::string_view& bytes, uint64_t& value);
 void AppendSqliteVarint(std::string& output, uint64_t value);
-
-// Returns the page size less the reserved bytes, given the whole image of page 1.
-size_t ReadUsableSize(std::string_view first_page);
 
 // Returns the stored bytes of a column, or none if `record` is malformed.
 std::string_view ReadColumn(std::string_view record, size_t column_index);

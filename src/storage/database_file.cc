@@ -1,9 +1,9 @@
 #include "storage/database_file.h"
 
-#include <bit>
 #include <boost/endian/conversion.hpp>
 
 #include "storage/compaction_policy.h"
+#include "storage/database_header.h"
 #include "storage/layer_set.h"
 #include "storage/layer_writer.h"
 
@@ -12,22 +12,7 @@ namespace {
 
 constexpr Duration kPermitTimeout = 60s;
 constexpr size_t kExportIndexCacheBytes = 8 * kMiB;
-
-// SQLite's database header.
-constexpr size_t kHeaderBytes = 100;
-constexpr std::string_view kMagic("SQLite format 3\0", 16);
-constexpr size_t kPageSizeOffset = 16;
-constexpr size_t kWriteVersionOffset = 18;
-constexpr size_t kReadVersionOffset = 19;
-constexpr size_t kReservedBytesOffset = 20;
-constexpr size_t kPayloadFractionsOffset = 21;
-constexpr size_t kChangeCounterOffset = 24;
-constexpr size_t kPageCountOffset = 28;
-constexpr size_t kVersionValidForOffset = 92;
 constexpr std::string_view kPayloadFractions = "\x40\x20\x20";
-constexpr uint8_t kRollbackJournalVersion = 1;
-constexpr uint8_t kWalVersion = 2;
-constexpr uint32_t kMinUsableBytes = 480;
 constexpr uint64_t kMaxPageCount = 0xfffffffe;
 
 struct FileHeader {
@@ -41,23 +26,23 @@ Result<FileHeader> ParseHeader(std::string_view bytes) {
     return MakeError(ErrorCode::kInvalidArgument, "the file is {}", cause);
   };
   if (bytes.empty()) return make_error("empty, not a SQLite database");
-  if (!bytes.starts_with(kMagic)) {
+  if (!bytes.starts_with(kSqliteMagic)) {
     return make_error("not a SQLite database: it does not start with \"SQLite format 3\"");
   }
-  if (bytes.size() < kHeaderBytes) return make_error("truncated inside the SQLite header");
+  if (bytes.size() < kDatabaseHeaderBytes) return make_error("truncated inside the SQLite header");
 
   const auto* data = reinterpret_cast<const unsigned char*>(bytes.data());
   const auto load_field = [&](size_t offset) { return boost::endian::load_big_u32(data + offset); };
   uint32_t page_size = boost::endian::load_big_u16(data + kPageSizeOffset);
   if (page_size == 1) page_size = 65536;
-  if (page_size < 512 || !std::has_single_bit(page_size)) {
+  if (!IsValidPageSize(page_size)) {
     return make_error(fmt::format("not a SQLite database: invalid page size {}", page_size));
   }
   if (const int version = std::max(data[kWriteVersionOffset], data[kReadVersionOffset]);
       version > kWalVersion) {
     return make_error(fmt::format("in unsupported SQLite file format version {}", version));
   }
-  if (page_size - data[kReservedBytesOffset] < kMinUsableBytes ||
+  if (page_size - data[kReservedBytesOffset] < kMinUsablePageBytes ||
       !bytes.substr(kPayloadFractionsOffset).starts_with(kPayloadFractions)) {
     return make_error("not a SQLite database: invalid reserved bytes or payload fractions");
   }
@@ -74,7 +59,7 @@ class FileReader {
 
   // Call it once, first.
   Result<FileHeader> ReadHeader() {
-    RETURN_IF_ERROR(FillBuffer(kHeaderBytes));
+    RETURN_IF_ERROR(FillBuffer(kDatabaseHeaderBytes));
     ASSIGN_OR_RETURN(header_, ParseHeader({buffer_.get(), buffered_bytes_}));
     max_size_bytes_ = std::min(max_size_bytes_, kMaxPageCount * header_.page_size);
     RETURN_IF_ERROR(ValidateSize(uint64_t{header_.page_count} * header_.page_size));

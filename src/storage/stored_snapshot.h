@@ -7,6 +7,7 @@
 #include "base/identifiers.h"
 #include "base/serialization.h"
 #include "log/record.h"
+#include "storage/database_header.h"
 
 namespace wakedb {
 
@@ -109,7 +110,7 @@ struct StoredSnapshot {
 template <>
 inline void Codec<StoredSnapshot>::Read(ByteReader& reader, StoredSnapshot& value) {
   std::apply([&](auto&... fields) { ReadFields(reader, fields...); }, value.TieFields());
-  if (!std::has_single_bit(value.page_size) || value.page_size < 512 || value.page_size > 65536) {
+  if (!IsValidPageSize(value.page_size)) {
     reader.MarkFailed();
   }
 }

@@ -10,6 +10,7 @@
 #include "cli/client/sql_dump.h"
 #include "cli/client/terminal_output.h"
 #include "http/url.h"
+#include "storage/database_header.h"
 
 namespace wakedb {
 namespace {
@@ -129,9 +130,8 @@ Result<ImportSource> BuildFromDump(FILE* file) {
 }
 
 bool HasSqliteHeader(FILE* file) {
-  constexpr std::string_view kMagic("SQLite format 3\0", 16);
-  std::string header(kMagic.size(), ' ');
-  return pread(fileno(file), header.data(), header.size(), 0) > 0 && header == kMagic;
+  std::string header(kSqliteMagic.size(), ' ');
+  return pread(fileno(file), header.data(), header.size(), 0) > 0 && header == kSqliteMagic;
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kSchemaCookieOffset = 40;
 // Also ends a cycle of child pointers.
 constexpr size_t kMaxSchemaBytes = 4 * kMiB;
 constexpr std::string_view kFullTextDataColumns = "(id INTEGER PRIMARY KEY, block BLOB)";

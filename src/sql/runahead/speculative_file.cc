@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "sql/snapshot_file.h"
+#include "storage/database_header.h"
 
 namespace wakedb {
 namespace {
 
-constexpr size_t kPageCountOffset = 28;
 constexpr size_t kMaxRetainedBytes = 8 * kMiB;
 constexpr size_t kPageBytesPerCostUnit = 64;
 constexpr size_t kSearchedCellsPerCostUnit = 16;
