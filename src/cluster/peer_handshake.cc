@@ -1,11 +1,9 @@
 #include "cluster/peer_handshake.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
-#include <openssl/sha.h>
 
 #include "base/envelope.h"
+#include "base/sha256.h"
 #include "cluster/delayed_socket.h"
 #include "runtime/runtime.h"
 
@@ -41,18 +39,11 @@ std::string ComputeMac(const std::string& secret, std::string role, const Hello&
                        const Hello& client_hello) {
   std::string input = std::move(role);
   WriteFields(input, server_hello, client_hello);
-  std::string mac(SHA256_DIGEST_LENGTH, '\0');
-  WAKEDB_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
-                    reinterpret_cast<const uint8_t*>(input.data()), input.size(),
-                    reinterpret_cast<uint8_t*>(mac.data()), nullptr) != nullptr);
-  return mac;
+  return std::string(ComputeHmacSha256(secret, input).GetBytes());
 }
 
 Status VerifyProof(const Proof& proof, const std::string& expected_mac) {
-  if (proof.mac.size() == expected_mac.size() &&
-      CRYPTO_memcmp(proof.mac.data(), expected_mac.data(), expected_mac.size()) == 0) {
-    return {};
-  }
+  if (AreEqualInConstantTime(proof.mac, expected_mac)) return {};
   return MakeError(ErrorCode::kUnauthenticated, "the nodes have different cluster secrets");
 }
 

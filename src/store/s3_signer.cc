@@ -2,47 +2,23 @@
 
 #include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
-#include <array>
 
+#include "base/sha256.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
 namespace {
 
-using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
-
 // Hashing more than this would block the worker for over half a millisecond.
 constexpr size_t kMaxInlineHashBytes = 512 * kKiB;
 
-const EVP_MD* GetSha256() {
-  // EVP_sha256() would repeat the provider lookup, under a global lock, on every use.
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  return algorithm;
+std::string EncodeHex(const Sha256Digest& digest) {
+  return absl::BytesToHexString({digest.GetBytes().data(), digest.bytes.size()});
 }
 
-std::string EncodeHex(const Digest& digest) {
-  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
-}
-
-std::string ComputeSha256Hex(std::string_view bytes) {
-  Digest digest;
-  WAKEDB_CHECK(
-      EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, GetSha256(), nullptr) == 1);
-  return EncodeHex(digest);
-}
-
-Digest ComputeHmac(const auto& key, std::string_view message) {
-  Digest digest;
-  WAKEDB_CHECK(HMAC(GetSha256(), key.data(), key.size(),
-                    reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                    digest.data(), nullptr) != nullptr);
-  return digest;
-}
+std::string ComputeSha256Hex(std::string_view bytes) { return EncodeHex(ComputeSha256(bytes)); }
 
 std::string HashPayload(std::string_view body) {
   if (body.size() <= kMaxInlineHashBytes) return ComputeSha256Hex(body);
@@ -56,7 +32,7 @@ std::string HashPayload(std::string_view body) {
 struct S3Signer::SigningKey {
   // Starts with the date.
   std::string scope;
-  Digest secret;
+  Sha256Digest secret;
 };
 
 void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
@@ -85,9 +61,9 @@ void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
                                    header_lines, header_names, payload_hash));
 
   const auto key = GetSigningKey(std::string_view(timestamp).substr(0, timestamp.find('T')));
-  const Digest signature =
-      ComputeHmac(key->secret,
-                  fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", timestamp, key->scope, request_hash));
+  const Sha256Digest signature = ComputeHmacSha256(
+      key->secret.GetBytes(),
+      fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", timestamp, key->scope, request_hash));
   headers.emplace_back(
       "authorization",
       fmt::format("AWS4-HMAC-SHA256 Credential={}/{},SignedHeaders={},Signature={}",
@@ -97,9 +73,9 @@ void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
 std::shared_ptr<const S3Signer::SigningKey> S3Signer::GetSigningKey(std::string_view date) {
   const std::lock_guard lock(mutex_);
   if (!signing_key_ || !signing_key_->scope.starts_with(date)) {
-    Digest secret = ComputeHmac("AWS4" + credentials_.secret_access_key, date);
+    Sha256Digest secret = ComputeHmacSha256("AWS4" + credentials_.secret_access_key, date);
     for (const char* part : {region_.c_str(), "s3", "aws4_request"})
-      secret = ComputeHmac(secret, part);
+      secret = ComputeHmacSha256(secret.GetBytes(), part);
     signing_key_ =
         std::make_shared<SigningKey>(fmt::format("{}/{}/s3/aws4_request", date, region_), secret);
   }

@@ -1,9 +1,8 @@
 #include "server/hrana/baton.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
 
+#include "base/sha256.h"
 #include "server/text.h"
 
 namespace wakedb {
@@ -17,11 +16,7 @@ std::string ComputeMac(std::string_view payload, std::string_view database_name,
   std::string message = "wakedb baton 1";
   AppendLengthPrefixed(message, database_name);
   message += payload;
-  unsigned char mac[EVP_MAX_MD_SIZE];
-  WAKEDB_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
-                    reinterpret_cast<const unsigned char*>(message.data()), message.size(), mac,
-                    nullptr));
-  return {mac, mac + kMacSize};
+  return std::string(ComputeHmacSha256(secret, message).GetBytes().substr(0, kMacSize));
 }
 
 }  // namespace
@@ -37,7 +32,7 @@ Result<Baton> VerifyBaton(std::string_view text, std::string_view database_name,
   if (absl::WebSafeBase64Unescape(ToAbslView(text), &bytes) && bytes.size() > kMacSize) {
     const std::string_view payload = std::string_view(bytes).substr(kMacSize);
     const std::string expected_mac = ComputeMac(payload, database_name, secret);
-    if (CRYPTO_memcmp(bytes.data(), expected_mac.data(), kMacSize) == 0) {
+    if (AreEqualInConstantTime({bytes.data(), kMacSize}, expected_mac)) {
       return DeserializeValue<Baton>(payload, "baton");
     }
   }
