@@ -36,7 +36,7 @@ inline Lsn VerifyRecords(const Result<std::vector<RecordRef>>& records, Database
   return after_lsn;
 }
 
-struct TestDatabase {
+struct LoggedDatabase {
   Status AppendRecord() {
     RETURN_IF_ERROR(appender->AppendRecord(MakeRecord(id, appended_lsn + 1)));
     ++appended_lsn;
@@ -79,10 +79,10 @@ struct LogHarness {
         writer(CreateStream(*store, options, MakeDeadline()).value()),
         objects(*store, writer->GetId()) {}
 
-  TestDatabase& AddDatabase() { return AddDatabase(*writer, databases); }
+  LoggedDatabase& AddDatabase() { return AddDatabase(*writer, databases); }
 
-  static TestDatabase& AddDatabase(StreamWriter& writer, std::deque<TestDatabase>& databases) {
-    TestDatabase& database = databases.emplace_back();
+  static LoggedDatabase& AddDatabase(StreamWriter& writer, std::deque<LoggedDatabase>& databases) {
+    LoggedDatabase& database = databases.emplace_back();
     database.id = {1, databases.size()};
     database.start_slot = writer.GetNextUnattemptedSlot();
     database.appender = writer.CreateAppender([&database](Lsn lsn) {
@@ -136,7 +136,7 @@ struct LogHarness {
   std::shared_ptr<MemoryStore> store;
   std::shared_ptr<StreamWriter> writer;
   StreamObjects objects;
-  std::deque<TestDatabase> databases;
+  std::deque<LoggedDatabase> databases;
 };
 
 inline void RunLogTest(const std::function<void(LogHarness&)>& test,

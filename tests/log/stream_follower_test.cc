@@ -5,7 +5,7 @@
 namespace wakedb {
 namespace {
 
-Lsn FollowDatabase(StreamFollower& follower, const TestDatabase& database,
+Lsn FollowDatabase(StreamFollower& follower, const LoggedDatabase& database,
                    TimePoint min_sweep_time = GetTime()) {
   const auto followed = follower.ReadRecords(database.id, kEpoch, 0, database.snapshot_lsn,
                                              min_sweep_time, MakeDeadline());
@@ -16,8 +16,8 @@ Lsn FollowDatabase(StreamFollower& follower, const TestDatabase& database,
 TEST(StreamFollowerTest, F4ReadsPastAnEmptySlotAndReturnsToIt) {
   RunLogTest([](LogHarness& log) {
     StreamFollower follower(*log.store, log.writer->GetId());
-    TestDatabase& delayed = log.AddDatabase();
-    TestDatabase& other = log.AddDatabase();
+    LoggedDatabase& delayed = log.AddDatabase();
+    LoggedDatabase& other = log.AddDatabase();
     const auto unblocked = log.BlockWriterSlot(13);
     delayed.AppendSlots(16);
     other.AppendSlots(1);
@@ -35,8 +35,8 @@ TEST(StreamFollowerTest, F4ReadsPastAnEmptySlotAndReturnsToIt) {
 TEST(StreamFollowerTest, F4RestartsWhenTheTrimMarkPassesTheFirstEmptySlot) {
   RunLogTest([](LogHarness& log) {
     StreamFollower follower(*log.store, log.writer->GetId());
-    TestDatabase& followed = log.AddDatabase();
-    TestDatabase& other = log.AddDatabase();
+    LoggedDatabase& followed = log.AddDatabase();
+    LoggedDatabase& other = log.AddDatabase();
     EXPECT_EQ(FollowDatabase(follower, followed), 0);
     other.AppendSlots(10);
     other.FlushRecords();
@@ -49,8 +49,8 @@ TEST(StreamFollowerTest, F4RestartsWhenTheTrimMarkPassesTheFirstEmptySlot) {
 TEST(StreamFollowerTest, LostSlotFailsOnlyItsDatabase) {
   RunLogTest([](LogHarness& log) {
     StreamFollower follower(*log.store, log.writer->GetId());
-    TestDatabase& affected = log.AddDatabase();
-    TestDatabase& other = log.AddDatabase();
+    LoggedDatabase& affected = log.AddDatabase();
+    LoggedDatabase& other = log.AddDatabase();
     affected.AppendSlots(1);
     other.AppendSlots(20);
     log.DeleteSlots({0});

@@ -7,7 +7,7 @@ namespace {
 TEST(StreamRecoveryTest, T1FarSealStopsAWriterThatOutrunsTheScan) {
   RunLogTest(
       [](LogHarness& log) {
-        TestDatabase& database = log.AddDatabase();
+        LoggedDatabase& database = log.AddDatabase();
         SpawnFiber([&] {
           while (database.AppendRecord()) SleepFor(1ms);
         });
@@ -38,7 +38,7 @@ TEST(StreamRecoveryTest, T2SealsTheWholeWindow) {
 
 TEST(StreamRecoveryTest, T3RestartsAfterSealingTrimmedSlots) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     const auto unblocked = log.BlockReaders();
     SpawnFiber([&] {
       database.AppendSlots(400);
@@ -57,7 +57,7 @@ TEST(StreamRecoveryTest, T3RestartsAfterSealingTrimmedSlots) {
 TEST(StreamRecoveryTest, ScanLeavesTheWriterRunningAndCanBeReusedAtAnyAge) {
   for (const size_t trimmed_slot_count : {0, 2, 400}) {
     RunLogTest([&](LogHarness& log) {
-      TestDatabase& database = log.AddDatabase();
+      LoggedDatabase& database = log.AddDatabase();
       database.AppendSlots(10);
       ASSERT_OK_AND_ASSIGN(const SlotIndex slots,
                            ScanStream(*log.store, log.writer->GetId(), MakeDeadline()));
@@ -78,7 +78,7 @@ TEST(StreamRecoveryTest, ScanLeavesTheWriterRunningAndCanBeReusedAtAnyAge) {
 
 TEST(StreamRecoveryTest, SlotsTrimmedDuringTheScanAreNotReportedAsLost) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     const auto unblocked = log.BlockReaders();
     SpawnFiber([&] {
       database.AppendSlots(10);
@@ -114,8 +114,8 @@ TEST(StreamRecoveryTest, T4OutlastsALeaseRenewedDuringASlowScan) {
 
 TEST(StreamRecoveryTest, T5CollectsPastSealsButNotPastAGapInLsns) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& interrupted = log.AddDatabase();
-    TestDatabase& other = log.AddDatabase();
+    LoggedDatabase& interrupted = log.AddDatabase();
+    LoggedDatabase& other = log.AddDatabase();
     log.BlockWriterSlot(1);
     interrupted.AppendSlots(3);
     other.AppendSlots(2);
@@ -128,7 +128,7 @@ TEST(StreamRecoveryTest, T5CollectsPastSealsButNotPastAGapInLsns) {
 
 TEST(StreamRecoveryTest, G2KeepsTheSealsThatFenceALatePut) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     const auto unblocked = log.BlockWriterSlot(3);
     database.AppendSlots(4);
     const auto stream = log.TakeOverStream();
@@ -155,9 +155,9 @@ TEST(StreamRecoveryTest, MissingTrimMarkIsCorrupt) {
 // Applies `damage_slot` to slot 1, which holds the only record of one of three databases.
 void ExpectConfinedDamage(const std::function<void(LogHarness&, std::string& bytes)>& damage_slot) {
   RunLogTest([&](LogHarness& log) {
-    TestDatabase& earlier = log.AddDatabase();
-    TestDatabase& affected = log.AddDatabase();
-    TestDatabase& later = log.AddDatabase();
+    LoggedDatabase& earlier = log.AddDatabase();
+    LoggedDatabase& affected = log.AddDatabase();
+    LoggedDatabase& later = log.AddDatabase();
     earlier.AppendSlots(1);
     affected.AppendSlots(1);
     later.AppendSlots(20);
@@ -209,12 +209,12 @@ TEST(StreamDamageTest, DeletedObjectReplacedByASeal) {
 
 TEST(StreamDamageTest, DeletedRunLongerThanTheWindowFailsEveryDatabaseThatItMayAffect) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& continued = log.AddDatabase();
-    TestDatabase& affected = log.AddDatabase();
-    const TestDatabase& idle = log.AddDatabase();
+    LoggedDatabase& continued = log.AddDatabase();
+    LoggedDatabase& affected = log.AddDatabase();
+    const LoggedDatabase& idle = log.AddDatabase();
     continued.AppendSlots(1);
     affected.AppendSlots(6);
-    const TestDatabase& claimed_later = log.AddDatabase();
+    const LoggedDatabase& claimed_later = log.AddDatabase();
     continued.AppendSlots(1);
     log.DeleteSlots({1, 2, 3, 4, 5, 6});
     const auto stream = log.TakeOverStream();
@@ -228,7 +228,7 @@ TEST(StreamDamageTest, DeletedRunLongerThanTheWindowFailsEveryDatabaseThatItMayA
 
 TEST(StreamDamageTest, DamagedLastSegmentIsNotATornTail) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     database.AppendSlots(3);
     log.OverwriteSlot(2, "invalid");
     EXPECT_ERROR(database.CollectRecords(*log.TakeOverStream()), ErrorCode::kCorrupt,

@@ -11,7 +11,7 @@ namespace {
 
 TEST(StreamWriterTest, IdleStreamSendsAtOnceAndThenBatches) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     for (int index = 0; index < 5; ++index) {
       ASSERT_OK(database.AppendRecord());
       SleepFor(1ms);
@@ -25,7 +25,7 @@ TEST(StreamWriterTest, IdleStreamSendsAtOnceAndThenBatches) {
 
 TEST(StreamWriterTest, A1StopsOneWindowPastAnUnconfirmedSlot) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     const auto unblocked = log.BlockWriterSlot(1);
     database.AppendSlots(10);
     EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), 5);
@@ -37,7 +37,7 @@ TEST(StreamWriterTest, A1StopsOneWindowPastAnUnconfirmedSlot) {
 
 TEST(StreamWriterTest, A2RetriesASlotThroughEachFaultAndALongOutage) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     for (StoreFault fault :
          {StoreFault::kInternalError, StoreFault::kSlowDown, StoreFault::kConflict,
           StoreFault::kReplyLost, StoreFault::kLateWrite}) {
@@ -64,8 +64,8 @@ TEST(StreamWriterTest, A3WaitsForOtherDatabasesOnlyInStreamOrder) {
   for (const bool in_stream_order : {false, true}) {
     RunLogTest(
         [&](LogHarness& log) {
-          TestDatabase& delayed = log.AddDatabase();
-          TestDatabase& other = log.AddDatabase();
+          LoggedDatabase& delayed = log.AddDatabase();
+          LoggedDatabase& other = log.AddDatabase();
           const auto unblocked = log.BlockWriterSlot(0);
           delayed.AppendSlots(2);
           other.AppendSlots(1);
@@ -83,7 +83,7 @@ TEST(StreamWriterTest, A3WaitsForOtherDatabasesOnlyInStreamOrder) {
 TEST(StreamWriterTest, A5SealStopsTheStreamThroughAPutOrAProbe) {
   for (const bool is_idle : {false, true}) {
     RunLogTest([&](LogHarness& log) {
-      TestDatabase& database = log.AddDatabase();
+      LoggedDatabase& database = log.AddDatabase();
       database.AppendSlots(1);
       log.WriteSeal(1);
       is_idle ? SleepFor(500ms) : database.AppendSlots(1);
@@ -124,7 +124,7 @@ TEST(StreamWriterTest, F1GrantsNoLeaseFromASlotOutsideTheWindow) {
 TEST(StreamWriterTest, F1CountsTheLeaseFromTheFirstAttempt) {
   RunLogTest([](LogHarness& log) {
     log.store->SetInterceptor([](const auto&, auto& behavior) { behavior.first_byte_delay = 2s; });
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     database.AppendSlots(1);
     SleepFor(2s);
     EXPECT_EQ(database.confirmed_lsn, 1);
@@ -135,8 +135,8 @@ TEST(StreamWriterTest, F1CountsTheLeaseFromTheFirstAttempt) {
 TEST(StreamWriterTest, G1TrimStopsAtTheOldestUnreleasedRecord) {
   RunLogTest(
       [](LogHarness& log) {
-        TestDatabase& busy = log.AddDatabase();
-        TestDatabase& idle = log.AddDatabase();
+        LoggedDatabase& busy = log.AddDatabase();
+        LoggedDatabase& idle = log.AddDatabase();
         busy.AppendSlots(2);
         idle.AppendSlots(1);
         EXPECT_FALSE(idle.appender->IsHoldingBackTrim());
@@ -155,7 +155,7 @@ TEST(StreamWriterTest, G1TrimStopsAtTheOldestUnreleasedRecord) {
 
 TEST(StreamWriterTest, G1CloseTrimsOnlyConfirmedSlots) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     log.BlockWriterSlot(2);
     database.AppendSlots(4);
     database.appender->ReleaseRecords(4);
@@ -169,7 +169,7 @@ TEST(StreamWriterTest, G1CloseTrimsOnlyConfirmedSlots) {
 TEST(StreamWriterTest, LargeRecordAppliesBackpressureUntilConfirmed) {
   RunLogTest(
       [](LogHarness& log) {
-        const TestDatabase& database = log.AddDatabase();
+        const LoggedDatabase& database = log.AddDatabase();
         const auto unblocked = log.BlockWriterSlot(0);
         const RecordRef record = MakeRecord(database.id, 1, 10 * kMiB);
         ASSERT_OK(database.appender->AppendRecord(record));
@@ -183,7 +183,7 @@ TEST(StreamWriterTest, LargeRecordAppliesBackpressureUntilConfirmed) {
 
 TEST(StreamWriterTest, RefusesInvalidInput) {
   RunLogTest([](LogHarness& log) {
-    TestDatabase& database = log.AddDatabase();
+    LoggedDatabase& database = log.AddDatabase();
     database.AppendSlots(1);
     LogAppender& appender = *database.appender;
     EXPECT_ERROR(appender.AppendRecord(MakeRecord(database.id, 3)), ErrorCode::kInvalidArgument);
@@ -215,7 +215,7 @@ TEST(StreamWriterTest, ConfirmsRecordsFromSeveralWorkers) {
     for (Future<bool>& future : confirmed) future.WaitForValue();
     const auto stream = log->TakeOverStream();
     for (size_t worker = 0; worker < kWorkerCount; ++worker) {
-      EXPECT_EQ((TestDatabase{.id = {1, worker}}.RecoverLsn(*stream)), kRecordCount);
+      EXPECT_EQ((LoggedDatabase{.id = {1, worker}}.RecoverLsn(*stream)), kRecordCount);
     }
   });
 }

@@ -30,7 +30,7 @@ class TakeoverRace {
     while (closed_streams_.size() < kTakerCount && !testing::Test::HasFailure()) SleepFor(100ms);
     SleepFor(10s);
 
-    for (const TestDatabase& database : databases_) {
+    for (const LoggedDatabase& database : databases_) {
       for (const auto& stream : closed_streams_) {
         EXPECT_GE(database.RecoverLsn(*stream), database.confirmed_lsn);
         EXPECT_EQ(database.RecoverLsn(*stream), database.RecoverLsn(*closed_streams_[0]));
@@ -73,7 +73,7 @@ class TakeoverRace {
     while (databases_.size() < kDatabaseCount) LogHarness::AddDatabase(*writer_, databases_);
     while (true) {
       if (!closed_streams_.empty() && writer_->HasLease()) lease_outlived_takeover_ = true;
-      TestDatabase& database = databases_[GenerateRandom() % kDatabaseCount];
+      LoggedDatabase& database = databases_[GenerateRandom() % kDatabaseCount];
       if (!database.AppendRecord()) return;
       if (GenerateRandom() % 10 == 0) database.FlushRecords();
       SleepFor(DrawDuration(10ms));
@@ -89,7 +89,7 @@ class TakeoverRace {
 
   void RunFollower() {
     StreamFollower follower(ConnectToStore(), writer_->GetId());
-    const TestDatabase& database = databases_[0];
+    const LoggedDatabase& database = databases_[0];
     for (Lsn applied_lsn = 0;; SleepFor(DrawDuration(1s))) {
       const Lsn required_lsn = database.confirmed_lsn;
       ASSERT_OK_AND_ASSIGN(
@@ -108,7 +108,7 @@ class TakeoverRace {
   const std::shared_ptr<MemoryStore> store_ = CreateMemoryStore("faulty");
   std::vector<std::shared_ptr<ObjectStore>> clients_;
   std::shared_ptr<StreamWriter> writer_;
-  std::deque<TestDatabase> databases_;
+  std::deque<LoggedDatabase> databases_;
   std::vector<std::shared_ptr<const ClosedStream>> closed_streams_;
   bool lease_outlived_takeover_ = false;
 };

@@ -48,13 +48,13 @@ TEST(CompactionTest, GrowthByInsertsProducesBaseLayers) {
 }
 
 SIMULATED_TEST(CompactionTest, ReclaimsTruncatedPages) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 640);
   const auto write_set = database.pages->CreateWriteSet();
   write_set->TruncatePages(64);
   database.model.resize(64);
   ASSERT_OK(database.pages->AppendCommit(
-      GetValueOrAbort(database.pages->EncodeCommit(*write_set, kEpoch, database.context))));
+      GetValueOrAbort(database.pages->EncodeCommit(*write_set, kWriterEpoch, database.context))));
   database.pages->PublishCommits(2);
   database.FlushTail();
   EXPECT_EQ(database.CompactFully(), 0);
@@ -63,14 +63,14 @@ SIMULATED_TEST(CompactionTest, ReclaimsTruncatedPages) {
 }
 
 SIMULATED_TEST(CompactionTest, AppliesBelowNewerLayersAndOnlyOnce) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 100);
   while (!database.pages->NeedsCompaction()) {
     database.CommitPages({1, 70});
     database.FlushTail();
   }
   ASSERT_OK_AND_ASSIGN(const Compaction compaction,
-                       database.pages->UploadCompaction(kEpoch, database.context));
+                       database.pages->UploadCompaction(kWriterEpoch, database.context));
   database.CommitPages({70});
   database.FlushTail();
   StoredSnapshot snapshot = *database.pages->GetBase();

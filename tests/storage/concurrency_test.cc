@@ -18,13 +18,13 @@ std::string MakeExpectedImage(PageNumber page_number, Lsn lsn) {
                      kPageSize);
 }
 
-void WriteCommit(TestDatabase& database, Lsn lsn) {
+void WriteCommit(ModeledPageStore& database, Lsn lsn) {
   const auto write_set = database.pages->CreateWriteSet();
   for (PageNumber page_number = 1; page_number <= kPageCount; ++page_number) {
     ASSERT_OK(write_set->WritePage(page_number, MakeExpectedImage(page_number, lsn)));
   }
   PageCommit commit =
-      GetValueOrAbort(database.pages->EncodeCommit(*write_set, kEpoch, database.context));
+      GetValueOrAbort(database.pages->EncodeCommit(*write_set, kWriterEpoch, database.context));
   if (lsn % 3 == 0) commit.images.clear();
   ASSERT_OK(database.pages->AppendCommit(std::move(commit)));
   if (lsn % 2 == 1) database.pages->PublishCommits(lsn);
@@ -41,7 +41,7 @@ void VerifySnapshot(const Snapshot& snapshot) {
 }
 
 TEST(ConcurrencyTest, ReadersOnOtherThreadsSeeTheirSnapshot) {
-  std::optional<TestDatabase> database;
+  std::optional<ModeledPageStore> database;
   std::atomic<bool> is_finished = false;
   Semaphore finished_readers(0);
   RunOnRealRuntime({.worker_count = kReaderCount + 1}, [&] {

@@ -5,7 +5,7 @@ namespace wakedb {
 namespace {
 
 // A database of one layer with two blocks, whose index is read from the store.
-struct DamagedDatabase : TestDatabase {
+struct DamagedDatabase : ModeledPageStore {
   DamagedDatabase() {
     LoadPages(1, 8);
     StoredSnapshot base = *pages->GetBase();
@@ -83,7 +83,7 @@ SIMULATED_TEST(DamageTest, ErrorsAreNotCached) {
 }
 
 SIMULATED_TEST(DamageTest, SnapshotThatOmitsALayer) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 100);
   database.LoadPages(5, 6);
   StoredSnapshot base = *database.pages->GetBase();
@@ -100,7 +100,7 @@ SIMULATED_TEST(DamageTest, SnapshotThatOmitsALayer) {
 
 SIMULATED_TEST(DamageTest, DeltaThatProducesAnotherPage) {
   for (const bool is_cached : {false, true}) {
-    TestDatabase database;
+    ModeledPageStore database;
     database.LoadPages(1, 8);
     LogRecord record = *database.CommitPages({3});
     record.payload.back() ^= 1;
@@ -109,12 +109,12 @@ SIMULATED_TEST(DamageTest, DeltaThatProducesAnotherPage) {
     ASSERT_OK(database.pages->AppendCommit({std::make_shared<LogRecord>(record)}));
     database.pages->PublishCommits(record.commit.lsn);
     EXPECT_ERROR(database.ReadPage(3), ErrorCode::kCorrupt, "page 3");
-    EXPECT_ERROR(database.pages->UploadTail(kEpoch, database.context), ErrorCode::kCorrupt);
+    EXPECT_ERROR(database.pages->UploadTail(kWriterEpoch, database.context), ErrorCode::kCorrupt);
   }
 }
 
 SIMULATED_TEST(DamageTest, InvalidRecordsLeaveTheHeadUnchanged) {
-  TestDatabase database;
+  ModeledPageStore database;
   const RecordRef original = database.CommitPages({1, 2});
   database.ReopenWithoutCache();
   const auto expect_rejected = [&](std::string_view cause, auto damage) {
@@ -133,12 +133,12 @@ SIMULATED_TEST(DamageTest, InvalidRecordsLeaveTheHeadUnchanged) {
 }
 
 SIMULATED_TEST(DamageTest, FailedUploadCanBeRetried) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.CommitPages({1, 2});
   database.store.request_hook = [](const StoreContext&) -> Status {
     return MakeError(ErrorCode::kOutcomeUnknown, "reply lost");
   };
-  EXPECT_ERROR(database.pages->UploadTail(kEpoch, database.context), ErrorCode::kUnavailable);
+  EXPECT_ERROR(database.pages->UploadTail(kWriterEpoch, database.context), ErrorCode::kUnavailable);
   database.store.request_hook = nullptr;
   database.FlushTail();
   database.ReopenWithoutCache();

@@ -7,7 +7,7 @@ namespace wakedb {
 namespace {
 
 // Reads page 1 with an empty memory cache, and returns the number of GETs.
-size_t CountGets(TestDatabase& database, const std::shared_ptr<DiskCache>& cache) {
+size_t CountGets(ModeledPageStore& database, const std::shared_ptr<DiskCache>& cache) {
   const LayerSet layers(std::make_shared<LayerFetcher>(database.store, database.id,
                                                        std::make_shared<MemoryCache>(kMiB),
                                                        MakeSmallOptions(), nullptr, cache),
@@ -21,7 +21,7 @@ size_t CountGets(TestDatabase& database, const std::shared_ptr<DiskCache>& cache
 }
 
 SIMULATED_TEST(DiskCacheTest, ServesBlocksUntilErasedDamagedOrEvicted) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 8);
   const auto cache = std::make_shared<DiskCache>(30 * kKiB);
   EXPECT_EQ(CountGets(database, cache), 1);

@@ -93,9 +93,11 @@ class ModelRun {
       pages.PublishCommits(write_set->GetBase()->GetCommit().lsn);
       FlushTail();
       const std::lock_guard lock(manifest_mutex_);
-      InstallBase(GetValueOrAbort(pages.UploadBulkCommit(*write_set, kEpoch, primary_.context)));
+      InstallBase(
+          GetValueOrAbort(pages.UploadBulkCommit(*write_set, kWriterEpoch, primary_.context)));
     } else {
-      PageCommit commit = GetValueOrAbort(pages.EncodeCommit(*write_set, kEpoch, primary_.context));
+      PageCommit commit =
+          GetValueOrAbort(pages.EncodeCommit(*write_set, kWriterEpoch, primary_.context));
       if (GenerateBelow(10) == 0) commit.images.clear();
       ASSERT_OK(pages.AppendCommit(std::move(commit)));
     }
@@ -116,13 +118,13 @@ class ModelRun {
 
   void FlushTail() {
     const std::lock_guard lock(manifest_mutex_);
-    InstallBase(GetValueOrAbort(primary_.pages->UploadTail(kEpoch, primary_.context)));
+    InstallBase(GetValueOrAbort(primary_.pages->UploadTail(kWriterEpoch, primary_.context)));
   }
 
   void CompactLayers() {
     if (!primary_.pages->NeedsCompaction()) return;
     const Compaction compaction =
-        GetValueOrAbort(primary_.pages->UploadCompaction(kEpoch, primary_.context));
+        GetValueOrAbort(primary_.pages->UploadCompaction(kWriterEpoch, primary_.context));
     SleepFor(AddJitter(30ms));
     const std::lock_guard lock(manifest_mutex_);
     StoredSnapshot base = *primary_.pages->GetBase();
@@ -186,7 +188,7 @@ class ModelRun {
     }
   }
 
-  TestDatabase primary_{GenerateOptions()};
+  ModeledPageStore primary_{GenerateOptions()};
   const std::unique_ptr<StorageEngine> replica_engine_ = CreateStorageEngine(GenerateOptions());
   const std::shared_ptr<PageStore> replica_ =
       replica_engine_->OpenPageStore(primary_.store, primary_.id, *primary_.pages->GetBase());
@@ -205,7 +207,7 @@ TEST(ModelTest, EveryReadMatchesTheModel) {
 }
 
 SIMULATED_TEST(ModelTest, CheckerDetectsOneChangedBit) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 10);
   EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
   database.model[6][100] ^= 1;

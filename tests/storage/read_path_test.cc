@@ -4,7 +4,7 @@ namespace wakedb {
 namespace {
 
 SIMULATED_TEST(ReadPathTest, InlineIndexesMakeAColdReadOneRequest) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 200);
   database.CommitPages({1, 150});
   database.FlushTail();
@@ -19,7 +19,7 @@ SIMULATED_TEST(ReadPathTest, InlineIndexesMakeAColdReadOneRequest) {
 }
 
 SIMULATED_TEST(ReadPathTest, ConcurrentReadersShareOneRoundOfIndexesAndOneBlock) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 200);
   for (PageNumber i = 1; i <= 5; ++i) {
     database.CommitPages({i, 150 + i});
@@ -44,7 +44,7 @@ SIMULATED_TEST(ReadPathTest, MergesAdjacentBlocks) {
   for (const bool merge_adjacent_blocks : {true, false}) {
     StorageOptions options = MakeSmallOptions();
     options.merge_adjacent_blocks = merge_adjacent_blocks;
-    TestDatabase database(options);
+    ModeledPageStore database(options);
     database.LoadPages(1, 64);
     const SnapshotRef snapshot = database.pages->GetVisibleSnapshot();
     EXPECT_EQ(snapshot->FindCachedPage(9), nullptr);
@@ -59,7 +59,7 @@ SIMULATED_TEST(ReadPathTest, ReadAheadHidesTheLatencyOfAScan) {
   const auto time_scan = [](bool read_ahead) {
     StorageOptions options = MakeSmallOptions();
     options.read_ahead = read_ahead;
-    TestDatabase database(options);
+    ModeledPageStore database(options);
     database.LoadPages(1, 4000);
     database.store.latency = 25ms;
     const TimePoint start_time = GetTime();
@@ -71,7 +71,7 @@ SIMULATED_TEST(ReadPathTest, ReadAheadHidesTheLatencyOfAScan) {
 }
 
 SIMULATED_TEST(ReadPathTest, QueryRetriesAfterJoiningAShedPrefetch) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 64);
   database.store.latency = 10ms;
   database.store.request_hook = [](const StoreContext& context) -> Status {
@@ -87,7 +87,7 @@ SIMULATED_TEST(ReadPathTest, QueryRetriesAfterJoiningAShedPrefetch) {
 }
 
 SIMULATED_TEST(ReadPathTest, FetchOutlivesItsReaderAndPageStore) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 64);
   database.store.latency = 100ms;
   database.context.deadline = GetTime() + 10ms;
@@ -99,7 +99,7 @@ SIMULATED_TEST(ReadPathTest, FetchOutlivesItsReaderAndPageStore) {
 }
 
 SIMULATED_TEST(ReadPathTest, ForkSharesNoCachedData) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 64);
   ASSERT_OK(database.ReadPage(7));
   const auto fork = database.engine->OpenPageStore(database.store, GenerateUniqueId(),
@@ -109,7 +109,7 @@ SIMULATED_TEST(ReadPathTest, ForkSharesNoCachedData) {
 }
 
 SIMULATED_TEST(ReadPathTest, WarmPagesSurviveFlushAndCompactionOnPrimaryAndReplica) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 20);
   const auto replica_engine = CreateStorageEngine(MakeSmallOptions());
   const auto replica =
@@ -134,7 +134,7 @@ SIMULATED_TEST(ReadPathTest, WarmPagesSurviveFlushAndCompactionOnPrimaryAndRepli
 }
 
 SIMULATED_TEST(ReadPathTest, WorkingSetExcludesPagesReadByFlushesAndPrefetches) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 64);
   const RecordRef record = database.CommitPages({3, 30});
   database.ReopenWithoutCache();

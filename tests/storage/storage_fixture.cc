@@ -19,7 +19,7 @@ Result<StoredObject> InstrumentedStore::GetObject(const std::string& key,
                                                   const StoreContext& context) {
   ++get_count;
   RETURN_IF_ERROR(BeginRequest(context));
-  return backend_->GetObject(key, range, context);
+  return ForwardingStore::GetObject(key, range, context);
 }
 
 Result<std::string> InstrumentedStore::PutObject(const std::string& key, SharedBytes bytes,
@@ -27,7 +27,7 @@ Result<std::string> InstrumentedStore::PutObject(const std::string& key, SharedB
                                                  const StoreContext& context) {
   ++put_count;
   RETURN_IF_ERROR(BeginRequest(context));
-  return backend_->PutObject(key, std::move(bytes), condition, context);
+  return ForwardingStore::PutObject(key, std::move(bytes), condition, context);
 }
 
 StorageOptions MakeSmallOptions() {
@@ -95,11 +95,11 @@ testing::AssertionResult HasPages(const Snapshot& snapshot, const PageImages& ex
   return testing::AssertionSuccess();
 }
 
-TestDatabase::TestDatabase(const StorageOptions& options)
+ModeledPageStore::ModeledPageStore(const StorageOptions& options)
     : engine(CreateStorageEngine(options)),
       pages(engine->OpenPageStore(store, id, {.page_size = kPageSize})) {}
 
-std::unique_ptr<WriteSet> TestDatabase::WriteRandomPages(
+std::unique_ptr<WriteSet> ModeledPageStore::WriteRandomPages(
     const std::vector<PageNumber>& page_numbers) {
   std::unique_ptr<WriteSet> write_set = pages->CreateWriteSet();
   for (const PageNumber page_number : page_numbers) {
@@ -110,34 +110,34 @@ std::unique_ptr<WriteSet> TestDatabase::WriteRandomPages(
   return write_set;
 }
 
-RecordRef TestDatabase::AppendPages(const std::vector<PageNumber>& page_numbers) {
+RecordRef ModeledPageStore::AppendPages(const std::vector<PageNumber>& page_numbers) {
   const PageCommit commit =
-      GetValueOrAbort(pages->EncodeCommit(*WriteRandomPages(page_numbers), kEpoch, context));
+      GetValueOrAbort(pages->EncodeCommit(*WriteRandomPages(page_numbers), kWriterEpoch, context));
   EXPECT_OK(pages->AppendCommit(commit));
   return commit.record;
 }
 
-RecordRef TestDatabase::CommitPages(const std::vector<PageNumber>& page_numbers) {
+RecordRef ModeledPageStore::CommitPages(const std::vector<PageNumber>& page_numbers) {
   RecordRef record = AppendPages(page_numbers);
   pages->PublishCommits(record->commit.lsn);
   return record;
 }
 
-void TestDatabase::LoadPages(PageNumber first_page, PageNumber last_page) {
+void ModeledPageStore::LoadPages(PageNumber first_page, PageNumber last_page) {
   std::vector<PageNumber> page_numbers(last_page - first_page + 1);
   std::iota(page_numbers.begin(), page_numbers.end(), first_page);
-  pages->InstallBase(
-      GetValueOrAbort(pages->UploadBulkCommit(*WriteRandomPages(page_numbers), kEpoch, context)));
+  pages->InstallBase(GetValueOrAbort(
+      pages->UploadBulkCommit(*WriteRandomPages(page_numbers), kWriterEpoch, context)));
 }
 
-void TestDatabase::FlushTail() {
-  pages->InstallBase(GetValueOrAbort(pages->UploadTail(kEpoch, context)));
+void ModeledPageStore::FlushTail() {
+  pages->InstallBase(GetValueOrAbort(pages->UploadTail(kWriterEpoch, context)));
 }
 
-uint64_t TestDatabase::CompactFully() {
+uint64_t ModeledPageStore::CompactFully() {
   uint64_t page_count = 0;
   while (pages->NeedsCompaction()) {
-    const Compaction compaction = GetValueOrAbort(pages->UploadCompaction(kEpoch, context));
+    const Compaction compaction = GetValueOrAbort(pages->UploadCompaction(kWriterEpoch, context));
     for (const LayerInfo& output : compaction.outputs) page_count += output.page_count;
     StoredSnapshot base = *pages->GetBase();
     WAKEDB_CHECK(!compaction.inputs.empty() && ApplyCompaction(compaction, base));
@@ -146,14 +146,14 @@ uint64_t TestDatabase::CompactFully() {
   return page_count;
 }
 
-void TestDatabase::ReopenWithoutCache() {
+void ModeledPageStore::ReopenWithoutCache() {
   pages = engine->OpenPageStore(store, id, *pages->GetBase());
   engine->DropCachedData(id);
   store.get_count = 0;
   context = {kNoDeadline};
 }
 
-Result<PageRef> TestDatabase::ReadPage(PageNumber page_number) {
+Result<PageRef> ModeledPageStore::ReadPage(PageNumber page_number) {
   return pages->GetVisibleSnapshot()->ReadPage(page_number, context);
 }
 

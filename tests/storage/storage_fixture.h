@@ -8,11 +8,12 @@
 #include "storage/database_file.h"
 #include "store/memory_store.h"
 #include "tests/support/assertions.h"
+#include "tests/support/forwarding_store.h"
 
 namespace wakedb {
 
 inline constexpr uint32_t kPageSize = 512;
-inline constexpr Epoch kEpoch = 1;
+inline constexpr Epoch kWriterEpoch = 1;
 
 // The model of a database: page N is element N - 1.
 using PageImages = std::vector<std::string>;
@@ -26,24 +27,13 @@ T GetValueOrAbort(Result<T> result) {
 }
 
 // A memory store that counts requests and lets a test delay or fail them.
-class InstrumentedStore final : public ObjectStore {
+class InstrumentedStore final : public ForwardingStore {
  public:
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override;
   Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
                                 const PutCondition& condition,
                                 const StoreContext& context) override;
-  Status CopyObject(const std::string& source_key, const std::string& destination_key,
-                    const StoreContext& context) override {
-    return backend_->CopyObject(source_key, destination_key, context);
-  }
-  Status DeleteObject(const std::string& key, const StoreContext& context) override {
-    return backend_->DeleteObject(key, context);
-  }
-  Result<ObjectListing> ListObjects(const std::string& prefix, const std::string& start_after,
-                                    size_t max_count, const StoreContext& context) override {
-    return backend_->ListObjects(prefix, start_after, max_count, context);
-  }
 
   // Applies to each GET and PUT, before `request_hook`.
   Duration latency{};
@@ -53,8 +43,6 @@ class InstrumentedStore final : public ObjectStore {
 
  private:
   Status BeginRequest(const StoreContext& context) const;
-
-  const std::shared_ptr<ObjectStore> backend_ = CreateMemoryStore();
 };
 
 // 4 pages per block, 64 pages per base layer, and a write set that spills above 16 pages.
@@ -69,8 +57,8 @@ Result<std::string> ExportToString(ObjectStore& store, const StoredSnapshot& sna
 testing::AssertionResult HasPages(const Snapshot& snapshot, const PageImages& expected);
 
 // A page store on its own node, with the model of its head.
-struct TestDatabase {
-  explicit TestDatabase(const StorageOptions& options = MakeSmallOptions());
+struct ModeledPageStore {
+  explicit ModeledPageStore(const StorageOptions& options = MakeSmallOptions());
 
   // Writes random images to the pages, without publishing.
   RecordRef AppendPages(const std::vector<PageNumber>& page_numbers);

@@ -8,7 +8,7 @@
 namespace wakedb {
 namespace {
 
-void OpenWithPacks(TestDatabase& database, const StoredSnapshot& base) {
+void OpenWithPacks(ModeledPageStore& database, const StoredSnapshot& base) {
   database.pages = database.engine->OpenPageStore(database.store, database.id, base,
                                                   database.engine->CreateWakePacks("db"));
   database.engine->DropCachedData(database.id);
@@ -16,14 +16,14 @@ void OpenWithPacks(TestDatabase& database, const StoredSnapshot& base) {
   database.store.get_count = database.store.put_count = 0;
 }
 
-void PackFirstPages(TestDatabase& database) {
+void PackFirstPages(ModeledPageStore& database) {
   database.LoadPages(1, 40);
   OpenWithPacks(database, *database.pages->GetBase());
   EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
   EXPECT_OK(database.pages->UpdateWakePacks(database.context));
 }
 
-size_t CountGetsOfColdScan(TestDatabase& database) {
+size_t CountGetsOfColdScan(ModeledPageStore& database) {
   OpenWithPacks(database, *database.pages->GetBase());
   EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
   return database.store.get_count;
@@ -45,7 +45,7 @@ RC_GTEST_PROP(WakePackTest, CodecPreservesMutatedPages,
 }
 
 SIMULATED_TEST(WakePackTest, StalePackServesUnchangedPages) {
-  TestDatabase database;
+  ModeledPageStore database;
   PackFirstPages(database);
   EXPECT_EQ(CountGetsOfColdScan(database), 0);
   EXPECT_OK(database.pages->UpdateWakePacks(database.context));
@@ -56,11 +56,11 @@ SIMULATED_TEST(WakePackTest, StalePackServesUnchangedPages) {
 }
 
 SIMULATED_TEST(WakePackTest, ForeignAndDamagedPacksAreIgnored) {
-  TestDatabase database;
+  ModeledPageStore database;
   PackFirstPages(database);
   const std::string key = MakePackKey(kWorkingSetPack, "db");
   std::string bytes = GetValueOrAbort(database.store.GetObject(key, {}, {kNoDeadline})).bytes;
-  TestDatabase recreated;
+  ModeledPageStore recreated;
   recreated.LoadPages(1, 40);
   ASSERT_OK(recreated.store.PutObject(key, ShareBytes(bytes), {}, {kNoDeadline}));
   EXPECT_GT(CountGetsOfColdScan(recreated), 0);
@@ -71,7 +71,7 @@ SIMULATED_TEST(WakePackTest, ForeignAndDamagedPacksAreIgnored) {
 
 SIMULATED_TEST(WakePackTest, ReadUsesTheFasterOfPackAndLayer) {
   for (const bool is_pack_slow : {false, true}) {
-    TestDatabase database;
+    ModeledPageStore database;
     PackFirstPages(database);
     database.store.latency = is_pack_slow ? 2000ms : 20ms;
     OpenWithPacks(database, *database.pages->GetBase());
@@ -84,7 +84,7 @@ SIMULATED_TEST(WakePackTest, ReadUsesTheFasterOfPackAndLayer) {
 }
 
 SIMULATED_TEST(WakePackTest, TreePackHoldsEveryInteriorPage) {
-  TestDatabase database;
+  ModeledPageStore database;
   const std::string file = BuildSqliteFile("PRAGMA page_size = 512");
   const StoredSnapshot base = GetValueOrAbort(ImportDatabaseFile(
       database.store, database.id, MakeByteSource(file), kGiB, MakeSmallOptions()));
@@ -104,7 +104,7 @@ SIMULATED_TEST(WakePackTest, TreePackHoldsEveryInteriorPage) {
 }
 
 SIMULATED_TEST(WakePackTest, QueryAbandonsAStalledPrefetch) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 8);
   database.ReopenWithoutCache();
   database.store.request_hook = [](const StoreContext& context) {

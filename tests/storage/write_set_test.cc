@@ -6,13 +6,13 @@ namespace wakedb {
 namespace {
 
 SIMULATED_TEST(WriteSetTest, TruncatedPagesReadAsZerosAfterRegrowth) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 10);
   const auto write_set = database.pages->CreateWriteSet();
   write_set->TruncatePages(0);
   database.model.clear();
   ASSERT_OK_AND_ASSIGN(const PageCommit commit,
-                       database.pages->EncodeCommit(*write_set, kEpoch, database.context));
+                       database.pages->EncodeCommit(*write_set, kWriterEpoch, database.context));
   EXPECT_EQ(commit.record->commit.database_checksum, 0);
   ASSERT_OK(database.pages->AppendCommit(commit));
   database.CommitPages({8});
@@ -22,7 +22,7 @@ SIMULATED_TEST(WriteSetTest, TruncatedPagesReadAsZerosAfterRegrowth) {
 }
 
 SIMULATED_TEST(WriteSetTest, FullRewriteReadsNothingAndDropsEveryOldLayer) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.LoadPages(1, 200);
   database.LoadPages(1, 200);
   EXPECT_EQ(database.store.get_count, 0);
@@ -32,22 +32,22 @@ SIMULATED_TEST(WriteSetTest, FullRewriteReadsNothingAndDropsEveryOldLayer) {
 }
 
 SIMULATED_TEST(WriteSetTest, RejectsAnImageOfAnotherPageSize) {
-  TestDatabase database;
+  ModeledPageStore database;
   EXPECT_ERROR(database.pages->CreateWriteSet()->WritePage(1, std::string(4096, 'x')),
                ErrorCode::kInvalidArgument, "page size 512");
 }
 
 SIMULATED_TEST(WriteSetTest, RejectsABulkCommitOverATail) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.CommitPages({1});
-  EXPECT_ERROR(
-      database.pages->UploadBulkCommit(*database.pages->CreateWriteSet(), kEpoch, database.context),
-      ErrorCode::kInternal, "empty tail");
+  EXPECT_ERROR(database.pages->UploadBulkCommit(*database.pages->CreateWriteSet(), kWriterEpoch,
+                                                database.context),
+               ErrorCode::kInternal, "empty tail");
 }
 
 // C2.
 SIMULATED_TEST(WriteSetTest, FlushExcludesUnconfirmedCommits) {
-  TestDatabase database;
+  ModeledPageStore database;
   database.CommitPages({1, 2});
   const PageImages confirmed = database.model;
   database.AppendPages({2, 3});
@@ -62,7 +62,7 @@ TEST(WriteSetTest, FullDiskFailsTheWriteThatSpills) {
   RunSimulation(1, [](Simulation& simulation) {
     Future<Status> result;
     const auto write_until_error = [&] {
-      TestDatabase database;
+      ModeledPageStore database;
       const auto write_set = database.pages->CreateWriteSet();
       Status status;
       for (PageNumber i = 1; status && i < 100; ++i) {

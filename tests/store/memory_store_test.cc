@@ -1,8 +1,8 @@
 #include "store/conditional_write_check.h"
 #include "store/delayed_store.h"
 #include "store/partitioned_keys.h"
-#include "tests/store/forwarding_store.h"
 #include "tests/store/store_test_support.h"
+#include "tests/support/forwarding_store.h"
 
 namespace wakedb {
 namespace {

@@ -9,7 +9,7 @@
 #include "runtime/sync.h"
 #include "store/s3_signer.h"
 #include "tests/store/fleet_workload.h"
-#include "tests/store/forwarding_store.h"
+#include "tests/support/forwarding_store.h"
 
 namespace wakedb {
 namespace {
