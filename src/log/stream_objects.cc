@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/backoff.h"
 #include "runtime/sync.h"
 #include "store/partitioned_keys.h"
 
@@ -16,15 +17,13 @@ constexpr size_t kDeleteConcurrency = 64;
 constexpr size_t kListPageSize = 10000;
 
 template <typename Function>
-auto RetryUntilDeadline(TimePoint deadline, const Function& function) {
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+auto RetryTransientErrors(TimePoint deadline, const Function& function) {
+  for (Backoff backoff(kMaxRetryDelay, kMinRetryDelay);;) {
     auto result = function();
     if (result) return result;
     const bool is_transient =
         IsRetryable(result.error().code) || result.HasError(ErrorCode::kOutcomeUnknown);
-    const TimePoint retry_time = GetTime() + AddJitter(delay);
-    if (!is_transient || retry_time >= deadline) return result;
-    SleepUntil(retry_time);
+    if (!is_transient || !backoff.WaitBeforeRetry(deadline)) return result;
   }
 }
 
@@ -36,7 +35,7 @@ std::string MakeTrimMarkKey(StreamId stream_id) {
 
 Result<std::optional<StoredObject>> StreamObjects::ReadObject(const std::string& key,
                                                               const StoreContext& context) const {
-  Result<StoredObject> object = RetryUntilDeadline(
+  Result<StoredObject> object = RetryTransientErrors(
       context.deadline, [&] { return store_.GetObject(key, std::nullopt, context); });
   if (object) return std::move(*object);
   if (object.HasError(ErrorCode::kNotFound)) return std::nullopt;
@@ -46,7 +45,7 @@ Result<std::optional<StoredObject>> StreamObjects::ReadObject(const std::string&
 Result<std::optional<std::string>> StreamObjects::CreateObject(const std::string& key,
                                                                const SharedBytes& bytes,
                                                                const StoreContext& context) const {
-  return RetryUntilDeadline(context.deadline, [&]() -> Result<std::optional<std::string>> {
+  return RetryTransientErrors(context.deadline, [&]() -> Result<std::optional<std::string>> {
     const auto etag = store_.PutObject(key, bytes, PutCondition::RequireAbsent(), context);
     if (etag) return std::nullopt;
     if (!etag.HasError(ErrorCode::kPreconditionFailed) &&
@@ -78,7 +77,7 @@ Result<std::optional<SlotContent>> StreamObjects::CreateSlot(SlotNumber slot,
 
 Status StreamObjects::DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline) const {
   return RunConcurrently(slots.size(), kDeleteConcurrency, [&](size_t index) {
-    return RetryUntilDeadline(deadline, [&] {
+    return RetryTransientErrors(deadline, [&] {
       return store_.DeleteObject(MakeSlotKey(stream_id_, slots[index]),
                                  {deadline, StorePriority::kBackground});
     });
@@ -94,7 +93,7 @@ Result<std::vector<SlotNumber>> StreamObjects::ListSlots(TimePoint deadline) con
                                 {deadline, StorePriority::kBackground});
   };
   while (true) {
-    ASSIGN_OR_RETURN(const ObjectListing listing, RetryUntilDeadline(deadline, list_page));
+    ASSIGN_OR_RETURN(const ObjectListing listing, RetryTransientErrors(deadline, list_page));
     for (const ObjectInfo& object : listing.objects) {
       SlotNumber slot = 0;
       if (absl::SimpleAtoi(object.key.substr(prefix.size()), &slot)) slots.push_back(slot);
@@ -129,7 +128,7 @@ Result<TrimMark> StreamObjects::ReadTrimMark(const StoreContext& context, std::s
 
 Status StreamObjects::RaiseTrimMark(SlotNumber slot, const StoreContext& context) const {
   const std::string key = MakeTrimMarkKey(stream_id_);
-  return RetryUntilDeadline(context.deadline, [&]() -> Status {
+  return RetryTransientErrors(context.deadline, [&]() -> Status {
     std::string etag;
     ASSIGN_OR_RETURN(TrimMark mark, ReadTrimMark(context, &etag));
     if (mark.first_retained_slot >= slot) return {};
