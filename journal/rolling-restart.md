@@ -21,6 +21,8 @@ polling interval; an idle node needs the delay. These runs had no interactive tr
 - With `--interactive-percent 5`, at load average 40 on 32 cores, the hottest database refused writes after 10 s in the queue for its write lock. The queue
   began before the first restart. The probable cause: a response inside a transaction waits for earlier commits to be confirmed (A4), about 55 ms with the
   lock held, and that database received about 26 such transactions per second.
+- With `--interactive-percent 1` at load average 100, nodes refused wakes with 429 for lack of CPU time, and the restarts took over 45 s. No run with
+  interactive transactions has passed yet.
 - While the write lock was handed from worker to worker, the hottest database built a queue and one drain used its whole 25 s. After the write
   queue replaced that, drains took 3 to 7 s. One later run exceeded a `--fault-seconds` of 24.
 - One run had 774 errors ("Too many open files") and lost nothing. Another timed out after its restarts, probably for the same reason.
