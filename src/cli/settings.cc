@@ -8,6 +8,7 @@
 #include <toml++/toml.h>
 
 #include "base/bytes.h"
+#include "base/decimal.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 

@@ -5,22 +5,16 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
-#include <charconv>
 #include <pugixml.hpp>
 #include <sstream>
+
+#include "base/decimal.h"
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kMaxKeySize = 1024;
 constexpr uint64_t kMaxObjectSize = 5 * kGiB;
-
-std::optional<uint64_t> ParseUnsigned(std::string_view text) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end()) return std::nullopt;
-  return value;
-}
 
 template <typename T>
 S3Result<T> RequireValidUri(Result<T> result) {
@@ -52,7 +46,7 @@ S3Result<void> ParseQueryParameter(const std::string& name, const std::string& v
   } else if (is_list && name == "encoding-type") {
     is_valid = list.encodes_keys = value == "url";
   } else if (is_list && name == "max-keys") {
-    const std::optional<uint64_t> count = ParseUnsigned(value);
+    const std::optional<uint64_t> count = ParseDecimal<uint64_t>(value);
     is_valid = count.has_value();
     list.max_count = std::min(list.max_count, count.value_or(0));
   } else if (name != "x-id") {  // AWS SDKs name the operation in x-id.
@@ -159,8 +153,8 @@ S3Result<std::optional<ByteRange>> ParseRangeHeader(std::string_view header, uin
   header.remove_prefix(kUnit.size());
   const std::string_view first_text = header.substr(0, header.find('-'));
   const std::string_view last_text = header.substr(first_text.size() + 1);
-  std::optional<uint64_t> first = ParseUnsigned(first_text);
-  std::optional<uint64_t> last = ParseUnsigned(last_text);
+  std::optional<uint64_t> first = ParseDecimal<uint64_t>(first_text);
+  std::optional<uint64_t> last = ParseDecimal<uint64_t>(last_text);
   if (first_text.empty() && last) first = object_size - std::min(*last, object_size);
   if (first_text.empty() || last_text.empty()) last = UINT64_MAX;
   if (!first || !last || *last < *first) return std::nullopt;

@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "base/decimal.h"
 
 namespace wakedb {
 
@@ -16,15 +17,13 @@ Result<Address> Address::ParseHostPort(std::string_view text) {
   const auto is_host_character = [&](char c) {
     return c > ' ' && c <= '~' && c != '[' && c != ']' && c != '/' && (c != ':' || is_bracketed);
   };
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(port_text.begin(), port_text.end(), port);
-  if (host.empty() || !std::ranges::all_of(host, is_host_character) || error != std::errc() ||
-      end != port_text.end()) {
+  const std::optional<uint16_t> port = ParseDecimal<uint16_t>(port_text);
+  if (host.empty() || !std::ranges::all_of(host, is_host_character) || !port) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "address {:?} is not host:port or [ipv6]:port with a port from 0 to 65535",
                      text);
   }
-  return Address{std::string(host), port};
+  return Address{std::string(host), *port};
 }
 
 std::string Address::ToString() const {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/decimal.h"
 #include "http/url.h"
 #include "server/admin_json.h"
 #include "server/json_writer.h"

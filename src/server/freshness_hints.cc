@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/decimal.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/bytes.h"
+#include "base/decimal.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 
