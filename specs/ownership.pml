@@ -211,8 +211,8 @@ proctype RunNode(byte node) {
        (IS_SUBSET(read_observed, confirmed) || NO_A4_HOLD) &&
        (is_fresh_by_f2[node] ||
         ((!is_closed[node] || NO_F1_LEASE) &&
-         (phase == ACTIVE || (NO_C1_VOUCH && phase == CLAIMING) ||
-          (NO_C3_VOUCH && phase == RELEASING))));
+         (phase == ACTIVE || (NO_C1_LEASE && phase == CLAIMING) ||
+          (NO_C3_LEASE && phase == RELEASING))));
        assert(IS_SUBSET(read_required, read_observed)); /* linearizability */
        ShowState(read_observed);
        EndRead()

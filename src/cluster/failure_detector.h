@@ -29,7 +29,7 @@ struct Member {
   bool is_partitioned = false;
   bool is_probed = false;
   // Since its last answer and its last probe. They grow by ticks and not by the clock, so that a
-  // pause of this process is not blamed on the member.
+  // pause of this process is not attributed to the member.
   Duration answer_silence{};
   Duration probe_silence = 1h;
   // The heartbeat's sequence when the port began to refuse connections.
@@ -52,7 +52,7 @@ class FailureDetector {
   void RecordAnswer(Member& member) const;
   // Records a store read. Returns true if it is the one that shows that the heartbeat has stopped.
   bool RecordRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time);
-  // Advances the silence counters by one tick and forgets nodes that ended long ago.
+  // Advances the silence counters by one tick and erases nodes that ended long ago.
   void RecordTick();
   Duration GetTickInterval() const { return options_.heartbeat_interval / 4; }
 

@@ -158,7 +158,7 @@ class HeartbeatMembership final : public Membership {
     return suspicion_times_.contains(node_id);
   }
 
-  bool WaitForVerdict(std::string_view node_id, TimePoint deadline) override {
+  bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
     std::unique_lock lock(mutex_);
     if (const auto entry = suspicion_times_.find(node_id); entry != suspicion_times_.end()) {
       suspects_changed_.WaitUntil(lock,

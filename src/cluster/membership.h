@@ -65,7 +65,7 @@ class Membership {
                                    TimePoint deadline) = 0;
 
   // Takeover policy: whether the node's heartbeat has stopped, or a heartbeat read during this call
-  // no longer names `stream_id`, or its region agrees that it is unreachable. False when in doubt.
+  // no longer names `stream_id`, or its region agrees that it is unreachable. False if unknown.
   // Makes no request while the view shows the node alive with that stream.
   virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
                                  StreamId stream_id, TimePoint deadline) = 0;
@@ -76,7 +76,7 @@ class Membership {
   virtual bool IsSuspect(std::string_view node_id) = 0;
   // Waits while the node is a suspect, for at most two failure timeouts from when it became one.
   // Returns whether it is down.
-  virtual bool WaitForVerdict(std::string_view node_id, TimePoint deadline) = 0;
+  virtual bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) = 0;
 
   // Names this node's live streams in its heartbeat, and waits until the store has it.
   virtual Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) = 0;

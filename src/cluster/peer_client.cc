@@ -52,7 +52,7 @@ class OutboundCalls {
                                    "node {} did not answer before the deadline", node_id));
     }
     if (sink_status) return std::move(*call.result);
-    // The handler has run, so the sink's error must not invite a retry.
+    // The handler has run, so the sink's error must not be retryable.
     if (IsRetryable(sink_status.error().code)) {
       sink_status.error().code = ErrorCode::kOutcomeUnknown;
     }

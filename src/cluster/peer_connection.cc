@@ -126,7 +126,8 @@ Status PeerConnection::WriteFrames() {
   }
 }
 
-// Counts pings instead of elapsed time, so that a pause of this process is not blamed on the peer.
+// Counts pings instead of elapsed time, so that a pause of this process is not attributed to the
+// peer.
 Status PeerConnection::MonitorLiveness(const std::function<bool()>& is_in_use) {
   std::unique_lock lock(mutex_);
   const auto needs_ping = [&] {

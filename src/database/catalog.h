@@ -39,7 +39,7 @@ class Catalog {
   Result<NamePage> ListNames(const std::string& start_after, size_t max_count,
                              const StoreContext& context);
 
-  void ForgetLocation(const std::string& name) { remote_homes_.EraseHint(name); }
+  void InvalidateLocation(const std::string& name) { remote_homes_.EraseHint(name); }
 
  private:
   ObjectStore* GetLikelyHome(const std::string& name);

@@ -127,8 +127,8 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message) {
   if (request.operation == ControlOperation::kDropCache) {
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();
     node_.storage.DropCachedData(request.database_id);
-    router_.ForgetRoute(name);
-    catalog_.ForgetLocation(name);
+    router_.InvalidateRoute(name);
+    catalog_.InvalidateLocation(name);
   } else {
     RETURN_IF_ERROR(ControlPrimary(request));
   }

@@ -86,11 +86,11 @@ bool Primary::RunRelease() {
                        [&] { return activity_count_ == 0; });
   }
   if (!pipeline_.WaitForConfirmation(pipeline_.RejectCommits(), kNoDeadline)) return false;
-  const auto stop_vouching = [&] { AdvanceState(State::kReleasing); };
+  const auto end_lease = [&] { AdvanceState(State::kReleasing); };
   // Until the tail is uploaded, this primary is the only way to reach it.
   for (Backoff backoff(5s); state_ == State::kQuiescing;) {
-    const Status released = is_deleting_ ? snapshots_.WriteTombstone(stop_vouching)
-                                         : snapshots_.ReleaseEpoch(stop_vouching);
+    const Status released =
+        is_deleting_ ? snapshots_.WriteTombstone(end_lease) : snapshots_.ReleaseEpoch(end_lease);
     if (released) return true;
     ReportFailure("release", GetName(), released.error());
     backoff.WaitBeforeRetry();
@@ -150,7 +150,7 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
 
 Status Primary::FlushTail() {
   const TimePoint deadline = GetTime() + GetNode().options.request_timeout;
-  RETURN_IF_ERROR(WaitUntilVouching(deadline));
+  RETURN_IF_ERROR(WaitForLease(deadline));
   // A replica that follows the store may have shown a commit that is still unconfirmed here (F4).
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(pipeline_.GetAppendedLsn(), deadline));
   RETURN_IF_ERROR(snapshots_.FlushTail());
@@ -178,13 +178,13 @@ Status Primary::WaitForState(State state, TimePoint deadline) {
                    state == State::kActive ? "claim" : "release", GetName());
 }
 
-bool Primary::CanVouch() {
+bool Primary::HasLease() {
   const State state = state_;
   return (state == State::kActive || state == State::kQuiescing) && stream_->HasLease();
 }
 
-Status Primary::WaitUntilVouching(TimePoint deadline) {
-  if (CanVouch()) return {};
+Status Primary::WaitForLease(TimePoint deadline) {
+  if (HasLease()) return {};
   RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
   RETURN_IF_ERROR(stream_->WaitForLease(deadline));
   if (state_ <= State::kQuiescing) return {};
@@ -214,7 +214,7 @@ Result<std::shared_ptr<WriteSet>> Primary::BeginWrite() {
 Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context) {
   const Duration timeout = GetNode().options.request_timeout;
   if (write_set.IsBulk()) {
-    RETURN_IF_ERROR(WaitUntilVouching(GetTime() + timeout));
+    RETURN_IF_ERROR(WaitForLease(GetTime() + timeout));
     return snapshots_.CommitBulkWrite(write_set, context);
   }
   ASSIGN_OR_RETURN(PageCommit commit,

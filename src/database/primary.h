@@ -61,8 +61,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   void WaitForWakePacks(TimePoint deadline) { release_completion_.WaitForValue(deadline); }
 
   // Whether the confirmed state is fresh as of now (F1).
-  bool CanVouch();
-  Status WaitUntilVouching(TimePoint deadline);
+  bool HasLease();
+  Status WaitForLease(TimePoint deadline);
   // The manifest GET alone proves the confirmed state fresh as of this time (F2).
   TimePoint GetInitialFreshTime() const { return fresh_as_of_; }
 

@@ -36,7 +36,7 @@ class PrimaryExecution final : public TransactionHost {
                                                    GetTime() + options_.request_timeout, execute)
                                              : execute();
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
-    if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(WaitUntilVouching());
+    if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(WaitForLease());
     RETURN_IF_ERROR(executed);
     RETURN_IF_ERROR(WaitUntilResultsAreValid());
 
@@ -126,9 +126,7 @@ class PrimaryExecution final : public TransactionHost {
     return pinned ? std::optional(pinned->GetCommit().lsn) : std::nullopt;
   }
 
-  Status WaitUntilVouching() {
-    return primary_.WaitUntilVouching(GetTime() + options_.request_timeout);
-  }
+  Status WaitForLease() { return primary_.WaitForLease(GetTime() + options_.request_timeout); }
 
   // F5.
   Status CheckToken() {
@@ -139,7 +137,7 @@ class PrimaryExecution final : public TransactionHost {
     if (is_foreign ||
         (token->lsn > pipeline.GetConfirmedLsn() && token->lsn > pipeline.GetAppendedLsn())) {
       // Only the current owner knows where the log ends.
-      RETURN_IF_ERROR(WaitUntilVouching());
+      RETURN_IF_ERROR(WaitForLease());
       return MakeError(ErrorCode::kInvalidArgument, "commit token {} {} database {}",
                        token->ToString(),
                        is_foreign ? "does not belong to" : "is beyond the end of the log of",
@@ -162,10 +160,10 @@ class PrimaryExecution final : public TransactionHost {
       commit_wait_time_ += GetTime() - start_time;
     }
     // A confirmed commit shows that the stream was still open after the query arrived.
-    is_fresh_ = is_fresh_ || has_committed_ || primary_.CanVouch() ||
+    is_fresh_ = is_fresh_ || has_committed_ || primary_.HasLease() ||
                 (query_.envelope.is_stateless_read &&
                  query_.AcceptsFreshTime(primary_.GetInitialFreshTime()));
-    if (!is_fresh_) RETURN_IF_ERROR(WaitUntilVouching());
+    if (!is_fresh_) RETURN_IF_ERROR(WaitForLease());
     is_fresh_ = true;
     return {};
   }

@@ -32,7 +32,7 @@ Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const Query
       code = ErrorCode::kUnavailable;
     }
     if (code == ErrorCode::kOverloaded) return answer;
-    ForgetRoute(envelope.database_name);
+    InvalidateRoute(envelope.database_name);
     if (!IsRetryable(code) || has_streamed || envelope.session.binding ||
         !backoff.WaitBeforeRetry(query.deadline)) {
       return answer;
@@ -50,7 +50,7 @@ Result<QueryAnswer> QueryRouter::FollowRedirects(QueryEnvelope& envelope,
     const auto* const redirect = std::get_if<QueryRedirect>(&outcome);
     if (redirect == nullptr) break;
     // A node that was reached as the primary, and redirects, shows that the hint is stale.
-    if (!envelope.route.may_use_hint) ForgetRoute(envelope.database_name);
+    if (!envelope.route.may_use_hint) InvalidateRoute(envelope.database_name);
     envelope.route = redirect->route;
     if (redirect->locates_primary && redirect->node.id != node_.GetLocalNode().id) {
       remote_primaries_.StoreHint(envelope.database_name,
@@ -67,7 +67,7 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   if (target.id == node_.GetLocalNode().id) return DispatchQuery(query);
   // A write that is sent to a paused node ends with an unknown outcome. An unsent one is retried.
   if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding &&
-      node_.membership.WaitForVerdict(target.id, query.deadline)) {
+      node_.membership.WaitWhileSuspect(target.id, query.deadline)) {
     return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
   }
   std::string message;
@@ -149,7 +149,7 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
                                                      bool may_use_replica) {
   const std::string& name = query.envelope.database_name;
   const TimePoint start_time = GetTime();
-  ForgetRoute(name);
+  InvalidateRoute(name);
   ASSIGN_OR_RETURN(const auto wake_permit, primaries_.AdmitWake(name));
   Result<PrimaryLocation> location = primaries_.ResolvePrimary(name, query.deadline);
   if (location && location->local_primary) {

@@ -28,7 +28,7 @@ class QueryRouter {
   // The handler of PeerMethod::kExecuteProgram.
   Result<std::string> HandlePeerQuery(std::string_view message, const ByteSink& chunk_sink);
 
-  void ForgetRoute(const std::string& name) { remote_primaries_.EraseHint(name); }
+  void InvalidateRoute(const std::string& name) { remote_primaries_.EraseHint(name); }
   ReadSpreader& GetReadSpreader() { return read_spreader_; }
 
  private:

@@ -86,11 +86,11 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
   return {};
 }
 
-Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& stop_vouching) {
+Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& end_lease) {
   const std::lock_guard lock(mutex_);
   ReadContext context = MakeFlushContext();
   ASSIGN_OR_RETURN(const StoredSnapshot snapshot, database_.GetPages().UploadTail(epoch_, context));
-  stop_vouching();
+  end_lease();
   RETURN_IF_ERROR(UpdateManifestLocked([&](Manifest& manifest) {
     manifest.owner.reset();
     manifest.snapshot = snapshot;
@@ -101,9 +101,9 @@ Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& stop_vouching) 
   return {};
 }
 
-Status SnapshotWriter::WriteTombstone(const std::function<void()>& stop_vouching) {
+Status SnapshotWriter::WriteTombstone(const std::function<void()>& end_lease) {
   const std::lock_guard lock(mutex_);
-  stop_vouching();
+  end_lease();
   return UpdateManifestLocked(ConvertToTombstone);
 }
 

@@ -32,10 +32,10 @@ class SnapshotWriter {
   // Uploads the write set as layers and appends the record that names them. Needs the write lock.
   Status CommitBulkWrite(WriteSet& write_set, ReadContext& context);
 
-  // Both end the epoch, and need every appended commit to be confirmed. `stop_vouching` runs before
+  // Both end the epoch, and need every appended commit to be confirmed. `end_lease` runs before
   // the compare-and-swap is first sent (C3). If it has not run, the epoch continues.
-  Status ReleaseEpoch(const std::function<void()>& stop_vouching);
-  Status WriteTombstone(const std::function<void()>& stop_vouching);
+  Status ReleaseEpoch(const std::function<void()>& end_lease);
+  Status WriteTombstone(const std::function<void()>& end_lease);
 
  private:
   // C2: whether the last manifest seen shows this database, epoch and stream.

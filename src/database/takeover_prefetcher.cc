@@ -63,7 +63,7 @@ void TakeoverPrefetcher::PrefetchStream(const NodeRef& suspect, StreamId stream_
   const TimePoint deadline = scan_end_time + kPrefetchTimeout;
   const auto has_recovered = [&] {
     return !node_.membership.IsSuspect(suspect->id) &&
-           !node_.membership.WaitForVerdict(suspect->id, GetTime());
+           !node_.membership.WaitWhileSuspect(suspect->id, GetTime());
   };
   const auto permits = std::make_shared<Semaphore>(kDatabaseConcurrency);
   for (const RecordRange& range : slots->ListRecordRanges().value_or(std::vector<RecordRange>())) {

@@ -50,7 +50,7 @@ class SegmentPipeline {
   // Returns the appenders whose confirmed LSN rose.
   std::vector<Confirmation> ConfirmSlot(SlotNumber slot);
   void ReleaseRecords(AppenderState& appender, Lsn lsn);
-  // Forgets the leading slots that are confirmed and released, and returns the first other slot.
+  // Erases the leading slots that are confirmed and released, and returns the first other slot.
   SlotNumber AdvanceTrimSlot();
 
   bool IsWindowOpen() const { return GetNextSlot() < confirmed_watermark_ + options_.window; }

@@ -89,7 +89,7 @@ class StreamSealer {
               GetTime() + mark_.lease_duration * (100 + kClockRateMarginPercent) / 100};
         }
       }
-      RETURN_IF_ERROR(PlaceFarSeal(FindEndSlot()));
+      RETURN_IF_ERROR(WriteFarSeal(FindEndSlot()));
     }
   }
 
@@ -144,7 +144,7 @@ class StreamSealer {
       reads.SpawnTask([&read_slot, slot] { read_slot(slot); });
       if (++started_count % kSlotsPerFarSeal != 0) continue;
       if (!may_seal) return {};
-      RETURN_IF_ERROR(PlaceFarSeal(slot));
+      RETURN_IF_ERROR(WriteFarSeal(slot));
     }
   }
 
@@ -170,7 +170,7 @@ class StreamSealer {
   }
 
   // T1: stops a writer that outruns the scan, which has reached `scanned_slot`.
-  Status PlaceFarSeal(SlotNumber scanned_slot) {
+  Status WriteFarSeal(SlotNumber scanned_slot) {
     while (!index_.HasSealFrom(scanned_slot)) {
       far_seal_distance_ = 2 * std::max<SlotNumber>(far_seal_distance_, mark_.window);
       RETURN_IF_ERROR(SealSlot(scanned_slot + far_seal_distance_));

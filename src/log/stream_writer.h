@@ -11,7 +11,7 @@ namespace wakedb {
 struct StreamOptions {
   // W: slot n is attempted only when every slot up to n - W is confirmed (A1).
   uint32_t window = 64;
-  // L: how long a confirmed slot or a probe lets the owner vouch for its state (F1).
+  // L: how long a confirmed slot or a probe lets the owner treat its state as fresh (F1).
   Duration lease_duration = 1s;
   // Least time between the first attempts of two slots, unless a segment is full. The default keeps
   // 24 busy nodes under 2,000 PUT/s (journal/group-commit.md).

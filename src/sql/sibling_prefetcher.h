@@ -18,7 +18,7 @@ class SiblingPrefetcher {
   // Called after each page read of a request that has waited for the store kMinRoundCount times.
   void RecordRead(const Snapshot& snapshot, PageNumber page_number, const PageRef& image,
                   bool has_waited, ReadContext& context);
-  void ForgetPages() { parents_.clear(); }
+  void ClearParents() { parents_.clear(); }
 
  private:
   struct Parent {

@@ -41,7 +41,7 @@ Status SnapshotFile::FinishTransaction() {
     write_state_ = WriteState::kUnchanged;
     write_set_.reset();
     snapshot_.reset();
-    prefetcher_.ForgetPages();
+    prefetcher_.ClearParents();
     return status;
   });
 }

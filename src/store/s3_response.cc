@@ -32,7 +32,7 @@ ErrorCode ClassifyError(StoreOperation operation, int status, std::string_view s
     return status == 501 ? ErrorCode::kInternal : GetUndecidedCode(operation);
   }
   // A wrong bucket, region or credential is the operator's to fix. kPermissionDenied or
-  // kInvalidArgument would blame the client whose query needed the object.
+  // kInvalidArgument would be a 400 for the client whose query needed the object.
   return ErrorCode::kInternal;
 }
 

@@ -31,7 +31,7 @@ TEST(RequestCounter, IsExactAtLowRatesAndCloseAtHighRates) {
   }
 }
 
-TEST(ReadSpreading, StartsUnderOverloadAndStopsWhenTheDatabaseCools) {
+TEST(ReadSpreading, StartsUnderOverloadAndStopsWhenTheDatabaseIsCold) {
   RunWithCluster({}, [](TestCluster& cluster) {
     const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
     const std::string other = cluster.GetOtherNodeId(owner);

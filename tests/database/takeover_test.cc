@@ -15,7 +15,7 @@ std::string FillOwnerStream(TestCluster& cluster) {
   return cluster.InspectDatabase(owner).owner_node_id.value();
 }
 
-TEST(Takeover, ReadsTheStreamBeforeTheVerdictAndDelaysWritesUntilIt) {
+TEST(Takeover, ReadsTheStreamAndDelaysWritesWhileTheOwnerIsSuspect) {
   RunWithCluster({}, [](TestCluster& cluster) {
     const std::string owner = FillOwnerStream(cluster);
     const TimePoint pause_time = GetTime();

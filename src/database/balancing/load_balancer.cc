@@ -107,7 +107,7 @@ class LoadBalancer {
     read_spreader_.SetCandidates(names, options_.interval *
                                             static_cast<int>(GetRuntime().GetSharedWorkerCount()) *
                                             options_.min_forwarded_percent / 100);
-    read_spreader_.StopServingCooledDatabases();
+    read_spreader_.StopServingColdDatabases();
   }
 
   void BalancePlacement(double percent) {

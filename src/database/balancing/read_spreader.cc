@@ -7,10 +7,10 @@
 namespace wakedb {
 namespace {
 
-// A database has cooled when its read rate stays below this fraction of its peak for this many
+// A database is cold when its read rate stays below this fraction of its peak for this many
 // intervals. The load of the other node is no criterion, because spreading is what lowers it.
-constexpr double kCoolFraction = 0.25;
-constexpr int kCoolIntervalCount = 10;
+constexpr double kColdFraction = 0.25;
+constexpr int kColdIntervalCount = 10;
 
 }  // namespace
 
@@ -48,15 +48,15 @@ bool ReadSpreader::AdmitRead(const std::string& name, TimePoint arrival_time) {
   return database != nullptr;
 }
 
-void ReadSpreader::StopServingCooledDatabases() {
+void ReadSpreader::StopServingColdDatabases() {
   static auto& served_count = RegisterGauge(
       "wakedb_spread_databases", "Hot databases whose reads this node serves for another node.");
   for (const std::shared_ptr<ServedDatabase>& database : served_.ListEntries()) {
     const uint32_t read_count = database->requests.TakeCounts().read_count;
     database->peak_read_count = std::max(database->peak_read_count, read_count);
-    if (read_count > kCoolFraction * database->peak_read_count) {
-      database->cool_interval_count = 0;
-    } else if (++database->cool_interval_count == kCoolIntervalCount) {
+    if (read_count > kColdFraction * database->peak_read_count) {
+      database->cold_interval_count = 0;
+    } else if (++database->cold_interval_count == kColdIntervalCount) {
       spdlog::info("read_spreading_stopped database={}", database->name);
       served_.EraseEntry(database->name, database);
       const std::shared_ptr<Replica> replica = replicas_.FindReplica(database->name);

@@ -26,7 +26,7 @@ class ReadSpreader {
   // Returns whether this node serves the database's reads, and if so counts one.
   bool AdmitRead(const std::string& name, TimePoint arrival_time);
   // Called by one fiber, once per balancing interval.
-  void StopServingCooledDatabases();
+  void StopServingColdDatabases();
 
  private:
   struct Candidate {
@@ -40,7 +40,7 @@ class ReadSpreader {
     bool keeps_replica = false;
     RequestCounter requests;
     uint32_t peak_read_count = 0;
-    int cool_interval_count = 0;
+    int cold_interval_count = 0;
   };
 
   const NodeContext& node_;

@@ -77,7 +77,7 @@ class Subscription final : public PrimaryObserver {
   // Returns nothing if the replica has everything or the window is full.
   std::optional<UpdateMessage> TakeNextUpdate() {
     // The state of a takeover counts only once its claim is confirmed (T5).
-    if (!sent_base_ && !primary_->CanVouch()) return std::nullopt;
+    if (!sent_base_ && !primary_->HasLease()) return std::nullopt;
     ExtendBacklog();
     std::unique_lock lock(mutex_);
     const size_t max_bytes = std::min(kUpdateBytes, window_.GetFreeBytes());
@@ -222,7 +222,7 @@ class Publisher {
     if (probe_send_time) {
       for (const auto& [id, subscription] : subscriptions_) {
         Primary& primary = subscription->GetPrimary();
-        required_lsns.emplace_back(id, primary.CanVouch() ? primary.GetPipeline().GetShownLsn()
+        required_lsns.emplace_back(id, primary.HasLease() ? primary.GetPipeline().GetShownLsn()
                                                           : std::numeric_limits<Lsn>::max());
         if (!subscription->HasSentUpdate()) changed_ids.insert(id);
       }

@@ -79,8 +79,8 @@ class FaultyMembership final : public Membership {
     backend_->SetSuspectHandler(std::move(handler));
   }
   bool IsSuspect(std::string_view node_id) override { return backend_->IsSuspect(node_id); }
-  bool WaitForVerdict(std::string_view node_id, TimePoint deadline) override {
-    return backend_->WaitForVerdict(node_id, deadline);
+  bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
+    return backend_->WaitWhileSuspect(node_id, deadline);
   }
   std::vector<NodeStatus> ListNodes() override { return backend_->ListNodes(); }
   void SetLocalLoad(NodeLoad load) override { backend_->SetLocalLoad(load); }

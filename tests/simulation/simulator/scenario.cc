@@ -81,7 +81,7 @@ Schedule DrawSchedule() {
   Duration idle_duration = DrawOneIn(8) ? 30s : 0s;
   // Longer than the timeouts of a takeover.
   if (DrawOneIn(50)) idle_duration = 70s;
-  // Long enough for nodes to forget a failed member and its closed stream.
+  // Long enough for nodes to erase a failed member and its closed stream.
   if (DrawOneIn(500)) idle_duration = 11min;
   const TimePoint idle_start_time = GetTime() + 3s;
   return {idle_start_time, idle_start_time + idle_duration, idle_start_time + idle_duration + 5s};
