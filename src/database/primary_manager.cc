@@ -65,8 +65,8 @@ Result<PrimaryLocation> PrimaryManager::ResolvePrimary(const std::string& name,
 }
 
 Result<std::shared_ptr<void>> PrimaryManager::AdmitWake(const std::string& name) {
-  // An overloaded node must not refuse the wakes that relieve it.
-  if (resolutions_.FindEntry(name) || wake_assignments_.MayAssignWake(name)) return nullptr;
+  // An overloaded node must not refuse the hand-offs that relieve it.
+  if (resolutions_.FindEntry(name) || wake_assignments_.HasAssignment(name)) return nullptr;
   RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
   return wake_pacer_.AcquirePermit();
 }

@@ -34,9 +34,9 @@ NodeRef WakeAssignments::SelectOtherNode(const std::string& name) {
   return assignment.assignee;
 }
 
-bool WakeAssignments::MayAssignWake(const std::string& name) {
+bool WakeAssignments::HasAssignment(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  return assignments_.contains(name) || !default_targets_.empty();
+  return assignments_.contains(name);
 }
 
 void WakeAssignments::AssignWake(const std::string& name, NodeRef assignee) {

@@ -16,8 +16,8 @@ class WakeAssignments {
 
   // Returns the node that should wake the sleeping database, or null if this one should.
   NodeRef SelectOtherNode(const std::string& name);
-  // Whether the database is being moved, or its wake would be declined.
-  bool MayAssignWake(const std::string& name);
+  // Whether the database is being moved.
+  bool HasAssignment(const std::string& name);
 
   // Sends the database's next wake to `assignee`, which may be this node.
   void AssignWake(const std::string& name, NodeRef assignee);
