@@ -15,7 +15,8 @@ namespace {
 constexpr size_t kMaxInlineHashBytes = 512 * kKiB;
 
 std::string EncodeHex(const Sha256Digest& digest) {
-  return absl::BytesToHexString({digest.GetBytes().data(), digest.bytes.size()});
+  const std::string_view bytes = digest.GetBytes();
+  return absl::BytesToHexString({bytes.data(), bytes.size()});
 }
 
 std::string ComputeSha256Hex(std::string_view bytes) { return EncodeHex(ComputeSha256(bytes)); }
