@@ -115,7 +115,7 @@ Result<TrimMark> StreamObjects::ReadTrimMark(const StoreContext& context, std::s
   const std::string key = MakeTrimMarkKey(stream_id_);
   ASSIGN_OR_RETURN(const auto object, ReadObject(key, context));
   if (!object) return MakeError(ErrorCode::kCorrupt, "trim mark {} is missing", key);
-  ASSIGN_OR_RETURN(const TrimMark mark, DecodeObject<TrimMark>(object->bytes, key));
+  ASSIGN_OR_RETURN(TrimMark mark, DecodeObject<TrimMark>(object->bytes, key));
   if (mark.stream_id != stream_id_ || mark.window == 0 || mark.window > kMaxWindow ||
       mark.lease_duration <= 0s || mark.lease_duration > kMaxLeaseDuration) {
     return MakeError(ErrorCode::kCorrupt,
