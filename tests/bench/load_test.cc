@@ -86,7 +86,7 @@ TEST(EndpointTest, RetriesRefusalsButNotAnUnknownOutcome) {
     EXPECT_OK(endpoint.SendRequest({.method = "POST", .target = "/"}, retry_count));
     EXPECT_GE(GetTime() - start, 2s);
     EXPECT_ERROR(endpoint.SendRequest({.method = "POST", .target = "/"}, retry_count),
-                 ErrorCode::kInternal, "504");
+                 ErrorCode::kOutcomeUnknown, "504");
     EXPECT_EQ(retry_count, 2);
   });
 }
