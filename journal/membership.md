@@ -43,6 +43,23 @@ At 48 nodes the fleet made 1,027 PUTs and 22 GETs in 10 s, which scales to 51 PU
 960 and 0; the excess comes from the store scheduler's hedges, and without them the counts are under 1,008 and 10.
 `GetPlacement` takes 49 ns with 2 nodes in the region and 120 ns with 17.
 
+### Up to 204 processes
+
+Idle one-thread nodes in 12 regions with simulated `world` round trips, on 24 VMs, with one `standard` store. Each row is one sample of 20 s.
+
+| Nodes | Heartbeat PUT/s | Heartbeat GET/s | LIST/s | Lease GET/s | Per node: CPU | RSS | Peer connections |
+|---|---|---|---|---|---|---|---|
+| 24 | 53 | 2.8 | 1.7 | 266 | 7.0% | 27 MiB | 92 |
+| 96 | 211 | 9.9 | 5.0 | 1,069 | 8.5% | 44 MiB | 285 |
+| 204 | 449 | 24 | 7.8 | 2,280 | 9.2% | 61 MiB | 490 |
+
+Store requests per node are constant, and cost $0.06 an hour. Connections and memory per node grow with the cluster. At 204 nodes, a node
+of another region saw a kill after 1.84 s and a pause after 2.00 s (one sample each).
+
+The first attempt, `wakedb dev --regions world --nodes-per-region 17` on one loaded machine, did not start: the store reached its limit of
+20,000 descriptors, probably because each joining node reads 64 heartbeats at once and hedges them. The table's run staggered the starts
+and set `--store-max-concurrency 32`.
+
 ## What failed
 
 The first version had only the 1.5 s rule (2 s for a node that answers), and required one successful write by the observer
