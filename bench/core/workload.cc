@@ -63,7 +63,8 @@ Outcome Workload::SendRequest(const Request& request, TimePoint scheduled_time) 
       options_.use_random_node ? request.seed : serving_nodes_[request.database_index],
       fleet_.GetName(request.database_index), operation, scheduled_time);
   if (operation.IsWrite() && outcome.status) {
-    acknowledged_writes_[GetRuntime().GetWorkerIndex()].push_back(request);
+    acknowledged_writes_[GetRuntime().GetWorkerIndex()].emplace_back(request).commit_lsn =
+        outcome.token.lsn;
   }
   return outcome;
 }
@@ -89,7 +90,12 @@ Result<WorkloadResult> Workload::RunLoad(ArrivalOptions arrivals) {
 
 Result<size_t> Workload::VerifyWrites() {
   std::vector<Request> sample;
+  std::vector<Lsn> first_lsns(fleet_.GetSize(), std::numeric_limits<Lsn>::max());
   for (const std::vector<Request>& writes : acknowledged_writes_) {
+    for (const Request& write : writes) {
+      Lsn& first_lsn = first_lsns[write.database_index];
+      first_lsn = std::min(first_lsn, write.commit_lsn);
+    }
     const size_t stride =
         std::max<size_t>(1, writes.size() * acknowledged_writes_.size() / kReadBackSampleSize);
     for (size_t age = 0; age < writes.size(); age += stride) sample.push_back(writes.rbegin()[age]);
@@ -98,8 +104,13 @@ Result<size_t> Workload::VerifyWrites() {
   spdlog::info("verifying_writes count={}", sample.size());
   RETURN_IF_ERROR(fleet_.SleepDatabases());
   RETURN_IF_ERROR(RunOnAllWorkers(sample.size(), [&](size_t index) {
-    return context_.cluster.CheckQuery(index, fleet_.GetName(sample[index].database_index),
-                                       *BuildOperation(sample[index]).read_back);
+    const Request& write = sample[index];
+    const Operation operation = BuildOperation(write);
+    const Lsn insert_index = write.commit_lsn - first_lsns[write.database_index];
+    return context_.cluster.CheckQuery(index, fleet_.GetName(write.database_index),
+                                       operation.build_read_back_lookup
+                                           ? operation.build_read_back_lookup(insert_index)
+                                           : *operation.read_back);
   }));
   return sample.size();
 }

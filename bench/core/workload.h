@@ -53,6 +53,8 @@ class Workload {
     size_t database_index = 0;
     size_t key_index = 0;
     uint64_t seed = 0;
+    // Set for an acknowledged write.
+    Lsn commit_lsn = 0;
   };
 
   Workload(ScenarioContext& context, const WorkloadOptions& options, const Fleet& fleet);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <variant>
@@ -26,6 +27,9 @@ struct Operation {
   std::vector<Query> queries;
   // Set for a write: a query that returns its expected rows only after the write has committed.
   std::optional<Query> read_back;
+  // Set if `read_back` scans all rows inserted for the key. Builds the same check as a lookup, for
+  // a database that committed exactly `insert_index` inserts before this one.
+  std::function<Query(int64_t insert_index)> build_read_back_lookup;
 
   bool IsWrite() const { return read_back.has_value(); }
 };

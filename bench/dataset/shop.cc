@@ -151,6 +151,12 @@ class ShopDataset final : public Dataset {
                                .leaf_rounds = 1});
       write.read_back->expected_rows.push_back({note, product});
     }
+    write.build_read_back_lookup = [this, scan = *write.read_back](int64_t insert_index) {
+      Query lookup = scan;
+      lookup.sql.replace(lookup.sql.find(">="), 2, "=");
+      lookup.arguments[1] = orders_.row_count + insert_index;
+      return lookup;
+    };
     return write;
   }
 

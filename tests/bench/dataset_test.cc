@@ -75,6 +75,16 @@ TEST_P(DatasetTest, ReadBackDetectsALostWrite) {
   }
 }
 
+TEST_P(DatasetTest, ReadBackLookupFindsOnlyItsOwnInsert) {
+  for (int64_t index = 0; index < 3; ++index) {
+    const Operation insert = dataset_->BuildOperation(OperationKind::kInsert, 1, index);
+    for (const Query& query : insert.queries) ExpectAnswer(query);
+    if (!insert.build_read_back_lookup) continue;
+    ExpectAnswer(insert.build_read_back_lookup(index));
+    EXPECT_TRUE(ExecuteQuery(insert.build_read_back_lookup(index - 1)).empty());
+  }
+}
+
 TEST_P(DatasetTest, NoQueryScansATable) {
   for (int kind = 0; kind <= std::to_underlying(OperationKind::kMaxValue); ++kind) {
     Operation operation = dataset_->BuildOperation(static_cast<OperationKind>(kind), 1);
