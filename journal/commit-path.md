@@ -13,14 +13,31 @@ own program. Otherwise one fiber runs the queued programs back to back, on the c
 | Lock hand-off, three runs | 3,361 to 3,728 | 1.3 | 4.8 |
 | Queue and retained connection (not measured separately), one run | 12,224 | 1.8 | 7.1 |
 
-Two more runs of the second row exceeded the 40 s allowed for the whole scenario and printed nothing. The likely cause is the read-back check,
-which scans all new orders of a hot customer for each write; `--key-skew 0 --keys 1000` avoids that.
+Two more runs of the second row exceeded the 40 s allowed for the whole scenario. The cause was the benchmark's read-back, which scanned all new
+orders of a customer for each of 20,000 writes. In a reproduction the load ended after 19 s, and the read-back was still running 50 s later.
+The check now derives the order's primary key from the commit's LSN. A run of 300,000 commits then completed and read back 20,663 of them.
 
-Waking each caller's worker was then a quarter of the queue fiber's profile, so callers are now resumed once per 1 ms slice.
-That change was not timed by itself. Sustained throughput is not shown: the only longer run (10 s at an offered 10,000/s over 1,000 uniform
-keys, load average 38 on 32 cores) reached 6,698 commits/s with a 7.3 MiB tail. Whether the load or page misses limited it is unknown.
+Waking each caller's worker was a quarter of the queue fiber's profile, so callers are now resumed once per 1 ms slice.
+That change was not timed by itself.
 
-A page miss still stalls the whole queue for one GET, so a database with a cold working set commits far more slowly.
+### Sustained load
+
+At a load average of 85 on 32 cores, 30 s at an offered 10,000/s reached 5,947 commits/s with a 6.8 MiB tail and no error. Page misses were not
+the limit: 7 GETs for 300,000 commits. The thread of the queue fiber was: it was on a CPU 74% to 88% of the time in two profiles. Its time went
+to SQLite (19%), the kernel (19%), mimalloc (14%), page checksums (7%), delta encoding (5%) and copies (4%).
+
+Each pair below is three alternating closed-loop runs of 4 s with 2,048 clients, at the same load average. Cells are median (range).
+
+| Change by itself | Commits/s without | Commits/s with | Node CPU µs per commit, without / with |
+|---|---|---|---|
+| Resume confirmed callers outside the pipeline's mutex (dropped) | 6,589 (6,566-7,287) | 7,046 (6,426-7,441) | 184 / 193 |
+| `MIMALLOC_DECOMMIT_DELAY=1000` instead of 25 ms (off) | 6,561 (6,370-6,717) | 7,080 (6,735-7,161) | 192 / 172 |
+
+The first is within the spread of the runs. The second won all three pairs, probably through fewer page faults on new page images.
+It is not the default because its effect on RSS and on the memory limit was not measured.
+
+A page miss still stalls the whole queue for one GET, so a database with a cold working set commits far more slowly. This benchmark warms its
+keys and does not show that. Prefetching for queued writers was not tried.
 
 ## Batch interval
 

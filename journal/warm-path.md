@@ -37,6 +37,11 @@ on one worker. **The throughput target is missed**: 8 workers serve 229,000 to 2
 4. `operator new` was 5% of the profile. A per-thread LIFO of freed blocks gained less than the spread of the runs.
 5. `MIMALLOC_LARGE_OS_PAGES=1` gains 15% on many databases, but RSS with 200 awake databases went from 380 to 778 MB. It stays a switch.
 
+A SQLite page cache of 64 KiB instead of 2,000 KiB per connection showed no gain on 500 databases and was dropped: 19.2 (17.5-19.3) against
+18.1 (15.6-19.5) thousand reads per CPU second, in three alternating runs of 2.5 s. The load average was 85 on 32 cores and the 8 workers
+used only 1.2 to 2.6 cores, so a small gain would not have shown. `xFetch`, contention in `ReadPage` and huge pages for the page cache alone
+remain untested.
+
 Not tried: dropping only the changed pages from SQLite's cache after a commit. Reads mixed with writes were not measured either. Such a
 cache must be cleared fully after the connection's own writes, because SQLite does not write freed pages and its copy can differ from the file.
 
