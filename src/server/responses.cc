@@ -1,6 +1,7 @@
 #include "server/responses.h"
 
 #include "server/json_writer.h"
+#include "server/websocket.h"
 
 namespace wakedb {
 namespace {
@@ -47,6 +48,9 @@ void SendErrorResponse(HttpExchange& exchange, const Error& error) {
   std::vector<HttpHeaderView> headers{kJsonContentType};
   if (IsRetryable(error.code)) headers.emplace_back("Retry-After", "1");
   if (error.code == ErrorCode::kUnauthenticated) headers.emplace_back("WWW-Authenticate", "Bearer");
+  // RFC 6455, section 4.4.
+  if (IsWebSocketUpgrade(exchange.GetRequest()))
+    headers.emplace_back("Sec-WebSocket-Version", "13");
   std::string body;
   AppendJsonError(body, error);
   exchange.SendResponse(GetHttpStatus(error.code), headers, body);

@@ -37,9 +37,12 @@ Result<std::unique_ptr<Socket>> AcceptWebSocket(HttpExchange& exchange,
                                                 std::span<const std::string_view> subprotocols) {
   const std::span<const HttpHeaderView> request_headers = exchange.GetRequest().headers;
   const auto key = FindHeader(request_headers, "Sec-WebSocket-Key");
-  if (!key || FindHeader(request_headers, "Sec-WebSocket-Version") != "13") {
+  std::string nonce;
+  if (!key || !absl::Base64Unescape(ToAbslView(*key), &nonce) || nonce.size() != 16 ||
+      FindHeader(request_headers, "Sec-WebSocket-Version") != "13") {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "a WebSocket upgrade needs Sec-WebSocket-Key and Sec-WebSocket-Version: 13");
+                     "a WebSocket upgrade needs a Sec-WebSocket-Key of 16 bytes in base64 and "
+                     "Sec-WebSocket-Version: 13");
   }
   std::vector<std::string_view> offered;
   for (const auto& [name, value] : request_headers) {

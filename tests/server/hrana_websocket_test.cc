@@ -205,5 +205,20 @@ TEST_F(HranaWebSocketTest, DrainClosesIdleConnection) {
   });
 }
 
+TEST_F(HranaWebSocketTest, RefusesAnInvalidHandshakeAndNamesItsVersion) {
+  RunWithNodes([&] {
+    for (const auto& [key, version] :
+         {std::pair{"dGhlIHNhbXBsZSBub25jZQ==", "8"}, {"YQ==", "13"}}) {
+      extra_headers = {{"Upgrade", "websocket"},
+                       {"Connection", "Upgrade"},
+                       {"Sec-WebSocket-Key", key},
+                       {"Sec-WebSocket-Version", version}};
+      const HttpResponse response = SendRequest("GET", base_path);
+      EXPECT_TRUE(IsHttpError(response, 400, "Sec-WebSocket-Key"));
+      EXPECT_EQ(GetHeader(response, "Sec-WebSocket-Version"), "13");
+    }
+  });
+}
+
 }  // namespace
 }  // namespace wakedb
