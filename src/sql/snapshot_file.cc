@@ -105,6 +105,7 @@ Result<PageRef> SnapshotFile::ReadWithRunahead(PageNumber page_number) {
   if (runahead_ == nullptr) return read_page(context);
   // With an expired deadline a hit needs no second lookup, and a miss starts its request.
   ReadContext probe_context{TimePoint(), context.priority};
+  probe_context.retained_blocks = context.retained_blocks;
   probe_context.allows_read_ahead = context.allows_read_ahead = !runahead_->ReplacesReadAhead();
   Result<PageRef> page = read_page(probe_context);
   context.request_count += probe_context.request_count;

@@ -6,11 +6,19 @@
 #include "storage/pack/wake_packs.h"
 
 namespace wakedb {
+
+// Least recently used first.
+struct RetainedBlocks {
+  std::vector<std::pair<BlockAddress, SharedBytes>> entries;
+};
+
 namespace {
 
 // Bound the blocks that one call holds in memory. A transfer makes several calls at once.
 constexpr size_t kMaxQueryBlocksPerRound = 512;
 constexpr size_t kMaxTransferBlocksPerRound = 96;
+// Consecutive pages can alternate between layers.
+constexpr size_t kMaxRetainedBlocks = 4;
 
 struct PageLocation {
   size_t layer_index = 0;
@@ -33,6 +41,24 @@ struct ReadPlan {
 // A copy lets the cache evict the block while the page is in use.
 PageRef ExtractPage(std::string_view block, const PageLocation& location, uint32_t page_size) {
   return CopyPage(block.substr(location.offset_in_block, page_size));
+}
+
+Result<SharedBytes> FetchAndRetainBlock(LayerFetcher& fetcher, const BlockAddress& address,
+                                        CachePolicy policy, ReadContext& context) {
+  if (!context.retained_blocks) context.retained_blocks = std::make_shared<RetainedBlocks>();
+  auto& entries = context.retained_blocks->entries;
+  const auto found = std::ranges::find_if(entries, [&](const auto& entry) {
+    return entry.first.layer_id == address.layer_id &&
+           entry.first.block_number == address.block_number;
+  });
+  if (found != entries.end()) {
+    std::rotate(found, found + 1, entries.end());
+  } else {
+    ASSIGN_OR_RETURN(const auto blocks, fetcher.FetchBlocks({&address, 1}, policy, context));
+    if (entries.size() == kMaxRetainedBlocks) entries.erase(entries.begin());
+    entries.emplace_back(address, blocks.front());
+  }
+  return entries.back().second;
 }
 
 }  // namespace
@@ -234,6 +260,11 @@ Result<std::vector<PageRef>> LayerSet::ReadLayerPages(std::span<const PageNumber
                                                       CachePolicy policy,
                                                       ReadContext& context) const {
   ASSIGN_OR_RETURN(const ReadPlan plan, Locator(*this, page_numbers).PlanFromStore(context));
+  if (page_numbers.size() == 1) {
+    ASSIGN_OR_RETURN(const SharedBytes block,
+                     FetchAndRetainBlock(*fetcher_, plan.blocks.front(), policy, context));
+    return std::vector{ExtractPage(*block, plan.pages.front(), snapshot_->page_size)};
+  }
   const size_t blocks_per_round =
       policy == CachePolicy::kFill ? kMaxQueryBlocksPerRound : kMaxTransferBlocksPerRound;
   std::vector<PageRef> images(page_numbers.size());

@@ -9,6 +9,8 @@
 
 namespace wakedb {
 
+struct RetainedBlocks;
+
 // An immutable page image of the database's page size.
 using PageRef = std::shared_ptr<const char[]>;
 
@@ -24,6 +26,8 @@ struct ReadContext {
 
   // False while the caller prefetches the exact pages itself.
   bool allows_read_ahead = true;
+  // The last blocks read. If the cache evicts them at once, each page would otherwise cost a GET.
+  std::shared_ptr<RetainedBlocks> retained_blocks;
 };
 
 // A database as of one LSN. It stays readable across later commits, flushes and compactions.

@@ -149,5 +149,19 @@ SIMULATED_TEST(ReadPathTest, WorkingSetExcludesPagesReadByFlushesAndPrefetches) 
   EXPECT_THAT(database.pages->ListWorkingSet(), testing::ElementsAre(30, 50));
 }
 
+SIMULATED_TEST(ReadPathTest, ReaderFetchesABlockOnceEvenIfTheCacheEvictsIt) {
+  StorageOptions options = MakeSmallOptions();
+  options.memory_cache_bytes = options.block_bytes;
+  options.read_ahead = false;
+  ModeledPageStore database(options);
+  database.LoadPages(1, 8);
+  database.CommitPages({2, 4, 6, 8});
+  database.FlushTail();
+  database.ReopenWithoutCache();
+  for (PageNumber page_number = 1; page_number <= 8; ++page_number)
+    ASSERT_OK(database.ReadPage(page_number));
+  EXPECT_EQ(database.store.get_count, 3);
+}
+
 }  // namespace
 }  // namespace wakedb
