@@ -72,10 +72,12 @@ class Administration {
                                               const DatabaseSettings& settings) = 0;
   virtual Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
                                                 const DatabaseSettings& settings) = 0;
-  // Includes every write acknowledged before the call. Reads the store alone and verifies every
-  // checksum.
+  // Includes every write acknowledged before the call. Reads the store alone and verifies the
+  // checksums of what it reads.
   virtual Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
                                 const ByteSink& sink) = 0;
+  // Like an export, but also verifies superseded pages. Returns the state that it verified.
+  virtual Result<DatabaseStatus> VerifyDatabase(const std::string& name) = 0;
 
   // Does not wake the database.
   virtual Result<DatabaseStatus> InspectDatabase(const std::string& name) = 0;

@@ -110,19 +110,26 @@ class ClusterAdministration final : public Administration {
 
   Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
                         const ByteSink& sink) override {
-    RETURN_IF_ERROR(ValidateName("database", name));
-    ASSIGN_OR_RETURN(const VersionedManifest stored, control_.FlushDatabase(name, MakeDeadline()));
-    const Manifest& manifest = stored.manifest;
-    RETURN_IF_ERROR(on_start(manifest.snapshot.GetSizeBytes(),
-                             {manifest.database_id, manifest.snapshot.commit.lsn}));
-    ObjectStore& store = node_.stores.GetStore(manifest.home_region);
-    Status exported =
-        ExportDatabaseFile(store, manifest.snapshot, sink, &node_.storage.GetTransferLimits());
-    if (exported.HasError(ErrorCode::kCorrupt)) {
-      RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest.database_id,
-                                             manifest.snapshot.lineage.version, {MakeDeadline()}));
-    }
-    return exported;
+    return ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) -> Status {
+      const StoredSnapshot& snapshot = manifest.snapshot;
+      const CommitToken token{manifest.database_id, snapshot.commit.lsn};
+      if (snapshot.commit.page_count == 0) {
+        // An import refuses a file of 0 bytes, which is usually a failed download.
+        RETURN_IF_ERROR(on_start(snapshot.page_size, token));
+        return sink(MakeEmptyDatabaseFile(snapshot.page_size));
+      }
+      RETURN_IF_ERROR(on_start(snapshot.GetSizeBytes(), token));
+      return ExportDatabaseFile(store, snapshot, sink, &node_.storage.GetTransferLimits());
+    });
+  }
+
+  Result<DatabaseStatus> VerifyDatabase(const std::string& name) override {
+    DatabaseStatus status;
+    RETURN_IF_ERROR(ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) {
+      status = DescribeManifest(name, manifest);
+      return VerifyDatabaseFile(store, manifest.snapshot, node_.storage.GetTransferLimits());
+    }));
+    return status;
   }
 
   Result<DatabaseStatus> InspectDatabase(const std::string& name) override {
@@ -196,6 +203,21 @@ class ClusterAdministration final : public Administration {
   }
 
  private:
+  Status ReadFlushedDatabase(
+      const std::string& name,
+      const std::function<Status(ObjectStore&, const Manifest&)>& read_layers) {
+    RETURN_IF_ERROR(ValidateName("database", name));
+    ASSIGN_OR_RETURN(const VersionedManifest stored, control_.FlushDatabase(name, MakeDeadline()));
+    const Manifest& manifest = stored.manifest;
+    ObjectStore& store = node_.stores.GetStore(manifest.home_region);
+    Status status = read_layers(store, manifest);
+    if (status.HasError(ErrorCode::kCorrupt)) {
+      RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest.database_id,
+                                             manifest.snapshot.lineage.version, {MakeDeadline()}));
+    }
+    return status;
+  }
+
   Result<VersionedManifest> FindManifest(const std::string& name) {
     RETURN_IF_ERROR(ValidateName("database", name));
     return catalog_.FindManifest(name, {MakeDeadline()});

@@ -148,16 +148,11 @@ Status ExportDatabase(const AdminRequest& request) {
 }
 
 Status VerifyDatabase(const AdminRequest& request) {
-  std::string body;
-  RETURN_IF_ERROR(request.administration.ExportDatabase(
-      request.database_name,
-      [&](uint64_t size_bytes, const CommitToken& token) {
-        body = fmt::format(R"({{"name":"{}","token":"{}","size_bytes":{}}})", request.database_name,
-                           token.ToString(), size_bytes);
-        return Status();
-      },
-      [](std::string_view) { return Status(); }));
-  SendJsonResponse(request.exchange, 200, body);
+  ASSIGN_OR_RETURN(const DatabaseStatus status,
+                   request.administration.VerifyDatabase(request.database_name));
+  SendJsonResponse(request.exchange, 200,
+                   fmt::format(R"({{"name":"{}","token":"{}","size_bytes":{}}})", status.name,
+                               status.token.ToString(), status.size_bytes));
   return {};
 }
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kPermitTimeout = 60s;
 constexpr size_t kExportIndexCacheBytes = 8 * kMiB;
+constexpr size_t kVerifyConcurrency = 16;
 constexpr std::string_view kPayloadFractions = "\x40\x20\x20";
 constexpr uint64_t kMaxPageCount = 0xfffffffe;
 
@@ -150,6 +151,35 @@ Result<StoredSnapshot> ImportPages(FileReader& reader, LayerWriter& writer, uint
   return snapshot;
 }
 
+Status VerifyLayer(LayerFetcher& fetcher, LayerInfo layer, uint32_t page_size) {
+  layer.inline_index.clear();
+  ReadContext context{kNoDeadline, StorePriority::kBackground};
+  const LayerInfo* const layers[] = {&layer};
+  ASSIGN_OR_RETURN(const auto indexes, fetcher.FetchIndexes(layers, page_size, context));
+  const LayerIndexRef& index = indexes.front();
+  const size_t block_count = index->block_offsets.size() - 1;
+  std::vector<BlockAddress> batch;
+  for (uint32_t block_number = 0; block_number < block_count; ++block_number) {
+    batch.push_back({layer.id, index, block_number});
+    if (batch.size() * index->pages_per_block * page_size >= kPageBatchBytes ||
+        block_number + 1 == block_count) {
+      RETURN_IF_ERROR(fetcher.FetchBlocks(batch, CachePolicy::kBypass, context));
+      batch.clear();
+    }
+  }
+  return {};
+}
+
+// Shares no cache with the node.
+std::shared_ptr<LayerFetcher> CreateExportFetcher(ObjectStore& store,
+                                                  const StoredSnapshot& snapshot) {
+  // The writer of the newest layer is the tenant of the requests.
+  const DatabaseId tenant_id =
+      snapshot.layers.empty() ? DatabaseId() : snapshot.layers.back().id.database_id;
+  return std::make_shared<LayerFetcher>(
+      store, tenant_id, std::make_shared<MemoryCache>(kExportIndexCacheBytes), StorageOptions());
+}
+
 }  // namespace
 
 Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId database_id,
@@ -176,12 +206,7 @@ Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, co
     ASSIGN_OR_RETURN(permit, AcquireTransferPermit(node_limits->exports, snapshot.GetSizeBytes(),
                                                    GetTime() + kPermitTimeout));
   }
-  // The writer of the newest layer is the tenant of the requests.
-  const DatabaseId database_id =
-      snapshot.layers.empty() ? DatabaseId() : snapshot.layers.back().id.database_id;
-  const auto cache = std::make_shared<MemoryCache>(kExportIndexCacheBytes);
-  const LayerSet layers(std::make_shared<LayerFetcher>(store, database_id, cache, StorageOptions()),
-                        snapshot);
+  const LayerSet layers(CreateExportFetcher(store, snapshot), snapshot);
   // Each request has its own timeout.
   ReadContext context{kNoDeadline, StorePriority::kBackground};
   const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
@@ -205,6 +230,33 @@ Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, co
   };
   const PageSet pages = MakePageRange(1, snapshot.commit.page_count);
   return StreamPages({&pages, 1}, snapshot.page_size, read_pages, write_batch);
+}
+
+Status VerifyDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot,
+                          TransferLimits& node_limits) {
+  ASSIGN_OR_RETURN(const TransferPermit permit,
+                   AcquireTransferPermit(node_limits.exports, snapshot.GetSizeBytes(),
+                                         GetTime() + kPermitTimeout));
+  const auto fetcher = CreateExportFetcher(store, snapshot);
+  RETURN_IF_ERROR(RunConcurrently(snapshot.layers.size(), kVerifyConcurrency, [&](size_t index) {
+    return VerifyLayer(*fetcher, snapshot.layers[index], snapshot.page_size);
+  }));
+  return ExportDatabaseFile(store, snapshot, [](std::string_view) { return Status(); });
+}
+
+std::string MakeEmptyDatabaseFile(uint32_t page_size) {
+  constexpr uint8_t kTableLeafType = 0x0d;
+  constexpr size_t kCellContentOffset = kDatabaseHeaderBytes + 5;
+  std::string file(kSqliteMagic);
+  file.resize(page_size);
+  file.replace(kPayloadFractionsOffset, kPayloadFractions.size(), kPayloadFractions);
+  auto* data = reinterpret_cast<unsigned char*>(file.data());
+  boost::endian::store_big_u16(data + kPageSizeOffset, page_size == 65536 ? 1 : page_size);
+  data[kWriteVersionOffset] = data[kReadVersionOffset] = kRollbackJournalVersion;
+  boost::endian::store_big_u32(data + kPageCountOffset, 1);
+  data[kDatabaseHeaderBytes] = kTableLeafType;
+  boost::endian::store_big_u16(data + kCellContentOffset, page_size % 65536);
+  return file;
 }
 
 }  // namespace wakedb

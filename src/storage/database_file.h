@@ -15,9 +15,17 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
                                           const StorageOptions& options,
                                           TransferLimits* node_limits = nullptr);
 
-// Writes snapshot.GetSizeBytes() bytes, read from the store and from no cache. It verifies every
-// checksum, and that of the whole database before it writes the last bytes.
+// Writes snapshot.GetSizeBytes() bytes, read from the store and from no cache. It verifies the
+// blocks that it reads, and the checksum of the whole database before it writes the last bytes.
 Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink,
                           TransferLimits* node_limits = nullptr);
+
+// Also verifies what an export does not read: blocks of superseded pages, and the stored index of a
+// layer whose manifest entry has a copy.
+Status VerifyDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot,
+                          TransferLimits& node_limits);
+
+// Returns a SQLite file of one page without tables.
+std::string MakeEmptyDatabaseFile(uint32_t page_size);
 
 }  // namespace wakedb

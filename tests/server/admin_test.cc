@@ -103,5 +103,19 @@ TEST_F(AdminTest, DrainFailsReadinessAndKeepsServingUntilItEnds) {
   });
 }
 
+TEST_F(AdminTest, ImportsTheExportOfAnEmptyDatabase) {
+  RunWithNodes([&] {
+    ASSERT_EQ(SendAdmin("PUT", "databases/empty").status, 201);
+    const HttpResponse file = SendAdmin("GET", "databases/empty/export");
+    ASSERT_EQ(SendAdmin("POST", "databases/copy/import", file.body).status, 201);
+    base_path = "/db/copy/";
+    ExecuteSql("CREATE TABLE t AS SELECT 1");
+    EXPECT_EQ(CountRows(), 1);
+    EXPECT_EQ(GetBodyField(ExecuteSql("PRAGMA integrity_check"),
+                           "/results/0/response/result/rows/0/0/value"),
+              "ok");
+  });
+}
+
 }  // namespace
 }  // namespace wakedb

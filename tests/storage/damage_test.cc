@@ -145,5 +145,26 @@ SIMULATED_TEST(DamageTest, FailedUploadCanBeRetried) {
   EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
 }
 
+SIMULATED_TEST(DamageTest, VerificationCoversSupersededBlocksAndStoredIndexes) {
+  DamagedDatabase database;
+  database.CommitPages({1, 2, 3, 4});
+  database.FlushTail();
+  const StoredSnapshot snapshot = *database.pages->GetBase();
+  TransferLimits limits;
+  ASSERT_OK(VerifyDatabaseFile(database.store, snapshot, limits));
+  const LayerInfo& delta = snapshot.layers.at(1);
+  for (const auto& [key, offset] : {std::pair{database.key, uint64_t{0}},
+                                    std::pair{MakeLayerKey(delta.id), delta.size_bytes - 1}}) {
+    const std::string original =
+        GetValueOrAbort(database.store.GetObject(key, std::nullopt, {kNoDeadline})).bytes;
+    std::string bytes = original;
+    bytes[offset] ^= 1;
+    ASSERT_OK(database.store.PutObject(key, ShareBytes(bytes), {}, {kNoDeadline}));
+    EXPECT_OK(ExportToString(database.store, snapshot));
+    EXPECT_ERROR(VerifyDatabaseFile(database.store, snapshot, limits), ErrorCode::kCorrupt, key);
+    ASSERT_OK(database.store.PutObject(key, ShareBytes(original), {}, {kNoDeadline}));
+  }
+}
+
 }  // namespace
 }  // namespace wakedb
