@@ -294,6 +294,12 @@ TEST(Ownership, SweepProvesNothingBehindTheSnapshot) {
   });
 }
 
+// No later record reveals the gap, so only the manifest's snapshot LSN does.
+TEST(Ownership, SweepOfAnEmptyLogProvesNothingBehindTheSnapshot) {
+  ExpectSweepFindsItem(
+      [](TestCluster& cluster) { ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertAndFlush})); });
+}
+
 TEST(Ownership, SweepProvesNothingForAnotherEpoch) {
   ExpectSweepFindsItem([](TestCluster& cluster) {
     ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));

@@ -32,6 +32,22 @@ TEST(StreamFollowerTest, F4ReadsPastAnEmptySlotAndReturnsToIt) {
   });
 }
 
+TEST(StreamFollowerTest, F4ReadsToTheEndOfTheWindowFromAnyEmptySlot) {
+  constexpr uint32_t kWindow = 4;
+  for (SlotNumber empty_slot = 0; empty_slot < 16; ++empty_slot) {
+    const auto follow_stream = [&](LogHarness& log) {
+      StreamFollower follower(*log.store, log.writer->GetId());
+      TestDatabase& delayed = log.AddDatabase();
+      TestDatabase& other = log.AddDatabase();
+      log.BlockWriterSlot(empty_slot);
+      delayed.AppendSlots(empty_slot + kWindow - 1);
+      other.AppendSlots(1);
+      EXPECT_EQ(FollowDatabase(follower, other), 1) << "empty_slot=" << empty_slot;
+    };
+    RunLogTest(follow_stream, {.window = kWindow});
+  }
+}
+
 TEST(StreamFollowerTest, F4RestartsWhenTheTrimMarkPassesTheFirstEmptySlot) {
   RunLogTest([](LogHarness& log) {
     StreamFollower follower(*log.store, log.writer->GetId());
