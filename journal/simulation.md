@@ -114,7 +114,7 @@ means not caught: in 300 seeds in the first run, and in 400 in the second. A bla
 22 of the 28 removals were caught in at least one run. The other six have not had a longer search, so
 the simulation is not yet evidence for F4 or for the margin. Directed tests in `tests/database` fail
 without either C3 clause, F3's lease, or F4's epoch or trim check. `SweepProvesNothingBehindTheSnapshot`
-still passes without F4's snapshot check, for a reason that is not known.
+still passes without F4's snapshot check, for a reason that is not known. In [the review](specification-review.md) it failed without it.
 
 ## Coverage
 
@@ -128,4 +128,4 @@ measured again.
 
 About 14,950 seeds on one build found the stale read and the busy loop above. 6,000 seeds with the
 later faults found nothing. Of 2,000 seeds after all fixes (34 s with 8 jobs), seed 50,125 failed: after
-the faults, a write kept timing out while it read a layer. It is not fixed.
+the faults, a write kept timing out while it read a layer. [The review](specification-review.md) found and fixed the cause.
