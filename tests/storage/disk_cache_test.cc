@@ -13,6 +13,7 @@ size_t CountGets(ModeledPageStore& database, const std::shared_ptr<DiskCache>& c
                                                        MakeSmallOptions(), nullptr, cache),
                         *database.pages->GetBase());
   database.store.get_count = 0;
+  database.context = {kNoDeadline};  // A reader retains its last blocks.
   const auto images =
       GetValueOrAbort(layers.ReadPages(std::array{1U}, CachePolicy::kFill, database.context));
   EXPECT_EQ(std::string_view(images[0].get(), kPageSize), database.model[0]);
