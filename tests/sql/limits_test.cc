@@ -247,7 +247,8 @@ TEST_P(NestingTest, DoesNotCrash) {
       } else {
         // The machine's speed decides whether the stack or the CPU time limit comes first.
         EXPECT_ERROR(results, ErrorCode::kLimitExceeded);
-        EXPECT_GT(depth, 500);
+        EXPECT_TRUE(depth > 500 || results.error().message.contains("CPU time limit"))
+            << "depth " << depth << ": " << results.error().message;
       }
     }
   });
