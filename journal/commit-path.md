@@ -34,7 +34,12 @@ Each pair below is three alternating closed-loop runs of 4 s with 2,048 clients,
 | `MIMALLOC_DECOMMIT_DELAY=1000` instead of 25 ms (off) | 6,561 (6,370-6,717) | 7,080 (6,735-7,161) | 192 / 172 |
 
 The first is within the spread of the runs. The second won all three pairs, probably through fewer page faults on new page images.
-It is not the default because its effect on RSS and on the memory limit was not measured.
+It is not the default because its effect on idle RSS and on the memory limit was not measured.
+
+| 30 s at an offered 10,000/s, one run each | Load average | Commits/s | p50 / p99 ms | Largest tail MiB | Peak RSS MiB |
+|---|---|---|---|---|---|
+| Default | 19 | 9,582 | 774 / 1271 | 7.91 | 586 |
+| Decommit delay of 1,000 ms | 33 | 8,918 | 1791 / 3699 | 7.32 | 980 |
 
 A page miss still stalls the whole queue for one GET, so a database with a cold working set commits far more slowly. This benchmark warms its
 keys and does not show that. Prefetching for queued writers was not tried.
