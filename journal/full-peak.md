@@ -1,0 +1,114 @@
+# The full morning peak
+
+## Result
+
+**The peak was reached for 20 s and not held.** Regions fell one after another into an overload that they did not leave while the load
+lasted. Over 10 minutes the fleet served 69% of the offered reads. No answer was wrong and no acknowledged write was lost.
+
+## Rig
+
+- 24 nodes of 8 cores and 32 GiB, 12 stores and 24 generators, each on its own AMD EPYC VM. VMs differ in speed by up to a factor of 2.
+- Traffic passes through a single-threaded user-space tunnel on each VM. It was at 96% of a core with 210 MB/s, and with the VM's other
+  system processes it took about 1.5 of a node's 8 cores. Each process may open 20,000 descriptors.
+- The network delayed the 21 pairs among virginia, oregon, sao-paulo, london, mumbai, tokyo and sydney. The other 45 pairs used
+  `--simulated-rtt-ms`. Both follow `world`. Generators reach every node without added delay.
+- 400,000 forks, created in 69 s. 16,667 are of a 20 GB database, through one generator's `--source`, and the rest are of 2 GB.
+- Settings other than the defaults: `--idle-timeout 10s --get-hedge-quantiles 0.9 --memory-cache-bytes 6GiB` and `MIMALLOC_LARGE_OS_PAGES=1`.
+
+The workload and commands are those of [docs/benchmarks.md](../docs/benchmarks.md#morning-peak), at commit df005b1, with
+**`--reads-per-request 10`: 1.5 M reads/s are 150,000 HTTP requests/s.** One read per request was not tried at full scale, because a
+node's tunnel was at about 80% of a core with 30,000 requests/s.
+
+## Short runs
+
+Latencies are p50 / p99 in ms, from one run of 10 to 60 s each. None had a wrong answer or a lost write.
+
+| Nodes | Change | Reads/s offered, served | Wake | Local read | Commit | Limit |
+|---|---|---|---|---|---|---|
+| 6 on one machine | 2% scale | 30 k, 27 k | 176 / 1,049 | 18 / 5,369 | 99 / 466 | Load average of 50 to 90 on 32 cores. 17,202 operations timed out in the ramp. |
+| 2 | No wake packs, default hedging | 60 k, 57 k | 3,154 / 10,469 | 3,020 / 8,724 | 2,248 / 10,737 | Node CPU, 32% of it in page faults |
+| 2 | Huge pages, 5 reads per request | 125 k, 130 k | 2,030 / 7,919 | 14 / 3,993 | 763 / 6,107 | The store's tunnel |
+| 24 | Wake packs, one hedge | 1,500 k, 1,452 k | 256 / 12,348 | 16 / 10,469 | 123 / 16,240 | Two overloaded nodes |
+
+These changes were not measured separately. `--weaken-reads` produced 441 stale reads in 10 s, so the freshness check can fail.
+
+## The 10-minute run
+
+Each fault lasted 30 s: SIGKILL at 244 s, a pause at 364 s and a partition at 484 s. Latencies are p50 / p99 / p99.9 in ms and include
+operations that were abandoned after 10 s.
+
+| Window (s) | Event | Wakes/s | Reads/s | Writes/s | Wake | Local read | Commit | Failed |
+|---|---|---|---|---|---|---|---|---|
+| 0 |  | 408 | 1,507 k | 40,264 | 201 / 1,426 / 3,221 | 11 / 1,292 / 10,201 | 109 / 604 / 1,845 | 3,627 |
+| 10 |  | 423 | 1,485 k | 39,754 | 212 / 2,785 / 10,335 | 10 / 5,973 / 10,737 | 107 / 1,208 / 3,557 | 9,029 |
+| 30 | dallas collapses | 405 | 1,397 k | 38,779 | 226 / 13,153 / 23,622 | 11 / 12,348 / 13,422 | 113 / 17,717 / 29,259 | 97,940 |
+| 120 |  | 386 | 1,377 k | 37,218 | 193 / 13,019 / 40,802 | 8 / 13,288 / 19,059 | 104 / 22,549 / 43,487 | 121,246 |
+| 230 |  | 277 | 1,023 k | 28,369 | 415 / 21,743 / 31,139 | 27 / 24,428 / 33,286 | 218 / 32,212 / 47,782 | 656,100 |
+| 250 | tokyo-2 killed | 277 | 935 k | 26,831 | 386 / 22,817 / 30,333 | 23 / 33,018 / 51,540 | 201 / 29,528 / 48,318 | 684,198 |
+| 330 |  | 260 | 903 k | 25,993 | 847 / 24,696 / 35,970 | 51 / 30,065 / 42,413 | 319 / 29,528 / 40,265 | 780,794 |
+| 370 | sao-paulo-2 paused | 204 | 619 k | 20,125 | 10,335 / 23,085 / 40,802 | 10,469 / 24,428 / 30,602 | 10,737 / 33,823 / 48,855 | 1,079,972 |
+| 450 |  | 233 | 803 k | 24,333 | 4,496 / 24,159 / 41,876 | 7,583 / 24,428 / 31,407 | 2,215 / 34,897 / 49,929 | 876,091 |
+| 490 | sydney cut off | 238 | 833 k | 25,114 | 839 / 24,428 / 40,265 | 58 / 30,065 / 48,318 | 281 / 31,944 / 49,929 | 832,467 |
+| 590 |  | 225 | 788 k | 23,074 | 3,725 / 18,522 / 40,265 | 4,496 / 15,301 / 18,522 | 5,033 / 33,823 / 41,876 | 901,592 |
+| 0 to 240 | Before the faults | 372 | 1,338 k | 36,321 | 214 / 15,569 / 31,675 | 11 / 15,972 / 30,870 | 114 / 24,159 / 41,339 | 5.0 M |
+| 0 to 600 | | 293 | 1,029 k | 29,062 | 344 / 20,938 / 38,655 | 19 / 24,428 / 43,487 | 161 / 29,528 / 48,855 | 35.6 M |
+
+| Measure | Result |
+|---|---|
+| Checks | 0 wrong answers in 83 M. All 18,319,280 acknowledged writes were read back. 103,023 writes had an unknown outcome. 19 wakes made no store request. |
+| History checker beside it | 0 violations in 412,687 operations, with `--duration-s 620 --database-count 12 --think-time-ms 400 --admin-interval-ms 15000` on six nodes, the killed, the paused and a partitioned one included |
+| C1 | Missed, even in the first window |
+| C3 | Met: 3,092 PUTs/s at the full rate, and 3,117 at most |
+| F1 | Not isolated. Overloaded nodes failed health checks too, and all such recoveries together took 28 s at p50 and 85 s at p99. |
+| Cache hits | 96.9% of read requests. Replicas served 77% of the remote reads that allowed it. |
+| Per node | Mean CPU of 3.6 to 5.3 cores; maximum RSS of 10.6 to 21.1 GiB |
+| PUTs/s | 2,788: log 939, manifests 925, working-set packs 445, layers 431, heartbeats 43 |
+| GETs/s | 33,835: layers 30,637, packs 1,215, manifests 1,189, log 510. There were also 33 LISTs/s and 881 DELETEs/s. |
+| Request cost | $99.50 an hour |
+
+## The collapse
+
+Nodes had 10 to 45% idle CPU at the full rate. Near the end, these were seen on the overloaded nodes of six regions:
+
+- Nearly 16,000 client connections, and `accept` failing with "Too many open files". Store and peer connections need the same descriptors.
+- On the two profiled nodes, 24% and 38% of CPU in the kernel's search for a free port (`__inet_hash_connect`), after 200,000 outgoing connections.
+- Store requests that timed out, up to 7,300 open SQLite connections, and health checks that flapped.
+
+The explanation is an inference. A store attempt that times out closes its connection, and the retry opens another. The scheduler lowers its
+limit of 2,048 only after a 503, so on a saturated link it keeps sending. Waiting clients open more connections, and a failed health check
+sends a node's load to the region's only other node. The first node to fail spent 28% of its CPU zeroing newly allocated memory.
+
+sao-paulo recovered from its pause, and sydney stayed healthy. One confound: 40 more VMs were started about 80 s into the run for the
+measurements below, and may have shared hosts with these. dallas had collapsed before that; the other regions had not.
+
+Not tried: lowering the store's concurrency limit after timeouts, reserving descriptors for the store and peers, and refusing requests
+before they queue. With two nodes in a region, a node must also run below half its capacity to survive the other's failure.
+
+## Scaling
+
+Separate VMs, with three nodes, a store and a generator per region, simulated round trips and `--store-max-concurrency 128`. Each node was offered
+1/24 of the peak for 20 s, so this shows the cost per node and not the maximum throughput. Latencies are p50 / p99 in ms.
+
+| Nodes | Reads/s | Writes/s | Cores per node | Wake | Local read | Commit | Failed |
+|---|---|---|---|---|---|---|---|
+| 3 | 177 k | 4,710 | 2.9 | 141 / 587 | 5 / 77 | 70 / 218 | 0 |
+| 6 | 342 k | 9,298 | 4.1 | 377 / 12,885 | 15 / 12,616 | 141 / 18,790 | 103,348 |
+| 12 | 735 k | 19,698 | 3.8 | 180 / 2,919 | 12 / 8,389 | 98 / 1,913 | 5,969 |
+| 24 | 1,438 k | 38,772 | 4.4 | 315 / 13,019 | 27 / 11,677 | 153 / 14,361 | 169,623 |
+
+Three nodes are one region, so they have no remote reads. The lower store concurrency did not prevent overload. No answer was wrong. At 24 nodes,
+61,812 writes went unverified, because four regions were stopped for the next size during the read-back.
+
+## Sleeping databases
+
+Three idle nodes of two threads on one machine, restarted after `peak --steps import,fork --databases N`, over 30 s. Requests are for
+all three. "Collecting" sets `--collection-pass-interval 1s`, so that garbage collection runs throughout.
+
+| Databases | State | RSS per node | CPU per node | GET/s | PUT/s | LIST/s |
+|---|---|---|---|---|---|---|
+| 100 | Idle | 18.1 MiB | 1.3% | 34.5 | 6.6 | 0.3 |
+| 400,000 | Idle | 18.0 MiB | 1.1% | 33.6 | 6.6 | 0.3 |
+| 100 | Collecting | 18.8 MiB | 1.5% | 58.2 | 6.8 | 11.8 |
+| 400,000 | Collecting | 21.1 MiB | 1.5% | 63.3 | 6.4 | 7.6 |
+
+Collection is paced, so the duration of a pass grows with the fleet and its request rate does not.
