@@ -8,8 +8,8 @@
 
 #include "rules.inc"
 
-#ifndef NODE_COUNT
-#define NODE_COUNT 2
+#ifndef CLAIMANT_COUNT
+#define CLAIMANT_COUNT 2
 #endif
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 2
@@ -17,7 +17,7 @@
 #ifndef WRITE_COUNT
 #define WRITE_COUNT 1
 #endif
-#define UNOWNED NODE_COUNT
+#define UNOWNED CLAIMANT_COUNT
 #define DELETION (1 << WRITE_COUNT) /* A deletion is the last write. */
 
 typedef Manifest {
@@ -33,15 +33,15 @@ mtype = {ARRIVED, EXECUTED};
 
 /* The store. Every CAS writes a new nonce, so an ETag is either current or never matches again. */
 Manifest manifest;
-bool is_closed[NODE_COUNT];
-byte logged[NODE_COUNT * (MAX_EPOCH + 1)];
+bool is_closed[CLAIMANT_COUNT];
+byte logged[CLAIMANT_COUNT * (MAX_EPOCH + 1)];
 #define LOGGED(node, epoch) logged[(node) * (MAX_EPOCH + 1) + (epoch)]
-bool has_current_etag[NODE_COUNT];
+bool has_current_etag[CLAIMANT_COUNT];
 
 /* Request `node` is the CAS that the node waits for, and LATE(node) is one that has timed out. */
-#define LATE(node) (NODE_COUNT + (node))
-Manifest request[2 * NODE_COUNT];
-bool can_land[2 * NODE_COUNT];
+#define LATE(node) (CLAIMANT_COUNT + (node))
+Manifest request[2 * CLAIMANT_COUNT];
+bool can_land[2 * CLAIMANT_COUNT];
 
 /* What clients have been told. */
 byte shown;
@@ -50,7 +50,7 @@ bool is_setting_acknowledged;
 /* One linearizable read at a time. */
 mtype read_phase = IDLE;
 byte read_node, read_required, read_observed;
-bool is_fresh_by_f2[NODE_COUNT];
+bool is_fresh_by_f2[CLAIMANT_COUNT];
 
 hidden byte cursor;
 
@@ -69,9 +69,9 @@ inline ClearRequest(number) {
 }
 
 inline ChangeEtag() {
-  for (cursor : 0 .. 2 * NODE_COUNT - 1) {
+  for (cursor : 0 .. 2 * CLAIMANT_COUNT - 1) {
     ClearRequest(cursor);
-    has_current_etag[cursor % NODE_COUNT] = false
+    has_current_etag[cursor % CLAIMANT_COUNT] = false
   };
   skip
 }
@@ -244,14 +244,14 @@ init {
   byte started_node;
   atomic {
     manifest.owner = UNOWNED;
-    for (started_node : 0 .. NODE_COUNT - 1) { run RunNode(started_node) };
+    for (started_node : 0 .. CLAIMANT_COUNT - 1) { run RunNode(started_node) };
     run RunThirdParty()
   };
   do
   :: d_step {
        read_phase == IDLE;
        read_phase = ARRIVED; read_required = shown;
-       for (cursor : 0 .. NODE_COUNT - 1) {
+       for (cursor : 0 .. CLAIMANT_COUNT - 1) {
          is_fresh_by_f2[cursor] = is_fresh_by_f2[cursor] && NO_F2_ARRIVAL
        };
        skip
