@@ -24,7 +24,7 @@ struct StorageOptions {
   // Prefetches a growing window after sequential cache misses.
   bool read_ahead = true;
   // Bound the encoded pages of the two wake packs. 0 disables a pack (journal/wake-pack.md).
-  size_t working_set_pack_bytes = 512 * kKiB;
+  size_t working_set_pack_bytes = 1536 * kKiB;
   size_t tree_pack_bytes = 1 * kMiB;
   // Size of the block cache on the local disk, which saves the GET of a block that was evicted from
   // memory. Off because a cold wake gains nothing and the default directory may be in memory. Turn
