@@ -38,16 +38,16 @@ class LayerSet {
   // null. Never suspends.
   const PackedPage* FindCurrentPage(const PackDirectory& directory, PageNumber page_number) const;
 
- private:
-  class Locator;
-
   // An encoded page within `data`, which is null if no pack in memory has the current image.
   struct PackedImage {
     SharedBytes data;
     std::string_view bytes;
   };
-
   PackedImage FindPackedImage(PageNumber page_number) const;
+
+ private:
+  class Locator;
+
   PageRef ReadPackedPage(PageNumber page_number) const;
   Result<std::vector<PageRef>> ReadLayerPages(std::span<const PageNumber> page_numbers,
                                               CachePolicy policy, ReadContext& context) const;

@@ -71,7 +71,12 @@ void PackBuilder::AddIndex(size_t layer_index, std::string_view encoded_index) {
 
 void PackBuilder::AddPage(PageNumber page_number, size_t layer_index, std::string_view image) {
   if (IsFull() || pages_.contains(page_number)) return;
-  const std::string encoded = EncodePackedPage(image);
+  AddEncodedPage(page_number, layer_index, EncodePackedPage(image));
+}
+
+void PackBuilder::AddEncodedPage(PageNumber page_number, size_t layer_index,
+                                 std::string_view encoded) {
+  if (IsFull() || pages_.contains(page_number)) return;
   if (encoded.size() > remaining_bytes_) {
     remaining_bytes_ = 0;
     return;

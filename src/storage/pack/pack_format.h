@@ -78,6 +78,8 @@ class PackBuilder {
   // `layer_index` is the newest layer of the snapshot that holds the page. Does nothing if the pack
   // is full or has the page.
   void AddPage(PageNumber page_number, size_t layer_index, std::string_view image);
+  // The same for a result of EncodePackedPage().
+  void AddEncodedPage(PageNumber page_number, size_t layer_index, std::string_view encoded);
   bool IsFull() const;
 
   // Call it once, last.

@@ -25,9 +25,18 @@ Status AddPages(const LayerSet& layers, std::span<const PageNumber> page_numbers
   ASSIGN_OR_RETURN(const std::vector<size_t> layer_indexes,
                    layers.FindSourceLayers(page_numbers, context));
   const uint32_t page_size = layers.GetSnapshot()->page_size;
+  // Most pages of a rewritten pack are unchanged, and need not be encoded again.
+  std::vector<LayerSet::PackedImage> packed_images(images.size());
+  for (size_t i = 0; i < images.size(); ++i) {
+    packed_images[i] = layers.FindPackedImage(page_numbers[i]);
+  }
   RunCpuTask(images.size() * page_size, [&] {
     for (size_t i = 0; i < images.size(); ++i) {
-      builder.AddPage(page_numbers[i], layer_indexes[i], {images[i].get(), page_size});
+      if (packed_images[i].data) {
+        builder.AddEncodedPage(page_numbers[i], layer_indexes[i], packed_images[i].bytes);
+      } else {
+        builder.AddPage(page_numbers[i], layer_indexes[i], {images[i].get(), page_size});
+      }
     }
   });
   return {};
