@@ -37,8 +37,8 @@ TEST(StreamFollowerTest, F4ReadsToTheEndOfTheWindowFromAnyEmptySlot) {
   for (SlotNumber empty_slot = 0; empty_slot < 16; ++empty_slot) {
     const auto follow_stream = [&](LogHarness& log) {
       StreamFollower follower(*log.store, log.writer->GetId());
-      TestDatabase& delayed = log.AddDatabase();
-      TestDatabase& other = log.AddDatabase();
+      LoggedDatabase& delayed = log.AddDatabase();
+      LoggedDatabase& other = log.AddDatabase();
       log.BlockWriterSlot(empty_slot);
       delayed.AppendSlots(empty_slot + kWindow - 1);
       other.AppendSlots(1);
