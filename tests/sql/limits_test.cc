@@ -247,8 +247,10 @@ TEST_P(NestingTest, DoesNotCrash) {
       } else {
         // The machine's speed decides whether the stack or the CPU time limit comes first.
         EXPECT_ERROR(results, ErrorCode::kLimitExceeded);
-        EXPECT_TRUE(depth > 500 || results.error().message.contains("CPU time limit"))
-            << "depth " << depth << ": " << results.error().message;
+#ifdef __SANITIZE_THREAD__
+        if (results.error().message.contains("CPU time limit")) continue;
+#endif
+        EXPECT_GT(depth, 500);
       }
     }
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <string>
@@ -38,8 +39,8 @@ class InstrumentedStore final : public ForwardingStore {
   // Applies to each GET and PUT, before `request_hook`.
   Duration latency{};
   std::function<Status(const StoreContext&)> request_hook;
-  size_t get_count = 0;
-  size_t put_count = 0;
+  std::atomic<size_t> get_count = 0;
+  std::atomic<size_t> put_count = 0;
 
  private:
   Status BeginRequest(const StoreContext& context) const;
