@@ -64,4 +64,4 @@ The policy is unchanged. The tree pack carries up to 2.5 MiB of indexes beside i
 estimated 30 ms of transfer, so wake time still depends on write history in that worst case, which was not measured. The working set pack is validated without those indexes.
 
 Measured at 2 GB, after 200,000 random write transactions: W1 took 2.75 rounds against 2.78 without them, but 8.6 GETs against 3.8, and a wake read 5.0 MB against 3.6.
-The writes were offered at 5,000/s for 40 s and took 53 s on an overloaded machine, so it is still unknown whether compaction keeps up at that rate.
+The writes were offered at 5,000/s for 40 s and took 53 s on an overloaded machine. `wake-storm.md` has the 10-minute run.

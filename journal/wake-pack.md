@@ -65,4 +65,4 @@ Mean rounds. The times of these runs were dominated by the machine's load.
 | `documents` | 3.65 | 2.40 | 7.42 | 19.2 | 3.74 | 4.3 |
 
 At 20 GB the lowest interior level of the largest trees does not fit, and W1 takes 1.26 times the rounds. W2 misses its one round on `uuid` and `documents`.
-The likely cause is a working set above 512 KiB; that was not verified. Further objects for the lowest interior level were not tried.
+The cause was a working set above 512 KiB; `wake-storm.md` raises the limit and has the runs on an idle machine. Further objects for the lowest interior level were not tried.
