@@ -168,3 +168,8 @@ Before runahead stopped at the first pass that reaches its cost limit, the scan 
 - A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
 - Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.
 - Untried: parsing only the schema entries that the program names, and keeping synthetic pages between passes.
+
+## SQLite 3.40
+
+With Debian's SQLite, the full-text test query takes 88 GETs with runahead against 56 without. With 3.53 the difference is at most 8.
+Its rounds and answers are within the same bounds, and so is every other query shape. The cause was not investigated; the test pins each version's figure.

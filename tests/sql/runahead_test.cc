@@ -137,7 +137,11 @@ std::vector<QueryShape> ListQueryShapes() {
        5,
        0},
       {"OverflowChain", {"SELECT content FROM files"}, 2, 0},
-      {"FullTextSearch", {"SELECT body FROM search('tag77')"}, 10, 8},
+      // Runahead overfetches more with the FTS5 of Debian's SQLite 3.40.
+      {"FullTextSearch",
+       {"SELECT body FROM search('tag77')"},
+       10,
+       SQLITE_VERSION_NUMBER < 3041000 ? 32 : 8},
       {"Pipeline",
        {"SELECT * FROM customers WHERE email = 'user5'", "SELECT * FROM missing",
         "SELECT * FROM orders WHERE id = 777", "SELECT * FROM products WHERE id = 5000"},
