@@ -7,7 +7,7 @@ Wake packs and runahead had only been measured on an overloaded machine. This en
 - Two KVM guests with 32 AMD EPYC virtual cores each. The *quiet* one ran nothing else, although its host has other tenants. The *shared* one ran builds and tests too.
 - One store on ext4, three nodes and the generator, on loopback. Profile `standard`, 4 KiB pages, mix 30/30/20/10/10.
 - Commit `64861e7` unless stated. The baseline is `8eedd37`, with hedging but without packs or runahead.
-- **No run lasted the full minute of 25,000 wakes.** Every completed run had no wrong answer and no failure.
+- **No run had the full 25,000 wakes.** Every completed run had no wrong answer and no failure.
 - Cells are p50 / p99 in ms, with mean rounds in parentheses. W3 and W4 count each wait, so overlapping requests inflate their rounds.
 - The roofline is the minimal rounds without hedging, so a hedged p99 can be below it.
 
@@ -65,7 +65,8 @@ The `WITHOUT ROWID` table of `uuid` is about seven levels deep, and its range ne
 
 - **W6 is missed at 20 GB:** W1's p99 is 1.57 times that at 2 GB, against 1.3, although W1 to W5 meet their absolute targets. The lowest interior level does not
   fit in the tree pack, so a primary key lookup takes 3.62 rounds instead of 2.27.
-- The 10 MB run misses every p99 target. All classes have about 600 ms extra, which suggests one stall of a node or the store. It was not diagnosed or repeated.
+- The 10 MB run misses every p99 target. A repeat on the quiet machine (seed 4142406540, lateness p99 0.8 ms) missed W1 to W3: W1 63 / 379, W2 33 / 331,
+  W3 112 / 503, W4 197 / 635, W5 132 / 445. Every class has a similar excess, and the maxima were 2,656 and 2,088 ms. The cause is unknown, and is not the machine's load.
 
 ## History, shared machine
 
@@ -82,7 +83,14 @@ So W6 after history has no valid latency.
 
 ## Throttled store
 
-The W7 run was stopped during set-up, at a load average of 90. This entry has no figure for it.
+`bench/run wake-storm --profile throttled --count 20000 --rate 334 --mix 30,30,0,0,10 --background-reads 5000 --background-commits 500`.
+One run of a full minute on the quiet machine, seed 3190942463, lateness p99 1.8 ms. An attempt on the shared machine was stopped during set-up.
+
+| W1 | W2 | W5 | All | Max | Commits before | Commits during | Reads before | Reads during |
+|---|---|---|---|---|---|---|---|---|
+| 71 / 134 (2.79) | 31 / 72 (1.15) | 135 / 259 (2.98) | 55 / 204 | 364 | 55 / 146 | 57 / 155 | 0.3 / 0.9 | 0.4 / 6.6 |
+
+W7 is met: every wake was answered without a retry, and the commit p99 rose 1.06 times. The store served 3,900 GET/s and 877 PUT/s, below its limits.
 
 ## Changes, each by itself
 
