@@ -40,7 +40,7 @@ CTEST_FLAGS_tsan = -E '^($(CLUSTER_SIMULATIONS)|$(PART_SIMULATIONS))'
 ctest: configure typescript
 	cmake --build build/$(PRESET) -j $(JOBS)
 	ctest --test-dir build/$(PRESET) -j $(JOBS) --output-on-failure --no-tests=error \
-	  $(CTEST_FLAGS_$(PRESET))
+	  $(CTEST_FLAGS_$(PRESET)) $(LABEL:%=-L %) $(EXCLUDED_LABEL:%=-LE %)
 
 # --ignore-scripts skips the hook that would rebuild the TypeScript while other tests use it.
 test: ctest

@@ -89,3 +89,9 @@ Children now have their own sessions, and it has not recurred.
 - Writes to forks, imports, deletes, forks at a timestamp, WebSocket cursors, and cursors large enough to stream.
 - Deliberate overload. The 429s in these runs arose during faults.
 - Monotonic clock drift, and a power loss of the store.
+
+## ThreadSanitizer needs the machine to itself
+
+One of three ThreadSanitizer runs beside builds and other tests failed with "no takeover happened", without a violation. Store requests
+timed out and a seal took 15 s, so the surviving nodes suspected the failed one but could not confirm it within the 20 s that the driver waits.
+The test's faults, limits and seed are unchanged. CI now runs it after the other stages.

@@ -36,6 +36,8 @@ if(WAKEDB_SANITIZE)
   set(options halt_on_error=1:abort_on_error=1)
   set_property(TEST history.sanitized PROPERTY ENVIRONMENT
     ASAN_OPTIONS=${options} UBSAN_OPTIONS=${options} TSAN_OPTIONS=${options})
+  set_property(TEST history.sanitized PROPERTY LABELS exclusive)
+  set_property(TEST history.sanitized PROPERTY RUN_SERIAL TRUE)
   return()
 endif()
 
