@@ -26,6 +26,7 @@ PageSynthesizer::PageSynthesizer(size_t usable_size, PageNumber page_count,
     : usable_size_(usable_size), page_count_(page_count), root_pages_(root_pages) {}
 
 void PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
+  observed_pages_.insert(page_number);
   const std::string_view bytes(image.get(), usable_size_);
   if (const std::optional<BtreePage> page = BtreePage::ParseImage(page_number, bytes)) {
     if (!page->IsLeaf()) interior_pages_.push_back({page_number, *page, image});
@@ -64,12 +65,17 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
       BuildIndexPage(*parent, image);
     }
     size_t scan_length = 1;
+    bool may_continue_scan = false;
     for (const size_t index : {parent->child_index - 1, parent->child_index + 1}) {
-      const auto sibling = scan_lengths_.find(parent->page.GetChild(index));
-      if (sibling != scan_lengths_.end()) scan_length = sibling->second + 1;
+      const PageNumber sibling = parent->page.GetChild(index);
+      const auto entry = scan_lengths_.find(sibling);
+      if (entry != scan_lengths_.end()) scan_length = entry->second + 1;
+      may_continue_scan |= scan_length > 1 || sibling == 0 || observed_pages_.contains(sibling);
     }
     return {.scan_length = scan_lengths_.try_emplace(page_number, scan_length).first->second,
-            .parent = parent->page_number};
+            .parent = parent->page_number,
+            .root = FindRoot(parent->page_number),
+            .may_continue_scan = may_continue_scan};
   }
   const std::optional<OverflowPosition> position = FindOverflowPosition(page_number);
   if (position && position->remaining_page_count > 1) {
@@ -90,6 +96,16 @@ std::optional<PageSynthesizer::ParentLink> PageSynthesizer::FindParent(PageNumbe
     }
   }
   return std::nullopt;
+}
+
+PageNumber PageSynthesizer::FindRoot(PageNumber page_number) {
+  for (size_t depth = 0; depth < kMaxTreeDepth; ++depth) {
+    if (root_pages_.contains(page_number)) return page_number;
+    const std::optional<ParentLink> parent = FindParent(page_number);
+    if (!parent) break;
+    page_number = parent->page_number;
+  }
+  return 0;
 }
 
 std::optional<PageSynthesizer::OverflowPosition> PageSynthesizer::FindOverflowPosition(

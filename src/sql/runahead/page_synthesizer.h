@@ -29,8 +29,11 @@ class PageSynthesizer {
     bool is_guess = false;
     // The number of consecutive missing siblings that end with this page.
     size_t scan_length = 0;
-    // 0 if it is unknown.
+    // 0 if they are unknown.
     PageNumber parent = 0;
+    PageNumber root = 0;
+    // Whether a scan can have led here: the pass has read an adjacent sibling, or there is none.
+    bool may_continue_scan = false;
   };
 
   // `usable_size` is at least kMinUsablePageBytes. `root_pages` must outlive this object.
@@ -73,6 +76,7 @@ class PageSynthesizer {
   };
 
   std::optional<ParentLink> FindParent(PageNumber page_number);
+  PageNumber FindRoot(PageNumber page_number);
   std::optional<OverflowPosition> FindOverflowPosition(PageNumber page_number) const;
   RowidRange FindRowidRange(const ParentLink& parent);
   void BuildTablePage(const RowidRange& range, std::span<char> image);
@@ -87,6 +91,7 @@ class PageSynthesizer {
   std::deque<ObservedPage> payload_pages_;
   absl::flat_hash_map<PageNumber, OverflowPosition> overflow_positions_;
   absl::flat_hash_map<PageNumber, size_t> scan_lengths_;
+  absl::flat_hash_set<PageNumber> observed_pages_;
   // The range of each virtual page, and the bounds of the synthetic table leaves.
   std::vector<RowidRange> virtual_ranges_;
   absl::flat_hash_set<int64_t> leaf_lower_bounds_;

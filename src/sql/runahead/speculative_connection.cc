@@ -130,6 +130,16 @@ void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step)
   const StatementKind kind = ClassifyStatement(sql);
   if (kind != StatementKind::kQuery && !IsRowChange(kind)) return;
   authorizer_.StartStatement(kind);
+  do {
+    AttemptStatement(sql, kind, step);
+  } while (file_->HasAbandonedScan());
+  // SQLite's cache holds their empty roots until the transaction ends.
+  if (file_->ShowHiddenTrees()) RollBackTransaction();
+  if (IsRowChange(kind)) file_->RecordRowChange();
+}
+
+void SpeculativeConnection::AttemptStatement(std::string_view sql, StatementKind kind,
+                                             const Step& step) {
   file_->StartStatement(std::nullopt);
   if (sqlite3_get_autocommit(handle_.get()) != 0) std::ignore = QueryText(handle_.get(), "BEGIN");
   // Constraints must read their pages, but a violation by a synthetic row must not end a statement.
@@ -140,7 +150,7 @@ void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step)
   sqlite3_stmt* const statement = PrepareStatement(AddIgnoreClauseToUpdate(sql));
   if (statement == nullptr) return;
   if (step.kind == Step::Kind::kSequence || BindArguments(statement, step)) {
-    file_->StartStatement(FindBoundRowLimit(statement));
+    file_->StartStatement(FindBoundRowLimit(statement), kind == StatementKind::kInsert);
     while (sqlite3_step(statement) == SQLITE_ROW) governor_.GetExecutionGuard().RecordProgress();
   }
   const int code = sqlite3_reset(statement);

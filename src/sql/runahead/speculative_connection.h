@@ -44,6 +44,7 @@ class SpeculativeConnection {
   SqlStatus OpenHandle();
   void RunStatements(const RemainingProgram& program);
   void RunStatement(std::string_view sql, const Step& step);
+  void AttemptStatement(std::string_view sql, StatementKind kind, const Step& step);
   // Returns null on an error. The cache owns the statement.
   sqlite3_stmt* PrepareStatement(std::string_view sql);
   void RollBackTransaction();

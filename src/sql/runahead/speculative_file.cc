@@ -20,6 +20,10 @@ constexpr size_t kMinScanWindow = 4;
 constexpr size_t kWindowGrowthFactor = 2;
 // Pages that a statement reads in its first descents, which are no evidence of a long scan.
 constexpr size_t kDescentPageCount = 8;
+// The longest scan that may follow synthetic data. An insert has few real scans, and one false scan
+// of each unindexed child table: SQLite starts those once a parent key seems to be missing.
+constexpr size_t kMaxUnconfirmedScanLength = 16;
+constexpr size_t kMaxUnconfirmedInsertScanLength = 3;
 
 }  // namespace
 
@@ -30,11 +34,13 @@ void SpeculativeFile::StartPass(size_t usable_size, const RootPages& root_pages)
   page_count_ = snapshot_->GetCommit().page_count;
   if (std::exchange(images_lsn_, *lsn_) != *lsn_) ReleaseImages();
   synthesizer_.emplace(usable_size, page_count_, root_pages);
+  root_pages_ = &root_pages;
+  has_synthetic_changes_ = false;
   statement_ = {};
 }
 
-void SpeculativeFile::StartStatement(std::optional<uint64_t> row_limit) {
-  statement_ = {row_limit};
+void SpeculativeFile::StartStatement(std::optional<uint64_t> row_limit, bool is_insert) {
+  statement_ = {row_limit, is_insert};
 }
 
 PassResult SpeculativeFile::FinishPass() {
@@ -92,6 +98,15 @@ int SpeculativeFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   AddCost(page_size_ / kPageBytesPerCostUnit);
   const PageNumber page_number = offset / page_size_ + 1;
   const bool is_virtual = page_number > page_count_;
+  if (hidden_roots_.contains(page_number)) {
+    ++synthetic_read_count_;
+    std::ranges::fill(buffer, '\0');
+    const bool is_index = root_pages_->at(page_number) == TreeKind::kIndex;
+    BtreePageBuilder(is_index ? BtreePageType::kIndexLeaf : BtreePageType::kTableLeaf,
+                     buffer.first(usable_size_))
+        .FinishPage();
+    return SQLITE_OK;
+  }
   if (PageRef image = is_virtual ? nullptr : FindImage(page_number)) {
     std::copy_n(image.get(), page_size_, buffer.data());
     if (page_number == 1) {
@@ -145,12 +160,41 @@ int SpeculativeFile::WriteAt(uint64_t offset, std::string_view /*bytes*/) {
   return SQLITE_OK;
 }
 
+size_t SpeculativeFile::GetGrownWindow() const {
+  return kWindowGrowthFactor *
+         (std::max(statement_.exact_page_count, kDescentPageCount) - kDescentPageCount);
+}
+
+bool SpeculativeFile::TrackScan(const PageSynthesizer::PageRole& role) {
+  if (role.root == 0) return true;
+  const std::array lists = {&result_.required_pages, &result_.guessed_pages,
+                            &result_.alternative_pages};
+  Scan& scan = statement_.scan;
+  if (role.root != scan.root || !role.may_continue_scan) {
+    scan = {.root = role.root,
+            .is_confirmed =
+                statement_.miss_count == 0 && !has_synthetic_changes_ && hidden_roots_.empty()};
+    std::ranges::transform(lists, scan.list_sizes.begin(), &std::vector<PageNumber>::size);
+  }
+  const size_t max_length =
+      statement_.is_insert ? kMaxUnconfirmedInsertScanLength : kMaxUnconfirmedScanLength;
+  if (scan.is_confirmed ||
+      ++scan.miss_count <= std::max(max_length, statement_.is_insert ? 0 : GetGrownWindow()))
+    return true;
+  for (size_t index = 0; index < lists.size(); ++index) {
+    for (auto& pages = *lists[index]; pages.size() > scan.list_sizes[index]; pages.pop_back()) {
+      missing_pages_.erase(pages.back());
+    }
+  }
+  statement_.has_abandoned_scan = hidden_roots_.insert(scan.root).second;
+  return false;
+}
+
 bool SpeculativeFile::AdmitMiss(const PageSynthesizer::PageRole& role) {
+  if (!TrackScan(role)) return false;
   if (!role.is_guess) ++statement_.miss_count;
   if (statement_.row_limit) {
-    const size_t growth =
-        kWindowGrowthFactor *
-        (std::max(statement_.exact_page_count, kDescentPageCount) - kDescentPageCount);
+    const size_t growth = GetGrownWindow();
     // One page for each row, and two index leaves.
     const size_t required_count = std::min(*statement_.row_limit, kMaxMissesPerPass) + 2;
     if (statement_.miss_count > std::max(2 * required_count, growth) ||

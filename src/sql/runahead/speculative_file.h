@@ -31,7 +31,15 @@ class SpeculativeFile final : public VfsFile {
   // The snapshot must be pinned.
   void StartPass(size_t usable_size, const RootPages& root_pages);
   // `row_limit` is set if the statement may stop after that many rows.
-  void StartStatement(std::optional<uint64_t> row_limit);
+  void StartStatement(std::optional<uint64_t> row_limit, bool is_insert = false);
+  // Whether the statement failed in a long scan that synthetic data may have caused. The scan's
+  // misses are withdrawn, and its tree reads as empty until ShowHiddenTrees(), so that a new
+  // transaction can repeat the statement and get past the scan.
+  bool HasAbandonedScan() const { return statement_.has_abandoned_scan; }
+  // Returns whether there were any.
+  bool ShowHiddenTrees() { return !std::exchange(hidden_roots_, {}).empty(); }
+  // Call it after a row change, through which synthetic data reaches the later statements.
+  void RecordRowChange() { has_synthetic_changes_ |= statement_.miss_count > 0; }
   PassResult FinishPass();
   // Frees the images that the passes of one program share.
   void ReleaseImages();
@@ -49,13 +57,26 @@ class SpeculativeFile final : public VfsFile {
   uint64_t GetSizeBytes() const override;
 
  private:
+  // Consecutive misses in the order of one tree.
+  struct Scan {
+    PageNumber root = 0;
+    size_t miss_count = 0;
+    // Whether only real data preceded it.
+    bool is_confirmed = false;
+    // The sizes of the lists in `result_` before it.
+    std::array<size_t, 3> list_sizes{};
+  };
+
   struct StatementProgress {
     std::optional<uint64_t> row_limit;
+    bool is_insert = false;
     // Pages read before the first miss, which the real statement reads too.
     size_t exact_page_count = 0;
     size_t miss_count = 0;
     // Whether the misses so far are enough for `row_limit` rows.
     bool is_past_row_limit = false;
+    Scan scan;
+    bool has_abandoned_scan = false;
   };
 
   struct RenderedOutline {
@@ -69,6 +90,9 @@ class SpeculativeFile final : public VfsFile {
   void RecordEstimate(PageNumber estimate, PageNumber parent);
   // Returns false if the statement is too far ahead of the rows that are known to be needed.
   bool AdmitMiss(const PageSynthesizer::PageRole& role);
+  // Returns false if it abandons the scan.
+  bool TrackScan(const PageSynthesizer::PageRole& role);
+  size_t GetGrownWindow() const;
   void RecordMiss(PageNumber page_number, bool is_guess);
 
   const SnapshotRef& snapshot_;
@@ -82,6 +106,9 @@ class SpeculativeFile final : public VfsFile {
   absl::flat_hash_map<PageNumber, RenderedOutline> outlines_;
   Lsn images_lsn_ = 0;
   absl::flat_hash_set<PageNumber> missing_pages_;
+  const RootPages* root_pages_ = nullptr;
+  absl::flat_hash_set<PageNumber> hidden_roots_;
+  bool has_synthetic_changes_ = false;
   size_t synthetic_read_count_ = 0;
   StatementProgress statement_;
   PassResult result_;

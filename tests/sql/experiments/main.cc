@@ -1,9 +1,11 @@
 // Counts the serial store rounds and the GETs of each benchmark operation in virtual time.
 
-#include <fstream>
-#include <sstream>
+#include <CLI/CLI.hpp>
+#include <boost/interprocess/file_mapping.hpp>
+#include <boost/interprocess/mapped_region.hpp>
+#include <ctime>
 
-#include "storage/btree_page.h"
+#include "base/metrics.h"
 #include "tests/sql/experiments/operations.h"
 
 namespace wakedb {
@@ -13,68 +15,53 @@ constexpr int kKeyCount = 30;
 constexpr const char* kOperationNames[] = {"index lookup", "key lookup", "list",  "join",
                                            "range",        "page load",  "insert"};
 
-// Appends the root and the pages above the lowest interior level, or all pages of the schema.
-void ListUpperPages(std::string_view file, size_t page_size, PageNumber root,
-                    std::vector<PageNumber>& pages) {
-  const auto parse_page = [&](PageNumber number) {
-    return BtreePage::ParseImage(number, file.substr((number - 1) * page_size, page_size)).value();
-  };
-  pages.push_back(root);
-  for (size_t next = pages.size() - 1; next < pages.size(); ++next) {
-    const BtreePage page = parse_page(pages[next]);
-    for (size_t index = 0; index < page.GetChildCount(); ++index) {
-      const BtreePage child = parse_page(page.GetChild(index));
-      if (root == 1 || (!child.IsLeaf() && !parse_page(child.GetChild(0)).IsLeaf())) {
-        pages.push_back(page.GetChild(index));
-      }
-    }
-  }
+double GetPassCount() {
+  return RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program")
+      .Value();
 }
 
 void MeasureOperation(TestDatabase& database, const bench::Dataset& dataset,
-                      bench::OperationKind kind, std::span<const PageNumber> cached_pages,
-                      bool runahead) {
+                      bench::OperationKind kind, bool runahead) {
   int64_t round_count = 0;
   int64_t max_round_count = 0;
   size_t get_count = 0;
+  std::clock_t cpu_time = 0;
+  const double initial_pass_count = GetPassCount();
   for (uint64_t key = 1; key <= kKeyCount; ++key) {
     database.DropCache();
-    ReadContext context{kNoDeadline};
-    WAKEDB_CHECK(database.BeginRead(false)->FetchPages(cached_pages, context));
-    TestSession session(database, {.runahead = runahead});
+    TestSession session(database, {.read_statement_timeout = 1h, .runahead = runahead});
+    const bench::Operation operation = dataset.BuildOperation(kind, key);
     database.get_count = 0;
     const TimePoint start_time = GetTime();
-    RunOperation(session, dataset.BuildOperation(kind, key));
+    cpu_time -= std::clock();
+    RunOperation(session, operation);
+    cpu_time += std::clock();
     const int64_t rounds = (GetTime() - start_time) / TestDatabase::kReadLatency;
     round_count += rounds;
     max_round_count = std::max(max_round_count, rounds);
     get_count += database.get_count;
   }
-  fmt::print(" {:.1f} / {} / {:.1f} |", 1.0 * round_count / kKeyCount, max_round_count,
-             1.0 * get_count / kKeyCount);
+  fmt::print(" {:.1f} / {} / {:.1f} / {:.1f} / {:.1f} |", 1.0 * round_count / kKeyCount,
+             max_round_count, 1.0 * get_count / kKeyCount,
+             (GetPassCount() - initial_pass_count) / kKeyCount,
+             1e3 * cpu_time / CLOCKS_PER_SEC / kKeyCount);
 }
 
-void MeasureDataset(std::string_view file) {
-  TestDatabase database(file);
-  TestSession session(database);
+void MeasureDataset(const char* path, bool has_tree_pack) {
+  namespace interprocess = boost::interprocess;
+  const interprocess::mapped_region file(interprocess::file_mapping(path, interprocess::read_only),
+                                         interprocess::read_only);
+  TestDatabase database(
+      std::string_view(static_cast<const char*>(file.get_address()), file.get_size()));
   const auto dataset = LoadDataset(database);
-  std::vector<PageNumber> upper_pages;
-  for (const Row& row :
-       session.RunSql("SELECT 1 UNION SELECT rootpage FROM sqlite_master WHERE rootpage").rows) {
-    ListUpperPages(file, database.BeginRead(false)->GetPageSize(), std::get<int64_t>(row[0]),
-                   upper_pages);
-  }
+  if (has_tree_pack) database.StoreWakePacks();
   fmt::print(
-      "Cells are mean rounds / maximum rounds / mean GETs.\n\n"
-      "| Operation | Empty cache, off | on | Upper levels cached, off | on "
-      "|\n|---|---|---|---|---|\n");
+      "Cells are mean rounds / maximum rounds / GETs / passes / CPU ms.\n\n"
+      "| Operation | Off | On |\n|---|---|---|\n");
   for (size_t index = 0; index < std::size(kOperationNames); ++index) {
     fmt::print("| {} |", kOperationNames[index]);
-    for (const auto& cached_pages : {std::vector<PageNumber>(), upper_pages}) {
-      for (const bool runahead : {false, true}) {
-        MeasureOperation(database, *dataset, static_cast<bench::OperationKind>(index), cached_pages,
-                         runahead);
-      }
+    for (const bool runahead : {false, true}) {
+      MeasureOperation(database, *dataset, static_cast<bench::OperationKind>(index), runahead);
     }
     fmt::print("\n");
     std::fflush(stdout);
@@ -85,10 +72,12 @@ void MeasureDataset(std::string_view file) {
 }  // namespace wakedb
 
 int main(int argument_count, char** arguments) {
-  std::ostringstream file;
-  if (argument_count != 2 || !(file << std::ifstream(arguments[1]).rdbuf())) {
-    fmt::print(stderr, "usage: runahead_experiments DATASET_FILE\n");
-    return 2;
-  }
-  wakedb::RunSimulation(1, [&](wakedb::Simulation&) { wakedb::MeasureDataset(file.view()); });
+  CLI::App parser("Measures the operations of a benchmark dataset with runahead off and on.");
+  std::string path;
+  bool has_tree_pack = true;
+  parser.add_option("dataset_file", path)->required()->check(CLI::ExistingFile);
+  parser.add_option("--tree-pack", has_tree_pack);
+  CLI11_PARSE(parser, argument_count, arguments);
+  wakedb::RunSimulation(
+      1, [&](wakedb::Simulation&) { wakedb::MeasureDataset(path.c_str(), has_tree_pack); });
 }
