@@ -128,7 +128,8 @@ Status WakePacks::FetchPack(PackKind kind, const StoreContext& context) {
     CountPackEvent(kind, "missing");
     return {};
   }
-  RETURN_IF_ERROR(object);
+  // RETURN_IF_ERROR would copy the pack.
+  if (!object) return std::unexpected(std::move(object).error());
   CountPackEvent(kind, "fetched");
   LoadPack(kind, std::move(object->bytes));
   return {};
