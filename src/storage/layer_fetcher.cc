@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "runtime/time_slicer.h"
 #include "storage/database_record.h"
 #include "storage/layer_key.h"
 #include "storage/pack/wake_packs.h"
@@ -35,15 +36,18 @@ LayerFetcher::LayerFetcher(ObjectStore& store, DatabaseId database_id,
       cache_(std::move(cache)),
       packs_(std::move(packs)),
       disk_cache_(std::move(disk_cache)),
-      max_merged_bytes_(options.merge_adjacent_blocks ? kMiB : 0) {}
+      max_merged_bytes_(options.merge_adjacent_blocks ? kMiB : 0) {
+  cache_->OpenDatabase(database_id_);
+}
+
+LayerFetcher::~LayerFetcher() { cache_->CloseDatabase(database_id_); }
 
 CacheKey LayerFetcher::MakeIndexKey(const LayerId& id) const {
   return {database_id_, ComputeLayerFingerprint(id), 0, CacheKind::kIndex};
 }
 
-CacheKey LayerFetcher::MakeBlockKey(const BlockAddress& address) const {
-  return {database_id_, ComputeLayerFingerprint(address.layer_id), address.block_number,
-          CacheKind::kBlock};
+CacheKey LayerFetcher::MakeBlockKey(const BlockAddress& address, CacheKind kind) const {
+  return {database_id_, ComputeLayerFingerprint(address.layer_id), address.block_number, kind};
 }
 
 StoreContext LayerFetcher::MakeStoreContext(const ReadContext& context) const {
@@ -69,9 +73,27 @@ LayerIndexRef LayerFetcher::FindIndex(const LayerInfo& layer, uint32_t page_size
   return index;
 }
 
-SharedBytes LayerFetcher::FindBlock(const BlockAddress& address) {
+SharedBytes LayerFetcher::FindBlock(const BlockAddress& address, CachePolicy policy) {
+  if (SharedBytes block = PeekBlock(address, CacheKind::kDecodedBlock)) return block;
+  const SharedBytes bytes = PeekBlock(address, CacheKind::kBlock);
+  if (!bytes) return nullptr;
+  Result<std::string> images =
+      DecodeBlock(address.layer_id, *address.index, address.block_number, *bytes);
+  if (!images) return nullptr;  // FetchBlocks() reads the original, and reports its errors.
+  SharedBytes block = ShareBytes(std::move(*images));
+  if (policy == CachePolicy::kFill) CacheBlock(address, CacheKind::kDecodedBlock, block);
+  return block;
+}
+
+SharedBytes LayerFetcher::PeekBlock(const BlockAddress& address, CacheKind kind) {
   // A scan reads each block once per page, so a hit is no evidence of reuse.
-  return std::static_pointer_cast<const std::string>(cache_->PeekEntry(MakeBlockKey(address)).data);
+  return std::static_pointer_cast<const std::string>(
+      cache_->PeekEntry(MakeBlockKey(address, kind)).data);
+}
+
+void LayerFetcher::CacheBlock(const BlockAddress& address, CacheKind kind,
+                              const SharedBytes& bytes) {
+  cache_->InsertEntry(MakeBlockKey(address, kind), {bytes}, bytes->size());
 }
 
 void LayerFetcher::CacheIndex(const LayerId& id, LayerIndexRef index) {
@@ -190,12 +212,20 @@ Result<std::vector<SharedBytes>> LayerFetcher::FetchBlocks(std::span<const Block
                                                            CachePolicy policy,
                                                            ReadContext& context) {
   return ResolveLookups<std::string>(addresses.size(), context, [&](std::span<Lookup> lookups) {
+    TimeSlicer slicer;
+    for (size_t i = 0; i < addresses.size(); ++i) {
+      if (lookups[i].data) continue;
+      slicer.YieldIfDue();
+      lookups[i].data = FindBlock(addresses[i], policy);
+    }
     StartBlockFetches(addresses, lookups, policy, context);
   });
 }
 
 void LayerFetcher::PrefetchBlocks(std::span<const BlockAddress> addresses, ReadContext& context) {
   std::vector<Lookup> lookups(addresses.size());
+  for (size_t i = 0; i < addresses.size(); ++i)
+    lookups[i].data = PeekBlock(addresses[i], CacheKind::kBlock);
   StartBlockFetches(addresses, lookups, CachePolicy::kFill, context);
 }
 
@@ -216,7 +246,8 @@ void LayerFetcher::StartBlockFetches(std::span<const BlockAddress> addresses,
   std::vector<Request> requests;
   for (size_t i = 0; i < addresses.size(); ++i) {
     if (lookups[i].data) continue;
-    lookups[i] = BeginLookup(MakeBlockKey(addresses[i]), policy, context.priority);
+    lookups[i] =
+        BeginLookup(MakeBlockKey(addresses[i], CacheKind::kDecodedBlock), policy, context.priority);
     if (!lookups[i].is_initiator) continue;
     if (requests.empty() || !can_merge(requests.back(), addresses[i]))
       requests.push_back({addresses[i]});
@@ -267,21 +298,25 @@ void LayerFetcher::RunBlockFetch(const BlockAddress& first, std::span<const Look
     });
     return std::ranges::all_of(blocks, [](const auto& block) { return block.has_value(); });
   };
-  std::string cached_bytes;
+  const auto get_address = [&](const Lookup& lookup) {
+    return BlockAddress{first.layer_id, first.index, lookup.key.position};
+  };
+  Result<std::string> bytes;
   const auto read_from_disk = [&](const Lookup& lookup) {
     if (!disk_cache_) return false;
-    cached_bytes.resize(offsets[lookup.key.position] - start_offset);
-    return disk_cache_->ReadBlock(lookup.key, cached_bytes);
+    bytes->resize(offsets[lookup.key.position] - start_offset);
+    return disk_cache_->ReadBlock(MakeBlockKey(get_address(lookup), CacheKind::kBlock), *bytes);
   };
-  if (!std::ranges::all_of(lookups, read_from_disk) || !decode_blocks(cached_bytes)) {
-    const Result<std::string> bytes =
+  if (!std::ranges::all_of(lookups, read_from_disk) || !decode_blocks(*bytes)) {
+    bytes =
         ReadRange(first.layer_id,
                   {start_offset, offsets[lookups.back().key.position + 1] - start_offset}, context);
     if (!bytes) {
       blocks.assign(lookups.size(), bytes);
     } else if (decode_blocks(*bytes) && disk_cache_ && policy == CachePolicy::kFill) {
       for (size_t i = 0; i < lookups.size(); ++i) {
-        disk_cache_->InsertBlock(lookups[i].key, slice_block(*bytes, i));
+        disk_cache_->InsertBlock(MakeBlockKey(get_address(lookups[i]), CacheKind::kBlock),
+                                 slice_block(*bytes, i));
       }
     }
   }
@@ -291,7 +326,13 @@ void LayerFetcher::RunBlockFetch(const BlockAddress& first, std::span<const Look
       continue;
     }
     const SharedBytes block = ShareBytes(std::move(*blocks[i]));
-    if (policy == CachePolicy::kFill) cache_->InsertEntry(lookups[i].key, {block}, block->size());
+    if (policy == CachePolicy::kFill) {
+      const BlockAddress address = get_address(lookups[i]);
+      CacheBlock(address, CacheKind::kBlock,
+                 ShareBytes(lookups.size() == 1 ? std::move(*bytes)
+                                                : std::string(slice_block(*bytes, i))));
+      CacheBlock(address, CacheKind::kDecodedBlock, block);
+    }
     CompleteFetch(lookups[i], policy, block);
   }
 }

@@ -37,13 +37,14 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
   LayerFetcher(ObjectStore& store, DatabaseId database_id, std::shared_ptr<MemoryCache> cache,
                const StorageOptions& options, std::shared_ptr<WakePacks> packs = nullptr,
                std::shared_ptr<DiskCache> disk_cache = nullptr);
+  ~LayerFetcher();
 
   // May be null.
   WakePacks* GetPacks() const { return packs_.get(); }
 
   // These return null if the store would be needed. They never suspend.
   LayerIndexRef FindIndex(const LayerInfo& layer, uint32_t page_size);
-  SharedBytes FindBlock(const BlockAddress& address);
+  SharedBytes FindBlock(const BlockAddress& address, CachePolicy policy = CachePolicy::kFill);
 
   // Each takes one parallel round and returns results in the order of its input. `addresses` are
   // distinct, and sorted by layer and block.
@@ -79,8 +80,11 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
   };
 
   CacheKey MakeIndexKey(const LayerId& id) const;
-  CacheKey MakeBlockKey(const BlockAddress& address) const;
+  CacheKey MakeBlockKey(const BlockAddress& address, CacheKind kind) const;
   StoreContext MakeStoreContext(const ReadContext& context) const;
+
+  SharedBytes PeekBlock(const BlockAddress& address, CacheKind kind);
+  void CacheBlock(const BlockAddress& address, CacheKind kind, const SharedBytes& bytes);
 
   Lookup BeginLookup(const CacheKey& key, CachePolicy policy, StorePriority priority);
   void CompleteFetch(const Lookup& lookup, CachePolicy policy, Result<Data> result);

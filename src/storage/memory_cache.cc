@@ -1,12 +1,9 @@
 #include "storage/memory_cache.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
-#include <mutex>
 #include <shared_mutex>
 
 #include "base/bytes.h"
@@ -24,8 +21,10 @@ constexpr size_t kMinShardBytes = 16 * kMiB;
 constexpr size_t kEntryOverheadBytes = 256;
 // Bounds the time that closing a database takes, because a destructor cannot yield.
 constexpr size_t kMaxReleasedEntriesPerShard = 128;
+constexpr size_t kMaxDecodedBytesPerShard = 4 * kMiB;
+constexpr size_t kMaxClosedBytesPerShard = 16 * kMiB;
 
-enum Segment : uint8_t { kProbation, kProtected };
+enum Segment : uint8_t { kProbation, kProtected, kDecoded, kSegmentCount };
 
 using ShardHook = intrusive::list_base_hook<intrusive::tag<struct ShardTag>>;
 using TenantHook = intrusive::list_base_hook<intrusive::tag<struct TenantTag>>;
@@ -68,11 +67,13 @@ class alignas(64) MemoryCache::Shard {
     if (!tenant) tenant = std::make_unique<Tenant>();
     entry = std::make_unique<Entry>();
     entry->key = key;
+    if (key.kind == CacheKind::kDecodedBlock) entry->segment = kDecoded;
     entry->value = std::move(value);
     entry->size_bytes = size_bytes + kEntryOverheadBytes;
     entry->tenant = tenant.get();
     LinkEntry(*entry);
     GetSizeGauge().Increment(entry->size_bytes);
+    EvictBeforeGrowing(GetSizeBytes() - entry->size_bytes);
     UpdateLargestTenant(key.database_id);
     while (GetSizeBytes() > capacity_bytes_) {
       EvictOrPromoteEntry(SelectEvictionCandidate());
@@ -83,6 +84,20 @@ class alignas(64) MemoryCache::Shard {
   void EraseEntry(const CacheKey& key) {
     const std::lock_guard lock(mutex_);
     if (const auto slot = entries_.find(key); slot != entries_.end()) DestroyEntry(*slot->second);
+  }
+
+  void SetDatabaseClosed(DatabaseId database_id, bool is_closed) {
+    const std::lock_guard lock(mutex_);
+    const auto slot = tenants_.find(database_id);
+    if (slot == tenants_.end() || slot->second->IsClosed() == is_closed) return;
+    Tenant& tenant = *slot->second;
+    if (is_closed) {
+      closed_tenants_.push_back(tenant);
+      closed_bytes_ += SumQueueBytes(tenant.queues);
+    } else {
+      tenant.unlink();
+      closed_bytes_ -= SumQueueBytes(tenant.queues);
+    }
   }
 
   size_t ReadSizeBytes() {
@@ -104,7 +119,7 @@ class alignas(64) MemoryCache::Shard {
     std::vector<CacheKey> keys;
     const auto slot = tenants_.find(database_id);
     if (slot == tenants_.end()) return keys;
-    for (const Segment segment : {kProtected, kProbation}) {
+    for (const Segment segment : {kProtected, kProbation, kDecoded}) {
       for (const Entry& entry : slot->second->queues[segment].entries) {
         if (keys.size() == max_count) return keys;
         keys.push_back(entry.key);
@@ -141,40 +156,62 @@ class alignas(64) MemoryCache::Shard {
   };
 
   // The entries of one database, in the same order as in the shard's queues.
-  struct Tenant {
-    std::array<Queue<TenantHook>, 2> queues;
+  struct Tenant : intrusive::list_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
+    bool IsClosed() const { return is_linked(); }
+
+    std::array<Queue<TenantHook>, kSegmentCount> queues;
   };
+
+  static size_t SumQueueBytes(const auto& queues) {
+    return queues[kProbation].size_bytes + queues[kProtected].size_bytes +
+           queues[kDecoded].size_bytes;
+  }
 
   static size_t GetProbationBytes(const Tenant* tenant) {
     return tenant ? tenant->queues[kProbation].size_bytes : 0;
   }
 
-  size_t GetSizeBytes() const {
-    return queues_[kProbation].size_bytes + queues_[kProtected].size_bytes;
-  }
+  size_t GetSizeBytes() const { return SumQueueBytes(queues_); }
 
   void LinkEntry(Entry& entry) {
     queues_[entry.segment].AppendEntry(entry);
     entry.tenant->queues[entry.segment].AppendEntry(entry);
+    if (entry.tenant->IsClosed()) closed_bytes_ += entry.size_bytes;
   }
 
   void UnlinkEntry(Entry& entry) {
     queues_[entry.segment].RemoveEntry(entry);
     entry.tenant->queues[entry.segment].RemoveEntry(entry);
+    if (entry.tenant->IsClosed()) closed_bytes_ -= entry.size_bytes;
   }
 
   void DestroyEntry(Entry& entry) {
     UnlinkEntry(entry);
     GetSizeGauge().Decrement(entry.size_bytes);
-    const auto& queues = entry.tenant->queues;
-    if (queues[kProbation].entries.empty() && queues[kProtected].entries.empty()) {
+    if (SumQueueBytes(entry.tenant->queues) == 0) {
       if (largest_tenant_ == entry.tenant) largest_tenant_ = nullptr;
       tenants_.erase(entry.key.database_id);
     }
     entries_.erase(entries_.find(entry.key));
   }
 
+  bool HasExcessDecodedBlocks() const {
+    return queues_[kDecoded].size_bytes > std::min(kMaxDecodedBytesPerShard, capacity_bytes_ / 8);
+  }
+
+  // Frees only as much as was inserted, so that the allocator reuses the memory and does not return
+  // it to the operating system.
+  void EvictBeforeGrowing(size_t previous_size_bytes) {
+    while (HasExcessDecodedBlocks()) DestroyEntry(queues_[kDecoded].entries.front());
+    while (closed_bytes_ > kMaxClosedBytesPerShard && GetSizeBytes() > previous_size_bytes) {
+      auto* const queue =
+          std::ranges::find_if(closed_tenants_.front().queues, &Queue<TenantHook>::size_bytes);
+      DestroyEntry(queue->entries.front());
+    }
+  }
+
   Entry& SelectEvictionCandidate() {
+    if (HasExcessDecodedBlocks()) return queues_[kDecoded].entries.front();
     if (queues_[kProtected].size_bytes > capacity_bytes_ / 4 * 3) {
       return queues_[kProtected].entries.front();
     }
@@ -207,7 +244,10 @@ class alignas(64) MemoryCache::Shard {
   std::shared_mutex mutex_;
   absl::flat_hash_map<CacheKey, std::unique_ptr<Entry>> entries_;
   absl::flat_hash_map<DatabaseId, std::unique_ptr<Tenant>> tenants_;
-  std::array<Queue<ShardHook>, 2> queues_;
+  std::array<Queue<ShardHook>, kSegmentCount> queues_;
+  // In the order in which they were closed.
+  intrusive::list<Tenant, intrusive::constant_time_size<false>> closed_tenants_;
+  size_t closed_bytes_ = 0;
   // By probation bytes, as of each tenant's last insertion.
   Tenant* largest_tenant_ = nullptr;
   size_t capacity_bytes_;
@@ -254,6 +294,19 @@ void MemoryCache::InsertEntry(const CacheKey& key, CacheValue value, size_t size
 }
 
 void MemoryCache::EraseEntry(const CacheKey& key) { GetShard(key).EraseEntry(key); }
+
+void MemoryCache::OpenDatabase(DatabaseId database_id) {
+  const std::lock_guard lock(open_counts_mutex_);
+  if (++open_counts_[database_id] > 1) return;
+  for (const auto& shard : shards_) shard->SetDatabaseClosed(database_id, /*is_closed=*/false);
+}
+
+void MemoryCache::CloseDatabase(DatabaseId database_id) {
+  const std::lock_guard lock(open_counts_mutex_);
+  if (--open_counts_.at(database_id) > 0) return;
+  open_counts_.erase(database_id);
+  for (const auto& shard : shards_) shard->SetDatabaseClosed(database_id, /*is_closed=*/true);
+}
 
 std::vector<PageNumber> MemoryCache::ListPages(DatabaseId database_id, uint64_t history_id) {
   std::vector<PageNumber> page_numbers;

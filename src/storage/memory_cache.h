@@ -1,13 +1,17 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/identifiers.h"
 
 namespace wakedb {
 
-enum class CacheKind : uint8_t { kPage, kBlock, kIndex, kPack };
+// A kBlock is compressed, as in its layer.
+enum class CacheKind : uint8_t { kPage, kBlock, kDecodedBlock, kIndex, kPack };
 
 struct CacheKey {
   // The database that reads the entry, so forks share nothing.
@@ -38,6 +42,10 @@ struct CacheValue {
 // An entry starts in a FIFO probation queue, and moves to a protected CLOCK queue if FindEntry()
 // returns it before it reaches the front. A database with a large share of the probation queue
 // loses its own entries first, so its scan evicts neither the hot nor the new entries of others.
+//
+// The first use of memory costs more than decoding a block, so two kinds of entries are evicted
+// before the cache is full (journal/page-cache.md): decoded blocks beyond 256 MiB or an eighth of
+// the capacity, and the entries of closed databases beyond 1 GiB.
 class MemoryCache {
  public:
   explicit MemoryCache(size_t capacity_bytes);
@@ -54,6 +62,10 @@ class MemoryCache {
   void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes);
   void EraseEntry(const CacheKey& key);
 
+  // A database is closed when it has had as many calls of the second as of the first.
+  void OpenDatabase(DatabaseId database_id);
+  void CloseDatabase(DatabaseId database_id);
+
   // Erases a bounded number of the pages of a closed history. Eviction removes the others.
   void ReleasePages(DatabaseId database_id, uint64_t history_id);
 
@@ -67,6 +79,10 @@ class MemoryCache {
   Shard& GetShard(const CacheKey& key);
 
   std::vector<std::unique_ptr<Shard>> shards_;
+
+  // Taken before a shard's mutex.
+  std::mutex open_counts_mutex_;
+  absl::flat_hash_map<DatabaseId, size_t> open_counts_;
 };
 
 }  // namespace wakedb

@@ -44,6 +44,48 @@ TEST_F(MemoryCacheTest, EvictsIdleTenants) {
   EXPECT_EQ(CountPages(99) + CountPages(100), 100);
 }
 
+TEST_F(MemoryCacheTest, LimitsDecodedBlocksToAnEighthOfTheCapacity) {
+  InsertPages(1, 500);
+  const size_t page_bytes = cache_.GetSizeBytes();
+  const auto make_key = [](uint32_t position) {
+    return CacheKey{.database_id = {0, 1}, .position = position, .kind = CacheKind::kDecodedBlock};
+  };
+  for (uint32_t position = 0; position <= kCapacityEntries; ++position) {
+    cache_.InsertEntry(make_key(position), {std::make_shared<int>()}, kEntryBytes);
+  }
+  EXPECT_LE(cache_.GetSizeBytes() - page_bytes, kCapacityEntries * kEntryBytes / 8);
+  EXPECT_FALSE(cache_.PeekEntry(make_key(0)).data);
+  EXPECT_TRUE(cache_.PeekEntry(make_key(kCapacityEntries)).data);
+  EXPECT_EQ(CountPages(1), 500);
+}
+
+TEST(LargeMemoryCacheTest, ReusesTheMemoryOfClosedDatabasesBeforeGrowing) {
+  constexpr uint32_t kEntryCount = 256;
+  MemoryCache cache(64 * kGiB);
+  const auto open_and_fill = [&](uint64_t tenant) {
+    cache.OpenDatabase({0, tenant});
+    for (uint32_t position = 0; position < kEntryCount; ++position) {
+      cache.InsertEntry({.database_id = {0, tenant}, .position = position},
+                        {std::make_shared<int>()}, 64 * kKiB);
+    }
+  };
+  const auto count_entries = [&](uint64_t tenant) {
+    return cache.ListPages({0, tenant}, 0).size();
+  };
+  // Database 1 has a second reader, and database 2 is opened again.
+  cache.OpenDatabase({0, 1});
+  for (uint64_t tenant = 1; tenant <= 200; ++tenant) {
+    open_and_fill(tenant);
+    cache.CloseDatabase({0, tenant});
+    if (tenant == 10) cache.OpenDatabase({0, 2});
+  }
+  EXPECT_LT(cache.GetSizeBytes(), kGiB + 128 * kMiB);
+  EXPECT_EQ(count_entries(1), kEntryCount);
+  EXPECT_EQ(count_entries(2), kEntryCount);
+  EXPECT_EQ(count_entries(3), 0);
+  EXPECT_EQ(count_entries(160), kEntryCount);
+}
+
 TEST_F(MemoryCacheTest, ErasesOnlyTheGivenDatabase) {
   InsertPages(1, 10);
   InsertPages(2, 10);

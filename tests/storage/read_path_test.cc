@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
@@ -56,6 +58,34 @@ SIMULATED_TEST(ReadPathTest, MergesNearbyBlocks) {
     EXPECT_EQ(database.context.round_count, 1);
     EXPECT_NE(snapshot->FindCachedPage(9), nullptr);
   }
+}
+
+SIMULATED_TEST(ReadPathTest, CachesBlocksCompressed) {
+  constexpr PageNumber kPageCount = 4000;
+  StorageOptions options = MakeSmallOptions();
+  options.block_bytes = size_t{32} * kPageSize;
+  options.base_layer_bytes = size_t{kPageCount} * kPageSize;
+  // Too small for a decoded copy of every block.
+  options.memory_cache_bytes = size_t{kPageCount} * kPageSize * 3 / 2;
+  ModeledPageStore database(options);
+  database.LoadPages(1, kPageCount);
+  database.ReopenWithoutCache();
+  const SnapshotRef snapshot = database.pages->GetVisibleSnapshot();
+  std::vector<PageNumber> page_numbers(kPageCount);
+  std::iota(page_numbers.begin(), page_numbers.end(), 1);
+  ASSERT_OK(snapshot->FetchPages(page_numbers, database.context));
+
+  database.store.get_count = 0;
+  ASSERT_OK(snapshot->FetchPages(page_numbers, database.context));
+  snapshot->PrefetchPages(page_numbers, database.context);
+  for (const PageNumber page_number : page_numbers) {
+    const PageRef image = snapshot->FindCachedPage(page_number);
+    ASSERT_NE(image, nullptr);
+    ASSERT_EQ(std::string_view(image.get(), kPageSize), database.model[page_number - 1]);
+  }
+  SleepFor(1s);
+  EXPECT_EQ(database.store.get_count, 0);
+  EXPECT_EQ(database.context.round_count, 1);
 }
 
 SIMULATED_TEST(ReadPathTest, OnlyABurstPostponesItsHedges) {
