@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/metrics.h"
 
@@ -11,6 +13,8 @@ namespace {
 constexpr size_t kMaxPendingWrites = 64;
 // Bounds the index in memory to about 2% of the capacity.
 constexpr size_t kMinExtentBytes = 8 * kKiB;
+constexpr Duration kMinRecoveryDelay = 1min;
+constexpr Duration kMaxRecoveryDelay = 1h;
 
 }  // namespace
 
@@ -32,10 +36,13 @@ bool DiskCache::ReadBlock(const CacheKey& key, std::string& output) {
 void DiskCache::InsertBlock(const CacheKey& key, std::string_view bytes) {
   const size_t reserved_bytes = std::max(bytes.size(), kMinExtentBytes);
   const std::lock_guard lock(mutex_);
-  if (reserved_bytes > capacity_bytes_ || pending_write_count_ == kMaxPendingWrites) return;
-  const uint64_t bytes_until_wrap = capacity_bytes_ - end_position_ % capacity_bytes_;
+  const uint64_t usable_bytes =
+      GetTime() < recovery_time_ ? reduced_capacity_bytes_ : capacity_bytes_;
+  if (reserved_bytes > usable_bytes || pending_write_count_ == kMaxPendingWrites) return;
+  const uint64_t end_offset = end_position_ % capacity_bytes_;
   const uint64_t position =
-      end_position_ + (reserved_bytes > bytes_until_wrap ? bytes_until_wrap : 0);
+      end_position_ +
+      (end_offset + reserved_bytes > usable_bytes ? capacity_bytes_ - end_offset : 0);
   end_position_ = position + reserved_bytes;
   extents_[key] = {position, bytes.size()};
   keys_by_position_.emplace_back(position, key);
@@ -81,13 +88,16 @@ void DiskCache::WriteBlock(const CacheKey& key, uint64_t position, std::string_v
 
 void DiskCache::ShrinkAfterFailure(uint64_t failed_offset, const Error& error) {
   const std::lock_guard lock(mutex_);
-  capacity_bytes_ = failed_offset / 2;
+  reduced_capacity_bytes_ = failed_offset / 2;
+  recovery_delay_ = std::clamp(2 * recovery_delay_, kMinRecoveryDelay, kMaxRecoveryDelay);
+  recovery_time_ = GetTime() + recovery_delay_;
   file_ = nullptr;
   extents_.clear();
   keys_by_position_.clear();
   // Restarts at offset 0. Positions keep rising, so no pending write matches a new extent.
-  if (capacity_bytes_ > 0) end_position_ += capacity_bytes_ - end_position_ % capacity_bytes_;
-  spdlog::warn("disk_cache_shrunk capacity_bytes={} error={:?}", capacity_bytes_, error.message);
+  end_position_ += capacity_bytes_ - end_position_ % capacity_bytes_;
+  spdlog::warn("disk_cache_shrunk capacity_bytes={} recovery_seconds={} error={:?}",
+               reduced_capacity_bytes_, ToSeconds(recovery_delay_), error.message);
 }
 
 DiskCache::Extent* DiskCache::FindExtent(const CacheKey& key, uint64_t position) {

@@ -21,6 +21,7 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   bool ReadBlock(const CacheKey& key, std::string& output);
   // Writes in the background, or drops the block if the disk is slow. Never suspends.
   // A failed write empties the cache and halves it, because transactions spill to the same disk.
+  // The full capacity returns after a delay that doubles with each failure.
   void InsertBlock(const CacheKey& key, std::string_view bytes);
   void EraseDatabase(DatabaseId database_id);
 
@@ -37,11 +38,15 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   // Needs `mutex_`. Returns null if the key has been erased or inserted again.
   Extent* FindExtent(const CacheKey& key, uint64_t position);
 
+  const uint64_t capacity_bytes_;
   FiberMutex write_mutex_;
 
   std::mutex mutex_;
-  // Changing these two needs both mutexes. `file_` is set if any extent is written.
-  uint64_t capacity_bytes_;
+  // Until `recovery_time_`, the ring wraps at this offset.
+  uint64_t reduced_capacity_bytes_ = 0;
+  TimePoint recovery_time_ = TimePoint::min();
+  Duration recovery_delay_{};
+  // Changing it needs both mutexes. It is set if any extent is written.
   std::shared_ptr<TemporaryFile> file_;
   std::map<CacheKey, Extent> extents_;
   std::deque<std::pair<uint64_t, CacheKey>> keys_by_position_;

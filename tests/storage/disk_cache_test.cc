@@ -72,5 +72,32 @@ SIMULATED_TEST(DiskCacheTest, ReleasesAFullDiskAndContinuesAtHalfTheSize) {
   for (int i = 0; i < 3; ++i) EXPECT_EQ(CountGets(database, cache), 1);
 }
 
+SIMULATED_TEST(DiskCacheTest, RegainsItsCapacityAfterAFailedWriteAtAnyOffset) {
+  auto& node = dynamic_cast<SimulatedProcess&>(GetRuntime());
+  for (const int initial_block_count : {0, 1, 20}) {
+    const auto cache = std::make_shared<DiskCache>(kMiB);
+    const auto insert_blocks = [&](int block_count) {
+      std::map<CacheKey, std::string> blocks;
+      for (int index = 0; index < block_count; ++index)
+        blocks[{GenerateUniqueId()}] = std::to_string(GenerateRandom());
+      for (const auto& [key, bytes] : blocks) cache->InsertBlock(key, bytes);
+      SleepFor(1s);
+      return blocks;
+    };
+    insert_blocks(initial_block_count);
+    node.SetDiskFull(true);
+    insert_blocks(1);
+    node.SetDiskFull(false);
+    auto expected_blocks = insert_blocks(initial_block_count / 2);
+    SleepFor(1min);
+    expected_blocks.merge(insert_blocks(60));
+    for (const auto& [key, expected_bytes] : expected_blocks) {
+      std::string bytes;
+      ASSERT_TRUE(cache->ReadBlock(key, bytes)) << initial_block_count;
+      EXPECT_EQ(bytes, expected_bytes);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace wakedb
