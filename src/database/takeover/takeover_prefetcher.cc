@@ -115,6 +115,7 @@ Status TakeoverPrefetcher::PrefetchManifest(DatabaseId database_id, StreamId str
     return {};
   }
   const std::lock_guard lock(mutex_);
+  candidate_names_.insert(name);
   databases_.try_emplace(
       database_id, PrefetchedDatabase{name, std::move(manifest), nullptr, GetTime() + kRetention});
   return {};
@@ -157,15 +158,15 @@ std::shared_ptr<const SlotIndex> TakeoverPrefetcher::WaitForScan(StreamId stream
 
 bool TakeoverPrefetcher::IsTakeoverCandidate(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(databases_,
-                             [&](const auto& entry) { return entry.second.name == name; });
+  return candidate_names_.contains(name);
 }
 
 std::shared_ptr<PageStore> TakeoverPrefetcher::TakePages(const Manifest& manifest) {
   std::unique_lock lock(mutex_);
   const auto entry = databases_.extract(manifest.database_id);
-  lock.unlock();
   if (entry.empty()) return nullptr;
+  candidate_names_.erase(entry.mapped().name);
+  lock.unlock();
   return HasSameState(entry.mapped().manifest, manifest) ? entry.mapped().pages : nullptr;
 }
 
@@ -173,6 +174,7 @@ void TakeoverPrefetcher::EvictExpiredEntries() {
   std::unique_lock lock(mutex_);
   const auto expired_scans = ExtractExpiredEntries(scans_);
   const auto expired_databases = ExtractExpiredEntries(databases_);
+  for (const auto& [id, database] : expired_databases) candidate_names_.erase(database.name);
   lock.unlock();
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "database/common/node_context.h"
 #include "log/slot_index.h"
@@ -61,6 +62,8 @@ class TakeoverPrefetcher {
   std::mutex mutex_;
   std::map<StreamId, Scan> scans_;
   std::map<DatabaseId, PrefetchedDatabase> databases_;
+  // The names in `databases_`.
+  std::set<std::string> candidate_names_;
 };
 
 }  // namespace wakedb
