@@ -70,6 +70,7 @@ class ClientExchange {
         deadline_(deadline) {}
 
   Result<HttpResponse> RunExchange(std::string_view head, size_t max_response_bytes) {
+    const std::stop_callback abort_on_stop(request_.stop_token, [&] { socket_.Abort(); });
     // A write error is not reported: the server may have responded and then closed, and otherwise
     // the read fails too.
     const auto upload = [&] { is_request_sent_ = WriteRequest(head).has_value(); };
@@ -218,6 +219,13 @@ class PooledClient final : public HttpClient {
       if (response) {
         if (exchange.IsConnectionReusable()) AddIdleConnection(std::move(connection));
         return response;
+      }
+      if (request.stop_token.stop_requested()) {
+        if (auto socket = ConnectToOrigin(deadline)) {
+          AddIdleConnection(
+              std::make_unique<ClientConnection>(connection->charge, std::move(*socket)));
+        }
+        return make_error(error_code, "cancelled");
       }
       if (!std::exchange(can_retry, false) || exchange.HasResponseHead() || GetTime() >= deadline) {
         return make_error(error_code, response.error().message);

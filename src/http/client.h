@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "base/bytes.h"
 #include "http/message.h"
@@ -23,6 +24,9 @@ struct HttpRequest {
   std::optional<uint64_t> body_source_size;
   // If set, receives the body of a 2xx response instead of HttpResponse::body.
   ByteSink response_sink;
+  // A stop request, which must come from the sender's worker, resets the connection. The call fails
+  // after it has opened another one for the pool, so that no later request waits for a handshake.
+  std::stop_token stop_token;
 };
 
 struct HttpResponse {

@@ -23,17 +23,27 @@ std::string_view GetObjectKind(std::string_view key) {
 
 }  // namespace
 
-void RequestStatistics::RecordRequest(StoreOperation operation, std::string_view key,
-                                      uint64_t body_size, bool is_throttled) {
+RequestStatistics::Counters& RequestStatistics::GetKindCounters(std::string_view key) {
   std::string kind(GetObjectKind(key));
-  const std::lock_guard lock(mutex_);
   if (counters_by_kind_.size() >= kMaxKindCount && !counters_by_kind_.contains(kind))
     kind = kOtherKind;
-  for (Counters* counters : {&total_, &counters_by_kind_[kind]}) {
+  return counters_by_kind_[kind];
+}
+
+void RequestStatistics::RecordRequest(StoreOperation operation, std::string_view key,
+                                      uint64_t body_size, bool is_throttled) {
+  const std::lock_guard lock(mutex_);
+  for (Counters* counters : {&total_, &GetKindCounters(key)}) {
     ++counters->request_counts[std::to_underlying(operation)];
     (IsWrite(operation) ? counters->put_bytes : counters->get_bytes) += body_size;
     counters->throttled_count += is_throttled;
   }
+}
+
+void RequestStatistics::RecordUnsentBytes(std::string_view key, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  total_.get_bytes -= size;
+  GetKindCounters(key).get_bytes -= size;
 }
 
 std::string RequestStatistics::FormatJson(const ObjectTable::Usage& usage) {

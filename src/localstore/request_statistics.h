@@ -14,6 +14,8 @@ class RequestStatistics {
   // Failed requests count too. `key` is the prefix for kList.
   void RecordRequest(StoreOperation operation, std::string_view key, uint64_t body_size,
                      bool is_throttled);
+  // Subtracts the part of a recorded response body that the connection did not accept.
+  void RecordUnsentBytes(std::string_view key, uint64_t size);
   std::string FormatJson(const ObjectTable::Usage& usage);
 
  private:
@@ -23,6 +25,9 @@ class RequestStatistics {
     uint64_t put_bytes = 0;
     uint64_t throttled_count = 0;
   };
+
+  // Needs `mutex_`.
+  Counters& GetKindCounters(std::string_view key);
 
   std::mutex mutex_;
   Counters total_;

@@ -6,7 +6,8 @@
 namespace wakedb {
 namespace {
 
-constexpr uint64_t kSendBlockSize = kMiB;
+// Small enough that a client which cancels a large GET has received what was due by then.
+constexpr uint64_t kSendBlockSize = 256 * kKiB;
 constexpr HttpHeaderView kXmlContentType = {"Content-Type", "application/xml"};
 
 template <typename T>
@@ -219,12 +220,15 @@ S3Result<void> S3Service::SendResponse(const Call& call, const Response& respons
     return {};
   }
   // From here on, returning with an incomplete body closes the connection.
-  if (!exchange.BeginResponse(response.status, headers, body_size)) return {};
-  for (uint64_t offset = 0; !block.empty() && exchange.WriteResponseChunk(block);) {
+  if (!exchange.BeginResponse(response.status, headers, body_size)) block = {};
+  uint64_t offset = 0;
+  while (!block.empty() && exchange.WriteResponseChunk(block)) {
     offset += block.size();
     YieldFiber();
     block = read_block(offset).value_or("");
   }
+  if (response.extent && offset < send_size)
+    statistics_.RecordUnsentBytes(call.request.key, send_size - offset);
   std::ignore = exchange.FinishResponse();
   return {};
 }

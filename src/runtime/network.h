@@ -43,6 +43,9 @@ class Socket {
   virtual Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) = 0;
   // Makes pending and later calls fail. Bytes already written are still delivered.
   virtual void Close() = 0;
+  // Like Close(), but may discard bytes in both directions. It resets a TCP connection, so the peer
+  // stops sending and the local port is free at once.
+  virtual void Abort() { Close(); }
 
   Status WriteBytes(std::string_view bytes, TimePoint deadline) {
     return WriteBuffers({&bytes, 1}, deadline);

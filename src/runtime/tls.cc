@@ -97,6 +97,11 @@ class TlsSocket final : public Socket {
     transport_->Close();
   }
 
+  void Abort() override {
+    closed_ = true;
+    transport_->Abort();
+  }
+
  private:
   std::unexpected<Error> MakeTlsError(std::string_view operation) {
     std::string reason = TakeOpenSslError();

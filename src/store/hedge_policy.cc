@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <span>
 
 #include "base/bytes.h"
 
@@ -25,6 +26,17 @@ constexpr double kBudgetWindow = 256;
 // Class 0 is the unknown size, class 1 is below 128 KiB, and each further class doubles.
 size_t GetSizeClassIndex(std::optional<uint64_t> size_bytes) {
   return size_bytes ? 1 + std::bit_width(*size_bytes / (128 * kKiB)) : 0;
+}
+
+// The Kaplan-Meier estimate: a cancelled attempt passes its weight on to the slower samples.
+Duration EstimateQuantile(std::span<const HedgePolicy::Sample> sorted_samples, double quantile) {
+  double slower_fraction = 1;
+  for (size_t index = 0; index < sorted_samples.size(); ++index) {
+    if (sorted_samples[index].is_cancelled) continue;
+    slower_fraction *= 1 - 1.0 / (sorted_samples.size() - index);
+    if (slower_fraction < 1 - quantile) return sorted_samples[index].latency;
+  }
+  return sorted_samples.back().latency;
 }
 
 }  // namespace
@@ -62,21 +74,19 @@ bool HedgePolicy::TryChargeHedge(const std::function<bool()>& acquire_permit) {
   return true;
 }
 
-void HedgePolicy::RecordLatency(std::optional<uint64_t> size_bytes, Duration latency) {
+void HedgePolicy::RecordSample(std::optional<uint64_t> size_bytes, Sample sample) {
   SizeClass* size_class = FindSizeClass(size_bytes);
   if (size_class == nullptr) return;
   std::unique_lock lock(mutex_);
-  size_class->samples[size_class->sample_count++ % size_class->samples.size()] = latency;
+  size_class->samples[size_class->sample_count++ % size_class->samples.size()] = sample;
   if (size_class->sample_count % kSamplesPerUpdate != 0) return;
   auto samples = size_class->samples;
   const size_t sample_count = std::min(size_class->sample_count, samples.size());
   lock.unlock();
 
-  const auto get_quantile = [&](double quantile) {
-    const auto sample = samples.begin() + static_cast<size_t>(quantile * sample_count);
-    std::nth_element(samples.begin(), sample, samples.begin() + sample_count);
-    return *sample;
-  };
+  const std::span sorted_samples(samples.data(), sample_count);
+  std::ranges::sort(sorted_samples);
+  const auto get_quantile = std::bind_front(EstimateQuantile, sorted_samples);
   std::vector<Duration> delays;
   for (double quantile : quantiles_) {
     if (size_bytes >= kMinLargeBytes) quantile = std::lerp(min_large_quantile_, 1.0, quantile);

@@ -14,6 +14,14 @@ namespace wakedb {
 // similar size. A `size_bytes` of nullopt means unknown. Thread-safe.
 class HedgePolicy {
  public:
+  struct Sample {
+    Duration latency;
+    // The attempt would have taken longer than `latency`.
+    bool is_cancelled = false;
+
+    auto operator<=>(const Sample&) const = default;
+  };
+
   // Requests above `max_size_bytes` are not hedged. The quantiles are as in StoreSchedulerOptions.
   // For a request of 256 KiB or more, they are mapped to the range from `min_large_quantile` to 1.
   HedgePolicy(std::vector<double> quantiles, uint64_t max_size_bytes,
@@ -26,12 +34,12 @@ class HedgePolicy {
   // a sudden rise in latency from multiplying the load before the quantiles follow it.
   bool TryChargeHedge(const std::function<bool()>& acquire_permit);
   // Attempts that lost to a hedge are recorded too, or the quantiles would drift down.
-  void RecordLatency(std::optional<uint64_t> size_bytes, Duration latency);
+  void RecordSample(std::optional<uint64_t> size_bytes, Sample sample);
 
  private:
   struct SizeClass {
     // A ring buffer.
-    std::array<Duration, 256> samples{};
+    std::array<Sample, 256> samples{};
     size_t sample_count = 0;
     std::vector<Duration> hedge_delays;
     Duration min_congested_delay{};

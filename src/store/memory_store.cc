@@ -129,9 +129,13 @@ class MemoryStoreImpl final : public MemoryStore,
     request.priority = context.priority;
     const auto reply = std::make_shared<Future<Result<T>>>();
     runtime_.SpawnFiber(GetRuntime().GetWorkerIndex() % runtime_.GetWorkerCount(),
-                        [self = shared_from_this(), request, reply, effect = std::move(effect)] {
-                          reply->SetValue(self->ServeRequest(request, effect));
+                        [self = shared_from_this(), request, reply, effect = std::move(effect),
+                         stop_token = context.stop_token] {
+                          reply->SetValue(self->ServeRequest(request, effect, stop_token));
                         });
+    const std::stop_callback fail_on_stop(context.stop_token, [&] {
+      reply->SetValue(MakeFaultError(request, StoreFault::kReplyLost));
+    });
     if (Result<T>* result = reply->WaitForValue(context.deadline)) return std::move(*result);
     return MakeStoreError(
         IsWrite(request.operation) ? ErrorCode::kOutcomeUnknown : ErrorCode::kTimeout,
@@ -139,7 +143,8 @@ class MemoryStoreImpl final : public MemoryStore,
   }
 
   template <typename T>
-  Result<T> ServeRequest(const InterceptedRequest& request, const Effect<T>& effect) {
+  Result<T> ServeRequest(const InterceptedRequest& request, const Effect<T>& effect,
+                         const std::stop_token& stop_token) {
     const auto [profile, interceptor, has_outage] = RecordArrival(request);
     if (has_outage) {
       SleepFor(1ms);
@@ -162,7 +167,12 @@ class MemoryStoreImpl final : public MemoryStore,
       Result<T> result = ApplyEffectAt(reply_time - reply_delay, effect);
       SleepUntil(reply_time);
       if constexpr (std::is_same_v<T, StoredObject>) {
-        if (result) SleepFor(profile->GetTransferTime(request.operation, result->bytes.size()));
+        const size_t size_bytes = result ? result->bytes.size() : 0;
+        if (stop_token.stop_requested()) {
+          const std::lock_guard lock(mutex_);
+          statistics_.get_bytes -= size_bytes;  // Cancelled before its first byte.
+        }
+        SleepFor(profile->GetTransferTime(request.operation, size_bytes));
       }
       if (behavior.fault == StoreFault::kNone) return result;
     }

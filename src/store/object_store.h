@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,8 @@ struct StoreContext {
   uint64_t tenant = 0;
   // Least time before each hedge. In a burst that is limited by CPU, early hedges only add to it.
   Duration min_hedge_interval{};
+  // With it, the scheduled store makes a GET of its backend fail early, on the same worker.
+  std::stop_token stop_token;
 };
 
 struct ByteRange {

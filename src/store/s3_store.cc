@@ -48,7 +48,8 @@ class S3Store final : public ObjectStore {
       ASSIGN_OR_RETURN(StoredObject object, GetObject(key, ByteRange{range->offset, 1}, context));
       return StoredObject{.etag = std::move(object.etag)};
     }
-    HttpRequest request{.target = location_.bucket_path + EncodeKey(key)};
+    HttpRequest request{.target = location_.bucket_path + EncodeKey(key),
+                        .stop_token = context.stop_token};
     if (range) request.headers.emplace_back("range", FormatRange(*range));
     ASSIGN_OR_RETURN(HttpResponse response,
                      SendRequest(StoreOperation::kGet, key, request, context));

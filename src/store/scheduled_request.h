@@ -25,6 +25,8 @@ struct StoreRequestPlan {
   std::function<Result<T>(const std::string& key, const StoreContext&)> read_back;
   // Null if the operation must not be hedged.
   HedgePolicy* hedge_policy = nullptr;
+  // For a GET: a result of this size cancels the other attempts.
+  size_t min_cancelled_bytes = SIZE_MAX;
   AttemptLimiter* limiter = nullptr;
 };
 
@@ -38,6 +40,12 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   Result<T> ExecuteRequest() {
     const TimePoint start_time = GetTime();
     Result<T> result = RetryUntilDecided();
+    if constexpr (std::is_same_v<T, StoredObject>) {
+      if (result && result->bytes.size() >= plan_.min_cancelled_bytes) {
+        stop_time_ = GetTime();
+        stop_source_.request_stop();
+      }
+    }
     if (!result && MayHaveWritten()) {
       result.error().code = ErrorCode::kOutcomeUnknown;
       result.error().message += " (an attempt may have taken effect)";
@@ -157,12 +165,14 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
     // must keep its permit, and its connection stays reusable.
     context.deadline = start_time + attempt_timeout_;
+    context.stop_token = stop_source_.get_token();
     Result<T> result = plan_.send_attempt(plan_.key, context);
-    const Duration latency = GetTime() - start_time;
+    const bool is_cancelled = !result && stop_source_.stop_requested();
+    const Duration latency = (is_cancelled ? stop_time_ : GetTime()) - start_time;
     // A link that is slower than assumed must still complete the request eventually.
     attempt_timeout_ = std::max(attempt_timeout_, 2 * latency);
 
-    const StoreOutcome outcome = GetOutcome(result);
+    const StoreOutcome outcome = is_cancelled ? StoreOutcome::kCancelled : GetOutcome(result);
     size_t size_bytes = plan_.size_bytes.value_or(0);
     if constexpr (std::is_same_v<T, StoredObject>) size_bytes = result ? result->bytes.size() : 0;
     // A write that times out fails with kOutcomeUnknown.
@@ -170,8 +180,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         outcome == StoreOutcome::kError && start_time + latency >= context.deadline;
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome, latency,
                                           size_bytes, start_time - spawn_time});
-    if (plan_.hedge_policy && IsDecided(outcome)) {
-      plan_.hedge_policy->RecordLatency(plan_.size_bytes, latency);
+    if (plan_.hedge_policy && (IsDecided(outcome) || is_cancelled)) {
+      plan_.hedge_policy->RecordSample(plan_.size_bytes, {latency, is_cancelled});
     }
     metrics_.attempts[std::to_underlying(outcome)]->Increment();
     metrics_.bytes->Increment(size_bytes);
@@ -216,6 +226,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   // Attempts and read-backs whose completion has not been consumed.
   size_t pending_count_ = 0;
   bool has_undecided_attempt_ = false;
+  std::stop_source stop_source_;
+  TimePoint stop_time_;
 
   std::mutex mutex_;
   ConditionVariable completed_;

@@ -19,6 +19,7 @@ class ScheduledStore final : public ObjectStore,
   ScheduledStore(std::shared_ptr<ObjectStore> backend, const StoreSchedulerOptions& options)
       : backend_(std::move(backend)),
         hedge_requests_(options.hedge_requests),
+        min_cancelled_get_bytes_(options.min_cancelled_get_bytes),
         read_limiter_(options, "read", kMinReadTargetLatency),
         write_limiter_(options, "write", kMinWriteTargetLatency),
         get_hedge_policy_(options.get_hedge_quantiles, kMaxHedgedGetBytes,
@@ -33,7 +34,8 @@ class ScheduledStore final : public ObjectStore,
          .context = context,
          .size_bytes = range ? std::optional(range->size) : std::nullopt,
          .send_attempt = BindBackend(&ObjectStore::GetObject, range),
-         .hedge_policy = &get_hedge_policy_});
+         .hedge_policy = &get_hedge_policy_,
+         .min_cancelled_bytes = min_cancelled_get_bytes_});
   }
 
   Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
@@ -99,6 +101,7 @@ class ScheduledStore final : public ObjectStore,
 
   const std::shared_ptr<ObjectStore> backend_;
   const bool hedge_requests_;
+  const size_t min_cancelled_get_bytes_;
   // Stores limit reads and writes separately.
   AttemptLimiter read_limiter_;
   AttemptLimiter write_limiter_;

@@ -23,6 +23,9 @@ struct StoreSchedulerOptions {
   // range from 0.75 to 1, which saves a third of a wake's bytes and adds about 25 ms to its p99
   // (journal/hedging.md).
   bool hedge_large_gets_early = true;
+  // When a GET returns at least this many bytes, its other attempts are cancelled. Each costs a new
+  // connection in place of its body (journal/hedging.md).
+  size_t min_cancelled_get_bytes = 128 * kKiB;
   std::vector<double> put_hedge_quantiles = {0.9};
 };
 

@@ -7,8 +7,8 @@ namespace {
 
 StoreMetrics RegisterStoreMetrics(StoreOperation operation, StorePriority priority) {
   constexpr std::array kPriorityNames = {"commit", "query", "prefetch", "flush", "background"};
-  constexpr std::array kOutcomeNames = {"ok",         "not_found", "refused",
-                                        "overloaded", "timeout",   "error"};
+  constexpr std::array kOutcomeNames = {"ok",      "not_found", "refused",  "overloaded",
+                                        "timeout", "error",     "cancelled"};
   prometheus::Labels labels = {{"operation", std::string(GetOperationName(operation))},
                                {"priority", kPriorityNames[std::to_underlying(priority)]}};
   StoreMetrics metrics{

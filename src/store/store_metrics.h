@@ -7,8 +7,16 @@
 
 namespace wakedb {
 
-enum class StoreOutcome : uint8_t { kOk, kNotFound, kRefused, kOverloaded, kTimeout, kError };
-inline constexpr size_t kStoreOutcomeCount = 6;
+enum class StoreOutcome : uint8_t {
+  kOk,
+  kNotFound,
+  kRefused,
+  kOverloaded,
+  kTimeout,
+  kError,
+  kCancelled
+};
+inline constexpr size_t kStoreOutcomeCount = 7;
 
 template <typename T>
 StoreOutcome GetOutcome(const Result<T>& result) {

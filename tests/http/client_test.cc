@@ -137,6 +137,36 @@ TEST(HttpClient, StopsUploadAtEarlyResponse) {
   });
 }
 
+TEST(HttpClient, StopRequestResetsAndReplacesTheConnection) {
+  const TestCertificate certificate;
+  ASSERT_OK_AND_ASSIGN(const auto tls_context, CreateTlsContext(certificate.GetTlsOptions()));
+  for (const auto& tls : {tls_context, std::shared_ptr<TlsContext>()}) {
+    RunOnRealRuntime({.worker_count = 1}, [&] {
+      const std::stop_source stop_source;
+      Future<Status> write_status;
+      const auto handle_request = [&](HttpExchange& exchange) {
+        if (exchange.GetRequest().path != "/endless") return HandleEchoRequest(exchange);
+        Status status = exchange.BeginResponse(200, {}, std::nullopt);
+        stop_source.request_stop();
+        while (status) status = exchange.WriteResponseChunk("chunk");
+        write_status.SetValue(status);
+      };
+      ASSERT_OK_AND_ASSIGN(const auto server,
+                           StartHttpServer({{"127.0.0.1", 0}, tls}, handle_request));
+      // The rate limit leaves the second request no connection but the replacement.
+      const auto client =
+          CreateHttpClient({tls != nullptr, server->GetAddress()},
+                           {.tls = tls, .max_connect_burst = 1, .min_connect_interval = 1h})
+              .value();
+      EXPECT_ERROR(client->SendRequest(
+                       {.target = "/endless", .stop_token = stop_source.get_token()}, kNoDeadline),
+                   ErrorCode::kOutcomeUnknown, "cancelled");
+      EXPECT_ERROR(*write_status.WaitForValue(), ErrorCode::kUnavailable, "reset");
+      EXPECT_OK(client->SendRequest({"POST", "/"}, GetTime() + 10s));
+    });
+  }
+}
+
 TEST(HttpClient, UsesTls) {
   const TestCertificate certificate;
   ASSERT_OK_AND_ASSIGN(const auto tls, CreateTlsContext(certificate.GetTlsOptions()));

@@ -147,6 +147,21 @@ TEST(HedgingTest, LargeGetsAreHedgedEarlyOnlyIfEnabled) {
   }
 }
 
+TEST(HedgingTest, CancelsLosersOfLargeGetsWithoutChangingTheHedgeRate) {
+  for (const size_t size_bytes : {127 * kKiB, 128 * kKiB}) {
+    RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
+      const std::string bytes(size_bytes, 'x');
+      ASSERT_OK(PutText(store, "key", bytes));
+      bucket.SetProfile("standard");
+      for (int i = 0; i < 2000; ++i) ASSERT_TRUE(GetText(store, "key") == bytes);
+      SleepFor(5s);
+      const StoreStatistics statistics = bucket.GetStatistics();
+      EXPECT_NEAR(statistics.get_count, 4450, 100);
+      EXPECT_NEAR(statistics.get_bytes / size_bytes, size_bytes < 128 * kKiB ? 4450 : 2150, 100);
+    });
+  }
+}
+
 TEST(HedgingTest, BudgetBoundsHedgesWhileLatencyKeepsRising) {
   RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
     Duration latency = 10ms;

@@ -154,6 +154,14 @@ void RealSocket::Close() {
   CloseDescriptor();
 }
 
+void RealSocket::Abort() {
+  if (!IsOpen()) return;
+  constexpr linger kReset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor_.number, SOL_SOCKET, SO_LINGER, &kReset, sizeof(kReset));
+  needs_linger_ = false;
+  Close();
+}
+
 void RealSocket::CloseDescriptor() {
   worker_.GetPoller().CloseDescriptor(descriptor_);
   descriptor_.input.is_ready = descriptor_.output.is_ready = true;

@@ -42,6 +42,7 @@ class RealSocket final : public Socket,
   Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override;
   Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override;
   void Close() override;
+  void Abort() override;
   // Unlike Close(), it needs no running worker.
   void CloseDescriptor();
 
