@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/metrics.h"
+#include "base/prefetch.h"
 #include "http/server_exchange.h"
 #include "runtime/sync.h"
 
@@ -105,6 +106,32 @@ void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
                             state.options.max_connection_count));
 }
 
+// With a fiber for each handler, a busy worker receives a batch of requests, handles them all on
+// one recently used stack, and then sends all responses. Each stage stays in the CPU's caches
+// (journal/warm-path.md).
+void RunHandler(const ServerState& state, const ServerConnection& connection,
+                HttpExchange& exchange) {
+  Future<bool> finished;
+  const auto handle_request = [&] {
+    state.handler(exchange);
+    finished.SetValue(true);
+  };
+  // Small enough for a Task to need no allocation.
+  const auto task = [&connection, &exchange, &handle_request] {
+    PrefetchMemory(&handle_request, sizeof(handle_request));
+    PrefetchMemory(&exchange, sizeof(ServerExchange));
+    connection.PrefetchRequest();
+    handle_request();
+  };
+  const HttpRequestHead& head = exchange.GetRequest();
+  const std::string_view body = connection.reader.GetBufferedBytes();
+  const std::optional<AdmissionRequest> admission =
+      head.content_length == body.size() ? state.options.request_admission(head, body)
+                                         : std::nullopt;
+  admission ? GetRuntime().SpawnFiberAfterAdmission(*admission, task) : SpawnFiber(task);
+  finished.WaitForValue();
+}
+
 void ServeRequests(ServerState& state, ServerConnection& connection) {
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
   auto next_action = ServerExchange::NextAction::kReadRequest;
@@ -116,14 +143,7 @@ void ServeRequests(ServerState& state, ServerConnection& connection) {
     }
     ServerExchange exchange(connection, state.is_draining);
     ++running_handler_count;
-    // A busy worker thus receives a batch of requests, handles them all on one recently used stack,
-    // and then sends all responses. Each stage stays in the CPU's caches (journal/warm-path.md).
-    TaskGroup handler_fiber;
-    handler_fiber.SpawnTask([&] {
-      connection.PrefetchRequest();
-      state.handler(exchange);
-    });
-    handler_fiber.JoinAll();
+    RunHandler(state, connection, exchange);
     exchange.SendBufferedResponse();
     --running_handler_count;
     next_action = exchange.FinishExchange();

@@ -21,6 +21,7 @@ struct HttpRequestHead {
   std::span<const HttpHeaderView> headers;
   // Absent for a chunked body.
   std::optional<uint64_t> content_length;
+  TimePoint arrival_time;
 };
 
 // One HTTP/1.1 request and its response, used from the handler's worker.
@@ -81,6 +82,10 @@ struct HttpServerOptions {
   Duration idle_timeout = 120s;
   // Limit on receiving a whole request head, and on each later read or write.
   Duration io_timeout = 30s;
+  // Called for a request whose whole body arrived with its head. If it returns a value, the handler
+  // starts through Runtime::SpawnFiberAfterAdmission(). It must not suspend.
+  std::function<std::optional<AdmissionRequest>(const HttpRequestHead&, std::string_view body)>
+      request_admission = [](const HttpRequestHead&, std::string_view) { return std::nullopt; };
 };
 
 // After destruction no further handler call starts: open connections get 503 and are closed.

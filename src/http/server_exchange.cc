@@ -88,7 +88,8 @@ ServerExchange::ServerExchange(ServerConnection& connection, const std::atomic<b
               .path = head.target.substr(0, separator),
               .query = separator == head.target.npos ? "" : head.target.substr(separator + 1),
               .headers = head.headers,
-              .content_length = head.content_length};
+              .content_length = head.content_length,
+              .arrival_time = GetTime()};
   // Only a target in absolute form can have no path.
   if (request_.path.empty()) request_.path = "/";
 }

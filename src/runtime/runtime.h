@@ -39,6 +39,12 @@ class Fiber {
   ~Fiber() = default;
 };
 
+// The arguments of Runtime::WaitForAdmission().
+struct AdmissionRequest {
+  std::string_view tenant;
+  TimePoint deadline;
+};
+
 class Runtime {
  public:
   virtual ~Runtime() = default;
@@ -67,6 +73,9 @@ class Runtime {
   // started work keeps its latency, and serves tenants round-robin. Returns false at `deadline` or
   // if the queue is full (journal/admission-control.md).
   virtual bool WaitForAdmission(std::string_view tenant, TimePoint deadline) = 0;
+  // Queues `task` on a new fiber of the caller's worker, which waits for admission before it starts
+  // and so holds no stack meanwhile. Its first WaitForAdmission() returns the outcome at once.
+  virtual void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) = 0;
   // Runs blocking or CPU-heavy `task` on a thread pool and suspends the caller until it returns.
   // `task` must not use the runtime.
   virtual void RunBlocking(Task task) = 0;

@@ -11,6 +11,11 @@ namespace {
 
 constexpr std::string_view kAdminPrefix = "/admin/v1/";
 constexpr std::string_view kDatabasePrefix = "/db/";
+constexpr std::string_view kCursorPath = "v3/cursor";
+
+bool IsPipelinePath(std::string_view path) {
+  return path == "v2/pipeline" || path == "v3/pipeline";
+}
 
 std::optional<std::string_view> FindDatabaseInHeaders(std::span<const HttpHeaderView> headers) {
   if (const auto name = FindHeader(headers, "x-namespace")) return name;
@@ -18,6 +23,36 @@ std::optional<std::string_view> FindDatabaseInHeaders(std::span<const HttpHeader
   const bool is_address = host.contains(':') || host.find_first_not_of("0123456789.") == host.npos;
   if (is_address || !host.contains('.')) return std::nullopt;
   return host.substr(0, host.find('.'));
+}
+
+struct SqlTarget {
+  std::optional<std::string_view> database_name;
+  // The part after the name, without a leading slash.
+  std::string_view path;
+};
+
+SqlTarget ParseSqlTarget(const HttpRequestHead& head) {
+  SqlTarget target{.path = head.path};
+  auto& [database_name, path] = target;
+  if (path.starts_with(kDatabasePrefix)) {
+    path.remove_prefix(kDatabasePrefix.size());
+    database_name = path.substr(0, path.find('/'));
+    path.remove_prefix(database_name->size());
+  } else {
+    database_name = FindDatabaseInHeaders(head.headers);
+  }
+  // Some drivers append "/v3/pipeline" to a base URL that already ends with a slash.
+  while (path.starts_with('/')) path.remove_prefix(1);
+  return target;
+}
+
+// It does not parse `body`, so it misses a key with escape sequences. That affects only scheduling.
+bool MayHaveBaton(std::string_view body) {
+  constexpr std::string_view kKey = "baton\"";
+  const size_t key_offset = body.find(kKey);
+  if (key_offset == body.npos) return false;
+  const size_t value_offset = body.find_first_not_of(": ", key_offset + kKey.size());
+  return value_offset == body.npos || !body.substr(value_offset).starts_with("null");
 }
 
 // Sends 405 and returns false unless the request has `method`.
@@ -30,6 +65,13 @@ bool RequireMethod(HttpExchange& exchange, std::string_view method) {
 
 }  // namespace
 
+std::optional<std::string_view> FindDatabaseOfNewStream(const HttpRequestHead& head,
+                                                        std::string_view body) {
+  const auto [database_name, path] = ParseSqlTarget(head);
+  return (IsPipelinePath(path) || path == kCursorPath) && !MayHaveBaton(body) ? database_name
+                                                                              : std::nullopt;
+}
+
 ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership& membership,
                      const HranaOptions& hrana_options, AuthenticationOptions authentication,
                      std::string cluster_secret)
@@ -40,13 +82,12 @@ ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership&
       websocket_endpoint_(context_) {}
 
 void ApiRouter::HandleRequest(HttpExchange& exchange) {
-  const TimePoint start_time = GetTime();
   Endpoint endpoint = Endpoint::kOther;
   const Status status = RouteRequest(exchange, endpoint);
   if (!status) SendErrorResponse(exchange, status.error());
   // An established WebSocket connection records each of its requests itself.
   if (endpoint == Endpoint::kWebSocket && status) return;
-  metrics_.RecordRequest(endpoint, start_time, status);
+  metrics_.RecordRequest(endpoint, exchange.GetRequest().arrival_time, status);
 }
 
 Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
@@ -66,21 +107,10 @@ Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
 
 Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
   const HttpRequestHead& head = exchange.GetRequest();
-  std::string_view path = head.path;
-  std::optional<std::string_view> database_name;
-  if (path.starts_with(kDatabasePrefix)) {
-    path.remove_prefix(kDatabasePrefix.size());
-    database_name = path.substr(0, path.find('/'));
-    path.remove_prefix(database_name->size());
-  } else {
-    database_name = FindDatabaseInHeaders(head.headers);
-  }
-  // Some drivers append "/v3/pipeline" to a base URL that already ends with a slash.
-  while (path.starts_with('/')) path.remove_prefix(1);
-
-  if (path == "v2/pipeline" || path == "v3/pipeline") {
+  const auto [database_name, path] = ParseSqlTarget(head);
+  if (IsPipelinePath(path)) {
     endpoint = Endpoint::kPipeline;
-  } else if (path == "v3/cursor") {
+  } else if (path == kCursorPath) {
     endpoint = Endpoint::kCursor;
   } else if (path.empty() && IsWebSocketUpgrade(head)) {
     endpoint = Endpoint::kWebSocket;

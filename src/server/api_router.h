@@ -5,6 +5,11 @@
 
 namespace wakedb {
 
+// Returns the database of a pipeline or cursor request without a baton. Such a request holds no
+// lock, so it can wait for admission before it is decoded.
+std::optional<std::string_view> FindDatabaseOfNewStream(const HttpRequestHead& head,
+                                                        std::string_view body);
+
 // A node's whole client API: passes each HTTP request to its endpoint, and answers errors. It lives
 // as long as the process. Thread-safe.
 class ApiRouter {

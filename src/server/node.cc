@@ -21,8 +21,10 @@ class NodeImpl final : public Node {
 
   Status StartServices() {
     const TimePoint deadline = GetTime() + options_.start_timeout;
+    HttpServerOptions http_options = options_.http;
+    http_options.request_admission = std::bind_front(&NodeImpl::RequestAdmission, this);
     // Listening comes first, so that a node whose port is taken never joins the cluster.
-    ASSIGN_OR_RETURN(http_server_, StartHttpServer(options_.http, [this](HttpExchange& exchange) {
+    ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, [this](HttpExchange& exchange) {
                        HandleRequest(exchange);
                      }));
     ASSIGN_OR_RETURN(NodeInfo local_node, BuildNodeInfo());
@@ -77,6 +79,14 @@ class NodeImpl final : public Node {
       node.url = fmt::format("{}://{}", options_.http.tls ? "https" : "http", address.ToString());
     }
     return node;
+  }
+
+  std::optional<AdmissionRequest> RequestAdmission(const HttpRequestHead& head,
+                                                   std::string_view body) const {
+    const Duration timeout = options_.database.admission_timeout;
+    const std::optional<std::string_view> database_name = FindDatabaseOfNewStream(head, body);
+    if (!database_name || timeout == Duration::zero()) return std::nullopt;
+    return AdmissionRequest{*database_name, head.arrival_time + timeout};
   }
 
   void HandleRequest(HttpExchange& exchange) {

@@ -78,7 +78,11 @@ class RealRuntime final : public Runtime {
   void YieldFiber() override { current_worker->YieldFiber(); }
 
   bool WaitForAdmission(std::string_view tenant, TimePoint deadline) override {
-    return current_worker->WaitForAdmission(tenant, deadline);
+    return current_worker->WaitForAdmission({tenant, deadline});
+  }
+
+  void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) override {
+    current_worker->SpawnFiberAfterAdmission(request, std::move(task));
   }
 
   void SpawnFiber(size_t worker_index, Task task) override {

@@ -42,6 +42,12 @@ void WorkerFiber::Resume() {
   }
 }
 
+void WorkerFiber::RequestAdmission(const AdmissionRequest& request) {
+  admission_ = Admission::kRequested;
+  admission_position_.tenant = std::hash<std::string_view>()(request.tenant);
+  deadline_ = request.deadline;
+}
+
 bool WorkerFiber::MarkResumed() {
   if (!suspended_) resume_pending_ = true;
   return std::exchange(suspended_, false);
@@ -73,12 +79,18 @@ void Worker::SpawnFiber(Task task) {
     inbox_.tasks.emplace_back(std::move(task));
     return NotifyWorker(lock);
   }
+  AddReadyFiber(std::move(task));
+}
+
+WorkerFiber& Worker::AddReadyFiber(Task task) {
   if (free_fibers_.empty()) free_fibers_.push_back(&fibers_.emplace_back(*this));
   WorkerFiber& fiber = *free_fibers_.back();
   free_fibers_.pop_back();
   fiber.resume_pending_ = false;
+  fiber.admission_ = WorkerFiber::Admission::kNone;
   fiber.context_.AssignTask(std::move(task));
   ready_fibers_.push_back(&fiber);
+  return fiber;
 }
 
 void Worker::YieldFiber() {
@@ -96,22 +108,39 @@ bool Worker::WaitUntilReady(PolledDescriptor::Direction& direction, TimePoint de
   return direction.is_ready;
 }
 
-bool Worker::WaitForAdmission(std::string_view tenant, TimePoint deadline) {
+bool Worker::WaitForAdmission(const AdmissionRequest& request) {
+  using enum WorkerFiber::Admission;
+  WorkerFiber& fiber = *current_fiber_;
+  if (fiber.admission_ == kNone) {
+    fiber.RequestAdmission(request);
+    if (!ResolveAdmission(fiber, ReadBootTime())) fiber.context_.SwitchOut();
+  }
+  return std::exchange(fiber.admission_, kNone) == kGranted;
+}
+
+bool Worker::ResolveAdmission(WorkerFiber& fiber, TimePoint now) {
+  using enum WorkerFiber::Admission;
   constexpr size_t kMaxQueueLength = 16384;
   constexpr size_t kMaxTenantLength = 4096;
-  if (admission_queue_.GetLength() == 0 && ReadBootTime() < admission_end_time_) return true;
-  const uint64_t tenant_hash = std::hash<std::string_view>()(tenant);
-  if (admission_queue_.GetLength() >= kMaxQueueLength ||
-      admission_queue_.GetTenantLength(tenant_hash) >= kMaxTenantLength) {
-    return false;
+  if (fiber.admission_ == kRequested) {
+    const uint64_t tenant = fiber.admission_position_.tenant;
+    if (admission_queue_.GetLength() == 0 && now < admission_end_time_) {
+      fiber.admission_ = kGranted;
+    } else if (admission_queue_.GetLength() >= kMaxQueueLength ||
+               admission_queue_.GetTenantLength(tenant) >= kMaxTenantLength) {
+      fiber.admission_ = kRefused;
+    } else {
+      fiber.admission_ = kQueued;
+      fiber.admission_position_ = admission_queue_.PushValue(tenant, &fiber);
+    }
+  } else if (fiber.admission_ == kQueued && now >= fiber.deadline_) {
+    fiber.admission_ = kRefused;
+    admission_queue_.EraseValue(fiber.admission_position_);
   }
-  AdmissionWaiter waiter{*current_fiber_};
-  const auto position = admission_queue_.PushValue(tenant_hash, &waiter);
-  do {
-    waiter.fiber.Suspend(deadline);
-  } while (!waiter.is_admitted && ReadBootTime() < deadline);
-  if (!waiter.is_admitted) admission_queue_.EraseValue(position);
-  return waiter.is_admitted;
+  if (fiber.admission_ != kQueued) return true;
+  ScheduleTimer(fiber);
+  fiber.suspended_ = true;
+  return false;
 }
 
 void Worker::NotifyWorker(std::unique_lock<std::mutex>& lock) {
@@ -180,10 +209,10 @@ void Worker::RunAdmissionSlice() {
   const TimePoint end_time =
       slice_start_time_ + std::max<Duration>(1ns, kAdmissionSlice / divisor / divisor);
   while (admission_queue_.GetLength() > 0 && !stopped_ && slice_start_time_ < end_time) {
-    AdmissionWaiter& waiter = *admission_queue_.PopValue();
-    waiter.is_admitted = true;
-    waiter.fiber.context_.PrefetchStack();
-    if (waiter.fiber.MarkResumed()) RunFiber(waiter.fiber);
+    WorkerFiber& fiber = *admission_queue_.PopValue();
+    fiber.admission_ = WorkerFiber::Admission::kGranted;
+    fiber.context_.PrefetchStack();
+    if (fiber.MarkResumed()) RunFiber(fiber);
   }
   last_admission_time_ = slice_start_time_;
 }
@@ -199,6 +228,7 @@ void Worker::RunBatch() {
 }
 
 void Worker::RunFiber(WorkerFiber& fiber) {
+  if (!ResolveAdmission(fiber, slice_start_time_)) return;
   current_fiber_ = &fiber;
   const Duration initial_cpu_time = slice_start_cpu_time_;
   if (fiber.context_.SwitchIn()) free_fibers_.push_back(&fiber);

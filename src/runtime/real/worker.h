@@ -34,12 +34,18 @@ class WorkerFiber final : public Fiber, public boost::intrusive::set_base_hook<>
  private:
   friend class Worker;
 
+  // The worker does not switch to a fiber in state kRequested or kQueued.
+  enum class Admission : uint8_t { kNone, kRequested, kQueued, kGranted, kRefused };
+
+  void RequestAdmission(const AdmissionRequest& request);
   // Returns whether the fiber was suspended, so that the caller must now schedule it.
   bool MarkResumed();
 
   Worker& worker_;
   bool suspended_ = false;
   bool resume_pending_ = false;
+  Admission admission_ = Admission::kNone;
+  FairQueue<WorkerFiber*>::Position admission_position_{};
   TimePoint deadline_;
   // Its key in the worker's timer tree, which is never after `deadline_` while it is suspended. It
   // stays linked when it resumes, so a connection does not rebalance the tree for each request.
@@ -59,7 +65,10 @@ class Worker {
   void Stop();
   void SpawnFiber(Task task);
   void YieldFiber();
-  bool WaitForAdmission(std::string_view tenant, TimePoint deadline);
+  bool WaitForAdmission(const AdmissionRequest& request);
+  void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
+    AddReadyFiber(std::move(task)).RequestAdmission(request);
+  }
   // Suspends the current fiber until `direction.is_ready`. Returns false at `deadline`.
   bool WaitUntilReady(PolledDescriptor::Direction& direction, TimePoint deadline);
   Duration GetFiberCpuTime() {
@@ -73,11 +82,6 @@ class Worker {
  private:
   friend class WorkerFiber;
 
-  struct AdmissionWaiter {
-    WorkerFiber& fiber;
-    bool is_admitted = false;
-  };
-
   // What other threads ask of the worker.
   struct alignas(64) Inbox {
     std::mutex mutex;
@@ -87,6 +91,10 @@ class Worker {
     bool is_worker_blocked = false;
   };
 
+  WorkerFiber& AddReadyFiber(Task task);
+  // Advances the admission state of `fiber`. Returns false, and marks it suspended, if it must
+  // wait.
+  bool ResolveAdmission(WorkerFiber& fiber, TimePoint now);
   // Releases `lock`, which holds the inbox's mutex.
   void NotifyWorker(std::unique_lock<std::mutex>& lock);
   // Returns until when the next poll may block.
@@ -112,7 +120,7 @@ class Worker {
   std::vector<WorkerFiber*> ready_fibers_;
   std::vector<WorkerFiber*> running_batch_;
   WorkerFiber* current_fiber_ = nullptr;
-  FairQueue<AdmissionWaiter*> admission_queue_;
+  FairQueue<WorkerFiber*> admission_queue_;
   // After this time the running batch admits no new work.
   TimePoint admission_end_time_ = kNoDeadline;
   // When the last admission slice ended.

@@ -106,6 +106,9 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   bool WaitForAdmission(std::string_view /*tenant*/, TimePoint /*deadline*/) override {
     return true;
   }
+  void SpawnFiberAfterAdmission(const AdmissionRequest& /*request*/, Task task) override {
+    SpawnFiber(0, std::move(task));
+  }
   void RunBlocking(Task task) override {
     YieldFiber();
     current_runtime = nullptr;  // As on a thread of the real pool.
