@@ -58,6 +58,8 @@ class SqliteConnection final : public Connection {
     PrefetchMemory(this, sizeof(*this));
     handle_memory_.PrefetchRanges();
     PrefetchMemory(state_.file, sizeof(SnapshotFile));
+    state_.governor.PrefetchState();
+    if (!program.steps.empty()) state_.statements.PrefetchIndex(program.steps.front().sql);
     RETURN_IF_ERROR(state_.governor.GetFatalStatus());
     // Rejects a malformed condition before any step takes effect.
     for (const Step& step : program.steps) {

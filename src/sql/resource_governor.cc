@@ -35,6 +35,12 @@ ResourceGovernor::~ResourceGovernor() {
   blocks_.clear_and_dispose([](BlockHeader* header) { std::free(header); });
 }
 
+void ResourceGovernor::PrefetchState() const {
+  if (!blocks_.empty()) PrefetchMemory(&blocks_.back(), sizeof(BlockHeader));
+  for (const auto range : page_cache_control_.first_page_ranges)
+    PrefetchMemory(range.data(), range.size());
+}
+
 void ResourceGovernor::StartProgram(ExecutionContext& context) {
   context_ = &context;
   initial_memory_bytes_ = memory_bytes_;
@@ -73,7 +79,7 @@ void ResourceGovernor::RemoveBlock(BlockHeader& header) {
 }
 
 PrefetchList ResourceGovernor::ListBlocksSince(uint32_t initial_count) const {
-  constexpr int32_t kMinBlockBytes = 64;
+  constexpr int32_t kMinBlockBytes = 48;
   const auto is_older = [&](const BlockHeader& header) {
     return header.sequence_number - initial_count >= allocation_count_ - initial_count;
   };

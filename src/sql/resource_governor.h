@@ -61,6 +61,9 @@ class ResourceGovernor {
   ExecutionGuard& GetExecutionGuard() { return execution_guard_; }
   PageCacheControl& GetPageCacheControl() { return page_cache_control_; }
 
+  // Starts loading the memory that the next allocation and transaction use into the CPU's caches.
+  void PrefetchState() const;
+
   // Between these calls, the program's memory is reserved in the budget of the process. A refusal
   // is a fatal error.
   void StartProgram(ExecutionContext& context);

@@ -62,14 +62,20 @@ class PageCache {
     if (page_number == 1) fetch_count_ = 0;
     const bool prefetches_image =
         page_number != 1 && ++fetch_count_ <= kPrefetchedPagesPerTransaction;
+    const size_t prefetched_bytes =
+        image_offset_ +
+        (prefetches_image ? std::min(page_size_, kPrefetchedPageBytes) : 2 * kCacheLineBytes);
     CachedPage* page = GetBucket(page_number);
     for (; page != nullptr; page = page->next_in_bucket) {
-      PrefetchMemory(page,
-                     image_offset_ + (prefetches_image ? std::min(page_size_, kPrefetchedPageBytes)
-                                                       : 2 * kCacheLineBytes));
+      PrefetchMemory(page, prefetched_bytes);
       if (page->page_number != page_number) continue;
       page->is_referenced = true;
       if (!std::exchange(page->is_pinned, true)) ++pinned_count_;
+      if (page_number == 1 && control_ != nullptr) {
+        control_->first_page_ranges = {
+            std::as_bytes(std::span(&GetBucket(1), 1)),
+            {reinterpret_cast<const std::byte*>(page), prefetched_bytes}};
+      }
       break;
     }
     return page;

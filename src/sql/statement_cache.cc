@@ -3,13 +3,16 @@
 namespace wakedb {
 
 PreparedStatement* StatementCache::FindStatement(std::string_view sql) {
-  const auto found = entries_by_sql_.find(sql);
-  if (found == entries_by_sql_.end()) return nullptr;
-  PrefetchMemory(&*found->second, sizeof(Entry));
-  entries_.splice(entries_.begin(), entries_, found->second);
-  PreparedStatement& statement = entries_.front().statement;
+  const auto found = entries_by_hash_.find(HashSql(sql));
+  if (found == entries_by_hash_.end()) return nullptr;
+  Entry& entry = *found->second;
+  PrefetchMemory(&entry, sizeof(entry));
+  PreparedStatement& statement = entry.statement;
+  PrefetchMemory(entry.sql.data(), entry.sql.size());
   statement.memory.PrefetchRanges();
   PrefetchMemory(statement.columns_event.data(), statement.columns_event.size());
+  if (entry.sql != sql) return nullptr;
+  entries_.splice(entries_.begin(), entries_, found->second);
   return &statement;
 }
 
@@ -18,14 +21,14 @@ PreparedStatement* StatementCache::AddStatement(std::string_view sql, PreparedSt
       sizeof(Entry) + sql.size() +
       sqlite3_stmt_status(statement.handle.get(), SQLITE_STMTSTATUS_MEMUSED, 0);
   entries_.push_front({std::string(sql), std::move(statement), size_bytes});
-  entries_by_sql_.emplace(entries_.front().sql, entries_.begin());
+  entries_by_hash_[HashSql(sql)] = entries_.begin();
   size_bytes_ += size_bytes;
   return &entries_.front().statement;
 }
 
 void StatementCache::AbandonStatements() {
   for (Entry& entry : entries_) std::ignore = entry.statement.handle.release();
-  entries_by_sql_.clear();
+  entries_by_hash_.clear();
   entries_.clear();
   size_bytes_ = 0;
 }
@@ -36,7 +39,7 @@ void StatementCache::TrimTo(size_t max_bytes) {
     const auto entry =
         entries_.front().size_bytes > max_bytes ? entries_.begin() : std::prev(entries_.end());
     size_bytes_ -= entry->size_bytes;
-    entries_by_sql_.erase(entry->sql);
+    entries_by_hash_.erase(HashSql(entry->sql));
     entries_.erase(entry);
   }
 }

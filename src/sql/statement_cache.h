@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/checksum.h"
 #include "base/prefetch.h"
 #include "sql/sqlite_api.h"
 
@@ -23,6 +24,8 @@ class StatementCache {
  public:
   // Returns null on a miss. The statement stays valid until the next TrimTo().
   PreparedStatement* FindStatement(std::string_view sql);
+  // Starts loading the index into the CPU's caches, ahead of FindStatement(`sql`).
+  void PrefetchIndex(std::string_view sql) const { entries_by_hash_.prefetch(HashSql(sql)); }
   // `sql` must not be in the cache.
   PreparedStatement* AddStatement(std::string_view sql, PreparedStatement statement);
   void TrimTo(size_t max_bytes);
@@ -36,9 +39,13 @@ class StatementCache {
     size_t size_bytes = 0;
   };
 
+  static uint64_t HashSql(std::string_view sql) { return ComputeChecksum(sql); }
+
   // Most recently used first.
   std::list<Entry> entries_;
-  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_sql_;
+  // A lookup thus reads no text before it can prefetch the entry. Of two entries with the same
+  // hash, only the later one is found.
+  absl::flat_hash_map<uint64_t, std::list<Entry>::iterator> entries_by_hash_;
   size_t size_bytes_ = 0;
 };
 
