@@ -15,7 +15,9 @@ static_assert(MessageReader::kPadding >= HttpExchange::kBodyPadding);
 
 // Discarding an unread body of up to this size is cheaper than a new connection.
 constexpr size_t kMaxDiscardedBodySize = 256 * kKiB;
-constexpr size_t kMaxBufferedBodySize = 4 * kKiB;
+constexpr size_t kMaxBufferedBodySize = 16 * kKiB;
+// An idle connection keeps no larger response buffer.
+constexpr size_t kMaxRetainedBufferSize = 4 * kKiB;
 
 // Returns `prefix` before the bytes of `socket`.
 class PrefixedSocket final : public Socket {
@@ -182,6 +184,8 @@ void ServerExchange::SendResponse(int status, std::span<const HttpHeaderView> he
 
 void ServerExchange::SendBufferedResponse() {
   if (response_state_ == ResponseState::kBuffered) WriteResponse({});
+  std::string& buffer = connection_.response_head;
+  if (buffer.capacity() > kMaxRetainedBufferSize) std::string().swap(buffer);
 }
 
 void ServerExchange::WriteResponse(std::string_view body) {
