@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace wakedb {
 
 SpillingWriteSet::SpillingWriteSet(HistorySnapshotRef base, size_t max_memory_bytes)
@@ -157,6 +159,8 @@ Result<PageCommit> SpillingWriteSet::EncodeCommit(DatabaseId database_id, Epoch 
   uint64_t changed_checksum = 0;
   RunCpuTask(images.size() * page_size_, [&] {
     for (size_t i = 0; i < images.size(); ++i) {
+      // The new image is in the CPU's caches, and the previous one loads during its checksum.
+      if (i < previous_pages.size()) PrefetchMemory(previous_pages[i].image.get(), page_size_);
       const uint64_t checksum = ComputePageChecksum(page_numbers[i], images[i], page_size_);
       changed_checksum ^= checksum;
       const std::string_view image(images[i].get(), page_size_);
