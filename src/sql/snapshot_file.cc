@@ -11,9 +11,11 @@ namespace {
 
 // Looking up more changed pages costs about as much as filling SQLite's cache again.
 constexpr size_t kMaxInvalidatedPageCount = 2048;
-// The storage cache does not see the hits in SQLite's. Filling the latter again at this interval
-// keeps hot pages in the former, where commits, other connections and the wake pack need them.
-constexpr Duration kMaxPageCacheAge = 5s;
+// The storage cache does not see the hits in SQLite's. Filling the latter again keeps hot pages in
+// the former, where commits, other connections and the wake pack need them. The first refill is
+// early, because it protects the pages that were read only once.
+constexpr Duration kInitialPageCacheAge = 5s;
+constexpr Duration kMaxPageCacheAge = 60s;
 
 }  // namespace
 
@@ -94,7 +96,8 @@ std::optional<SnapshotDifference> SnapshotFile::FindStalePages(std::optional<Lsn
     if (auto difference = snapshot_->FindDifference(*cached_lsn, kMaxInvalidatedPageCount))
       return difference;
   }
-  page_cache_expiry_time_ = now + kMaxPageCacheAge;
+  page_cache_expiry_time_ =
+      now + (page_cache_expiry_time_ == TimePoint() ? kInitialPageCacheAge : kMaxPageCacheAge);
   return std::nullopt;
 }
 
