@@ -10,6 +10,7 @@
 #include "runtime/real/signals.h"
 #include "tests/runtime/socket_pair.h"
 #include "tests/support/assertions.h"
+#include "tests/support/saturation.h"
 
 namespace wakedb {
 namespace {
@@ -42,17 +43,13 @@ TEST(RealRuntime, SemaphoreExcludesAcrossWorkersWhileWaitersTimeOut) {
 TEST(RealRuntime, AdmitsTenantsRoundRobinBetweenStartedWork) {
   std::string order;
   RunOnRealRuntime({.worker_count = 1}, [&] {
-    const auto use_cpu = [] {
-      for (const TimePoint end_time = GetTime() + 3ms; GetTime() < end_time;) {
-      }
-    };
     TaskGroup requests;
-    requests.SpawnTask(use_cpu);
+    requests.SpawnTask(ExceedAdmissionSlice);
     for (const char* tenant : {"a", "a", "a", "b"}) {
       requests.SpawnTask([&, tenant] {
         ASSERT_TRUE(GetRuntime().WaitForAdmission(tenant, kNoDeadline));
         order += tenant;
-        use_cpu();
+        ExceedAdmissionSlice();
       });
     }
     requests.SpawnTask([] { EXPECT_FALSE(GetRuntime().WaitForAdmission("a", GetTime())); });
@@ -61,6 +58,24 @@ TEST(RealRuntime, AdmitsTenantsRoundRobinBetweenStartedWork) {
     }
   });
   EXPECT_EQ(order, "a.b.a.a");
+}
+
+TEST(RealRuntime, StartsAFiberOnceItsAdmissionIsDecided) {
+  std::string events;
+  RunOnRealRuntime({.worker_count = 1}, [&] {
+    const auto spawn_request = [&](const char* tenant, TimePoint deadline) {
+      GetRuntime().SpawnFiberAfterAdmission({tenant, deadline}, [&, tenant] {
+        events += tenant;
+        events += GetRuntime().WaitForAdmission(tenant, kNoDeadline) ? '+' : '-';
+        ExceedAdmissionSlice();
+      });
+    };
+    SpawnFiber(ExceedAdmissionSlice);
+    for (const char* tenant : {"a", "a", "b"}) spawn_request(tenant, kNoDeadline);
+    spawn_request("c", GetTime());
+    while (events.size() < 8) YieldFiber();
+  });
+  EXPECT_EQ(events, "a+c-b+a+");
 }
 
 // Before Linux 6.13 a stack takes two of the 65,530 mappings that a process may have.

@@ -1,0 +1,73 @@
+// A simulated worker is never saturated, so these tests run a node on the real runtime.
+
+#include "runtime/real/real_runtime.h"
+#include "runtime/sync.h"
+#include "store/memory_store.h"
+#include "store/scheduled_store.h"
+#include "tests/server/node_fixture.h"
+#include "tests/support/saturation.h"
+
+namespace wakedb {
+namespace {
+
+// Runs `function` while other tenants are always ahead in the worker's admission queue.
+void RunWhileSaturated(const std::function<void()>& function) {
+  bool is_finished = false;
+  TaskGroup tenants;
+  for (const char* tenant : {"a", "b", "c", "d"}) {
+    tenants.SpawnTask([&, tenant] {
+      while (!is_finished && GetRuntime().WaitForAdmission(tenant, kNoDeadline))
+        ExceedAdmissionSlice();
+    });
+  }
+  YieldFiber();
+  function();
+  is_finished = true;
+}
+
+TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    NodeOptions options{.node_id = "node", .region = "us"};
+    options.http.address = options.peers.listen_address = {"127.0.0.1", 0};
+    options.peers.cluster_secret = "cluster secret of the tests";
+    options.authentication.is_insecure_dev = true;
+    options.database.admission_timeout = 1ns;
+    const auto node =
+        StartNode(options, {.default_store = CreateScheduledStore(CreateMemoryStore("local"))});
+    ASSERT_OK(node);
+    const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
+    const auto send_request = [&](const HttpRequest& request) {
+      return client->SendRequest(request, GetTime() + 60s).value();
+    };
+    const auto execute_sql = [&](std::string_view sql, const Json& baton = nullptr) {
+      return send_request(
+          {"POST", "/db/shop/v2/pipeline", {}, MakePipeline({MakeExecute(sql)}, baton).dump()});
+    };
+    // With this timeout, the node's background work can cause a refusal too.
+    const auto execute_with_retries = [&](std::string_view sql) {
+      HttpResponse response = execute_sql(sql);
+      while (response.status == 429) response = execute_sql(sql);
+      return response;
+    };
+    ASSERT_EQ(send_request({"PUT", "/admin/v1/databases/shop"}).status, 201);
+    ASSERT_EQ(execute_with_retries("CREATE TABLE t(n)").status, 200);
+    const Json bound_baton = GetBodyField(execute_with_retries("CREATE TEMP TABLE u(n)"), "/baton");
+    const Json unbound_baton = GetBodyField(execute_with_retries("SELECT 1"), "/baton");
+
+    RunWhileSaturated([&] {
+      for (const Json& baton : {Json(), unbound_baton}) {
+        const HttpResponse response = execute_sql("INSERT INTO t VALUES (1)", baton);
+        EXPECT_TRUE(IsHttpError(response, 429, "has no CPU time for the query"));
+        EXPECT_EQ(GetHeader(response, "Retry-After"), "1");
+      }
+      EXPECT_EQ(execute_sql("INSERT INTO t VALUES (10)", bound_baton).status, 200);
+      EXPECT_EQ(send_request({"GET", "/healthz"}).status, 200);
+    });
+    EXPECT_EQ(GetBodyField(execute_with_retries("SELECT sum(n) FROM t"),
+                           "/results/0/response/result/rows/0/0/value"),
+              "10");
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
