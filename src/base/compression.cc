@@ -27,28 +27,6 @@ std::string CompressBytes(std::string_view bytes, int level) {
   return frame;
 }
 
-std::string CompressColumns(std::span<const std::string> columns, int level) {
-  size_t total_size = 0;
-  size_t capacity = 0;
-  for (const std::string& column : columns) {
-    total_size += column.size();
-    capacity += ZSTD_compressBound(column.size());
-  }
-  ZSTD_CCtx* const context = GetCompressionContext();
-  ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
-  ZSTD_CCtx_setPledgedSrcSize(context, total_size);
-  std::string frame(capacity, '\0');
-  ZSTD_outBuffer output{frame.data(), capacity, 0};
-  for (const std::string& column : columns) {
-    ZSTD_inBuffer input{column.data(), column.size(), 0};
-    const ZSTD_EndDirective directive = &column == &columns.back() ? ZSTD_e_end : ZSTD_e_flush;
-    WAKEDB_CHECK(ZSTD_compressStream2(context, &output, &input, directive) == 0);
-  }
-  frame.resize(output.pos);
-  return frame;
-}
-
 std::string CompressWithPrefix(std::string_view bytes, std::string_view prefix) {
   ZSTD_CCtx* const context = GetCompressionContext();
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);

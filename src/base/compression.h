@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -10,9 +9,6 @@ namespace wakedb {
 
 // Returns one zstd frame.
 std::string CompressBytes(std::string_view bytes, int level = 1);
-
-// Returns one zstd frame of the concatenated columns, with separate entropy tables for each.
-std::string CompressColumns(std::span<const std::string> columns, int level = 1);
 
 // Returns one zstd frame that refers to `prefix` where `bytes` repeat it.
 std::string CompressWithPrefix(std::string_view bytes, std::string_view prefix);

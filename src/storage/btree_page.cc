@@ -1,25 +1,18 @@
 #include "storage/btree_page.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 
 namespace wakedb {
 namespace {
 
-constexpr size_t kLeafHeaderBytes = 8;
 constexpr size_t kCellCountOffset = 3;
 constexpr size_t kContentStartOffset = 5;
 constexpr size_t kLastChildOffset = 8;
 constexpr size_t kMinCellBytes = 4;
-constexpr size_t kMaxVarintBytes = 9;
 
 size_t GetHeaderSize(BtreePageType type) {
   return type >= BtreePageType::kIndexLeaf ? kLeafHeaderBytes : kInteriorHeaderBytes;
-}
-
-void StoreBigUint16(char* destination, size_t value) {
-  boost::endian::store_big_u16(reinterpret_cast<unsigned char*>(destination), value);
 }
 
 // Returns how many bytes of a payload are stored in the cell itself.
@@ -33,32 +26,9 @@ uint64_t ComputeLocalSize(uint64_t payload_size, size_t usable_size, bool is_tab
 
 }  // namespace
 
-bool ConsumeSqliteVarint(std::string_view& bytes, uint64_t& value) {
-  value = 0;
-  for (size_t size = 1; size <= bytes.size(); ++size) {
-    const auto byte = static_cast<uint8_t>(bytes[size - 1]);
-    value = size == kMaxVarintBytes ? value << 8 | byte : value << 7 | (byte & 0x7f);
-    if (size == kMaxVarintBytes || byte < 0x80) {
-      bytes.remove_prefix(size);
-      return true;
-    }
-  }
-  return false;
-}
-
 void AppendSqliteVarint(std::string& output, uint64_t value) {
-  const bool has_max_size = value >> 56 != 0;
-  const uint64_t prefix = value >> (has_max_size ? 8 : 7);
-  for (size_t index = has_max_size ? 8 : (std::bit_width(prefix) + 6) / 7; index-- > 0;) {
-    output.push_back(static_cast<char>(prefix >> (7 * index) | 0x80));
-  }
-  output.push_back(static_cast<char>(has_max_size ? value : value & 0x7f));
-}
-
-uint64_t GetSerialTypeSize(uint64_t serial_type) {
-  static constexpr uint8_t kFixedSizes[] = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0};
-  return serial_type < std::size(kFixedSizes) ? kFixedSizes[serial_type]
-                                              : (serial_type - std::size(kFixedSizes)) / 2;
+  char bytes[kMaxSqliteVarintBytes];
+  output.append(bytes, StoreSqliteVarint(bytes, value) - bytes);
 }
 
 std::optional<int64_t> ReadLeadingInteger(std::string_view record) {
@@ -99,15 +69,6 @@ uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index) {
 PageNumber ReadRootPage(std::string_view schema_record) {
   constexpr size_t kRootPageColumnIndex = 3;
   return ReadUnsignedColumn(schema_record, kRootPageColumnIndex);
-}
-
-PageNumber LoadPageNumber(std::string_view bytes) {
-  if (bytes.size() < sizeof(PageNumber)) return 0;
-  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
-}
-
-void StorePageNumber(char* destination, PageNumber page_number) {
-  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(destination), page_number);
 }
 
 std::optional<BtreePage> BtreePage::ParseImage(PageNumber page_number, std::string_view image) {

@@ -2,6 +2,8 @@
 
 // Reads and builds pages in SQLite's B-tree format.
 
+#include <algorithm>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
 #include <optional>
@@ -38,6 +40,10 @@ struct BtreeCell {
 
 inline size_t LoadBigUint16(const char* source) {
   return boost::endian::load_big_u16(reinterpret_cast<const unsigned char*>(source));
+}
+
+inline void StoreBigUint16(char* destination, size_t value) {
+  boost::endian::store_big_u16(reinterpret_cast<unsigned char*>(destination), value);
 }
 
 // A view of an untrusted page image. No function reads outside it.
@@ -100,14 +106,48 @@ class BtreePageBuilder {
   bool is_full_ = false;
 };
 
+inline constexpr size_t kLeafHeaderBytes = 8;
 inline constexpr size_t kInteriorHeaderBytes = 12;
+inline constexpr size_t kMaxSqliteVarintBytes = 9;
 
 // Returns false if `bytes` ends within the value.
-bool ConsumeSqliteVarint(std::string_view& bytes, uint64_t& value);
+inline bool ConsumeSqliteVarint(std::string_view& bytes, uint64_t& value) {
+  value = 0;
+  for (size_t size = 1; size <= bytes.size(); ++size) {
+    const auto byte = static_cast<uint8_t>(bytes[size - 1]);
+    value = size == kMaxSqliteVarintBytes ? value << 8 | byte : value << 7 | (byte & 0x7f);
+    if (size == kMaxSqliteVarintBytes || byte < 0x80) {
+      bytes.remove_prefix(size);
+      return true;
+    }
+  }
+  return false;
+}
+
+inline size_t GetSqliteVarintSize(uint64_t value) {
+  return value < 0x80 ? 1
+                      : std::min<size_t>((std::bit_width(value) + 6) / 7, kMaxSqliteVarintBytes);
+}
+
+// Returns the end of the stored bytes.
+inline char* StoreSqliteVarint(char* output, uint64_t value) {
+  const size_t size = GetSqliteVarintSize(value);
+  const bool has_max_size = size == kMaxSqliteVarintBytes;
+  output[size - 1] = static_cast<char>(has_max_size ? value : value & 0x7f);
+  value >>= has_max_size ? 8 : 7;
+  for (size_t i = size - 1; i-- > 0; value >>= 7) output[i] = static_cast<char>(value | 0x80);
+  return output + size;
+}
+
 void AppendSqliteVarint(std::string& output, uint64_t value);
 
 // Returns the size of a value of a record.
-uint64_t GetSerialTypeSize(uint64_t serial_type);
+inline uint64_t GetSerialTypeSize(uint64_t serial_type) {
+  static constexpr uint8_t kFixedSizes[] = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0};
+  return serial_type < std::size(kFixedSizes) ? kFixedSizes[serial_type]
+                                              : (serial_type - std::size(kFixedSizes)) / 2;
+}
+
 // Returns the first column of a record if it is an integer.
 std::optional<int64_t> ReadLeadingInteger(std::string_view record);
 // Returns the stored bytes of a column, or none if `record` is malformed.
@@ -118,7 +158,13 @@ uint64_t ReadUnsignedColumn(std::string_view record, size_t column_index);
 PageNumber ReadRootPage(std::string_view schema_record);
 
 // Returns 0 if `bytes` is shorter than a page number.
-PageNumber LoadPageNumber(std::string_view bytes);
-void StorePageNumber(char* destination, PageNumber page_number);
+inline PageNumber LoadPageNumber(std::string_view bytes) {
+  if (bytes.size() < sizeof(PageNumber)) return 0;
+  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
+}
+
+inline void StorePageNumber(char* destination, PageNumber page_number) {
+  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(destination), page_number);
+}
 
 }  // namespace wakedb

@@ -10,16 +10,18 @@ constexpr uint8_t kEmptyBlobType = 12;
 constexpr uint8_t kEmptyTextType = 13;
 
 // Removes an escaped value and its terminator from `prefix`, and appends the value to `output`.
-void ConsumeEscapedValue(std::string_view& prefix, std::string& output) {
+// Returns false if the value is truncated.
+bool ConsumeEscapedValue(std::string_view& prefix, std::string& output) {
   while (!prefix.empty()) {
     const char byte = prefix.front();
     prefix.remove_prefix(1);
     if (byte == '\0') {
-      if (!prefix.starts_with('\xff')) return;
+      if (!prefix.starts_with('\xff')) return true;
       prefix.remove_prefix(1);
     }
     output.push_back(byte);
   }
+  return false;
 }
 
 }  // namespace
@@ -48,7 +50,9 @@ KeyPrefix ExtractKeyPrefix(std::string_view record) {
   return prefix;
 }
 
-std::string BuildRecordFromPrefix(std::string_view prefix, size_t column_count) {
+std::string BuildRecordFromPrefix(std::string_view prefix, size_t column_count,
+                                  KeyPadding padding) {
+  const bool pads_high = padding == KeyPadding::kHighestBytes;
   std::string types;
   std::string values;
   for (size_t column_index = 0; column_index < column_count; ++column_index) {
@@ -59,12 +63,12 @@ std::string BuildRecordFromPrefix(std::string_view prefix, size_t column_count) 
     }
     const size_t offset = values.size();
     if (type >= kEmptyBlobType) {
-      ConsumeEscapedValue(prefix, values);
+      if (!ConsumeEscapedValue(prefix, values) && pads_high) values.push_back('\xff');
       type += 2 * (values.size() - offset);
     } else {
       values += prefix.substr(0, GetSerialTypeSize(type));
       prefix.remove_prefix(values.size() - offset);
-      values.resize(offset + GetSerialTypeSize(type));
+      values.resize(offset + GetSerialTypeSize(type), pads_high ? '\xff' : '\0');
     }
     AppendSqliteVarint(types, type);
   }

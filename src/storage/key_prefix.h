@@ -25,9 +25,12 @@ struct KeyPrefix {
 // `record` may be truncated or malformed.
 KeyPrefix ExtractKeyPrefix(std::string_view record);
 
-// Returns a valid record that starts with `prefix`, which may be any bytes. A truncated number is
-// padded with zeros. The other columns are 1, which is also valid as a rowid.
-std::string BuildRecordFromPrefix(std::string_view prefix, size_t column_count);
+enum class KeyPadding : uint8_t { kLowestBytes, kHighestBytes };
+
+// Returns a valid record that starts with `prefix`, which may be any bytes. `padding` completes a
+// truncated value. The other columns are 1, which is also valid as a rowid.
+std::string BuildRecordFromPrefix(std::string_view prefix, size_t column_count,
+                                  KeyPadding padding = KeyPadding::kLowestBytes);
 std::string BuildRecordFromInteger(int64_t first_column, size_t column_count);
 
 }  // namespace wakedb

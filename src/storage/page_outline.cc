@@ -1,8 +1,12 @@
 #include "storage/page_outline.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <cmath>
+#include <numeric>
 
 #include "storage/btree_page.h"
 #include "storage/key_prefix.h"
@@ -12,8 +16,15 @@ namespace {
 
 // An integer divider is exact to about 1/256 of the key range of a child.
 constexpr int kKeyPrecisionBits = 8;
-// Kept after the first byte that distinguishes a divider from both adjacent ones.
-constexpr size_t kExtraPrefixBytes = 1;
+// After the byte that distinguishes a divider from both adjacent ones, its prefix keeps enough
+// bytes to take this many values. Above the lowest level, an error cannot be covered by an
+// estimate.
+constexpr size_t kLowestLevelResolution = 8;
+constexpr size_t kUpperLevelResolution = 40;
+// Two adjacent dividers are cut to the same prefix if that saves this many bytes.
+constexpr size_t kMinMergedPrefixSaving = 12;
+// Below this mean distance, too many keys have the same first column as a divider.
+constexpr uint64_t kMinMeanIndexKeyDistance = 8;
 // Fewer cells take less space than the description of their line.
 constexpr size_t kMinOmittedCount = 8;
 
@@ -71,21 +82,42 @@ void ShiftIntegerKeys(PageOutline& outline) {
   for (OutlineCell& cell : outline.cells) cell.integer_key >>= outline.key_shift;
 }
 
-void TruncateKeyPrefixes(std::vector<OutlineCell>& cells) {
-  size_t previous_shared_size = 0;
-  for (size_t i = 0; i < cells.size() && cells.size() > 1; ++i) {
-    std::string& prefix = cells[i].key_prefix;
-    const size_t shared_size =
-        i + 1 == cells.size()
-            ? 0
-            : std::ranges::mismatch(prefix, cells[i + 1].key_prefix).in1 - prefix.begin();
-    const size_t size = std::max(previous_shared_size, shared_size) + 1 + kExtraPrefixBytes;
-    prefix.resize(std::min(prefix.size(), size));
-    previous_shared_size = shared_size;
+// Ignores case, so that prefixes of this size and more are in order under NOCASE too.
+size_t ComputeSharedSize(std::string_view first, std::string_view second) {
+  return std::ranges::mismatch(first, second, {}, absl::ascii_tolower, absl::ascii_tolower).in1 -
+         first.begin();
+}
+
+void TruncateKeyPrefixes(std::vector<OutlineCell>& cells, bool allows_estimates) {
+  if (cells.size() < 2) return;
+  // Separators, serial types and the high bytes of timestamps have one value, and add no precision.
+  std::array<std::bitset<256>, kMaxKeyPrefixBytes> byte_values;
+  // Element i is for the cells i - 1 and i.
+  std::vector<size_t> shared_sizes(cells.size() + 2);
+  for (size_t i = 0; i < cells.size(); ++i) {
+    for (size_t offset = 0; const uint8_t byte : cells[i].key_prefix)
+      byte_values[offset++].set(byte);
+    if (i > 0) shared_sizes[i] = ComputeSharedSize(cells[i - 1].key_prefix, cells[i].key_prefix);
+  }
+  const size_t min_resolution = allows_estimates ? kLowestLevelResolution : kUpperLevelResolution;
+  for (size_t begin = 0; begin < cells.size();) {
+    const bool is_merged =
+        allows_estimates &&
+        shared_sizes[begin + 1] >=
+            kMinMergedPrefixSaving + std::max(shared_sizes[begin], shared_sizes[begin + 2]);
+    const size_t end = begin + (is_merged ? 2 : 1);
+    size_t size = std::max(shared_sizes[begin], shared_sizes[end]) + 1;
+    for (size_t resolution = 1; resolution < min_resolution && size < kMaxKeyPrefixBytes; ++size) {
+      resolution *= byte_values[size].count();
+    }
+    for (; begin < end; ++begin) {
+      cells[begin].key_prefix.resize(std::min(cells[begin].key_prefix.size(), size));
+    }
   }
 }
 
-// Returns none unless each divider starts with an integer above that of the previous one.
+// Returns none unless each divider starts with an integer above that of the previous one, and
+// those integers route most keys.
 std::vector<OutlineCell> ReadIntegerCells(const BtreePage& page) {
   std::vector<OutlineCell> cells;
   for (size_t i = 0; i < page.GetCellCount(); ++i) {
@@ -95,6 +127,10 @@ std::vector<OutlineCell> ReadIntegerCells(const BtreePage& page) {
         page.IsTable() ? cell->rowid : ReadLeadingInteger(cell->payload);
     if (!key || (i > 0 && *key <= cells.back().integer_key)) return {};
     cells.push_back({.child = page.GetChild(i), .integer_key = *key});
+  }
+  if (!page.IsTable() && !cells.empty() &&
+      GetKeyDistance(cells.front(), cells.back()) < kMinMeanIndexKeyDistance * (cells.size() - 1)) {
+    return {};
   }
   return cells;
 }
@@ -128,6 +164,55 @@ void AddIntegerCells(const PageOutline& outline, PageNumber estimate_offset,
   }
 }
 
+// Whether bytes descend from `first` to `second`, as in a DESC column or a negative real number.
+bool IsDescending(std::string_view first, std::string_view second) {
+  const size_t offset = ComputeSharedSize(first, second);
+  return first > second && offset < std::min(first.size(), second.size()) &&
+         static_cast<uint8_t>(absl::ascii_tolower(first[offset])) >
+             static_cast<uint8_t>(absl::ascii_tolower(second[offset]));
+}
+
+// A key that starts with a truncated divider can be on either side of it. While the page has room,
+// such a divider becomes the two ends of that key range, with an estimate between them.
+void AddPrefixCells(const PageOutline& outline, PageNumber estimate_offset, size_t page_size,
+                    BtreePageBuilder& builder) {
+  // The cell pointer, the child and the record's size.
+  constexpr int64_t kCellOverheadBytes = 8;
+  const std::vector<OutlineCell>& cells = outline.cells;
+  const auto get_prefix = [&](size_t index) {
+    return index < cells.size() ? cells[index].key_prefix : std::string_view();
+  };
+  std::vector<std::string> records;
+  records.reserve(cells.size());
+  int64_t free_bytes = page_size - kInteriorHeaderBytes;
+  for (const OutlineCell& cell : cells) {
+    records.push_back(BuildRecordFromPrefix(cell.key_prefix, outline.column_count));
+    free_bytes -= kCellOverheadBytes + std::ssize(records.back());
+  }
+  for (size_t i = 0; i < cells.size() && !builder.IsFull(); ++i) {
+    const std::string_view prefix = get_prefix(i);
+    const size_t last = get_prefix(i + 1) == prefix && i + 1 < cells.size() ? i + 1 : i;
+    std::string end_record =
+        BuildRecordFromPrefix(prefix, outline.column_count, KeyPadding::kHighestBytes);
+    const int64_t added_bytes = last > i ? 1 : kCellOverheadBytes + std::ssize(end_record);
+    if (outline.tolerance == 0 || end_record == records[i] || added_bytes > free_bytes) {
+      builder.AddIndexChild(cells[i].child, records[i]);
+      continue;
+    }
+    free_bytes -= added_bytes;
+    const std::string_view previous = get_prefix(i - 1);
+    const std::string_view next = get_prefix(last + 1);
+    if (ComputeSharedSize(previous, prefix) > ComputeSharedSize(prefix, next)
+            ? IsDescending(previous, prefix)
+            : IsDescending(prefix, next)) {
+      records[i].swap(end_record);
+    }
+    builder.AddIndexChild(cells[i].child, records[i]);
+    builder.AddIndexChild(estimate_offset + cells[last].child, end_record);
+    i = last;
+  }
+}
+
 }  // namespace
 
 void PageOutline::AppendChildren(std::vector<PageNumber>& children) const {
@@ -157,7 +242,8 @@ std::optional<PageOutline> CreatePageOutline(const BtreePage& page, bool allows_
   for (size_t i = 0; i < page.GetCellCount(); ++i) {
     outline.cells.push_back({.child = page.GetChild(i), .key_prefix = extract_prefix(i).bytes});
   }
-  TruncateKeyPrefixes(outline.cells);
+  outline.tolerance = allows_estimates ? 1 : 0;
+  TruncateKeyPrefixes(outline.cells, allows_estimates);
   return outline;
 }
 
@@ -167,15 +253,25 @@ void RenderPageOutline(const PageOutline& outline, PageNumber estimate_offset,
                                                                : BtreePageType::kIndexInterior,
                            image);
   if (outline.kind == OutlineKind::kPrefixIndex) {
-    for (const OutlineCell& cell : outline.cells) {
-      if (builder.IsFull()) break;
-      builder.AddIndexChild(cell.child,
-                            BuildRecordFromPrefix(cell.key_prefix, outline.column_count));
-    }
+    AddPrefixCells(outline, estimate_offset, image.size(), builder);
   } else {
     AddIntegerCells(outline, estimate_offset, builder);
   }
   builder.FinishPage(outline.last_child);
+}
+
+std::vector<PageNumber> ListEstimatedPages(OutlineKind kind, uint32_t tolerance,
+                                           std::string_view image, PageNumber estimate,
+                                           PageNumber estimate_offset) {
+  if (kind != OutlineKind::kPrefixIndex) {
+    std::vector<PageNumber> pages(2 * tolerance + 1);
+    std::iota(pages.begin(), pages.end(), estimate - tolerance);
+    return pages;
+  }
+  const std::optional<BtreePage> page = BtreePage::ParseImage(0, image);
+  const auto index = page ? page->FindChildIndex(estimate + estimate_offset) : std::nullopt;
+  if (!index) return {};
+  return {page->GetChild(*index - 1), estimate, page->GetChild(*index + 1)};
 }
 
 }  // namespace wakedb

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/serialization.h"
 
 namespace wakedb {
 
@@ -39,6 +40,7 @@ struct OutlineCell {
   std::string key_prefix;
 
   bool operator==(const OutlineCell&) const = default;
+  WAKEDB_FIELDS(child, omitted_count, integer_key, key_prefix)
 };
 
 struct PageOutline {
@@ -46,7 +48,8 @@ struct PageOutline {
   // Of an index record.
   uint32_t column_count = 0;
   uint32_t key_shift = 0;
-  // How far an interpolated child is from the real one at most.
+  // How far an estimated child is from the real one at most: in pages if it is interpolated, and in
+  // cells of the rendered page for kPrefixIndex.
   uint32_t tolerance = 0;
   std::vector<OutlineCell> cells;
   PageNumber last_child = 0;
@@ -54,6 +57,7 @@ struct PageOutline {
   // Leaves out the children of omitted cells.
   void AppendChildren(std::vector<PageNumber>& children) const;
   bool operator==(const PageOutline&) const = default;
+  WAKEDB_FIELDS(kind, column_count, key_shift, tolerance, cells, last_child)
 };
 
 // Returns nothing if `page` is a leaf or is malformed. `allows_estimates` suits only a parent of
@@ -64,5 +68,11 @@ std::optional<PageOutline> CreatePageOutline(const BtreePage& page, bool allows_
 // `estimate_offset` is added to each child that is an estimate.
 void RenderPageOutline(const PageOutline& outline, PageNumber estimate_offset,
                        std::span<char> image);
+
+// Returns the pages that `estimate` stands for. It is a child in `image`, less `estimate_offset`.
+// `image` is a rendered outline of that `kind` and `tolerance`. The pages may be out of range.
+std::vector<PageNumber> ListEstimatedPages(OutlineKind kind, uint32_t tolerance,
+                                           std::string_view image, PageNumber estimate,
+                                           PageNumber estimate_offset);
 
 }  // namespace wakedb

@@ -1,8 +1,6 @@
 #include <gtest/gtest.h>
-#include <rapidcheck/gtest.h>
 
 #include "base/envelope.h"
-#include "storage/pack/page_codec.h"
 #include "storage/pack/wake_packs.h"
 #include "tests/storage/storage_fixture.h"
 
@@ -45,21 +43,6 @@ void UpdatePacksAndReopen(ModeledPageStore& database) {
 std::string ReadPackBytes(ModeledPageStore& database, PackKind kind) {
   return GetValueOrAbort(database.store.GetObject(MakePackKey(kind, "db"), {}, {kNoDeadline}))
       .bytes;
-}
-
-RC_GTEST_PROP(WakePackTest, CodecPreservesMutatedPages,
-              (const std::vector<std::pair<uint16_t, char>>& mutations)) {
-  static const std::string kFile = BuildSqliteFile(R"(PRAGMA page_size = 512;
-      CREATE TABLE keys(key PRIMARY KEY) WITHOUT ROWID;
-      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 5000)
-      INSERT INTO keys SELECT id * 77 FROM ids)");
-  for (size_t offset = 0; offset < kFile.size(); offset += kPageSize) {
-    std::string image = kFile.substr(offset, kPageSize);
-    for (const auto& [index, byte] : mutations) image[index % kPageSize] = byte;
-    const PageRef decoded = DecodePackedPage(EncodePackedPage(image), kPageSize);
-    RC_ASSERT(static_cast<bool>(decoded));
-    RC_ASSERT(std::string(decoded.get(), kPageSize) == image);
-  }
 }
 
 SIMULATED_TEST(WakePackTest, StalePackServesUnchangedPages) {

@@ -83,7 +83,7 @@ PageRef SpeculativeFile::FindOutlineImage(PageNumber page_number) {
     const auto image = std::make_shared<char[]>(page_size_);
     RenderPageOutline(*outline, PageSynthesizer::GetEstimateOffset(page_count_),
                       {image.get(), usable_size_});
-    entry->second = {image, outline->tolerance};
+    entry->second = {image, outline->kind, outline->tolerance};
   }
   return entry->second.image;
 }
@@ -144,10 +144,11 @@ void SpeculativeFile::RecordEstimate(PageNumber estimate, PageNumber parent) {
   if (outline == outlines_.end()) return;
   if (!snapshot_->FindCachedPage(estimate)) RecordMiss(estimate, statement_.is_past_row_limit);
   auto& pages = statement_.is_past_row_limit ? result_.guessed_pages : result_.alternative_pages;
-  const uint32_t tolerance = outline->second.tolerance;
-  const PageNumber last_page = std::min(estimate + tolerance, page_count_);
-  for (PageNumber page = estimate - std::min(tolerance, estimate - 1); page <= last_page; ++page) {
-    pages.push_back(page);
+  const auto& [image, kind, tolerance] = outline->second;
+  for (const PageNumber page :
+       ListEstimatedPages(kind, tolerance, {image.get(), usable_size_}, estimate,
+                          PageSynthesizer::GetEstimateOffset(page_count_))) {
+    if (page >= 1 && page <= page_count_) pages.push_back(page);
   }
 }
 

@@ -82,6 +82,7 @@ class SpeculativeFile final : public VfsFile {
   struct RenderedOutline {
     // Null if the page has no outline.
     PageRef image;
+    OutlineKind kind = OutlineKind::kTable;
     uint32_t tolerance = 0;
   };
 

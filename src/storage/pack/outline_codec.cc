@@ -1,150 +1,201 @@
 #include "storage/pack/outline_codec.h"
 
 #include <algorithm>
+#include <array>
 
-#include "base/bytes.h"
 #include "base/compression.h"
 #include "base/serialization.h"
 #include "storage/key_prefix.h"
+#include "storage/pack/integer_column.h"
 
 namespace wakedb {
 namespace {
 
 enum ColumnIndex : uint8_t {
-  kHeaders,
+  // One value for each outline.
+  kPageNumbers,
+  kKeyShifts,
+  kTolerances,
+  kCellCounts,
+  // One for each cell, and one for each last child.
+  kChildren,
+  // One for each cell with an integer key.
   kOmittedCounts,
-  // The children of a table mostly ascend, and those of an index are often in no order.
-  kTableChildren,
-  kIndexChildren,
   kIntegerKeys,
-  kPrefixSizes,
-  kPrefixBytes,
+  // One for each cell with a key prefix.
+  kSharedSizes,
+  // The size of a prefix beyond the longer of the parts that it shares with the adjacent ones.
+  kExtraSizes,
+  // The change in the first byte that is not shared.
+  kByteIncrements,
+  kColumnCount,
 };
 
-// Both count uncompressed bytes.
-constexpr size_t kMinGroupBytes = 4 * kKiB;
-constexpr size_t kMaxGroupBytes = 256 * kKiB;
-constexpr size_t kMaxCellCount = UINT16_MAX;
-constexpr size_t kMaxKeyShift = 63;
+// A group ends when one of its sections has this many children.
+constexpr size_t kMinSectionCellCount = 768;
+constexpr size_t kMaxSectionCellCount = kMinSectionCellCount + UINT16_MAX;
 
-ColumnIndex GetChildColumn(OutlineKind kind) {
-  return kind == OutlineKind::kTable ? kTableChildren : kIndexChildren;
+uint8_t GetByteOrZero(std::string_view bytes, size_t offset) {
+  return offset < bytes.size() ? bytes[offset] : 0;
 }
 
-size_t GetSizeBytes(const OutlineEncoder::Columns& columns) {
-  size_t size_bytes = 0;
-  for (const std::string& column : columns) size_bytes += column.size();
-  return size_bytes;
+uint64_t GetLongerSharedSize(const IntegerColumn& shared_sizes, size_t index) {
+  return std::max(shared_sizes[index], shared_sizes[std::min(index + 1, shared_sizes.size() - 1)]);
 }
 
-// Both wrap around.
-void WriteDifference(std::string& column, uint64_t value, uint64_t previous) {
-  WriteFields(column, static_cast<int64_t>(value - previous));
-}
+// The outlines of a section have similar values, although they may belong to different trees.
+struct SectionKey {
+  OutlineKind kind = OutlineKind::kTable;
+  uint32_t column_count = 0;
+  bool has_ascending_children = false;
 
-uint64_t ReadDifference(ByteReader& column, uint64_t previous) {
-  return previous + column.ReadSignedVarint();
-}
+  auto operator<=>(const SectionKey&) const = default;
+};
 
-// Reads the next outline of a group. With `keeps_cells` false, it only advances past the cells.
-PageOutline ReadOutline(std::span<ByteReader> columns, PageNumber page_number, bool keeps_cells) {
-  PageOutline outline;
-  bool omits_cells = false;
-  ByteReader& header = columns[kHeaders];
-  ReadFields(header, outline.kind, omits_cells);
-  outline.column_count = ReadBoundedVarint(header, kMaxOutlineColumnCount);
-  outline.key_shift = ReadBoundedVarint(header, kMaxKeyShift);
-  outline.tolerance = ReadBoundedVarint(header, kMaxOutlineTolerance);
-  const size_t cell_count = ReadBoundedVarint(header, kMaxCellCount);
-  ByteReader& children = columns[GetChildColumn(outline.kind)];
-  OutlineCell cell{.child = page_number};
-  for (size_t i = 0; i < cell_count && !children.HasFailed(); ++i) {
-    cell.child = ReadDifference(children, cell.child);
-    if (omits_cells) cell.omitted_count = ReadBoundedVarint(columns[kOmittedCounts], kMaxCellCount);
-    if (outline.kind == OutlineKind::kPrefixIndex) {
-      const size_t shared_size = ReadBoundedVarint(columns[kPrefixSizes], kMaxKeyPrefixBytes);
-      const std::string_view suffix = columns[kPrefixBytes].ReadBytes(
-          ReadBoundedVarint(columns[kPrefixSizes], kMaxKeyPrefixBytes - shared_size));
-      if (!keeps_cells) continue;
-      cell.key_prefix.resize(shared_size);
-      cell.key_prefix += suffix;
-    } else {
-      cell.integer_key = ReadDifference(columns[kIntegerKeys], cell.integer_key);
+class SectionEncoder {
+ public:
+  bool IsFull() const { return columns_[kChildren].size() >= kMinSectionCellCount; }
+
+  void AddOutline(PageNumber page_number, const PageOutline& outline) {
+    columns_[kPageNumbers].push_back(page_number);
+    columns_[kKeyShifts].push_back(outline.key_shift);
+    columns_[kTolerances].push_back(outline.tolerance);
+    columns_[kCellCounts].push_back(outline.cells.size());
+    for (const OutlineCell& cell : outline.cells) {
+      columns_[kChildren].push_back(cell.child);
+      if (outline.kind == OutlineKind::kPrefixIndex) {
+        AddPrefix(cell.key_prefix);
+      } else {
+        columns_[kOmittedCounts].push_back(cell.omitted_count);
+        columns_[kIntegerKeys].push_back(cell.integer_key);
+      }
     }
-    if (keeps_cells) outline.cells.push_back(cell);
+    columns_[kChildren].push_back(outline.last_child);
   }
-  outline.last_child = ReadDifference(children, cell.child);
+
+  // Call it once, last.
+  std::string EncodeSection(const SectionKey& key) {
+    for (size_t i = 0; i < columns_[kExtraSizes].size(); ++i) {
+      columns_[kExtraSizes][i] -= GetLongerSharedSize(columns_[kSharedSizes], i);
+    }
+    std::string bytes;
+    WriteFields(bytes, key.kind, key.column_count, columns_[kPageNumbers].size());
+    for (const IntegerColumn& column : columns_) AppendIntegerColumn(bytes, column);
+    if (key.kind == OutlineKind::kPrefixIndex) bytes += CompressBytes(suffixes_);
+    return bytes;
+  }
+
+ private:
+  void AddPrefix(std::string_view prefix) {
+    const std::string_view previous = previous_prefix_;
+    const size_t shared_size = std::ranges::mismatch(prefix, previous).in1 - prefix.begin();
+    columns_[kSharedSizes].push_back(shared_size);
+    columns_[kExtraSizes].push_back(prefix.size());
+    columns_[kByteIncrements].push_back(GetByteOrZero(prefix, shared_size) -
+                                        GetByteOrZero(previous, shared_size));
+    if (prefix.size() > shared_size) suffixes_ += prefix.substr(shared_size + 1);
+    previous_prefix_ = prefix;
+  }
+
+  std::array<IntegerColumn, kColumnCount> columns_;
+  std::string suffixes_;
+  std::string previous_prefix_;
+};
+
+// `cells` start at `first_cell` among the `cell_count` cells of a section.
+void ReadPrefixes(ByteReader& reader, size_t cell_count, size_t first_cell,
+                  std::span<OutlineCell> cells) {
+  const IntegerColumn shared_sizes = ReadIntegerColumn(reader, cell_count);
+  const IntegerColumn extra_sizes = ReadIntegerColumn(reader, cell_count);
+  const IntegerColumn byte_increments = ReadIntegerColumn(reader, cell_count);
+  const std::string suffix_bytes =
+      DecompressBytes(reader.GetRemaining(), cell_count * kMaxKeyPrefixBytes).value_or("");
+  ByteReader suffixes(suffix_bytes);
+  std::array<char, kMaxKeyPrefixBytes> buffer{};
+  std::string_view prefix;
+  for (size_t i = 0; i < first_cell + cells.size(); ++i) {
+    const size_t shared_size = shared_sizes[i];
+    const size_t size =
+        std::min(GetLongerSharedSize(shared_sizes, i) + extra_sizes[i], buffer.size());
+    if (size > shared_size) {
+      buffer[shared_size] =
+          static_cast<char>(GetByteOrZero(prefix, shared_size) + byte_increments[i]);
+      std::ranges::copy(suffixes.ReadBytes(size - shared_size - 1), &buffer[shared_size] + 1);
+    }
+    prefix = {buffer.data(), size};
+    if (i >= first_cell) cells[i - first_cell].key_prefix = prefix;
+  }
+  if (suffixes.HasFailed()) reader.MarkFailed();
+}
+
+std::optional<PageOutline> FindOutlineInSection(std::string_view section, PageNumber page_number) {
+  ByteReader reader(section);
+  PageOutline outline;
+  ReadFields(reader, outline.kind);
+  outline.column_count = ReadBoundedVarint(reader, kMaxOutlineColumnCount);
+  const size_t outline_count = ReadBoundedVarint(reader, kMinSectionCellCount);
+  const IntegerColumn page_numbers = ReadIntegerColumn(reader, outline_count);
+  const size_t index = std::ranges::find(page_numbers, page_number) - page_numbers.begin();
+  if (index == outline_count) return std::nullopt;
+  outline.key_shift = ReadIntegerColumn(reader, outline_count)[index] % 64;
+  outline.tolerance =
+      std::min<uint64_t>(ReadIntegerColumn(reader, outline_count)[index], kMaxOutlineTolerance);
+  const IntegerColumn cell_counts = ReadIntegerColumn(reader, outline_count);
+  size_t first_cell = 0;
+  size_t cell_count = 0;
+  for (size_t i = 0; i < outline_count; cell_count += cell_counts[i++]) {
+    if (cell_counts[i] > kMaxSectionCellCount - cell_count) return std::nullopt;
+    if (i == index) first_cell = cell_count;
+  }
+  std::vector<OutlineCell>& cells = outline.cells;
+  cells.resize(cell_counts[index]);
+  const IntegerColumn children = ReadIntegerColumn(reader, cell_count + outline_count);
+  for (size_t i = 0; i < cells.size(); ++i) cells[i].child = children[first_cell + index + i];
+  outline.last_child = children[first_cell + index + cells.size()];
+  if (outline.kind == OutlineKind::kPrefixIndex) {
+    ReadPrefixes(reader, cell_count, first_cell, cells);
+  } else {
+    const IntegerColumn omitted_counts = ReadIntegerColumn(reader, cell_count);
+    const IntegerColumn integer_keys = ReadIntegerColumn(reader, cell_count);
+    for (size_t i = 0; i < cells.size(); ++i) {
+      cells[i].omitted_count = static_cast<uint16_t>(omitted_counts[first_cell + i]);
+      cells[i].integer_key = integer_keys[first_cell + i];
+    }
+  }
+  if (reader.HasFailed()) return std::nullopt;
   return outline;
 }
 
 }  // namespace
 
 void OutlineEncoder::AddOutline(PageNumber page_number, const PageOutline& outline) {
-  Columns& columns = outlines_[page_number];
-  const bool omits_cells = std::ranges::any_of(outline.cells, &OutlineCell::omitted_count);
-  WriteFields(columns[kHeaders], outline.kind, omits_cells, outline.column_count, outline.key_shift,
-              outline.tolerance, outline.cells.size());
-  std::string& children = columns[GetChildColumn(outline.kind)];
-  const OutlineCell origin{.child = page_number};
-  const OutlineCell* previous = &origin;
-  for (const OutlineCell& cell : outline.cells) {
-    WriteDifference(children, cell.child, previous->child);
-    if (omits_cells) WriteFields(columns[kOmittedCounts], cell.omitted_count);
-    if (outline.kind == OutlineKind::kPrefixIndex) {
-      const std::string_view prefix = cell.key_prefix;
-      const size_t shared_size =
-          std::ranges::mismatch(prefix, previous->key_prefix).in1 - prefix.begin();
-      WriteFields(columns[kPrefixSizes], shared_size, prefix.size() - shared_size);
-      columns[kPrefixBytes] += prefix.substr(shared_size);
-    } else {
-      WriteDifference(columns[kIntegerKeys], cell.integer_key, previous->integer_key);
-    }
-    previous = &cell;
-  }
-  WriteDifference(children, outline.last_child, previous->child);
-  memory_bytes_ += sizeof(columns) + GetSizeBytes(columns);
+  memory_bytes_ += sizeof(std::string) + (outlines_[page_number] = SerializeValue(outline)).size();
 }
 
 std::map<PageNumber, std::string> OutlineEncoder::EncodeGroups() const {
   std::map<PageNumber, std::string> groups;
   for (auto entry = outlines_.begin(); entry != outlines_.end();) {
     std::string& group = groups[entry->first];
-    std::string page_increments;
-    Columns columns;
-    for (PageNumber previous_page = 0;
-         entry != outlines_.end() && GetSizeBytes(columns) < kMinGroupBytes; ++entry) {
-      AppendVarint(page_increments, entry->first - std::exchange(previous_page, entry->first));
-      for (size_t i = 0; i < kColumnCount; ++i) columns[i] += entry->second[i];
+    std::map<SectionKey, SectionEncoder> sections;
+    for (bool is_full = false; entry != outlines_.end() && !is_full; ++entry) {
+      const PageOutline outline = DeserializeValue<PageOutline>(entry->second, "outline").value();
+      SectionEncoder& section =
+          sections[{outline.kind, outline.column_count,
+                    std::ranges::is_sorted(outline.cells, {}, &OutlineCell::child)}];
+      section.AddOutline(entry->first, outline);
+      is_full = section.IsFull();
     }
-    AppendLengthPrefixed(group, page_increments);
-    for (const std::string& column : columns) AppendVarint(group, column.size());
-    group += CompressColumns(columns);
+    for (auto& [key, section] : sections) AppendLengthPrefixed(group, section.EncodeSection(key));
   }
   return groups;
 }
 
 std::optional<PageOutline> DecodeOutline(std::string_view group, PageNumber page_number) {
-  ByteReader reader(group);
-  ByteReader page_increments(reader.ReadLengthPrefixed());
-  size_t outline_index = 0;
-  for (uint64_t page = page_increments.ReadVarint(); page != page_number; ++outline_index) {
-    if (page > page_number || page_increments.IsAtEnd()) return std::nullopt;
-    page += page_increments.ReadVarint();
+  for (ByteReader reader(group); !reader.IsAtEnd();) {
+    if (auto outline = FindOutlineInSection(reader.ReadLengthPrefixed(), page_number))
+      return outline;
   }
-  std::array<size_t, OutlineEncoder::kColumnCount> column_sizes{};
-  for (size_t& size : column_sizes) size = reader.ReadVarint();
-  const Result<std::string> bytes = DecompressBytes(reader.GetRemaining(), kMaxGroupBytes);
-  if (!bytes) return std::nullopt;
-  reader = ByteReader(*bytes);
-  std::vector<ByteReader> readers;
-  readers.reserve(column_sizes.size());
-  for (const size_t size : column_sizes) readers.emplace_back(reader.ReadBytes(size));
-  for (; outline_index > 0; --outline_index) ReadOutline(readers, 0, /*keeps_cells=*/false);
-  PageOutline outline = ReadOutline(readers, page_number, /*keeps_cells=*/true);
-  if (reader.HasFailed() || std::ranges::any_of(readers, &ByteReader::HasFailed)) {
-    return std::nullopt;
-  }
-  return outline;
+  return std::nullopt;
 }
 
 }  // namespace wakedb

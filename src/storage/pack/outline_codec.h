@@ -1,10 +1,9 @@
 #pragma once
 
-// Stores page outlines in groups of adjacent page numbers. A group is large enough for zstd's
+// Stores page outlines in groups of adjacent page numbers. A group is large enough for
 // entropy coding to pay, and small enough to be decoded for one outline. See
 // docs/formats/storage.md.
 
-#include <array>
 #include <map>
 
 #include "storage/page_outline.h"
@@ -13,9 +12,6 @@ namespace wakedb {
 
 class OutlineEncoder {
  public:
-  static constexpr size_t kColumnCount = 7;
-  using Columns = std::array<std::string, kColumnCount>;
-
   // Each page is added once.
   void AddOutline(PageNumber page_number, const PageOutline& outline);
   size_t GetMemoryBytes() const { return memory_bytes_; }
@@ -23,7 +19,8 @@ class OutlineEncoder {
   std::map<PageNumber, std::string> EncodeGroups() const;
 
  private:
-  std::map<PageNumber, Columns> outlines_;
+  // Serialized, which takes a fifth of the memory.
+  std::map<PageNumber, std::string> outlines_;
   size_t memory_bytes_ = 0;
 };
 

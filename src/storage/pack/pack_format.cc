@@ -10,8 +10,7 @@
 namespace wakedb {
 namespace {
 
-constexpr ObjectFormat kPackFormat = {"WKPK", 2};
-constexpr ObjectFormat kVersion1Format = {"WKPK", 1};
+constexpr ObjectFormat kPackFormat = {"WKPK", 3};
 // Bounds the directory, which stays in memory while the database is awake, to 128 KiB.
 constexpr size_t kMaxPackedPages = 8192;
 constexpr size_t kInitialDataBytes = 512 * kKiB;
@@ -19,15 +18,19 @@ constexpr size_t kInitialDataBytes = 512 * kKiB;
 Result<DecodedPack> DeserializePack(std::string bytes, std::string_view key) {
   ByteReader header(bytes);
   header.ReadBytes(kPackFormat.magic.size());
-  const bool is_version_1 = header.ReadFixed<uint16_t>() == kVersion1Format.version;
+  const auto version = std::clamp<uint16_t>(header.ReadFixed<uint16_t>(), 1, kPackFormat.version);
   ASSIGN_OR_RETURN(const std::string_view payload,
-                   DecodeEnvelope(is_version_1 ? kVersion1Format : kPackFormat, bytes, key));
+                   DecodeEnvelope({kPackFormat.magic, version}, bytes, key));
   ByteReader reader(payload);
-  PackDirectory directory{.is_partial = true};
-  if (is_version_1) {
+  PackDirectory directory;
+  if (version == 1) {
     ReadFields(reader, directory.page_count, directory.layers, directory.pages);
   } else {
     ReadFields(reader, directory);
+  }
+  if (version < kPackFormat.version) {
+    directory.outline_groups.clear();
+    directory.is_partial = true;
   }
   const std::string_view data = reader.ReadLengthPrefixed();
   if (reader.HasFailed() || !reader.IsAtEnd()) {

@@ -60,7 +60,7 @@ struct PackDirectory {
   // Both are sorted by page number.
   std::vector<PackedPage> pages;
   std::vector<PackedOutlineGroup> outline_groups;
-  // Whether a rewrite would add to it: the build ran out of time, or it has version 1.
+  // Whether a rewrite would add to it: the build ran out of time, or it has an older version.
   bool is_partial = false;
 
   // Both return null if there is no such entry.

@@ -1,7 +1,6 @@
 #pragma once
 
-// Compresses single pages without loss. An interior B-tree page is first split into columns of
-// differences, because its child numbers and rowids mostly ascend in small steps.
+// Compresses single pages without loss. See docs/formats/storage.md.
 
 #include <string>
 
