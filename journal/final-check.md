@@ -180,8 +180,9 @@ Every run had all faults, `--overlap` and its own VM of 8 cores.
 | 9304, 9305, 9314, 9315 | 0.1.0 or 225feb1, at random at each start of a node | short for odd seeds | 270 | 3,094,971 | 0 |
 | 9320 to 9325 | With the change of 0a916b1 | short for odd seeds | 100 | 1,774,592 | 0 |
 
-**Seed 9300 ran twice.** The first attempt ended before its workload began, because a node's port was in use. The runner assumes that
+**Seed 9300 ran twice.** The first attempt ended before its workload began, because a node's port was in use. The runner assumed that
 ports 10,000 to 30,000 are not ephemeral, and on these VMs those from 16,384 are. Later runs used a copy that selects ports below 16,384.
+The runner now reads `ip_local_port_range` and selects ports outside it.
 
 ### The checker can fail on this data
 

@@ -42,6 +42,7 @@ if(WAKEDB_SANITIZE)
 endif()
 
 add_test(NAME history.checker COMMAND node --test ${scripts}/checker/checker.test.js)
+add_test(NAME history.ports COMMAND node --test ${scripts}/faults/ports.test.js)
 add_history_test(default_settings wakedb)
 add_history_test(short_settings wakedb --settings=short --overlap --seed=2 --duration-s=120)
 

@@ -1,9 +1,7 @@
-import { randomInt } from "node:crypto";
-import { once } from "node:events";
-import { createServer } from "node:net";
 import { join, resolve } from "node:path";
 import { sendHttpRequest, waitUntil } from "../support.js";
 import { Network } from "./network.js";
+import { allocatePort } from "./ports.js";
 import { ServerProcess } from "./server-process.js";
 
 const NODE_NAMES = ["us-node1", "us-node2", "us-node3", "eu-node1", "eu-node2"];
@@ -51,23 +49,6 @@ export interface Cluster {
 
 export function getRegion(nodeName: string): string {
   return nodeName.replace(/-.*/, "");
-}
-
-const allocatedPorts = new Set<number>();
-
-/** The port is below the ephemeral range, so no connection takes it while its server restarts. */
-async function allocatePort(): Promise<number> {
-  const port = randomInt(10_000, 30_000);
-  if (allocatedPorts.has(port)) return allocatePort();
-  allocatedPorts.add(port);
-  const server = createServer().listen(port, "127.0.0.1");
-  try {
-    await once(server, "listening");
-  } catch {
-    return allocatePort();
-  }
-  await once(server.close(), "close");
-  return port;
 }
 
 /** Returns the response to a GET below /admin/v1, or undefined if `node` gives none in 2 s. */
