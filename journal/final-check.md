@@ -88,7 +88,7 @@ By reading the changes; no mutants were run.
 
 The event loop, SQLite's page cache, the log (A6), the store scheduler, admission and takeover changed after 0.1.0, so the
 check was repeated on a release build of 225feb1. It found no lost write and no wrong read. **One simulation seed failed:
-it violates `error-contract`.** Commit 0a916b1 came later, and only the last row of the fault runner's table covers it.
+it violated `error-contract`, and has been fixed since.** Commit 0a916b1 came later, and only the last row of the fault runner's table covers it.
 
 ### Promises and their checks
 
@@ -102,7 +102,7 @@ it violates `error-contract`.** Commit 0a916b1 came later, and only the last row
 | Design 5: `no-effect`, `at-most-once`, `error-contract` | Histories, simulation | The history checker accepts every 400 that names retention. |
 | `existence`, `progress`, `copy-freshness`, `integrity` | Histories, simulation | Import and deletion under faults are only simulated. |
 | Hot databases: linearizable reads on replicas; hand-offs and declined wakes | Histories on separate machines, simulation | |
-| A saturated thread is fair, and answers 429 after `admission_timeout` | Histories on separate machines (refusals); `RealRuntime` (fairness) | **No test in the repository reaches this 429.** The simulation admits every query. The queue limits of 16,384 and 4,096 are untested. |
+| A saturated thread is fair, and answers 429 after `admission_timeout` | Histories on separate machines (refusals); `RealRuntime` (fairness) | The random simulation admits every query. A directed test of this 429 was added later, in `Admission`. The queue limits of 16,384 and 4,096 are untested. |
 | A full store link refuses new wakes | Histories with a bandwidth limit; `StoreOverload`, `SaturatedLinkTest` | The exception during a drain (0a916b1) has a directed test, but no history with a full link. |
 | Memory thresholds | `MemoryLimit` | No history under memory pressure |
 | Schema changes and `VACUUM` keep answers right | Histories 9203 and 9213; `SqlitePageCacheTest`, `ClusterDifferentialTest` | No `VACUUM` was acknowledged in 9213. |
@@ -126,12 +126,17 @@ Seeds 2,000,000 to 2,179,999: **1 of 180,000 failed.** All trace hashes are dist
 | Exports, imports, forks, restores | 843,888; 457,491; 76,354; 41,744 |
 | Sleeps, moves, deletions | 359,620; 357,012; 105,500 |
 
-**Seed 2110749: a valid move got 400 "primary_region eu has no node". This failure is open.** Two regions with one
+**Seed 2110749: a valid move got 400 "primary_region eu has no node". It is fixed.** Two regions with one
 node each share a bucket. Both nodes are down for 11 minutes. `us-0` restarts first, and `ListHeartbeats` omits `eu-0`, whose
 heartbeat is older than `kMaxListedAge`. The move arrives 0.45 s before `us-0` learns that `eu-0` has restarted.
 `ValidateSettings` accepts only a region that has a `region_store` entry or a known node. Nothing is lost, but a fault
 caused an error that is not retryable. Version 0.1.0 has the same logic. A 503 would keep the guarantee, and would make
 a misspelled region retryable.
+
+The fix asks the store: if the view lacks the region, one LIST of `nodes/<region>/` decides, and a failed LIST is retryable. That alone would fail
+again after an hour, when old heartbeats are deleted, so the newest heartbeat of each region is now kept. This needs no new object format. The
+cost is that a retired region stays valid until its heartbeat is deleted manually. The seed passes, and `RegionValidation` covers outages of 11 and
+180 minutes. The membership test of heartbeat deletion now has two dead nodes in the region, and requires that only the older heartbeat is deleted.
 
 ### History checker on separate machines
 

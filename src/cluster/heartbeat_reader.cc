@@ -16,6 +16,13 @@ Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, Tim
   return DecodeObject<Heartbeat>(object.bytes, key);
 }
 
+std::optional<ListedHeartbeat> ParseListedHeartbeat(const ObjectInfo& object) {
+  const std::string path = object.key.substr(kHeartbeatPrefix.size());
+  const size_t slash_index = path.find('/');
+  if (slash_index == path.npos) return std::nullopt;
+  return ListedHeartbeat{path.substr(0, slash_index), path.substr(slash_index + 1), object.etag};
+}
+
 }  // namespace
 
 Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, TimePoint deadline) {
@@ -29,27 +36,40 @@ Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, TimePoin
   }
   // Ages are differences on the store's clock, so no node's wall clock matters.
   WallTime newest_time;
-  for (const ObjectInfo& object : objects)
+  std::map<std::string, const ObjectInfo*> newest_by_region;
+  for (const ObjectInfo& object : objects) {
     newest_time = std::max(newest_time, object.modified_time);
+    const std::optional<ListedHeartbeat> listed = ParseListedHeartbeat(object);
+    if (!listed) continue;
+    const ObjectInfo*& newest = newest_by_region[listed->region];
+    if (newest == nullptr || object.modified_time > newest->modified_time) newest = &object;
+  }
 
   std::vector<ListedHeartbeat> heartbeats;
   size_t delete_count = 0;
   TaskGroup deletes;
   for (const ObjectInfo& object : objects) {
-    const std::string path = object.key.substr(kHeartbeatPrefix.size());
-    const size_t slash_index = path.find('/');
-    if (slash_index == path.npos) continue;
+    std::optional<ListedHeartbeat> listed = ParseListedHeartbeat(object);
+    if (!listed) continue;
     const Duration age = newest_time - object.modified_time;
     if (age <= kMaxListedAge) {
-      heartbeats.push_back(
-          {path.substr(0, slash_index), path.substr(slash_index + 1), object.etag});
-    } else if (age > kMaxStoredAge && delete_count++ < kMaxDeletesPerListing) {
+      heartbeats.push_back(*std::move(listed));
+    } else if (age > kMaxStoredAge && newest_by_region[listed->region] != &object &&
+               delete_count++ < kMaxDeletesPerListing) {
       // If the node restarts just now, its next write creates the heartbeat again.
       deletes.SpawnTask([&] { std::ignore = store.DeleteObject(object.key, {deadline}); });
     }
   }
   deletes.JoinAll();
   return heartbeats;
+}
+
+Result<bool> HasRegionHeartbeat(const RegionalStores& stores, std::string_view region,
+                                TimePoint deadline) {
+  ASSIGN_OR_RETURN(
+      const ObjectListing listing,
+      stores.GetStore(region).ListObjects(MakeHeartbeatKey(region, ""), "", 1, {deadline}));
+  return !listing.objects.empty();
 }
 
 Status HeartbeatReader::ReadHeartbeat(std::string_view region, std::string_view node_id) {

@@ -11,8 +11,12 @@ struct ListedHeartbeat {
 };
 
 // Returns the heartbeats in `store` that are nearly as recent as its newest, and deletes a few that
-// are more than an hour older.
+// are more than an hour older. The newest heartbeat of each region is never deleted.
 Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, TimePoint deadline);
+
+// Whether a node of `region` has ever joined. Unlike a node's view, no outage changes the result.
+Result<bool> HasRegionHeartbeat(const RegionalStores& stores, std::string_view region,
+                                TimePoint deadline);
 
 // Reads heartbeats, with one request for all concurrent callers. It lives as long as the process.
 // Thread-safe.

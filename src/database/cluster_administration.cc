@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/heartbeat_reader.h"
 #include "database/collection/collection_context.h"
 #include "database/collection/fork_point.h"
 #include "database/collection/pins.h"
@@ -192,8 +193,11 @@ class ClusterAdministration final : public Administration {
   Status SleepDatabase(const std::string& name, bool drop_cache) override {
     const TimePoint deadline = MakeDeadline();
     ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
-    if (stored.manifest.owner)
+    if (stored.manifest.owner) {
       RETURN_IF_ERROR(control_.ReleaseDatabase(name, stored.manifest, deadline));
+    } else {
+      control_.ReleaseClaimingPrimary(name, stored.manifest, deadline);
+    }
     if (!drop_cache) return {};
     return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
       return control_.DropCaches(name, stored.manifest.database_id, deadline);
@@ -255,6 +259,10 @@ class ClusterAdministration final : public Administration {
         std::ranges::any_of(node_.membership.ListNodes(), is_in_region)) {
       return {};
     }
+    // The view omits nodes that are long down or not yet discovered, so it cannot justify a 400.
+    ASSIGN_OR_RETURN(const bool has_heartbeat,
+                     HasRegionHeartbeat(node_.stores, region, MakeDeadline()));
+    if (has_heartbeat) return {};
     return MakeError(ErrorCode::kInvalidArgument, "primary_region {} has no node", region);
   }
 

@@ -285,11 +285,13 @@ TEST(Membership, ConcurrentQueriesShareRequests) {
 }
 
 TEST(Membership, LongDeadNodeNeverEntersPlacementAndItsHeartbeatIsDeleted) {
-  RunSeeds("a", [](TestCluster& cluster) {
+  RunSeeds("aa", [](TestCluster& cluster) {
     const TestNode& dead_node = cluster.nodes[0];
     dead_node.process->Kill();
-    SleepFor(59min);
-    const TestNode observer = cluster.StartNode(1, 'b');
+    SleepFor(10s);
+    cluster.nodes[1].process->Kill();
+    SleepFor(59min - 10s);
+    const TestNode observer = cluster.StartNode(2, 'b');
     EXPECT_EQ(observer.membership->ListNodes().size(), 1);
     EXPECT_OK(observer.RunInProcess(
         std::bind_front(&Membership::FindNode, observer.membership, "a", "node0")));
@@ -299,6 +301,8 @@ TEST(Membership, LongDeadNodeNeverEntersPlacementAndItsHeartbeatIsDeleted) {
     EXPECT_ERROR(cluster.store->GetObject(MakeHeartbeatKey("a", "node0"), {}, {kNoDeadline}),
                  ErrorCode::kNotFound);
     EXPECT_TRUE(observer.IsStreamAbandoned(dead_node));
+    // The newest heartbeat of a region records that the region exists.
+    EXPECT_OK(cluster.store->GetObject(MakeHeartbeatKey("a", "node1"), {}, {kNoDeadline}));
   });
 }
 

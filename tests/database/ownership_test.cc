@@ -326,5 +326,51 @@ TEST(Ownership, ProbeReplyProvesNothingBeforeTheFirstUpdate) {
   });
 }
 
+TEST(Sleep, ReleasesAPrimaryWhoseClaimIsInFlight) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, "db",
+                                         DatabaseSettings{}));
+    cluster.GetBucket("us").SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+      if (IsPut(request, "manifests/")) SleepFor(300ms);
+    });
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"SELECT 1"}));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    SleepFor(2s);
+    EXPECT_EQ(cluster.InspectDatabase("us-0").owner_node_id, std::nullopt);
+  });
+}
+
+TEST(RegionValidation, AcceptsARegionThatIsMissingFromTheViewAfterAnOutage) {
+  TestClusterOptions options = kOneNodePerRegion;
+  options.shares_bucket = true;
+  for (const Duration outage_duration : {11min, 180min}) {
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+      for (const std::string& node_id : cluster.ListNodeIds()) cluster.KillNode(node_id);
+      SleepFor(outage_duration);
+      cluster.StartNode("us-0");
+      const auto move_database = [&](const std::string& region) {
+        return cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                          DatabaseSettings{region});
+      };
+      EXPECT_ERROR(move_database("e"), ErrorCode::kInvalidArgument, "primary_region e has no node");
+      ASSERT_OK(move_database("eu"));
+
+      cluster.GetBucket("us").SetInterceptor(
+          [](const InterceptedRequest& request, RequestBehavior& behavior) {
+            if (request.operation == StoreOperation::kList) behavior.fault = StoreFault::kSlowDown;
+          });
+      const auto unverified_move = move_database("eu");
+      ASSERT_FALSE(unverified_move);
+      EXPECT_TRUE(IsRetryable(unverified_move.error().code));
+      cluster.GetBucket("us").SetInterceptor(nullptr);
+
+      cluster.StartNode("eu-0");
+      EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertItem}).value().response.region, "eu");
+    });
+  }
+}
+
 }  // namespace
 }  // namespace wakedb

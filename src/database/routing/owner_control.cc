@@ -41,6 +41,17 @@ Result<VersionedManifest> OwnerControl::ReleaseDatabase(const std::string& name,
       });
 }
 
+void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifest& manifest,
+                                          TimePoint deadline) {
+  const NodeRef placement = node_.membership.GetPlacement(manifest.primary_region, name);
+  // Without a primary there, kSleep would first wake the database.
+  if (placement && SendRequest(*placement, {ControlOperation::kInspect, name, manifest.database_id},
+                               GetTime() + kInspectTimeout)) {
+    std::ignore =
+        SendRequest(*placement, {ControlOperation::kSleep, name, manifest.database_id}, deadline);
+  }
+}
+
 Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database_id,
                                     TimePoint deadline) {
   return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&]() -> Status {

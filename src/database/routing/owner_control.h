@@ -45,6 +45,11 @@ class OwnerControl {
                                             TimePoint deadline);
   Status DeleteDatabase(const std::string& name, DatabaseId database_id, TimePoint deadline);
 
+  // A wake answers reads before its claim is stored, so `manifest` can lack an owner although a
+  // primary exists. Releases that primary if it is on the node that placement selects and answers.
+  void ReleaseClaimingPrimary(const std::string& name, const Manifest& manifest,
+                              TimePoint deadline);
+
   // Returns nothing if the owner cannot be asked.
   std::optional<OwnerStatus> InspectOwner(const std::string& name, const Manifest& manifest);
   // Drops the replicas and cached data of the database on every live node.
