@@ -81,6 +81,24 @@ once. An overloaded node also refused the wakes that it could have passed to an 
 
 One wrong guess: `top -H` showed one worker at 100% and seven at 50%, and connection migration was planned. That line is the whole process's total.
 
+## Descriptors
+
+In the third full peak, `accept` failed twice on a node with a limit of 20,000 descriptors. No descriptor listing of that moment exists, so the
+cause is inferred from the code. Only the first two rows were counted.
+
+| Use | Bound in that run | Share of the limit now |
+|---|---|---|
+| Client connections | 13,333 | 2/3 |
+| Store connections | 3,500, whatever the limit | 1/5 |
+| Clients that are being sent a 503 | 1,024 | 1/32 |
+| Closed sockets, which discard input for up to 2 s after they have left every count | None | 1/32; further ones close at once |
+| Accepted connections that wait for a busy worker | None | 1/64; further ones stay in the backlog |
+| Peers | 368: 23 peers, 8 workers, both directions | The remaining 5% |
+| Connections of commits and heartbeats; spill files | Only their users' concurrency | The same 5% |
+
+The bounded rows sum to 18,225, so about 900 closes per second towards slow peers exhaust the rest (an estimate). In tests with a limit of 640,
+200 connections held 200 descriptors in each of the two unbounded states, and now hold at most 32.
+
 ## Open
 
 - **A cache that is too small still thrashes.** In the 2 GiB run, 13,000 connections and their requests squeezed the cache to 256 MiB, below the awake

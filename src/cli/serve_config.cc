@@ -2,12 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <sched.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <fstream>
 
+#include "runtime/real/descriptor_limits.h"
 #include "runtime/real/process_memory.h"
 #include "server/json_writer.h"
 #include "server/text.h"
@@ -60,12 +60,14 @@ void FillDerivedDefaults(ServeConfig& config) {
   // Clients must not take the descriptors of the store and the peers, or the memory of the cache. A
   // connection with a queued request uses about a quarter of this.
   constexpr size_t kMemoryBytesPerConnection = 256 * kKiB;
-  rlimit descriptor_limit{};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  size_t& max_connection_count = config.node.http.max_connection_count;
-  max_connection_count =
-      std::min<size_t>({max_connection_count, descriptor_limit.rlim_cur / 3 * 2,
+  const DescriptorLimits limits = ReadDescriptorLimits();
+  HttpServerOptions& http = config.node.http;
+  http.max_connection_count =
+      std::min<size_t>({http.max_connection_count, limits.client_count,
                         database.memory_limit_bytes / kMemoryBytesPerConnection});
+  http.max_refused_connection_count =
+      std::min(http.max_refused_connection_count, limits.refused_client_count);
+  config.store_max_connections = std::min(config.store_max_connections, limits.store_count);
 }
 
 Status CheckRanges(const ServeConfig& config) {

@@ -11,8 +11,6 @@
 namespace wakedb {
 namespace {
 
-// Connections past the limit that are being sent a 503. Further ones are closed at once.
-constexpr size_t kMaxRefusedConnectionCount = 1024;
 constexpr Duration kLingerIdleTimeout = 2s;
 // Replaces the idle timeout while the server is near its connection limit.
 constexpr Duration kShortIdleTimeout = 5s;
@@ -153,7 +151,8 @@ void ServeRequests(ServerState& state, ServerConnection& connection) {
 
 void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket, size_t connection_count) {
   const HttpServerOptions& options = state.options;
-  if (connection_count > options.max_connection_count + kMaxRefusedConnectionCount) return;
+  if (connection_count > options.max_connection_count + options.max_refused_connection_count)
+    return;
   if (options.tls) {
     auto tls_socket =
         options.tls->HandshakeAsServer(std::move(socket), GetTime() + options.io_timeout);

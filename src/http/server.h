@@ -78,6 +78,8 @@ struct HttpServerOptions {
   // Served even past that limit. A load balancer would otherwise move a full node's clients to the
   // other nodes, and fill them too.
   std::vector<std::string> monitoring_paths = {"/healthz", "/readyz", "/metrics"};
+  // Connections past the limit that are being sent a 503. Further ones are closed at once.
+  size_t max_refused_connection_count = 1024;
   size_t max_head_bytes = 32 * kKiB;
   Duration idle_timeout = 120s;
   // Limit on receiving a whole request head, and on each later read or write.

@@ -4,13 +4,16 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
+#include <latch>
 
 #include "runtime/disk.h"
 #include "runtime/real/signals.h"
 #include "tests/runtime/socket_pair.h"
 #include "tests/support/assertions.h"
 #include "tests/support/saturation.h"
+#include "tests/support/scoped_descriptor_limit.h"
 
 namespace wakedb {
 namespace {
@@ -150,6 +153,38 @@ TEST(RealRuntime, AcceptResumesAfterDescriptorExhaustion) {
     EXPECT_ERROR(ReadBytes(*client.value(), 1, GetTime() + 20ms), ErrorCode::kTimeout);
     setrlimit(RLIMIT_NOFILE, &original_limit);
     EXPECT_OK(ReadBytes(*client.value()));
+  });
+}
+
+ptrdiff_t CountOpenDescriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
+
+// Opens 200 connections to a listener that closes each one. Returns how many descriptors the
+// accepting side holds while the clients stay connected.
+ptrdiff_t CountAcceptedDescriptors() {
+  Network& network = GetRuntime().GetNetwork();
+  const auto listener = network.Listen({"127.0.0.1", 0}, [](auto) {});
+  const ptrdiff_t initial_count = CountOpenDescriptors();
+  std::vector<std::unique_ptr<Socket>> clients(200);
+  for (auto& client : clients)
+    client = network.Connect(listener.value()->GetAddress(), kNoDeadline).value();
+  SleepFor(50ms);
+  return CountOpenDescriptors() - initial_count - std::ssize(clients);
+}
+
+TEST(RealRuntime, BoundsTheDescriptorsOfClosedSockets) {
+  const ScopedDescriptorLimit limit(640);
+  RunOnRealRuntime({}, [] { EXPECT_LE(CountAcceptedDescriptors(), 32); });
+}
+
+TEST(RealRuntime, BoundsTheDescriptorsThatWaitForABlockedWorker) {
+  const ScopedDescriptorLimit limit(640);
+  std::latch counted(1);
+  RunOnRealRuntime({.worker_count = 2}, [&] {
+    GetRuntime().SpawnFiber(1, [&] { counted.wait(); });
+    EXPECT_LE(CountAcceptedDescriptors(), 32);
+    counted.count_down();
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include "tests/server/hrana_json.h"
 #include "tests/support/assertions.h"
+#include "tests/support/scoped_descriptor_limit.h"
 
 namespace wakedb {
 namespace {
@@ -48,6 +49,17 @@ TEST_F(ServeConfigTest, ParsesUnitsListsAndTables) {
   EXPECT_THAT(config.simulated_round_trips_ms, ElementsAre("eu=80"));
   ASSERT_OK(ApplyVariable("WAKEDB_SIMULATED_RTT_MS=us=1, ap=2"));
   EXPECT_THAT(config.simulated_round_trips_ms, ElementsAre("us=1", "ap=2"));
+}
+
+TEST_F(ServeConfigTest, ConnectionLimitsFitTheOpenFileLimit) {
+  const ScopedDescriptorLimit limit(1000);
+  config.store_url = "s3://bucket/prefix";
+  ASSERT_OK(ApplyToml("insecure_dev = true"));
+  ASSERT_OK(ResolveServeConfig(config, [](const char*) { return nullptr; }));
+  const HttpServerOptions& http = config.node.http;
+  EXPECT_LE(
+      http.max_connection_count + http.max_refused_connection_count + config.store_max_connections,
+      900);
 }
 
 TEST_F(ServeConfigTest, ErrorsNameTheKeyOrVariable) {

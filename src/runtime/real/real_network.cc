@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "runtime/real/descriptor_limits.h"
 #include "runtime/real/real_socket.h"
 #include "runtime/real/worker.h"
 #include "runtime/sync.h"
@@ -19,6 +20,7 @@ using boost::system::error_code;
 using Endpoints = std::vector<tcp::endpoint>;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kPendingAcceptPollInterval = 1ms;
 constexpr size_t kMaxAcceptsPerPass = 256;
 
 // Shared by a listener, which any worker may destroy, and its accepting fiber.
@@ -38,6 +40,8 @@ struct ListenerState {
   const RealSocket* socket = nullptr;
   Address address;
   Network::ConnectionHandler handler;
+  // Accepted connections that `handler` has not received, and so cannot count or refuse.
+  std::atomic<size_t> pending_accept_count = 0;
 };
 
 class RealListener final : public Listener {
@@ -99,7 +103,7 @@ class RealNetwork final : public Network {
 
  private:
   std::unique_ptr<RealSocket> CreateSocket() {
-    return std::make_unique<RealSocket>(sockets_[current_worker->GetIndex()]);
+    return std::make_unique<RealSocket>(sockets_[current_worker->GetIndex()], linger_budget_);
   }
 
   Result<Endpoints> ResolveAddress(const Address& address, TimePoint deadline) {
@@ -126,6 +130,8 @@ class RealNetwork final : public Network {
   void AcceptConnections(RealSocket& listener, const std::shared_ptr<ListenerState>& state) {
     for (size_t accept_count = 0;; ++accept_count) {
       if (accept_count % kMaxAcceptsPerPass == 0) YieldFiber();
+      while (state->pending_accept_count >= descriptor_limits_.pending_accept_count)
+        SleepFor(kPendingAcceptPollInterval);
       const Result<int> descriptor = listener.AcceptDescriptor();
       if (!descriptor) {
         if (!state->IsOpen()) return;
@@ -136,7 +142,9 @@ class RealNetwork final : public Network {
         continue;
       }
       Worker& worker = workers_[accept_count % accepting_worker_count_];
+      ++state->pending_accept_count;
       worker.SpawnFiber([this, state, descriptor = *descriptor] {
+        --state->pending_accept_count;
         auto socket = CreateSocket();
         if (socket->AdoptConnection(descriptor) == 0 && state->IsOpen()) {
           state->handler(std::move(socket));
@@ -148,6 +156,8 @@ class RealNetwork final : public Network {
   std::deque<Worker>& workers_;
   const size_t accepting_worker_count_;
   std::vector<RealSocket::Registry> sockets_;
+  const DescriptorLimits descriptor_limits_ = ReadDescriptorLimits();
+  std::atomic<ptrdiff_t> linger_budget_ = descriptor_limits_.lingering_count;
   std::mutex listeners_mutex_;
   std::vector<std::weak_ptr<ListenerState>> listeners_;
   asio::thread_pool resolver_thread_{1};

@@ -144,13 +144,7 @@ void RealSocket::Close() {
   for (WorkerFiber* waiter : {descriptor_.input.waiter, descriptor_.output.waiter}) {
     if (waiter != nullptr) waiter->Resume();
   }
-  if (needs_linger_ && shutdown(descriptor_.number, SHUT_WR) == 0) {
-    auto socket = std::make_unique<RealSocket>(registry_);
-    if (socket->RegisterDescriptor(worker_.GetPoller().ReleaseDescriptor(descriptor_)) == 0) {
-      SpawnFiber(
-          [socket = std::move(socket)] { socket->DiscardInput(GetTime() + kLingerTimeout); });
-    }
-  }
+  if (needs_linger_ && shutdown(descriptor_.number, SHUT_WR) == 0) StartLingering();
   CloseDescriptor();
 }
 
@@ -160,6 +154,19 @@ void RealSocket::Abort() {
   setsockopt(descriptor_.number, SOL_SOCKET, SO_LINGER, &kReset, sizeof(kReset));
   needs_linger_ = false;
   Close();
+}
+
+void RealSocket::StartLingering() {
+  auto socket = std::make_unique<RealSocket>(registry_, linger_budget_);
+  if (--linger_budget_ < 0 ||
+      socket->RegisterDescriptor(worker_.GetPoller().ReleaseDescriptor(descriptor_)) != 0) {
+    ++linger_budget_;
+    return;
+  }
+  SpawnFiber([socket = std::move(socket)] {
+    socket->DiscardInput(GetTime() + kLingerTimeout);
+    ++socket->linger_budget_;
+  });
 }
 
 void RealSocket::CloseDescriptor() {

@@ -4,6 +4,7 @@
 
 #include <sys/socket.h>
 
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 
 #include "runtime/network.h"
@@ -25,7 +26,9 @@ class RealSocket final : public Socket,
   // The open sockets of one worker.
   using Registry = boost::intrusive::list<RealSocket, boost::intrusive::constant_time_size<false>>;
 
-  explicit RealSocket(Registry& registry) : registry_(registry) {}
+  // `linger_budget` is the number of further sockets that may keep their descriptor after Close().
+  RealSocket(Registry& registry, std::atomic<ptrdiff_t>& linger_budget)
+      : registry_(registry), linger_budget_(linger_budget) {}
   RealSocket(const RealSocket&) = delete;
   ~RealSocket() override { Close(); }
 
@@ -51,11 +54,14 @@ class RealSocket final : public Socket,
   // `descriptor` is the result of the system call that created it.
   int RegisterDescriptor(int descriptor);
   void ConfigureConnection();
+  // Passes the descriptor to a background fiber, unless `linger_budget_` is exhausted.
+  void StartLingering();
   void DiscardInput(TimePoint deadline);
 
   PolledDescriptor descriptor_;
   Worker& worker_ = *current_worker;
   Registry& registry_;
+  std::atomic<ptrdiff_t>& linger_budget_;
   bool needs_linger_ = false;
 };
 

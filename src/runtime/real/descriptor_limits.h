@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/resource.h>
+
+#include <cstddef>
+
+namespace wakedb {
+
+// The shares of the open file limit for the uses that grow under overload. They leave 5% for peers,
+// commits, heartbeats and files.
+struct DescriptorLimits {
+  size_t client_count;
+  // Connections past `client_count` that are being sent a 503.
+  size_t refused_client_count;
+  size_t store_count;
+  // Accepted connections that wait for their worker.
+  size_t pending_accept_count;
+  // Closed sockets that wait for the end of their input.
+  size_t lingering_count;
+};
+
+inline DescriptorLimits ReadDescriptorLimits() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return {.client_count = limit.rlim_cur / 3 * 2,
+          .refused_client_count = limit.rlim_cur / 32,
+          .store_count = limit.rlim_cur / 5,
+          .pending_accept_count = limit.rlim_cur / 64 + 1,
+          .lingering_count = limit.rlim_cur / 32};
+}
+
+}  // namespace wakedb
