@@ -81,6 +81,33 @@ once. An overloaded node also refused the wakes that it could have passed to an 
 
 One wrong guess: `top -H` showed one worker at 100% and seven at 50%, and connection migration was planned. That line is the whole process's total.
 
+## Where a wake is admitted
+
+Admission ran before the manifest read, so it had to guess what the request was. Directed tests showed three wrong guesses at 92% of the memory limit.
+The node refused the takeover of a database without log records, and a query for another region's primary. It also woke, without admission, a database
+that its assignee had not claimed. `LocatePrimary` now enforces admission, and only if the manifest has no owner and this node wakes the database.
+
+| Option | Assessment (only the last was built) |
+|---|---|
+| Request admission after the manifest read | Either the packs start a round later, or each refusal downloads megabytes. |
+| Request it before, and apply the result later | A takeover waits up to 750 ms for a permit that it does not need. |
+| **Request it during the read, and fetch the packs once it is granted** | No added round. A refusal costs one manifest GET. |
+
+The earlier guesses now only decide whether to prefetch. An overloaded store is the exception: it still refuses a likely wake before any request,
+because the manifest reads of refused wakes would keep it overloaded. So it can still refuse a takeover that the log scan did not predict.
+
+A wake that waited for its permit already has its manifest, so it holds the permit for one round less. The pacer's test then saw no refusal, because its
+databases were empty. They now have a table to read, and the assertions are unchanged. The new timing also exposed an older race: a sleep request did
+nothing while a wake's claim was in flight. It now asks the node that placement selects.
+
+`failover` with 3 nodes of 2 threads on 8 cores, 200 databases of 50 MB and 500 commits/s per node:
+
+| Fault | Runs | Client errors | Recovery p50 / p99, s |
+|---|---|---|---|
+| Rolling restart, 1% interactive | 3 | 0 in each, of about 67,000 writes | |
+| Kill | 1 | 129 | 2.46 / 2.56 |
+| Pause | 1 | 101 | 3.36 / 3.47 |
+
 ## Descriptors
 
 In the third full peak, `accept` failed twice on a node with a limit of 20,000 descriptors. No descriptor listing of that moment exists, so the

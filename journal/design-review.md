@@ -74,6 +74,5 @@ not changed. It did not read most unchanged headers, or the unchanged parts of c
 | `execution_guard.cc` repeats the size of a fiber's stack and guard, as 128 KiB where the guard has 132 KiB. | Export the size from `fiber_context.h`. That changes which faults are recovered. |
 | `WriteQueue` has its own time slice, and the takeover prefetcher its own `RunConcurrently`. | The slice is fixed, not adaptive, and the prefetcher uses all workers. |
 | `Worker` holds the event loop, timers and query admission. | They share one clock reading per fiber switch. |
-| `IsTakeoverCandidate` scans all prefetched databases under a mutex, for each wake. | The list is empty except for about 30 s after a node is suspected. |
 | `HttpServerOptions` has the API's monitoring paths as a default. | `src/server` should set them. |
 | A credentials file with an inline comment is refused with a message that names the environment variables. | The message should name the file's key. |

@@ -73,6 +73,19 @@ TEST(ReadSpreading, LinearizableReadSeesEachWriteWithoutWaitingForThePeriodicPro
   });
 }
 
+TEST(ReadSpreading, ZeroAdmissionTimeoutDisablesTheWaitOfALinearizableRead) {
+  TestClusterOptions options;
+  options.database.admission_timeout = {};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    const std::string other = cluster.GetOtherNodeId(CreateOnOverloadedNode(cluster));
+    ReadRepeatedly(cluster, other, 3s);
+    cluster.GetProcess(other).SetAdmissionDelay(1s);
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(cluster.ExecuteSql(other, {kCountItems}).value().response.node_id, other);
+    EXPECT_LT(GetTime() - start_time, 5ms);
+  });
+}
+
 TEST(ReadSpreading, AddsReplicasBesideAnOverloadedReplica) {
   RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 2}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
@@ -148,7 +161,9 @@ class SkewedLoad {
  private:
   Result<QueryResult> ExecuteSql(const std::string& name, const std::string& sql) {
     const std::string& node_id = node_ids_[GenerateRandom() % node_ids_.size()];
-    return TestCluster::Client(cluster_, cluster_.IsRunning(node_id) ? node_id : "us-0", name)
+    return TestCluster::Client(
+               cluster_, cluster_.IsRunning(node_id) ? node_id : cluster_.GetOtherNodeId(node_id),
+               name)
         .ExecuteSql({sql});
   }
 
@@ -227,6 +242,18 @@ TEST(Placement, JoiningNodeTakesItsShare) {
   });
 }
 
+TEST(Placement, HandOffToTheHashedNodeNeedsNoAdmission) {
+  RunWithCluster({.nodes_per_region = 2}, [](TestCluster& cluster) {
+    SkewedLoad load(cluster, 10, 0.1);
+    cluster.StopNode("us-0", 5s);
+    load.RunClients(25s);
+    cluster.StartNode("us-0");
+    cluster.GetProcess("us-0").SetAdmissionDelay(300ms);  // Refuses wakes, but not queries.
+    load.RunClients(10s);
+    EXPECT_GE(load.CountDatabases("us-0"), 3);
+  });
+}
+
 TEST(Placement, EndsNoSessionThatHoldsState) {
   RunWithCluster({}, [](TestCluster& cluster) {
     SkewedLoad load(cluster, 4, 0.25);
@@ -248,6 +275,26 @@ TEST(Placement, OverloadedNodePassesOnTheWakesThatItWouldRefuse) {
     cluster.GetProcess("us-1").SetCpuUtilization(0.9);
     SleepFor(5s);
     EXPECT_EQ(SkewedLoad(cluster, 5, 0).CountDatabases("us-2"), 5);
+  });
+}
+
+TEST(Placement, WakeThatItsAssigneeDoesNotClaimNeedsAdmission) {
+  const TestClusterOptions options{.nodes_per_region = 2,
+                                   .database = {.memory_limit_bytes = 100 * kMiB}};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, "db",
+                                         DatabaseSettings{}));
+    const std::vector<std::string> node_ids = cluster.ListNodeIds();
+    const std::string placement = *SelectPlacement(node_ids, "db");
+    cluster.GetProcess(placement).SetCpuUtilization(1);
+    cluster.GetProcess(placement).SetResidentBytes(92 * kMiB);
+    cluster.GetProcess(cluster.GetOtherNodeId(placement)).SetAdmissionDelay(5s);
+    SleepFor(5s);
+    EXPECT_ERROR(cluster.ExecuteSql(placement, {"SELECT 1"}), ErrorCode::kOverloaded, "CPU time");
+    SleepFor(2s);
+    // Drops the routing hint that names the assignee.
+    ASSERT_OK(cluster.CallAdministration(placement, &Administration::SleepDatabase, "db", true));
+    EXPECT_ERROR(cluster.ExecuteSql(placement, {"SELECT 1"}), ErrorCode::kOverloaded, "memory");
   });
 }
 

@@ -212,11 +212,17 @@ TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
     if (is_starved) options.database.wake_pacing_delay = 1us;
     RunWithCluster(options, [&](TestCluster& cluster) {
       CreateDatabases(cluster, 300);
+      // An empty database needs no store request after its manifest, so it would hold no permit.
+      ASSERT_OK(RunConcurrently(300, 8, [&](size_t index) -> Status {
+        const std::string name = std::to_string(index);
+        RETURN_IF_ERROR(ExecuteOn(cluster, name, "CREATE TABLE items(value)"));
+        return cluster.CallAdministration("us-0", &Administration::SleepDatabase, name, true);
+      }));
       size_t refusal_count = 0;
       ASSERT_OK(RunConcurrently(300, 300, [&](size_t index) {
         SleepFor(index * 1ms);
         const TimePoint start_time = GetTime();
-        const auto result = ExecuteOn(cluster, std::to_string(index));
+        const auto result = ExecuteOn(cluster, std::to_string(index), kCountItems);
         EXPECT_TRUE(result ||
                     (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 510ms));
         refusal_count += !result;
@@ -226,6 +232,66 @@ TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
       EXPECT_LT(refusal_count, 250);
     });
   }
+}
+
+TEST(Admission, ZeroTimeoutDisablesTheWaitsOfQueriesAndWakes) {
+  for (const Duration timeout : {0s, 1s}) {
+    TestClusterOptions options = MakeOptions();
+    options.database.admission_timeout = timeout;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      CreateDatabases(cluster, 300);
+      cluster.GetProcess("us-0").SetAdmissionDelay(5s);
+      const Status status = RunConcurrently(300, 300, [&](size_t index) -> Status {
+        SleepFor(index * 1ms);
+        RETURN_IF_ERROR(ExecuteOn(cluster, std::to_string(index)));
+        return {};
+      });
+      if (timeout == 0s) {
+        EXPECT_OK(status);
+      } else {
+        EXPECT_ERROR(status, ErrorCode::kOverloaded, "no CPU time for the query");
+      }
+    });
+  }
+}
+
+TEST(Admission, RefusedWakeReadsNoPack) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, "refused",
+                                         DatabaseSettings{}));
+    SetMemoryUse(cluster, 92);
+    cluster.GetBucket("us").SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+      if (!request.key.contains("refused")) return;
+      EXPECT_TRUE(request.key.contains("manifests/") && !IsWrite(request.operation)) << request.key;
+    });
+    EXPECT_TRUE(ExecuteOn(cluster, "refused").HasError(ErrorCode::kOverloaded));
+    SleepFor(1s);
+  });
+}
+
+TEST(Admission, NodeThatRefusesWakesStillLocatesARemotePrimary) {
+  TestClusterOptions options = MakeOptions();
+  options.regions = {"us", "eu"};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    SetMemoryUse(cluster, 92, "eu-0");
+    EXPECT_OK(cluster.ExecuteSql("eu-0", {kInsertItem}));
+  });
+}
+
+TEST(Admission, NodeThatRefusesWakesStillTakesOverADatabaseWithoutLogRecords) {
+  TestClusterOptions options = MakeOptions();
+  options.nodes_per_region = 2;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateDatabases(cluster, 1);
+    const std::string owner = ExecuteOn(cluster, "0").value().response.node_id;
+    const std::string survivor = cluster.GetOtherNodeId(owner);
+    SleepFor(1s);
+    SetMemoryUse(cluster, 92, survivor);
+    cluster.KillNode(owner);
+    SleepFor(5s);
+    EXPECT_OK(TestCluster::Client(cluster, survivor, "0").ExecuteSql({"SELECT 1"}));
+  });
 }
 
 TEST(SleepPolicy, OwnershipTimeoutKeepsTheEpochWithoutConnections) {

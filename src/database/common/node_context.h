@@ -2,6 +2,7 @@
 
 #include "cluster/membership.h"
 #include "database/api/options.h"
+#include "runtime/runtime.h"
 
 namespace wakedb {
 
@@ -15,6 +16,12 @@ struct NodeContext {
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }
+
+  // Runtime::WaitForAdmission(), unless an `admission_timeout` of zero disables the queue.
+  bool WaitForAdmission(std::string_view tenant, TimePoint deadline) const {
+    return options.admission_timeout == Duration::zero() ||
+           GetRuntime().WaitForAdmission(tenant, deadline);
+  }
 };
 
 }  // namespace wakedb

@@ -16,6 +16,12 @@ bool HasDrainingNeighbor(const NodeContext& node) {
   });
 }
 
+Status CheckStoreLoad(const NodeContext& node) {
+  // A drain causes a burst of wakes that ends by itself, and must show clients no error.
+  if (!node.GetLocalStore().IsOverloaded() || HasDrainingNeighbor(node)) return {};
+  return MakeError(ErrorCode::kOverloaded, "the object store or the link to it is overloaded");
+}
+
 prometheus::Histogram& RegisterWakePhase(const std::string& phase) {
   return RegisterLatencyHistogram("wakedb_wake_phase_seconds", "Duration of each phase of a wake.",
                                   {{"phase", phase}});
@@ -67,47 +73,63 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
                                                        Requester requester) {
   static auto& manifest_seconds = RegisterWakePhase("manifest");
   if (auto primary = primaries_.FindPrimary(name)) return PrimaryLocation{std::move(primary)};
-  std::shared_ptr<WakePacer::Permit> permit;
-  TakeoverPrefetcher& prefetcher = takeovers_.GetPrefetcher();
-  const bool is_takeover = prefetcher.IsTakeoverCandidate(name);
-  const bool is_moving = wake_assignments_.IsMoving(name);
-  // An overloaded node must not refuse the hand-offs that relieve it. Takeovers have their own
-  // limit.
-  if (requester == Requester::kQuery && !is_takeover && !is_moving) {
-    RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
-    // A drain causes a burst of wakes that ends by itself, and must show clients no error.
-    if (node_.GetLocalStore().IsOverloaded() && !HasDrainingNeighbor(node_))
-      return MakeError(ErrorCode::kOverloaded, "the object store or the link to it is overloaded");
-    ASSIGN_OR_RETURN(permit, wake_pacer_.AcquirePermit(name));
-  }
+  ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester));
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
-  // The packs of hundreds of takeovers would delay the seal that they all wait for.
-  std::shared_ptr<WakePacks> packs = is_moving || is_takeover || prefetcher.IsFindingCandidates()
-                                         ? node_.storage.CreateWakePacks(name)
-                                         : catalog_.PrefetchWakePacks(name);
-  ASSIGN_OR_RETURN(const VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
+  const Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline});
+  // This also cancels a prefetch that still waits for admission.
+  if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
+  RETURN_IF_ERROR(stored);
   manifest_seconds.Observe(ToSeconds(GetTime() - read_time));
-  if (stored.manifest.owner) permit.reset();
+  if (stored->manifest.owner) wake->admission.reset();  // Releases the permit.
 
-  Result<PrimaryLocation> location =
-      LocatePrimary(name, stored, std::move(packs), read_time, deadline);
+  Result<PrimaryLocation> location = LocatePrimary(name, *stored, *wake, read_time, deadline);
   if (location.HasError(ErrorCode::kCorrupt)) {
     // Objects that only an outdated manifest needs may have been collected.
     ASSIGN_OR_RETURN(const VersionedManifest current, catalog_.FindManifest(name, {deadline}));
-    if (current.etag != stored.etag) location.error().code = ErrorCode::kFenced;
+    if (current.etag != stored->etag) location.error().code = ErrorCode::kFenced;
   }
   // An unconfirmed layer upload is invisible to clients.
   if (location.HasError(ErrorCode::kOutcomeUnknown))
     location.error().code = ErrorCode::kUnavailable;
-  if (location) location->wake_permit = std::move(permit);
   return location;
+}
+
+Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::PrepareWake(
+    const std::string& name, Requester requester) {
+  auto wake = std::make_shared<WakePreparation>();
+  wake->needs_admission =
+      requester == Requester::kQuery && !wake_assignments_.IsAssignedLocally(name);
+  // The packs of hundreds of takeovers would delay the seal that they all wait for.
+  TakeoverPrefetcher& prefetcher = takeovers_.GetPrefetcher();
+  if (prefetcher.IsFindingCandidates() || prefetcher.IsTakeoverCandidate(name) ||
+      wake_assignments_.MaySelectOtherNode(name)) {
+    return wake;
+  }
+  if (!wake->needs_admission) {
+    wake->packs = catalog_.PrefetchWakePacks(name);
+    return wake;
+  }
+  // The manifest reads of refused wakes would keep the store overloaded.
+  RETURN_IF_ERROR(CheckStoreLoad(node_));
+  wake->admission = std::make_shared<Future<Admission>>();
+  SpawnFiber([this, name, wake, future = wake->admission] {
+    Admission admission = AdmitWake(name);
+    if (admission && !wake->packs) wake->packs = catalog_.PrefetchWakePacks(name);
+    future->SetValue(std::move(admission));
+  });
+  return wake;
+}
+
+PrimaryResolver::Admission PrimaryResolver::AdmitWake(const std::string& name) {
+  RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
+  return wake_pacer_.AcquirePermit(name);
 }
 
 Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
                                                        const VersionedManifest& stored,
-                                                       std::shared_ptr<WakePacks> packs,
-                                                       TimePoint read_time, TimePoint deadline) {
+                                                       WakePreparation& wake, TimePoint read_time,
+                                                       TimePoint deadline) {
   static auto& takeover_seconds = RegisterWakePhase("takeover");
   static auto& claim_seconds = RegisterWakePhase("claim");
   const Manifest& manifest = stored.manifest;
@@ -133,18 +155,26 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
+  // Only the wake of a sleeping database needs admission. Takeovers have their own limit.
+  std::shared_ptr<WakePacer::Permit> permit;
+  if (wake.admission) {
+    ASSIGN_OR_RETURN(permit, std::move(*wake.admission->WaitForValue()));
+  } else if (!owner && wake.needs_admission) {
+    RETURN_IF_ERROR(CheckStoreLoad(node_));
+    ASSIGN_OR_RETURN(permit, AdmitWake(name));
+  }
   RETURN_IF_ERROR(primaries_.WaitForPrimaryCapacity());
 
   std::shared_ptr<PageStore> pages;
   TimePoint claim_time = TimePoint::min();
   if (has_other_owner) {
     ASSIGN_OR_RETURN(RecoveredPages recovered,
-                     takeovers_.RecoverPages(manifest, std::move(packs), deadline));
+                     takeovers_.RecoverPages(manifest, wake.packs, deadline));
     pages = std::move(recovered.pages);
     claim_time = recovered.lease_expiry_time;
     takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
   } else {
-    pages = OpenManifestPages(node_, manifest, std::move(packs));
+    pages = OpenManifestPages(node_, manifest, wake.packs);
   }
   ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(deadline));
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(pages), std::move(stream),
@@ -155,7 +185,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     primary->ClaimOwnership();
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });
-  return PrimaryLocation{std::move(primary)};
+  return PrimaryLocation{.local_primary = std::move(primary), .wake_permit = std::move(permit)};
 }
 
 Result<bool> PrimaryResolver::FenceFailedOwner(const Owner& owner, TimePoint deadline) {

@@ -49,10 +49,25 @@ class PrimaryResolver {
 
  private:
   using Resolution = Future<Result<PrimaryLocation>>;
+  using Admission = Result<std::shared_ptr<WakePacer::Permit>>;
+
+  // What a resolution prepares in case the manifest shows that this node must wake the database.
+  // Only fibers of one worker use it.
+  struct WakePreparation {
+    bool needs_admission = false;
+    std::shared_ptr<WakePacks> packs;
+    // Null unless admission was requested before the manifest was read.
+    std::shared_ptr<Future<Admission>> admission;
+  };
 
   Result<PrimaryLocation> RunResolution(const std::string& name, Requester requester);
+  // If a local wake is likely, requests its admission and then its packs in the background, so that
+  // both overlap the manifest read. Never suspends.
+  Result<std::shared_ptr<WakePreparation>> PrepareWake(const std::string& name,
+                                                       Requester requester);
+  Admission AdmitWake(const std::string& name);
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
-                                        std::shared_ptr<WakePacks> packs, TimePoint read_time,
+                                        WakePreparation& wake, TimePoint read_time,
                                         TimePoint deadline);
 
   const NodeContext& node_;
@@ -61,7 +76,7 @@ class PrimaryResolver {
   TakeoverCoordinator& takeovers_;
   WakeAssignments& wake_assignments_;
   PrimaryManager& primaries_;
-  WakePacer wake_pacer_{node_.options.wake_pacing_delay};
+  WakePacer wake_pacer_{node_};
   NameTable<Resolution> resolutions_;
 };
 

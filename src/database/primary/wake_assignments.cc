@@ -15,8 +15,7 @@ constexpr Duration kAssignmentLifetime = 15s;
 NodeRef WakeAssignments::SelectOtherNode(const std::string& name) {
   static auto& declined_count = RegisterCounter(
       "wakedb_declined_wakes_total", "Wakes that this node passed to a less loaded node.");
-  const NodeInfo& local_node = node_.GetLocalNode();
-  if (!IsPlacedLocally(name)) return nullptr;
+  if (!MaySelectOtherNode(name) || !IsPlacedLocally(name)) return nullptr;
 
   const TimePoint now = GetTime();
   const std::lock_guard lock(mutex_);
@@ -26,11 +25,13 @@ NodeRef WakeAssignments::SelectOtherNode(const std::string& name) {
     declined_count.Increment();
   }
   Assignment& assignment = assignments_[name];
-  const TimePoint first_use_time = assignment.first_use_time.value_or(now);
-  assignment.first_use_time = first_use_time;
-  if (now - first_use_time > kClaimTimeout || assignment.assignee->id == local_node.id)
-    return nullptr;
-  return assignment.assignee;
+  if (!assignment.first_use_time) assignment.first_use_time = now;
+  return IsPendingElsewhere(assignment) ? assignment.assignee : nullptr;
+}
+
+bool WakeAssignments::IsPendingElsewhere(const Assignment& assignment) const {
+  return assignment.assignee->id != node_.GetLocalNode().id &&
+         (!assignment.first_use_time || GetTime() - *assignment.first_use_time <= kClaimTimeout);
 }
 
 bool WakeAssignments::IsPlacedLocally(const std::string& name) const {
@@ -38,10 +39,17 @@ bool WakeAssignments::IsPlacedLocally(const std::string& name) const {
   return placement && placement->id == node_.GetLocalNode().id;
 }
 
-bool WakeAssignments::IsMoving(const std::string& name) {
-  const bool is_placed_locally = IsPlacedLocally(name);
+bool WakeAssignments::MaySelectOtherNode(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  return assignments_.contains(name) || (is_placed_locally && !default_targets_.empty());
+  const auto entry = assignments_.find(name);
+  return entry == assignments_.end() ? !default_targets_.empty()
+                                     : IsPendingElsewhere(entry->second);
+}
+
+bool WakeAssignments::IsAssignedLocally(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = assignments_.find(name);
+  return entry != assignments_.end() && entry->second.assignee->id == node_.GetLocalNode().id;
 }
 
 void WakeAssignments::AssignWake(const std::string& name, NodeRef assignee) {

@@ -16,8 +16,10 @@ class WakeAssignments {
 
   // Returns the node that should wake the sleeping database, or null if this one should.
   NodeRef SelectOtherNode(const std::string& name);
-  // Whether the database is being moved, or SelectOtherNode() would start to move it.
-  bool IsMoving(const std::string& name);
+  // False if SelectOtherNode() would return null. Computes no placement and changes nothing.
+  bool MaySelectOtherNode(const std::string& name);
+  // Whether a hand-off has assigned the database to this node.
+  bool IsAssignedLocally(const std::string& name);
 
   // Sends the database's next wake to `assignee`, which may be this node.
   void AssignWake(const std::string& name, NodeRef assignee);
@@ -33,6 +35,8 @@ class WakeAssignments {
   };
 
   bool IsPlacedLocally(const std::string& name) const;
+  // Whether the assignee is another node that still has time to claim the database.
+  bool IsPendingElsewhere(const Assignment& assignment) const;
 
   const NodeContext& node_;
   std::mutex mutex_;

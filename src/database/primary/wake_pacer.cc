@@ -46,7 +46,7 @@ Result<std::shared_ptr<WakePacer::Permit>> WakePacer::AcquirePermit(
       "wakedb_wakes_shed_total", "Wakes refused at a worker's adaptive concurrency limit.");
   if (target_delay_ == Duration::zero()) return nullptr;
   // A worker that takes this long to serve each awake database once must not get more of them.
-  if (!GetRuntime().WaitForAdmission(database_name, GetTime() + kMaxAdmissionWait)) {
+  if (!node_.WaitForAdmission(database_name, GetTime() + kMaxAdmissionWait)) {
     refusal_count.Increment();
     return MakeError(ErrorCode::kOverloaded, "the node has no CPU time for another awake database");
   }
@@ -67,7 +67,7 @@ void WakePacer::AdjustLimit(WorkerState& worker) {
   // This lasts as long as the work that is ready now, and one queued query of each database.
   const TimePoint start_time = GetTime();
   YieldFiber();
-  GetRuntime().WaitForAdmission("", start_time + 2 * target_delay_);
+  node_.WaitForAdmission("", start_time + 2 * target_delay_);
   const std::lock_guard lock(worker.mutex);
   double& limit = worker.concurrency_limit;
   if (GetTime() - start_time > target_delay_) {

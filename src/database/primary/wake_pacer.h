@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "database/common/node_context.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -15,8 +16,8 @@ class WakePacer {
  public:
   class Permit;
 
-  // A `target_delay` of zero admits every wake at once.
-  explicit WakePacer(Duration target_delay) : target_delay_(target_delay) {}
+  // A `wake_pacing_delay` of zero admits every wake at once.
+  explicit WakePacer(const NodeContext& node) : node_(node) {}
 
   // Waits briefly or fails with kOverloaded. The caller destroys the permit after the wake's first
   // query.
@@ -35,7 +36,8 @@ class WakePacer {
 
   void AdjustLimit(WorkerState& worker);
 
-  const Duration target_delay_;
+  const NodeContext& node_;
+  const Duration target_delay_ = node_.options.wake_pacing_delay;
   std::vector<WorkerState> workers_{GetRuntime().GetWorkerCount()};
 };
 

@@ -111,8 +111,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     return std::nullopt;
   }
   // One probe reply resumes many reads, which would all run before any response or further probe.
-  if (query.IsLinearizable() &&
-      !GetRuntime().WaitForAdmission(replica->GetName(), query.deadline)) {
+  if (query.IsLinearizable() && !node_.WaitForAdmission(replica->GetName(), query.deadline)) {
     return std::nullopt;
   }
   const auto snapshot = std::make_shared<CachedSnapshot>(replica->GetPages().GetVisibleSnapshot());

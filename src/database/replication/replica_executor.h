@@ -15,6 +15,8 @@ namespace wakedb {
 // background to fetch its pages.
 class ReplicaExecutor {
  public:
+  explicit ReplicaExecutor(const NodeContext& node) : node_(node) {}
+
   // Returns nothing if the query should be forwarded.
   std::optional<Result<QueryAnswer>> TryExecuteQuery(const std::shared_ptr<Replica>& replica,
                                                      const ActiveQuery& query);
@@ -22,6 +24,7 @@ class ReplicaExecutor {
  private:
   void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);
 
+  const NodeContext& node_;
   std::atomic<size_t> warming_count_ = 0;
 };
 

@@ -10,9 +10,7 @@ namespace {
 constexpr int kMaxRedirectCount = 6;
 
 Status AdmitQuery(const NodeContext& node, std::string_view database_name) {
-  const Duration timeout = node.options.admission_timeout;
-  if (timeout > Duration::zero() &&
-      !GetRuntime().WaitForAdmission(database_name, GetTime() + timeout)) {
+  if (!node.WaitForAdmission(database_name, GetTime() + node.options.admission_timeout)) {
     static auto& refusal_count = RegisterCounter(
         "wakedb_queries_shed_total", "Queries refused because their thread was saturated.");
     refusal_count.Increment();

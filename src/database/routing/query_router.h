@@ -49,7 +49,7 @@ class QueryRouter {
   PrimaryResolver& resolver_;
   ReplicaManager& replicas_;
   PrimaryExecutor& primary_executor_;
-  ReplicaExecutor replica_executor_;
+  ReplicaExecutor replica_executor_{node_};
   ReadSpreader read_spreader_{node_, replicas_};
   // Primaries that placement in this region does not find.
   HintCache<NodeRef> remote_primaries_;

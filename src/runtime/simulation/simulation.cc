@@ -85,6 +85,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   void ShiftWallClock(Duration offset) override { wall_clock_offset_ += offset; }
   void SetDiskFull(bool full) override { disk_full_ = full; }
   void SetResidentBytes(size_t size_bytes) override { resident_bytes_ = size_bytes; }
+  void SetAdmissionDelay(Duration delay) override { admission_delay_ = delay; }
 
   TimePoint GetTime() override { return state_.ToLocalTime(scheduler_.GetSimulatedTime()); }
   WallTime GetWallTime() override {
@@ -102,9 +103,12 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
     scheduler_.SpawnFiber(state_, std::move(task));
   }
   void YieldFiber() override { SleepFor(scheduler_.GenerateDelay(10us, 100us)); }
-  // Computation takes no virtual time, so a worker is never saturated.
-  bool WaitForAdmission(std::string_view /*tenant*/, TimePoint /*deadline*/) override {
-    return true;
+  // Computation takes no virtual time, so only SetAdmissionDelay() saturates a worker.
+  bool WaitForAdmission(std::string_view /*tenant*/, TimePoint deadline) override {
+    if (admission_delay_ == Duration::zero()) return true;
+    const TimePoint admission_time = GetTime() + admission_delay_;
+    SleepUntil(std::min(admission_time, deadline));
+    return admission_time <= deadline;
   }
   void SpawnFiberAfterAdmission(const AdmissionRequest& /*request*/, Task task) override {
     SpawnFiber(0, std::move(task));
@@ -135,6 +139,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Duration wall_clock_offset_{};
   bool disk_full_ = false;
   size_t resident_bytes_ = 0;
+  Duration admission_delay_{};
 };
 
 class Simulator final : public Simulation {

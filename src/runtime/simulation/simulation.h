@@ -23,6 +23,8 @@ class SimulatedProcess {
   virtual void SetDiskFull(bool full) = 0;
   // Sets what Runtime::ReadResidentBytes() returns, initially 0.
   virtual void SetResidentBytes(size_t size_bytes) = 0;
+  // Sets how long Runtime::WaitForAdmission() queues each caller, initially 0.
+  virtual void SetAdmissionDelay(Duration delay) = 0;
 
  protected:
   ~SimulatedProcess() = default;
