@@ -5,8 +5,6 @@
 // never an unchecked write: SnapshotFile refuses writes by a statement that is not classed as one.
 
 #include <cstdint>
-#include <optional>
-#include <string>
 #include <string_view>
 
 namespace wakedb {
@@ -49,13 +47,6 @@ StatementKind ClassifyStatement(std::string_view sql);
 
 // Returns the text after that statement. It splits CREATE TRIGGER at the semicolons of its body.
 std::string_view SkipStatement(std::string_view sql);
-
-// Estimates after how many rows a loop of the statement can stop early: the largest LIMIT plus its
-// OFFSET. An operand that is not a literal, and EXISTS, count as a default number of rows.
-std::optional<uint64_t> FindRowLimit(std::string_view sql);
-
-// Adds OR IGNORE to a statement that starts with UPDATE and has no conflict clause.
-std::string AddIgnoreClauseToUpdate(std::string_view sql);
 
 // Whether the first statement is libSQL's BEGIN READONLY [TRANSACTION], which SQLite cannot parse.
 bool IsLibsqlBeginReadOnly(std::string_view sql);

@@ -48,15 +48,6 @@ const std::string& GetTestFile() {
   return file;
 }
 
-// Each page is one GET, so that rounds do not depend on the layout of the file.
-StorageOptions MakePageGranularOptions() {
-  StorageOptions options;
-  options.block_bytes = kPageSize;
-  options.merge_adjacent_blocks = false;
-  options.read_ahead = false;
-  return options;
-}
-
 struct Measurement {
   std::vector<StepResult> results;
   int64_t round_count = 0;
@@ -73,7 +64,7 @@ Measurement MeasureProgram(TestSession& session, const Program& program) {
 // A session with only the schema in the cache.
 struct ColdSession {
   explicit ColdSession(bool runahead = true,
-                       const StorageOptions& options = MakePageGranularOptions())
+                       const StorageOptions& options = MakePageGranularOptions(kPageSize))
       : database(GetTestFile(), kPageSize, options),
         session(database, {.read_statement_timeout = 1h, .runahead = runahead}) {
     database.DropCache();
@@ -94,7 +85,7 @@ struct PackedSession {
   }
 
   static StorageOptions MakeOptions(bool page_outlines) {
-    StorageOptions options = MakePageGranularOptions();
+    StorageOptions options = MakePageGranularOptions(kPageSize);
     options.tree_pack_bytes = 48 * kKiB;
     options.page_outlines = page_outlines;
     return options;
@@ -347,7 +338,7 @@ SQL_TEST(RunaheadTest, BoundsThePassesOfLongStatements) {
 }
 
 SQL_TEST(RunaheadTest, DoesNotRefetchEvictedPages) {
-  StorageOptions options = MakePageGranularOptions();
+  StorageOptions options = MakePageGranularOptions(kPageSize);
   options.memory_cache_bytes = 512 * kKiB;
   const Program program = MakeProgram(
       {"SELECT sum(total) FROM orders INDEXED BY orders_by_product WHERE product < 300"});
@@ -358,7 +349,7 @@ SQL_TEST(RunaheadTest, DoesNotRefetchEvictedPages) {
 }
 
 SQL_TEST(RunaheadTest, LoadsALargeSchemaLevelByLevel) {
-  TestDatabase database({}, kPageSize, MakePageGranularOptions());
+  TestDatabase database({}, kPageSize, MakePageGranularOptions(kPageSize));
   TestSession writer(database);
   for (int index = 0; index < 100; ++index) {
     writer.RunScript(fmt::format("CREATE TABLE t{}(a UNIQUE, b DEFAULT '{:300}')", index, ""));
@@ -384,7 +375,7 @@ SQL_TEST(RunaheadTest, GivesTheSameResultsOnACorruptFile) {
         file[offset + GenerateRandom() % kPageSize] = static_cast<char>(GenerateRandom());
     }
     const auto run_program = [&](bool runahead) {
-      TestDatabase database(file, kPageSize, MakePageGranularOptions());
+      TestDatabase database(file, kPageSize, MakePageGranularOptions(kPageSize));
       database.DropCache();
       return TestSession(database, {.runahead = runahead}).RunProgram(program);
     };

@@ -96,7 +96,7 @@ void TestDatabase::DropCache() {
   }
   store_->SetInterceptor([this](const InterceptedRequest& request, RequestBehavior& behavior) {
     if (request.operation != StoreOperation::kGet) return;
-    behavior.first_byte_delay = kReadLatency;
+    behavior.first_byte_delay = draw_read_latency();
     ++get_count;
     prefetch_get_count += request.priority == StorePriority::kPrefetch;
   });
@@ -132,6 +132,14 @@ Value TestSession::QueryValue(const std::string& sql) {
   const StepResult result = RunSql(sql);
   EXPECT_EQ(result.error_message, "") << sql.substr(0, 200);
   return result.rows.empty() ? Value() : result.rows[0].at(0);
+}
+
+StorageOptions MakePageGranularOptions(size_t page_size) {
+  StorageOptions options;
+  options.block_bytes = page_size;
+  options.merge_adjacent_blocks = false;
+  options.read_ahead = false;
+  return options;
 }
 
 testing::AssertionResult HasStepError(const StepResult& result, std::string_view expected_code,

@@ -44,6 +44,7 @@ class TestDatabase final : public TransactionHost {
   Status commit_status;
   size_t write_lock_count = 0;
   bool last_read_may_write = false;
+  std::function<Duration()> draw_read_latency = [] { return kReadLatency; };
   // Counted from the first DropCache() on.
   size_t get_count = 0;
   size_t prefetch_get_count = 0;
@@ -80,6 +81,9 @@ struct TestSession {
   StorePriority priority = StorePriority::kQuery;
   ByteSink result_sink;
 };
+
+// Each page is one GET, so that rounds do not depend on the layout of the file.
+StorageOptions MakePageGranularOptions(size_t page_size);
 
 testing::AssertionResult HasStepError(const StepResult& result, std::string_view expected_code,
                                       std::string_view expected_substring = "");

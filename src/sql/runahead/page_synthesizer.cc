@@ -19,14 +19,22 @@ constexpr std::string_view kNullRecord("\x02\x00", 2);
 // (NULL, x'00000004'): an FTS5 leaf without terms, after which a search tries the next segment.
 constexpr std::string_view kFullTextRecord("\x03\x00\x14\x00\x00\x00\x04", 7);
 
+std::string_view GetZeroRecord() {
+  constexpr char kColumnCount = 63;
+  constexpr char kZeroSerialType = 8;
+  static const std::string record =
+      char{kColumnCount + 1} + std::string(kColumnCount, kZeroSerialType);
+  return record;
+}
+
 }  // namespace
 
 PageSynthesizer::PageSynthesizer(size_t usable_size, PageNumber page_count,
                                  const RootPages& root_pages)
     : usable_size_(usable_size), page_count_(page_count), root_pages_(root_pages) {}
 
-void PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
-  observed_pages_.insert(page_number);
+bool PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
+  read_numbers_[page_number] = ++read_count_;
   const std::string_view bytes(image.get(), usable_size_);
   if (const std::optional<BtreePage> page = BtreePage::ParseImage(page_number, bytes)) {
     if (!page->IsLeaf()) interior_pages_.push_back({page_number, *page, image});
@@ -34,16 +42,20 @@ void PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
       payload_pages_.push_front({page_number, *page, std::move(image)});
       if (payload_pages_.size() > kMaxPayloadPageCount) payload_pages_.pop_back();
     }
-  } else if (const auto position = FindOverflowPosition(page_number)) {
+    return page->IsLeaf();
+  }
+  if (const auto position = FindOverflowPosition(page_number)) {
     overflow_positions_[LoadPageNumber(bytes)] = {position->remaining_page_count - 1,
                                                   position->is_guess};
   }
+  return false;
 }
 
 PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number,
                                                           std::span<char> image) {
   std::ranges::fill(image, '\0');
   image = image.first(usable_size_);
+  read_numbers_[page_number] = ++read_count_;
   if (page_number > page_count_ && page_number <= GetEstimateOffset(page_count_)) {
     const size_t index = page_number - page_count_ - 1;
     if (index < virtual_ranges_.size()) BuildTablePage(RowidRange(virtual_ranges_[index]), image);
@@ -55,7 +67,7 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
     } else {
       BuildTablePage({-1, kOpenRangeSize}, image);
     }
-    return {};
+    return {.root = page_number};
   }
   if (const auto parent =
           overflow_positions_.contains(page_number) ? std::nullopt : FindParent(page_number)) {
@@ -65,17 +77,21 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
       BuildIndexPage(*parent, image);
     }
     size_t scan_length = 1;
-    bool may_continue_scan = false;
     for (const size_t index : {parent->child_index - 1, parent->child_index + 1}) {
       const PageNumber sibling = parent->page.GetChild(index);
       const auto entry = scan_lengths_.find(sibling);
       if (entry != scan_lengths_.end()) scan_length = entry->second + 1;
-      may_continue_scan |= scan_length > 1 || sibling == 0 || observed_pages_.contains(sibling);
     }
+    const PageNumber root = FindRoot(parent->page_number);
     return {.scan_length = scan_lengths_.try_emplace(page_number, scan_length).first->second,
+            .row_count = parent->page.IsTable()
+                             ? kSparseLeafRowCount
+                             : std::clamp<size_t>(parent->page.GetCellCount(), kSparseLeafRowCount,
+                                                  kMaxDividerCopyCount),
             .parent = parent->page_number,
-            .root = FindRoot(parent->page_number),
-            .may_continue_scan = may_continue_scan};
+            .root = root,
+            .follows_neighbor =
+                HasReadNeighbor(*parent, std::exchange(miss_read_numbers_[root], read_count_))};
   }
   const std::optional<OverflowPosition> position = FindOverflowPosition(page_number);
   if (position && position->remaining_page_count > 1) {
@@ -96,6 +112,27 @@ std::optional<PageSynthesizer::ParentLink> PageSynthesizer::FindParent(PageNumbe
     }
   }
   return std::nullopt;
+}
+
+bool PageSynthesizer::HasReadNeighbor(ParentLink link, size_t min_read_number) {
+  // The neighbor of a first or last child is below a sibling of an ancestor.
+  bool checks_left = true;
+  bool checks_right = true;
+  const auto has_read_child = [&](size_t index) {
+    const auto entry = read_numbers_.find(link.page.GetChild(index));
+    return entry != read_numbers_.end() && entry->second >= min_read_number;
+  };
+  for (size_t depth = 0; depth < kMaxTreeDepth; ++depth) {
+    if (checks_left && has_read_child(link.child_index - 1)) return true;
+    if (checks_right && has_read_child(link.child_index + 1)) return true;
+    checks_left &= link.child_index == 0;
+    checks_right &= link.child_index == link.page.GetCellCount();
+    if ((!checks_left && !checks_right) || root_pages_.contains(link.page_number)) break;
+    const std::optional<ParentLink> parent = FindParent(link.page_number);
+    if (!parent) break;
+    link = *parent;
+  }
+  return false;
 }
 
 PageNumber PageSynthesizer::FindRoot(PageNumber page_number) {
@@ -149,7 +186,9 @@ void PageSynthesizer::BuildTablePage(const RowidRange& range, std::span<char> im
   if (range.lower_bound >= range.upper_bound) return;
   const uint64_t row_count = static_cast<uint64_t>(range.upper_bound) - range.lower_bound;
   const auto get_rowid = [&](uint64_t offset) -> int64_t { return range.lower_bound + offset; };
-  const std::string_view record = range.is_full_text ? kFullTextRecord : kNullRecord;
+  const std::string_view record = range.is_full_text ? kFullTextRecord
+                                  : has_zero_rows_   ? GetZeroRecord()
+                                                     : kNullRecord;
   const bool fits_in_leaf = row_count < image.size() / (kMaxRowOverheadBytes + record.size());
   // A seek from an index fails unless its rowid exists. A scan, which arrives from the adjacent
   // leaf, needs no particular rowid and must not visit all of a large range.

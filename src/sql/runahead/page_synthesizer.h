@@ -29,11 +29,13 @@ class PageSynthesizer {
     bool is_guess = false;
     // The number of consecutive missing siblings that end with this page.
     size_t scan_length = 0;
+    // An estimate of the rows in it, at least 1.
+    size_t row_count = 1;
     // 0 if they are unknown.
     PageNumber parent = 0;
     PageNumber root = 0;
-    // Whether a scan can have led here: the pass has read an adjacent sibling, or there is none.
-    bool may_continue_scan = false;
+    // Whether an adjacent page of its tree was the last miss there, or was read since then.
+    bool follows_neighbor = false;
   };
 
   // `usable_size` is at least kMinUsablePageBytes. `root_pages` must outlive this object.
@@ -44,9 +46,14 @@ class PageSynthesizer {
     return page_count + kMaxVirtualPageCount;
   }
 
-  void ObservePage(PageNumber page_number, PageRef image);
+  // Returns whether it is a leaf.
+  bool ObservePage(PageNumber page_number, PageRef image);
+  // Returns 0 if the tree of the page is unknown.
+  PageNumber FindRoot(PageNumber page_number);
   // `image` has the page size.
   PageRole SynthesizePage(PageNumber page_number, std::span<char> image);
+  // Gives the columns of synthetic rows the value 0 instead of NULL.
+  void SetZeroRows(bool has_zero_rows) { has_zero_rows_ = has_zero_rows; }
 
   size_t GetRetainedBytes() const { return interior_pages_.size() * usable_size_; }
   // Returns and resets the number of cells examined in searches for parents.
@@ -76,7 +83,7 @@ class PageSynthesizer {
   };
 
   std::optional<ParentLink> FindParent(PageNumber page_number);
-  PageNumber FindRoot(PageNumber page_number);
+  bool HasReadNeighbor(ParentLink link, size_t min_read_number);
   std::optional<OverflowPosition> FindOverflowPosition(PageNumber page_number) const;
   RowidRange FindRowidRange(const ParentLink& parent);
   void BuildTablePage(const RowidRange& range, std::span<char> image);
@@ -85,13 +92,17 @@ class PageSynthesizer {
   size_t usable_size_;
   PageNumber page_count_;
   const RootPages& root_pages_;
+  bool has_zero_rows_ = false;
   // Most recently used last.
   std::vector<ObservedPage> interior_pages_;
   // The last pages whose cells can have overflow chains, newest first.
   std::deque<ObservedPage> payload_pages_;
   absl::flat_hash_map<PageNumber, OverflowPosition> overflow_positions_;
   absl::flat_hash_map<PageNumber, size_t> scan_lengths_;
-  absl::flat_hash_set<PageNumber> observed_pages_;
+  // Reads are numbered from 1. These hold the last one of each page, and the last miss by root.
+  size_t read_count_ = 0;
+  absl::flat_hash_map<PageNumber, size_t> read_numbers_;
+  absl::flat_hash_map<PageNumber, size_t> miss_read_numbers_;
   // The range of each virtual page, and the bounds of the synthetic table leaves.
   std::vector<RowidRange> virtual_ranges_;
   absl::flat_hash_set<int64_t> leaf_lower_bounds_;

@@ -80,7 +80,7 @@ class Runahead::PassScheduler {
       } else if (now < pack_deadline_ && snapshot_->AwaitsWakePack()) {
         // A pass would request pages that the pack holds, and would lack its outlines.
         WaitForChange(now + kPackPollInterval);
-      } else if (std::exchange(is_miss_unpredicted_, false) || HaveEnoughPagesArrived()) {
+      } else if (is_miss_unpredicted_ || HaveEnoughPagesArrived()) {
         RunPassAndPrefetch();
       } else {
         WaitForChange(now + std::max(kPollInterval, (now - miss_time_) / 16));
@@ -89,7 +89,8 @@ class Runahead::PassScheduler {
   }
 
   bool CanFindMisses() const {
-    return awaited_page_ && budget_ > 0 && (is_miss_unpredicted_ || pending_pages_.size() > 1);
+    return awaited_page_ && budget_ > 0 &&
+           (is_miss_unpredicted_ || (pending_pages_.size() > 1 && !is_at_last_level_));
   }
 
   // Waiting for all pages would add the slowest request of each level to the critical path.
@@ -105,6 +106,7 @@ class Runahead::PassScheduler {
         RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program");
     static auto& required_count = RegisterRequestCounter("required");
     static auto& guessed_count = RegisterRequestCounter("guessed");
+    const bool is_unpredicted = std::exchange(is_miss_unpredicted_, false);
     PassResult result = runahead_.RunPass(snapshot_);
     pass_count.Increment();
     budget_ -= std::max(result.cost, kMinCostPerPass);
@@ -116,7 +118,9 @@ class Runahead::PassScheduler {
     pending_pages_ = std::move(result.required_pages);
     std::vector<PageNumber> page_numbers = std::move(result.alternative_pages);
     page_numbers.insert(page_numbers.end(), pending_pages_.begin(), pending_pages_.end());
-    required_count.Increment(PrefetchPages(std::move(page_numbers), context_.priority));
+    const uint32_t request_count = PrefetchPages(std::move(page_numbers), context_.priority);
+    required_count.Increment(request_count);
+    is_at_last_level_ = !is_unpredicted && request_count == 0;
     guessed_count.Increment(
         PrefetchPages(result.guessed_pages, std::max(context_.priority, StorePriority::kPrefetch)));
   }
@@ -143,6 +147,8 @@ class Runahead::PassScheduler {
   const TimePoint pack_deadline_ = GetTime() + kMaxWakePackWait;
   TimePoint miss_time_;
   bool is_miss_unpredicted_ = false;
+  // Whether the pages that arrived led to no others, so that the remaining ones are unlikely to.
+  bool is_at_last_level_ = false;
   bool is_stopped_ = false;
   int64_t budget_ = kInitialBudget;
   // The required pages of the last pass.
@@ -172,7 +178,7 @@ void Runahead::FinishProgram() {
   if (scheduler_) {
     if (connection_) connection_->CancelPass();
     scheduler_.reset();
-    if (connection_) connection_->ReleaseImages();
+    if (connection_) connection_->FinishProgram();
     warm_program_count_ = 0;
   } else if (++warm_program_count_ == kMaxWarmProgramCount) {
     ReleaseMemory();

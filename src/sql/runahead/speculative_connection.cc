@@ -1,7 +1,9 @@
 #include "sql/runahead/speculative_connection.h"
 
+#include "sql/runahead/statement_rewrites.h"
 #include "sql/sandbox.h"
 #include "sql/statement_values.h"
+#include "sql/tokenizer.h"
 #include "sql/vfs.h"
 
 namespace wakedb {
@@ -17,14 +19,16 @@ constexpr int64_t kCostPerStatement = 100;
 constexpr int64_t kCostPerCompiledByte = 3;
 
 // Random keys would miss other pages in each pass, and the real statement would read none of them.
-void ReturnZero(sqlite3_context* context, int, sqlite3_value**) { sqlite3_result_int(context, 0); }
+// A constant would make all rows of an insert after the first violate their primary key.
+void ReturnLastRowid(sqlite3_context* context, int, sqlite3_value**) {
+  sqlite3_result_int64(context, sqlite3_last_insert_rowid(sqlite3_context_db_handle(context)));
+}
 
-std::optional<uint64_t> FindBoundRowLimit(sqlite3_stmt* statement) {
-  const std::optional<uint64_t> row_limit = FindRowLimit(sqlite3_sql(statement));
-  if (!row_limit) return std::nullopt;
-  const std::unique_ptr<char, decltype(&sqlite3_free)> sql(sqlite3_expanded_sql(statement),
-                                                           sqlite3_free);
-  return sql ? FindRowLimit(sql.get()) : row_limit;
+bool HasKeyword(std::string_view sql, std::string_view keyword) {
+  Tokenizer tokenizer(sql);
+  Token token = tokenizer.ReadFirstToken();
+  while (!token.EndsStatement() && token != keyword) token = tokenizer.ReadToken();
+  return !token.EndsStatement();
 }
 
 }  // namespace
@@ -64,8 +68,8 @@ SqlStatus SpeculativeConnection::OpenHandle() {
   // With a writable schema, SQLite tolerates that a synthetic row has no index entry to delete.
   sqlite3_db_config(handle, SQLITE_DBCONFIG_DEFENSIVE, 0, nullptr);
   sqlite3_db_config(handle, SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
-  RETURN_IF_ERROR(DefineFunction(handle, "random", 0, ReturnZero));
-  RETURN_IF_ERROR(DefineFunction(handle, "randomblob", 1, ReturnZero));
+  RETURN_IF_ERROR(DefineFunction(handle, "random", 0, ReturnLastRowid));
+  RETURN_IF_ERROR(DefineFunction(handle, "randomblob", 1, ReturnLastRowid));
   authorizer_.AttachTo(handle);
 
   auto file = std::make_unique<SpeculativeFile>(snapshot_);
@@ -100,7 +104,8 @@ void SpeculativeConnection::CancelPass() {
   if (file_ != nullptr) file_->CancelPass();
 }
 
-void SpeculativeConnection::ReleaseImages() {
+void SpeculativeConnection::FinishProgram() {
+  speculations_ = {};
   if (file_ != nullptr) file_->ReleaseImages();
 }
 
@@ -127,44 +132,111 @@ void SpeculativeConnection::RunStatements(const RemainingProgram& program) {
 }
 
 void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step) {
-  const StatementKind kind = ClassifyStatement(sql);
-  if (kind != StatementKind::kQuery && !IsRowChange(kind)) return;
-  authorizer_.StartStatement(kind);
-  do {
-    AttemptStatement(sql, kind, step);
-  } while (file_->HasAbandonedScan());
-  // SQLite's cache holds their empty roots until the transaction ends.
-  if (file_->ShowHiddenTrees()) RollBackTransaction();
-  if (IsRowChange(kind)) file_->RecordRowChange();
+  const auto [entry, is_new] =
+      speculations_.try_emplace({sql, HasKeyword(sql, "LIMIT") ? &step : nullptr});
+  Speculation& speculation = entry->second;
+  if (is_new) speculation.kind = ClassifyStatement(sql);
+  if (speculation.kind != StatementKind::kQuery && !IsRowChange(speculation.kind)) return;
+  authorizer_.StartStatement(speculation.kind);
+  if (is_new) PlanSpeculation(sql, step, speculation);
+  const int code = AttemptStatement(step, speculation);
+  const bool is_exact = file_->GetMisses().IsExact();
+  if (code == SQLITE_CONSTRAINT_NOTNULL && !is_exact &&
+      !std::exchange(speculation.has_zero_rows, true)) {
+    // OR IGNORE does not apply to the DO UPDATE of an upsert.
+    RollBackTransaction();
+    AttemptStatement(step, speculation);
+  } else if (is_exact && speculation.has_left_joins) {
+    // Rows without a match may have exhausted the LIMIT.
+    speculation = {.kind = speculation.kind, .allows_left_joins = false};
+    PlanSpeculation(sql, step, speculation);
+    AttemptStatement(step, speculation);
+  }
 }
 
-void SpeculativeConnection::AttemptStatement(std::string_view sql, StatementKind kind,
-                                             const Step& step) {
-  file_->StartStatement(std::nullopt);
-  if (sqlite3_get_autocommit(handle_.get()) != 0) std::ignore = QueryText(handle_.get(), "BEGIN");
-  // Constraints must read their pages, but a violation by a synthetic row must not end a statement.
-  if (IsRowChange(kind) && !std::exchange(is_writing_, true)) {
-    std::ignore = authorizer_.RunTrusted(
-        [&] { return AssignPragma(handle_.get(), *FindPragmaRule("defer_foreign_keys"), "1"); });
+void SpeculativeConnection::PlanSpeculation(std::string_view sql, const Step& step,
+                                            Speculation& speculation) {
+  speculation.sql = AddIgnoreClause(sql);
+  if (speculation.kind == StatementKind::kInsert && !HasKeyword(sql, "SELECT")) return;
+  BeginTransaction(speculation.kind);
+  StatementPlan& plan = speculation.plan = ExplainSql(speculation.sql, step);
+  if (speculation.kind != StatementKind::kQuery) return;
+
+  const auto adopt_rewrite = [&](std::string new_sql) {
+    if (new_sql == speculation.sql) return false;
+    StatementPlan new_plan = ExplainSql(new_sql, step);
+    if (new_plan.searches.empty() || new_plan.searches != plan.searches ||
+        new_plan.row_limit.has_value() != plan.row_limit.has_value() ||
+        new_plan.has_left_join_filter != plan.has_left_join_filter) {
+      return false;
+    }
+    speculation.sql = std::move(new_sql);
+    plan = std::move(new_plan);
+    return true;
+  };
+  // Under a LIMIT, a left join to many rows would read a parent row for each result row.
+  if (speculation.allows_left_joins && plan.index_seek_count >= 2 &&
+      (!plan.row_limit || plan.loop_count <= 1)) {
+    speculation.has_left_joins = adopt_rewrite(UseLeftJoins(sql));
   }
-  sqlite3_stmt* const statement = PrepareStatement(AddIgnoreClauseToUpdate(sql));
-  if (statement == nullptr) return;
-  if (step.kind == Step::Kind::kSequence || BindArguments(statement, step)) {
-    file_->StartStatement(FindBoundRowLimit(statement), kind == StatementKind::kInsert);
-    while (sqlite3_step(statement) == SQLITE_ROW) governor_.GetExecutionGuard().RecordProgress();
+  if (plan.row_limit && plan.row_limit->counts_result_rows && plan.row_limit->has_filter) {
+    const RowLimit real_limit = *plan.row_limit;
+    if (adopt_rewrite(RaiseLimit(speculation.sql))) plan.row_limit = real_limit;
+  }
+}
+
+StatementPlan SpeculativeConnection::ExplainSql(std::string_view sql, const Step& step) {
+  sqlite3_stmt* const statement = PrepareStatement(sql, step);
+  if (statement == nullptr) return {};
+  file_->AddCost(kCostPerCompiledByte * sql.size());
+  StatementPlan plan = ExplainStatement(statement);
+  sqlite3_clear_bindings(statement);
+  return plan;
+}
+
+int SpeculativeConnection::AttemptStatement(const Step& step, const Speculation& speculation) {
+  BeginTransaction(speculation.kind);
+  sqlite3_stmt* const statement = PrepareStatement(speculation.sql, step);
+  if (statement == nullptr) return SQLITE_ERROR;
+  MissCollector& misses = file_->GetMisses();
+  misses.StartStatement(speculation.plan, speculation.kind);
+  file_->SetZeroRows(speculation.has_zero_rows);
+  while (sqlite3_step(statement) == SQLITE_ROW && misses.RecordRow()) {
+    governor_.GetExecutionGuard().RecordProgress();
   }
   const int code = sqlite3_reset(statement);
+  const int extended_code = sqlite3_extended_errcode(handle_.get());
   sqlite3_clear_bindings(statement);
   // After SQLITE_CORRUPT, SQLite refuses further writes in the transaction.
   if (code != SQLITE_OK && code != SQLITE_CONSTRAINT) RollBackTransaction();
+  return extended_code;
 }
 
-sqlite3_stmt* SpeculativeConnection::PrepareStatement(std::string_view sql) {
+void SpeculativeConnection::BeginTransaction(StatementKind kind) {
+  file_->GetMisses().FinishStatement();
+  if (sqlite3_get_autocommit(handle_.get()) != 0) std::ignore = QueryText(handle_.get(), "BEGIN");
+  // Constraints must read their pages, but a violation by a synthetic row must not end a statement.
+  if (IsRowChange(kind) && !std::exchange(is_writing_, true)) {
+    std::ignore = authorizer_.RunTrusted([&]() -> SqlStatus {
+      RETURN_IF_ERROR(AssignPragma(handle_.get(), *FindPragmaRule("defer_foreign_keys"), "1"));
+      return AssignPragma(handle_.get(), *FindPragmaRule("ignore_check_constraints"), "1");
+    });
+  }
+}
+
+sqlite3_stmt* SpeculativeConnection::PrepareStatement(std::string_view sql, const Step& step) {
   const PreparedStatement* const cached = statements_.FindStatement(sql);
-  sqlite3_stmt* statement = cached != nullptr ? cached->handle.get() : nullptr;
-  if (statement != nullptr) return statement;
+  sqlite3_stmt* const statement = cached != nullptr ? cached->handle.get() : CompileStatement(sql);
+  if (statement == nullptr || step.kind == Step::Kind::kSequence || BindArguments(statement, step))
+    return statement;
+  sqlite3_clear_bindings(statement);
+  return nullptr;
+}
+
+sqlite3_stmt* SpeculativeConnection::CompileStatement(std::string_view sql) {
   const size_t synthetic_read_count = file_->GetSyntheticReadCount();
   file_->AddCost(kCostPerCompiledByte * sql.size());
+  sqlite3_stmt* statement = nullptr;
   sqlite3_prepare_v3(handle_.get(), sql.data(), sql.size(), SQLITE_PREPARE_PERSISTENT, &statement,
                      nullptr);
   // Compiling loads the schema, the statistics and the configuration of virtual tables. With a

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include "sql/authorizer.h"
 #include "sql/resource_governor.h"
 #include "sql/runahead/schema_pages.h"
@@ -32,7 +34,7 @@ class SpeculativeConnection {
   // Makes a pass that has yielded return soon.
   void CancelPass();
   // Call it after the last pass of a program.
-  void ReleaseImages();
+  void FinishProgram();
 
   // False if it has failed, or if SQLite may have cached schema data from a synthetic page.
   bool IsReusable() const { return is_reusable_; }
@@ -40,13 +42,28 @@ class SpeculativeConnection {
   size_t GetMemoryBytes() const { return governor_.GetMemoryBytes(); }
 
  private:
+  // How one statement of the program is run.
+  struct Speculation {
+    StatementKind kind = StatementKind::kEmpty;
+    std::string sql;
+    StatementPlan plan;
+    bool allows_left_joins = true;
+    bool has_left_joins = false;
+    bool has_zero_rows = false;
+  };
+
   void RunGuarded(absl::FunctionRef<void()> function);
   SqlStatus OpenHandle();
   void RunStatements(const RemainingProgram& program);
   void RunStatement(std::string_view sql, const Step& step);
-  void AttemptStatement(std::string_view sql, StatementKind kind, const Step& step);
-  // Returns null on an error. The cache owns the statement.
-  sqlite3_stmt* PrepareStatement(std::string_view sql);
+  void PlanSpeculation(std::string_view sql, const Step& step, Speculation& speculation);
+  StatementPlan ExplainSql(std::string_view sql, const Step& step);
+  // Returns an extended result code.
+  int AttemptStatement(const Step& step, const Speculation& speculation);
+  void BeginTransaction(StatementKind kind);
+  // Binds the arguments of `step`. Returns null on an error. The cache owns the statement.
+  sqlite3_stmt* PrepareStatement(std::string_view sql, const Step& step);
+  sqlite3_stmt* CompileStatement(std::string_view sql);
   void RollBackTransaction();
 
   const SnapshotRef& snapshot_;
@@ -59,6 +76,9 @@ class SpeculativeConnection {
   // Owned by `governor_`.
   SpeculativeFile* file_ = nullptr;
   StatementCache statements_;
+  // For the current program, by SQL. A LIMIT can be an argument, so then the step is part of the
+  // key.
+  absl::node_hash_map<std::pair<std::string_view, const Step*>, Speculation> speculations_;
   bool is_reusable_ = true;
   bool is_writing_ = false;
 };

@@ -1,22 +1,11 @@
 #pragma once
 
-#include "sql/runahead/page_synthesizer.h"
+#include "sql/runahead/miss_collector.h"
 #include "sql/vfs_file.h"
 
 namespace wakedb {
 
-// The outcome of one speculative execution of a program's remaining statements.
-struct PassResult {
-  // Missing pages that the program will almost certainly read, and those that it may read.
-  std::vector<PageNumber> required_pages;
-  std::vector<PageNumber> guessed_pages;
-  // Where a required page is an estimate, the other pages that the real one can be.
-  std::vector<PageNumber> alternative_pages;
-  // CPU use, in SQLite VM instructions or their equivalent.
-  int64_t cost = 0;
-};
-
-inline constexpr size_t kMaxMissesPerPass = 256;
+inline constexpr size_t kMaxMissesPerPass = 1024;
 inline constexpr int64_t kMaxCostPerPass = 1'000'000;
 
 // The main file of a speculative connection. It serves cached pages, records misses and answers
@@ -30,21 +19,14 @@ class SpeculativeFile final : public VfsFile {
 
   // The snapshot must be pinned.
   void StartPass(size_t usable_size, const RootPages& root_pages);
-  // `row_limit` is set if the statement may stop after that many rows.
-  void StartStatement(std::optional<uint64_t> row_limit, bool is_insert = false);
-  // Whether the statement failed in a long scan that synthetic data may have caused. The scan's
-  // misses are withdrawn, and its tree reads as empty until ShowHiddenTrees(), so that a new
-  // transaction can repeat the statement and get past the scan.
-  bool HasAbandonedScan() const { return statement_.has_abandoned_scan; }
-  // Returns whether there were any.
-  bool ShowHiddenTrees() { return !std::exchange(hidden_roots_, {}).empty(); }
-  // Call it after a row change, through which synthetic data reaches the later statements.
-  void RecordRowChange() { has_synthetic_changes_ |= statement_.miss_count > 0; }
+  MissCollector& GetMisses() { return misses_; }
+  // Pages that SQLite has cached in the current transaction do not change.
+  void SetZeroRows(bool has_zero_rows) { synthesizer_->SetZeroRows(has_zero_rows); }
   PassResult FinishPass();
   // Frees the images that the passes of one program share.
   void ReleaseImages();
 
-  void AddCost(int64_t cost) { result_.cost += cost; }
+  void AddCost(int64_t cost) { cost_ += cost; }
   void CancelPass() { lsn_.reset(); }
   // False once the pass is cancelled, has reached a limit, or has lost its snapshot.
   bool CanContinuePass() const;
@@ -57,28 +39,6 @@ class SpeculativeFile final : public VfsFile {
   uint64_t GetSizeBytes() const override;
 
  private:
-  // Consecutive misses in the order of one tree.
-  struct Scan {
-    PageNumber root = 0;
-    size_t miss_count = 0;
-    // Whether only real data preceded it.
-    bool is_confirmed = false;
-    // The sizes of the lists in `result_` before it.
-    std::array<size_t, 3> list_sizes{};
-  };
-
-  struct StatementProgress {
-    std::optional<uint64_t> row_limit;
-    bool is_insert = false;
-    // Pages read before the first miss, which the real statement reads too.
-    size_t exact_page_count = 0;
-    size_t miss_count = 0;
-    // Whether the misses so far are enough for `row_limit` rows.
-    bool is_past_row_limit = false;
-    Scan scan;
-    bool has_abandoned_scan = false;
-  };
-
   struct RenderedOutline {
     // Null if the page has no outline.
     PageRef image;
@@ -89,12 +49,6 @@ class SpeculativeFile final : public VfsFile {
   PageRef FindImage(PageNumber page_number);
   PageRef FindOutlineImage(PageNumber page_number);
   void RecordEstimate(PageNumber estimate, PageNumber parent);
-  // Returns false if the statement is too far ahead of the rows that are known to be needed.
-  bool AdmitMiss(const PageSynthesizer::PageRole& role);
-  // Returns false if it abandons the scan.
-  bool TrackScan(const PageSynthesizer::PageRole& role);
-  size_t GetGrownWindow() const;
-  void RecordMiss(PageNumber page_number, bool is_guess);
 
   const SnapshotRef& snapshot_;
   std::optional<Lsn> lsn_;
@@ -106,13 +60,9 @@ class SpeculativeFile final : public VfsFile {
   absl::flat_hash_map<PageNumber, PageRef> images_;
   absl::flat_hash_map<PageNumber, RenderedOutline> outlines_;
   Lsn images_lsn_ = 0;
-  absl::flat_hash_set<PageNumber> missing_pages_;
-  const RootPages* root_pages_ = nullptr;
-  absl::flat_hash_set<PageNumber> hidden_roots_;
-  bool has_synthetic_changes_ = false;
   size_t synthetic_read_count_ = 0;
-  StatementProgress statement_;
-  PassResult result_;
+  MissCollector misses_;
+  int64_t cost_ = 0;
 };
 
 }  // namespace wakedb

@@ -4,6 +4,7 @@
 #include <boost/interprocess/file_mapping.hpp>
 #include <boost/interprocess/mapped_region.hpp>
 #include <ctime>
+#include <random>
 
 #include "base/metrics.h"
 #include "tests/sql/experiments/operations.h"
@@ -11,7 +12,7 @@
 namespace wakedb {
 namespace {
 
-constexpr int kKeyCount = 30;
+constexpr int kKeyCount = 50;
 constexpr const char* kOperationNames[] = {"index lookup", "key lookup", "list",  "join",
                                            "range",        "page load",  "insert"};
 
@@ -20,10 +21,11 @@ double GetPassCount() {
       .Value();
 }
 
+// Reports latencies as multiples of `time_unit`.
 void MeasureOperation(TestDatabase& database, const bench::Dataset& dataset,
-                      bench::OperationKind kind, bool runahead) {
-  int64_t round_count = 0;
-  int64_t max_round_count = 0;
+                      bench::OperationKind kind, bool runahead, Duration time_unit) {
+  int64_t total_latency = 0;
+  int64_t max_latency = 0;
   size_t get_count = 0;
   std::clock_t cpu_time = 0;
   const double initial_pass_count = GetPassCount();
@@ -36,13 +38,13 @@ void MeasureOperation(TestDatabase& database, const bench::Dataset& dataset,
     cpu_time -= std::clock();
     RunOperation(session, operation);
     cpu_time += std::clock();
-    const int64_t rounds = (GetTime() - start_time) / TestDatabase::kReadLatency;
-    round_count += rounds;
-    max_round_count = std::max(max_round_count, rounds);
+    const int64_t latency = (GetTime() - start_time) / time_unit;
+    total_latency += latency;
+    max_latency = std::max(max_latency, latency);
     get_count += database.get_count;
   }
-  fmt::print(" {:.1f} / {} / {:.1f} / {:.1f} / {:.1f} |", 1.0 * round_count / kKeyCount,
-             max_round_count, 1.0 * get_count / kKeyCount,
+  fmt::print(" {:.1f} / {} / {:.1f} / {:.1f} / {:.1f} |", 1.0 * total_latency / kKeyCount,
+             max_latency, 1.0 * get_count / kKeyCount,
              (GetPassCount() - initial_pass_count) / kKeyCount,
              1e3 * cpu_time / CLOCKS_PER_SEC / kKeyCount);
 }
@@ -56,13 +58,22 @@ void MeasureDataset(const char* path, bool has_tree_pack) {
   const auto dataset = LoadDataset(database);
   if (has_tree_pack) database.StoreWakePacks();
   fmt::print(
-      "Cells are mean rounds / maximum rounds / GETs / passes / CPU ms.\n\n"
-      "| Operation | Off | On |\n|---|---|---|\n");
+      "Cells are mean latency / maximum latency / GETs / passes / CPU ms.\n\n"
+      "| Operation | Off, rounds | On, rounds | On, ms with random latencies "
+      "|\n|---|---|---|---|\n");
   for (size_t index = 0; index < std::size(kOperationNames); ++index) {
+    const auto kind = static_cast<bench::OperationKind>(index);
     fmt::print("| {} |", kOperationNames[index]);
+    database.draw_read_latency = [] { return TestDatabase::kReadLatency; };
     for (const bool runahead : {false, true}) {
-      MeasureOperation(database, *dataset, static_cast<bench::OperationKind>(index), runahead);
+      MeasureOperation(database, *dataset, kind, runahead, TestDatabase::kReadLatency);
     }
+    // Approximates hedged GETs on the profile `standard`: p50 is 25 ms and p99 is 71 ms.
+    database.draw_read_latency = [engine = std::mt19937()]() mutable {
+      return std::chrono::duration_cast<Duration>(25ms *
+                                                  std::lognormal_distribution(0.0, 0.45)(engine));
+    };
+    MeasureOperation(database, *dataset, kind, true, 1ms);
     fmt::print("\n");
     std::fflush(stdout);
   }
