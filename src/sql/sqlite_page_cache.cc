@@ -19,6 +19,8 @@ constexpr size_t kPaddingBytes = 272;
 // Later fetches of a transaction mostly repeat, as in a join, so they are not prefetched.
 constexpr size_t kPrefetchedPageBytes = 4 * kKiB;
 constexpr uint32_t kPrefetchedPagesPerTransaction = 64;
+// Loading a table of this size takes as long as the bucket misses of one point read.
+constexpr size_t kMaxPrefetchedBucketCount = 1024;
 
 // One allocation holds this header, SQLite's extra bytes, the image and the padding.
 struct CachedPage : sqlite3_pcache_page {
@@ -73,7 +75,8 @@ class PageCache {
       if (!std::exchange(page->is_pinned, true)) ++pinned_count_;
       if (page_number == 1 && control_ != nullptr) {
         control_->first_page_ranges = {
-            std::as_bytes(std::span(&GetBucket(1), 1)),
+            std::as_bytes(
+                buckets_.first(buckets_.size() <= kMaxPrefetchedBucketCount ? buckets_.size() : 2)),
             {reinterpret_cast<const std::byte*>(page), prefetched_bytes}};
       }
       break;
@@ -209,7 +212,7 @@ class PageCache {
   }
 
   bool GrowBuckets() {
-    const size_t bucket_count = std::max(kMinBucketCount, 4 * buckets_.size());
+    const size_t bucket_count = std::max(kMinBucketCount, 2 * buckets_.size());
     void* const memory = sqlite3_malloc64(bucket_count * sizeof(void*));
     if (memory == nullptr) return false;
     const std::span previous_buckets =

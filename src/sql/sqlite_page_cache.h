@@ -21,8 +21,8 @@ struct PageCacheControl {
   // If set, the next request to clear a cache consumes it. That request then drops only these
   // pages, page 1 and the pages that were used while `is_writing` was true.
   std::optional<SnapshotDifference> difference;
-  // The bucket and the headers of page 1 at its last fetch. They are only prefetched, because they
-  // may have been freed.
+  // The hash table and the headers of page 1, as of its last fetch. They are only prefetched,
+  // because they may have been freed.
   std::array<std::span<const std::byte>, 2> first_page_ranges;
 };
 
