@@ -149,12 +149,7 @@ class LayeredPageStore final : public PageStore {
     RefreshSnapshots(history->AdvanceBase(layers) ? history : CreateHistory(layers));
   }
 
-  bool NeedsCompaction() override {
-    const auto base = GetBase();
-    const uint32_t pages_per_range = GetPagesPerRange(resources_.options, base->page_size);
-    return IsCompactionDue(*base, pages_per_range) &&
-           !IsCompactionInherited(*base, database_id_, pages_per_range);
-  }
+  bool NeedsCompaction() override { return needs_compaction_; }
 
   Result<Compaction> UploadCompaction(Epoch epoch, ReadContext& context) override {
     static auto& byte_count = RegisterCounter("wakedb_compaction_written_bytes_total",
@@ -203,9 +198,18 @@ class LayeredPageStore final : public PageStore {
     return std::make_shared<PageHistory>(database_id_, base, resources_.cache, resources_.options);
   }
 
+  bool ShouldCompact(const StoredSnapshot& base) const {
+    const uint32_t pages_per_range = GetPagesPerRange(resources_.options, base.page_size);
+    return IsCompactionDue(base, pages_per_range) &&
+           !IsCompactionInherited(base, database_id_, pages_per_range);
+  }
+
   // Needs `update_mutex_`.
   void RefreshSnapshots(const std::shared_ptr<PageHistory>& history) {
     const PageHistory::State state = history->GetState();
+    if (!head_ || &head_->GetGeneration() != state.generation.get()) {
+      needs_compaction_ = ShouldCompact(state.generation->GetBase());
+    }
     const auto reuse_or_create = [&](const HistorySnapshotRef& snapshot, const CommitInfo& commit) {
       const bool is_current = snapshot && snapshot->GetCommit().lsn == commit.lsn &&
                               &snapshot->GetGeneration() == state.generation.get();
@@ -257,6 +261,9 @@ class LayeredPageStore final : public PageStore {
   ObjectStore& store_;
   const DatabaseId database_id_;
   const std::shared_ptr<LayerFetcher> fetcher_;
+
+  // Computed once for each base, because maintenance polls it for every awake database.
+  std::atomic<bool> needs_compaction_ = false;
 
   // Serializes state changes. Readers never wait for it.
   std::mutex update_mutex_;
