@@ -143,7 +143,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the unit that a ranged GET reads. A layer of mostly index pages uses a quarter of it."),
     BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
     BindSetting("working_set_pack_bytes", storage.working_set_pack_bytes, "Size of the wake pack of recently used pages. 0 disables it.", kAllowZero),
-    BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. 0 disables it.", kAllowZero),
+    BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. Its last third is only for outlines. 0 disables it.", kAllowZero),
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
     BindSetting("disk_cache_bytes", storage.disk_cache_bytes, "Size of the block cache in data_dir. 0 disables it.", kAllowZero),
     BindSetting("read_ahead", storage.read_ahead, "Prefetch after sequential cache misses."),

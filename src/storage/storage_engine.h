@@ -28,7 +28,7 @@ struct StorageOptions {
   bool read_ahead = true;
   // Bound the encoded pages of the two wake packs. 0 disables a pack (journal/wake-pack.md).
   size_t working_set_pack_bytes = 1536 * kKiB;
-  size_t tree_pack_bytes = 1 * kMiB;
+  size_t tree_pack_bytes = 1536 * kKiB;
   // Lets the tree pack hold lossy copies of the interior pages that do not fit in it, which
   // runahead uses to fetch a page and its child in one round (journal/page-outlines.md).
   bool page_outlines = true;

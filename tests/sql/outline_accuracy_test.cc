@@ -18,7 +18,7 @@ struct KeyShape {
   std::string values;
   std::string condition;
   // Holds the outlines of the lowest interior level, but not its exact pages.
-  size_t tree_pack_bytes = 12 * kKiB;
+  size_t tree_pack_bytes = 18 * kKiB;
 };
 
 void PrintTo(const KeyShape& shape, std::ostream* output) { *output << shape.name; }
@@ -32,18 +32,18 @@ std::vector<KeyShape> ListKeyShapes() {
       {"DescendingText", "first DESC", "uuid, id", by_first},
       {"Blob", "first", "CAST(uuid AS BLOB), id", by_first},
       {"MixedCase", "first COLLATE NOCASE", "iif(hash % 2, 'Member-', 'member-') || uuid, id",
-       "first = ?1 COLLATE NOCASE AND ?2 NOTNULL", 20 * kKiB},
+       "first = ?1 COLLATE NOCASE AND ?2 NOTNULL", 30 * kKiB},
       {"TextTimestamp", "first", "datetime(1700000000 + id * 100, 'unixepoch'), uuid", by_first},
-      {"Real", "first", "hash / 1000.0 - 1e6, uuid", by_first, 20 * kKiB},
+      {"Real", "first", "hash / 1000.0 - 1e6, uuid", by_first, 30 * kKiB},
       {"TextParent", "first, second", "parent_uuid, id", by_first},
-      {"TextParentNewestFirst", "first, second", "parent_uuid, uuid", newest, 20 * kKiB},
+      {"TextParentNewestFirst", "first, second", "parent_uuid, uuid", newest, 30 * kKiB},
       {"DescendingTextParent", "first DESC, second", "parent_uuid, id", by_first},
-      {"TextPair", "first, second", "parent_uuid, uuid", by_both, 20 * kKiB},
+      {"TextPair", "first, second", "parent_uuid, uuid", by_both, 30 * kKiB},
       {"IntegerParent", "first, second DESC", "parent, uuid", by_first},
       {"IntegerAndText", "first, second", "parent, uuid", by_both},
-      {"IntegerAndTimestamp", "first, second", "parent / 4, 1700000000000 + id", by_both, 5 * kKiB},
+      {"IntegerAndTimestamp", "first, second", "parent / 4, 1700000000000 + id", by_both, 7 * kKiB},
       {"StatusAndTimestamp", "first, second DESC",
-       "iif(hash % 3, 'delivered', 'cancelled'), 1700000000000 + id * 77", by_both, 9 * kKiB},
+       "iif(hash % 3, 'delivered', 'cancelled'), 1700000000000 + id * 77", by_both, 12 * kKiB},
   };
 }
 
@@ -63,10 +63,11 @@ std::string BuildRowQuery(const KeyShape& shape, int id_step) {
 // Returns the percentage of the lookups that take more than one round.
 int MeasureMispredictions(const KeyShape& shape, const std::string& file, bool page_outlines,
                           int lookup_count) {
-  TestDatabase database(file, kPageSize,
-                        {.block_bytes = kPageSize,
-                         .tree_pack_bytes = shape.tree_pack_bytes,
-                         .page_outlines = page_outlines});
+  // With outlines, exact pages may use only two thirds of the pack.
+  const size_t pack_bytes = page_outlines ? shape.tree_pack_bytes : shape.tree_pack_bytes * 2 / 3;
+  TestDatabase database(
+      file, kPageSize,
+      {.block_bytes = kPageSize, .tree_pack_bytes = pack_bytes, .page_outlines = page_outlines});
   database.StoreWakePacks();
   const StepResult keys = TestSession(database).RunSql(BuildRowQuery(shape, 40000 / lookup_count));
   int misprediction_count = 0;

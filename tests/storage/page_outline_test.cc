@@ -126,7 +126,7 @@ TEST(TreePackPlanTest, PrefersOutlinesOfEveryLevelToExactPagesOfSome) {
       {.levels = {{1, 100, 2'000}, {100, 30'000, 90'000}, {10'000, 3e6, 2e7}}},
       {.levels = {{1, 100, 2'000}, {200, 60'000, 400'000}}}};
   std::vector<TreePlan> exact_trees = trees;
-  PlanTreePack(trees, 100'000, kLargePageSize, /*allows_outlines=*/true);
+  PlanTreePack(trees, 150'000, kLargePageSize, /*allows_outlines=*/true);
   PlanTreePack(exact_trees, 100'000, kLargePageSize, /*allows_outlines=*/false);
   const auto list_forms = [](const std::vector<TreePlan>& plans) {
     std::vector<LevelForm> forms;
@@ -139,6 +139,12 @@ TEST(TreePackPlanTest, PrefersOutlinesOfEveryLevelToExactPagesOfSome) {
             std::vector({kExactPages, kOutlines, kOmitted, kExactPages, kOutlines}));
   EXPECT_EQ(list_forms(exact_trees),
             std::vector({kExactPages, kExactPages, kOmitted, kExactPages, kOmitted}));
+}
+
+TEST(TreePackPlanTest, ReservesTheLastThirdForSmallOutlines) {
+  std::vector<TreePlan> trees(5, {.levels = {{10, 25'000, 60'000}}});
+  PlanTreePack(trees, 180'000, kLargePageSize, /*allows_outlines=*/true);
+  for (const TreePlan& tree : trees) EXPECT_EQ(tree.levels[0].form, LevelForm::kOutlines);
 }
 
 }  // namespace

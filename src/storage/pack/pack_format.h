@@ -18,7 +18,8 @@ namespace wakedb {
 enum PackKind : uint8_t { kWorkingSetPack, kTreePack };
 inline constexpr std::array kPackKinds = {kWorkingSetPack, kTreePack};
 
-inline constexpr size_t kMaxPackedIndexBytes = 2560 * kKiB;
+// With the default `tree_pack_bytes`, more would make the pack's GET too large to be hedged.
+inline constexpr size_t kMaxPackedIndexBytes = 2 * kMiB;
 
 // Returns the part of the partitioned path before the database name.
 std::string_view GetPackPrefix(PackKind kind);

@@ -10,6 +10,9 @@ constexpr double kSavedRequestGain = 0.1;
 constexpr double kTablePathGain = 0.1;
 // Most indexes receive their inserts elsewhere.
 constexpr double kIndexPathGain = 0.025;
+// Every wake waits for the whole pack, so this last part of it is only for outlines, and only for
+// those of a level that is smaller than it.
+constexpr double kReservedFraction = 1.0 / 3;
 
 class TreePackPlanner {
  public:
@@ -51,7 +54,11 @@ class TreePackPlanner {
   }
 
   void SelectIfItFits(const Choice& choice) {
-    if (total_bytes_ + choice.added_bytes > max_bytes_) return;
+    const bool may_use_reserve =
+        choice.form == LevelForm::kOutlines && choice.added_bytes <= kReservedFraction * max_bytes_;
+    const double limit_bytes =
+        may_use_reserve || !allows_outlines_ ? max_bytes_ : (1 - kReservedFraction) * max_bytes_;
+    if (total_bytes_ + choice.added_bytes > limit_bytes) return;
     TreeLevel* const level = choice.level;
     if (level && level->form == LevelForm::kOmitted) {
       if (page_count_ + level->page_count > kMaxTreePackSourcePages) return;
