@@ -13,37 +13,22 @@ namespace {
 constexpr ObjectFormat kIndexFormat = {"WKLY", 1};
 // Padding blocks removes 8 incompressible bits per block from the index.
 constexpr size_t kBlockAlignment = 256;
-constexpr uint32_t kMaxShortRunLength = 64;
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
-// Separate columns compress better than interleaved ones.
-struct StoredIndex {
-  uint32_t page_size = 0;
-  uint32_t pages_per_block = 0;
-  // The page bitmap as runs: `run_gaps[i]` absent pages, then `run_lengths[i]` present ones.
-  std::vector<uint32_t> run_gaps;
-  std::vector<uint32_t> run_lengths;
-  // In units of kBlockAlignment.
-  std::vector<uint16_t> block_sizes;
-
-  WAKEDB_FIELDS(page_size, pages_per_block, run_gaps, run_lengths, block_sizes)
-};
-
-Result<StoredIndex> DecodeStoredIndex(const LayerInfo& layer, std::string_view bytes) {
+Result<std::string> DecompressIndex(const LayerInfo& layer, std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::string_view payload, DecodeEnvelope(kIndexFormat, bytes, "index"));
   ByteReader reader(payload);
   if (reader.ReadFixed<uint64_t>() != ComputeLayerFingerprint(layer.id)) {
     return MakeError(ErrorCode::kCorrupt, "index belongs to another layer");
   }
   const size_t max_size = 64 + size_t{16} * layer.page_count;
-  ASSIGN_OR_RETURN(const std::string fields, DecompressBytes(reader.GetRemaining(), max_size));
-  return DeserializeValue<StoredIndex>(fields, "index");
+  return DecompressBytes(reader.GetRemaining(), max_size);
 }
 
 }  // namespace
 
 size_t LayerIndex::GetMemoryBytes() const {
-  return sizeof(*this) + pages.getSizeInBytes() + block_offsets.capacity() * sizeof(uint64_t);
+  return sizeof(*this) + pages.GetMemoryBytes() + block_offsets.capacity() * sizeof(uint64_t);
 }
 
 uint64_t ComputeLayerFingerprint(const LayerId& id) {
@@ -79,7 +64,7 @@ Result<std::string> DecodeBlock(const LayerId& id, const LayerIndex& index, uint
     return MakeLayerError(id, fmt::format("checksum mismatch in block {}", block_number));
   }
   const uint64_t page_count =
-      std::min<uint64_t>(index.pages_per_block, index.pages.cardinality() -
+      std::min<uint64_t>(index.pages_per_block, index.pages.GetPageCount() -
                                                     uint64_t{block_number} * index.pages_per_block);
   Result<std::string> images = DecompressBytes(reader.ReadLengthPrefixed(), kMaxBlockBytes);
   if (!images || images->size() != page_count * index.page_size) {
@@ -90,65 +75,42 @@ Result<std::string> DecodeBlock(const LayerId& id, const LayerIndex& index, uint
 }
 
 std::string EncodeLayerIndex(const LayerId& id, const LayerIndex& index) {
-  StoredIndex stored{.page_size = index.page_size, .pages_per_block = index.pages_per_block};
-  PageNumber previous_page = 0;
-  for (const PageNumber page_number : index.pages) {
-    if (previous_page == 0 || page_number != previous_page + 1) {
-      stored.run_gaps.push_back(page_number - previous_page - 1);
-      stored.run_lengths.push_back(0);
-    }
-    ++stored.run_lengths.back();
-    previous_page = page_number;
-  }
+  std::string fields;
+  WriteFields(fields, index.page_size, index.pages_per_block);
+  index.pages.AppendLists(fields);
+  AppendVarint(fields, index.block_offsets.size() - 1);
   for (size_t i = 1; i < index.block_offsets.size(); ++i) {
-    stored.block_sizes.push_back((index.block_offsets[i] - index.block_offsets[i - 1]) /
-                                 kBlockAlignment);
+    AppendVarint(fields, (index.block_offsets[i] - index.block_offsets[i - 1]) / kBlockAlignment);
   }
   std::string payload;
   AppendFixed(payload, ComputeLayerFingerprint(id));
-  payload += CompressBytes(SerializeValue(stored));
+  payload += CompressBytes(fields);
   return EncodeEnvelope(kIndexFormat, payload);
 }
 
 Result<LayerIndex> DecodeLayerIndex(const LayerInfo& layer, uint32_t page_size,
                                     std::string_view bytes) {
-  const Result<StoredIndex> stored = DecodeStoredIndex(layer, bytes);
-  if (!stored) return MakeLayerError(layer.id, stored.error().message);
-  const auto make_error = [&] {
-    return MakeLayerError(layer.id, "index contradicts the manifest");
-  };
-  if (stored->page_size != page_size || stored->pages_per_block == 0 ||
-      stored->run_gaps.size() != stored->run_lengths.size()) {
-    return make_error();
+  const Result<std::string> fields = DecompressIndex(layer, bytes);
+  if (!fields) return MakeLayerError(layer.id, fields.error().message);
+  ByteReader reader(*fields);
+  LayerIndex index;
+  ReadFields(reader, index.page_size, index.pages_per_block);
+  index.pages = PageRuns(reader);
+  const size_t block_count = ReadBoundedVarint(reader, reader.GetRemaining().size());
+  index.block_offsets.reserve(block_count + 1);
+  for (size_t i = 0; i < block_count; ++i) {
+    index.block_offsets.push_back(index.block_offsets.back() +
+                                  ReadBoundedVarint(reader, UINT16_MAX) * kBlockAlignment);
   }
-
-  LayerIndex index{.page_size = page_size, .pages_per_block = stored->pages_per_block};
-  // addRange() takes time linear in the pages near the range, so only long runs use it.
-  std::vector<PageNumber> short_run_pages;
-  short_run_pages.reserve(stored->run_gaps.size());
-  uint64_t run_end = 1;
-  for (size_t i = 0; i < stored->run_gaps.size(); ++i) {
-    const uint64_t run_begin = run_end + stored->run_gaps[i];
-    run_end = run_begin + stored->run_lengths[i];
-    if (run_begin < layer.first_page || run_end - 1 > layer.last_page) return make_error();
-    if (stored->run_lengths[i] > kMaxShortRunLength) {
-      index.pages.addRange(run_begin, run_end);
-    } else {
-      for (uint64_t page = run_begin; page < run_end; ++page) short_run_pages.push_back(page);
-    }
-    if (short_run_pages.size() > layer.page_count) return make_error();
-  }
-  index.pages.addMany(short_run_pages.size(), short_run_pages.data());
-  index.pages.runOptimize();
-  index.pages.shrinkToFit();
-  index.block_offsets.reserve(stored->block_sizes.size() + 1);
-  for (const uint16_t block_size : stored->block_sizes) {
-    index.block_offsets.push_back(index.block_offsets.back() + block_size * kBlockAlignment);
-  }
-  if (index.pages.cardinality() != layer.page_count ||
-      stored->block_sizes.size() != (layer.page_count - 1) / index.pages_per_block + 1 ||
+  if (reader.HasFailed() || !reader.IsAtEnd())
+    return MakeLayerError(layer.id, "index is malformed");
+  if (index.page_size != page_size || index.pages_per_block == 0 ||
+      index.pages.FindOrdinal(layer.first_page) != 0 ||
+      index.pages.GetLastPage() != layer.last_page ||
+      index.pages.GetPageCount() != layer.page_count ||
+      block_count != (layer.page_count - 1) / index.pages_per_block + 1 ||
       index.block_offsets.back() + bytes.size() != layer.size_bytes) {
-    return make_error();
+    return MakeLayerError(layer.id, "index contradicts the manifest");
   }
   return index;
 }

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/page.h"
+#include "storage/page_runs.h"
 #include "storage/stored_snapshot.h"
 
 namespace wakedb {
@@ -17,7 +17,7 @@ inline constexpr size_t kMaxTotalInlineIndexBytes = 32 * kKiB;
 struct LayerIndex {
   uint32_t page_size = 0;
   uint32_t pages_per_block = 0;
-  PageSet pages;
+  PageRuns pages;
   // The offset of each block, then the end of the last one.
   std::vector<uint64_t> block_offsets = {0};
 

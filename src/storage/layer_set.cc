@@ -142,10 +142,9 @@ class LayerSet::Locator {
         index = fetcher_.FindIndex(layer, snapshot_.page_size);
         if (!index) unloaded_layers_.push_back(&layer);
       }
-      if (index && index->pages.contains(page_number)) {
-        const uint32_t ordinal = index->pages.rank(page_number) - 1;
-        return PageLocation{layer_index, ordinal / index->pages_per_block,
-                            ordinal % index->pages_per_block * index->page_size, request_index};
+      if (const auto ordinal = index ? index->pages.FindOrdinal(page_number) : std::nullopt) {
+        return PageLocation{layer_index, *ordinal / index->pages_per_block,
+                            *ordinal % index->pages_per_block * index->page_size, request_index};
       }
       if (layer.IsDense()) break;
     }
@@ -162,7 +161,12 @@ class LayerSet::Locator {
 
 LayerSet::LayerSet(std::shared_ptr<LayerFetcher> fetcher, StoredSnapshot snapshot)
     : fetcher_(std::move(fetcher)),
-      snapshot_(std::make_shared<const StoredSnapshot>(std::move(snapshot))) {}
+      snapshot_(std::make_shared<const StoredSnapshot>(std::move(snapshot))) {
+  auto fingerprints = std::make_shared<uint64_t[]>(snapshot_->layers.size());
+  std::ranges::transform(snapshot_->layers, fingerprints.get(), ComputeLayerFingerprint,
+                         &LayerInfo::id);
+  fingerprints_ = std::move(fingerprints);
+}
 
 const PackedPage* LayerSet::FindCurrentPage(const PackDirectory& directory,
                                             PageNumber page_number) const {
@@ -172,12 +176,17 @@ const PackedPage* LayerSet::FindCurrentPage(const PackDirectory& directory,
   for (size_t layer_index = snapshot_->layers.size(); layer_index-- > 0;) {
     const LayerInfo& layer = snapshot_->layers[layer_index];
     if (page_number < layer.first_page || page_number > layer.last_page) continue;
-    const PackedLayer* const packed_layer = directory.FindLayer(layer.id);
+    // Until a compaction, the pack's layers are a prefix of the snapshot's.
+    const bool has_same_index =
+        layer_index < directory.layers.size() &&
+        directory.layers[layer_index].fingerprint == fingerprints_[layer_index];
+    const PackedLayer* const packed_layer =
+        has_same_index ? &directory.layers[layer_index] : directory.FindLayer(layer.id);
     if (packed_layer == source) return page;
     if (packed_layer && packed_layer > source) continue;  // The pack states that it lacks the page.
     const LayerIndexRef index =
         layer.IsDense() ? nullptr : fetcher_->FindIndex(layer, snapshot_->page_size);
-    if (!index || index->pages.contains(page_number)) break;
+    if (!index || index->pages.FindOrdinal(page_number)) break;
   }
   return nullptr;
 }
@@ -219,6 +228,9 @@ std::optional<PageOutline> LayerSet::FindPageOutline(PageNumber page_number) con
 
 Result<std::vector<PageRef>> LayerSet::ReadPages(std::span<const PageNumber> page_numbers,
                                                  CachePolicy policy, ReadContext& context) const {
+  if (page_numbers.size() == 1 && page_numbers.front() == 1 && fetcher_->GetPacks()) {
+    RETURN_IF_ERROR(WaitForFirstPack(context));
+  }
   // Loaded first, so that a pack that arrives during the loop ends the race at once.
   const size_t pending_count = GetPendingPackCount();
   std::vector<PageRef> images;
@@ -236,6 +248,15 @@ Result<std::vector<PageRef>> LayerSet::ReadPages(std::span<const PageNumber> pag
     if (!image) image = std::move(*missing_image++);
   }
   return images;
+}
+
+Status LayerSet::WaitForFirstPack(ReadContext& context) const {
+  const TimePoint start_time = GetTime();
+  const TimePoint deadline = std::min(context.deadline, start_time + kMaxWakePackWait);
+  const bool is_ready = fetcher_->GetPacks()->WaitForAnyPack(deadline);
+  context.wait_time += GetTime() - start_time;
+  if (is_ready || deadline < context.deadline) return {};
+  return MakeError(ErrorCode::kTimeout, "timed out waiting for a wake pack with page 1");
 }
 
 Result<std::vector<PageRef>> LayerSet::RaceLayersWithPacks(
@@ -333,7 +354,7 @@ Result<std::vector<PageSet>> LayerSet::ReadPageSets(ReadContext& context) const 
   auto index = indexes.begin();
   for (const LayerInfo& layer : snapshot_->layers) {
     page_sets.push_back(layer.IsDense() ? MakePageRange(layer.first_page, layer.last_page)
-                                        : (*index++)->pages);
+                                        : (*index++)->pages.BuildPageSet());
   }
   return page_sets;
 }

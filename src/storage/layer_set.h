@@ -55,6 +55,8 @@ class LayerSet {
 
   Result<std::vector<PageRef>> ReadLayerPages(std::span<const PageNumber> page_numbers,
                                               CachePolicy policy, ReadContext& context) const;
+  // Every pack holds page 1, and is closer to its end than a new request for that page.
+  Status WaitForFirstPack(ReadContext& context) const;
   // Reads from the layers, but returns earlier if one of `pending_count` packs arrives with the
   // pages.
   Result<std::vector<PageRef>> RaceLayersWithPacks(const std::vector<PageNumber>& page_numbers,
@@ -63,6 +65,8 @@ class LayerSet {
 
   std::shared_ptr<LayerFetcher> fetcher_;
   std::shared_ptr<const StoredSnapshot> snapshot_;
+  // One for each layer.
+  std::shared_ptr<const uint64_t[]> fingerprints_;
 };
 
 }  // namespace wakedb

@@ -84,10 +84,9 @@ LayerId LayerWriter::GenerateLayerId() const {
 
 void LayerWriter::EndLayer() {
   if (blocks_.empty()) return;
+  const PageSet pages = std::exchange(pages_, PageSet());
   auto index = std::make_shared<LayerIndex>(
-      LayerIndex{parameters_.page_size, pages_per_block_, std::exchange(pages_, PageSet())});
-  index->pages.runOptimize();
-  index->pages.shrinkToFit();
+      LayerIndex{parameters_.page_size, pages_per_block_, PageRuns(pages)});
   index->block_offsets.reserve(blocks_.size() + 1);
   for (const std::string& block : blocks_) {
     index->block_offsets.push_back(index->block_offsets.back() + block.size());
@@ -103,10 +102,10 @@ void LayerWriter::EndLayer() {
   blocks_.clear();
   layers_.push_back({.id = id_,
                      .lsn = parameters_.lsn,
-                     .first_page = index->pages.minimum(),
-                     .last_page = index->pages.maximum(),
+                     .first_page = pages.minimum(),
+                     .last_page = pages.maximum(),
                      .size_bytes = bytes.size(),
-                     .page_count = static_cast<uint32_t>(index->pages.cardinality()),
+                     .page_count = static_cast<uint32_t>(pages.cardinality()),
                      .index_size_bytes = static_cast<uint32_t>(encoded_index.size())});
   if (encoded_index.size() <= kMaxInlineIndexBytes) layers_.back().inline_index = encoded_index;
   if (parameters_.fetcher) parameters_.fetcher->CacheIndex(id_, std::move(index));

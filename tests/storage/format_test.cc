@@ -60,7 +60,7 @@ TEST(FormatTest, DecodesPinnedLayer) {
                   .size_bytes = block.size() + index_bytes.size(),
                   .page_count = 2};
   ASSERT_OK_AND_ASSIGN(const LayerIndex index, DecodeLayerIndex(layer, kPageSize, index_bytes));
-  EXPECT_EQ(index.pages.toString(), "{2,9}");
+  EXPECT_EQ(index.pages.BuildPageSet().toString(), "{2,9}");
   EXPECT_EQ(GetValueOrAbort(DecodeBlock(kLayerId, index, 0, block)),
             std::string(kPageSize, 'a') + std::string(kPageSize, 'b'));
 
@@ -116,6 +116,32 @@ RC_GTEST_PROP(FormatPropertyTest, AcceptedRunsStayInsideThePage, (uint8_t length
   const LogRecord record = EncodeRecord(
       previous_image, std::string(previous_image).replace(offset, length + 1, length + 1, 'x'));
   RC_ASSERT(DecodePageDeltas(record, kPageSize, 1).has_value() == (offset + length < kPageSize));
+}
+
+RC_GTEST_PROP(PageRunsTest, AgreesWithPageSet,
+              (const std::vector<std::tuple<uint16_t, uint8_t, uint8_t>>& runs)) {
+  PageSet expected;
+  std::vector<PageNumber> probes = {0, 1, UINT32_MAX};
+  for (PageNumber end_page = 1; const auto& [gap, length, shift] : runs) {
+    const PageNumber first_page = end_page + (gap >> shift % 17);
+    end_page = first_page + 1 + (length >> shift % 9);
+    expected.addRange(first_page, end_page);
+    probes.insert(probes.end(), {first_page - 1, first_page, end_page - 1, end_page});
+  }
+  std::string bytes;
+  PageRuns(expected).AppendLists(bytes);
+  ByteReader reader(bytes);
+  const PageRuns actual(reader);
+  RC_ASSERT(reader.IsAtEnd() && !reader.HasFailed());
+  RC_ASSERT((actual.BuildPageSet() ^ expected).isEmpty());
+  for (const PageNumber page : probes) {
+    const uint32_t ordinal = expected.contains(page) ? expected.rank(page) - 1 : UINT32_MAX;
+    RC_ASSERT(actual.FindOrdinal(page).value_or(UINT32_MAX) == ordinal);
+  }
+  reader =
+      ByteReader(std::string_view(bytes).substr(0, *rc::gen::inRange<size_t>(0, bytes.size())));
+  RC_ASSERT(PageRuns(reader).GetPageCount() == 0U);
+  RC_ASSERT(reader.HasFailed());
 }
 
 }  // namespace

@@ -101,6 +101,22 @@ SIMULATED_TEST(WakePackTest, ReadUsesTheFasterOfPackAndLayer) {
   }
 }
 
+SIMULATED_TEST(WakePackTest, FirstPageIsRequestedOnlyIfThePackIsLate) {
+  for (const bool is_pack_late : {false, true}) {
+    ModeledPageStore database;
+    PackFirstPages(database);
+    database.store.latency = is_pack_late ? 2000ms : 20ms;
+    OpenWithPacks(database, *database.pages->GetBase());
+    database.store.latency = 10ms;
+    database.context.request_count = 0;
+    const TimePoint start_time = GetTime();
+    EXPECT_OK(database.ReadPage(1));
+    EXPECT_LT(GetTime() - start_time, is_pack_late ? kMaxWakePackWait + 15ms : 25ms);
+    EXPECT_EQ(database.context.request_count, is_pack_late ? 1 : 0);
+    SleepFor(10s);
+  }
+}
+
 SIMULATED_TEST(WakePackTest, TreePackHoldsEveryInteriorPage) {
   ModeledPageStore database;
   const std::string file = BuildSqliteFile("PRAGMA page_size = 512");

@@ -62,6 +62,13 @@ size_t WakePacks::WaitForFetch(size_t pending_count, const bool& is_done) {
   return pending_count_;
 }
 
+bool WakePacks::WaitForAnyPack(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  return changed_.WaitUntil(lock, deadline, [&] {
+    return pending_count_ == 0 || slots_[kWorkingSetPack].directory || slots_[kTreePack].directory;
+  });
+}
+
 void WakePacks::WaitForTreePack(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   changed_.WaitUntil(lock, deadline,

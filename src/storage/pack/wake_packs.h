@@ -31,6 +31,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // many are. Whoever sets `is_done` runs on the same worker and calls NotifyWaiters().
   size_t WaitForFetch(size_t pending_count, const bool& is_done);
   void NotifyWaiters();
+  // Waits until a pack is loaded or no fetch is pending. Returns false at the deadline.
+  bool WaitForAnyPack(TimePoint deadline);
   // Waits until the tree pack is loaded or no fetch is pending.
   void WaitForTreePack(TimePoint deadline);
 
