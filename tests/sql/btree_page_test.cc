@@ -60,7 +60,8 @@ TEST(BtreePageTest, KeepsCellsOfMalformedPagesWithinTheImage) {
 TEST(PageSynthesizerTest, BuildsValidPagesFromMalformedParents) {
   EXPECT_TRUE(rc::check([] {
     const std::string parent_image = GenerateMalformedPage();
-    PageSynthesizer synthesizer(kPageSize, 1U << 31, kRootPages);
+    PageSynthesizer::ParentHints parent_hints;
+    PageSynthesizer synthesizer(kPageSize, 1U << 31, kRootPages, parent_hints);
     synthesizer.ObservePage(2, CopyPage(parent_image));
     const std::optional<BtreePage> parent = BtreePage::ParseImage(2, parent_image);
     for (size_t index = 0; parent && index <= parent->GetChildCount(); ++index) {
@@ -84,7 +85,8 @@ TEST(PageSynthesizerTest, SubtreeContainsEveryRowidOfTheParentRange) {
     builder.AddTableChild(3, rowids[0]);
     builder.AddTableChild(4, rowids[2]);
     builder.FinishPage(5);
-    PageSynthesizer synthesizer(kPageSize, 5, kRootPages);
+    PageSynthesizer::ParentHints parent_hints;
+    PageSynthesizer synthesizer(kPageSize, 5, kRootPages, parent_hints);
     synthesizer.ObservePage(2, CopyPage(image));
     for (int depth = 1;; ++depth) {
       RC_ASSERT(depth < 20);

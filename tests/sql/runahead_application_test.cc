@@ -280,6 +280,11 @@ constexpr Shape kShapes[] = {
      {2, 2, 2},
      {4, 4, 2},
      "SELECT max(created_at) FROM issues WHERE votes > 5 AND created_at < 9000"},
+    {"BoundFromSameTable",
+     {2, 2, 2},
+     {0, 0, 0},
+     "SELECT sum(votes) FROM issues WHERE created_at > (SELECT max(created_at) FROM issues) - "
+     "1000"},
     {"DefaultSubquery",
      {1, 2, 1},
      {0, 0, 0},
@@ -334,7 +339,7 @@ constexpr Shape kShapes[] = {
      "SELECT state, count(*) FROM issues WHERE (created_at BETWEEN 1000 AND 1500 OR created_at "
      "BETWEEN 5000 AND 6000) AND votes > 5 GROUP BY 1"},
     {"FilteredLongRange",
-     {2, 2, 4},
+     {2, 2, 5},
      {0, 0, 0},
      "SELECT sum(iif(state = 'open', votes, 0)) FROM issues WHERE created_at BETWEEN 5000 AND 9000 "
      "AND created_at % 500 > 50"},

@@ -1,8 +1,11 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <set>
 
 #include "base/metrics.h"
+#include "sql/runahead/schema_filter.h"
+#include "storage/btree_page.h"
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
 
@@ -361,6 +364,64 @@ SQL_TEST(RunaheadTest, LoadsALargeSchemaLevelByLevel) {
         MeasureProgram(session, MakeProgram({"SELECT * FROM t50"})).round_count;
     EXPECT_TRUE(runahead ? round_count <= 4 : round_count > 50) << round_count;
   }
+}
+
+SQL_TEST(RunaheadTest, FetchesAnEvictedFirstPage) {
+  ColdSession cold;
+  cold.database.DropCache();
+  const Program program = MakeProgram({"SELECT * FROM orders WHERE customer = 700"});
+  EXPECT_LE(MeasureProgram(cold.session, program).round_count, 8);
+}
+
+void AddEmptyTables(TestSession& session) {
+  for (int index = 0; index < 100; ++index)
+    session.RunScript(fmt::format("CREATE TABLE t{}(a UNIQUE)", index));
+}
+
+SQL_TEST(RunaheadTest, PrefetchesFromTablesThatEarlierProgramsDidNotName) {
+  TestDatabase database(GetTestFile(), kPageSize, MakePageGranularOptions(kPageSize));
+  TestSession writer(database);
+  AddEmptyTables(writer);
+  writer.RunScript("CREATE VIEW recent AS SELECT * FROM events");
+  database.DropCache();
+  TestSession session(database);
+  session.QueryValue("SELECT count(*) FROM sqlite_master, t50");
+  for (const char* sql :
+       {R"(SELECT * FROM main."Orders" WHERE customer = 700)",
+        "SELECT * FROM tasks WHERE owner = 77", "SELECT * FROM recent WHERE source = 1"}) {
+    const Measurement actual = MeasureProgram(session, MakeProgram({sql}));
+    EXPECT_GT(actual.get_count, 20) << sql;
+    EXPECT_LE(actual.round_count, 7) << sql;
+  }
+}
+
+SQL_TEST(RunaheadTest, SchemaFilterKeepsOnlyNamedTablesAndStatistics) {
+  TestDatabase database(GetTestFile(), kPageSize);
+  TestSession session(database);
+  AddEmptyTables(session);
+  const SnapshotRef snapshot = database.BeginRead(false);
+  const SchemaPages schema =
+      InspectSchemaPages(*snapshot, FindDatabaseHeader(*snapshot).value(), 1);
+  SchemaFilter filter(schema);
+  const auto list_visible_tables = [&] {
+    std::set<std::string> names;
+    for (const PageNumber page_number : schema.leaf_pages) {
+      std::string image(snapshot->FindCachedPage(page_number).get(), kPageSize);
+      filter.FilterPage(page_number, image);
+      const BtreePage page = BtreePage::ParseImage(page_number, image).value();
+      for (size_t index = 0; index < page.GetCellCount(); ++index) {
+        const std::string name = ReadTableName(page.ParseCell(index).value().payload);
+        if (schema.table_roots.contains(name)) names.insert(name);
+      }
+    }
+    names.erase("sqlite_stat4");  // Depends on the build of SQLite.
+    return names;
+  };
+  EXPECT_TRUE(filter.ShowTables("SELECT * FROM [T7] JOIN orders", StatementKind::kQuery));
+  EXPECT_FALSE(filter.ShowTables("SELECT * FROM t7", StatementKind::kQuery));
+  EXPECT_THAT(list_visible_tables(), testing::ElementsAre("orders", "sqlite_stat1", "t7"));
+  EXPECT_TRUE(filter.ShowTables("DELETE FROM t7", StatementKind::kUpdateOrDelete));
+  EXPECT_THAT(list_visible_tables(), testing::IsSupersetOf({"customers", "t0", "t99"}));
 }
 
 SQL_TEST(RunaheadTest, GivesTheSameResultsOnACorruptFile) {

@@ -27,6 +27,12 @@ void LimitWindow::RecordExactLeaf(PageNumber root) {
     exact_leaf_count_ = std::max(exact_leaf_count_, ++exact_leaf_counts_[root]);
 }
 
+// If the second leaf of a scan arrives before the first, its rows are probably past the limit.
+void LimitWindow::RecordLaterLeaf(PageNumber page_number) {
+  if (const auto entry = skipped_row_counts_.extract(page_number))
+    unmatched_miss_count_ += entry.mapped();
+}
+
 uint64_t LimitWindow::EstimateMargin() const {
   if (!limit_->counts_result_rows) return kGrowthFactor * exact_leaf_count_;
   if (exact_row_count_ >= limit_->row_count || exact_leaf_count_ <= exact_row_count_ + 1) return 0;
@@ -52,6 +58,9 @@ LimitWindow::Verdict LimitWindow::RecordMiss(const PageSynthesizer::PageRole& ro
   const uint64_t recent_miss_count = ++recent_miss_counts_[role.root];
   current_row_miss_count_ += recent_miss_count <= cursor_count;
   ++unmatched_miss_count_;
+  if (role.root == limit_->driving_root && limit_->counts_result_rows) {
+    for (const PageNumber sibling : role.siblings) skipped_row_counts_[sibling] = role.row_count;
+  }
   uint64_t remaining_count = limit_->row_count + EstimateMargin();
   if (limit_->counts_result_rows) remaining_count -= std::min(row_count_, remaining_count);
   if (exact_row_count_ == 0) remaining_count += limit_->offset;

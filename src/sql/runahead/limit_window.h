@@ -17,6 +17,8 @@ class LimitWindow {
 
   // For a leaf that is read before the statement's first miss.
   void RecordExactLeaf(PageNumber root);
+  // For a real leaf that is read after it.
+  void RecordLaterLeaf(PageNumber page_number);
   // Returns whether the execution should continue after this result row.
   bool RecordRow(bool is_exact);
   Verdict RecordMiss(const PageSynthesizer::PageRole& role);
@@ -36,6 +38,8 @@ class LimitWindow {
   // Misses that no result row accounts for, and those of them that the next one would.
   uint64_t unmatched_miss_count_ = 0;
   uint64_t current_row_miss_count_ = 0;
+  // The estimated rows of each missing leaf of the driving tree, by the page next to it.
+  absl::flat_hash_map<PageNumber, uint64_t> skipped_row_counts_;
   // By root, since the last result row.
   absl::flat_hash_map<PageNumber, uint64_t> recent_miss_counts_;
 };

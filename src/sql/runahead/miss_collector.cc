@@ -22,6 +22,10 @@ void MissCollector::RecordExactLeaf(PageNumber root) {
   if (statement_.window) statement_.window->RecordExactLeaf(root);
 }
 
+void MissCollector::RecordLaterLeaf(PageNumber page_number) {
+  if (statement_.window) statement_.window->RecordLaterLeaf(page_number);
+}
+
 bool MissCollector::RecordRow() {
   return !statement_.window || statement_.window->RecordRow(statement_.is_exact);
 }

@@ -27,6 +27,7 @@ class MissCollector {
   // Whether the statement has read only real pages, as the real statement will.
   bool IsExact() const { return statement_.is_exact; }
   void RecordExactLeaf(PageNumber root);
+  void RecordLaterLeaf(PageNumber page_number);
   // Returns whether the statement should continue after this result row.
   bool RecordRow();
 

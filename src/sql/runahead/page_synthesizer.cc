@@ -30,14 +30,20 @@ std::string_view GetZeroRecord() {
 }  // namespace
 
 PageSynthesizer::PageSynthesizer(size_t usable_size, PageNumber page_count,
-                                 const RootPages& root_pages)
-    : usable_size_(usable_size), page_count_(page_count), root_pages_(root_pages) {}
+                                 const RootPages& root_pages, ParentHints& parent_hints)
+    : usable_size_(usable_size),
+      page_count_(page_count),
+      root_pages_(root_pages),
+      parent_hints_(parent_hints) {}
 
 bool PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
   read_numbers_[page_number] = ++read_count_;
   const std::string_view bytes(image.get(), usable_size_);
   if (const std::optional<BtreePage> page = BtreePage::ParseImage(page_number, bytes)) {
-    if (!page->IsLeaf()) interior_pages_.push_back({page_number, *page, image});
+    if (!page->IsLeaf()) {
+      interior_pages_.push_back({page_number, *page, image});
+      interior_pages_by_number_.insert_or_assign(page_number, *page);
+    }
     if (page->IsLeaf() || !page->IsTable()) {
       payload_pages_.push_front({page_number, *page, std::move(image)});
       if (payload_pages_.size() > kMaxPayloadPageCount) payload_pages_.pop_back();
@@ -77,8 +83,9 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
       BuildIndexPage(*parent, image);
     }
     size_t scan_length = 1;
-    for (const size_t index : {parent->child_index - 1, parent->child_index + 1}) {
-      const PageNumber sibling = parent->page.GetChild(index);
+    const std::array siblings = {parent->page.GetChild(parent->child_index - 1),
+                                 parent->page.GetChild(parent->child_index + 1)};
+    for (const PageNumber sibling : siblings) {
       const auto entry = scan_lengths_.find(sibling);
       if (entry != scan_lengths_.end()) scan_length = entry->second + 1;
     }
@@ -90,6 +97,7 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
                                                   kMaxDividerCopyCount),
             .parent = parent->page_number,
             .root = root,
+            .siblings = siblings,
             .follows_neighbor =
                 HasReadNeighbor(*parent, std::exchange(miss_read_numbers_[root], read_count_))};
   }
@@ -102,12 +110,21 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
 }
 
 std::optional<PageSynthesizer::ParentLink> PageSynthesizer::FindParent(PageNumber page_number) {
+  if (const auto hint = parent_hints_.find(page_number); hint != parent_hints_.end()) {
+    const auto [parent_number, index] = hint->second;
+    const auto parent = interior_pages_by_number_.find(parent_number);
+    if (parent != interior_pages_by_number_.end() &&
+        parent->second.GetChild(index) == page_number) {
+      return ParentLink{parent_number, parent->second, index};
+    }
+  }
   for (auto entry = interior_pages_.end(); entry != interior_pages_.begin();) {
     --entry;
     searched_cell_count_ += entry->page.GetCellCount();
     if (const std::optional<size_t> index = entry->page.FindChildIndex(page_number)) {
       const ParentLink link{entry->page_number, entry->page, *index};
       std::rotate(entry, entry + 1, interior_pages_.end());
+      parent_hints_[page_number] = {link.page_number, *index};
       return link;
     }
   }
@@ -186,9 +203,9 @@ void PageSynthesizer::BuildTablePage(const RowidRange& range, std::span<char> im
   if (range.lower_bound >= range.upper_bound) return;
   const uint64_t row_count = static_cast<uint64_t>(range.upper_bound) - range.lower_bound;
   const auto get_rowid = [&](uint64_t offset) -> int64_t { return range.lower_bound + offset; };
-  const std::string_view record = range.is_full_text ? kFullTextRecord
-                                  : has_zero_rows_   ? GetZeroRecord()
-                                                     : kNullRecord;
+  const std::string_view record = range.is_full_text       ? kFullTextRecord
+                                  : options_.has_zero_rows ? GetZeroRecord()
+                                                           : kNullRecord;
   const bool fits_in_leaf = row_count < image.size() / (kMaxRowOverheadBytes + record.size());
   // A seek from an index fails unless its rowid exists. A scan, which arrives from the adjacent
   // leaf, needs no particular rowid and must not visit all of a large range.
@@ -229,9 +246,9 @@ void PageSynthesizer::BuildIndexPage(const ParentLink& parent, std::span<char> i
   const bool uses_lower = index == parent.page.GetCellCount() || (is_descending && index > 0);
   const std::optional<BtreeCell> divider = parent.page.ParseCell(uses_lower ? index - 1 : index);
   if (!divider) return;
-  const size_t copy_count =
-      std::clamp<size_t>(image.size() / 2 / divider->body.size(), 1,
-                         is_ascending || is_descending ? kMaxDividerCopyCount : 1);
+  const size_t copy_count = std::clamp<size_t>(
+      image.size() / 2 / divider->body.size(), 1,
+      options_.fills_index_leaves && (is_ascending || is_descending) ? kMaxDividerCopyCount : 1);
   BtreePageBuilder builder(BtreePageType::kIndexLeaf, image);
   for (size_t count = 0; count < copy_count; ++count) builder.AddCell(divider->body);
   builder.FinishPage();

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -34,12 +35,24 @@ class PageSynthesizer {
     // 0 if they are unknown.
     PageNumber parent = 0;
     PageNumber root = 0;
+    std::array<PageNumber, 2> siblings{};
     // Whether an adjacent page of its tree was the last miss there, or was read since then.
     bool follows_neighbor = false;
   };
 
-  // `usable_size` is at least kMinUsablePageBytes. `root_pages` must outlive this object.
-  PageSynthesizer(size_t usable_size, PageNumber page_count, const RootPages& root_pages);
+  struct Options {
+    // Gives the columns of synthetic rows the value 0 instead of NULL.
+    bool has_zero_rows = false;
+    // Gives the index leaves of a scan many entries. Only a scan that counts entries needs them.
+    bool fills_index_leaves = false;
+  };
+
+  // The parent and child index that earlier passes found for each page.
+  using ParentHints = absl::flat_hash_map<PageNumber, std::pair<PageNumber, size_t>>;
+
+  // `usable_size` is at least kMinUsablePageBytes. The references must outlive this object.
+  PageSynthesizer(size_t usable_size, PageNumber page_count, const RootPages& root_pages,
+                  ParentHints& parent_hints);
 
   // Numbers above this offset are an outline's estimate of a page number plus the offset.
   static PageNumber GetEstimateOffset(PageNumber page_count) {
@@ -52,8 +65,7 @@ class PageSynthesizer {
   PageNumber FindRoot(PageNumber page_number);
   // `image` has the page size.
   PageRole SynthesizePage(PageNumber page_number, std::span<char> image);
-  // Gives the columns of synthetic rows the value 0 instead of NULL.
-  void SetZeroRows(bool has_zero_rows) { has_zero_rows_ = has_zero_rows; }
+  void SetOptions(const Options& options) { options_ = options; }
 
   size_t GetRetainedBytes() const { return interior_pages_.size() * usable_size_; }
   // Returns and resets the number of cells examined in searches for parents.
@@ -92,9 +104,11 @@ class PageSynthesizer {
   size_t usable_size_;
   PageNumber page_count_;
   const RootPages& root_pages_;
-  bool has_zero_rows_ = false;
+  ParentHints& parent_hints_;
+  Options options_;
   // Most recently used last.
   std::vector<ObservedPage> interior_pages_;
+  absl::flat_hash_map<PageNumber, BtreePage> interior_pages_by_number_;
   // The last pages whose cells can have overflow chains, newest first.
   std::deque<ObservedPage> payload_pages_;
   absl::flat_hash_map<PageNumber, OverflowPosition> overflow_positions_;

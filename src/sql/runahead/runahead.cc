@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kStartDelay = 300us;
 constexpr Duration kPollInterval = 3ms;
 constexpr Duration kPackPollInterval = 1ms;
+constexpr size_t kMaxPolledPageCount = 12;
 constexpr size_t kMaxWarmProgramCount = 16;
 
 // Each pass repeats the running statement from its start. Passes spend a budget that grows only
@@ -94,11 +95,24 @@ class Runahead::PassScheduler {
   }
 
   // Waiting for all pages would add the slowest request of each level to the critical path.
-  bool HaveEnoughPagesArrived() const {
-    const size_t arrived_count = std::ranges::count_if(pending_pages_, [&](PageNumber page) {
-      return snapshot_->FindCachedPage(page) != nullptr;
+  bool HaveEnoughPagesArrived() {
+    size_t missing_count = 0;
+    const size_t max_missing_count = std::min(pending_pages_.size(), kMaxPolledPageCount) / 2;
+    std::erase_if(polled_pages_, [&](PageNumber page) {
+      const bool has_arrived =
+          missing_count <= max_missing_count && snapshot_->FindCachedPage(page);
+      missing_count += !has_arrived;
+      return has_arrived;
     });
-    return 2 * arrived_count >= pending_pages_.size();
+    return missing_count <= max_missing_count;
+  }
+
+  void SetPendingPages(std::vector<PageNumber> page_numbers) {
+    pending_pages_ = std::move(page_numbers);
+    polled_pages_.resize(std::min(pending_pages_.size(), kMaxPolledPageCount));
+    for (size_t index = 0; index < polled_pages_.size(); ++index) {
+      polled_pages_[index] = pending_pages_[index * pending_pages_.size() / polled_pages_.size()];
+    }
   }
 
   void RunPassAndPrefetch() {
@@ -112,10 +126,10 @@ class Runahead::PassScheduler {
     budget_ -= std::max(result.cost, kMinCostPerPass);
     // The next pass would stop at the same point.
     if (result.cost >= kMaxCostPerPass) budget_ = std::min<int64_t>(budget_, 0);
-    pending_pages_.clear();
+    SetPendingPages({});
     if (is_stopped_ || !snapshot_) return;
 
-    pending_pages_ = std::move(result.required_pages);
+    SetPendingPages(std::move(result.required_pages));
     std::vector<PageNumber> page_numbers = std::move(result.alternative_pages);
     page_numbers.insert(page_numbers.end(), pending_pages_.begin(), pending_pages_.end());
     const uint32_t request_count = PrefetchPages(std::move(page_numbers), context_.priority);
@@ -153,6 +167,8 @@ class Runahead::PassScheduler {
   int64_t budget_ = kInitialBudget;
   // The required pages of the last pass.
   std::vector<PageNumber> pending_pages_;
+  // A sample of them, less those that have arrived.
+  std::vector<PageNumber> polled_pages_;
   absl::flat_hash_set<std::pair<PageNumber, StorePriority>> requested_pages_;
   std::mutex mutex_;
   ConditionVariable changed_;
@@ -187,12 +203,12 @@ void Runahead::FinishProgram() {
 
 PassResult Runahead::RunPass(const SnapshotRef& snapshot) {
   const std::optional<DatabaseHeader> header = FindDatabaseHeader(*snapshot);
-  if (!header) return {};
+  // The real connection may have it in SQLite's cache, and then never reads it again.
+  if (!header) return {.required_pages = {1}};
   if (!connection_ || connection_->GetHeader() != *header) {
     SchemaPages schema = InspectSchemaPages(*snapshot, *header, kMaxMissesPerPass);
     if (!schema.missing_pages.empty()) return {.required_pages = std::move(schema.missing_pages)};
-    connection_ =
-        std::make_unique<SpeculativeConnection>(snapshot, *header, std::move(schema.root_pages));
+    connection_ = std::make_unique<SpeculativeConnection>(snapshot, *header, std::move(schema));
   }
   // A copy, because the real program can advance while the pass yields.
   const RemainingProgram program = program_;

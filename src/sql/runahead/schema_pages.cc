@@ -1,5 +1,6 @@
 #include "sql/runahead/schema_pages.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include "storage/btree_page.h"
@@ -30,6 +31,15 @@ std::optional<DatabaseHeader> FindDatabaseHeader(const Snapshot& snapshot) {
   return {{usable_size, LoadPageNumber(bytes.substr(kSchemaCookieOffset))}};
 }
 
+std::string FoldIdentifier(std::string_view name) {
+  return absl::AsciiStrToLower({name.data(), name.size()});
+}
+
+std::string ReadTableName(std::string_view schema_record) {
+  constexpr size_t kTableNameColumnIndex = 2;
+  return FoldIdentifier(ReadColumn(schema_record, kTableNameColumnIndex));
+}
+
 SchemaPages InspectSchemaPages(const Snapshot& snapshot, const DatabaseHeader& header,
                                size_t max_count) {
   SchemaPages schema;
@@ -47,14 +57,17 @@ SchemaPages InspectSchemaPages(const Snapshot& snapshot, const DatabaseHeader& h
       continue;
     }
     const auto page = BtreePage::ParseImage(queue[next], {image.get(), header.usable_size});
+    if (page && page->IsLeaf()) schema.leaf_pages.insert(queue[next]);
     for (size_t index = 0; page && index <= page->GetCellCount(); ++index) {
       enqueue_page(page->GetChild(index));
       const std::optional<BtreeCell> cell = page->ParseCell(index);
       if (!cell) continue;
       enqueue_page(cell->overflow.first_page);
-      if (const PageNumber root = ReadRootPage(cell->payload)) {
-        schema.root_pages[root] = InferTreeKind(cell->payload);
-      }
+      const PageNumber root = ReadRootPage(cell->payload);
+      if (root != 0) schema.root_pages[root] = InferTreeKind(cell->payload);
+      const std::string_view type = ReadColumn(cell->payload, 0);
+      if (type == "table" || type == "view")
+        schema.table_roots[ReadTableName(cell->payload)] = root;
     }
   }
   return schema;

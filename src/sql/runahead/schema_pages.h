@@ -3,6 +3,7 @@
 // Reads the database header and the schema's B-tree from cached pages, without SQLite.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <vector>
@@ -30,7 +31,15 @@ struct SchemaPages {
   // Uncached pages of the schema table that its cached pages refer to.
   std::vector<PageNumber> missing_pages;
   RootPages root_pages;
+  // By folded name. The root of a view or virtual table is 0.
+  absl::flat_hash_map<std::string, PageNumber> table_roots;
+  absl::flat_hash_set<PageNumber> leaf_pages;
 };
+
+// Converts ASCII letters to lower case, as SQLite does to compare names.
+std::string FoldIdentifier(std::string_view name);
+// Returns the folded `tbl_name` column of a row of sqlite_schema.
+std::string ReadTableName(std::string_view schema_record);
 
 // Stops after `max_count` missing pages.
 SchemaPages InspectSchemaPages(const Snapshot& snapshot, const DatabaseHeader& header,

@@ -34,11 +34,8 @@ bool HasKeyword(std::string_view sql, std::string_view keyword) {
 }  // namespace
 
 SpeculativeConnection::SpeculativeConnection(const SnapshotRef& snapshot,
-                                             const DatabaseHeader& header, RootPages root_pages)
-    : snapshot_(snapshot),
-      header_(header),
-      root_pages_(std::move(root_pages)),
-      governor_(kLimits) {}
+                                             const DatabaseHeader& header, SchemaPages schema)
+    : snapshot_(snapshot), header_(header), schema_(std::move(schema)), governor_(kLimits) {}
 
 SpeculativeConnection::~SpeculativeConnection() {
   // Makes SQLite skip all I/O, which could yield.
@@ -64,15 +61,14 @@ SqlStatus SpeculativeConnection::OpenHandle() {
   // The file discards writes, so changed pages must stay in SQLite's cache.
   RETURN_IF_ERROR(QueryText(handle,
                             "PRAGMA journal_mode = MEMORY; PRAGMA cache_spill = -16384;"
-                            "PRAGMA cache_spill = ON; PRAGMA writable_schema = RESET"));
-  // With a writable schema, SQLite tolerates that a synthetic row has no index entry to delete.
+                            "PRAGMA cache_spill = ON"));
   sqlite3_db_config(handle, SQLITE_DBCONFIG_DEFENSIVE, 0, nullptr);
-  sqlite3_db_config(handle, SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
+  RETURN_IF_ERROR(UnloadSchema());
   RETURN_IF_ERROR(DefineFunction(handle, "random", 0, ReturnLastRowid));
   RETURN_IF_ERROR(DefineFunction(handle, "randomblob", 1, ReturnLastRowid));
   authorizer_.AttachTo(handle);
 
-  auto file = std::make_unique<SpeculativeFile>(snapshot_);
+  auto file = std::make_unique<SpeculativeFile>(snapshot_, schema_filter_);
   file_ = file.get();
   ReplaceMainFile(handle, std::move(file));
   const auto check_progress = [](void* argument) -> int {
@@ -85,13 +81,22 @@ SqlStatus SpeculativeConnection::OpenHandle() {
   return {};
 }
 
+SqlStatus SpeculativeConnection::UnloadSchema() {
+  statements_.TrimTo(0);
+  RETURN_IF_ERROR(authorizer_.RunTrusted(
+      [&] { return AssignPragma(handle_.get(), *FindPragmaRule("writable_schema"), "RESET"); }));
+  // With a writable schema, SQLite tolerates that a synthetic row has no index entry to delete.
+  sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
+  return {};
+}
+
 PassResult SpeculativeConnection::RunPass(const RemainingProgram& program) {
   RunGuarded([&] {
     if (!handle_ && !OpenHandle()) {
       is_reusable_ = false;
       return;
     }
-    file_->StartPass(header_.usable_size, root_pages_);
+    file_->StartPass(header_.usable_size, schema_.root_pages);
     governor_.StartTimeSlice();
     RunStatements(program);
     RollBackTransaction();
@@ -139,6 +144,7 @@ void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step)
   if (speculation.kind != StatementKind::kQuery && !IsRowChange(speculation.kind)) return;
   authorizer_.StartStatement(speculation.kind);
   if (is_new) PlanSpeculation(sql, step, speculation);
+  if (!file_->CanContinuePass()) return speculations_.erase(entry);  // Its plan may be incomplete.
   const int code = AttemptStatement(step, speculation);
   const bool is_exact = file_->GetMisses().IsExact();
   if (code == SQLITE_CONSTRAINT_NOTNULL && !is_exact &&
@@ -156,6 +162,10 @@ void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step)
 
 void SpeculativeConnection::PlanSpeculation(std::string_view sql, const Step& step,
                                             Speculation& speculation) {
+  if (schema_filter_.ShowTables(sql, speculation.kind)) {
+    RollBackTransaction();  // Drops the filtered pages from SQLite's cache.
+    if (!UnloadSchema()) is_reusable_ = false;
+  }
   speculation.sql = AddIgnoreClause(sql);
   if (speculation.kind == StatementKind::kInsert && !HasKeyword(sql, "SELECT")) return;
   BeginTransaction(speculation.kind);
@@ -200,7 +210,9 @@ int SpeculativeConnection::AttemptStatement(const Step& step, const Speculation&
   if (statement == nullptr) return SQLITE_ERROR;
   MissCollector& misses = file_->GetMisses();
   misses.StartStatement(speculation.plan, speculation.kind);
-  file_->SetZeroRows(speculation.has_zero_rows);
+  file_->SetSynthesisOptions(
+      {.has_zero_rows = speculation.has_zero_rows,
+       .fills_index_leaves = speculation.plan.row_limit || IsRowChange(speculation.kind)});
   while (sqlite3_step(statement) == SQLITE_ROW && misses.RecordRow()) {
     governor_.GetExecutionGuard().RecordProgress();
   }

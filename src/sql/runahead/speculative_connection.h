@@ -24,7 +24,7 @@ class SpeculativeConnection {
  public:
   // `snapshot` is as for SpeculativeFile.
   SpeculativeConnection(const SnapshotRef& snapshot, const DatabaseHeader& header,
-                        RootPages root_pages);
+                        SchemaPages schema);
   // Never suspends.
   ~SpeculativeConnection();
 
@@ -54,6 +54,7 @@ class SpeculativeConnection {
 
   void RunGuarded(absl::FunctionRef<void()> function);
   SqlStatus OpenHandle();
+  SqlStatus UnloadSchema();
   void RunStatements(const RemainingProgram& program);
   void RunStatement(std::string_view sql, const Step& step);
   void PlanSpeculation(std::string_view sql, const Step& step, Speculation& speculation);
@@ -68,7 +69,8 @@ class SpeculativeConnection {
 
   const SnapshotRef& snapshot_;
   const DatabaseHeader header_;
-  const RootPages root_pages_;
+  const SchemaPages schema_;
+  SchemaFilter schema_filter_{schema_};
   ResourceGovernor governor_;
   SqlAuthorizer authorizer_;
   SessionPragmas pragmas_;

@@ -22,7 +22,7 @@ void SpeculativeFile::StartPass(size_t usable_size, const RootPages& root_pages)
   usable_size_ = usable_size;
   page_count_ = snapshot_->GetCommit().page_count;
   if (std::exchange(images_lsn_, *lsn_) != *lsn_) ReleaseImages();
-  synthesizer_.emplace(usable_size, page_count_, root_pages);
+  synthesizer_.emplace(usable_size, page_count_, root_pages, parent_hints_);
 }
 
 PassResult SpeculativeFile::FinishPass() {
@@ -36,6 +36,7 @@ PassResult SpeculativeFile::FinishPass() {
 
 void SpeculativeFile::ReleaseImages() {
   images_ = {};
+  parent_hints_ = {};
   outlines_ = {};
 }
 
@@ -88,8 +89,12 @@ int SpeculativeFile::ReadAt(uint64_t offset, std::span<char> buffer) {
       // SQLite then uses the file size, which includes the virtual pages.
       StorePageNumber(&buffer[kPageCountOffset], 0);
     }
-    if (synthesizer_->ObservePage(page_number, std::move(image)) && misses_.IsExact()) {
+    schema_filter_.FilterPage(page_number, buffer.first(usable_size_));
+    const bool is_leaf = synthesizer_->ObservePage(page_number, std::move(image));
+    if (is_leaf && misses_.IsExact()) {
       misses_.RecordExactLeaf(synthesizer_->FindRoot(page_number));
+    } else if (is_leaf) {
+      misses_.RecordLaterLeaf(page_number);
     }
     return SQLITE_OK;
   }

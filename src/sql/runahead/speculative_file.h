@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/runahead/miss_collector.h"
+#include "sql/runahead/schema_filter.h"
 #include "sql/vfs_file.h"
 
 namespace wakedb {
@@ -15,13 +16,16 @@ class SpeculativeFile final : public VfsFile {
  public:
   // `snapshot` is the real connection's pin, which can change whenever the fiber yields. A copy
   // would extend the pin, which the TransactionHost can observe.
-  explicit SpeculativeFile(const SnapshotRef& snapshot) : snapshot_(snapshot) {}
+  SpeculativeFile(const SnapshotRef& snapshot, const SchemaFilter& schema_filter)
+      : snapshot_(snapshot), schema_filter_(schema_filter) {}
 
   // The snapshot must be pinned.
   void StartPass(size_t usable_size, const RootPages& root_pages);
   MissCollector& GetMisses() { return misses_; }
   // Pages that SQLite has cached in the current transaction do not change.
-  void SetZeroRows(bool has_zero_rows) { synthesizer_->SetZeroRows(has_zero_rows); }
+  void SetSynthesisOptions(const PageSynthesizer::Options& options) {
+    synthesizer_->SetOptions(options);
+  }
   PassResult FinishPass();
   // Frees the images that the passes of one program share.
   void ReleaseImages();
@@ -51,6 +55,7 @@ class SpeculativeFile final : public VfsFile {
   void RecordEstimate(PageNumber estimate, PageNumber parent);
 
   const SnapshotRef& snapshot_;
+  const SchemaFilter& schema_filter_;
   std::optional<Lsn> lsn_;
   uint32_t page_size_ = 0;
   size_t usable_size_ = 0;
@@ -59,6 +64,7 @@ class SpeculativeFile final : public VfsFile {
   // Kept between passes, which would otherwise decode the same packed pages again.
   absl::flat_hash_map<PageNumber, PageRef> images_;
   absl::flat_hash_map<PageNumber, RenderedOutline> outlines_;
+  PageSynthesizer::ParentHints parent_hints_;
   Lsn images_lsn_ = 0;
   size_t synthetic_read_count_ = 0;
   MissCollector misses_;

@@ -134,6 +134,7 @@ class BytecodeAnalyzer {
         RecordExit(address, std::nullopt);
       }
     }
+    if (plan_.row_limit) RemoveSharedTrees(*plan_.row_limit);
     return std::move(plan_);
   }
 
@@ -211,6 +212,17 @@ class BytecodeAnalyzer {
     }
   }
 
+  // A miss identifies its tree but not its cursor, so the limit of a subquery would also hold back
+  // the other loops over that tree. Without a filter, synthetic rows end the subquery anyway.
+  void RemoveSharedTrees(RowLimit& limit) const {
+    if (limit.counts_result_rows || limit.has_filter) return;
+    absl::erase_if(limit.cursors_by_root, [&](const auto& tree) {
+      return std::ranges::any_of(cursor_roots_, [&](const auto& cursor) {
+        return cursor.second == tree.first && !tree.second.contains(cursor.first);
+      });
+    });
+  }
+
   int64_t GetConstant(int register_number) const {
     const auto entry = constants_.find(register_number);
     return entry == constants_.end() ? kDefaultRowCount : entry->second;
@@ -220,6 +232,8 @@ class BytecodeAnalyzer {
     const auto body = code_.subspan(loop.first, loop.last + 1 - loop.first);
     const bool has_filter = std::ranges::any_of(body, IsCondition);
     limit.has_filter |= has_filter;
+    if (body.back().opcode == kNext && cursor_roots_.contains(body.back().p1))
+      limit.driving_root = cursor_roots_.at(body.back().p1);
     // It holds the return address, and is 0 outside a subquery.
     int subquery_register = 0;
     for (const auto [opcode, p1, p2, p3, p4] : body) {

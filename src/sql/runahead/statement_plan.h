@@ -27,6 +27,8 @@ struct RowLimit {
   // are unknown.
   absl::flat_hash_map<PageNumber, absl::flat_hash_set<int>> cursors_by_root;
   bool has_unknown_roots = false;
+  // The tree of the outermost loop, or 0.
+  PageNumber driving_root = 0;
 };
 
 struct TreeSearch {
