@@ -147,9 +147,17 @@ constexpr Shape kShapes[] = {
      {2, 2, 2},
      {9, 10, 12},
      "SELECT * FROM issues WHERE state = 'closed' ORDER BY project LIMIT 20"},
+    {"InFilterPage",
+     {2, 2, 2},
+     {9, 10, 12},
+     "SELECT * FROM issues WHERE state IN ('closed', 'new', 'stale') ORDER BY project LIMIT 20"},
+    {"NotNullPage",
+     {2, 2, 2},
+     {9, 10, 12},
+     "SELECT * FROM issues WHERE nullif(state, 'open') IS NOT NULL ORDER BY project LIMIT 20"},
     {"SelectivePage",
      {3, 4, 4},
-     {10, 36, 68},
+     {10, 96, 122},
      "SELECT * FROM issues WHERE votes < 10 ORDER BY project LIMIT 20"},
     {"SortedPage",
      {2, 2, 2},
@@ -199,7 +207,7 @@ constexpr Shape kShapes[] = {
      "SELECT * FROM users WHERE plan > 77 AND deleted_at IS NULL ORDER BY plan LIMIT 20"},
     {"CasePage",
      {3, 4, 3},
-     {11, 1, 18},
+     {1, 1, 2},
      "SELECT iif(votes > 5, 1, 0), coalesce(deleted_at, 0) FROM issues i JOIN users u ON u.id = "
      "author WHERE project = {77} ORDER BY created_at LIMIT 20"},
     {"StarJoin",
@@ -263,7 +271,7 @@ constexpr Shape kShapes[] = {
      "ORDER BY i.created_at DESC LIMIT 20"},
     {"Exists",
      {5, 5, 5},
-     {162, 159, 119},
+     {203, 199, 119},
      "SELECT * FROM issues i WHERE project IN ({77}, {300}) AND EXISTS (SELECT 1 FROM comments "
      "WHERE issue = i.id AND padding > '')"},
     {"NotExists",
@@ -454,7 +462,7 @@ constexpr Shape kShapes[] = {
      "DELETE FROM comments WHERE id IN ({5}, {900}, {1800}, {2700}, {3600}, {4500}, {5400}, "
      "{6300})"},
     {"DeleteCascade", {3, 7, 6}, {6, 7, 0}, "DELETE FROM issues WHERE id = {7000}"},
-    {"DeleteNestedCascade", {4, 10, 16}, {6, 11, 41}, "DELETE FROM projects WHERE id = {77}"},
+    {"DeleteNestedCascade", {5, 10, 16}, {6, 11, 41}, "DELETE FROM projects WHERE id = {77}"},
 };
 
 std::string ExpandSql(const std::string& sql, const KeyType& type) {

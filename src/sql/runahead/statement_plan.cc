@@ -28,6 +28,7 @@ enum class Opcode : uint8_t {
   kCountSortedRow,
   kIfNot,
   kCondition,
+  kIsNull,
   kGoto,
   kNext,
   kVirtualNext,
@@ -82,6 +83,7 @@ Opcode ParseOpcode(std::string_view name) {
       {"Ge", kCondition},
       {"NotNull", kCondition},
       {"Found", kCondition},
+      {"IsNull", kIsNull},
       {"Goto", kGoto},
       {"Next", kNext},
       {"Prev", kNext},
@@ -142,6 +144,8 @@ class BytecodeAnalyzer {
   void RecordStructure(int address) {
     const auto [opcode, p1, p2, p3, p4] = code_[address];
     if (opcode == kOpen) cursor_roots_[p1] = p2;
+    for (int index = 0; opcode == kIndexSeek && index < p4; ++index)
+      key_registers_.insert(p3 + index);
     if (opcode == kNullRow) left_join_cursors_.insert(p1);
     if (opcode == kIfPositive && code_[address + 1].opcode == kNullRow) RecordLeftJoin(p1);
     if (opcode == kInteger) constants_.try_emplace(p2, p1);
@@ -198,7 +202,7 @@ class BytecodeAnalyzer {
     const int64_t row_count = counter ? GetConstant(*counter) : 1;
     if (row_count < 0) return;
     RowLimit& limit = plan_.row_limit ? *plan_.row_limit : plan_.row_limit.emplace();
-    AddLoop(*exited_loop, limit);
+    AddLoop(*exited_loop, address, limit);
     if (code_[address - 1].opcode == kResultRow && counter && constants_.contains(*counter)) {
       limit.counts_result_rows = true;
       limit.row_count = row_count;
@@ -228,9 +232,21 @@ class BytecodeAnalyzer {
     return entry == constants_.end() ? kDefaultRowCount : entry->second;
   }
 
-  void AddLoop(const Loop& loop, RowLimit& limit) const {
+  bool TestsValue(int address) const {
+    const Instruction& instruction = code_[address];
+    // The values of an IN list are in a temporary tree. The key of a join is tested for NULL too.
+    if (instruction.opcode == kRowSeek) return !cursor_roots_.contains(instruction.p1);
+    if (instruction.opcode == kIsNull) return !key_registers_.contains(instruction.p1);
+    return IsCondition(instruction);
+  }
+
+  void AddLoop(const Loop& loop, int exit_address, RowLimit& limit) const {
     const auto body = code_.subspan(loop.first, loop.last + 1 - loop.first);
-    const bool has_filter = std::ranges::any_of(body, IsCondition);
+    bool has_filter = false;
+    for (int address = loop.first; address < loop.last; ++address) {
+      // Unlike a CASE in the result, a filter skips the instruction that counts the row.
+      has_filter |= TestsValue(address) && (code_[address].p2 > exit_address || loop.first == 0);
+    }
     limit.has_filter |= has_filter;
     if (body.back().opcode == kNext && cursor_roots_.contains(body.back().p1))
       limit.driving_root = cursor_roots_.at(body.back().p1);
@@ -260,6 +276,7 @@ class BytecodeAnalyzer {
   absl::flat_hash_map<int, int> sum_registers_;
   absl::flat_hash_set<int> sorter_counters_;
   absl::flat_hash_set<int> left_join_cursors_;
+  absl::flat_hash_set<int> key_registers_;
   StatementPlan plan_;
 };
 
