@@ -1,5 +1,7 @@
 #include "bench/scenarios/wake_report.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 #include <set>
 
@@ -9,6 +11,7 @@ namespace wakedb::bench {
 namespace {
 
 constexpr size_t kRooflineSampleCount = 400'000;
+constexpr size_t kMaxLoggedWakes = 10;
 
 struct WakeGroup {
   Measurements measurements;
@@ -23,7 +26,12 @@ void CheckWakesWereCold(const WakeStormResult& result, Report& report) {
   size_t warm_count = 0;
   for (const Wake& wake : result.wakes) {
     reported_gets += wake.outcome.timing.get_count;
-    warm_count += wake.outcome.status && wake.outcome.timing.get_count == 0;
+    if (wake.outcome.status && wake.outcome.timing.get_count == 0 &&
+        ++warm_count <= kMaxLoggedWakes) {
+      spdlog::error("wake_without_a_get variant={} retries={} latency_ms={:.0f}",
+                    kWakeVariants[wake.variant_index].name, wake.outcome.retry_count,
+                    ToMilliseconds(wake.outcome.latency));
+    }
   }
   const bool were_cold = warm_count == 0 && result.store.get_count >= reported_gets;
   report.sections["cold_check"] = {

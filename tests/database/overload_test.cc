@@ -43,6 +43,19 @@ double CountIsolatedPrograms(const std::string& event) {
   return RegisterCounter("wakedb_isolated_programs_total", "", {{"event", event}}).Value();
 }
 
+TEST(RefusedQuery, RetryReportsItsWake) {
+  RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+    CreateDatabases(cluster, 1);
+    SetMemoryUse(cluster, 70);
+    EXPECT_ERROR(ExecuteOn(cluster, "0", FormatSeries(30) + "SELECT zeroblob(1000000) FROM n"),
+                 ErrorCode::kOverloaded);
+    for (const uint32_t expected_get_count : {1, 0}) {
+      ASSERT_OK_AND_ASSIGN(const QueryResult result, ExecuteOn(cluster, "0"));
+      EXPECT_EQ(result.response.timing.store_request_count, expected_get_count);
+    }
+  });
+}
+
 TEST(StoreOverload, RefusesNoWakeWhileANeighborDrains) {
   constexpr size_t kDatabaseCount = 60;
   TestClusterOptions options = MakeOptions();

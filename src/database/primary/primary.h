@@ -80,6 +80,13 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Puts every commit appended before the call into the manifest's snapshot.
   Status FlushTail();
 
+  // A query that fails after it has woken the database leaves its GET of the manifest to the timing
+  // of the next answer, usually that of its retry.
+  void AddUnreportedGet() { ++unreported_get_count_; }
+  uint32_t TakeUnreportedGets() {
+    return unreported_get_count_ > 0 ? unreported_get_count_.exchange(0) : 0;
+  }
+
   // The database does not sleep while an observer exists.
   void AddObserver(std::weak_ptr<PrimaryObserver> observer);
   std::vector<std::shared_ptr<PrimaryObserver>> GetObservers();
@@ -111,6 +118,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
 
   std::mutex mutex_;
   ConditionVariable changed_;
+  // Beside `state_`, which every query reads too.
+  std::atomic<uint32_t> unreported_get_count_ = 0;
   // Written under `mutex_`.
   std::atomic<State> state_ = State::kClaiming;
   size_t activity_count_ = 0;

@@ -50,10 +50,11 @@ class PrimaryExecution final : public TransactionHost {
     answer.response.token = {primary_.GetId(), observed_lsn_};
     answer.response.is_in_transaction =
         binding_.connection && binding_.connection->IsInTransaction();
-    answer.response.timing = {.page_wait_time = read_context_.wait_time,
-                              .commit_wait_time = commit_wait_time_,
-                              .store_round_count = read_context_.round_count,
-                              .store_request_count = read_context_.request_count};
+    answer.response.timing = {
+        .page_wait_time = read_context_.wait_time,
+        .commit_wait_time = commit_wait_time_,
+        .store_round_count = read_context_.round_count,
+        .store_request_count = read_context_.request_count + primary_.TakeUnreportedGets()};
     return answer;
   }
 

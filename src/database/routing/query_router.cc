@@ -200,11 +200,14 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
       resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kQuery, query.deadline);
   if (location && location->local_primary) {
     const Duration wake_time = GetTime() - start_time;
-    ASSIGN_OR_RETURN(QueryAnswer answer,
-                     primary_executor_.ExecuteQuery(std::move(location->local_primary), query));
-    answer.response.timing.wake_time = wake_time;
-    ++answer.response.timing.store_round_count;
-    ++answer.response.timing.store_request_count;
+    Result<QueryAnswer> answer = primary_executor_.ExecuteQuery(location->local_primary, query);
+    if (answer) {
+      answer->response.timing.wake_time = wake_time;
+      ++answer->response.timing.store_round_count;
+      ++answer->response.timing.store_request_count;
+    } else {
+      location->local_primary->AddUnreportedGet();
+    }
     return MakeLocalOutcome(std::move(answer));
   }
   // A replica also serves while the primary region is down.
