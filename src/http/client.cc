@@ -17,6 +17,8 @@ constexpr size_t kMaxResponseHeadBytes = 64 * kKiB;
 constexpr size_t kStreamBufferSize = 256 * kKiB;
 // A body of up to this size fits the socket buffers, so writing it cannot delay an early response.
 constexpr size_t kMaxInlineBodySize = 32 * kKiB;
+// Each read of a body waits for the worker's other fibers, so a wake pack should need few.
+constexpr size_t kMaxReadSize = kMiB;
 constexpr Duration kMaxPoolPollInterval = 20ms;
 
 // Also the idle timeout while more than three quarters of the connection budget are in use.
@@ -134,11 +136,28 @@ class ClientExchange {
     has_response_head_ = true;
     HttpResponse response{head.status, HttpHeaders(head.headers.begin(), head.headers.end())};
     if (request_.method == "HEAD" || !CanStatusHaveBody(head.status)) return response;
-    RETURN_IF_ERROR(
-        request_.response_sink && head.status < 300
-            ? CopyBodyToSink()
-            : reader_.ReadWholeBody(response.body, max_response_bytes, [&] { return deadline_; }));
+    RETURN_IF_ERROR(request_.response_sink && head.status < 300
+                        ? CopyBodyToSink()
+                        : ReadBody(response.body, max_response_bytes));
     return response;
+  }
+
+  Status ReadBody(std::string& body, size_t max_size) {
+    const std::optional<uint64_t> size = reader_.GetRemainingBodySize();
+    if (!size || *size > max_size)
+      return reader_.ReadWholeBody(body, max_size, [&] { return deadline_; });
+    body.resize_and_overwrite(*size, [&](char*, size_t) { return *size; });
+    std::span<char> rest = body;
+    for (size_t read_count = 0; !rest.empty(); ++read_count) {
+      // The buffered bytes, and then those that arrived with them, are taken without suspending.
+      const bool may_suspend = read_count >= 2;
+      const Result<size_t> read_size =
+          reader_.ReadBodyChunk(rest.first(std::min(rest.size(), kMaxReadSize)),
+                                may_suspend ? deadline_ : TimePoint::min());
+      if (may_suspend || !read_size.HasError(ErrorCode::kTimeout)) RETURN_IF_ERROR(read_size);
+      rest = rest.subspan(read_size.value_or(0));
+    }
+    return {};
   }
 
   Status CopyBodyToSink() {

@@ -11,6 +11,8 @@
 // object that lives as long as the process therefore does not stop its background fibers. A fiber
 // that uses a shorter-lived object holds a shared_ptr to it or is joined by a TaskGroup.
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <string_view>
@@ -69,6 +71,9 @@ class Runtime {
   virtual void SpawnFiber(size_t worker_index, Task task) = 0;
   // Lets the worker poll the network and run its other fibers.
   virtual void YieldFiber() = 0;
+  // Calls `function`, which must not suspend. The fibers of this worker that it spawns or resumes
+  // may run as soon as the caller suspends, before other ready fibers (journal/fetch-path.md).
+  virtual void PrioritizeFibers(absl::FunctionRef<void()> function) { function(); }
   // Call it before starting new work. While the worker is saturated it queues the caller, so that
   // started work keeps its latency, and serves tenants round-robin. Returns false at `deadline` or
   // if the queue is full (journal/admission-control.md).

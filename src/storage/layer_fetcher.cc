@@ -18,6 +18,7 @@ constexpr Duration kMaxFetchTimeout = 60s;
 constexpr Duration kMaxJoinedPrefetchAge = 120ms;
 // Uncompressed. Receiving and discarding this much costs less than another request.
 constexpr size_t kMaxMergedGapBytes = 64 * kKiB;
+constexpr size_t kWideRoundRequestCount = 16;
 // More requests than this are a burst, which is limited by its worker's CPU. It lets the worker's
 // other fibers run while it is sent, and postpones its hedges by its CPU time
 // (journal/wake-storm.md).
@@ -124,7 +125,7 @@ void LayerFetcher::CompleteFetch(const Lookup& lookup, CachePolicy policy, Resul
     if (entry != fetches_.end() && entry->second == lookup.fetch) fetches_.erase(entry);
     if (fetches_.empty()) fetches_.rehash(0);  // An idle database keeps no table.
   }
-  lookup.fetch->result.SetValue(std::move(result));
+  GetRuntime().PrioritizeFibers([&] { lookup.fetch->result.SetValue(std::move(result)); });
 }
 
 template <typename T>
@@ -256,6 +257,7 @@ void LayerFetcher::StartBlockFetches(std::span<const BlockAddress> addresses,
   context.request_count += requests.size();
   StoreContext store_context = MakeStoreContext(context);
   const size_t pending_count = pending_request_count_ += requests.size();
+  store_context.is_in_wide_round = pending_count > kWideRoundRequestCount;
   if (pending_count > kBurstRequestCount) {
     store_context.min_hedge_interval =
         std::min<Duration>(pending_count * kCpuTimePerRequest, kMaxHedgePostponement);
@@ -273,8 +275,10 @@ void LayerFetcher::StartBlockFetches(std::span<const BlockAddress> addresses,
   };
   if (is_burst) {
     SpawnFiber(std::move(send_requests));
-  } else {
+  } else if (store_context.is_in_wide_round) {
     send_requests();
+  } else {
+    GetRuntime().PrioritizeFibers([&] { send_requests(); });
   }
 }
 

@@ -48,8 +48,9 @@ class AttemptLimiter {
 
   // Returns false if retries have exceeded their share of the answered attempts.
   bool TryChargeRetry();
-  // Whether the link, the bucket or the partition was recently overloaded.
-  bool WasRecentlyCongested(size_t partition_index);
+  // Whether the link, the bucket or the partition was recently overloaded, or the workers if
+  // `includes_workers`.
+  bool WasRecentlyCongested(size_t partition_index, bool includes_workers);
   // As in ObjectStore.
   bool IsOverloaded();
 

@@ -32,10 +32,10 @@ class CongestionWindow {
 
   size_t GetWindowBytes() const { return static_cast<size_t>(window_bytes_); }
 
-  // Whether the link or the workers were saturated so recently that optional load should stay off.
-  bool WasRecentlyCongested(TimePoint now) const {
-    return recovery_timer_.IsRecovering(now) || now < saturation_end_time_;
-  }
+  // Whether the link, or the workers, were saturated so recently that optional load should stay
+  // off.
+  bool WasRecentlyCongested(TimePoint now) const { return recovery_timer_.IsRecovering(now); }
+  bool WereWorkersSaturated(TimePoint now) const { return now < saturation_end_time_; }
 
   // `end_bytes` are in flight now.
   void RecordSample(TimePoint now, const Sample& sample, size_t end_bytes);

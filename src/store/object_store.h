@@ -47,6 +47,9 @@ struct StoreContext {
   uint64_t tenant = 0;
   // Least time before each hedge. In a burst that is limited by CPU, early hedges only add to it.
   Duration min_hedge_interval{};
+  // Whether the caller waits for many requests at once. Early hedges of them all shorten its wait
+  // least per CPU time, so only these stop while the workers are saturated.
+  bool is_in_wide_round = false;
   // With it, the scheduled store makes a GET of its backend fail early, on the same worker.
   std::stop_token stop_token;
 };

@@ -94,7 +94,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     std::vector<Duration> hedge_delays;
     if (plan_.hedge_policy) {
       const bool is_congested =
-          !IsCommit() && plan_.limiter->WasRecentlyCongested(permit.partition_index);
+          !IsCommit() &&
+          plan_.limiter->WasRecentlyCongested(
+              permit.partition_index,
+              plan_.context.is_in_wide_round);
       hedge_delays = plan_.hedge_policy->PlanHedges(plan_.size_bytes, is_congested);
     }
     Duration min_delay{};
@@ -102,7 +105,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       delay = std::max(delay, min_delay += plan_.context.min_hedge_interval);
     size_t hedge_index = 0;
     std::optional<Error> error;
-    StartAttempt(permit);
+    StartFirstAttempt(permit);
     while (pending_count_ > 0) {
       const TimePoint hedge_time =
           hedge_index < hedge_delays.size() ? start_time + hedge_delays[hedge_index] : kNoDeadline;
@@ -144,10 +147,18 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     StartAttempt(*permit);
   }
 
+  // The attempt does not wait for the worker's other fibers. This one does, to measure their delay.
+  void StartFirstAttempt(const AttemptPermit& permit) {
+    GetRuntime().PrioritizeFibers([&] { StartAttempt(permit); });
+    const TimePoint yield_time = GetTime();
+    YieldFiber();
+    scheduling_delay_ = GetTime() - yield_time;
+  }
+
   void StartAttempt(const AttemptPermit& permit) {
     ++pending_count_;
-    SpawnFiber([self = this->shared_from_this(), permit, spawn_time = GetTime()] {
-      self->PostCompletion({self->SendAttempt(permit, spawn_time)});
+    SpawnFiber([self = this->shared_from_this(), permit] {
+      self->PostCompletion({self->SendAttempt(permit)});
     });
   }
 
@@ -159,7 +170,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     });
   }
 
-  Result<T> SendAttempt(const AttemptPermit& permit, TimePoint spawn_time) {
+  Result<T> SendAttempt(const AttemptPermit& permit) {
     const TimePoint start_time = GetTime();
     StoreContext context = plan_.context;
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
@@ -179,7 +190,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     const bool has_timed_out =
         outcome == StoreOutcome::kError && start_time + latency >= context.deadline;
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome, latency,
-                                          size_bytes, start_time - spawn_time});
+                                          size_bytes, scheduling_delay_});
     if (plan_.hedge_policy && (IsDecided(outcome) || is_cancelled)) {
       plan_.hedge_policy->RecordSample(plan_.size_bytes, {latency, is_cancelled});
     }
@@ -191,7 +202,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   void PostCompletion(Completion completion) {
     const std::lock_guard lock(mutex_);
     completions_.push_back(std::move(completion));
-    completed_.NotifyOne();
+    GetRuntime().PrioritizeFibers([&] { completed_.NotifyOne(); });
   }
 
   std::optional<Completion> WaitForCompletion(TimePoint deadline) {
@@ -226,6 +237,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   // Attempts and read-backs whose completion has not been consumed.
   size_t pending_count_ = 0;
   bool has_undecided_attempt_ = false;
+  Duration scheduling_delay_{};
   std::stop_source stop_source_;
   TimePoint stop_time_;
 

@@ -18,6 +18,28 @@
 namespace wakedb {
 namespace {
 
+TEST(RealRuntime, PrioritizedFibersRunBeforeOtherReadyFibers) {
+  std::string order;
+  RunOnRealRuntime({.worker_count = 1}, [&] {
+    Semaphore signal(0);
+    TaskGroup tasks;
+    tasks.SpawnTask([&] {
+      signal.AcquirePermit();
+      order += "resumed ";
+    });
+    YieldFiber();
+    tasks.SpawnTask([&] { order += "earlier "; });
+    GetRuntime().PrioritizeFibers([&] {
+      tasks.SpawnTask([&] {
+        GetRuntime().PrioritizeFibers([&] { signal.ReleasePermit(); });
+        order += "spawned ";
+      });
+    });
+    tasks.SpawnTask([&] { order += "later"; });
+  });
+  EXPECT_EQ(order, "spawned resumed earlier later");
+}
+
 TEST(RealRuntime, SemaphoreExcludesAcrossWorkersWhileWaitersTimeOut) {
   constexpr int kFiberCount = 16;
   constexpr int kIncrementCount = 200;

@@ -108,7 +108,8 @@ TEST(CongestionWindowTest, BusyWorkersStopEarlyHedgesButOnlyTheLinkShrinksTheWin
     record_samples(25ms, 0ms);
     EXPECT_FALSE(window.WasRecentlyCongested(now));
     record_samples(100ms, scheduling_delay);
-    EXPECT_TRUE(window.WasRecentlyCongested(now));
+    EXPECT_EQ(window.WasRecentlyCongested(now), scheduling_delay == 0ms);
+    EXPECT_EQ(window.WereWorkersSaturated(now), scheduling_delay > 0ms);
     EXPECT_EQ(window.GetWindowBytes() < 20 * kMiB, scheduling_delay == 0ms);
   }
 }

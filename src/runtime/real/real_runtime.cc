@@ -76,6 +76,9 @@ class RealRuntime final : public Runtime {
   Fiber& GetCurrentFiber() override { return current_worker->GetCurrentFiber(); }
   Duration GetFiberCpuTime() override { return current_worker->GetFiberCpuTime(); }
   void YieldFiber() override { current_worker->YieldFiber(); }
+  void PrioritizeFibers(absl::FunctionRef<void()> function) override {
+    current_worker->PrioritizeFibers(function);
+  }
 
   bool WaitForAdmission(std::string_view tenant, TimePoint deadline) override {
     return current_worker->WaitForAdmission({tenant, deadline});

@@ -99,6 +99,14 @@ void Worker::YieldFiber() {
   current_fiber_->context_.SwitchOut();
 }
 
+void Worker::PrioritizeFibers(absl::FunctionRef<void()> function) {
+  const size_t ready_count = ready_fibers_.size();
+  function();
+  prioritized_fibers_.insert(prioritized_fibers_.end(), ready_fibers_.begin() + ready_count,
+                             ready_fibers_.end());
+  ready_fibers_.resize(ready_count);
+}
+
 bool Worker::WaitUntilReady(PolledDescriptor::Direction& direction, TimePoint deadline) {
   while (!direction.is_ready && ReadBootTime() < deadline) {
     direction.waiter = current_fiber_;
@@ -228,6 +236,14 @@ void Worker::RunBatch() {
 }
 
 void Worker::RunFiber(WorkerFiber& fiber) {
+  SwitchToFiber(fiber);
+  size_t index = 0;
+  while (index < prioritized_fibers_.size() && !stopped_)
+    SwitchToFiber(*prioritized_fibers_[index++]);
+  prioritized_fibers_.clear();
+}
+
+void Worker::SwitchToFiber(WorkerFiber& fiber) {
   if (!ResolveAdmission(fiber, slice_start_time_)) return;
   current_fiber_ = &fiber;
   const Duration initial_cpu_time = slice_start_cpu_time_;

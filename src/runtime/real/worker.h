@@ -65,6 +65,7 @@ class Worker {
   void Stop();
   void SpawnFiber(Task task);
   void YieldFiber();
+  void PrioritizeFibers(absl::FunctionRef<void()> function);
   bool WaitForAdmission(const AdmissionRequest& request);
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
     AddReadyFiber(std::move(task)).RequestAdmission(request);
@@ -106,7 +107,9 @@ class Worker {
   void RunAdmissionSlice();
   void RunBatch();
   // Needs a call of StartTimeSlice() since the last poll.
+  // Also runs the fibers that it prioritizes.
   void RunFiber(WorkerFiber& fiber);
+  void SwitchToFiber(WorkerFiber& fiber);
   void StartTimeSlice();
   void ScheduleTimer(WorkerFiber& fiber);
   Duration ReadCpuTime(TimePoint now);
@@ -118,6 +121,7 @@ class Worker {
   boost::intrusive::multiset<WorkerFiber> timers_;
   std::vector<WorkerFiber*> free_fibers_;
   std::vector<WorkerFiber*> ready_fibers_;
+  std::vector<WorkerFiber*> prioritized_fibers_;
   std::vector<WorkerFiber*> running_batch_;
   WorkerFiber* current_fiber_ = nullptr;
   FairQueue<WorkerFiber*> admission_queue_;
