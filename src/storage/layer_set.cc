@@ -1,6 +1,10 @@
 #include "storage/layer_set.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "storage/pack/page_codec.h"
 #include "storage/pack/wake_packs.h"
@@ -34,10 +38,11 @@ struct PageLocation {
   auto operator<=>(const PageLocation&) const = default;
 };
 
-// Both lists are sorted by layer and block.
+// Both lists are sorted by layer and block. Runahead plans single pages often, so that allocates
+// nothing.
 struct ReadPlan {
-  std::vector<BlockAddress> blocks;
-  std::vector<PageLocation> pages;
+  absl::InlinedVector<BlockAddress, 1> blocks;
+  absl::InlinedVector<PageLocation, 1> pages;
 };
 
 // Returns how many of the first `blocks` lie in `max_extent_count` extents.
@@ -154,7 +159,7 @@ class LayerSet::Locator {
   LayerFetcher& fetcher_;
   const StoredSnapshot& snapshot_;
   const std::span<const PageNumber> page_numbers_;
-  absl::flat_hash_map<size_t, LayerIndexRef> indexes_;
+  boost::container::small_flat_map<size_t, LayerIndexRef, 4> indexes_;
   std::vector<const LayerInfo*> unloaded_layers_;
   PageNumber unresolved_page_ = 0;
 };

@@ -94,10 +94,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     std::vector<Duration> hedge_delays;
     if (plan_.hedge_policy) {
       const bool is_congested =
-          !IsCommit() &&
-          plan_.limiter->WasRecentlyCongested(
-              permit.partition_index,
-              plan_.context.is_in_wide_round);
+          !IsCommit() && plan_.limiter->WasRecentlyCongested(permit.partition_index,
+                                                             plan_.context.is_in_wide_round);
       hedge_delays = plan_.hedge_policy->PlanHedges(plan_.size_bytes, is_congested);
     }
     Duration min_delay{};
