@@ -6,7 +6,9 @@
 #include "runtime/simulation/simulation.h"
 #include "store/memory_store.h"
 #include "store/scheduled_store.h"
+#include "store/store_metrics.h"
 #include "tests/support/assertions.h"
+#include "tests/support/forwarding_store.h"
 
 namespace wakedb {
 namespace {
@@ -48,6 +50,21 @@ struct TestNode {
   }
 };
 
+class GetCountingStore final : public ForwardingStore {
+ public:
+  GetCountingStore(std::shared_ptr<ObjectStore> backend, size_t& get_count)
+      : ForwardingStore(std::move(backend)), get_count_(get_count) {}
+
+  Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
+                                 const StoreContext& context) override {
+    ++get_count_;
+    return ForwardingStore::GetObject(key, range, context);
+  }
+
+ private:
+  size_t& get_count_;
+};
+
 // Each character of `regions` is one node's region.
 struct TestCluster {
   TestCluster(Simulation& simulation, std::string_view regions,
@@ -67,7 +84,8 @@ struct TestCluster {
     TestNode node{{id, {region}, GenerateUniqueId(), {id, 7000}}, GenerateUniqueId()};
     Future<Status> published;
     node.process = &simulation.StartProcess(id, [&] {
-      const RegionalStores stores{CreateScheduledStore(store, scheduler_options)};
+      const RegionalStores stores{std::make_shared<GetCountingStore>(
+          CreateScheduledStore(store, scheduler_options), requested_get_count)};
       const auto peers = StartPeerNetwork(node.info, {node.info.peer_address, "secret"}).value();
       const auto membership = JoinCluster(stores, *peers, {}, GetTime() + 1min).value();
       node.runtime = &GetRuntime();
@@ -108,6 +126,8 @@ struct TestCluster {
   Simulation& simulation;
   StoreSchedulerOptions scheduler_options;
   std::shared_ptr<MemoryStore> store = CreateMemoryStore("standard");
+  // Without the hedges and read-backs of the store scheduler.
+  size_t requested_get_count = 0;
   std::vector<TestNode> nodes;
 };
 
@@ -309,10 +329,16 @@ TEST(Membership, LongDeadNodeNeverEntersPlacementAndItsHeartbeatIsDeleted) {
 TEST(Membership, RequestRateIsLinearAndEveryNodeLearnsOfFailure) {
   const auto test = [](double attempts_per_put, double attempts_per_get, TestCluster& cluster) {
     const StoreStatistics before = cluster.store->GetStatistics();
+    const auto& put_hedges = *GetStoreMetrics(StoreOperation::kPut, StorePriority::kCommit).hedges;
+    const double start_hedge_count = put_hedges.Value();
+    cluster.requested_get_count = 0;
     SleepFor(10s);
     const StoreStatistics after = cluster.store->GetStatistics();
     EXPECT_LE(after.put_count - before.put_count, attempts_per_put * 21 * cluster.nodes.size());
-    EXPECT_LE(after.get_count - before.get_count, attempts_per_get * 10);
+    EXPECT_LE(cluster.requested_get_count, 10);
+    // A hedged PUT may be read back.
+    EXPECT_LE(after.get_count - before.get_count, attempts_per_get * cluster.requested_get_count +
+                                                      put_hedges.Value() - start_hedge_count);
     cluster.nodes[0].process->SetPaused(true);
     SleepFor(2300ms);
     for (const TestNode& node : std::span(cluster.nodes).subspan(1)) {
