@@ -41,7 +41,7 @@ PageRuns::PageRuns(const PageSet& pages) {
     const PageNumber first_page = *page;
     AppendVarint(gaps_, first_page - previous_page - 1);
     previous_page = first_page;
-    while (++page != pages.end() && *page == previous_page + 1) ++previous_page;
+    for (++page; page != pages.end() && *page == previous_page + 1; ++page) ++previous_page;
     AppendVarint(lengths_, previous_page - first_page + 1);
   }
   WAKEDB_CHECK(BuildCheckpoints());

@@ -23,7 +23,7 @@ const FIXTURE_DIRECTORY = join(REPOSITORY_ROOT, "tests/e2e/store_fixtures");
 async function startSingleNode(context) {
   // The longest retention period keeps the fixtures' restore points from expiring.
   // The tree pack is small enough to need page outlines.
-  const settings = ["--retention-period=87600h", "--tree-pack-bytes=1800"];
+  const settings = ["--retention-period=87600h", "--tree-pack-bytes=3600"];
   const cluster = await startCluster(context, "--regions=us", "--", ...settings);
   return { cluster, node: cluster.nodes[0], bucketUrl: `${cluster.store.url}/wakedb-us` };
 }
@@ -53,7 +53,7 @@ async function createFixture(context) {
     "sleeping",
     `CREATE TABLE keys(key PRIMARY KEY) WITHOUT ROWID;
      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 300)
-     INSERT INTO keys SELECT printf('%-900d', id) FROM ids`,
+     INSERT INTO keys SELECT printf('%-900s', id || hex(randomblob(20))) FROM ids`,
   );
   await executeSql("sleeping", "INSERT INTO items VALUES ('restore point')");
   const { token } = await inspectDatabase(node, "sleeping");
