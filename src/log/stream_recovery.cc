@@ -71,14 +71,16 @@ class StreamSealer {
         index_(scanned_slots ? *scanned_slots : SlotIndex(stream_id)) {}
 
   Result<SlotIndex> ScanWithoutSealing() {
-    context_.min_hedge_interval = kScanHedgeInterval;
+    
     RETURN_IF_ERROR(RefreshTrimMark());
     RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
     return std::move(index_);
   }
 
-  Result<SealedStream> CloseStream() {
+  Result<SealedStream> CloseStream(bool needs_scan) {
     RETURN_IF_ERROR(RefreshTrimMark());
+    // The read-only scan moves a fraction of the bytes.
+    if (needs_scan) RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
     while (true) {
       RETURN_IF_ERROR(ScanSlots(/*may_seal=*/true));
       ASSIGN_OR_RETURN(const std::optional<SlotNumber> end_slot, SealWindow());
@@ -115,6 +117,8 @@ class StreamSealer {
   Status ScanSlots(bool may_seal) {
     const SlotNumber lookahead = mark_.window + kScanLookahead;
     SlotNumber limit = FindEndSlot() + lookahead;
+StoreContext context = context_;
+if (!may_seal) context.min_hedge_interval = kScanHedgeInterval;
     Status status;
     size_t in_flight_count = 0;
     size_t started_count = 0;
@@ -124,9 +128,9 @@ class StreamSealer {
     // Returns the number of slots that `slot` repeats.
     const auto read_slot = [&](SlotNumber slot) -> Result<SlotNumber> {
       permits.AcquirePermit();
-      Result<SlotContent> content = objects_.ReadSlot(slot, context_);
+      Result<SlotContent> content = objects_.ReadSlot(slot, context);
       permits.ReleasePermit();
-      RETURN_IF_ERROR(content);
+      if (!content) return std::unexpected(content.error());
       if (content->kind == SlotKind::kEmpty) return 0;
       const SlotNumber repeated_slot_count = content->repeated_slot_count;
       const std::lock_guard lock(mutex);
@@ -255,7 +259,7 @@ Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId str
       "wakedb_log_seal_seconds", "Time to seal and read a stream, excluding the lease wait.");
   const TimePoint start_time = GetTime();
   ASSIGN_OR_RETURN(auto closed_stream,
-                   StreamSealer(store, stream_id, deadline, scanned_slots).CloseStream());
+                   StreamSealer(store, stream_id, deadline, scanned_slots).CloseStream(/*needs_scan=*/scanned_slots == nullptr));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);
   spdlog::info("stream_sealed stream={} seconds={:.3f}", stream_id.ToString(), elapsed_seconds);

@@ -152,6 +152,11 @@ TEST(StreamRecoveryTest, T3SkipsRepeatedSlotsAndStillReportsLostRecords) {
           EXPECT_LT(log.store->GetStatistics().get_bytes - initial_bytes,
                     0.4 * log.store->GetStatistics().put_bytes);
           EXPECT_EQ(other.RecoverLsn(*stream), 940);
+          // A later takeover, which has no scan to reuse, skips them too.
+          const uint64_t first_bytes = log.store->GetStatistics().get_bytes;
+          EXPECT_EQ(other.RecoverLsn(*log.TakeOverStream()), 940);
+          EXPECT_LT(log.store->GetStatistics().get_bytes - first_bytes,
+                    0.4 * log.store->GetStatistics().put_bytes);
           if (loses_slots) {
             EXPECT_ERROR(damaged.CollectRecords(*stream), ErrorCode::kCorrupt, "lost");
           } else {
