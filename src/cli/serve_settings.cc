@@ -91,6 +91,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_open_databases", database.max_open_databases, "Awake databases."),
     BindSetting("max_replicas", database.max_replicas, "Replicas. Further reads are forwarded."),
     BindSetting("max_concurrent_wakes", database.max_concurrent_wakes, "Wakes in progress."),
+    BindSetting("max_waiting_queries", database.max_waiting_queries, "Queries per node that wait for a wake, a hand-off or a takeover. Beyond it, only the first query of each database waits."),
     BindSetting("admission_timeout", database.admission_timeout, "How long a query waits for a saturated thread. 0 starts every query at once.", kAllowZero),
     BindSetting("wake_pacing_delay", database.wake_pacing_delay, "Scheduling delay of a thread above which its wakes are paced. 0 turns pacing off.", kAllowZero),
     BindSetting("isolate_tenants", database.isolate_tenants, "Run a database that is over its CPU share on separate, low-priority threads."),

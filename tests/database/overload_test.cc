@@ -98,6 +98,33 @@ TEST(StoreOverload, RefusesNewWakesAndFinishesAdmittedOnes) {
   });
 }
 
+TEST(WaiterLimit, RefusesExcessQueriesButNotTheFirstOfADatabase) {
+  TestClusterOptions options = MakeOptions();
+  options.database.max_waiting_queries = 3;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateDatabases(cluster, 3);
+    const auto count_refusals = [&](const std::vector<std::string>& names) {
+      std::map<std::string, int> refusal_counts;
+      TaskGroup queries;
+      for (const std::string& name : names) {
+        queries.SpawnTask([&] {
+          const Result<QueryResult> result = ExecuteOn(cluster, name);
+          if (result) return;
+          EXPECT_ERROR(result, ErrorCode::kOverloaded, "queries already wait on this node");
+          ++refusal_counts[name];
+        });
+        SleepFor(10us);
+      }
+      queries.JoinAll();
+      return refusal_counts;
+    };
+    using Counts = std::map<std::string, int>;
+    EXPECT_EQ(count_refusals({"0", "0", "0", "0", "0", "1", "1"}), (Counts{{"0", 2}, {"1", 1}}));
+    // The permits were released, and an awake database needs none.
+    EXPECT_EQ(count_refusals({"2", "2", "2", "0", "0"}), Counts());
+  });
+}
+
 TEST(MemoryLimit, RefusesLargeRequestsThenWakesThenQueriesAndRecovers) {
   RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
     const std::string large_query = "SELECT length(randomblob(3000000))";

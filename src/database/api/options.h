@@ -97,6 +97,7 @@ struct DatabaseOptions {
   size_t max_open_databases = 20000;
   size_t max_replicas = 5000;
   size_t max_concurrent_wakes = 2048;
+  size_t max_waiting_queries = 2048;
   size_t max_bound_sessions = 10000;
   // Limit per database.
   size_t max_waiting_writers = 4096;

@@ -89,9 +89,10 @@ Result<QueryAnswer> QueryRouter::FollowRedirects(QueryEnvelope& envelope,
 Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const ActiveQuery& query) {
   if (target.id == node_.GetLocalNode().id) return DispatchQuery(query);
   // A write that is sent to a paused node ends with an unknown outcome. An unsent one is retried.
-  if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding &&
-      node_.membership.WaitWhileSuspect(target.id, query.deadline)) {
-    return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
+  if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding) {
+    ASSIGN_OR_RETURN(const auto permit, waiters_.AcquirePermit(query.envelope.database_name));
+    if (node_.membership.WaitWhileSuspect(target.id, query.deadline))
+      return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
   }
   std::string message;
   WriteFields(message, query.envelope, query.request, query.deadline - GetTime());
@@ -194,6 +195,7 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
 Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
                                                      bool may_use_replica) {
   const std::string& name = query.envelope.database_name;
+  ASSIGN_OR_RETURN(const auto permit, waiters_.AcquirePermit(name));
   const TimePoint start_time = GetTime();
   InvalidateRoute(name);
   Result<PrimaryLocation> location =

@@ -6,6 +6,7 @@
 #include "database/primary/primary_resolver.h"
 #include "database/replication/replica_executor.h"
 #include "database/replication/replica_manager.h"
+#include "database/routing/waiter_limit.h"
 
 namespace wakedb {
 
@@ -51,6 +52,7 @@ class QueryRouter {
   PrimaryExecutor& primary_executor_;
   ReplicaExecutor replica_executor_{node_};
   ReadSpreader read_spreader_{node_, replicas_};
+  WaiterLimit waiters_{node_.options.max_waiting_queries};
   // Primaries that placement in this region does not find.
   HintCache<NodeRef> remote_primaries_;
 };
