@@ -12,7 +12,9 @@ namespace wakedb {
 // Not thread-safe.
 class AdaptiveLimit {
  public:
-  explicit AdaptiveLimit(size_t max_limit) : max_limit_(max_limit), limit_(max_limit) {}
+  // With a `grace_period`, the first overrun leaves the limit, and 503s are ignored for that time.
+  explicit AdaptiveLimit(size_t max_limit, Duration grace_period = {})
+      : max_limit_(max_limit), grace_period_(grace_period), limit_(max_limit) {}
 
   size_t GetLimit() const { return static_cast<size_t>(limit_); }
 
@@ -30,10 +32,18 @@ class AdaptiveLimit {
 
   // `in_flight_count` includes the refused attempt.
   void RecordSlowDown(TimePoint now, size_t in_flight_count) {
+    if (now < grace_end_time_) return;
     slow_down_ratio_ += kSmoothingFactor * (1 - slow_down_ratio_);
     if (slow_down_ratio_ > kThrottledRatio) reset_time_ = now + kResetDelay;
     if (IsOverrun()) {
-      limit_ = std::min<double>(limit_, in_flight_count);
+      if (grace_period_ == Duration::zero() || WasRecentlyOverrun(now)) {
+        limit_ = std::min<double>(limit_, in_flight_count);
+      } else {
+        // Stopping the early hedges halves the rate, which is often enough. A limit would also
+        // queue the bursts that the store accepts.
+        grace_end_time_ = now + grace_period_;
+        slow_down_ratio_ = 0;
+      }
       recovery_timer_.RecordOverload(now);
     }
     limit_ = std::max(1.0, limit_ - 1);
@@ -51,9 +61,11 @@ class AdaptiveLimit {
   static constexpr Duration kResetDelay = 5s;
 
   const double max_limit_;
+  const Duration grace_period_;
   double limit_;
   double slow_down_ratio_ = 0;
   TimePoint reset_time_;
+  TimePoint grace_end_time_;
   RecoveryTimer recovery_timer_;
 };
 

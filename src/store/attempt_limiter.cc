@@ -32,7 +32,7 @@ constexpr size_t kSlowDownHistoryLength = 16;
 }  // namespace
 
 AttemptLimiter::AttemptLimiter(const StoreSchedulerOptions& options, const std::string& direction,
-                               Duration min_target_latency)
+                               Duration min_target_latency, Duration grace_period)
     : queue_length_gauge_(RegisterGauge("wakedb_store_queue_length",
                                         "Store requests that wait for a permit",
                                         {{"direction", direction}})),
@@ -42,7 +42,7 @@ AttemptLimiter::AttemptLimiter(const StoreSchedulerOptions& options, const std::
       window_gauge_(RegisterGauge("wakedb_store_congestion_window_bytes",
                                   "Limit on the bytes in flight to the bucket that answered last",
                                   {{"direction", direction}})),
-      bucket_pool_(options, queue_length_gauge_),
+      bucket_pool_(options, queue_length_gauge_, grace_period),
       window_(min_target_latency),
       retry_budget_(kMaxRetryBudget),
       active_tenants_(kActiveTenantCapacity) {
@@ -50,7 +50,7 @@ AttemptLimiter::AttemptLimiter(const StoreSchedulerOptions& options, const std::
   StoreSchedulerOptions partition_options = options;
   partition_options.max_concurrency += options.max_queue_length;
   for (size_t i = 0; i < kPartitionCount; ++i)
-    partition_pools_.emplace_back(partition_options, queue_length_gauge_);
+    partition_pools_.emplace_back(partition_options, queue_length_gauge_, grace_period);
 }
 
 std::optional<AttemptPermit> AttemptLimiter::AcquirePermit(std::string_view key, size_t size_bytes,

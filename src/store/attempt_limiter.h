@@ -35,9 +35,10 @@ struct AttemptReport {
 // of its key's partition and one of the bucket. Thread-safe.
 class AttemptLimiter {
  public:
-  // `direction` labels the metrics. `min_target_latency` is as in CongestionWindow.
+  // `direction` labels the metrics. `min_target_latency` is as in CongestionWindow, and
+  // `grace_period` as in AdaptiveLimit.
   AttemptLimiter(const StoreSchedulerOptions& options, const std::string& direction,
-                 Duration min_target_latency);
+                 Duration min_target_latency, Duration grace_period = {});
 
   // Waits for at most half of the time until the deadline. Returns nullopt if the request is shed.
   std::optional<AttemptPermit> AcquirePermit(std::string_view key, size_t size_bytes,

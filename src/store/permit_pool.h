@@ -17,11 +17,12 @@ namespace wakedb {
 // Every call needs the caller's mutex.
 class PermitPool {
  public:
-  PermitPool(const StoreSchedulerOptions& options, prometheus::Gauge& queue_length_gauge)
+  PermitPool(const StoreSchedulerOptions& options, prometheus::Gauge& queue_length_gauge,
+             Duration grace_period)
       : max_concurrency_(options.max_concurrency),
         max_queue_length_(options.max_queue_length),
         queue_length_gauge_(queue_length_gauge),
-        limit_(options.max_concurrency) {}
+        limit_(options.max_concurrency, grace_period) {}
 
   // Releases `lock` while it waits. Returns false if the request is shed, or at `context.deadline`.
   bool AcquirePermit(std::unique_lock<std::mutex>& lock, const StoreContext& context,

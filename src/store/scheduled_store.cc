@@ -12,6 +12,8 @@ constexpr double kMinLargeGetQuantile = 0.75;
 // Median latencies that are ordinary for S3 Standard, and so no evidence of congestion.
 constexpr Duration kMinReadTargetLatency = 40ms;
 constexpr Duration kMinWriteTargetLatency = 80ms;
+// Until the early hedges in flight have been answered. Writes have too few hedges for it to help.
+constexpr Duration kReadGracePeriod = 150ms;
 
 class ScheduledStore final : public ObjectStore,
                              public std::enable_shared_from_this<ScheduledStore> {
@@ -20,7 +22,7 @@ class ScheduledStore final : public ObjectStore,
       : backend_(std::move(backend)),
         hedge_requests_(options.hedge_requests),
         min_cancelled_get_bytes_(options.min_cancelled_get_bytes),
-        read_limiter_(options, "read", kMinReadTargetLatency),
+        read_limiter_(options, "read", kMinReadTargetLatency, kReadGracePeriod),
         write_limiter_(options, "write", kMinWriteTargetLatency),
         get_hedge_policy_(options.get_hedge_quantiles, kMaxHedgedGetBytes,
                           options.hedge_large_gets_early ? 0 : kMinLargeGetQuantile),

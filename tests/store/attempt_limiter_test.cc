@@ -97,6 +97,16 @@ TEST(AdaptiveLimitTest, IgnoresRandomSlowDownsAndRecoversAfterThrottling) {
   EXPECT_EQ(limit.GetLimit(), 2048);
 }
 
+TEST(AdaptiveLimitTest, FallsOnlyIfAnOverrunOutlastsTheGracePeriod) {
+  AdaptiveLimit limit(2048, 150ms);
+  const TimePoint now(1s);
+  for (int i = 0; i < 200; ++i) limit.RecordSlowDown(now, 100);
+  EXPECT_TRUE(limit.WasRecentlyOverrun(now));
+  EXPECT_GT(limit.GetLimit(), 2000);
+  for (int i = 0; i < 20; ++i) limit.RecordSlowDown(now + 150ms, 100);
+  EXPECT_LT(limit.GetLimit(), 100);
+}
+
 TEST(CongestionWindowTest, BusyWorkersStopEarlyHedgesButOnlyTheLinkShrinksTheWindow) {
   for (const Duration scheduling_delay : {0ms, 20ms}) {
     CongestionWindow window(40ms);
@@ -186,6 +196,16 @@ TEST(FleetTest, HotKeyDoesNotThrottleOtherTenants) {
   EXPECT_LT(result.wakes.GetQuantileMs(0.99), 450);
   // The partition serves about 230 wakes/s.
   EXPECT_GT(result.hot_wakes.successes.size(), 2000);
+}
+
+TEST(FleetTest, ThrottlingCausedByHedgesDelaysNoWake) {
+  const FleetResult result = RunFleetWorkload({.node_count = 3,
+                                               .duration = 4s,
+                                               .wakes_per_second = 320,
+                                               .commits_per_second = 0,
+                                               .reads_few_objects = true});
+  EXPECT_EQ(result.wakes.failure_count, 0);
+  EXPECT_LT(result.wakes.GetQuantileMs(0.99), 600);
 }
 
 TEST(FleetTest, HedgingMeetsTheLatencyTargetsWithinThePutBudget) {

@@ -54,29 +54,39 @@ std::string MakeKey(std::string_view name, size_t key_index) {
   return AddPartitionPrefix(key_index % kPartitionCount, fmt::format("{}{}", name, key_index));
 }
 
-Status ReadObject(ObjectStore& store, std::string_view name, const StoreContext& context) {
+Status ReadObject(ObjectStore& store, std::string_view name, const StoreContext& context,
+                  bool reads_few_objects = false) {
   std::optional<ByteRange> range;
   if (name != "manifest") range = {0, name == "pack" ? kPackBytes : kBlockBytes};
   const bool is_hot = name == "block" && (context.tenant & kHotTenantBit) != 0;
-  const size_t key_index = is_hot ? 0 : 1 + GenerateRandom() % kKeysPerName;
+  size_t key_index = is_hot ? 0 : 1 + GenerateRandom() % kKeysPerName;
+  if (reads_few_objects) {
+    constexpr std::array kPartitions = {0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2,  3,  3,  3, 4,
+                                        4, 4, 5, 5, 6, 6, 7, 7, 8, 8, 9, 10, 11, 12, 13};
+    const size_t object_index = key_index % kPartitions.size();
+    key_index = object_index * kPartitionCount + kPartitions[object_index];
+  }
   RETURN_IF_ERROR(store.GetObject(MakeKey(name, key_index), range, context));
   return {};
 }
 
 // Blocks whose prefetch is refused are read on demand, one at a time.
 Status ReadRounds(ObjectStore& store, const std::vector<size_t>& rounds,
-                  const StoreContext& context) {
-  for (const size_t get_count : rounds) {
+                  const StoreContext& context, bool reads_few_objects) {
+  const StoreContext prefetch_context{context.deadline, reads_few_objects ? kQuery : kPrefetch,
+                                      context.tenant};
+  for (size_t get_count : rounds) {
+    if (reads_few_objects && get_count > 1) get_count *= 3;
     size_t missing_count = get_count;
     TaskGroup prefetches;
     for (size_t i = 0; get_count > 1 && i < get_count; ++i) {
       prefetches.SpawnTask([&] {
-        if (ReadObject(store, "block", {context.deadline, kPrefetch, context.tenant}))
-          --missing_count;
+        if (ReadObject(store, "block", prefetch_context, reads_few_objects)) --missing_count;
       });
     }
     prefetches.JoinAll();
-    for (; missing_count > 0; --missing_count) RETURN_IF_ERROR(ReadObject(store, "block", context));
+    for (; missing_count > 0; --missing_count)
+      RETURN_IF_ERROR(ReadObject(store, "block", context, reads_few_objects));
   }
   return {};
 }
@@ -110,7 +120,7 @@ void RunWake(ObjectStore& store, const FleetWorkload& workload, FleetResult& res
     return ReadObject(store, index == 0 ? "manifest" : "pack", {context.deadline});
   });
   RecordLatency(result.first_rounds, start_time, status);
-  if (status) status = ReadRounds(store, query_class.rounds, context);
+  if (status) status = ReadRounds(store, query_class.rounds, context, workload.reads_few_objects);
   RecordLatency(result.wakes, start_time, status);
   if (query_class.samples) RecordLatency(result.*query_class.samples, start_time, status);
   if (!status) return RecordLatency(result.refusals, start_time, {});

@@ -31,6 +31,9 @@ struct FleetWorkload {
   std::optional<std::string> initial_profile;
   // Further wakes whose blocks are all in one object.
   double hot_wakes_per_second = 0;
+  // Like forks of one database with random keys: parallel rounds are three times as wide and have
+  // priority kQuery, and all blocks are in 31 objects, of which the fullest partition has 5.
+  bool reads_few_objects = false;
 };
 
 struct LatencySamples {

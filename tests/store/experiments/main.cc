@@ -1,5 +1,5 @@
 // Usage: store_experiments get-hedging | put-hedging | throttling | congestion | partitions |
-// overhead
+// few-objects | overhead
 
 #include <fmt/ranges.h>
 
@@ -167,6 +167,24 @@ void MeasureHotPartition() {
       });
 }
 
+// Without hedges, 417 wakes/s use 85% of the rate limit of the fullest partition.
+void MeasureFewObjects() {
+  fmt::print("| Wakes/s | Seed | Wake | Join | Index lookup | Failed | GET/s |\n");
+  PrintRows<std::pair<double, uint64_t>>(
+      {{300, 1}, {300, 2}, {417, 1}, {417, 2}}, [](const auto& input) {
+        const auto [rate, seed] = input;
+        const FleetResult result = RunFleetWorkload({.seed = seed,
+                                                     .node_count = 3,
+                                                     .wakes_per_second = rate,
+                                                     .commits_per_second = 0,
+                                                     .reads_few_objects = true});
+        return fmt::format("| {} | {} | {} | {} | {} | {} | {:.0f} |\n", rate, seed,
+                           FormatLatency(result.wakes), FormatLatency(result.joins),
+                           FormatLatency(result.index_lookups), result.wakes.failure_count,
+                           result.gets_per_second);
+      });
+}
+
 class InstantStore final : public ForwardingStore {
  public:
   Result<StoredObject> GetObject(const std::string&, std::optional<ByteRange>,
@@ -216,11 +234,12 @@ int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> experiments = {
       {"get-hedging", wakedb::CompareGetHedging},  {"put-hedging", wakedb::ComparePutHedging},
       {"throttling", wakedb::MeasureThrottling},   {"congestion", wakedb::MeasureCongestion},
-      {"partitions", wakedb::MeasureHotPartition}, {"overhead", wakedb::MeasureOverhead}};
+      {"partitions", wakedb::MeasureHotPartition}, {"few-objects", wakedb::MeasureFewObjects},
+      {"overhead", wakedb::MeasureOverhead}};
   if (argc != 2 || !experiments.contains(argv[1])) {
     fmt::print(stderr,
                "usage: store_experiments "
-               "get-hedging|put-hedging|throttling|congestion|partitions|overhead\n");
+               "get-hedging|put-hedging|throttling|congestion|partitions|few-objects|overhead\n");
     return 2;
   }
   experiments.at(argv[1])();
