@@ -232,6 +232,10 @@ class PooledClient final : public HttpClient {
         connection =
             std::make_unique<ClientConnection>(std::exchange(charge, nullptr), std::move(*socket));
       }
+      if (request.stop_token.stop_requested()) {
+        AddIdleConnection(std::move(connection));
+        return make_error(error_code, "cancelled");
+      }
       error_code = ErrorCode::kOutcomeUnknown;
       ClientExchange exchange(*connection, request, deadline);
       Result<HttpResponse> response = exchange.RunExchange(head, options_.max_response_bytes);
@@ -239,17 +243,11 @@ class PooledClient final : public HttpClient {
         if (exchange.IsConnectionReusable()) AddIdleConnection(std::move(connection));
         return response;
       }
-      if (request.stop_token.stop_requested()) {
-        if (auto socket = ConnectToOrigin(deadline)) {
-          AddIdleConnection(
-              std::make_unique<ClientConnection>(connection->charge, std::move(*socket)));
-        }
-        return make_error(error_code, "cancelled");
-      }
+      charge = std::exchange(connection, nullptr)->charge;
+      if (request.stop_token.stop_requested()) continue;  // A reset connection occupies no port.
       if (!std::exchange(can_retry, false) || exchange.HasResponseHead() || GetTime() >= deadline) {
         return make_error(error_code, response.error().message);
       }
-      charge = std::exchange(connection, nullptr)->charge;
       AdjustConnectCharge(1);
     }
   }
