@@ -71,7 +71,6 @@ class StreamSealer {
         index_(scanned_slots ? *scanned_slots : SlotIndex(stream_id)) {}
 
   Result<SlotIndex> ScanWithoutSealing() {
-    
     RETURN_IF_ERROR(RefreshTrimMark());
     RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
     return std::move(index_);
@@ -117,8 +116,8 @@ class StreamSealer {
   Status ScanSlots(bool may_seal) {
     const SlotNumber lookahead = mark_.window + kScanLookahead;
     SlotNumber limit = FindEndSlot() + lookahead;
-StoreContext context = context_;
-if (!may_seal) context.min_hedge_interval = kScanHedgeInterval;
+    StoreContext context = context_;
+    if (!may_seal) context.min_hedge_interval = kScanHedgeInterval;
     Status status;
     size_t in_flight_count = 0;
     size_t started_count = 0;
@@ -258,8 +257,8 @@ Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId str
   static auto& seal_latency = RegisterLatencyHistogram(
       "wakedb_log_seal_seconds", "Time to seal and read a stream, excluding the lease wait.");
   const TimePoint start_time = GetTime();
-  ASSIGN_OR_RETURN(auto closed_stream,
-                   StreamSealer(store, stream_id, deadline, scanned_slots).CloseStream(/*needs_scan=*/scanned_slots == nullptr));
+  ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id, deadline, scanned_slots)
+                                           .CloseStream(/*needs_scan=*/scanned_slots == nullptr));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);
   spdlog::info("stream_sealed stream={} seconds={:.3f}", stream_id.ToString(), elapsed_seconds);
