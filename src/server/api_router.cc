@@ -65,13 +65,6 @@ bool RequireMethod(HttpExchange& exchange, std::string_view method) {
 
 }  // namespace
 
-std::optional<std::string_view> FindDatabaseOfNewStream(const HttpRequestHead& head,
-                                                        std::string_view body) {
-  const auto [database_name, path] = ParseSqlTarget(head);
-  return (IsPipelinePath(path) || path == kCursorPath) && !MayHaveBaton(body) ? database_name
-                                                                              : std::nullopt;
-}
-
 ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership& membership,
                      const HranaOptions& hrana_options, AuthenticationOptions authentication,
                      std::string cluster_secret)
@@ -80,6 +73,17 @@ ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership&
       context_{hrana_options, databases, authenticator_, metrics_},
       http_endpoint_(context_, peers, membership, std::move(cluster_secret)),
       websocket_endpoint_(context_) {}
+
+std::optional<std::string_view> ApiRouter::FindDatabaseOfNewStream(const HttpRequestHead& head,
+                                                                   std::string_view body) {
+  const auto [database_name, path] = ParseSqlTarget(head);
+  if (!database_name || (!IsPipelinePath(path) && path != kCursorPath) || MayHaveBaton(body))
+    return std::nullopt;
+  // Otherwise any client could use up the database's share of the admission queue.
+  if (!authenticator_.AuthorizeDatabase(FindBearerToken(head.headers), *database_name))
+    return std::nullopt;
+  return database_name;
+}
 
 void ApiRouter::HandleRequest(HttpExchange& exchange) {
   Endpoint endpoint = Endpoint::kOther;

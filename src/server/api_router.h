@@ -5,11 +5,6 @@
 
 namespace wakedb {
 
-// Returns the database of a pipeline or cursor request without a baton. Such a request holds no
-// lock, so it can wait for admission before it is decoded.
-std::optional<std::string_view> FindDatabaseOfNewStream(const HttpRequestHead& head,
-                                                        std::string_view body);
-
 // A node's whole client API: passes each HTTP request to its endpoint, and answers errors. It lives
 // as long as the process. Thread-safe.
 class ApiRouter {
@@ -19,6 +14,10 @@ class ApiRouter {
             const HranaOptions& hrana_options, AuthenticationOptions authentication,
             std::string cluster_secret);
 
+  // Returns the database of an authorized pipeline or cursor request without a baton. Such a
+  // request holds no lock, so it can wait for admission before it is decoded. Never suspends.
+  std::optional<std::string_view> FindDatabaseOfNewStream(const HttpRequestHead& head,
+                                                          std::string_view body);
   void HandleRequest(HttpExchange& exchange);
 
   // Makes /readyz fail from now on.

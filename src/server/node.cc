@@ -82,10 +82,11 @@ class NodeImpl final : public Node {
   }
 
   std::optional<AdmissionRequest> RequestAdmission(const HttpRequestHead& head,
-                                                   std::string_view body) const {
+                                                   std::string_view body) {
     const Duration timeout = options_.database.admission_timeout;
-    const std::optional<std::string_view> database_name = FindDatabaseOfNewStream(head, body);
-    if (!database_name || timeout == Duration::zero()) return std::nullopt;
+    if (!is_started_ || timeout == Duration::zero()) return std::nullopt;
+    const auto database_name = router_->FindDatabaseOfNewStream(head, body);
+    if (!database_name) return std::nullopt;
     return AdmissionRequest{*database_name, head.arrival_time + timeout};
   }
 

@@ -25,15 +25,20 @@ void RunWhileSaturated(const std::function<void()>& function) {
   is_finished = true;
 }
 
+auto StartLoopbackNode(NodeOptions options) {
+  options.node_id = "node";
+  options.region = "us";
+  options.http.address = options.peers.listen_address = {"127.0.0.1", 0};
+  options.peers.cluster_secret = "cluster secret of the tests";
+  return StartNode(options, {.default_store = CreateScheduledStore(CreateMemoryStore("local"))});
+}
+
 TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
   RunOnRealRuntime({.worker_count = 1}, [] {
-    NodeOptions options{.node_id = "node", .region = "us"};
-    options.http.address = options.peers.listen_address = {"127.0.0.1", 0};
-    options.peers.cluster_secret = "cluster secret of the tests";
+    NodeOptions options;
     options.authentication.is_insecure_dev = true;
     options.database.admission_timeout = 1ns;
-    const auto node =
-        StartNode(options, {.default_store = CreateScheduledStore(CreateMemoryStore("local"))});
+    const auto node = StartLoopbackNode(options);
     ASSERT_OK(node);
     const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
     const auto send_request = [&](const HttpRequest& request) {
@@ -66,6 +71,35 @@ TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
     EXPECT_EQ(GetBodyField(execute_with_retries("SELECT sum(n) FROM t"),
                            "/results/0/response/result/rows/0/0/value"),
               "10");
+  });
+}
+
+TEST(Admission, UnauthorizedRequestDoesNotEnterTheQueueOfItsDatabase) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    const PemKeyPair keys = GenerateKeyPair();
+    NodeOptions options;
+    options.authentication.public_keys = ParsePublicKeys(keys.public_key).value();
+    options.database.admission_timeout = 1h;
+    const auto node = StartLoopbackNode(options);
+    ASSERT_OK(node);
+    const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
+
+    size_t queued_count = 0;
+    bool is_finished = false;
+    TaskGroup queries;
+    for (; queued_count < 1000; ++queued_count) {
+      queries.SpawnTask([&] {
+        GetRuntime().WaitForAdmission("shop", kNoDeadline);
+        --queued_count;
+        if (!is_finished) ExceedAdmissionSlice();
+      });
+    }
+    const Result<HttpResponse> response = client->SendRequest(
+        {"POST", "/db/shop/v2/pipeline", {}, MakePipeline({MakeExecute("SELECT 1")}).dump()},
+        kNoDeadline);
+    is_finished = true;
+    EXPECT_EQ(response.value().status, 401);
+    EXPECT_GT(queued_count, 10);
   });
 }
 
