@@ -27,7 +27,8 @@ Two cases need more:
   the bytes that the file already has, no record lists the page. Pages used under the write lock are therefore dropped too. Without that
   rule, `DropsFreedPagesThatDifferFromTheFile` fails. The randomized comparison with a new connection does not find this.
 - The storage cache sees no hit in SQLite's cache, so it could evict a hot page, which the wake pack would then lack. An LSN change
-  drops everything if the last full drop is 5 s old. This follows from the eviction policy and was not observed.
+  drops everything 5 s after the first fill, and then once a minute. The need follows from the eviction policy and was not observed.
+  At first the interval stayed at 5 s, and refills took 3.2% of the CPU in `peak` instead of 2.2%.
 
 ## Prefetching
 

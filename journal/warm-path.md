@@ -70,9 +70,8 @@ their status. "Mixed" has the peak's 37 reads per commit. Cells are µs of node 
 | Row 10 with huge pages | 26.4 | 45.2 | 181 |
 
 Change 7 is change 4, which the noise had hidden. Change 8 lists the heap blocks that remain after opening a connection or compiling a
-statement, so it knows nothing of SQLite's structures. Misses on those blocks still show in the profile. A real load of each block's first byte
-gained another 4% on the mixed load, so the CPU probably drops some prefetches. That was not kept, because a listed block may have been freed.
-An arena for each connection would make it safe, and is untried.
+statement, so it knows nothing of SQLite's structures. Misses on those blocks still showed in the profile, and a real load of each block's first byte
+gained another 4%. We guessed that the CPU drops prefetches. That was wrong: [the compiler had removed them](#third-pass-the-cost-of-a-miss).
 
 ### Result
 
@@ -86,10 +85,102 @@ An arena for each connection would make it safe, and is untried.
 | 2 nodes of 1 worker, half forwarded | 19, 19 | 29, 41 | 9, 11 |
 
 The roofline was 93 to 106 beside the first row. An earlier pair of runs, at change 10, gave 56 before and 48 after, which shows the noise.
-**Eight workers still miss the target on this host.** Their profile is 56% kernel and has no user function above 2.6%.
+Eight workers missed the target. Their profile was 56% kernel and had no user function above 2.6%.
 
-With 1,024 connections on 2 saturated workers, a read of one database costs 31 µs, against 21 µs with 64. Part of that is that a request waits
-for admission after it has been decoded, on a stack that then goes cold. Admission before the handler starts is untried.
+## Third pass: the cost of a miss
+
+A DWARF profile of `peak` on 2 saturated cores, at twice their share, refuted most of our suspects:
+
+| Work | CPU | Work | CPU |
+|---|---|---|---|
+| Sending responses | 18%, of which 10% wakes the client | Routing | 5% |
+| SQL of reads | 13% | Log | 4% |
+| SQL and encoding of commits | 11% | Refilling SQLite's cache | 3% |
+| Hrana | 10% | Opening connections and parsing schemas | 0.9% |
+| Receiving and scheduling | 9% | Preparing statements | 0.6% |
+| Runahead, store requests and packs | 23% | | |
+
+Nearly every hot instruction was a first access to memory, so we measured what those cost, at random addresses in 256 MiB:
+
+| Dependent loads | No prefetch, ns | All lines prefetched first | With real loads instead |
+|---|---|---|---|
+| 1 | 481 | 348 | 453 |
+| 8 in one 4 KiB page | 1,642 | 890 | 910 |
+| 2 in each of 12 blocks of 512 bytes | 6,547 | 695 | 1,278 |
+| 32 in one block of 8 KiB | 5,417 | 1,965 | 1,600 |
+
+A dependent miss costs as much as prefetching about 50 lines, and scattered blocks are no slower than adjacent ones, so no arena was built.
+Since prefetches work here, we disassembled the product: **g++ 12 had deleted every call of `PrefetchRanges()`**. It considers a function
+that only prefetches free of side effects. An empty `asm volatile` prevents that.
+
+### Changes
+
+Cells are µs of node CPU per request without and with the change, on [the rig](#the-rig). Only the two figures of a cell are comparable, and
+differences under 3% are within its noise. "Mixed, 10 reads" is the last of three runs for changes 11 to 15, because the first two included wakes.
+
+| Change | Mixed | Mixed, 10 reads | Other load |
+|---|---|---|---|
+| 11. Wait for admission before the handler starts | 39.9, 38.8 | 165, 148 | 3,000 connections: 75.3, 58.0 |
+| 12. Keep the prefetches | 37.5, 35.1 | 131, 128 | |
+| 13. Find statements by hash; prefetch the index and page 1 | 40.7, 40.0 | 144, 138 | |
+| 14. Reuse blocks of up to 64 KiB, not 2 KiB | 40.0, 39.7 | 138, 135 | |
+| 15. Send responses of up to 16 KiB, not 4 KiB, after the batch | unaffected: 39.7, 38.2 | 135, 125 | |
+| 16. Prefetch the previous image of a changed page | | 122, 121 | Only commits: 178, 167 |
+| 17. [Refill SQLite's cache less often](sqlite-page-cache.md) | | | Profile only: 3.2%, 2.2% |
+| 18. Prefetch the page cache's hash table | 36.4, 35.7 | 128, 126 | |
+| 19. Evaluate the compaction policy once per base | | | Profile only: it was 0.6% |
+
+With change 11, a queued HTTP request holds no second stack and no decoded program, which both went cold while it waited. The runtime
+stores the outcome, so the router's check and its 429 are unchanged. A request with a baton may hold the write lock, so it is still decoded
+first, as are forwarded queries, WebSocket messages and bodies that arrive after their head.
+
+| Dropped | Result |
+|---|---|
+| No image prefetch under the write lock | 10 reads: 132, 133. Only commits: 167, 173. |
+| Free lists as arrays, which touch no freed block | Mixed: 35.9, 36.4. 10 reads: 124, 128. |
+| Leaving distant outdated timers in the tree | 3,000 connections: 70.4, 76.2. |
+| zstd level -1 for log runs under 4 KiB | Only commits: 167, 158, but 0.60 to 0.67 against 0.55 to 0.71 cores in three pairs of `commits`. The larger log was not measured. |
+| At least 500 µs between polls, to form batches at low load | `peak`: 1.06, 1.15 cores in one pair, and a read p50 of 0.3, 1.4 ms. |
+| A read waits up to 500 ms while 3 connections are in use | On 125 cold databases, at most 405 to 548 connections instead of 835 to 872, but 12,100 instead of 15,600 requests in 7 s. |
+
+`huge_pages` gained 2% with 10 reads and 7% with 3,000 connections, and doubled the cost while the heap grew. io_uring was not tried: system call
+entry is still under 1%. On 8 workers, the reference counts of one database cost 1.8% and clock reads about 3%; neither was changed.
+
+### Result
+
+The host's other guests change the cost of a request by a factor of 2 within minutes, and took up to 25% of a core. So the start and changes
+11 to 17 ran `peak` at the same time, each on 2 cores. A load of 1 is a quarter of a node's share. In the first two rows the nodes
+exchanged their cores every second. Without that, three pairs gave -10%, +10% and +24%, so the last two rows may have such an error too.
+
+| Load | Start | Changes 11 to 17 |
+|---|---|---|
+| 1 | 0.94 cores | 0.88 cores |
+| 2, with 10 reads per request; three runs | 0.90, 0.83, 0.98 cores | 0.84, 0.78, 0.90 cores |
+| 3 | 1.94 cores; reads p50 231 ms, p99 8,858 ms; 706 failed | 1.60 cores; 1.1 ms, 151 ms; none failed |
+| 6 | 34,200 reads/s | 47,000 reads/s |
+
+Goodput is that of the first 5 s, because later windows include requests that were served after the load ended. On the busy host, consecutive
+runs at load 6 gave 3,600 and 25,900 reads/s. There the start did collapse: at load 3 it had served 15,500. With change 11 alone, load 3 and
+`max_connections` at 4,000, goodput was 27,000 and refused connections took about 7% of the CPU.
+
+`reads --seconds 2` on the quiet host, in thousands of reads per second of node CPU, three alternating runs:
+
+| Load | Start | Changes 11 to 17 | p99 at half load, after (ms) |
+|---|---|---|---|
+| 1 worker, 64 connections, `--threads 4` | 86, 92, 86 | 90, 87, 88 | 0.3 to 1.0 |
+| 8 workers, 1 database, `--threads 8` | 82, 84, 85 | **80, 81, 79** | 0.3 to 0.8 |
+| 8 workers, 500 databases of 64 keys, `--threads 8` | 58, 55, 54 | 62, 62, 61 | 0.4 |
+
+The 4% loss in the second row is unexplained. **Whether R1 is met depends on the host and the generator more than on these changes.** On the
+busy host that row was 51 to 58 for both versions, and 38 to 52 with 12 generator threads. Spare generator threads block, and the node's
+`send` then pays for the interrupt that wakes their CPU: 17% of its profile. A generator that never blocks raised 45 to 53 to 51 to 55. That
+option was not kept, because using no more generator threads than necessary has the same effect.
+
+### Open
+
+- A node's share with one read per request still needs 2.9 to 3.3 cores on the quiet host, scaled from 2 cores, and 5.3 to 6.5 on the busy one.
+  On the busy host, a third of that is socket calls and polling, and a sixth is wakes.
+- Loading cold B-tree pages is the largest user function, with 7%. Only a result cache would avoid it, and the benchmark's 64 keys would overstate its gain.
 
 ## Interfaces
 

@@ -57,6 +57,7 @@ class AllocationCache {
   // A thread keeps at most 3 MiB, which it does not free when it exits.
   static constexpr size_t kMaxListLength = 32;
   static constexpr size_t kMaxListBytes = 64 * kKiB;
+  // An upper bound.
   static constexpr size_t kClassCount = 4 * std::bit_width(kMaxBlockBytes | 1);
 
   // Like mimalloc, it has four classes for each power of two, so the rounding wastes no more
