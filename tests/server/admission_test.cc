@@ -74,6 +74,27 @@ TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
   });
 }
 
+HttpResponse PostPipeline(HttpClient& client, std::string_view body) {
+  return client.SendRequest({"POST", "/db/shop/v2/pipeline", {}, body}, kNoDeadline).value();
+}
+
+// Sends `body` while 1,000 queries of the same database wait for admission.
+void ExpectResponseAheadOfQueue(HttpClient& client, std::string_view body, int expected_status) {
+  size_t queued_count = 0;
+  bool is_finished = false;
+  TaskGroup queries;
+  for (; queued_count < 1000; ++queued_count) {
+    queries.SpawnTask([&] {
+      GetRuntime().WaitForAdmission("shop", kNoDeadline);
+      --queued_count;
+      if (!is_finished) ExceedAdmissionSlice();
+    });
+  }
+  EXPECT_EQ(PostPipeline(client, body).status, expected_status);
+  is_finished = true;
+  EXPECT_GT(queued_count, 10);
+}
+
 TEST(Admission, UnauthorizedRequestDoesNotEnterTheQueueOfItsDatabase) {
   RunOnRealRuntime({.worker_count = 1}, [] {
     const PemKeyPair keys = GenerateKeyPair();
@@ -84,22 +105,24 @@ TEST(Admission, UnauthorizedRequestDoesNotEnterTheQueueOfItsDatabase) {
     ASSERT_OK(node);
     const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
 
-    size_t queued_count = 0;
-    bool is_finished = false;
-    TaskGroup queries;
-    for (; queued_count < 1000; ++queued_count) {
-      queries.SpawnTask([&] {
-        GetRuntime().WaitForAdmission("shop", kNoDeadline);
-        --queued_count;
-        if (!is_finished) ExceedAdmissionSlice();
-      });
-    }
-    const Result<HttpResponse> response = client->SendRequest(
-        {"POST", "/db/shop/v2/pipeline", {}, MakePipeline({MakeExecute("SELECT 1")}).dump()},
-        kNoDeadline);
-    is_finished = true;
-    EXPECT_EQ(response.value().status, 401);
-    EXPECT_GT(queued_count, 10);
+    const std::string body = MakePipeline({MakeExecute("SELECT 1")}).dump();
+    ExpectResponseAheadOfQueue(*client, body, /*expected_status=*/401);
+  });
+}
+
+TEST(Admission, OpenTransactionDoesNotEnterTheQueueOfItsDatabase) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    NodeOptions options;
+    options.authentication.is_insecure_dev = true;
+    options.database.admission_timeout = 1h;
+    const auto node = StartLoopbackNode(options);
+    ASSERT_OK(node);
+    const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
+    ASSERT_OK(client->SendRequest({"PUT", "/admin/v1/databases/shop"}, kNoDeadline));
+    const Json baton =
+        GetBodyField(PostPipeline(*client, MakePipeline({MakeExecute("BEGIN")}).dump()), "/baton");
+    const std::string body = MakePipeline({MakeExecute("COMMIT")}, baton).dump();
+    ExpectResponseAheadOfQueue(*client, body, /*expected_status=*/200);
   });
 }
 
