@@ -13,13 +13,15 @@ took 44 serial rounds and a 3-table join 77, although their data dependencies ar
   a transaction that it rolls back. Its file serves cached pages and synthetic ones. Its only output is a list of page numbers.
 - **Priority.** Misses go out at the query's priority. Only guessed overflow pages, and misses beyond what a `LIMIT` is known
   to need, use the priority that the store scheduler sheds.
-- **Bounds.** A pass ends at 256 misses, a cost of a million VM instructions or 16 MiB. Passes spend a budget that grows only with
+- **Bounds.** A pass ends at 1,024 misses, a cost of a million VM instructions or 16 MiB. Passes spend a budget that grows only with
   the GETs that they start and the statements that miss. A page is requested once per priority and program.
+
+The sections up to "SQLite 3.40" measure the first design. [Application statements](#application-statements) has the changes since and the current figures.
 
 ## Method
 
-- `runahead_experiments FILE` runs the benchmark's operations on the real storage engine in virtual time, with 100 ms per GET, so
-  rounds are elapsed time / 100 ms. It has no manifest read, wake pack or hedging, and it rolls back the insert.
+- `runahead_experiments FILE` ran the benchmark's operations on the real storage engine in virtual time, with 100 ms per GET, so
+  rounds are elapsed time / 100 ms. It had no manifest read, wake pack or hedging, and it rolled back the insert.
   "Upper levels" are the blocks that hold the schema, the roots and the pages above the lowest interior level.
 - `tests/sql/runahead_test.cc` has 24 query shapes on a file with 1 KiB pages and one page per GET, and pins their rounds.
 - Techniques were disabled, and CPU time was measured, with temporary patches. CPU times are from a machine with a load of two to
@@ -110,7 +112,7 @@ Rounds of the test shape that depends on it most, with every other technique on.
 
 ## Overfetch under LIMIT
 
-Synthetic rows fail filters and joins, so they never exhaust a `LIMIT n`. Such a statement gets 2n + 4 misses per pass, or a multiple of
+Synthetic rows fail filters and joins, so they never exhaust a `LIMIT n`. Such a statement got 2n + 4 misses per pass, or a multiple of
 the pages that it has provably read if that is more. Cells are rounds / GETs.
 
 | Policy | Join, `LIMIT 10` | Filtered scan, `LIMIT 1` | Sort, `LIMIT 1` |
@@ -160,32 +162,147 @@ Before runahead stopped at the first pass that reaches its cost limit, the scan 
 - **Letting a missing root end the statement** was a wrong guess that roots are always cached. See the table above.
 - **A tighter loop for the parent search** halved its share in `perf`, but the change in total CPU time was within the noise. Kept.
 
-## Open
-
-- Storage's read-ahead now pauses while runahead fetches the exact pages, and the gain is not yet measured.
-  Before that, the range on `wide` took 435 GETs, against 228 in
-  the same 2.6 rounds with read-ahead off. The full scan's extra GETs probably have the same cause: blocks in flight split merged requests.
-- A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
-- Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.
-- Untried: parsing only the schema entries that the program names, and keeping synthetic pages between passes.
-
 ## SQLite 3.40
 
 With Debian's SQLite, the full-text test query takes 88 GETs with runahead against 56 without. With 3.53 the difference is at most 8.
 Its rounds and answers are within the same bounds, and so is every other query shape. The cause was not investigated; the test pins each version's figure.
 
-## Open: foreign keys on the held-out schema
+## Application statements
 
-A first write to `chat` sends about 400 GETs. `SCHEMA=chat NODES=1 bench/run wake-storm --count 30 --rate 5 --mix 0,0,0,1,1` at `0a916b1`, one run each:
+`chat`, then held out, missed every wake target, and its first write sent 358 GETs instead of 12. To find the other faults of that kind,
+`tests/sql/runahead_application_test.cc` runs 86 statements of applications and ORMs with integer, text and `WITHOUT ROWID` blob keys, one page per GET and
+all interior pages cached. **Everything below is tuned on those statements and on all five schemas.** Unless a schema is named, figures are rounds / GETs beyond
+those without runahead, with text keys. Each change was measured against the code before it, and the changes within one table were made together.
 
-| Variant | W5 rounds | W5 GETs | W4 rounds | W4 GETs |
+| Sum over the 258 cases, which need 26,995 GETs without runahead | Rounds | Extra GETs |
+|---|---|---|
+| First design | 953 | 9,113 |
+| With the first bound on false scans | 962 | 6,268 |
+| Now | 744 | 2,017 |
+
+### False scans
+
+A parent key is never found in a synthetic index leaf. That leaves a foreign key violation outstanding, so an insert scans each unindexed child table for rows that it
+would repair. A trace of the misses by tree showed these scans, and two more kinds: `coalesce(column, ...)` selects a fallback subquery or bound, and SQLite 3.53 scans
+an expression index when an entry to delete is not where it should be.
+
+Now a scan that the real statement may not run can have 16 misses, or 3 in an insert. One more withdraws them all, so a long false scan costs almost no GET.
+
+| Variant | `chat` insert: rounds / all GETs | Insert into a self-referencing table, blob keys | Update of an expression index |
+|---|---|---|---|
+| First design | 2.4 / 246 | 3 / 699 | 3 / 245 |
+| Fail the statement, then repeat it with that tree empty | 2.0 / 10.8 | 3 / 0 | 7 / 249 |
+| Return `SQLITE_DONE` from the read, which ends only the loop | 2.0 / 10.7 | 1 / 0 | 4 / 249 |
+| **The same, and a row change's first miss counts as real only in a tree of its plan** | | 1 / 0 | 4 / 18 |
+
+`foreign_keys = OFF` had also removed the GETs of `chat`, but it loses the prefetch of parent keys and cascades. `SQLITE_DONE` is not a documented result of `xRead`. If a
+later SQLite treats it as an error, the speculative statement ends there and the test fails.
+
+### Row limits from the bytecode
+
+The word `LIMIT` anywhere in the text limited all misses, also above a sort or in a scalar subquery, while a `LIMIT` in a view limited none. Now `EXPLAIN` shows which
+loops can end early, which trees they read and whether they have a filter. A result row accounts for its own misses, every other miss counts as one row, a filter adds
+n / 2 guesses, and the rejection rate of the real rows widens the window.
+
+| Statement | First design | Now |
+|---|---|---|
+| `GROUP BY` and sort with `LIMIT 3` | 8 / 1 | 4 / 1 |
+| `LIMIT 1` in a subquery for each of 40 rows | 7 / 3 | 4 / 3 |
+| Three left joins, `LIMIT 20` | 6 / 3 | 4 / 3 |
+| One inner join, `LIMIT 20` | 4 / 53 | 4 / 6 |
+| Parents, children and their authors, `LIMIT 20` | 6 / 137 | 6 / 39 |
+| View with `LIMIT 10` | 1 / 254 | 1 / 2 |
+| `max()` with a filter | 2 / 207 | 2 / 4 |
+
+- **A scan whose synthetic rows reach the result is no longer cut at 4 leaves:** the list of `wide` went from 2.8 to 2.4 rounds.
+- **An index leaf that arrives before its predecessor** no longer fills the limit with its own rows: 26.1 to 23.7 GETs for the list of `chat` with random latencies.
+- **A condition is a filter only if it skips the row count,** and `IN` lists and `IS NOT NULL` are conditions: 3 to 2 rounds for those, and 10 GETs fewer for a `CASE`
+  in the result with integer keys.
+- **1,024 misses per pass instead of 256:** 3.4 to 2.2 rounds for the range of `uuid`, but only 174 to 164 ms with random latencies.
+
+### Rewrites
+
+| Change to the speculative statement | Statement | First design | Now |
+|---|---|---|---|
+| Inner joins become left joins | Three joins from one table | 6 / 83 | 4 / 3 |
+| The `LIMIT` is raised, and the window ends the loop | Anti-join, `LIMIT 5` | 15 / 1 | 7 / 21 |
+| `OR IGNORE` on inserts too | `INSERT ... SELECT` of 40 rows | 44 / 0 | 4 / 0 |
+| Zeros instead of NULLs after a `NOT NULL` error | Upsert of 5 rows | 6 / 8 | 2 / 8 |
+
+`random()` returns the last rowid instead of 0, which made all rows after the first duplicates: 73 to 26 rounds for an insert of 20 random keys.
+
+### CPU
+
+Millions of instructions per cold operation under Callgrind, over 10 keys with random latencies. They include the real statement, the storage engine and the in-memory store.
+
+| Change | Operation | Without runahead | Before | After |
 |---|---|---|---|---|
-| Default | 6.1 | 358 | 22 | 152 |
-| No runahead | 11.1 | 11.8 | 140 | 141 |
-| `foreign_keys = OFF` on the speculative connection | 5.4 | 11.8 | 22 | 155 |
+| Parse only the tables that the queries name | `wide` key lookup | 9.9 | 17.4 | 12.1 |
+| Poll a sample of 12 pending pages | `uuid` range | 155 | 241 | 219 |
+| Fill synthetic index leaves only where entries are counted | `uuid` range | 155 | 224 | 205 |
+| Remember each page's parent between passes | `uuid` join | 56 | 105 | 98 |
 
-So speculative foreign key checks cause the overfetch. The mechanism is inferred: a parent is not found in a synthetic index page, which leaves a violation
-outstanding, and SQLite then scans an unindexed child table for rows that the insert would repair. W4 needs its GETs even without runahead.
+Passes also stop once arrived pages lead to no new request: 9.1 to 5.4 passes for the range of `uuid` and 7.1 to 4.8 for the list of `wide`, at the same latency.
 
-The third row is not committed. It also stops the prefetch of parent keys and cascades, which was not measured on the other schemas, and a session's own
-`PRAGMA foreign_keys` would undo it. Once `chat` prompts a change, another held-out schema is needed.
+### Result
+
+`runahead_experiments FILE` now loads the real tree pack and uses 50 keys. Cells are mean rounds / GETs. "Start" has 30 keys. The middle column adds the first bound on
+false scans and version 3 of the pack, which accounts for its gains outside the insert of `chat`. Passes and ms are for lognormal latencies with a median of 25 ms.
+
+| Operation | Start | Scan bound, new pack | Now | GETs without runahead | Passes, middle and now | ms now |
+|---|---|---|---|---|---|---|
+| `shop` list | 2.0 / 21.0 | 2.0 / 21.0 | 2.0 / 21.0 | 21.1 | 5.6, 3.1 | 86 |
+| `shop` join | 4.0 / 49.9 | 3.9 / 50.1 | 3.9 / 49.7 | 34.2 | 8.7, 7.7 | 154 |
+| `shop` range | 1.0 / 2.0 | 1.0 / 2.0 | 1.0 / 2.0 | 5.6 | 1.4, 1.4 | 33 |
+| `shop` page load | 6.2 / 25.2 | 6.3 / 25.3 | 6.3 / 25.3 | 25.4 | 9.7, 7.3 | 211 |
+| `shop` insert | 1.2 / 2.3 | 1.1 / 2.2 | 1.1 / 2.2 | 2.2 | 2.1, 2.1 | 39 |
+| `chat` list | 2.0 / 39.0 | 2.0 / 23.2 | 2.0 / 23.2 | 22.2 | 6.6, 4.1 | 96 |
+| `chat` join | 5.4 / 115.4 | 5.0 / 84.8 | 5.0 / 83.9 | 84.9 | 12.2, 12.1 | 202 |
+| `chat` range | 1.0 / 4.5 | 1.0 / 4.4 | 1.0 / 4.4 | 14.3 | 2.3, 2.0 | 41 |
+| `chat` page load | 13.0 / 157.7 | 12.5 / 112.7 | 12.5 / 111.8 | 111.8 | 24.2, 21.6 | 448 |
+| `chat` insert | 2.4 / 246.3 | 2.0 / 12.1 | 2.0 / 12.1 | 9.7 | 4.9, 4.2 | 74 |
+| `uuid` list | 3.9 / 99.7 | 3.0 / 79.5 | 3.0 / 79.5 | 79.4 | 9.2, 7.8 | 141 |
+| `uuid` join | 7.9 / 179.0 | 7.0 / 158.8 | 7.0 / 158.8 | 158.6 | 19.2, 19.2 | 315 |
+| `uuid` range | 3.5 / 578.5 | 3.4 / 577.0 | 2.3 / 571.1 | 585.4 | 9.1, 5.7 | 168 |
+| `uuid` page load | 13.8 / 199.0 | 12.0 / 164.1 | 12.0 / 164.1 | 163.7 | 24.2, 21.9 | 449 |
+| `uuid` insert | 2.4 / 10.0 | 2.4 / 9.4 | 2.4 / 9.4 | 9.0 | 5.2, 4.7 | 82 |
+| `wide` list | 2.9 / 28.6 | 2.0 / 26.9 | 2.0 / 26.9 | 26.7 | 6.1, 3.6 | 90 |
+| `wide` join | 5.5 / 80.3 | 4.0 / 78.0 | 4.0 / 78.0 | 78.1 | 11.4, 10.4 | 187 |
+| `wide` range | 2.1 / 228.4 | 1.7 / 229.3 | 1.3 / 229.3 | 177.2 | 7.0, 2.4 | 102 |
+| `wide` page load | 9.9 / 37.1 | 7.1 / 35.4 | 7.1 / 35.4 | 34.9 | 14.1, 11.4 | 256 |
+| `wide` insert | 1.9 / 8.6 | 1.4 / 8.1 | 1.4 / 8.1 | 7.6 | 3.3, 2.4 | 54 |
+| `documents` list | 8.6 / 65.0 | 8.6 / 65.7 | 8.6 / 65.7 | 56.1 | 15.6, 15.6 | 280 |
+| `documents` join | 3.0 / 41.2 | 3.0 / 41.3 | 3.0 / 41.3 | 41.3 | 8.5, 7.5 | 134 |
+| `documents` range | 1.0 / 19.5 | 1.0 / 18.9 | 1.0 / 18.9 | 31.7 | 3.9, 2.0 | 59 |
+| `documents` page load | 14.4 / 90.8 | 14.2 / 90.6 | 14.2 / 90.6 | 81.0 | 24.5, 21.8 | 467 |
+| `documents` insert | 1.7 / 5.3 | 1.7 / 5.3 | 1.7 / 5.3 | 4.1 | 2.8, 2.7 | 52 |
+
+The other changes hardly move these operations, which were already at their dependency depth. In particular **the 22 rounds of W4 on `chat` were a misreading**:
+`Server-Timing` counts waits, and the page load had 13 serial rounds after the manifest's. `SCHEMA=chat NODES=1 bench/run wake-storm --count 400 --rate 25 --mix 0,0,2,1,1`
+on 6 cores gave these p50 / p99 in ms, one run each. The second run is at `149858c`, which also has changes outside runahead.
+
+| Class | Start | Later | Roofline |
+|---|---|---|---|
+| W3 | 116 / 282 | 122 / 271 | 97 / 294 |
+| W4 | 428 / 524 | 408 / 538 | 412 / 669 |
+| W5 | 211 / 309 | 149 / 265 | 130 / 283 |
+
+### What failed in this work
+
+- **Accepting a rewrite that reads the same trees in the same order.** With SQLite 3.40, a left join turned a seek in a recursive CTE into a full scan of the same index:
+  2,850 extra GETs. The key size of each search is now compared too.
+- **Assuming 20 rows for a `LIMIT` that is no integer literal,** and stopping there: `LIMIT 60.0` took 30 rounds.
+- **Calling a miss sequential if the pass had read its sibling at any time** took dense probes for scans: 20 rounds instead of 13 for one insert with an empty cache.
+- **A pass after a quarter of the pending pages** made joins 2 to 8% faster for 50% more passes. A storm is short of CPU, so it stays at half.
+- **8 MiB of images kept between passes, and remembering parents within one pass,** each changed the instructions by less than 3%. Removed.
+
+## Open
+
+- A join from parents to children under a `LIMIT` assumes one child per parent: 50 to 56 GETs on `shop`, where 34 are needed.
+- The range of `uuid` needs its 570 GETs, because its pages are scattered. That of `wide` takes 229 against 177.
+- Some statements are worse than in the first design: an `IN` list with a filter, a sort and a `LIMIT` (71 extra GETs against 33), `GROUP BY` through an index with a `LIMIT`
+  (5 / 32 against 4 / 4), and an uncorrelated `NOT EXISTS` that rejects 20 rows (4 rounds against 2).
+- `EXISTS` with a filter fetches every candidate row. A key from `random()` costs a round per row, and all pages of such rows are serial in a `WITHOUT ROWID` table.
+- A row change, a view or a virtual table makes the speculative connection parse the whole schema.
+- A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
+- Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.

@@ -488,7 +488,7 @@ std::pair<std::vector<StepResult>, Cost> RunCold(TestDatabase& database, const P
   std::vector<StepResult> results = session.RunProgram(program);
   const int64_t round_count = (GetTime() - start_time) / TestDatabase::kReadLatency;
   SleepFor(TestDatabase::kReadLatency);
-  return {std::move(results), {round_count, static_cast<int64_t>(database.get_count)}};
+  return {std::move(results), Cost{round_count, static_cast<int64_t>(database.get_count)}};
 }
 
 class RunaheadApplicationTest : public testing::TestWithParam<size_t> {};
