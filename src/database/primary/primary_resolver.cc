@@ -8,6 +8,9 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kResolutionTimeout = 30s;
+// A storm keeps a few manifest reads in flight. Hundreds start together when clients move to this
+// node, and most of those databases have an owner, so their packs would be wasted.
+constexpr size_t kMaxResolutionsWithPackPrefetch = 32;
 
 bool HasDrainingNeighbor(const NodeContext& node) {
   return std::ranges::any_of(node.membership.ListNodes(), [&](const NodeStatus& status) {
@@ -115,7 +118,8 @@ Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::Prepa
   wake->admission = std::make_shared<Future<Admission>>();
   SpawnFiber([this, name, wake, future = wake->admission] {
     Admission admission = AdmitWake(name);
-    if (admission && !wake->packs) wake->packs = catalog_.PrefetchWakePacks(name);
+    if (admission && !wake->packs && resolutions_.GetSize() <= kMaxResolutionsWithPackPrefetch)
+      wake->packs = catalog_.PrefetchWakePacks(name);
     future->SetValue(std::move(admission));
   });
   return wake;
