@@ -1,5 +1,5 @@
 // A team chat with ULID keys, JSON columns, foreign keys, a trigger, and expression, partial and
-// covering indexes. This schema is held out: tune nothing on it.
+// covering indexes.
 
 #include <algorithm>
 

@@ -11,8 +11,10 @@ namespace {
 constexpr int64_t kDatasetVersion = 1;
 
 constexpr std::pair<const char*, decltype(&CreateShopDataset)> kSchemas[] = {
-    {"shop", CreateShopDataset},           {"uuid", CreateUuidDataset}, {"wide", CreateWideDataset},
-    {"documents", CreateDocumentsDataset}, {"chat", CreateChatDataset},
+    {"shop", CreateShopDataset},         {"uuid", CreateUuidDataset},
+    {"wide", CreateWideDataset},         {"documents", CreateDocumentsDataset},
+    {"chat", CreateChatDataset},         {"helpdesk", CreateHelpdeskDataset},
+    {"metering", CreateMeteringDataset},
 };
 
 }  // namespace

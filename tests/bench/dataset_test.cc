@@ -68,6 +68,15 @@ TEST_P(DatasetTest, AnswersMatchSqliteBeforeAndAfterWritesToTheSameKeys) {
   for (const Query& query : read_backs) ExpectAnswer(query);
 }
 
+TEST_P(DatasetTest, WritesSatisfyForeignKeys) {
+  ASSERT_OK(file_.ExecuteScript("PRAGMA foreign_keys = ON; BEGIN"));
+  for (uint64_t key = 0; key < 50; ++key) {
+    const Operation insert = dataset_->BuildOperation(OperationKind::kInsert, key);
+    for (const Query& query : insert.queries) ExpectAnswer(query);
+  }
+  ASSERT_OK(file_.ExecuteScript("COMMIT"));
+}
+
 TEST_P(DatasetTest, ReadBackDetectsALostWrite) {
   for (const OperationKind kind : {OperationKind::kInsert, OperationKind::kPointUpdate}) {
     const Query query = *dataset_->BuildOperation(kind, 1).read_back;
@@ -114,6 +123,24 @@ TEST_P(DatasetTest, FileHasRequestedSizeAndRealisticCompressibility) {
 
 INSTANTIATE_TEST_SUITE_P(Schemas, DatasetTest, testing::ValuesIn(ListSchemaNames()),
                          [](const auto& info) { return info.param; });
+
+TEST(OperationTest, ReadsHaveTheSameSizesInEverySchema) {
+  for (const std::string& schema : ListSchemaNames()) {
+    SCOPED_TRACE(schema);
+    ASSERT_OK_AND_ASSIGN(const auto dataset, CreateDataset({.schema = schema, .scale = 5000}));
+    for (uint64_t key = 0; key < 20; ++key) {
+      const auto get_rows = [&](OperationKind kind) {
+        return dataset->BuildOperation(kind, key).queries.at(0).expected_rows;
+      };
+      EXPECT_EQ(get_rows(OperationKind::kIndexLookup).size(), 1);
+      EXPECT_EQ(get_rows(OperationKind::kPrimaryKeyLookup).size(), 1);
+      EXPECT_EQ(get_rows(OperationKind::kList).size(), 20);
+      EXPECT_EQ(get_rows(OperationKind::kJoin).size(), 20);
+      EXPECT_EQ(get_rows(OperationKind::kRange).at(0).at(0), Value(5000));
+      EXPECT_EQ(dataset->BuildOperation(OperationKind::kPageLoad, key).queries.size(), 5);
+    }
+  }
+}
 
 TEST(GeneratorTest, UsesThePageSizeAndReportsAnUnwritablePath) {
   const std::string path = GetTemporaryPath();
