@@ -224,6 +224,7 @@ S3Result<void> S3Service::SendResponse(const Call& call, const Response& respons
   uint64_t offset = 0;
   while (!block.empty() && exchange.WriteResponseChunk(block)) {
     offset += block.size();
+    if (offset == send_size) break;
     YieldFiber();
     block = read_block(offset).value_or("");
   }

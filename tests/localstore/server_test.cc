@@ -125,6 +125,28 @@ TEST_F(LocalStoreTest, AcceptsOneOfConcurrentConditionalWrites) {
   });
 }
 
+TEST_F(LocalStoreTest, DoesNotCountTheUnsentBytesOfACancelledGet) {
+  RunWithStore([&] {
+    constexpr size_t kBodyBytes = 32 * kMiB;
+    PutObject("/b/k", std::string(kBodyBytes, 'x'));
+    const std::stop_source stop_source;
+    const auto cancel_request = [&](std::string_view) {
+      stop_source.request_stop();
+      return Status();
+    };
+    EXPECT_FALSE(TrySendRequest({.target = "/b/k",
+                                 .response_sink = cancel_request,
+                                 .stop_token = stop_source.get_token()}));
+    const auto fetch_get_bytes = [&]() -> size_t {
+      return nlohmann::json::parse(SendRequest({"GET", "/_stats"}).body)["get_bytes"];
+    };
+    const TimePoint deadline = GetTime() + 30s;
+    while (fetch_get_bytes() == kBodyBytes && GetTime() < deadline) SleepFor(1ms);
+    EXPECT_GT(fetch_get_bytes(), 0);
+    EXPECT_LT(fetch_get_bytes(), kBodyBytes / 2);
+  });
+}
+
 TEST_F(LocalStoreTest, ServesRangesAndCountsThem) {
   RunWithStore([&] {
     PutObject("/b/7/layers/k", "0123456789");
