@@ -125,6 +125,93 @@ TEST(WaiterLimit, RefusesExcessQueriesButNotTheFirstOfADatabase) {
   });
 }
 
+// Sends one query to each of `names` through `node_id`, concurrently.
+size_t CountRefusedQueries(TestCluster& cluster, const std::string& node_id,
+                           const std::vector<std::string>& names) {
+  size_t refusal_count = 0;
+  EXPECT_OK(RunConcurrently(names.size(), names.size(), [&](size_t index) -> Status {
+    const auto result =
+        TestCluster::Client(cluster, node_id, names[index]).ExecuteSql({"SELECT 1"});
+    if (result) return {};
+    EXPECT_ERROR(result, ErrorCode::kOverloaded, "queries already wait on this node");
+    ++refusal_count;
+    return {};
+  }));
+  return refusal_count;
+}
+
+TEST(WaiterLimit, DoesNotCountQueriesThatOutlastTheirWake) {
+  TestClusterOptions options = MakeOptions();
+  options.database.max_waiting_queries = 3;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateDatabases(cluster, 2);
+    const ResultSink slow_sink{[](std::string_view) {
+                                 SleepFor(3s);
+                                 return Status();
+                               },
+                               [](const QueryResponse&) { return Status(); }};
+    QueryRequest request;
+    request.program.steps.push_back({.sql = FormatSeries(30) + "SELECT zeroblob(10000) FROM n"});
+    size_t running_count = 0;
+    TaskGroup slow_queries;
+    for (; running_count < 3; ++running_count) {
+      slow_queries.SpawnTask([&] {
+        EXPECT_OK(TestCluster::Client(cluster, "us-0", "0").ExecuteQuery(request, &slow_sink));
+        --running_count;
+      });
+    }
+    SleepFor(1s);
+    EXPECT_EQ(CountRefusedQueries(cluster, "us-0", {"1", "1", "1"}), 0);
+    EXPECT_EQ(running_count, 3);
+  });
+}
+
+TEST(WaiterLimit, CountsQueriesThatArriveDuringTheLeaseWaitOfATakeover) {
+  TestClusterOptions options{.nodes_per_region = 2};
+  options.database.max_waiting_queries = 3;
+  options.database.stream.lease_duration = 5s;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    const std::string survivor = cluster.GetOtherNodeId(owner);
+    cluster.KillNode(owner);
+    SleepFor(3s);
+    TaskGroup takeover;
+    takeover.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql(survivor, {kCountItems})); });
+    SleepFor(1s);
+    EXPECT_EQ(CountRefusedQueries(cluster, survivor, std::vector<std::string>(10, "db")), 8);
+  });
+}
+
+TEST(PackPrefetch, OverlapsTheManifestReadExceptInABurstOfResolutions) {
+  for (const size_t database_count : {4, 40}) {
+    TestClusterOptions options = MakeOptions();
+    options.database.wake_pacing_delay = {};
+    options.store_scheduler.hedge_requests = false;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      CreateDatabases(cluster, database_count);
+      size_t pack_get_count = 0;
+      cluster.GetBucket("us").SetInterceptor(
+          [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+            if (request.operation != StoreOperation::kGet) return;
+            if (request.key.contains("manifests/")) behavior.first_byte_delay = 300ms;
+            pack_get_count += request.key.contains("tree-packs/");
+          });
+      TaskGroup queries;
+      for (size_t index = 0; index < database_count; ++index) {
+        queries.SpawnTask([&, index] { EXPECT_OK(ExecuteOn(cluster, std::to_string(index))); });
+        SleepFor(1ms);
+      }
+      SleepFor(150ms);
+      EXPECT_EQ(pack_get_count, std::min<size_t>(database_count, 32));
+      // The other wakes request their packs after their manifest.
+      queries.JoinAll();
+      SleepFor(1s);
+      EXPECT_EQ(pack_get_count, database_count);
+      cluster.GetBucket("us").SetInterceptor(nullptr);
+    });
+  }
+}
+
 TEST(MemoryLimit, RefusesLargeRequestsThenWakesThenQueriesAndRecovers) {
   RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
     const std::string large_query = "SELECT length(randomblob(3000000))";
