@@ -323,6 +323,8 @@ TEST(Membership, LongDeadNodeNeverEntersPlacementAndItsHeartbeatIsDeleted) {
     EXPECT_TRUE(observer.IsStreamAbandoned(dead_node));
     // The newest heartbeat of a region records that the region exists.
     EXPECT_OK(cluster.store->GetObject(MakeHeartbeatKey("a", "node1"), {}, {kNoDeadline}));
+    EXPECT_LT(observer.WaitUntilAbandoned(cluster.nodes[1]), 2.3);
+    EXPECT_EQ(observer.membership->GetPlacement("a", "database"), nullptr);
   });
 }
 

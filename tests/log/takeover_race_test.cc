@@ -30,16 +30,34 @@ class TakeoverRace {
     while (closed_streams_.size() < kTakerCount && !testing::Test::HasFailure()) SleepFor(100ms);
     SleepFor(10s);
 
+    const StreamObjects objects(*store_, writer_->GetId());
+    const SlotIndex all_slots = ReadAllSlots(objects);
+    const SlotNumber trim_slot = objects.ReadTrimMark({MakeDeadline()}).value().first_retained_slot;
     for (const LoggedDatabase& database : databases_) {
+      const Lsn stored_lsn = VerifyRecords(
+          all_slots.CollectRecords(database.id, kEpoch, trim_slot, database.snapshot_lsn),
+          database.id, database.snapshot_lsn);
       for (const auto& stream : closed_streams_) {
         EXPECT_GE(database.RecoverLsn(*stream), database.confirmed_lsn);
-        EXPECT_EQ(database.RecoverLsn(*stream), database.RecoverLsn(*closed_streams_[0]));
+        EXPECT_EQ(database.RecoverLsn(*stream), stored_lsn);
       }
     }
     return lease_outlived_takeover_;
   }
 
  private:
+  // Unlike a taker, it skips no repeated slot (T3).
+  static SlotIndex ReadAllSlots(const StreamObjects& objects) {
+    SlotIndex index(objects.GetId());
+    const std::vector<SlotNumber> slots = objects.ListSlots(MakeDeadline()).value();
+    EXPECT_OK(RunConcurrently(slots.size(), 64, [&](size_t i) -> Status {
+      ASSIGN_OR_RETURN(SlotContent content, objects.ReadSlot(slots[i], {MakeDeadline()}));
+      index.AddSlot(slots[i], std::move(content));
+      return {};
+    }));
+    return index;
+  }
+
   SimulatedProcess& StartPausingProcess(const std::string& host, Task task) {
     SimulatedProcess& process = simulation_.StartProcess(host, std::move(task));
     SpawnFiber([&process] {
