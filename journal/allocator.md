@@ -35,6 +35,12 @@ With a limit of 3 GiB, one node at 420 wakes/s peaked at 2,199 MiB.
 
 `huge_pages` is off. It uses its own arena, so that the advice can be withdrawn at 60% of the limit. It was not measured on a machine with preallocated memory.
 
+## Prefaulting failed
+
+On the survivor of a kill at the peak, page faults were 17% of the CPU time, because each wake or takeover used about 4 MB of new memory. A background thread that touched
+heap memory ahead of its use, with huge pages, showed no gain in CPU time and added 5 GB of RSS. Running it at nice 19 changed nothing, and it was reverted. Using less new
+memory works better: blocks are cached compressed, and sleeping databases give up their share of the cache first ([page-cache.md](page-cache.md)).
+
 ## CPU per GET
 
 In a wake storm, GET attempts are 22% of a node's CPU time: 8% in `sendmsg`, which on loopback includes the receiver's TCP work, and 7% in `recvfrom`.

@@ -161,3 +161,32 @@ Clients open about 9,000 connections in the first 2 s, and the node stalled for 
 
 Not tried: recovering without the base pages, by appending the tail to the new owner's stream. It changes the protocol, and the first writes need
 those pages anyway.
+
+## A second pass on that rig
+
+Two regions of two 8-core VMs, each node with 1/24 of the peak, and a node down for 30 s. Each row is one run, and other commits also differ between
+the rows, so they do not isolate each change. "Failed" counts operations that clients abandoned after 10 s.
+
+| Version, each adding to the one above | Nodes killed | Recovery p50 / p99, s | Failed |
+|---|---|---|---|
+| `7516270` | 1 | 9.7 / 18.5 | 124,000 |
+| Losing hedges cancelled, blocks cached compressed | 1 in each region | 6.2 / 17.7 | 252,000 |
+| At most 2,048 queries wait for a wake or takeover | the same | 8.7 / 14.8, and 9.1 / 16.1 | 140,000 and 142,000 |
+| No pack prefetch while over 32 manifests are being read | the same | 5.5 / 13.4 | 136,000 |
+
+- **Waiting queries cost connections.** Each one holds its client's connection, so clients opened 3,000 to 8,000 new ones a second, and a survivor fell to 1,266
+  requests/s. Beyond `max_waiting_queries`, only the first query of each database waits, and the others get 429 at once. A limit of 512 was worse than 2,048.
+- **A returning node fetched packs that it could not use.** Clients moved back to it, and it prefetched the packs of hundreds of databases that its neighbour
+  owned. A storm has only a few manifest reads in flight, so their number tells the cases apart. With that limit the scan took 0.5 s and the takeovers about 6 s.
+- **Other seals scanned every slot.** The collector and a restarted node sealed the dead stream without the scan that skips repeated slots, which filled the link for 3
+  to 4.6 s. Every seal now starts with that scan.
+- Before the last row, a pause of 30 s took 6.6 / 7.6 s with 12,000 failures. A partition of a region failed none of its local operations, whose p99 was 90 ms for
+  reads and 233 ms for commits. Only reads across the partition failed.
+
+What remains is capacity. A takeover moves 1.7 to 2.6 MB per database. The survivor then runs at 4.5 user and 2.5 system cores, with its tunnel at 70 to 90% of a core,
+which is just the doubled load, so its clients' backlog drains slowly. At half the load it recovered in 7 to 9 s.
+
+The rig varies more than these changes. In a later run of `78cc433`, one store VM lost 17% of its CPU time to its host and delivered under 100 MB/s. Its region was
+congested before any fault, with a wake p99 of 3 to 4 s, and a pause there took up to 66 s to recover. The kill in the other region took 14.9 s at p99.
+
+Not tried: refusing new replicas during a takeover.
