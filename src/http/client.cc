@@ -212,6 +212,8 @@ class PooledClient final : public HttpClient {
     std::unique_ptr<ClientConnection> connection = TakeIdleConnection();
     BudgetCharge charge;
     for (Backoff backoff(kMaxPoolPollInterval); !connection; connection = TakeIdleConnection()) {
+      if (request.stop_token.stop_requested())
+        return make_error(ErrorCode::kUnavailable, "cancelled");
       charge = TryChargeConnect();
       if (charge) break;
       if (!backoff.WaitBeforeRetry(deadline)) {

@@ -167,6 +167,64 @@ TEST(HttpClient, StopRequestResetsAndReplacesTheConnection) {
   }
 }
 
+TEST(HttpClient, StopRequestEndsTheWaitForAConnection) {
+  RunWithServer([](HttpServer&) {
+    const auto client = CreateClient({.connection_budget = std::make_shared<ConnectionBudget>(0)});
+    const std::stop_source stop_source;
+    TaskGroup tasks;
+    tasks.SpawnTask([&] {
+      SleepFor(1s);
+      stop_source.request_stop();
+    });
+    const TimePoint start_time = GetTime();
+    EXPECT_ERROR(client->SendRequest({.target = "/", .stop_token = stop_source.get_token()},
+                                     start_time + 5s),
+                 ErrorCode::kUnavailable, "cancelled");
+    EXPECT_LT(GetTime() - start_time, 1100ms);
+  });
+}
+
+TEST(HttpClient, CancelledResponseNeverReachesAnotherRequest) {
+  const TestCertificate certificate;
+  ASSERT_OK_AND_ASSIGN(const auto tls_context, CreateTlsContext(certificate.GetTlsOptions()));
+  for (const auto& tls : {tls_context, std::shared_ptr<TlsContext>()}) {
+    RunOnRealRuntime({.worker_count = 1}, [&] {
+      const std::string body(300 * kKiB, 'x');
+      const auto handle_request = [&](HttpExchange& exchange) {
+        if (exchange.GetRequest().method != "GET") return HandleEchoRequest(exchange);
+        exchange.SendResponse(200, {}, body);
+      };
+      ASSERT_OK_AND_ASSIGN(const auto server,
+                           StartHttpServer({{"127.0.0.1", 0}, tls}, handle_request));
+      const auto budget = std::make_shared<ConnectionBudget>(1);
+      const auto client = CreateHttpClient({tls != nullptr, server->GetAddress()},
+                                           {.tls = tls, .connection_budget = budget})
+                              .value();
+      // Cancels at each suspension of the exchange, until the response is complete first.
+      int yield_count = 0;
+      for (bool is_complete = false; !is_complete; ++yield_count) {
+        const std::stop_source stop_source;
+        TaskGroup tasks;
+        tasks.SpawnTask([&] {
+          for (int i = 0; i < yield_count; ++i) YieldFiber();
+          stop_source.request_stop();
+        });
+        const auto response = client->SendRequest(
+            {.target = "/", .stop_token = stop_source.get_token()}, kNoDeadline);
+        is_complete = response.has_value();
+        ASSERT_TRUE(is_complete ? response->body == body
+                                : response.error().message.contains("cancelled"));
+        ASSERT_OK_AND_ASSIGN(const auto next_response,
+                             client->SendRequest({"POST", "/", {}, "next"}, GetTime() + 60s));
+        ASSERT_EQ(next_response.body, "next");
+        ASSERT_EQ(budget->open_count, 1);
+      }
+      EXPECT_GT(yield_count, 2);
+      server->DrainConnections(kNoDeadline);
+    });
+  }
+}
+
 TEST(HttpClient, UsesTls) {
   const TestCertificate certificate;
   ASSERT_OK_AND_ASSIGN(const auto tls, CreateTlsContext(certificate.GetTlsOptions()));
