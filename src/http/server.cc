@@ -122,7 +122,8 @@ void RunHandler(const ServerState& state, const ServerConnection& connection,
     handle_request();
   };
   const HttpRequestHead& head = exchange.GetRequest();
-  const std::string_view body = connection.reader.GetBufferedBytes();
+  const std::string_view body =
+      connection.reader.GetBufferedBytes().substr(0, head.content_length.value_or(0));
   const std::optional<AdmissionRequest> admission =
       head.content_length == body.size() ? state.options.request_admission(head, body)
                                          : std::nullopt;

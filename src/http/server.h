@@ -77,7 +77,7 @@ struct HttpServerOptions {
   size_t max_connection_count = 16000;
   // Served even past that limit. A load balancer would otherwise move a full node's clients to the
   // other nodes, and fill them too.
-  std::vector<std::string> monitoring_paths = {"/healthz", "/readyz", "/metrics"};
+  std::vector<std::string> monitoring_paths;
   // Connections past the limit that are being sent a 503. Further ones are closed at once.
   size_t max_refused_connection_count = 1024;
   size_t max_head_bytes = 32 * kKiB;
@@ -90,7 +90,8 @@ struct HttpServerOptions {
       request_admission = [](const HttpRequestHead&, std::string_view) { return std::nullopt; };
 };
 
-// After destruction no further handler call starts: open connections get 503 and are closed.
+// A request that arrives after destruction gets 503, and its connection is closed. One that already
+// waits for admission still reaches the handler.
 class HttpServer {
  public:
   virtual ~HttpServer() = default;

@@ -1,5 +1,7 @@
 #include "server/api_router.h"
 
+#include <algorithm>
+
 #include "base/metrics.h"
 #include "server/admin_endpoint.h"
 #include "server/json_writer.h"
@@ -103,7 +105,7 @@ Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
     return HandleAdminRequest(exchange, head.path.substr(kAdminPrefix.size()),
                               context_.databases.GetAdministration(), membership_);
   }
-  if (head.path == "/healthz" || head.path == "/readyz" || head.path == "/metrics") {
+  if (std::ranges::count(kMonitoringPaths, head.path) > 0) {
     return RequireMethod(exchange, "GET") ? ServeMonitoringRequest(exchange) : Status();
   }
   return RouteSqlRequest(exchange, endpoint);

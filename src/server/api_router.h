@@ -1,9 +1,14 @@
 #pragma once
 
+#include <array>
+
 #include "server/hrana/http_endpoint.h"
 #include "server/hrana/websocket_endpoint.h"
 
 namespace wakedb {
+
+inline constexpr std::array<std::string_view, 3> kMonitoringPaths = {"/healthz", "/readyz",
+                                                                     "/metrics"};
 
 // A node's whole client API: passes each HTTP request to its endpoint, and answers errors. It lives
 // as long as the process. Thread-safe.

@@ -22,6 +22,7 @@ class NodeImpl final : public Node {
   Status StartServices() {
     const TimePoint deadline = GetTime() + options_.start_timeout;
     HttpServerOptions http_options = options_.http;
+    http_options.monitoring_paths.assign(kMonitoringPaths.begin(), kMonitoringPaths.end());
     http_options.request_admission = std::bind_front(&NodeImpl::RequestAdmission, this);
     // Listening comes first, so that a node whose port is taken never joins the cluster.
     ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, [this](HttpExchange& exchange) {

@@ -262,7 +262,25 @@ TEST(HttpServer, AnswersHealthChecksAndClosesIdleConnectionsAtLimit) {
                     AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("Connection: close")));
         EXPECT_EQ(ReadFor(*first, 6s), "<EOF>");
       },
-      {.max_connection_count = 2});
+      {.max_connection_count = 2, .monitoring_paths = {"/readyz"}});
+}
+
+TEST(HttpServer, RequestsAdmissionForEachPipelinedRequest) {
+  std::vector<std::string> bodies;
+  const auto request_admission = [&](const HttpRequestHead&, std::string_view body) {
+    bodies.emplace_back(body);
+    return AdmissionRequest{"tenant", kNoDeadline};
+  };
+  RunWithServer(
+      [](HttpServer&) {
+        const std::string head = "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n";
+        EXPECT_EQ(
+            ExchangeBytes(head + "\r\na" + head + "\r\nb" + head + "Expect: 100-continue\r\n\r\n"),
+            FormatEchoResponse("POST / ", "a") + FormatEchoResponse("POST / ", "b") +
+                "HTTP/1.1 100 Continue\r\n\r\n");
+      },
+      {.request_admission = request_admission});
+  EXPECT_THAT(bodies, testing::ElementsAre("a", "b"));
 }
 
 TEST(HttpServer, DrainWaitsForRunningHandler) {

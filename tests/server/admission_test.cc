@@ -126,5 +126,18 @@ TEST(Admission, OpenTransactionDoesNotEnterTheQueueOfItsDatabase) {
   });
 }
 
+TEST(Admission, NodeAnswersOnlyMonitoringPastItsConnectionLimit) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    NodeOptions options;
+    options.http.max_connection_count = 0;
+    const auto node = StartLoopbackNode(options);
+    ASSERT_OK(node);
+    const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
+    for (const char* path : {"/healthz", "/metrics"})
+      EXPECT_EQ(client->SendRequest({"GET", path}, kNoDeadline).value().status, 200);
+    EXPECT_TRUE(IsHttpError(PostPipeline(*client, "{}"), 503, "limit of 0 connections"));
+  });
+}
+
 }  // namespace
 }  // namespace wakedb
