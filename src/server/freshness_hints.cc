@@ -1,6 +1,5 @@
 #include "server/freshness_hints.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
@@ -9,13 +8,10 @@
 #include "base/decimal.h"
 #include "server/json_writer.h"
 #include "server/text.h"
+#include "sql/tokenizer.h"
 
 namespace wakedb {
 namespace {
-
-// What SQLite skips before a statement, besides comments.
-constexpr char kSeparators[] = " \t\n\v\f\r;";
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 Result<Duration> ParseStaleness(std::string_view text) {
   const std::optional<uint64_t> milliseconds = ParseDecimal<uint64_t>(text);
@@ -54,36 +50,22 @@ Status ParseHintComment(std::string_view text, FreshnessHints& hints) {
   return {};
 }
 
-// Removes the leading whitespace and comments from `sql` and returns the hints in them.
-Result<FreshnessHints> ConsumeLeadingComments(std::string_view& sql) {
-  FreshnessHints hints;
-  while (true) {
-    sql.remove_prefix(std::min(sql.find_first_not_of(kSeparators), sql.size()));
-    if (sql.starts_with(kByteOrderMark)) {
-      sql.remove_prefix(kByteOrderMark.size());
-      continue;
+// Adds the hints before the first token of the statement to `hints`, and returns that token.
+Result<Token> ReadLeadingHints(std::string_view sql, FreshnessHints& hints) {
+  for (Tokenizer tokenizer(sql);;) {
+    const std::string_view comment = tokenizer.ReadComment();
+    if (comment.empty()) {
+      if (const Token token = tokenizer.ReadToken(); token != ";") return token;
+    } else if (comment.starts_with("/*+")) {
+      if (!comment.ends_with("*/"))
+        return MakeError(ErrorCode::kInvalidArgument, "hint comment lacks */");
+      RETURN_IF_ERROR(ParseHintComment(comment.substr(3, comment.size() - 5), hints));
     }
-    if (sql.starts_with("--")) {
-      sql.remove_prefix(std::min(sql.find('\n'), sql.size()));
-      continue;
-    }
-    if (!sql.starts_with("/*")) return hints;
-    const size_t end = sql.find("*/", 2);
-    const bool is_terminated = end != std::string_view::npos;
-    if (sql.starts_with("/*+")) {
-      if (!is_terminated) return MakeError(ErrorCode::kInvalidArgument, "hint comment lacks */");
-      RETURN_IF_ERROR(ParseHintComment(sql.substr(3, end - 3), hints));
-    }
-    sql.remove_prefix(is_terminated ? end + 2 : sql.size());
   }
 }
 
-bool IsTransactionControl(std::string_view sql) {
-  const std::string_view keyword(sql.begin(), std::ranges::find_if_not(sql, absl::ascii_isalpha));
-  static constexpr absl::string_view kKeywords[] = {"BEGIN", "COMMIT", "END", "ROLLBACK"};
-  return std::ranges::any_of(kKeywords, [&](absl::string_view candidate) {
-    return absl::EqualsIgnoreCase(ToAbslView(keyword), candidate);
-  });
+bool IsTransactionControl(Token keyword) {
+  return keyword == "BEGIN" || keyword == "COMMIT" || keyword == "END" || keyword == "ROLLBACK";
 }
 
 Status TightenFreshness(Freshness& freshness, const FreshnessHints& hints) {
@@ -113,10 +95,10 @@ Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints&
   Freshness freshness{.max_staleness = std::nullopt};
   for (const Step& step : program.steps) {
     if (step.kind == Step::Kind::kGetAutocommit) continue;
-    std::string_view sql = step.sql;
-    ASSIGN_OR_RETURN(FreshnessHints hints, ConsumeLeadingComments(sql));
+    FreshnessHints hints;
+    ASSIGN_OR_RETURN(const Token keyword, ReadLeadingHints(step.sql, hints));
     const bool has_hints = hints.max_staleness || hints.min_token;
-    if (!has_hints && step.kind == Step::Kind::kExecute && IsTransactionControl(sql)) continue;
+    if (!has_hints && step.kind == Step::Kind::kExecute && IsTransactionControl(keyword)) continue;
     if (!hints.max_staleness) hints.max_staleness = defaults.max_staleness;
     if (!hints.min_token) hints.min_token = defaults.min_token;
     RETURN_IF_ERROR(TightenFreshness(freshness, hints));

@@ -29,8 +29,26 @@ class Tokenizer {
  public:
   explicit Tokenizer(std::string_view sql) : remaining_(sql) {}
 
+  // Returns the next comment with its delimiters, or an empty view if a token comes first.
+  std::string_view ReadComment() {
+    constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+    while (!remaining_.empty()) {
+      if (absl::ascii_isspace(remaining_[0])) {
+        ConsumeBytes(1);
+      } else if (remaining_.starts_with(kByteOrderMark)) {
+        ConsumeBytes(kByteOrderMark.size());
+      } else {
+        break;
+      }
+    }
+    if (remaining_.starts_with("--")) return ConsumeThrough("\n", 2);
+    if (remaining_.starts_with("/*")) return ConsumeThrough("*/", 2);
+    return {};
+  }
+
   Token ReadToken() {
-    SkipSpacesAndComments();
+    while (!ReadComment().empty()) {
+    }
     if (remaining_.empty()) return {};
     const char first = remaining_[0];
     if (first == '[') return {ConsumeThrough("]", 1)};
@@ -52,23 +70,6 @@ class Tokenizer {
   static bool IsWordCharacter(unsigned char character) {
     return absl::ascii_isalnum(character) || character == '_' || character == '$' ||
            character >= 0x80;
-  }
-
-  void SkipSpacesAndComments() {
-    constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-    while (!remaining_.empty()) {
-      if (absl::ascii_isspace(remaining_[0])) {
-        ConsumeBytes(1);
-      } else if (remaining_.starts_with("--")) {
-        ConsumeThrough("\n", 2);
-      } else if (remaining_.starts_with("/*")) {
-        ConsumeThrough("*/", 2);
-      } else if (remaining_.starts_with(kByteOrderMark)) {
-        ConsumeBytes(kByteOrderMark.size());
-      } else {
-        return;
-      }
-    }
   }
 
   std::string_view ConsumeBytes(size_t size) {
