@@ -7,6 +7,15 @@
 #include <sstream>
 
 namespace wakedb {
+namespace {
+
+bool HasInlineComment(std::string_view value) {
+  return std::ranges::adjacent_find(value, [](char first, char second) {
+           return absl::ascii_isblank(first) && (second == '#' || second == ';');
+         }) != value.end();
+}
+
+}  // namespace
 
 Status ValidateCredentials(const S3Credentials& credentials) {
   if (credentials.access_key_id.empty() != credentials.secret_access_key.empty()) {
@@ -33,6 +42,13 @@ Result<S3Credentials> ParseCredentialsFile(const std::string& text, const std::s
   }
   S3Credentials credentials;
   if (const auto section = profiles.find(profile); section != profiles.not_found()) {
+    for (const char* key : {"aws_access_key_id", "aws_secret_access_key", "aws_session_token"}) {
+      if (!HasInlineComment(section->second.get(key, ""))) continue;
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "{} of profile {} in the credentials file is followed by a comment, which "
+                       "needs its own line",
+                       key, profile);
+    }
     credentials = {section->second.get("aws_access_key_id", ""),
                    section->second.get("aws_secret_access_key", ""),
                    section->second.get("aws_session_token", "")};

@@ -200,6 +200,12 @@ TEST(S3CredentialsTest, ParsesOneProfileOfAFile) {
   EXPECT_THAT(credentials, testing::FieldsAre("b", "c/+", "d=="));
   EXPECT_ERROR(ParseCredentialsFile(text, "default"), kInvalidArgument, "aws_secret_access_key");
   EXPECT_ERROR(ParseCredentialsFile(text, "absent"), kInvalidArgument, "absent");
+  EXPECT_ERROR(
+      ParseCredentialsFile("[p]\naws_access_key_id=a # comment\naws_secret_access_key=b", "p"),
+      kInvalidArgument, "aws_access_key_id of profile p");
+  EXPECT_ERROR(
+      ParseCredentialsFile("[p]\naws_access_key_id=a\naws_secret_access_key=b # comment", "p"),
+      kInvalidArgument, "aws_secret_access_key of profile p");
   EXPECT_ERROR(ParseCredentialsFile("[default]\nsecret", "default"), kInvalidArgument, "line 2");
 }
 
