@@ -12,6 +12,7 @@
 #include "server/json_writer.h"
 #include "server/text.h"
 #include "storage/database_header.h"
+#include "store/s3_location.h"
 
 namespace wakedb {
 namespace {
@@ -188,6 +189,7 @@ Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
             !bucket.credentials.access_key_id.empty(),
         "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for {}, or AWS_SHARED_CREDENTIALS_FILE",
         url));
+    RETURN_IF_ERROR(ResolveS3Location(bucket));
     return bucket;
   };
   RETURN_IF_ERROR(
@@ -200,6 +202,21 @@ Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
   return buckets;
 }
 
+// A cancelled GET costs a new connection. A TLS handshake takes as much CPU time as receiving
+// 4 MiB, so only a large saving of bandwidth justifies it (journal/s3-review.md).
+Status ResolveMinCancelledBytes(ServeConfig& config, const BucketConfig& buckets) {
+  constexpr size_t kMinCancelledTlsBytes = 1 * kMiB;
+  size_t& min_bytes = config.scheduler.min_cancelled_get_bytes;
+  if (min_bytes != 0) return {};
+  const auto entry = buckets.buckets_by_region.find(config.node.region);
+  const S3StoreOptions& bucket =
+      entry != buckets.buckets_by_region.end() ? entry->second : buckets.default_bucket;
+  ASSIGN_OR_RETURN(const S3Location location, ResolveS3Location(bucket));
+  min_bytes = location.origin.uses_tls ? kMinCancelledTlsBytes
+                                       : StoreSchedulerOptions().min_cancelled_get_bytes;
+  return {};
+}
+
 }  // namespace
 
 Result<BucketConfig> ResolveServeConfig(
@@ -210,7 +227,9 @@ Result<BucketConfig> ResolveServeConfig(
   RETURN_IF_ERROR(ResolveSimulatedRoundTrips(config));
   ASSIGN_OR_RETURN(config.node.http.tls, LoadTlsContext("tls", config.client_tls));
   ASSIGN_OR_RETURN(config.node.peers.tls, LoadTlsContext("peer_tls", config.peer_tls));
-  return ResolveBuckets(config, get_variable);
+  ASSIGN_OR_RETURN(BucketConfig buckets, ResolveBuckets(config, get_variable));
+  RETURN_IF_ERROR(ResolveMinCancelledBytes(config, buckets));
+  return buckets;
 }
 
 size_t ComputeDefaultMemoryLimit() { return ReadAvailableMemoryBytes() / kMiB * 4 / 5 * kMiB; }

@@ -20,7 +20,7 @@ struct ServeConfig {
   // host backs memory on demand, it more than doubled the p99 of wakes while the heap grew. Turn it
   // on where the machine's memory is preallocated (journal/allocator.md).
   bool huge_pages = false;
-  StoreSchedulerOptions scheduler;
+  StoreSchedulerOptions scheduler{.min_cancelled_get_bytes = 0};
   size_t store_max_connections = 3500;
   LoggingOptions logging;
   size_t thread_count = 0;

@@ -62,6 +62,26 @@ TEST_F(ServeConfigTest, ConnectionLimitsFitTheOpenFileLimit) {
       900);
 }
 
+TEST_F(ServeConfigTest, CancelsOnlyLargerGetsOverTls) {
+  const std::pair<std::string, size_t> cases[] = {
+      {"", kMiB},
+      {"store_endpoint = 'http://127.0.0.1:1'", 128 * kKiB},
+      {"region_store = ['default=s3://bucket?endpoint=http://127.0.0.1:1']", 128 * kKiB},
+      {"min_cancelled_get_bytes = 5", 5}};
+  for (const auto& [text, expected_bytes] : cases) {
+    config = {.store_url = "s3://bucket/prefix"};
+    ASSERT_OK(ApplyToml("insecure_dev = true\n" + text));
+    ASSERT_OK(ResolveServeConfig(config, [](const char*) { return nullptr; }));
+    EXPECT_EQ(config.scheduler.min_cancelled_get_bytes, expected_bytes) << text;
+  }
+}
+
+TEST_F(ServeConfigTest, ValidatesEveryBucket) {
+  EXPECT_ERROR(ResolveToml(fmt::format("insecure_dev = true\nregion_store = ['eu=s3://bucket/{}']",
+                                       std::string(513, 'p'))),
+               ErrorCode::kInvalidArgument, "512");
+}
+
 TEST_F(ServeConfigTest, ErrorsNameTheKeyOrVariable) {
   for (const std::string_view line :
        {"idle_timout = '1s'", "idle_timeout = 30", "idle_timeout = '-1s'", "idle_timeout = 'inf'",
