@@ -89,7 +89,9 @@ class OutlineAccuracyTest : public testing::TestWithParam<KeyShape> {};
 TEST_P(OutlineAccuracyTest, MostLookupsTakeOneRound) {
   const KeyShape& shape = GetParam();
   ReferenceDatabase reference;
+  // Debian's SQLite zeroes unused bytes by default, so that its exact pages would fit in the pack.
   const std::string sql = fmt::format(
+      "PRAGMA secure_delete = OFF;"
       "PRAGMA page_size = {}; CREATE TABLE keys(first, second, PRIMARY KEY ({})) WITHOUT ROWID;"
       "INSERT INTO keys {}",
       kPageSize, shape.primary_key, BuildRowQuery(shape, 1));
