@@ -22,9 +22,11 @@ inline void PrefetchMemory(const void* address, size_t size_bytes) {
 // The separate heap blocks of one linked structure. A range may have been freed since it was added.
 class PrefetchList {
  public:
+  bool IsFull() const { return ranges_.size() == kMaxRangeCount; }
+
   // Does nothing if the list is full or the range is large.
   void AddRange(const void* address, size_t size_bytes) {
-    if (ranges_.size() == kMaxRangeCount || size_bytes > kMaxRangeBytes) return;
+    if (IsFull() || size_bytes > kMaxRangeBytes) return;
     ranges_.emplace_back(static_cast<const char*>(address), size_bytes);
   }
 

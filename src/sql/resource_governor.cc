@@ -85,7 +85,7 @@ PrefetchList ResourceGovernor::ListBlocksSince(uint32_t initial_count) const {
   };
   PrefetchList list;
   for (auto header = std::find_if(blocks_.rbegin(), blocks_.rend(), is_older).base();
-       header != blocks_.end(); ++header) {
+       header != blocks_.end() && !list.IsFull(); ++header) {
     if (header->size_bytes >= kMinBlockBytes)
       list.AddRange(&*header, sizeof(BlockHeader) + header->size_bytes);
   }
