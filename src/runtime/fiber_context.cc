@@ -29,10 +29,6 @@ namespace {
 
 namespace fcontext = boost::context::detail;
 
-// SQLite recurses on nested expressions. Only the pages that a fiber touches use memory.
-constexpr size_t kStackSize = kMiB;
-// Larger than any stack frame, so that an overflow cannot skip it.
-constexpr size_t kGuardSize = 132 * kKiB;
 // mmap and munmap block the page faults of every thread, and a failover opens 10,000 connections.
 constexpr size_t kStacksPerMapping = 64;
 constexpr size_t kMinPoolCapacity = 2 * kStacksPerMapping;
@@ -78,21 +74,24 @@ class StackPool {
 
  private:
   void MapStacks() {
-    void* mapping =
-        mmap(nullptr, kStacksPerMapping * (kGuardSize + kStackSize), PROT_READ | PROT_WRITE,
-             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+    void* mapping = mmap(nullptr, kStacksPerMapping * (kFiberGuardBytes + kFiberStackBytes),
+                         PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
     WAKEDB_CHECK(mapping != MAP_FAILED && "cannot map a fiber stack: check vm.max_map_count");
     for (size_t index = 0; index < kStacksPerMapping; ++index) {
-      char* const guard = static_cast<char*>(mapping) + index * (kGuardSize + kStackSize);
+      char* const guard =
+          static_cast<char*>(mapping) + index * (kFiberGuardBytes + kFiberStackBytes);
       // mprotect splits the mapping, which limits a process to vm.max_map_count / 2 fibers.
-      const bool has_guard = madvise(guard, kGuardSize, kInstallGuardAdvice) == 0 ||
-                             mprotect(guard, kGuardSize, PROT_NONE) == 0;
+      const bool has_guard = madvise(guard, kFiberGuardBytes, kInstallGuardAdvice) == 0 ||
+                             mprotect(guard, kFiberGuardBytes, PROT_NONE) == 0;
       WAKEDB_CHECK(has_guard && "cannot protect a fiber stack: check vm.max_map_count");
-      stacks_.push_back(guard + kGuardSize);
+      stacks_.push_back(guard + kFiberGuardBytes);
     }
   }
 
-  static void UnmapStack(char* stack) { munmap(stack - kGuardSize, kGuardSize + kStackSize); }
+  static void UnmapStack(char* stack) {
+    munmap(stack - kFiberGuardBytes, kFiberGuardBytes + kFiberStackBytes);
+  }
 
   // The sum of what all pools have above kMinPoolCapacity.
   static inline std::atomic<size_t> shared_capacity_ = 0;
@@ -115,21 +114,22 @@ AbandonableTask::~AbandonableTask() {
 FiberContext::~FiberContext() {
   if (stack_ == nullptr) return;
   // A copy of the live frames keeps what they own reachable for LeakSanitizer.
-  IF_ASAN(__asan_unpoison_memory_region(stack_, kStackSize));
+  IF_ASAN(__asan_unpoison_memory_region(stack_, kFiberStackBytes));
   IF_ASAN(__lsan_ignore_object(
-      new std::vector<char>(static_cast<char*>(suspended_context_), stack_ + kStackSize)));
+      new std::vector<char>(static_cast<char*>(suspended_context_), stack_ + kFiberStackBytes)));
   ReleaseStack();
 }
 
 bool FiberContext::SwitchIn() {
   if (stack_ == nullptr) {
     stack_ = stack_pool.AcquireStack();
-    suspended_context_ = fcontext::make_fcontext(stack_ + kStackSize, kStackSize, &RunTask);
+    suspended_context_ =
+        fcontext::make_fcontext(stack_ + kFiberStackBytes, kFiberStackBytes, &RunTask);
     finished_ = false;
     IF_TSAN(sanitizer_.fiber = __tsan_create_fiber(0));
   }
   IF_ASAN(void* fake_stack = nullptr);
-  IF_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kStackSize));
+  IF_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kFiberStackBytes));
   IF_TSAN(sanitizer_.scheduler = __tsan_get_current_fiber());
   const fcontext::fcontext_t target = suspended_context_;
   IF_TSAN(__tsan_switch_to_fiber(sanitizer_.fiber, 0));
@@ -153,7 +153,8 @@ void FiberContext::SwitchOut() {
 void FiberContext::PrefetchStack() const {
   constexpr size_t kMaxPrefetchedBytes = 3 * kKiB;
   if (stack_ == nullptr) return;
-  const size_t used_bytes = stack_ + kStackSize - static_cast<const char*>(suspended_context_);
+  const size_t used_bytes =
+      stack_ + kFiberStackBytes - static_cast<const char*>(suspended_context_);
   PrefetchMemory(suspended_context_, std::min(used_bytes, kMaxPrefetchedBytes));
 }
 
@@ -169,7 +170,7 @@ void FiberContext::RunTask(fcontext::transfer_t transfer) noexcept {
 
 void FiberContext::ReleaseStack() {
   // The frames of RunTask() and SwitchOut() never return, so their red zones are still poisoned.
-  IF_ASAN(__asan_unpoison_memory_region(stack_ + kStackSize - 4 * kKiB, 4 * kKiB));
+  IF_ASAN(__asan_unpoison_memory_region(stack_ + kFiberStackBytes - 4 * kKiB, 4 * kKiB));
   IF_TSAN(__tsan_destroy_fiber(sanitizer_.fiber));
   stack_pool.ReleaseStack(std::exchange(stack_, nullptr));
 }

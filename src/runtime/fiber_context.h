@@ -6,6 +6,11 @@
 
 namespace wakedb {
 
+// SQLite recurses on nested expressions. Only the pages that a fiber touches use memory.
+inline constexpr size_t kFiberStackBytes = kMiB;
+// Larger than any stack frame, so that an overflow cannot skip it.
+inline constexpr size_t kFiberGuardBytes = 132 * kKiB;
+
 // A task that is leaked instead of destroyed, because the destructors of its captures could need a
 // runtime that has stopped.
 struct AbandonableTask {
