@@ -6,8 +6,6 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
 
@@ -466,8 +464,11 @@ constexpr Shape kShapes[] = {
 };
 
 std::string ExpandSql(const std::string& sql, const KeyType& type) {
-  return absl::StrReplaceAll(std::regex_replace(sql, std::regex(R"(\{(.*?)\})"), type.expression),
-                             {{"$KEY", type.column_type}, {"$OPTIONS", type.table_options}});
+  const std::pair<std::string, std::string> parts = absl::StrSplit(type.expression, "$1");
+  return absl::StrReplaceAll(sql, {{"{", parts.first},
+                                   {"}", parts.second},
+                                   {"$KEY", type.column_type},
+                                   {"$OPTIONS", type.table_options}});
 }
 
 std::string BuildFile(const KeyType& type) {

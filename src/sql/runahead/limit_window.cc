@@ -52,9 +52,9 @@ bool LimitWindow::RecordRow(bool is_exact) {
   return !limit_->counts_result_rows || row_count_ < limit_->row_count + EstimateMargin();
 }
 
-LimitWindow::Verdict LimitWindow::RecordMiss(const PageSynthesizer::PageRole& role) {
+LimitWindow::MissClass LimitWindow::RecordMiss(const PageSynthesizer::PageRole& role) {
   const size_t cursor_count = CountCursors(role.root);
-  if (cursor_count == 0) return Verdict::kRequired;
+  if (cursor_count == 0) return MissClass::kRequired;
   const uint64_t recent_miss_count = ++recent_miss_counts_[role.root];
   current_row_miss_count_ += recent_miss_count <= cursor_count;
   ++unmatched_miss_count_;
@@ -73,9 +73,9 @@ LimitWindow::Verdict LimitWindow::RecordMiss(const PageSynthesizer::PageRole& ro
        kGrowthFactor * exact_leaf_counts_[role.root]});
   if (unmatched_miss_count_ > required_count + guessed_count ||
       std::min<uint64_t>(role.scan_length, recent_miss_count) > max_scan_length) {
-    return Verdict::kRefused;
+    return MissClass::kRefused;
   }
-  return unmatched_miss_count_ > required_count ? Verdict::kGuessed : Verdict::kRequired;
+  return unmatched_miss_count_ > required_count ? MissClass::kGuessed : MissClass::kRequired;
 }
 
 }  // namespace wakedb

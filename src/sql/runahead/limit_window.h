@@ -10,7 +10,7 @@ namespace wakedb {
 // leads to no result row counts as one row, and the rows that real data has rejected add a margin.
 class LimitWindow {
  public:
-  enum class Verdict : uint8_t { kRequired, kGuessed, kRefused };
+  enum class MissClass : uint8_t { kRequired, kGuessed, kRefused };
 
   // `limit` must outlive this object.
   explicit LimitWindow(const RowLimit& limit) : limit_(&limit) {}
@@ -21,7 +21,7 @@ class LimitWindow {
   void RecordLaterLeaf(PageNumber page_number);
   // Returns whether the execution should continue after this result row.
   bool RecordRow(bool is_exact);
-  Verdict RecordMiss(const PageSynthesizer::PageRole& role);
+  MissClass RecordMiss(const PageSynthesizer::PageRole& role);
 
  private:
   // Returns 0 if the limit does not apply to the tree.

@@ -36,9 +36,9 @@ bool MissCollector::AdmitMiss(PageNumber page_number, const PageSynthesizer::Pag
   statement_.is_exact = false;
   if (!is_admitted) statement_.refused_pages.insert(page_number);
   if (!is_admitted || !statement_.window || role.is_guess) return is_admitted;
-  const LimitWindow::Verdict verdict = statement_.window->RecordMiss(role);
-  statement_.is_guessing = verdict != LimitWindow::Verdict::kRequired;
-  return verdict != LimitWindow::Verdict::kRefused;
+  const LimitWindow::MissClass miss_class = statement_.window->RecordMiss(role);
+  statement_.is_guessing = miss_class != LimitWindow::MissClass::kRequired;
+  return miss_class != LimitWindow::MissClass::kRefused;
 }
 
 bool MissCollector::IsScanConfirmed(const PageSynthesizer::PageRole& role) const {
