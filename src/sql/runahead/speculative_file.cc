@@ -74,13 +74,22 @@ PageRef SpeculativeFile::FindOutlineImage(PageNumber page_number) {
 
 int SpeculativeFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   if (!CanContinuePass()) return SQLITE_IOERR_READ;
-  if (buffer.size() != page_size_) {
+  const PageNumber page_number = offset / page_size_ + 1;
+  if (buffer.size() == page_size_) return ReadPage(page_number, buffer);
+  if (page_number == 1) {
     // The file version. It never matches page 1, so each transaction drops SQLite's page cache.
     std::ranges::fill(buffer, '\xff');
     return SQLITE_OK;
   }
+  // SQLite 3.45 and 3.46 read only the used part of the last page of an overflow chain.
+  std::string image(page_size_, '\0');
+  const int code = ReadPage(page_number, image);
+  image.copy(buffer.data(), buffer.size(), offset % page_size_);
+  return code;
+}
+
+int SpeculativeFile::ReadPage(PageNumber page_number, std::span<char> buffer) {
   AddCost(page_size_ / kPageBytesPerCostUnit);
-  const PageNumber page_number = offset / page_size_ + 1;
   const bool is_virtual = page_number > page_count_;
   if (PageRef image = is_virtual ? nullptr : FindImage(page_number)) {
     std::copy_n(image.get(), page_size_, buffer.data());
@@ -111,7 +120,7 @@ int SpeculativeFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   const PageNumber estimate_offset = PageSynthesizer::GetEstimateOffset(page_count_);
   if (is_virtual && page_number <= estimate_offset) return SQLITE_OK;
   // SQLite passes the code of a failed read up unchanged. A step to the next leaf takes this one
-  // for the end of the tree, so the statement continues after the loop. Any other access fails.
+  // for the end of the tree, so the statement continues after the loop. A seek fails.
   if (!misses_.AdmitMiss(page_number, role)) return SQLITE_DONE;
   if (is_virtual) {
     RecordEstimate(std::min(page_number - estimate_offset, page_count_), role.parent);

@@ -50,6 +50,7 @@ class SpeculativeFile final : public VfsFile {
     uint32_t tolerance = 0;
   };
 
+  int ReadPage(PageNumber page_number, std::span<char> buffer);
   PageRef FindImage(PageNumber page_number);
   PageRef FindOutlineImage(PageNumber page_number);
   void RecordEstimate(PageNumber estimate, PageNumber parent);

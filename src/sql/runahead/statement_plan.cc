@@ -301,6 +301,8 @@ StatementPlan ExplainStatement(sqlite3_stmt* bound_statement) {
     code.push_back({name != nullptr ? ParseOpcode(name) : kOther, sqlite3_column_int(statement, 2),
                     sqlite3_column_int(statement, 3), sqlite3_column_int(statement, 4),
                     sqlite3_column_int(statement, 5)});
+    // In SQLite 3.55, P4 does not hold the value of a floating-point literal.
+    if (code.back().opcode == kOtherLiteral && code.back().p4 == 0) code.back().opcode = kOther;
     // The end of a rowid range is no filter.
     if (code.size() > 1 && code.end()[-2].opcode == kRowid && IsCondition(code.back()))
       code.back().opcode = kOther;
