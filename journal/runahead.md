@@ -296,6 +296,39 @@ on 6 cores gave these p50 / p99 in ms, one run each. The second run is at `14985
 - **A pass after a quarter of the pending pages** made joins 2 to 8% faster for 50% more passes. A storm is short of CPU, so it stays at half.
 - **8 MiB of images kept between passes, and remembering parents within one pass,** each changed the instructions by less than 3%. Removed.
 
+## CPU on a node
+
+At the full peak runahead took 10.6% of a node's CPU, and 13 to 16% on a saturated node. `uuid` and `chat` overloaded a machine in the wake storm.
+All figures of this section are from a machine with a load of two to three times its cores, so latencies are omitted and CPU times are high.
+
+### Wakes
+
+`wake-storm --count 300 --rate 30 --seed 1` on one node with 3 threads and the 2 GB files, one run each, before the changes below. A class's cell is waits / GETs
+from `Server-Timing`. The store's GETs include packs and hedges.
+
+| Schema | W1 | W2 | W3 | W4 | W5 | All | Store GETs | MB | Node CPU ms, at 30 and 100 wakes/s |
+|---|---|---|---|---|---|---|---|---|---|
+| `uuid` | 3.4 / 4.2 | 1.1 / 1.4 | 11.7 / 230 | 22 / 161 | 4.3 / 10.7 | 6.1 / 60 | 83 | 3.4 | 17.8, 22.6 |
+| `chat` | 3.0 / 3.5 | 1.0 / 1.3 | 7.4 / 43 | 22 / 112 | 4.4 / 13 | 5.2 / 22 | 47 | 3.1 | 11.9, 14.1 |
+| `wide` | 3.7 / 5.1 | 1.1 / 1.3 | 9.0 / 96 | 13 / 35 | 4.4 / 9.6 | 4.8 / 23 | 39 | 2.7 | 12.5, 11.7 |
+
+| Percent of the node's `perf` samples at 100 wakes/s | `uuid` | `chat` | `wide` |
+|---|---|---|---|
+| Kernel | 41 | 38 | 36 |
+| zstd | 10 | 14 | 15 |
+| SQLite's own code, for both connections | 5.5 | 8.4 | 12.5 |
+| Page reads of passes | 11.8 | 8.0 | 4.7 |
+| Of those, lookups and decoding in the storage engine | 8.2 | 4.8 | about 3 |
+| The rest of runahead, with polling and starting GETs | 2.9 | 3.2 | 2.7 |
+
+So runahead is at most a fifth of a wake, and the cost follows the GETs. Each change below is by itself, in millions of instructions per cold operation under Callgrind,
+with 8 keys on 150 MB files. Operations that a change does not affect vary by up to 2%.
+
+| Change | Operation | Without runahead | Before | After |
+|---|---|---|---|---|
+| A speculative write uses the images that the pass has decoded | `chat` insert | 8.4 | 15.2 | 13.2 |
+| Pages without an outline do not count towards the retained outlines | `uuid` range | 143 | 200 | 194 |
+
 ## Open
 
 - A join from parents to children under a `LIMIT` assumes one child per parent: 50 to 56 GETs on `shop`, where 34 are needed.

@@ -28,7 +28,10 @@ void SpeculativeFile::StartPass(size_t usable_size, const RootPages& root_pages)
 PassResult SpeculativeFile::FinishPass() {
   CancelPass();
   synthesizer_.reset();
-  if (outlines_.size() * page_size_ > kMaxSharedImageBytes) outlines_ = {};
+  const auto exceeds_limit = [&] { return outlines_.size() * page_size_ > kMaxSharedImageBytes; };
+  if (exceeds_limit())
+    absl::erase_if(outlines_, [](const auto& entry) { return !entry.second.image; });
+  if (exceeds_limit()) outlines_ = {};
   PassResult result = std::exchange(misses_, {}).BuildResult();
   result.cost = std::exchange(cost_, 0);
   return result;
@@ -145,9 +148,8 @@ void SpeculativeFile::RecordEstimate(PageNumber estimate, PageNumber parent) {
 // SQLite overwrites a free page without reading it, but the commit's encoding needs its old image.
 int SpeculativeFile::WriteAt(uint64_t offset, std::string_view /*bytes*/) {
   const PageNumber page_number = offset / page_size_ + 1;
-  if (CanContinuePass() && page_number <= page_count_ && !snapshot_->FindCachedPage(page_number)) {
+  if (CanContinuePass() && page_number <= page_count_ && !FindImage(page_number))
     misses_.AddPage(page_number);
-  }
   return SQLITE_OK;
 }
 
