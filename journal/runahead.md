@@ -329,6 +329,19 @@ with 8 keys on 150 MB files. Operations that a change does not affect vary by up
 | A speculative write uses the images that the pass has decoded | `chat` insert | 8.4 | 15.2 | 13.2 |
 | Pages without an outline do not count towards the retained outlines | `uuid` range | 143 | 200 | 194 |
 
+### A saturated worker
+
+While 16 or more queries wait for admission on a worker, a program's first two misses start no pass. That costs a cold statement at most two rounds.
+Four nodes of one thread ran side by side, each offered `peak --databases 600 --wakes-per-minute 520 --reads 36000 --writes 960 --reads-per-request 10 --seconds 30
+--ramp-seconds 20 --seed 1`. CPU time in passes is the thread's clock around each pass, capped at 3 ms because a pass can yield.
+
+| | Passes | Percent of the node's CPU | Failed reads, of 114,000 requests | Failed commits, of 30,500 | Waits per commit |
+|---|---|---|---|---|---|
+| Without | 10,689, 10,700 | 8.1, 8.5 | 33,612, 47,792 | 1,301, 2,869 | 0.08 |
+| **With** | 3,316, 3,327 | 3.5, 3.5 | 19,108, 29,471 | 563, 1,566 | 0.10 |
+
+The failures depend on each node's share of the machine, so only the CPU figures are reliable.
+
 ## Open
 
 - A join from parents to children under a `LIMIT` assumes one child per parent: 50 to 56 GETs on `shop`, where 34 are needed.

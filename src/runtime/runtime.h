@@ -81,6 +81,9 @@ class Runtime {
   // Queues `task` on a new fiber of the caller's worker, which waits for admission before it starts
   // and so holds no stack meanwhile. Its first WaitForAdmission() returns the outcome at once.
   virtual void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) = 0;
+  // Whether many callers wait for admission on this worker, so that optional work should be
+  // skipped.
+  virtual bool IsWorkerSaturated() = 0;
   // Runs blocking or CPU-heavy `task` on a thread pool and suspends the caller until it returns.
   // `task` must not use the runtime.
   virtual void RunBlocking(Task task) = 0;

@@ -278,6 +278,21 @@ SQL_TEST(RunaheadTest, RunsNoPassWhenWarmAndFreesItsConnection) {
   EXPECT_LT(cold.session.connection->GetMemoryBytes(), memory_bytes);
 }
 
+TEST(RunaheadTest, SaturatedWorkerRunsPassesOnlyFromTheThirdMiss) {
+  RunSimulation(1, [](Simulation&) {
+    ColdSession cold;
+    cold.session.QueryValue("SELECT total FROM orders WHERE id = 1");
+    dynamic_cast<SimulatedProcess&>(GetRuntime()).SetAdmissionDelay(1ms);
+    const double pass_count = GetPassCount();
+    EXPECT_EQ(MeasureProgram(cold.session, MakeProgram({"SELECT * FROM orders WHERE id = 9000"}))
+                  .get_count,
+              2);
+    EXPECT_EQ(GetPassCount(), pass_count);
+    const Program list = MakeProgram({"SELECT * FROM orders WHERE customer = 700"});
+    EXPECT_LE(MeasureProgram(cold.session, list).round_count, 6);
+  });
+}
+
 SQL_TEST(RunaheadTest, UsesPrefetchPriorityOnlyForGuesses) {
   ColdSession cold;
   cold.session.RunStep({.sql = "SELECT * FROM orders WHERE customer IN (7, 700) LIMIT ?",

@@ -84,6 +84,8 @@ class RealRuntime final : public Runtime {
     return current_worker->WaitForAdmission({tenant, deadline});
   }
 
+  bool IsWorkerSaturated() override { return current_worker->IsSaturated(); }
+
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) override {
     current_worker->SpawnFiberAfterAdmission(request, std::move(task));
   }

@@ -126,6 +126,12 @@ bool Worker::WaitForAdmission(const AdmissionRequest& request) {
   return std::exchange(fiber.admission_, kNone) == kGranted;
 }
 
+bool Worker::IsSaturated() const {
+  // A single long time slice can queue fewer.
+  constexpr size_t kMinQueueLength = 16;
+  return admission_queue_.GetLength() >= kMinQueueLength;
+}
+
 bool Worker::ResolveAdmission(WorkerFiber& fiber, TimePoint now) {
   using enum WorkerFiber::Admission;
   constexpr size_t kMaxQueueLength = 16384;

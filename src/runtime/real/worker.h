@@ -67,6 +67,7 @@ class Worker {
   void YieldFiber();
   void PrioritizeFibers(absl::FunctionRef<void()> function);
   bool WaitForAdmission(const AdmissionRequest& request);
+  bool IsSaturated() const;
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
     AddReadyFiber(std::move(task)).RequestAdmission(request);
   }

@@ -110,6 +110,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
     SleepUntil(std::min(admission_time, deadline));
     return admission_time <= deadline;
   }
+  bool IsWorkerSaturated() override { return admission_delay_ != Duration::zero(); }
   void SpawnFiberAfterAdmission(const AdmissionRequest& /*request*/, Task task) override {
     SpawnFiber(0, std::move(task));
   }

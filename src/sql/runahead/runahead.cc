@@ -13,6 +13,8 @@ constexpr Duration kStartDelay = 300us;
 constexpr Duration kPollInterval = 3ms;
 constexpr Duration kPackPollInterval = 1ms;
 constexpr size_t kMaxPolledPageCount = 12;
+// Most programs on an awake database have no more misses, so a pass would save them little.
+constexpr size_t kMaxSkippedMissCount = 2;
 constexpr size_t kMaxWarmProgramCount = 16;
 
 // Each pass repeats the running statement from its start. Passes spend a budget that grows only
@@ -181,6 +183,11 @@ Runahead::~Runahead() = default;
 Result<PageRef> Runahead::RunDuringMiss(PageNumber page_number, const SnapshotRef& snapshot,
                                         ReadContext& context,
                                         absl::FunctionRef<Result<PageRef>()> wait_for_page) {
+  if (!scheduler_ && skipped_miss_count_ < kMaxSkippedMissCount &&
+      GetRuntime().IsWorkerSaturated()) {
+    ++skipped_miss_count_;
+    return wait_for_page();
+  }
   if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, snapshot, context);
   scheduler_->BeginMiss(page_number, std::exchange(is_new_statement_, false));
   Result<PageRef> page = wait_for_page();
@@ -191,6 +198,7 @@ Result<PageRef> Runahead::RunDuringMiss(PageNumber page_number, const SnapshotRe
 bool Runahead::ReplacesReadAhead() const { return scheduler_ && scheduler_->ReplacesReadAhead(); }
 
 void Runahead::FinishProgram() {
+  skipped_miss_count_ = 0;
   if (scheduler_) {
     if (connection_) connection_->CancelPass();
     scheduler_.reset();

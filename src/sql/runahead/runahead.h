@@ -46,6 +46,8 @@ class Runahead {
   RemainingProgram program_;
   // Whether the running statement has had no miss.
   bool is_new_statement_ = false;
+  // Misses of the running program that started no pass because the worker was saturated.
+  size_t skipped_miss_count_ = 0;
   // Consecutive programs without a miss.
   size_t warm_program_count_ = 0;
   std::unique_ptr<SpeculativeConnection> connection_;
