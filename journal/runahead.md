@@ -328,6 +328,9 @@ with 8 keys on 150 MB files. Operations that a change does not affect vary by up
 |---|---|---|---|---|
 | A speculative write uses the images that the pass has decoded | `chat` insert | 8.4 | 15.2 | 13.2 |
 | Pages without an outline do not count towards the retained outlines | `uuid` range | 143 | 200 | 194 |
+| An insert or update parses only its tables and their parents | `wide` insert | 11.9 | 20.4 | 16.3 |
+
+A changed parent key leads to hidden child tables. The whole schema is therefore loaded if a pass finds no miss in the running row change: at most 4 rounds instead of 25 in the test.
 
 ### A saturated worker
 
@@ -342,6 +345,25 @@ Four nodes of one thread ran side by side, each offered `peak --databases 600 --
 
 The failures depend on each node's share of the machine, so only the CPU figures are reliable.
 
+### Awake databases
+
+About one request in 25 has a miss, and the speculative connection was closed after 16 programs without one. Each program also explained its statements again, and each
+pass repeated the warm point reads of the pipeline. The load is the same with `--databases 400 --wakes-per-minute 260 --reads 15600 --writes 420` and two threads, one run each.
+
+| Change | Percent of the node's CPU in passes |
+|---|---|
+| None | 9.3 |
+| Close the connection after 512 warm programs | 9.0 |
+| The same, and keep up to 32 plans that have no `LIMIT` or rewrite | 8.1 |
+| Skip queries that an earlier pass ran without a miss | 8.5 |
+| **All, with the changes for wakes** | 7.3 |
+
+Peak RSS was 1,113 MiB before and 1,112 after, and waits and GETs per read and commit are within 3%. A query that reads only the synthetic pages of an earlier one has no
+miss either, so SQLite's cache is emptied after each of a pass's first three cold queries. Without that, two queries with a common subquery took 5 rounds instead of 3.
+
+**Rejected: provisional plans.** A query without `JOIN` or `LIMIT` ran as a lookup of one row, and was explained only if it missed more pages. That saved 0.09 to 0.14 million
+of a cold lookup's 2.4 to 11.9 million instructions, and needed a way to withdraw a statement's misses. Retained plans cover awake databases more simply.
+
 ## Open
 
 - A join from parents to children under a `LIMIT` assumes one child per parent: 50 to 56 GETs on `shop`, where 34 are needed.
@@ -349,6 +371,8 @@ The failures depend on each node's share of the machine, so only the CPU figures
 - Some statements are worse than in the first design: an `IN` list with a filter, a sort and a `LIMIT` (71 extra GETs against 33), `GROUP BY` through an index with a `LIMIT`
   (5 / 32 against 4 / 4), and an uncorrelated `NOT EXISTS` that rejects 20 rows (4 rounds against 2).
 - `EXISTS` with a filter fetches every candidate row. A key from `random()` costs a round per row, and all pages of such rows are serial in a `WITHOUT ROWID` table.
-- A row change, a view or a virtual table makes the speculative connection parse the whole schema.
+- A `DELETE`, a `REPLACE`, a trigger, a view or a virtual table makes the speculative connection parse the whole schema. The real connection always does: 7.7 million
+  instructions on `wide`.
+- A packed page is decoded once for the pass and once for the real read, which is about 2% of a node's CPU. One outline costs the decoding of its whole section, 3% on `uuid`.
 - A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
 - Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.

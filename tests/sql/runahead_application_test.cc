@@ -369,6 +369,11 @@ constexpr Shape kShapes[] = {
      {0, 2, 6},
      "SELECT count(*) FROM issues WHERE author = {71} AND votes > 5; SELECT * FROM issues i WHERE "
      "i.project = {77} ORDER BY i.created_at DESC LIMIT 20"},
+    {"SharedSubquery",
+     {3, 4, 3},
+     {0, 0, 0},
+     "SELECT * FROM issues WHERE project = (SELECT project FROM issues WHERE id = {7000}); "
+     "SELECT * FROM issues WHERE author = (SELECT author FROM issues WHERE id = {7000})"},
     {"InsertParentAndChild",
      {1, 2, 1},
      {0, 1, 1},

@@ -273,7 +273,9 @@ SQL_TEST(RunaheadTest, RunsNoPassWhenWarmAndFreesItsConnection) {
   const double pass_count = GetPassCount();
   EXPECT_GT(pass_count, initial_pass_count);
   const size_t memory_bytes = cold.session.connection->GetMemoryBytes();
-  for (int index = 0; index < 20; ++index) cold.session.QueryValue(sql);
+  for (int index = 0; index < 100; ++index) cold.session.QueryValue(sql);
+  EXPECT_GE(cold.session.connection->GetMemoryBytes(), memory_bytes);
+  for (int index = 0; index < 500; ++index) cold.session.QueryValue(sql);
   EXPECT_EQ(GetPassCount(), pass_count);
   EXPECT_LT(cold.session.connection->GetMemoryBytes(), memory_bytes);
 }
@@ -300,6 +302,16 @@ SQL_TEST(RunaheadTest, UsesPrefetchPriorityOnlyForGuesses) {
   EXPECT_EQ(cold.database.prefetch_get_count, 0);
   cold.session.QueryValue("SELECT content FROM files");
   EXPECT_GT(cold.database.prefetch_get_count, 0);
+}
+
+SQL_TEST(RunaheadTest, ReusesNoPlanThatDependsOnABoundLimit) {
+  ColdSession cold;
+  Program program =
+      MakeProgram({"SELECT * FROM orders WHERE customer >= ? ORDER BY customer LIMIT ?"});
+  program.steps[0].positional_arguments = {int64_t{700}, int64_t{1}};
+  EXPECT_LE(MeasureProgram(cold.session, program).get_count, 8);
+  program.steps[0].positional_arguments = {int64_t{400}, int64_t{200}};
+  EXPECT_LE(MeasureProgram(cold.session, program).round_count, 4);
 }
 
 SQL_TEST(RunaheadTest, KeepsThePriorityOfBackgroundWarming) {
@@ -353,6 +365,15 @@ SQL_TEST(RunaheadTest, BoundsThePassesOfLongStatements) {
         << sql;
     EXPECT_LE(GetPassCount() - initial_pass_count, 20) << sql;
   }
+}
+
+// A second speculative execution of the count would exhaust the budget for passes.
+SQL_TEST(RunaheadTest, RunsAWarmQueryInOnlyOnePass) {
+  ColdSession cold;
+  const Program program = MakeProgram({"SELECT * FROM orders WHERE customer = 700",
+                                       "WITH r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE "
+                                       "n < 25000) SELECT count(*) FROM r"});
+  EXPECT_LE(MeasureProgram(cold.session, program).round_count, 6);
 }
 
 SQL_TEST(RunaheadTest, DoesNotRefetchEvictedPages) {
@@ -410,6 +431,33 @@ SQL_TEST(RunaheadTest, PrefetchesFromTablesThatEarlierProgramsDidNotName) {
   }
 }
 
+SQL_TEST(RunaheadTest, PrefetchesFromTablesThatARowChangeDoesNotName) {
+  TestDatabase database(GetTestFile(), kPageSize, MakePageGranularOptions(kPageSize));
+  TestSession writer(database);
+  AddEmptyTables(writer);
+  writer.RunScript(R"sql(
+      CREATE TABLE links(order_id references"Orders");
+      CREATE TABLE parents(id INTEGER PRIMARY KEY);
+      CREATE TABLE children(parent INTEGER REFERENCES parents ON UPDATE CASCADE, padding);
+      CREATE INDEX children_by_parent ON children(parent);
+      INSERT INTO parents SELECT DISTINCT customer FROM orders;
+      INSERT INTO children SELECT customer, padding FROM orders;
+      CREATE TRIGGER count_orders AFTER INSERT ON t1 BEGIN
+        UPDATE orders SET total = total + 1 WHERE customer = new.a;
+      END)sql");
+  database.StoreWakePacks();
+  for (const char* sql :
+       {"INSERT INTO links VALUES (1000), (3000), (5000), (7000), (9000), (11000)",
+        "INSERT INTO t1 VALUES (700)", "UPDATE parents SET id = -1 WHERE id = 700"}) {
+    database.DropCache();
+    TestSession session(database);
+    const Measurement actual = MeasureProgram(session, MakeProgram({"BEGIN", sql, "ROLLBACK"}));
+    EXPECT_EQ(actual.results.at(1).error_message, "");
+    EXPECT_GE(actual.get_count, 6) << sql;
+    EXPECT_LE(actual.round_count, 4) << sql;
+  }
+}
+
 SQL_TEST(RunaheadTest, SchemaFilterKeepsOnlyNamedTablesAndStatistics) {
   TestDatabase database(GetTestFile(), kPageSize);
   TestSession session(database);
@@ -426,7 +474,7 @@ SQL_TEST(RunaheadTest, SchemaFilterKeepsOnlyNamedTablesAndStatistics) {
       const BtreePage page = BtreePage::ParseImage(page_number, image).value();
       for (size_t index = 0; index < page.GetCellCount(); ++index) {
         const std::string name = ReadTableName(page.ParseCell(index).value().payload);
-        if (schema.table_roots.contains(name)) names.insert(name);
+        if (schema.tables.contains(name)) names.insert(name);
       }
     }
     names.erase("sqlite_stat4");  // Depends on the build of SQLite.
@@ -435,6 +483,9 @@ SQL_TEST(RunaheadTest, SchemaFilterKeepsOnlyNamedTablesAndStatistics) {
   EXPECT_TRUE(filter.ShowTables("SELECT * FROM [T7] JOIN orders", StatementKind::kQuery));
   EXPECT_FALSE(filter.ShowTables("SELECT * FROM t7", StatementKind::kQuery));
   EXPECT_THAT(list_visible_tables(), testing::ElementsAre("orders", "sqlite_stat1", "t7"));
+  EXPECT_TRUE(filter.ShowTables("INSERT INTO orders DEFAULT VALUES", StatementKind::kInsert));
+  EXPECT_THAT(list_visible_tables(),
+              testing::ElementsAre("customers", "orders", "products", "sqlite_stat1", "t7"));
   EXPECT_TRUE(filter.ShowTables("DELETE FROM t7", StatementKind::kUpdateOrDelete));
   EXPECT_THAT(list_visible_tables(), testing::IsSupersetOf({"customers", "t0", "t99"}));
 }

@@ -15,7 +15,9 @@ constexpr Duration kPackPollInterval = 1ms;
 constexpr size_t kMaxPolledPageCount = 12;
 // Most programs on an awake database have no more misses, so a pass would save them little.
 constexpr size_t kMaxSkippedMissCount = 2;
-constexpr size_t kMaxWarmProgramCount = 16;
+// Reopening the speculative connection costs more than a pass, so it outlasts the usual interval
+// between the misses of an awake database. ReleaseMemory() closes it on an idle one.
+constexpr size_t kMaxWarmProgramCount = 512;
 
 // Each pass repeats the running statement from its start. Passes spend a budget that grows only
 // with the requests that they start, so their total cost is linear in the requests.

@@ -34,8 +34,7 @@ SchemaFilter::SchemaFilter(const SchemaPages& schema)
 
 bool SchemaFilter::ShowTables(std::string_view sql, StatementKind kind) {
   if (shows_all_) return false;
-  // Triggers, foreign keys, views and virtual tables lead to tables that `sql` does not name.
-  shows_all_ = kind != StatementKind::kQuery;
+  const bool is_row_change = IsRowChange(kind);
   bool has_from_clause = false;
   bool has_table = false;
   bool has_changed = false;
@@ -43,11 +42,17 @@ bool SchemaFilter::ShowTables(std::string_view sql, StatementKind kind) {
   for (Token token = tokenizer.ReadFirstToken(); !token.EndsStatement();
        token = tokenizer.ReadToken()) {
     has_from_clause |= token == "FROM";
-    const auto table = schema_.table_roots.find(FoldIdentifier(token.GetUnquotedText()));
-    if (table == schema_.table_roots.end()) continue;
+    // Cascades, triggers, views and virtual tables lead to tables that `sql` does not name.
+    shows_all_ |= is_row_change && (token == "DELETE" || token == "REPLACE");
+    const auto table = schema_.tables.find(FoldIdentifier(token.GetUnquotedText()));
+    if (table == schema_.tables.end()) continue;
     has_table = true;
     has_changed |= visible_tables_.insert(table->first).second;
-    shows_all_ |= table->second == 0;
+    shows_all_ |= table->second.root == 0;
+    if (!is_row_change) continue;
+    shows_all_ |= table->second.has_unknown_dependencies;
+    for (const std::string& parent : table->second.parent_tables)
+      has_changed |= visible_tables_.insert(parent).second;
   }
   change_count_ += has_changed;
   shows_all_ |= (has_from_clause && !has_table) || change_count_ > kMaxChangeCount;

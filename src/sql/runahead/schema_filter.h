@@ -12,8 +12,10 @@ class SchemaFilter {
   // `schema` must outlive this object.
   explicit SchemaFilter(const SchemaPages& schema);
 
-  // Shows the tables that the statement needs. Returns whether any was hidden until now.
+  // Shows the tables that the statement needs, except the child tables of a key that it updates.
+  // These return whether any was hidden until now.
   bool ShowTables(std::string_view sql, StatementKind kind);
+  bool ShowAllTables() { return !std::exchange(shows_all_, true); }
   // Removes the entries of hidden tables if this is a leaf of the schema. `image` excludes the
   // reserved bytes.
   void FilterPage(PageNumber page_number, std::span<char> image) const;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "sql/tokenizer.h"
 #include "storage/btree_page.h"
 
 namespace wakedb {
@@ -18,6 +19,36 @@ TreeKind InferTreeKind(std::string_view record) {
   const bool is_index = ReadColumn(record, 0) == "index" ||
                         absl::EndsWithIgnoreCase({record.data(), record.size()}, "ROWID");
   return is_index ? TreeKind::kIndex : TreeKind::kTable;
+}
+
+// A match in a name or a comment only adds a table.
+std::vector<std::string> ListParentTables(std::string_view schema_record) {
+  constexpr size_t kSqlColumnIndex = 4;
+  constexpr std::string_view kKeyword = "REFERENCES";
+  const std::string_view sql = ReadColumn(schema_record, kSqlColumnIndex);
+  std::vector<std::string> names;
+  // Tokenizing every definition would cost a tenth of parsing it. F is the keyword's rarest letter.
+  constexpr size_t kLetterIndex = kKeyword.find('F');
+  for (const char letter : {'F', 'f'}) {
+    for (size_t index = sql.find(letter, kLetterIndex); index != std::string_view::npos;
+         index = sql.find(letter, index + 1)) {
+      const std::string_view text = sql.substr(index - kLetterIndex);
+      if (Token{text.substr(0, kKeyword.size())} != kKeyword) continue;
+      const Token name = Tokenizer(text.substr(kKeyword.size())).ReadToken();
+      names.push_back(FoldIdentifier(name.GetUnquotedText()));
+    }
+  }
+  return names;
+}
+
+void RecordTableEntry(const BtreeCell& cell, PageNumber root, SchemaPages& schema) {
+  const std::string_view type = ReadColumn(cell.payload, 0);
+  if (type != "table" && type != "view" && type != "trigger") return;
+  SchemaTable& table = schema.tables[ReadTableName(cell.payload)];
+  table.has_unknown_dependencies |= type == "trigger" || cell.overflow.first_page != 0;
+  if (type != "table") return;
+  table.root = root;
+  table.parent_tables = ListParentTables(cell.payload);
 }
 
 }  // namespace
@@ -65,9 +96,7 @@ SchemaPages InspectSchemaPages(const Snapshot& snapshot, const DatabaseHeader& h
       enqueue_page(cell->overflow.first_page);
       const PageNumber root = ReadRootPage(cell->payload);
       if (root != 0) schema.root_pages[root] = InferTreeKind(cell->payload);
-      const std::string_view type = ReadColumn(cell->payload, 0);
-      if (type == "table" || type == "view")
-        schema.table_roots[ReadTableName(cell->payload)] = root;
+      RecordTableEntry(*cell, root, schema);
     }
   }
   return schema;

@@ -27,12 +27,21 @@ std::optional<DatabaseHeader> FindDatabaseHeader(const Snapshot& snapshot);
 enum class TreeKind : uint8_t { kTable, kIndex, kFullTextData };
 using RootPages = absl::flat_hash_map<PageNumber, TreeKind>;
 
+struct SchemaTable {
+  // 0 for a view or virtual table.
+  PageNumber root = 0;
+  // The folded names in its foreign keys.
+  std::vector<std::string> parent_tables;
+  // Whether it has a trigger, or a definition that continues in an overflow page.
+  bool has_unknown_dependencies = false;
+};
+
 struct SchemaPages {
   // Uncached pages of the schema table that its cached pages refer to.
   std::vector<PageNumber> missing_pages;
   RootPages root_pages;
-  // By folded name. The root of a view or virtual table is 0.
-  absl::flat_hash_map<std::string, PageNumber> table_roots;
+  // By folded name.
+  absl::flat_hash_map<std::string, SchemaTable> tables;
   absl::flat_hash_set<PageNumber> leaf_pages;
 };
 

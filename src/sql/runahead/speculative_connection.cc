@@ -14,6 +14,10 @@ constexpr SqlOptions kLimits = {.max_sql_bytes = 256 * kKiB,
                                 .max_connection_memory_bytes = 16 * kMiB,
                                 .max_temporary_bytes = 0};
 constexpr size_t kMaxStatementCacheBytes = 512 * kKiB;
+constexpr size_t kMaxRetainedPlanCount = 32;
+constexpr size_t kMaxRetainedSqlBytes = 4 * kKiB;
+// Each one empties SQLite's cache, so that the next query reads the upper levels again.
+constexpr int kMaxColdQueryCount = 4;
 constexpr int kInstructionsPerProgressCheck = 500;
 constexpr int64_t kCostPerStatement = 100;
 constexpr int64_t kCostPerCompiledByte = 3;
@@ -90,6 +94,11 @@ SqlStatus SpeculativeConnection::UnloadSchema() {
   return {};
 }
 
+void SpeculativeConnection::ApplySchemaFilter() {
+  RollBackTransaction();  // Drops the filtered pages from SQLite's cache.
+  if (!UnloadSchema()) is_reusable_ = false;
+}
+
 PassResult SpeculativeConnection::RunPass(const RemainingProgram& program) {
   RunGuarded([&] {
     if (!handle_ && !OpenHandle()) {
@@ -110,7 +119,16 @@ void SpeculativeConnection::CancelPass() {
 }
 
 void SpeculativeConnection::FinishProgram() {
-  speculations_ = {};
+  size_t retained_count = 0;
+  absl::erase_if(speculations_, [&](const auto& entry) {
+    const auto& [key, speculation] = entry;
+    const bool depends_on_program = key.second != nullptr || speculation.has_zero_rows ||
+                                    speculation.has_left_joins || !speculation.allows_left_joins;
+    return depends_on_program || speculation.sql.size() > kMaxRetainedSqlBytes ||
+           ++retained_count > kMaxRetainedPlanCount;
+  });
+  speculations_.rehash(0);
+  warm_queries_ = {};
   if (file_ != nullptr) file_->ReleaseImages();
 }
 
@@ -120,6 +138,8 @@ void SpeculativeConnection::RunStatements(const RemainingProgram& program) {
     std::ignore = authorizer_.RunTrusted(
         [&] { return pragmas_.ReplaceValues(handle_.get(), program.state->pragmas); });
   }
+  remaining_cold_query_count_ = kMaxColdQueryCount;
+  bool is_running = true;
   size_t sql_offset = program.sql_offset;
   for (const Step& step : program.steps) {
     std::string_view sql = std::string_view(step.sql).substr(std::exchange(sql_offset, 0));
@@ -129,16 +149,18 @@ void SpeculativeConnection::RunStatements(const RemainingProgram& program) {
       if (!file_->CanContinuePass()) return;
       const size_t size = sql.size() - SkipStatement(sql).size();
       file_->AddCost(kCostPerStatement + size / 4);
-      if (size <= kLimits.max_sql_bytes) RunStatement(sql.substr(0, size), step);
+      if (size <= kLimits.max_sql_bytes && (is_running || !warm_queries_.contains(sql.data())))
+        RunStatement(sql.substr(0, size), step, is_running);
+      is_running = false;
       statements_.TrimTo(kMaxStatementCacheBytes);
       sql.remove_prefix(size);
     }
   }
 }
 
-void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step) {
+void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step, bool is_running) {
   const auto [entry, is_new] =
-      speculations_.try_emplace({sql, HasKeyword(sql, "LIMIT") ? &step : nullptr});
+      speculations_.try_emplace({ComputeChecksum(sql), HasKeyword(sql, "LIMIT") ? &step : nullptr});
   Speculation& speculation = entry->second;
   if (is_new) speculation.kind = ClassifyStatement(sql);
   if (speculation.kind != StatementKind::kQuery && !IsRowChange(speculation.kind)) return;
@@ -157,15 +179,31 @@ void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step)
     speculation = {.kind = speculation.kind, .allows_left_joins = false};
     PlanSpeculation(sql, step, speculation);
     AttemptStatement(step, speculation);
+  } else if (is_exact && is_running && IsRowChange(speculation.kind) && file_->CanContinuePass() &&
+             schema_filter_.ShowAllTables()) {
+    // The real statement may be waiting for a hidden child table, after a change of a parent key.
+    ApplySchemaFilter();
+    PlanSpeculation(sql, step, speculation);
+    AttemptStatement(step, speculation);
+  }
+  TrackWarmQuery(sql, speculation.kind);
+}
+
+void SpeculativeConnection::TrackWarmQuery(std::string_view sql, StatementKind kind) {
+  // A query that reads a synthetic page from SQLite's cache has no miss, and changed pages stay
+  // there.
+  if (IsRowChange(kind)) remaining_cold_query_count_ = 0;
+  if (remaining_cold_query_count_ == 0 || !file_->CanContinuePass()) return;
+  if (file_->GetMisses().IsExact()) {
+    warm_queries_.insert(sql.data());
+  } else if (--remaining_cold_query_count_ > 0) {
+    sqlite3_db_release_memory(handle_.get());
   }
 }
 
 void SpeculativeConnection::PlanSpeculation(std::string_view sql, const Step& step,
                                             Speculation& speculation) {
-  if (schema_filter_.ShowTables(sql, speculation.kind)) {
-    RollBackTransaction();  // Drops the filtered pages from SQLite's cache.
-    if (!UnloadSchema()) is_reusable_ = false;
-  }
+  if (schema_filter_.ShowTables(sql, speculation.kind)) ApplySchemaFilter();
   speculation.sql = AddIgnoreClause(sql);
   if (speculation.kind == StatementKind::kInsert && !HasKeyword(sql, "SELECT")) return;
   BeginTransaction(speculation.kind);

@@ -55,8 +55,12 @@ class SpeculativeConnection {
   void RunGuarded(absl::FunctionRef<void()> function);
   SqlStatus OpenHandle();
   SqlStatus UnloadSchema();
+  void ApplySchemaFilter();
   void RunStatements(const RemainingProgram& program);
-  void RunStatement(std::string_view sql, const Step& step);
+  // `is_running` is whether the real connection waits for a page of this statement.
+  void RunStatement(std::string_view sql, const Step& step, bool is_running);
+  // Call it after the last attempt of each statement.
+  void TrackWarmQuery(std::string_view sql, StatementKind kind);
   void PlanSpeculation(std::string_view sql, const Step& step, Speculation& speculation);
   StatementPlan ExplainSql(std::string_view sql, const Step& step);
   // Returns an extended result code.
@@ -78,9 +82,12 @@ class SpeculativeConnection {
   // Owned by `governor_`.
   SpeculativeFile* file_ = nullptr;
   StatementCache statements_;
-  // For the current program, by SQL. A LIMIT can be an argument, so then the step is part of the
-  // key.
-  absl::node_hash_map<std::pair<std::string_view, const Step*>, Speculation> speculations_;
+  // By the hash of the SQL. A LIMIT can be an argument, so then the step is part of the key.
+  absl::node_hash_map<std::pair<uint64_t, const Step*>, Speculation> speculations_;
+  // The queries of the current program that have run without a miss, by the address of their SQL.
+  absl::flat_hash_set<const char*> warm_queries_;
+  // How many more queries of this pass may miss before it stops adding to `warm_queries_`.
+  int remaining_cold_query_count_ = 0;
   bool is_reusable_ = true;
   bool is_writing_ = false;
 };
