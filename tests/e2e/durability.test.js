@@ -47,7 +47,7 @@ test("acknowledged writes survive SIGKILL and disk loss on every node", async (c
     context,
     process.env.E2E_DATABASE_FILE,
   );
-  await Promise.all(cluster.nodes.map(cluster.killAndWipeNode));
+  await Promise.all(cluster.nodes.map((node) => cluster.killAndWipeNode(node)));
   await load.stopWriters();
 
   await cluster.restartNode(otherNode);
