@@ -364,6 +364,23 @@ miss either, so SQLite's cache is emptied after each of a pass's first three col
 **Rejected: provisional plans.** A query without `JOIN` or `LIMIT` ran as a lookup of one row, and was explained only if it missed more pages. That saved 0.09 to 0.14 million
 of a cold lookup's 2.4 to 11.9 million instructions, and needed a way to withdraw a statement's misses. Retained plans cover awake databases more simply.
 
+## Migrations
+
+61 more statements ran on the schema of the application test. Most were within two rounds of their dependency depth, but schema changes had no runahead at all.
+A pass now runs a statement that reads the same pages. Cells are rounds / GETs before and after, with text keys.
+
+| Statement | The pass runs | One page per GET | 64 KiB blocks |
+|---|---|---|---|
+| `CREATE TABLE ... AS` with 40 rows | Its query | 42 / 42, 2 / 42 | 41 / 41, 2 / 17 |
+| `INSERT ... SELECT` of those into a temporary table | Its query | 42 / 42, 2 / 42 | 41 / 41, 2 / 17 |
+| `CREATE INDEX` on 5,000 rows | `count(*)` without an index | 131 / 454, 1 / 454 | 4 / 9, 1 / 2 |
+| `DROP TABLE` with 20,000 rows | `DELETE` | 237 / 2,329, 5 / 2,329 | 22 / 24, 5 / 12 |
+| `chat` at 150 MB: `CREATE INDEX` on `members` | | | 14 / 164, 1 / 367 |
+| The same on `messages` | | | 10 / 160, 7 / 155 |
+| `DROP TABLE mentions` | | | 421 / 1,425, 253 / 953 |
+
+The index on `members` takes more GETs because they are exact, whereas read-ahead fetches the whole file in large ranges.
+
 ## Open
 
 - A join from parents to children under a `LIMIT` assumes one child per parent: 50 to 56 GETs on `shop`, where 34 are needed.
@@ -374,5 +391,7 @@ of a cold lookup's 2.4 to 11.9 million instructions, and needed a way to withdra
 - A `DELETE`, a `REPLACE`, a trigger, a view or a virtual table makes the speculative connection parse the whole schema. The real connection always does: 7.7 million
   instructions on `wide`.
 - A packed page is decoded once for the pass and once for the real read, which is about 2% of a node's CPU. One outline costs the decoding of its whole section, 3% on `uuid`.
+- Still about serial: `ORDER BY random() LIMIT n`, a function that fails on NULL such as a column as the label of `json_object()`, `REPLACE ... SELECT` into integer keys,
+  and `DROP INDEX` (764 rounds on `chat` at 150 MB).
 - A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
 - Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.

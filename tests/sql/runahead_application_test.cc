@@ -466,6 +466,28 @@ constexpr Shape kShapes[] = {
      "{6300})"},
     {"DeleteCascade", {3, 7, 6}, {6, 7, 0}, "DELETE FROM issues WHERE id = {7000}"},
     {"DeleteNestedCascade", {5, 10, 16}, {6, 11, 41}, "DELETE FROM projects WHERE id = {77}"},
+    {"CreateTableFromQuery",
+     {2, 2, 2},
+     {0, 0, 0},
+     "CREATE TEMP TABLE x AS SELECT * FROM issues WHERE project = {77}"},
+    {"InsertIntoTemporaryTable",
+     {2, 2, 2},
+     {0, 0, 0},
+     "CREATE TEMP TABLE x(a); INSERT INTO x(a) SELECT votes FROM issues WHERE project = {77}"},
+    {"CreateIndex", {1, 1, 1}, {0, 0, 0}, "CREATE INDEX x ON labels(parent)"},
+    {"CreateMissingIndex",
+     {1, 1, 1},
+     {0, 0, 0},
+     "CREATE UNIQUE INDEX IF NOT EXISTS main.[it's] ON `labels`(id, parent)"},
+    {"CreateExistingObjects",
+     {1, 1, 1},
+     {0, 0, 0},
+     "SELECT * FROM events WHERE id = 9000; CREATE INDEX IF NOT EXISTS Events_By_Subject ON "
+     "events(subject); CREATE TABLE IF NOT EXISTS labels AS SELECT * FROM events"},
+    {"RebuildTable",
+     {3, 4, 3},
+     {0, 0, 0},
+     "CREATE TABLE x(a, b, c); INSERT INTO x SELECT * FROM events; DROP TABLE IF EXISTS events"},
 };
 
 std::string ExpandSql(const std::string& sql, const KeyType& type) {

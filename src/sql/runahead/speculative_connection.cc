@@ -149,8 +149,10 @@ void SpeculativeConnection::RunStatements(const RemainingProgram& program) {
       if (!file_->CanContinuePass()) return;
       const size_t size = sql.size() - SkipStatement(sql).size();
       file_->AddCost(kCostPerStatement + size / 4);
-      if (size <= kLimits.max_sql_bytes && (is_running || !warm_queries_.contains(sql.data())))
-        RunStatement(sql.substr(0, size), step, is_running);
+      if (size <= kLimits.max_sql_bytes && (is_running || !warm_queries_.contains(sql.data()))) {
+        const std::string substitute = RewriteSchemaChange(sql.substr(0, size));
+        RunStatement(substitute.empty() ? sql.substr(0, size) : substitute, step, is_running);
+      }
       is_running = false;
       statements_.TrimTo(kMaxStatementCacheBytes);
       sql.remove_prefix(size);
@@ -187,6 +189,10 @@ void SpeculativeConnection::RunStatement(std::string_view sql, const Step& step,
     AttemptStatement(step, speculation);
   }
   TrackWarmQuery(sql, speculation.kind);
+  // It does not compile if its table is temporary or uncommitted.
+  if (speculation.kind == StatementKind::kInsert &&
+      statements_.FindStatement(speculation.sql) == nullptr)
+    RunStatement(FindSourceQuery(sql), step, is_running);
 }
 
 void SpeculativeConnection::TrackWarmQuery(std::string_view sql, StatementKind kind) {

@@ -1,5 +1,8 @@
 #include "sql/runahead/statement_rewrites.h"
 
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
 #include <utility>
 
 #include "sql/tokenizer.h"
@@ -19,6 +22,33 @@ Token ReadOuterToken(Tokenizer& tokenizer) {
 
 std::string InsertAfterToken(std::string_view sql, Token token, std::string_view text) {
   return std::string(sql).insert(token.text.end() - sql.begin(), text);
+}
+
+// Returns the token before `keyword`, or an empty one if the statement ends first.
+Token SkipThroughKeyword(Tokenizer& tokenizer, std::string_view keyword) {
+  for (Token previous;;) {
+    const Token token = ReadOuterToken(tokenizer);
+    if (token.EndsStatement()) return {};
+    if (token == keyword) return previous;
+    previous = token;
+  }
+}
+
+// Skips IF EXISTS or IF NOT EXISTS, and returns whether one was there.
+bool SkipExistenceClause(Tokenizer& tokenizer) {
+  if (Tokenizer(tokenizer).ReadToken() != "IF") return false;
+  SkipThroughKeyword(tokenizer, "EXISTS");
+  return true;
+}
+
+std::string BuildIndexSourceScan(Tokenizer tokenizer) {
+  const bool is_conditional = SkipExistenceClause(tokenizer);
+  const std::string index_name(SkipThroughKeyword(tokenizer, "ON").GetUnquotedText());
+  std::string scan = fmt::format("SELECT count(*) FROM {} NOT INDEXED", tokenizer.ReadToken().text);
+  if (!is_conditional) return scan;
+  return fmt::format(
+      "SELECT ({}) WHERE '{}' COLLATE NOCASE NOT IN (SELECT name FROM sqlite_master)", scan,
+      absl::StrReplaceAll(index_name, {{"'", "''"}}));
 }
 
 }  // namespace
@@ -60,6 +90,29 @@ std::string RaiseLimit(std::string_view sql) {
   }
   return predecessor.text.empty() ? std::string(sql)
                                   : InsertAfterToken(sql, predecessor, " 1000000 + ");
+}
+
+std::string RewriteSchemaChange(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  const Token verb = tokenizer.ReadFirstToken();
+  Token object = tokenizer.ReadToken();
+  if (object == "UNIQUE" || object == "TEMP" || object == "TEMPORARY")
+    object = tokenizer.ReadToken();
+  if (verb == "CREATE" && object == "INDEX") return BuildIndexSourceScan(tokenizer);
+  if (object != "TABLE") return "";
+  const bool is_conditional = SkipExistenceClause(tokenizer);
+  if (verb == "DROP") return fmt::format("DELETE FROM {}", tokenizer.GetRemaining());
+  if (verb != "CREATE" || is_conditional || SkipThroughKeyword(tokenizer, "AS").text.empty())
+    return "";
+  return std::string(tokenizer.GetRemaining());
+}
+
+std::string_view FindSourceQuery(std::string_view insert_sql) {
+  constexpr std::string_view kKeyword = "SELECT";
+  Tokenizer tokenizer(insert_sql);
+  tokenizer.ReadFirstToken();
+  if (SkipThroughKeyword(tokenizer, kKeyword).text.empty()) return "";
+  return insert_sql.substr(insert_sql.size() - tokenizer.GetRemaining().size() - kKeyword.size());
 }
 
 }  // namespace wakedb

@@ -1,7 +1,7 @@
 #pragma once
 
-// Changes to the text of a speculative statement that let it continue past synthetic data. Each
-// returns `sql` unchanged where it does not apply.
+// Changes to the text of a speculative statement that let it run, or continue past synthetic data.
+// Unless stated otherwise, each returns `sql` unchanged where it does not apply.
 
 #include <string>
 #include <string_view>
@@ -19,5 +19,12 @@ std::string UseLeftJoins(std::string_view sql);
 // Raises the outermost LIMIT, which synthetic rows exhaust if they satisfy a filter that the real
 // ones fail, such as `deleted_at IS NULL`.
 std::string RaiseLimit(std::string_view sql);
+
+// Returns a query or row change that reads the same pages as CREATE INDEX, CREATE TABLE ... AS or
+// DROP TABLE. Returns an empty string for any other statement.
+std::string RewriteSchemaChange(std::string_view sql);
+
+// Returns the query of INSERT ... SELECT, or else an empty string.
+std::string_view FindSourceQuery(std::string_view insert_sql);
 
 }  // namespace wakedb
