@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/metrics.h"
+#include "runtime/fiber_context.h"
 #include "sql/resource_governor.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -14,8 +15,7 @@
 namespace wakedb {
 namespace {
 
-// A fiber's stack and its guard region.
-constexpr size_t kStackRegionBytes = 1 * kMiB + 128 * kKiB;
+constexpr size_t kStackRegionBytes = kFiberStackBytes + kFiberGuardBytes;
 
 // ThreadSanitizer blocks every signal during a handler, in spite of SA_NODEFER.
 #ifdef __SANITIZE_THREAD__
