@@ -61,18 +61,41 @@ not changed. It did not read most unchanged headers, or the unchanged parts of c
 | A test named a default that had been reversed, and a comment said that sockets lack close-on-exec. | Corrected |
 | The docs counted five collection scans instead of six, and allowed only static credentials. | Corrected |
 
+## Third review, after the last performance changes
+
+A model that wrote none of the code read most lines added to `src` since the second review. It did not read the outline and page codecs, most new headers of
+`src/storage` and `src/sql/runahead`, or `bench`.
+
+| Check | Result |
+|---|---|
+| Includes | None against the order in `docs/architecture.md` |
+| File sizes | The largest has 453 lines. |
+| Runs of 6 lines with one side added | 32 pairs, none identical. Of the 23 examined, all in `src` are lists of constants or fields. |
+| Functions, constants and members named once; functions and documents that comments name | Nothing dead. One comment named a missing journal entry. |
+| Switches that are off by default | All 7 state their gain, their cost, when to use them and a journal entry. |
+| 114 settings with their defaults, and 74 metrics, against `docs/` and the changelog | The changelog's table lacked one setting. |
+| 29 variants of a configuration file, and 23 of a SQL script, for import and the shell | No misread. Line ends and spaces inside a string literal are kept as written. |
+
+| Finding | Change |
+|---|---|
+| `freshness_hints.cc` had its own rules for SQL comments and byte order marks. | `Tokenizer::ReadComment` |
+| `execution_guard.cc` repeated the size of a fiber's stack and guard, 4 KiB too small. | The constants of `fiber_context.h` |
+| `src/http` and the router each listed the API's monitoring paths. | `kMonitoringPaths` in `src/server` |
+| The error for an inline comment in a credentials file named environment variables. | It names the key and the profile. |
+| `LimitWindow::Verdict` brought back a metaphor. | Renamed |
+| The docs said that a wake is refused before its first store request. For CPU and memory, that now follows the manifest read. | Corrected |
+
 ## Left
 
 | Finding | Reason or next step |
 |---|---|
-| `Primary::BeginActivity` and the HTTP client's `BudgetCharge` use `shared_ptr<void>` as a guard. | A named move-only type would be clearer. The first is on the commit path, so it needs a measurement. |
+| `Primary::BeginActivity`, `WaiterLimit` and the HTTP client's `BudgetCharge` use `shared_ptr<void>` as a guard. | A named move-only type would be clearer. The first is on the commit path, so it needs a measurement. |
 | `scheduled_request.h` has its own delay loop. | Its delay grows by 4, not 2. |
 | Replica maintenance yields every 64 entries, and primary maintenance uses `TimeSlicer`. | Unifying them changes scheduling, so it needs a measurement. |
 | `bench` has its own JSON string encoder. | It is 10 lines, and the server's is in `src/server`. |
 | The models and the log tests say "taker" for the node that takes over. | No standard term is as short. |
-| `freshness_hints.cc`, `statement_kind.cc` and the shell's splitter each skip SQL comments and byte order marks. | They need different results, but the first one's omission of `;` was a bug. It should use the second one's tokenizer. |
-| `execution_guard.cc` repeats the size of a fiber's stack and guard, as 128 KiB where the guard has 132 KiB. | Export the size from `fiber_context.h`. That changes which faults are recovered. |
 | `WriteQueue` has its own time slice, and the takeover prefetcher its own `RunConcurrently`. | The slice is fixed, not adaptive, and the prefetcher uses all workers. |
 | `Worker` holds the event loop, timers and query admission. | They share one clock reading per fiber switch. |
-| `HttpServerOptions` has the API's monitoring paths as a default. | `src/server` should set them. |
-| A credentials file with an inline comment is refused with a message that names the environment variables. | The message should name the file's key. |
+| `ReadColumn`, `ExtractKeyPrefix` and `cell_columns.cc` each walk a record header. | They accept different malformed or truncated records, and two of them determine stored bytes. |
+| The shell's splitter does not use `Tokenizer`. | It reads incomplete input line by line. |
+| A lone CR does not end a `--` comment, as in SQLite. A script with CR line ends therefore ends at its first comment. | Changing it would alter valid SQL. |

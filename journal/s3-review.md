@@ -27,6 +27,25 @@ wakedb has never run on Amazon S3. This review compared the client with the sour
 - 500, 502, 503, 504 and `RequestTimeout` are retried. `RequestTimeTooSkewed` corrects the signing clock.
 - A missing key is a 403 without `s3:ListBucket`, which the documented policy grants.
 
+## Cancelled GETs over TLS
+
+A cancelled GET resets its connection and opens another. Its threshold of 128 KiB was chosen on plain HTTP, which all benchmarks use, but Amazon S3 is reached over TLS.
+The table has the client's CPU time in ms, over six runs of 200 requests on loopback. The machine was heavily loaded. TLS was OpenSSL 3.0 with a chain of three RSA-2048 certificates.
+
+| | Cancel and reconnect | Receive 128 KiB | 512 KiB | 1.5 MiB | 4 MiB |
+|---|---|---|---|---|---|
+| HTTP | 0.11–0.22 | 0.02–0.04 | 0.06–0.08 | 0.22–0.46 | 1.3–1.5 |
+| TLS | 3.9–5.0 | 0.08–0.15 | 0.28–0.42 | 0.9–1.6 | 3.1–4.1 |
+
+| Option over TLS | Assessment |
+|---|---|
+| Keep 128 KiB | Spends 4.5 ms to save 0.1 ms of CPU time and 0.1 ms of a 10 Gbit/s link. |
+| Never cancel | Least CPU time, but every losing hedge of a wake pack crosses the link. |
+| Resume TLS sessions | Not built: whether Amazon S3 resumes them could not be tested. |
+| 1 MiB (chosen) | A handshake takes 0.56 ms of a node with 8 cores, in which that link carries 690 KiB. |
+
+The threshold is calculated. No wake storm has run over TLS.
+
 ## Remaining differences
 
 - Amazon says to follow a 307's `Location`. The client does not, so that it never sends a session token to a host that the operator did not configure.

@@ -1,6 +1,6 @@
 # Review against the specifications
 
-There were two reviews. [The second](#second-review) used the texts throughout.
+There were three reviews. [The second](#second-review) used the texts throughout, and [the third](#third-review) covered the last performance changes.
 
 In the first, a reader who wrote none of the code compared it with Hrana 3's text, and with the S3 API, RFC 9112,
 RFC 6455 and SQLite's contracts from memory. A script then sent about 150 HTTP requests to a
@@ -148,9 +148,64 @@ because a query that arrives after the wake's GET must wait for the claim (F2).
   auto-vacuum accepted writes and `VACUUM`, and their exports passed stock SQLite's integrity check. An auto-vacuum database grew past the lock-byte page and shrank again.
   `xSleep`, `xRandomness` and `xCurrentTime` are null, and `xCheckReservedLock` always answers no. That is safe only while the VFS is not the default, and has no busy handler and no hot journal.
 
+## Third review
+
+A model that wrote none of the code read the HTTP client and server, TLS, the S3 requests and responses, both Hrana endpoints, the VFS, the page cache
+and the speculative file. The new parts were cancelled GETs, admission before decoding, deferred responses of up to 16 KiB, and `SQLITE_DONE` from `xRead`.
+
+It opened SQLite's `btree.c`, `vdbe.c` and `pager.c`, the WebSocket part of Hrana 3, and quotations of RFC 9110, section 10.1.1. Paging, conditional
+requests and error classes of the S3 client had not changed, and were compared only with [that client's review](s3-review.md), not again with Amazon's texts.
+
+### Faults
+
+None lost data or gave a wrong answer.
+
+| Source | Fault | Test or change |
+|---|---|---|
+| `HttpRequest::stop_token` | A cancelled GET that waited for a connection kept waiting, with its store permit, until its deadline. | `StopRequestEndsTheWaitForAConnection` |
+| `HttpServerOptions` | A request with another one pipelined behind it was decoded before admission. | `RequestsAdmissionForEachPipelinedRequest` |
+| `HttpServer` | It promised no handler call after its destruction, but a request can still be waiting for admission. | The comment. A node never destroys its server. |
+| Our documents | `--check-config` accepted buckets that a node refuses at start. | `ValidatesEveryBucket` |
+| Our documents | A comment after the secret in a credentials file became part of the secret. | `ParsesOneProfileOfAFile` |
+| Our README | A test of page outlines failed on Debian's SQLite, which enables `secure_delete`. | The test turns it off. |
+| Our README | The build took conda-forge's newest SQLite. Version 3.55 moves the operand of the `Real` opcode, so `LIMIT 60.0` took 61 rounds instead of 2. | The build pins 3.53, and runahead ignores a literal that it cannot read. |
+| `xRead` | The speculative file took every partial read for the file version. SQLite 3.46 reads a last overflow page partially, which cost a round. | `OverflowChain`, run on 3.46.1 |
+| Measurement | Over TLS, cancelling a GET of 128 KiB took 40 times the CPU time that it saved. | [A higher default](s3-review.md#cancelled-gets-over-tls) |
+
+### `SQLITE_DONE` from `xRead`
+
+The speculative file returns it to end a loop, and SQLite does not define that. A C program tested it without wakedb: 51 statements on ordinary and `WITHOUT ROWID`
+tables, overflow chains, triggers, foreign keys, FTS4, FTS5 and R\*Tree, with and without auto-vacuum. Each of a statement's first 40 reads, and a sample of the later ones,
+failed in four ways: once, always for that page, with all later reads, or with a random quarter of them. Each run ended with a rollback.
+
+| SQLite | Code | Runs | Crashes, hangs or AddressSanitizer reports | Failed assertions with `SQLITE_DEBUG` |
+|---|---|---|---|---|
+| 3.40.1 | `SQLITE_DONE` | 14,612 | 0 | 286 |
+| 3.53.4 | `SQLITE_DONE` | 15,220 | 0 | 326 |
+| 3.55.0 | `SQLITE_DONE` | 15,220 | 0 | 326 |
+| 3.53.4 | `SQLITE_IOERR_READ` | 15,220 | Not run | 0 |
+
+All are one of two assertions, in `blobSeekToRow()` and `sqlite3BtreeDelete()`. Both only say that the code is not `SQLITE_DONE`, and a release build returns it to the caller.
+`getOverflowPage()` instead turns it into success without a next page. The runahead tests reached no assertion on debug builds of these versions and of 3.46.1.
+
+So it is outside the contract, and it stays. It affects only a connection whose rows and writes are discarded, both supported builds are release builds of a fixed
+version, and the conforming design [took 3 rounds instead of 1](runahead.md) in one case. Repeat this experiment before changing the pinned version.
+
+### No fault found
+
+- **Cancellation.** `CancelledResponseNeverReachesAnotherRequest` cancels a GET at each suspension, with and without TLS. The next request always gets its own response, and the connection count stays exact.
+- **Pipelining.** 720 requests were written to a real node at once, followed by a half-close: writes, reads around the 4 KiB and 16 KiB buffer limits, malformed JSON, and 404s whose unread body was
+  itself a request. The responses were complete and in order, and each read saw the write before it.
+- **`Expect: 100-continue`.** It worked with the body sent early or late. A refusal sent no 100 and closed the connection, and a 413 arrived after an unread body of 40 MiB.
+- **Batons.** The admission check does not recognize a `baton` key with an escape sequence. Such a request still continued its transaction, and a pipelined reuse of its baton was refused.
+- **Refusals.** By reading: a 429 for `BEGIN` expires the stream, so statements pipelined behind it over WebSocket do not autocommit.
+- **SQLite 3.40.** The tests of `sql`, `storage`, `database`, `collection`, `server` and `cli` pass in a build against Debian's library. The others were not run on it.
+
 ## Differences that remain
 
-- Temporary AWS credentials are not renewed, and S3 redirects are reported, not followed.
+- AWS credentials are renewed only through a file, and S3 redirects are not followed.
+- The speculative file returns `SQLITE_DONE` from `xRead`, so a `SQLITE_DEBUG` build of SQLite could abort.
+- Over WebSocket, a `BEGIN` with a malformed freshness comment fails like one with a syntax error: statements pipelined behind it autocommit.
 - Hrana 3 requires Protobuf as well as JSON.
 - A `store_sql` past a limit fails its whole pipeline, where Hrana fails one request. That keeps the rule that a refusal has no effect.
 - The headers of a cursor that commits after more than 32 MiB of results name an earlier state than its last line.
