@@ -4,11 +4,13 @@
 #include <CLI/CLI.hpp>
 #include <boost/interprocess/file_mapping.hpp>
 #include <boost/interprocess/mapped_region.hpp>
+#include <filesystem>
 #include <iostream>
 
 #include "bench/core/report.h"
 #include "bench/dataset/random.h"
 #include "bench/scenarios/wake_plan.h"
+#include "storage/manifest.h"
 #include "storage/pack/pack_format.h"
 #include "store/scheduled_store.h"
 #include "tests/sql/experiments/operations.h"
@@ -42,6 +44,7 @@ Configuration ParseConfiguration(const std::string& line, size_t block_bytes) {
   parser.add_option("--read-ahead", configuration.storage.read_ahead);
   parser.add_option("--runahead", configuration.sql.runahead);
   parser.add_option("--hedge-requests", configuration.scheduler.hedge_requests);
+  parser.add_option("--min-cancelled-get-bytes", configuration.scheduler.min_cancelled_get_bytes);
   parser.parse(line);
   return configuration;
 }
@@ -125,12 +128,31 @@ class WakeExperiment {
   uint64_t get_bytes_ = 0;
 };
 
-void RunExperiments(const char* path, size_t block_bytes) {
+void VisitFileBytes(const std::filesystem::path& path,
+                    const std::function<void(std::string_view)>& visit) {
   namespace interprocess = boost::interprocess;
-  const interprocess::mapped_region file(interprocess::file_mapping(path, interprocess::read_only),
-                                         interprocess::read_only);
-  TestDatabase database({static_cast<const char*>(file.get_address()), file.get_size()}, 0,
-                        {.block_bytes = block_bytes});
+  const interprocess::mapped_region file(
+      interprocess::file_mapping(path.c_str(), interprocess::read_only), interprocess::read_only);
+  visit({static_cast<const char*>(file.get_address()), file.get_size()});
+}
+
+// The relative path of each file in `bucket_directory` is an object's key.
+void LoadStoredDatabase(const std::filesystem::path& bucket_directory, std::string_view name,
+                        TestDatabase& database) {
+  MemoryStore& bucket = *database.GetBucket();
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(bucket_directory)) {
+    if (!entry.is_regular_file() || entry.file_size() == 0) continue;
+    VisitFileBytes(entry, [&](std::string_view bytes) {
+      WAKEDB_CHECK(bucket.PutObject(std::filesystem::relative(entry, bucket_directory),
+                                    ShareBytes(std::string(bytes)), {}, {kNoDeadline}));
+    });
+  }
+  const Result<VersionedManifest> stored = ReadManifest(bucket, name, {kNoDeadline});
+  WAKEDB_CHECK(stored);
+  database.ReopenWithPacks(bucket, stored->manifest.snapshot, {});
+}
+
+void RunExperiments(TestDatabase& database, size_t block_bytes) {
   const auto dataset = LoadDataset(database);
   const SharedBytes manifest = ShareBytes(SerializeValue(*database.GetPages().GetBase()));
   WAKEDB_CHECK(database.GetBucket()->PutObject(kManifestKey, manifest, {}, {kNoDeadline}));
@@ -147,9 +169,23 @@ int main(int argument_count, char** arguments) {
   CLI::App parser("Measures each line of standard input, such as `--runahead=false --count 1000`.");
   std::string path;
   size_t block_bytes = wakedb::StorageOptions().block_bytes;
-  parser.add_option("dataset_file", path)->required()->check(CLI::ExistingFile);
+  std::string database_name;
+  parser.add_option("source", path, "A dataset file, or with --database a copy of a bucket")
+      ->required()
+      ->check(CLI::ExistingPath);
+  parser.add_option("--database", database_name, "Measure this database with its stored layers");
   parser.add_option("--block-bytes", block_bytes);
   CLI11_PARSE(parser, argument_count, arguments);
-  wakedb::RunSimulation(
-      1, [&](wakedb::Simulation&) { wakedb::RunExperiments(path.c_str(), block_bytes); });
+  wakedb::RunSimulation(1, [&](wakedb::Simulation&) {
+    if (database_name.empty()) {
+      wakedb::VisitFileBytes(path, [&](std::string_view bytes) {
+        wakedb::TestDatabase database(bytes, 0, {.block_bytes = block_bytes});
+        wakedb::RunExperiments(database, block_bytes);
+      });
+    } else {
+      wakedb::TestDatabase database;
+      wakedb::LoadStoredDatabase(path, database_name, database);
+      wakedb::RunExperiments(database, block_bytes);
+    }
+  });
 }
