@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
@@ -84,6 +86,31 @@ Result<SharedBytes> FetchAndRetainBlock(LayerFetcher& fetcher, const BlockAddres
 
 }  // namespace
 
+// Remembers the newest layer of recently located pages. Runahead locates a page many times, and
+// after heavy writes each search reads about 20 indexes (journal/compaction.md). Direct-mapped.
+class LayerSet::SourceLayerCache {
+ public:
+  std::optional<size_t> FindLayerIndex(PageNumber page_number) const {
+    const Entry entry = entries_[page_number % entries_.size()].load(std::memory_order_relaxed);
+    if (entry.page_number != page_number || page_number == 0) return std::nullopt;
+    return entry.layer_index;
+  }
+
+  void InsertLayerIndex(PageNumber page_number, uint32_t layer_index) {
+    entries_[page_number % entries_.size()].store({page_number, layer_index},
+                                                  std::memory_order_relaxed);
+  }
+
+ private:
+  struct Entry {
+    // 0 in an empty entry.
+    PageNumber page_number;
+    uint32_t layer_index;
+  };
+
+  std::array<std::atomic<Entry>, 256> entries_{};
+};
+
 // Finds the newest layer that holds each page. It keeps the indexes that it has seen, so it makes
 // progress however small the cache is.
 class LayerSet::Locator {
@@ -91,6 +118,7 @@ class LayerSet::Locator {
   Locator(const LayerSet& layer_set, std::span<const PageNumber> page_numbers)
       : fetcher_(*layer_set.fetcher_),
         snapshot_(*layer_set.snapshot_),
+        source_layers_(*layer_set.source_layers_),
         page_numbers_(page_numbers) {}
 
   // Returns nothing if an index is not in memory or no layer holds a page.
@@ -138,7 +166,9 @@ class LayerSet::Locator {
   // The result is valid only if `unloaded_layers_` is empty afterwards.
   std::optional<PageLocation> LocatePage(size_t request_index) {
     const PageNumber page_number = page_numbers_[request_index];
-    for (size_t layer_index = snapshot_.layers.size(); layer_index-- > 0;) {
+    const std::optional<size_t> cached_index = source_layers_.FindLayerIndex(page_number);
+    const size_t end_index = cached_index ? *cached_index + 1 : snapshot_.layers.size();
+    for (size_t layer_index = end_index; layer_index-- > 0;) {
       const LayerInfo& layer = snapshot_.layers[layer_index];
       if (page_number < layer.first_page || page_number > layer.last_page) continue;
       const auto [entry, is_new] = indexes_.try_emplace(layer_index);
@@ -148,6 +178,9 @@ class LayerSet::Locator {
         if (!index) unloaded_layers_.push_back(&layer);
       }
       if (const auto ordinal = index ? index->pages.FindOrdinal(page_number) : std::nullopt) {
+        if (!cached_index && unloaded_layers_.empty()) {
+          source_layers_.InsertLayerIndex(page_number, layer_index);
+        }
         return PageLocation{layer_index, *ordinal / index->pages_per_block,
                             *ordinal % index->pages_per_block * index->page_size, request_index};
       }
@@ -158,6 +191,7 @@ class LayerSet::Locator {
 
   LayerFetcher& fetcher_;
   const StoredSnapshot& snapshot_;
+  SourceLayerCache& source_layers_;
   const std::span<const PageNumber> page_numbers_;
   boost::container::small_flat_map<size_t, LayerIndexRef, 4> indexes_;
   std::vector<const LayerInfo*> unloaded_layers_;
@@ -166,7 +200,8 @@ class LayerSet::Locator {
 
 LayerSet::LayerSet(std::shared_ptr<LayerFetcher> fetcher, StoredSnapshot snapshot)
     : fetcher_(std::move(fetcher)),
-      snapshot_(std::make_shared<const StoredSnapshot>(std::move(snapshot))) {
+      snapshot_(std::make_shared<const StoredSnapshot>(std::move(snapshot))),
+      source_layers_(std::make_shared<SourceLayerCache>()) {
   auto fingerprints = std::make_shared<uint64_t[]>(snapshot_->layers.size());
   std::ranges::transform(snapshot_->layers, fingerprints.get(), ComputeLayerFingerprint,
                          &LayerInfo::id);

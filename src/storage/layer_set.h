@@ -52,6 +52,7 @@ class LayerSet {
 
  private:
   class Locator;
+  class SourceLayerCache;
 
   Result<std::vector<PageRef>> ReadLayerPages(std::span<const PageNumber> page_numbers,
                                               CachePolicy policy, ReadContext& context) const;
@@ -67,6 +68,7 @@ class LayerSet {
   std::shared_ptr<const StoredSnapshot> snapshot_;
   // One for each layer.
   std::shared_ptr<const uint64_t[]> fingerprints_;
+  std::shared_ptr<SourceLayerCache> source_layers_;
 };
 
 }  // namespace wakedb
