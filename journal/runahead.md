@@ -13,7 +13,7 @@ took 44 serial rounds and a 3-table join 77, although their data dependencies ar
   a transaction that it rolls back. Its file serves cached pages and synthetic ones. Its only output is a list of page numbers.
 - **Priority.** Misses go out at the query's priority. Only guessed overflow pages, and misses beyond what a `LIMIT` is known
   to need, use the priority that the store scheduler sheds.
-- **Bounds.** A pass ends at 1,024 misses, a cost of a million VM instructions or 16 MiB. Passes spend a budget that grows only with
+- **Bounds.** A pass ends at 1,024 misses, a cost of a million VM instructions ([more after long waits](#long-statements)) or 16 MiB. Passes spend a budget that grows only with
   the GETs that they start and the statements that miss. A page is requested once per priority and program.
 
 The sections up to "SQLite 3.40" measure the first design. [Application statements](#application-statements) has the changes since and the current figures.
@@ -380,6 +380,27 @@ A pass now runs a statement that reads the same pages. Cells are rounds / GETs b
 | `DROP TABLE mentions` | | | 421 / 1,425, 253 / 953 |
 
 The index on `members` takes more GETs because they are exact, whereas read-ahead fetches the whole file in large ranges.
+
+## Long statements
+
+A query that read table rows through an index became serial after about 1,100 rows on the 2 GB `chat` file, so 4,000 rows would exceed the statement timeout of 60 s.
+The search for a page's parent was quadratic, and used up the cost limit of a pass. Cells are rounds, with 100 ms per GET and a cache that holds the file.
+Each row adds to the one before it.
+
+| Change | 3,000 rows | 8,000 | 20,000 | CPU s for 20,000 | `uuid` at 150 MB: a quarter of the tasks |
+|---|---|---|---|---|---|
+| Without runahead | 2,859 | 7,047 | 14,574 | | 9,077 |
+| Before | 1,854 | 5,996 | 13,399 | 1.5 | 6,145 |
+| Keep parents in LRU order, once each, with bounds on their children's numbers | 6 | 1,053 | 8,584 | 1.8 | not run |
+| Double the cost limit after waits of 1, 2, 4 and 8 s | 6 | 24 | 63 | 2.8 | 5,123 |
+| Evict parents beyond 8 MiB instead of ending the pass | 6 | 24 | 63 | 2.7 | 164 |
+| **Pay for the longer pass by the wait, not from the budget** | 6 | 32 | 77 | 3.8 | 172 |
+
+The doubling alone gave 112, 4,350 and 11,760 rounds. The last row is slower here, but it also covers a statement whose first pass reaches the limit before any miss, and it
+does not delay the program's next statement. GETs are 4 to 5% fewer than without runahead, and a third fewer on `uuid`. A full scan of `messages` keeps its 42 rounds and 4.1 to
+4.5 s of CPU time. The instructions of the benchmark's operations are within 2%.
+
+A pass also failed once a sort or subquery exceeded 2 MB, because it has no temporary storage. These now stay in its 16 MiB of memory: at most 45 rounds instead of 315 in the test.
 
 ## Open
 

@@ -367,6 +367,17 @@ SQL_TEST(RunaheadTest, BoundsThePassesOfLongStatements) {
   }
 }
 
+// The subquery costs each pass about 2.5 million instructions before its first miss, and its
+// rows exceed SQLite's cache.
+SQL_TEST(RunaheadTest, RaisesTheCostLimitWhileAStatementKeepsWaiting) {
+  ColdSession cold;
+  const Measurement actual = MeasureProgram(cold.session, MakeProgram({R"sql(
+      WITH r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 150000)
+      SELECT sum(total) FROM orders WHERE id IN (SELECT n / 10 FROM r WHERE n % 500 = 0))sql"}));
+  EXPECT_GE(actual.get_count, 300);
+  EXPECT_LE(actual.round_count, 45);
+}
+
 // A second speculative execution of the count would exhaust the budget for passes.
 SQL_TEST(RunaheadTest, RunsAWarmQueryInOnlyOnePass) {
   ColdSession cold;

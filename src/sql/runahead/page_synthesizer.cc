@@ -6,6 +6,9 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxPayloadPageCount = 8;
+// Exceeds SQLite's cache, so a page that is dropped here is normally read again before its
+// children.
+constexpr size_t kMaxInteriorBytes = 8 * kMiB;
 // SQLite's limit. It also ends a cycle of child pointers.
 constexpr size_t kMaxTreeDepth = 20;
 constexpr uint64_t kVirtualFanout = 16;
@@ -41,8 +44,13 @@ bool PageSynthesizer::ObservePage(PageNumber page_number, PageRef image) {
   const std::string_view bytes(image.get(), usable_size_);
   if (const std::optional<BtreePage> page = BtreePage::ParseImage(page_number, bytes)) {
     if (!page->IsLeaf()) {
-      interior_pages_.push_back({page_number, *page, image});
-      interior_pages_by_number_.insert_or_assign(page_number, *page);
+      const auto [entry, is_new] = interior_pages_by_number_.try_emplace(page_number);
+      if (!is_new) interior_pages_.erase(entry->second);
+      entry->second = interior_pages_.insert(interior_pages_.begin(), {page_number, *page, image});
+      if (interior_pages_.size() * usable_size_ > kMaxInteriorBytes) {
+        interior_pages_by_number_.erase(interior_pages_.back().page_number);
+        interior_pages_.pop_back();
+      }
     }
     if (page->IsLeaf() || !page->IsTable()) {
       payload_pages_.push_front({page_number, *page, std::move(image)});
@@ -110,25 +118,43 @@ PageSynthesizer::PageRole PageSynthesizer::SynthesizePage(PageNumber page_number
 }
 
 std::optional<PageSynthesizer::ParentLink> PageSynthesizer::FindParent(PageNumber page_number) {
+  const auto use_parent = [&](auto parent, size_t index) {
+    interior_pages_.splice(interior_pages_.begin(), interior_pages_, parent);
+    return ParentLink{parent->page_number, parent->page, index};
+  };
   if (const auto hint = parent_hints_.find(page_number); hint != parent_hints_.end()) {
     const auto [parent_number, index] = hint->second;
     const auto parent = interior_pages_by_number_.find(parent_number);
     if (parent != interior_pages_by_number_.end() &&
-        parent->second.GetChild(index) == page_number) {
-      return ParentLink{parent_number, parent->second, index};
+        parent->second->page.GetChild(index) == page_number) {
+      return use_parent(parent->second, index);
     }
   }
-  for (auto entry = interior_pages_.end(); entry != interior_pages_.begin();) {
-    --entry;
-    searched_cell_count_ += entry->page.GetCellCount();
-    if (const std::optional<size_t> index = entry->page.FindChildIndex(page_number)) {
-      const ParentLink link{entry->page_number, entry->page, *index};
-      std::rotate(entry, entry + 1, interior_pages_.end());
-      parent_hints_[page_number] = {link.page_number, *index};
-      return link;
+  for (auto parent = interior_pages_.begin(); parent != interior_pages_.end(); ++parent) {
+    if (const std::optional<size_t> index = SearchChildren(*parent, page_number)) {
+      parent_hints_[page_number] = {parent->page_number, *index};
+      return use_parent(parent, *index);
     }
   }
   return std::nullopt;
+}
+
+std::optional<size_t> PageSynthesizer::SearchChildren(ObservedPage& parent,
+                                                      PageNumber page_number) {
+  constexpr size_t kMaxUnboundedSearchCount = 4;
+  ++searched_cell_count_;
+  if (page_number < parent.min_child || page_number > parent.max_child) return std::nullopt;
+  searched_cell_count_ += parent.page.GetCellCount();
+  const std::optional<size_t> child_index = parent.page.FindChildIndex(page_number);
+  if (!child_index && ++parent.failed_search_count == kMaxUnboundedSearchCount) {
+    parent.min_child = parent.max_child = parent.page.GetChild(0);
+    for (size_t index = 1; index < parent.page.GetChildCount(); ++index) {
+      const PageNumber child = parent.page.GetChild(index);
+      parent.min_child = std::min(parent.min_child, child);
+      parent.max_child = std::max(parent.max_child, child);
+    }
+  }
+  return child_index;
 }
 
 bool PageSynthesizer::HasReadNeighbor(ParentLink link, size_t min_read_number) {

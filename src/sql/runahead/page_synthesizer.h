@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <list>
 #include <vector>
 
 #include "sql/runahead/schema_pages.h"
@@ -67,7 +68,6 @@ class PageSynthesizer {
   PageRole SynthesizePage(PageNumber page_number, std::span<char> image);
   void SetOptions(const Options& options) { options_ = options; }
 
-  size_t GetRetainedBytes() const { return interior_pages_.size() * usable_size_; }
   // Returns and resets the number of cells examined in searches for parents.
   size_t TakeSearchedCellCount() { return std::exchange(searched_cell_count_, 0); }
 
@@ -76,6 +76,10 @@ class PageSynthesizer {
     PageNumber page_number = 0;
     BtreePage page;
     PageRef image;
+    // Bounds on the numbers of its children, which a few failed searches make exact.
+    PageNumber min_child = 0;
+    PageNumber max_child = UINT32_MAX;
+    size_t failed_search_count = 0;
   };
   struct ParentLink {
     PageNumber page_number = 0;
@@ -95,6 +99,7 @@ class PageSynthesizer {
   };
 
   std::optional<ParentLink> FindParent(PageNumber page_number);
+  std::optional<size_t> SearchChildren(ObservedPage& parent, PageNumber page_number);
   bool HasReadNeighbor(ParentLink link, size_t min_read_number);
   std::optional<OverflowPosition> FindOverflowPosition(PageNumber page_number) const;
   RowidRange FindRowidRange(const ParentLink& parent);
@@ -106,9 +111,9 @@ class PageSynthesizer {
   const RootPages& root_pages_;
   ParentHints& parent_hints_;
   Options options_;
-  // Most recently used last.
-  std::vector<ObservedPage> interior_pages_;
-  absl::flat_hash_map<PageNumber, BtreePage> interior_pages_by_number_;
+  // Most recently used first.
+  std::list<ObservedPage> interior_pages_;
+  absl::flat_hash_map<PageNumber, std::list<ObservedPage>::iterator> interior_pages_by_number_;
   // The last pages whose cells can have overflow chains, newest first.
   std::deque<ObservedPage> payload_pages_;
   absl::flat_hash_map<PageNumber, OverflowPosition> overflow_positions_;

@@ -19,12 +19,18 @@ constexpr size_t kMaxSkippedMissCount = 2;
 // between the misses of an awake database. ReleaseMemory() closes it on an idle one.
 constexpr size_t kMaxWarmProgramCount = 512;
 
-// Each pass repeats the running statement from its start. Passes spend a budget that grows only
+// Each pass repeats the running statement from its start. Passes spend a budget that grows
 // with the requests that they start, so their total cost is linear in the requests.
 constexpr int64_t kInitialBudget = 500'000;
 constexpr int64_t kBudgetPerRequest = 10'000;
 constexpr int64_t kBudgetPerStatement = 50'000;
 constexpr int64_t kMinCostPerPass = 5'000;
+
+// After a pass reaches its cost limit, the limit doubles once the program has waited for the store
+// much longer than such a pass takes. A scan that read-ahead covers seldom waits that long.
+constexpr int64_t kInitialCostLimit = 1'000'000;
+constexpr int64_t kMaxCostLimit = 16'000'000;
+constexpr Duration kWaitPerCostUnit = 500ns;
 
 prometheus::Counter& RegisterRequestCounter(const std::string& kind) {
   return RegisterCounter("wakedb_runahead_requests_total", "Store requests started by runahead",
@@ -56,7 +62,15 @@ class Runahead::PassScheduler {
     if (budget_ > 0) NotifyFiber();
   }
 
-  void EndMiss() { awaited_page_.reset(); }
+  void EndMiss() {
+    awaited_page_.reset();
+    if (!remaining_wait_) return;
+    *remaining_wait_ -= GetTime() - miss_time_;
+    if (*remaining_wait_ > Duration::zero()) return;
+    remaining_wait_.reset();
+    cost_limit_ *= 2;
+    budget_ = std::max(budget_, cost_limit_);
+  }
 
   // In a longer scan read-ahead is faster, because its window grows past that of a pass.
   bool ReplacesReadAhead() const {
@@ -125,11 +139,13 @@ class Runahead::PassScheduler {
     static auto& required_count = RegisterRequestCounter("required");
     static auto& guessed_count = RegisterRequestCounter("guessed");
     const bool is_unpredicted = std::exchange(is_miss_unpredicted_, false);
-    PassResult result = runahead_.RunPass(snapshot_);
+    PassResult result = runahead_.RunPass(snapshot_, cost_limit_);
     pass_count.Increment();
     budget_ -= std::max(result.cost, kMinCostPerPass);
-    // The next pass would stop at the same point.
-    if (result.cost >= kMaxCostPerPass) budget_ = std::min<int64_t>(budget_, 0);
+    if (result.cost >= cost_limit_) {
+      budget_ = std::min<int64_t>(budget_, 0);  // The next pass would stop at the same point.
+      if (cost_limit_ < kMaxCostLimit) remaining_wait_ = 2 * cost_limit_ * kWaitPerCostUnit;
+    }
     SetPendingPages({});
     if (is_stopped_ || !snapshot_) return;
 
@@ -169,6 +185,9 @@ class Runahead::PassScheduler {
   bool is_at_last_level_ = false;
   bool is_stopped_ = false;
   int64_t budget_ = kInitialBudget;
+  int64_t cost_limit_ = kInitialCostLimit;
+  // How much longer the program must wait for pages before `cost_limit_` doubles.
+  std::optional<Duration> remaining_wait_;
   // The required pages of the last pass.
   std::vector<PageNumber> pending_pages_;
   // A sample of them, less those that have arrived.
@@ -211,7 +230,7 @@ void Runahead::FinishProgram() {
   }
 }
 
-PassResult Runahead::RunPass(const SnapshotRef& snapshot) {
+PassResult Runahead::RunPass(const SnapshotRef& snapshot, int64_t cost_limit) {
   const std::optional<DatabaseHeader> header = FindDatabaseHeader(*snapshot);
   // The real connection may have it in SQLite's cache, and then never reads it again.
   if (!header) return {.required_pages = {1}};
@@ -222,7 +241,7 @@ PassResult Runahead::RunPass(const SnapshotRef& snapshot) {
   }
   // A copy, because the real program can advance while the pass yields.
   const RemainingProgram program = program_;
-  PassResult result = connection_->RunPass(program);
+  PassResult result = connection_->RunPass(program, cost_limit);
   if (!connection_->IsReusable()) connection_.reset();
   return result;
 }

@@ -41,7 +41,7 @@ class Runahead {
   class PassScheduler;
 
   // `snapshot` must be pinned.
-  PassResult RunPass(const SnapshotRef& snapshot);
+  PassResult RunPass(const SnapshotRef& snapshot, int64_t cost_limit);
 
   RemainingProgram program_;
   // Whether the running statement has had no miss.

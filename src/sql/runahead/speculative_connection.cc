@@ -62,10 +62,11 @@ SqlStatus SpeculativeConnection::OpenHandle() {
   ASSIGN_OR_RETURN(handle_, OpenVfsHandle());
   sqlite3* const handle = handle_.get();
   RETURN_IF_ERROR(ConfigureSandbox(handle, snapshot_->GetPageSize(), UINT64_MAX, kLimits));
-  // The file discards writes, so changed pages must stay in SQLite's cache.
+  // The file discards writes, so changed pages must stay in SQLite's cache. Sorts and
+  // subqueries cannot spill either.
   RETURN_IF_ERROR(QueryText(handle,
                             "PRAGMA journal_mode = MEMORY; PRAGMA cache_spill = -16384;"
-                            "PRAGMA cache_spill = ON"));
+                            "PRAGMA cache_spill = ON; PRAGMA temp_store = MEMORY"));
   sqlite3_db_config(handle, SQLITE_DBCONFIG_DEFENSIVE, 0, nullptr);
   RETURN_IF_ERROR(UnloadSchema());
   RETURN_IF_ERROR(DefineFunction(handle, "random", 0, ReturnLastRowid));
@@ -99,13 +100,13 @@ void SpeculativeConnection::ApplySchemaFilter() {
   if (!UnloadSchema()) is_reusable_ = false;
 }
 
-PassResult SpeculativeConnection::RunPass(const RemainingProgram& program) {
+PassResult SpeculativeConnection::RunPass(const RemainingProgram& program, int64_t cost_limit) {
   RunGuarded([&] {
     if (!handle_ && !OpenHandle()) {
       is_reusable_ = false;
       return;
     }
-    file_->StartPass(header_.usable_size, schema_.root_pages);
+    file_->StartPass(header_.usable_size, schema_.root_pages, cost_limit);
     governor_.StartTimeSlice();
     RunStatements(program);
     RollBackTransaction();

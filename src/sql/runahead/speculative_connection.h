@@ -30,7 +30,7 @@ class SpeculativeConnection {
 
   // Runs the queries and row changes of `program` in a transaction that it rolls back. It yields,
   // but never waits for the store. The snapshot must be pinned, and no governor may be active.
-  PassResult RunPass(const RemainingProgram& program);
+  PassResult RunPass(const RemainingProgram& program, int64_t cost_limit);
   // Makes a pass that has yielded return soon.
   void CancelPass();
   // Call it after the last pass of a program.

@@ -8,7 +8,6 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kMaxRetainedBytes = 8 * kMiB;
 constexpr size_t kMaxSharedImageBytes = 1 * kMiB;
 constexpr int64_t kCostPerOutline = 1000;
 constexpr size_t kPageBytesPerCostUnit = 64;
@@ -16,10 +15,12 @@ constexpr size_t kSearchedCellsPerCostUnit = 16;
 
 }  // namespace
 
-void SpeculativeFile::StartPass(size_t usable_size, const RootPages& root_pages) {
+void SpeculativeFile::StartPass(size_t usable_size, const RootPages& root_pages,
+                                int64_t cost_limit) {
   lsn_ = snapshot_->GetCommit().lsn;
   page_size_ = snapshot_->GetPageSize();
   usable_size_ = usable_size;
+  cost_limit_ = cost_limit;
   page_count_ = snapshot_->GetCommit().page_count;
   if (std::exchange(images_lsn_, *lsn_) != *lsn_) ReleaseImages();
   synthesizer_.emplace(usable_size, page_count_, root_pages, parent_hints_);
@@ -44,9 +45,8 @@ void SpeculativeFile::ReleaseImages() {
 }
 
 bool SpeculativeFile::CanContinuePass() const {
-  return snapshot_ && snapshot_->GetCommit().lsn == lsn_ && cost_ < kMaxCostPerPass &&
-         misses_.GetPageCount() < kMaxMissesPerPass &&
-         synthesizer_->GetRetainedBytes() < kMaxRetainedBytes;
+  return snapshot_ && snapshot_->GetCommit().lsn == lsn_ && cost_ < cost_limit_ &&
+         misses_.GetPageCount() < kMaxMissesPerPass;
 }
 
 uint64_t SpeculativeFile::GetSizeBytes() const {

@@ -7,7 +7,6 @@
 namespace wakedb {
 
 inline constexpr size_t kMaxMissesPerPass = 1024;
-inline constexpr int64_t kMaxCostPerPass = 1'000'000;
 
 // The main file of a speculative connection. It serves cached pages, records misses and answers
 // them with outlines or synthetic pages, and discards writes. It never suspends or starts a
@@ -20,7 +19,7 @@ class SpeculativeFile final : public VfsFile {
       : snapshot_(snapshot), schema_filter_(schema_filter) {}
 
   // The snapshot must be pinned.
-  void StartPass(size_t usable_size, const RootPages& root_pages);
+  void StartPass(size_t usable_size, const RootPages& root_pages, int64_t cost_limit);
   MissCollector& GetMisses() { return misses_; }
   // Pages that SQLite has cached in the current transaction do not change.
   void SetSynthesisOptions(const PageSynthesizer::Options& options) {
@@ -70,6 +69,7 @@ class SpeculativeFile final : public VfsFile {
   size_t synthetic_read_count_ = 0;
   MissCollector misses_;
   int64_t cost_ = 0;
+  int64_t cost_limit_ = 0;
 };
 
 }  // namespace wakedb
