@@ -244,7 +244,7 @@ StatementPlan SpeculativeConnection::ExplainSql(std::string_view sql, const Step
   sqlite3_stmt* const statement = PrepareStatement(sql, step);
   if (statement == nullptr) return {};
   file_->AddCost(kCostPerCompiledByte * sql.size());
-  StatementPlan plan = ExplainStatement(statement);
+  StatementPlan plan = ExplainStatement(statement, step);
   sqlite3_clear_bindings(statement);
   return plan;
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/bytes.h"
+
 namespace wakedb {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr uint64_t kCorrelatedRowCount = 64;
 constexpr uint64_t kInnerLoopCount = 4;
 // The analysis is quadratic in the worst case.
 constexpr size_t kMaxInstructionCount = 4096;
+// SQLite formats a blob at about 30 ns a byte for each use of its parameter, and cannot yield.
+constexpr size_t kMaxExpandedBytes = 64 * kKiB;
 
 // Groups of opcodes that mean the same to the analysis.
 enum class Opcode : uint8_t {
@@ -280,12 +284,29 @@ class BytecodeAnalyzer {
   StatementPlan plan_;
 };
 
+// An upper bound on the bytes of the arguments that sqlite3_expanded_sql() would format.
+size_t BoundExpandedBytes(std::string_view sql, const Step& step) {
+  size_t max_bytes = 0;
+  const auto add_argument = [&](const Value& value) {
+    if (const auto* text = std::get_if<std::string>(&value))
+      max_bytes = std::max(max_bytes, text->size());
+    if (const auto* blob = std::get_if<Blob>(&value))
+      max_bytes = std::max(max_bytes, blob->bytes.size());
+  };
+  std::ranges::for_each(step.positional_arguments, add_argument);
+  for (const auto& [name, value] : step.named_arguments) add_argument(value);
+  const auto starts_parameter = [](char byte) { return std::string_view("?:@$#").contains(byte); };
+  return max_bytes * std::ranges::count_if(sql, starts_parameter);
+}
+
 }  // namespace
 
-StatementPlan ExplainStatement(sqlite3_stmt* bound_statement) {
+StatementPlan ExplainStatement(sqlite3_stmt* bound_statement, const Step& step) {
   sqlite3_stmt* statement = nullptr;
   // In SQLite's memory, which the governor frees if it abandons the call.
-  char* const sql = sqlite3_expanded_sql(bound_statement);
+  char* const sql = BoundExpandedBytes(sqlite3_sql(bound_statement), step) <= kMaxExpandedBytes
+                        ? sqlite3_expanded_sql(bound_statement)
+                        : nullptr;
   char* const text =
       sqlite3_mprintf("EXPLAIN %s", sql != nullptr ? sql : sqlite3_sql(bound_statement));
   sqlite3_free(sql);

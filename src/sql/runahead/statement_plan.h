@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "sql/program.h"
 #include "sql/sqlite_api.h"
 
 namespace wakedb {
@@ -51,7 +52,8 @@ struct StatementPlan {
   std::vector<TreeSearch> searches;
 };
 
-// Takes the bound arguments into account. Returns a default plan on an error.
-StatementPlan ExplainStatement(sqlite3_stmt* bound_statement);
+// Takes the bound arguments of `step` into account, unless they are large. Returns a default plan
+// on an error.
+StatementPlan ExplainStatement(sqlite3_stmt* bound_statement, const Step& step);
 
 }  // namespace wakedb
