@@ -8,8 +8,9 @@
 
 namespace wakedb {
 
-// Detects scans in the page cache misses of one database. It allows gaps, because the pages of
-// tables and indexes interleave, and follows several scans at once. Thread-safe.
+// Detects ascending and descending scans in the page cache misses of one database. It allows gaps,
+// because the pages of tables and indexes interleave, and follows several scans at once.
+// Thread-safe.
 class ReadAheadDetector {
  public:
   ReadAheadDetector(const StorageOptions& options, uint32_t page_size);
@@ -18,20 +19,26 @@ class ReadAheadDetector {
   std::vector<PageNumber> RecordMiss(PageNumber page_number, PageNumber page_count);
 
  private:
-  // Positions count block-sized ranges of page numbers.
+  // Positions count block-sized ranges of page numbers. They are negated in a descending scan.
   struct Scan {
-    uint64_t position = 0;
-    uint64_t step_count = 0;
-    uint64_t prefetch_end = 0;
+    int64_t position = 0;
+    int64_t step_count = 0;
+    int64_t prefetch_end = INT64_MIN;
     // 0 if the entry is unused.
     uint64_t last_miss_number = 0;
   };
 
-  const uint64_t pages_per_block_;
-  const uint64_t max_window_blocks_;
+  using ScanTable = std::array<Scan, 8>;
+
+  // Returns the half-open range of positions to prefetch. Needs `mutex_`.
+  std::pair<int64_t, int64_t> AdvanceScan(ScanTable& scans, int64_t position) const;
+
+  const int64_t pages_per_block_;
+  const int64_t max_window_blocks_;
 
   std::mutex mutex_;
-  std::array<Scan, 8> scans_;
+  ScanTable ascending_scans_;
+  ScanTable descending_scans_;
   uint64_t miss_count_ = 0;
 };
 

@@ -123,6 +123,16 @@ SIMULATED_TEST(ReadPathTest, ReadAheadHidesTheLatencyOfAScan) {
   EXPECT_LE(time_scan(true), 15 * 25ms);
 }
 
+SIMULATED_TEST(ReadPathTest, ReadAheadHidesTheLatencyOfADescendingScan) {
+  ModeledPageStore database(MakeSmallOptions());
+  database.LoadPages(1, 4000);
+  database.store.latency = 25ms;
+  const TimePoint start_time = GetTime();
+  for (PageNumber page_number = 4000; page_number > 0; --page_number)
+    ASSERT_OK(database.ReadPage(page_number));
+  EXPECT_LE(GetTime() - start_time, 15 * 25ms);
+}
+
 SIMULATED_TEST(ReadPathTest, QueryRetriesAfterJoiningAShedPrefetch) {
   ModeledPageStore database;
   database.LoadPages(1, 64);
