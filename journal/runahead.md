@@ -383,7 +383,7 @@ The index on `members` takes more GETs because they are exact, whereas read-ahea
 
 ## Long statements
 
-A query that read table rows through an index became serial after about 1,100 rows on the 2 GB `chat` file, so 4,000 rows would exceed the statement timeout of 60 s.
+A query that read table rows through an index became serial after about 1,100 rows on the 2 GB `chat` file, with constant latencies.
 The search for a page's parent was quadratic, and used up the cost limit of a pass. Cells are rounds, with 100 ms per GET and a cache that holds the file.
 Each row adds to the one before it.
 
@@ -402,6 +402,11 @@ does not delay the program's next statement. GETs are 4 to 5% fewer than without
 
 A pass also failed once a sort or subquery exceeded 2 MB, because it has no temporary storage. These now stay in its 16 MiB of memory: at most 45 rounds instead of 315 in the test.
 
+On a real node with the profile `standard`, one run each, 3,000 rows took 4.2 s before and 0.7 s after, so constant latencies had overstated the problem at that size.
+20,000 rows reached the timeout of 60 s before, and took 7.9 s after. With [descending read-ahead](large-operations.md), the last 200,000 rows took 0.4 s instead of 32 s.
+
+The wake storm on `chat` is unchanged by these three sections: side by side, 13.4 and 13.0 ms of CPU time per wake, with 21.7 GETs and a p99 of 444 and 449 ms.
+
 ## Open
 
 - A join from parents to children under a `LIMIT` assumes one child per parent: 50 to 56 GETs on `shop`, where 34 are needed.
@@ -414,5 +419,6 @@ A pass also failed once a sort or subquery exceeded 2 MB, because it has no temp
 - A packed page is decoded once for the pass and once for the real read, which is about 2% of a node's CPU. One outline costs the decoding of its whole section, 3% on `uuid`.
 - Still about serial: `ORDER BY random() LIMIT n`, a function that fails on NULL such as a column as the label of `json_object()`, `REPLACE ... SELECT` into integer keys,
   and `DROP INDEX` (764 rounds on `chat` at 150 MB).
+- A long pass's tables of page numbers, estimated at 16 MiB at most, are not charged to the memory budget, and its sort of up to 16 MiB cannot yield.
 - A pass starts at the beginning of the statement. If the cache has evicted pages that the statement already read, passes stop making progress.
 - Passes do not see the writes of earlier statements in the transaction, temporary tables or uncommitted schema changes.
