@@ -32,4 +32,24 @@ After each completed run we killed the node with SIGKILL, wiped its directory an
 `PRAGMA integrity_check` and had all 5,994,320 entries of the new index.
 
 The 64 rounds keep the prefetcher away from a wake's first query, where runahead knows which pages are needed. None of the
-constants is tuned. Only forward scans are detected. Peak RSS exceeds the cache by about 460 MiB, which we did not break down.
+constants is tuned. Peak RSS exceeds the cache by about 460 MiB, which we did not break down.
+
+## Descending scans and low fan-outs
+
+Read-ahead and sibling prefetch detected only forward scans. But SQLite's integrity check visits children from last to first, and `ALTER TABLE ... ADD COLUMN`
+runs it on a `STRICT` table. Sibling prefetch also restarted in each parent and after each cache hit, so it hardly helped a `WITHOUT ROWID` table with
+12 children per page. It now keeps a path for each tree, and lists the next 128 missing pages through cached parents.
+
+Cells are rounds in virtual time on cold 150 MB files, with runahead off. Each column adds to the one before it.
+
+| Statement | Before | Descending read-ahead | Descending sibling prefetch | Hits continue a scan | **Across parents** |
+|---|---|---|---|---|---|
+| `chat`: `ADD COLUMN` on `messages` | 2,300 | 14 | 14 | | |
+| `chat`: `quick_check` | 2,301 | 15 | 15 | | 15 |
+| `chat`: `messages` by descending rowid | 2,296 | 10 | 10 | | |
+| `chat`: `mentions` by descending key | | 1,455 | 420 | 288 | 251 |
+| `chat`: `DROP INDEX` | 764 | 764 | 764 | 422 | 269 |
+| `uuid`: `quick_check` | | 9,173 | 5,419 | 4,427 | 446 |
+| `uuid`: scan of `tasks` | | 7,299 | 7,299 | 5,950 | 349 |
+
+None of these takes more GETs. With runahead, the rounds and GETs of the benchmark's operations on `chat`, `uuid` and `wide` are within 1%.

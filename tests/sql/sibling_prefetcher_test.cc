@@ -4,6 +4,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "tests/sql/test_database.h"
+
 namespace wakedb {
 namespace {
 
@@ -41,12 +43,17 @@ class SiblingPrefetcherTest : public testing::Test, public Snapshot {
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext&) const override {
     std::ranges::copy(page_numbers, std::back_inserter(prefetched_pages_));
   }
-  const CommitInfo& GetCommit() const override { std::abort(); }
+  const CommitInfo& GetCommit() const override { return commit_; }
   Result<PageRef> ReadPage(PageNumber, ReadContext&) const override { std::abort(); }
-  PageRef FindCachedPage(PageNumber) const override { std::abort(); }
+  PageRef FindCachedPage(PageNumber page_number) const override {
+    return std::ranges::count(prefetched_pages_, page_number) > 0
+               ? std::make_shared<char[]>(kPageSize)
+               : nullptr;
+  }
   Status FetchPages(std::span<const PageNumber>, ReadContext&) const override { std::abort(); }
 
   const std::shared_ptr<char[]> parent_ = std::make_shared<char[]>(kPageSize);
+  const CommitInfo commit_{.page_count = 200000};
   SiblingPrefetcher prefetcher_;
   ReadContext context_;
   mutable std::vector<PageNumber> prefetched_pages_;
@@ -55,6 +62,12 @@ class SiblingPrefetcherTest : public testing::Test, public Snapshot {
 
 TEST_F(SiblingPrefetcherTest, ScanMissesFewLeavesAndRequestsEachOnce) {
   for (size_t i = 0; i < kChildCount; ++i) ReadChild(i);
+  EXPECT_LE(miss_count_, 6);
+  EXPECT_EQ(miss_count_ + prefetched_pages_.size(), kChildCount);
+}
+
+TEST_F(SiblingPrefetcherTest, DescendingScanMissesFewLeavesAndRequestsEachOnce) {
+  for (size_t i = kChildCount; i > 0; --i) ReadChild(i - 1);
   EXPECT_LE(miss_count_, 6);
   EXPECT_EQ(miss_count_ + prefetched_pages_.size(), kChildCount);
 }
@@ -68,6 +81,26 @@ TEST_F(SiblingPrefetcherTest, CorruptParentPrefetchesNothing) {
   std::fill_n(parent_.get() + 1, kPageSize - 1, '\xff');
   for (size_t i = 0; i < kChildCount; ++i) ReadChild(i);
   EXPECT_THAT(prefetched_pages_, testing::IsEmpty());
+}
+
+// The tree has about 3,000 pages, and 8 children per interior page.
+SQL_TEST(ColdScanTest, PrefetchContinuesAcrossParentsInBothDirections) {
+  TestDatabase database({}, 1024, MakePageGranularOptions(1024));
+  TestSession(database).RunScript(R"sql(
+      CREATE TABLE tasks(id PRIMARY KEY, padding) WITHOUT ROWID;
+      WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 20000)
+      INSERT INTO tasks SELECT n * 2654435761 % 4294967296, printf('%100d', n) FROM r)sql");
+  for (const char* sql :
+       {"SELECT max(padding) FROM tasks",
+        "SELECT id FROM tasks WHERE padding = '' ORDER BY id DESC", "PRAGMA quick_check"}) {
+    database.DropCache();
+    TestSession session(database, {.read_statement_timeout = 1h, .runahead = false});
+    database.get_count = 0;
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(session.RunSql(sql).error_message, "");
+    EXPECT_GT(database.get_count, 2000) << sql;
+    EXPECT_LE((GetTime() - start_time) / TestDatabase::kReadLatency, 200) << sql;
+  }
 }
 
 }  // namespace
