@@ -72,7 +72,7 @@ class Runtime {
   // Lets the worker poll the network and run its other fibers.
   virtual void YieldFiber() = 0;
   // Calls `function`, which must not suspend. The fibers of this worker that it spawns or resumes
-  // may run as soon as the caller suspends, before other ready fibers (journal/fetch-path.md).
+  // may run as soon as the caller suspends, before other ready fibers.
   virtual void PrioritizeFibers(absl::FunctionRef<void()> function) { function(); }
   // Call it before starting new work. While the worker is saturated it queues the caller, so that
   // started work keeps its latency, and serves tenants round-robin. Returns false at `deadline` or
