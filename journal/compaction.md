@@ -13,7 +13,7 @@ Merging deltas, rewriting a base range and a bulk commit are all that one operat
 
 ## Policy
 
-`NeedsCompaction` uses the manifest alone.
+`NeedsCompaction` uses the manifest alone, and is evaluated once for each base.
 
 1. Layers under half a range (32 MiB) are tiered by size, and merged at 8 per tier.
 2. Larger sparse layers cannot grow, so they are tiered by density, and merged when 8 of a tier overlap. The outputs are narrower and denser.
@@ -60,8 +60,63 @@ fixing that (1.8 MB at best), because the bitmaps describe millions of random pa
 
 ## With wake packs
 
-The policy is unchanged. The tree pack carries up to 2.5 MiB of indexes beside its pages, which covers the 2,353 KB above. That replaces the extra round by an
-estimated 30 ms of transfer, so wake time still depends on write history in that worst case, which was not measured. The working set pack is validated without those indexes.
+The policy is unchanged. The tree pack carries up to 2 MiB of indexes beside its pages. The limit was 2.5 MiB until outlines took the difference, and it no longer covers
+all of the 2,353 KB above. In that worst case, which was not measured, a wake pays an estimated 26 ms of transfer, and some lookups still pay the extra round. The working set pack is validated without those indexes.
 
 Measured at 2 GB, after 200,000 random write transactions: W1 took 2.75 rounds against 2.78 without them, but 8.6 GETs against 3.8, and a wake read 5.0 MB against 3.6.
 The writes were offered at 5,000/s for 40 s and took 53 s on an overloaded machine. `wake-storm.md` has the 10-minute run.
+
+## W6 after 10 minutes of writes
+
+W1's p99 after the history was [1.32 to 1.43 times](target-measurements.md#w6-size-and-history) that of the imported database, against a target of 1.3.
+
+A new history on `78cc433` (seed 4053351517, one node, load average 80 to 100) wrote 3,001,643 transactions at the offered 5,000/s. Flushes wrote 12.6 GB and compaction 5.7 GB,
+a **write amplification of 1.45**. With the log, 23.1 GB went out in 37,601 PUTs. All requests cost $0.24, or **$0.08 per million transactions**. The database grew from 2.0 to 3.0 GB.
+It ended with 46 dense layers and 22 sparse ones. Those hold 421 MB, have 220 KB of indexes, and overlap 18 deep. All rows below use this one history.
+
+### Result
+
+`wake-storm --source SOURCE --count 4000` at 417/s on three nodes of four threads, with seeds 21, 22 and 23. The machine was shared, with a load average of 20 to 29 on 32 cores.
+The first two rows alternated, and include the cache of source layers below. The third ran afterwards. Each W1 has about 1,200 samples, and cells are p50 / p99 in ms.
+
+| Source | W1, by seed | Ratio of p99 | W1 rounds | GETs per wake | MB | CPU ms | $ per million |
+|---|---|---|---|---|---|---|---|
+| Imported | 63 / 112, 67 / 133, 64 / 112 | | 2.63 | 27.4 | 1.88 | 8.1 | 17.2 |
+| **History** | 72 / 121, 71 / 129, 71 / 123 | **1.08, 0.97, 1.10** | 2.56 | 27.8 | 2.57 | 9.4 | 17.4 |
+| History, without that cache and `4fb9b5a` | 79 / 144, 80 / 169, 78 / 146 | 1.29, 1.27, 1.30 | 2.7 | 28.5 | 2.59 | 11.9 | 17.6 |
+
+W6 is met, with an unchanged policy. The control of seed 22 was disturbed; against the other two, that ratio is 1.15. Two earlier simultaneous pairs, at a load average of 72 to 87
+and without the cache, gave **1.36** and 1.02 (one node, 1,500 wakes at 130/s).
+
+### Where the difference comes from
+
+The history adds no round and no GET. It adds bytes to the tree pack, which every lookup waits for. `wake_experiments BUCKET_COPY --database NAME` wakes the stored layers
+in virtual time, where CPU time is free. Rows have 12,000 W1 wakes.
+
+| Database | W1 | Tree pack KB | Its transfer, ms |
+|---|---|---|---|
+| Imported, 2.0 GB | 58 / 107 | 674 | 8.4 |
+| The history's 3.0 GB, exported and imported | 60 / 109 | 921 | 11.5 |
+| The history's layers | 64 / 117 | 1,141 | 14.3 |
+
+### Each change by itself
+
+Shares are of a node's `perf` samples in a storm of 800 wakes on the history, one run each, with the change reverted on `78cc433` or applied to it.
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| [Pack format 3](wake-pack.md#format-3), `aad5e24`. The exact interior pages of 3.0 GB fit again. | GETs per wake of the reimported file, virtual time | 36.5 | 27.5 |
+| Search indexes in their stored form, and wait for a pack before requesting page 1, `4fb9b5a` | Decoding indexes | 10.2% | 4.8% |
+| | CPU ms per wake, in two simultaneous pairs under heavy load | 12.0, 14.4 | 9.4, 13.1 |
+| Cache the source layer of 256 recently located pages | Locating pages, with that decoding | 11.9% | 7.1% |
+| Locate one page without allocating, `3ca98a7` | The same: no gain beyond the noise | 10.8% | 11.9%, 10.7% |
+| Evaluate the policy once for each base, `04b328f` | The policy, with at most 800 awake databases | 0.17% | 0.05% |
+
+Searching the stored form made decoding cheaper and each lookup slower: it scans up to 32 runs in each of 18 indexes, and runahead repeats its lookups. The cache removes the repeats.
+
+### Rejected
+
+- **Charging the indexes to the budget of exact pages,** tried with a smaller `tree_pack_bytes`. `orders` becomes outlines and the pack has 782 KB. W1 takes 63 / 114
+  instead of 64 / 117, but a wake of the mix 60/15/10/5/10 takes 26.7 GETs instead of 19.0. The exact pages now fill 98% of their budget, so a slightly longer history makes this trade by itself.
+- **Merging all sparse layers before a sleep.** The reimported row bounds its gain at 4 / 8 ms, and it would save about 1 ms of CPU time. It rewrites up to 421 MB here, which is 3% of this history's
+  flushes, but a database with short bursts would pay that at every sleep. Not built.

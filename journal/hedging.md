@@ -71,8 +71,33 @@ to a later range. `wake-storm` on one node at 130/s, 2,000 wakes, one run each:
 
 The first is the default, because wake p99 is the main measure and a saturated link stops early hedges by itself ([store-congestion.md](store-congestion.md)).
 The last was the default briefly. On separate VMs at the peak's load per node, 20 s each, W1 took 123 / 273 ms with the first and 120 / 237 with the last, and W2
-56 / 157 and 65 / 157, so early hedges neither gained nor collapsed there. Closing the loser's connection
-was not tried: it needs a new connection for nearly every pack. The tables above predate this mapping.
+56 / 157 and 65 / 157, so early hedges neither gained nor collapsed there.
+The earlier tables predate this mapping, and this one predates cancellation.
+
+## Cancelling the losers
+
+When a GET returns `min_cancelled_get_bytes` or more, its other attempts are cancelled (`69be7d0`). HTTP/1.1 can only do that by resetting the connection, so each loser opens a new one.
+A loser's age is a censored sample, and the quantiles are Kaplan-Meier estimates. That estimator was not measured separately.
+
+`shop` on `78cc433`, over plain HTTP. Real runs are four simultaneous pairs of 1,000 or 2,000 wakes at 130/s on one node, at load averages of 103, 103, 65 and 54.
+
+| | Never cancel | **From 128 KiB** |
+|---|---|---|
+| Virtual time, 3,000 wakes: MB and GETs per wake | 2.64, 27.2 | 1.74, 27.3 |
+| W1 | 58 / 117 | 57 / 111 |
+| MB after 10 minutes of writes | 3.72 | 2.65 |
+| Real: MB per wake | 2.44, 2.49, 2.62, 2.68 | 1.79, 1.82, 1.87, 1.86 |
+| CPU ms per wake | 7.1, 8.3, 6.5, 7.5 | 8.1, 8.7, 6.8, 7.9 |
+| W1 | 88 / 338, 79 / 430, 71 / 141, 64 / 119 | 109 / 656, 90 / 629, 66 / 147, 65 / 138 |
+| Connections opened in the last pair, with set-up | 1,671 | 4,415 |
+
+Cancellation saves about 30% of the bytes. With the larger packs of format 2, the first measurement was 3.23 to 1.95 MB. It **costs** 0.3 to 0.9 ms of CPU time per wake, and W1's p99
+was higher in all four pairs, by far where the machine was most overloaded. It stays on because the link was the limit on separate VMs. Where CPU is scarcer than bandwidth, raise the threshold.
+[Over TLS](s3-review.md#cancelled-gets-over-tls) the default is 1 MiB, so these packs of `shop` are not cancelled there.
+
+The local store counts a body of up to 256 KiB as sent even after a reset, so the real figures with cancellation are too high by an estimated 0.2 MB.
+
+An attempt that is cancelled before it is sent keeps its connection (`d10f984`). One pair of 800 wakes opened 4,294 connections with that and 4,968 without. CPU time showed no gain: 9.0 ms against 8.3.
 
 ## Conditional PUTs at 2,000/s
 
@@ -105,8 +130,8 @@ step costs PUTs, which are capped and 12.5 times the price of GETs.
 
 ## Design points that were not measured separately
 
-- Quantiles come from the last 256 attempts of a size class. Losing attempts are not cancelled: that
-  would cost the connection and bias the samples downward.
+- Quantiles come from the last 256 attempts of a size class. The losers of a small GET or of a PUT are not cancelled:
+  that would cost the connection and save few bytes.
 - A token budget of 1.2 times the expected hedge rate covers the time until the quantiles follow a rise in latency.
 - No hedge is sent within 5 ms on a store whose median is below that, where latency is mostly CPU time.
 

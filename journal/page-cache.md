@@ -23,12 +23,31 @@ insertion by a reader older than the base, undo past a generation's end, compact
 
 ## Eviction
 
-Pages, decompressed blocks and indexes share one budget, so no split needs tuning. New entries wait in a FIFO queue, and a second use promotes them to a
+Pages, blocks, indexes and wake packs share one budget, so no split needs tuning. New entries wait in a FIFO queue, and a second use promotes them to a
 CLOCK queue of up to 3/4 of the cache. Blocks are never promoted, because a scan hits each one 16 times. A fast scan would still push other tenants'
 new entries out of the FIFO queue, so a database that holds over 1/8 of the cache there loses its own entries first.
 The first version updated the largest tenant once per insertion. The scan test showed that it then evicted 1 of another tenant's 100 new pages.
 
+## Compressed blocks and sleeping databases
+
+The cache grew to its capacity with the decompressed blocks of databases that had gone to sleep, and the first use of memory costs page faults. Since `8d4cde2` blocks are cached compressed.
+Decoded copies have a FIFO queue of at most 256 MiB, and the entries of closed databases beyond 1 GiB are evicted before the cache grows. The two parts were not measured separately.
+
+Simultaneous pairs of `wake-storm` on `shop`, one node with a memory limit of 12 GiB, on `78cc433` with and without the commit:
+
+| Load | Measure | Without | **With** |
+|---|---|---|---|
+| 1,000 wakes at 130/s that stay awake | Peak RSS, MiB | 2,631, 2,611 | 2,367, 2,194 |
+| | CPU ms per wake | 8.2, 7.9 | 8.1, 8.2 |
+| 8,000 fresh forks at 200/s, `idle_timeout = 2s` | Peak RSS, MiB | 7,477, 7,531, 7,523 | 2,701, 2,673, 2,788 |
+| | CPU ms per wake and sleep | 9.8, 9.7, 10.5 | 9.2, 9.5, 10.4 |
+| | W1's p99, ms | 122, 119, 124 | 170, 121, 120 |
+
+The gain is memory: 64% less once databases sleep. CPU time falls by only 1 to 7% there, and not at all in the short storm. The 170 ms did not recur, and its cause is unknown.
+
 ## Measurements
+
+These predate compressed blocks.
 
 `storage_benchmark` on a shared AMD EPYC machine (32 cores, load average about 16), with a memory store on the `standard` profile behind the
 request scheduler. There is no HTTP or SQLite in these figures, and runs differ by up to 50%.

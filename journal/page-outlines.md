@@ -12,7 +12,7 @@ An outline keeps only what routes a key: the children and approximate dividers. 
 any collation or sort order, and one pass requests the whole path. The real connection never sees an outline, so a wrong one costs requests and cannot change an answer.
 
 - **Ascending integer keys** become line segments from key to page number, exact to 8 pages. The pages around an estimate are fetched with it.
-- **Other keys** are cut one byte after the byte that distinguishes them from both neighbours.
+- **Other keys** are cut after the byte that distinguishes them from both neighbours: at first one byte later, and [now](#ambiguous-keys-and-a-reserve) by the variety of the following bytes.
 - **The plan** samples each level, and spends `tree_pack_bytes` in descending order of gain per byte. Outlines of a level gain a round. Its exact pages gain only a
   GET more, which counts as a tenth of a round. That weight is a first guess.
 - **A superseded exact page** serves as its own outline, for example after a compaction.
@@ -33,7 +33,7 @@ any collation or sort order, and one pass requests the whole path. The real conn
 `standard`. **CPU time is free there**, and W5 ends before its commit. Cells are p50 / p99 in ms. GETs and MB are per wake, with hedges. Rows have 3,000 wakes unless
 stated, so the p99 of W4 and W5 rests on three samples. [wake-storm.md](wake-storm.md) has the runs on real processes.
 
-**Tuned on** `shop` and `uuid`. `wide` prompted the read-ahead change below, and `documents` counted against smaller blocks. `chat` was not read or run.
+**Tuned on** `shop` and `uuid`. `wide` prompted the read-ahead change below, and `documents` counted against smaller blocks. `chat` was not read or run before format 3.
 
 ## Result
 
@@ -65,12 +65,29 @@ Runs of 600 to 1,000 wakes.
 
 - **Fetching both children when a key starts with a truncated divider.** The index lookups of `wide` took 89 ms against 70 on `shop`, and the guess was that its
   clustered keys were mispredicted. They were not: W1 was 76 / 137 with the change and 77 / 138 without, and 77 / 127 against 78 / 127 on `uuid`. Removed.
+  That conclusion was wrong for lists, and format 3 [restored it](#ambiguous-keys-and-a-reserve).
 - **Exact pages only in the first half of the budget.** `shop` at 2 GB then outlines `orders`: the same latency, 2.8 MB instead of 3.2, but 39 GETs instead of 29.
   A smaller `tree_pack_bytes` makes that trade where bytes are scarcer than requests.
 - **A better encoding of exact pages.** One zstd block per column made the pack of `shop` larger (887 against 873 KB), and level 13 reached only 819. A table page takes
-  about 420 bytes, and the byte entropy of its columns is 280, so an arithmetic coder would save an estimated fifth to third of the pack. Not built.
+  about 420 bytes, and the byte entropy of its columns is 280, so an arithmetic coder would save an estimated fifth to third of the pack. [Format 3](wake-pack.md#format-3) later saved 23%.
 - **1,024 misses per pass instead of 256** left the range of `uuid` at about 155 ms.
 - **A budget of 512 KiB or 2 MiB.** The median W4 is 401, 368 and 382 ms on `uuid` for 0.5, 1 and 2 MiB, and 307, 245 and 229 on `wide`. With 2 MiB, W1's median rises by 4 to 6 ms.
+
+## Ambiguous keys and a reserve
+
+**Ambiguous keys** (`aad5e24`). An outline sent a key that starts with a truncated divider to one side, which was wrong for a third of the lists over a text foreign key. At the lowest level such a key
+now fetches both children. A prefix also keeps enough further bytes to take 8 values there, and 40 above, because separators and the high bytes of timestamps add no precision.
+[The measurements of format 3](wake-pack.md#format-3) include both changes, which were not measured separately.
+
+**A reserve for outlines** (`b06df10`). `tree_pack_bytes` rose from 1 MiB to 1.5, and the last third takes only the outlines of a level that is smaller than it. The limit on layer indexes fell by as
+much, so the pack's GET is still hedged. With the commit reverted on `78cc433`, `shop`, `uuid` and `chat` have the same pack sizes and results. Only `wide` differs:
+
+| `wide` | W1 | W3 | W4 | GETs | MB | Tree pack KB |
+|---|---|---|---|---|---|---|
+| Without the reserve | 72 / 121 | 139 / 212 | 222 / 316 | 48.2 | 2.97 | 941 |
+| **With it** | 70 / 129 | 132 / 209 | 215 / 292 | 48.1 | 2.99 | 949 |
+
+The gain is 7 ms of the medians of W3 and W4, in one run. It was not measured at 20 GB.
 
 ## Not built
 

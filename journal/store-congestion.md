@@ -51,6 +51,7 @@ real run showed it: `peak` on one node with 17 wakes/s, 10,000 reads/s and 300 w
 **Treating a busy CPU like a busy link.** The wait for a worker is part of an attempt's latency, so the window shrank without shortening it: W1's p99 in a
 wake storm was 669 ms against 354 ms without the window (both with [huge pages](allocator.md)). Four times the mean scheduling delay is now subtracted, up to
 200 ms, which gave 311 against 318. A mean scheduling delay over 3 ms stops only the early hedges: a saturated node of two threads then sent 14.6 attempts per wake instead of 41.
+It now stops only those of [wide rounds](store-scheduler.md#narrow-rounds-on-a-busy-worker).
 
 **A slower store looks like congestion.** The window must shrink to tell them apart. After a step from `standard` to `faulty` at 150 wakes/s, shrinking
 it to the minimum refused about 150 wakes. It now stops when 2.5 times fewer bytes have not lowered the latency, which refused 30 to 100.

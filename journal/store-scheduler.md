@@ -23,7 +23,7 @@ attempts are refused. When 503s exceed 12% of recent attempts, the limit drops t
 We did not run the usual halving on each 503. By estimate, the 1% of random 503s on `faulty` would
 hold such a limit near 12, which is less than one prefetch round.
 
-The controller was not changed after the first run. Everything that failed was in the queue before it.
+Apart from a [grace period](#throttling-caused-by-hedges), the controller was not changed after the first run. Everything else that failed was in the queue before it.
 
 ## First version: two collapses
 
@@ -97,8 +97,38 @@ Limits per partition alone would not do: by estimate, their floors on 24 nodes e
 | **Other keys bypass the partition's limit** | 109 / 299 | 1 | 6,837 |
 | No hot wakes | 104 / 253 | 0 | |
 
-A partition is too coarse, because a wake of 26 GETs usually touches it. Ignoring 503s for 150 ms after stopping the hedges gained nothing clear and was removed.
+A partition is too coarse, because a wake of 26 GETs usually touches it. Ignoring 503s for 150 ms after stopping the hedges gained nothing clear here and was removed, but [returned later](#throttling-caused-by-hedges).
 `wake-storm` on forks of 10 MB at 417/s now has a p99 of 131, 82 and 247 ms for W1 to W3 (6,000 wakes; before: 373, 301 and 476). Wake packs changed in between too.
+
+## Throttling caused by hedges
+
+The forks of one database read 31 objects, which fall unevenly into the partitions. When only the hedges exceeded the fullest partition's rate, its limit fell for 5 s and wide rounds queued
+behind it. Since `b07ffad`, the first overrun of reads only stops the early hedges, and 503s are ignored for 150 ms. The limit falls if the overrun outlasts that.
+
+`store_experiments few-objects`, on `78cc433` with and without the commit. Without hedges, 417 wakes/s use 85% of that partition's rate.
+
+| Wakes/s | Seed | Without: wake | Failed | **With:** wake | Failed |
+|---|---|---|---|---|---|
+| 300 | 1 | 118 / 1,109 | 88 | 118 / 364 | 0 |
+| 300 | 2 | 117 / 639 | 0 | 118 / 369 | 0 |
+| 417 | 1 | 127 / 1,300 | 149 | 129 / 549 | 0 |
+| 417 | 2 | 130 / 1,117 | 38 | 129 / 445 | 0 |
+
+The GET rate is within 4%. Beside 640 hot wakes/s on three nodes, ordinary wakes are unchanged: 109 / 295 without and 110 / 300 with.
+
+## Narrow rounds on a busy worker
+
+A store request passes through five fibers, and waited at each for all the worker's ready fibers. A saturated worker also stopped the early hedges of single GETs, which are cheap. Since `28f8ca2`
+those fibers run first (`PrioritizeFibers`), and saturation stops early hedges only while a database has over 16 GETs pending. The two parts were not measured separately.
+
+Two simultaneous pairs of 800 wakes at 100/s on a node with one thread, about two thirds busy, on `78cc433` with and without the commit:
+
+| | W1 | W3 | CPU ms per wake |
+|---|---|---|---|
+| Without | 68 / 170, 65 / 121 | 123 / 247, 100 / 199 | 7.0, 6.3 |
+| **With** | 66 / 144, 66 / 104 | 115 / 227, 104 / 211 | 7.0, 6.4 |
+
+W1's p99 is lower in both pairs, but it rests on about 240 samples on a shared machine, so this is weak evidence. A fully saturated worker was not measured again.
 
 ## Open
 

@@ -15,7 +15,8 @@ the quiet runs, and a p99 of 171 samples is rough. W3 and W4 rounds count each w
   unchanged pages at each sleep, and W2 would wait for them (10 ms at 80 MB/s, estimated). The split costs one GET per wake and one COPY per fork. One object was not built.
 - **Validation by layer, not by LSN.** A packed page names its source layer, and is used only if that is the newest layer of the manifest that holds the page.
   One rule covers stale, newer, foreign and copied packs. A compaction invalidates the pages that it moves, until the next update.
-- **A miss races the pack.** While a pack is in flight, a read also sends its block GET and takes the first answer. That costs about 0.8 GETs per wake (W2: 1.84 GETs).
+- **A miss races the pack.** While a pack is in flight, a read also sends its block GET and takes the first answer. That cost about 0.8 GETs per wake (W2: 1.84 GETs).
+  Since `4fb9b5a`, the read of page 1 waits up to 50 ms for the first pack instead, and W2 takes 1.3 GETs. That wait was not measured separately.
 - **The tree pack is built from the layers,** in one code path for imports, bulk commits and growth. The first build reads about one block per packed page (1,484 interior pages at 2 GB).
 - **Rewrites** happen after the release, and every 2 minutes while awake: the working set if over 1/16 of it is missing, the tree if 1/8 is stale. These thresholds were not tuned.
 
@@ -39,7 +40,7 @@ measurably: 3.57 MB per wake before and 3.51 after.
 
 ## Encoding interior pages
 
-KiB for all interior pages of `shop` at 2 GB. Each page is its own zstd frame, so a wake decodes only what it reads (30 to 50 µs per page).
+This is the encoding of formats 1 and 2. KiB for all interior pages of `shop` at 2 GB. Each page is its own zstd frame, so a wake decodes only what it reads (30 to 50 µs per page).
 
 | Encoding | Tables | Indexes | Total |
 |---|---|---|---|
@@ -68,3 +69,34 @@ At 20 GB the lowest interior level of the largest trees does not fit, and W1 tak
 The cause was a working set above 512 KiB; `wake-storm.md` raises the limit and has the runs on an idle machine. Further objects for the lowest interior level were not tried.
 
 [page-outlines.md](page-outlines.md) has the later design for the levels that do not fit, and the present division of the tree pack.
+
+## Format 3
+
+Packs were most of a wake's bytes. Format 3 (`aad5e24`) splits cells into entropy-coded integer columns and front-coded text, for leaves and outlines too. The same commit
+changed how outlines [route ambiguous keys](page-outlines.md#ambiguous-keys-and-a-reserve), and the two parts were not measured separately.
+
+`wake_experiments` with 3,000 wakes in virtual time, on `78cc433` with and without the commit. None of these schemas is held out any more. Cells are p50 / p99 in ms. *Build* is the
+median CPU time of five first builds of both packs, and includes one awake period and one wake.
+
+| Database | Format | W1 | W3 | W4 | GETs | MB per wake | Tree pack KB | Build, ms |
+|---|---|---|---|---|---|---|---|---|
+| `shop` | 2 | 60 / 106 | 99 / 189 | 177 / 266 | 27.4 | 2.16 | 873 | 160 |
+| | **3** | 58 / 113 | 99 / 189 | 176 / 252 | 27.4 | 1.77 | 674 | 150 |
+| `uuid` | 2 | 76 / 131 | 196 / 319 | 373 / 490 | 124.3 | 3.86 | 920 | 270 |
+| | **3** | 76 / 123 | 196 / 306 | 351 / 446 | 119.4 | 3.86 | 957 | 310 |
+| `wide` | 2 | 73 / 134 | 136 / 204 | 228 / 315 | 49.9 | 3.28 | 1,062 | |
+| | **3** | 70 / 129 | 132 / 209 | 215 / 292 | 48.1 | 2.99 | 949 | |
+| `chat` | 2 | 74 / 120 | 110 / 252 | 379 / 485 | 68.4 | 4.48 | 1,050 | 430 |
+| | **3** | 65 / 114 | 108 / 229 | 357 / 436 | 53.0 | 3.55 | 997 | 340 |
+
+A pack that fills its budget holds more instead of shrinking. On a real node, in two simultaneous pairs of 800 `shop` wakes:
+
+| Format | Working set pack KB (first pair) | KB written per wake and sleep | CPU ms per wake | Per sleep | MB per wake |
+|---|---|---|---|---|---|
+| 2 | 292 | 263, 259 | 8.2, 8.1 | 1.8, 1.9 | 1.95, 1.93 |
+| **3** | 238 | 221, 217 | 7.7, 7.8 | 1.9, 1.9 | 1.92, 1.88 |
+
+The last column hides the gain. The tree pack's bytes fell by 23%, but the working set pack dropped below 256 KiB, where the local store counts the body of a cancelled GET as sent.
+
+**Not copying a fetched pack** (`e843b27`) removed page faults that were 10% of a node's CPU time when it was made. That gain did not reproduce: with the copy restored on `78cc433`,
+a wake took 9.2 ms against 9.0, and fetching packs 3.9% of the samples against 3.7% (one pair).

@@ -20,8 +20,8 @@ struct StoreSchedulerOptions {
   // {0.9} under congestion or throttling. journal/hedging.md compares latency and cost.
   std::vector<double> get_hedge_quantiles = {0, 0.5};
   // Otherwise the quantiles of a GET of 256 KiB or more, such as a wake pack, are mapped to the
-  // range from 0.75 to 1, which saves a third of a wake's bytes and adds about 25 ms to its p99
-  // (journal/hedging.md).
+  // range from 0.75 to 1, which adds about 25 ms to a wake's p99, and saves a third of its bytes if
+  // no attempt is cancelled (journal/hedging.md).
   bool hedge_large_gets_early = true;
   // When a GET returns at least this many bytes, its other attempts are cancelled. Each costs a new
   // connection in place of its body (journal/hedging.md).
