@@ -67,5 +67,50 @@ serving an LSN that only the store has shown, and queuing a commit before showin
 
 ## Suspicions without a test
 
+Both were later confirmed and fixed, in 420eb14 and 1f0315b.
+
 - While a node passes its wakes to others, they skip wake admission. One that the assignee does not claim in time then wakes on the overloaded node, also above the memory threshold for wakes.
 - A failed write at offset 0 of the disk cache sets its capacity to 0 until the node restarts.
+
+## Second review: 7516270 to 0062943
+
+These commits added pack format 3, the compressed block cache, searches of stored layer indexes, runahead's bytecode analysis and several admission limits.
+A model that wrote none of them read their changes to `src` and to existing tests. It did not read `bench`. It found no lost write, wrong answer or memory error.
+Data races were checked only by reading.
+
+### Faults found
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| Runahead formatted all arguments into the text for `EXPLAIN`, once for each use and without yielding. | A cold query took 17 ms with a blob of 1 MiB, and 1.6 s with 100 uses of it. Without runahead it took under 1 ms. `DoesNotFormatLargeArguments` | Above 64 KiB the statement is explained without its arguments: 1 ms. |
+| A query held its `max_waiting_queries` permit until it ended, so slow queries of one database caused 429s for others. | `DoesNotCountQueriesThatOutlastTheirWake`: 2 of 3 refused while no other query waited | The permit ends with the claim. |
+| A query that arrived during a takeover's lease wait (T4) found a primary, and took no permit. | `CountsQueriesThatArriveDuringTheLeaseWaitOfATakeover`: 11 waited with a limit of 3 | It takes one. The effect on a failover at the peak is not measured. |
+
+### Checks that found nothing
+
+| Subject | Check | The check fails if |
+|---|---|---|
+| Packed pages | `PreservesEveryPageOfRandomFiles` on 10,000 files, with all page sizes and encodings, reserved bytes, free blocks, overflow and pointer maps. The codec stores the XOR of the page and its rendering, so it is exact for any bytes. | The decoder's size limit is too low |
+| Page, outline and run decoders | 860,000 libFuzzer inputs under ASan and UBSan, with a temporary target that replaced zstd by a copy and also checked round trips. `fuzz storage`: 3,000 seeds. | |
+| Seals that skip repeated slots | `TakeoverRaceTest` compared its takers only with each other and with the confirmed LSN, and all now skip slots. It now compares them with a read of every slot. It also passed 5,000 seeds with a random `max_repeated_bytes`. | One more slot is skipped |
+| No pack prefetch in a burst | New test `PackPrefetch` | The limit is removed |
+| Runahead's failed reads, which return `SQLITE_DONE` to SQLite | 16,668 random cold programs matched a connection without runahead. 11,898 of them ran with ASan, also inside SQLite 3.55. One further run was stopped in a quadratic join on the real connection. | |
+| The cluster | 25,000 simulation seeds, 10,000 of them on 0062943. The history checker there, with short settings and overlapping faults: 236,659 operations. | |
+| Upgrade from 0.1.0 | New test `upgrade.test.js`. The history checker with a random version at each node start, without `clock-jump`: 379,973 operations with default settings, and 429,520 with short ones and overlapping faults. The client-side steps in the changelog's table were not run. | |
+
+### Changed tests
+
+| Test | Assessment |
+|---|---|
+| `LongDeadNodeNeverEntersPlacementAndItsHeartbeatIsDeleted` | It still fails without the deletion. It did not check that the retained heartbeat allows a takeover and stays out of placement, and now does. |
+| `OnlyAWorkerWithoutSpareCpuShedsWakes` | The workload changed and the assertions did not. It fails if the limit cannot fall, and if it is held at its minimum. |
+| `RequestRateIsLinearAndEveryNodeLearnsOfFailure` | Stricter for membership's own GETs. Read-backs are now bounded by the number of hedged PUTs. |
+| `OutlineAccuracyTest`, `TreePackPlanTest` | Their packs grew by up to half, like the default. Outlines that grow by less than that would now pass. |
+| `RunaheadApplicationTest` | **Weaker.** cd1a87e and 14c2718 raised the limits of four statements. `SelectivePage` may send 96 extra GETs instead of 36, `Exists` 203 instead of 162, and two others take one more round. |
+| `RunsNoPassWhenWarmAndFreesItsConnection` | It follows the longer life of the speculative connection: 600 programs instead of 20. |
+
+### Open suspicions
+
+- `max_waiting_queries` has no exception for a drain, so a rolling restart at the peak may return 429s. It does not count queries that wait on the old owner for a release.
+- Admission now overlaps the manifest read, so `wakes_shed_total` and `memory_refusals_total` also count queries that are then forwarded.
+- Runahead's memory, up to 16 MiB for each cold query and now including its sorts, is not reserved in the node's budget.
