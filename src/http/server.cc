@@ -72,8 +72,34 @@ struct ServerState : std::enable_shared_from_this<ServerState> {
   const HttpHandler handler;
   std::vector<WorkerState> workers{GetRuntime().GetWorkerCount()};
   std::atomic<size_t> connection_count = 0;
+  prometheus::Gauge& connection_gauge =
+      RegisterGauge("wakedb_http_connections", "Open inbound HTTP connections.");
   std::atomic<bool> is_draining = false;
   std::atomic<bool> is_stopped = false;
+};
+
+// Counts one open connection, and keeps the server's state alive for it.
+class ConnectionRegistration {
+ public:
+  explicit ConnectionRegistration(ServerState& state)
+      : state_(state.shared_from_this()), initial_count_(++state.connection_count) {
+    state_->connection_gauge.Increment();
+  }
+  ConnectionRegistration(ConnectionRegistration&&) = default;
+
+  ~ConnectionRegistration() {
+    if (!state_) return;
+    --state_->connection_count;
+    state_->connection_gauge.Decrement();
+  }
+
+  ServerState& GetState() const { return *state_; }
+  // The number of open connections when this one was added.
+  size_t GetInitialCount() const { return initial_count_; }
+
+ private:
+  std::shared_ptr<ServerState> state_;
+  size_t initial_count_;
 };
 
 Status ReadRequestHead(const ServerState& state, ServerConnection& connection) {
@@ -131,10 +157,24 @@ void RunHandler(const ServerState& state, const ServerConnection& connection,
   finished.WaitForValue();
 }
 
-void ServeRequests(ServerState& state, ServerConnection& connection) {
+// A client that reuses its most recently released connection prefers those of the slowest worker,
+// until that worker is saturated (journal/worker-balance.md). If the result is a worker's index,
+// the connection's socket is detached.
+std::optional<size_t> BeginMigration(ServerConnection& connection) {
+  static auto& migration_count = RegisterCounter(
+      "wakedb_http_migrations_total", "Connections moved from a busy thread to an idle one.");
+  if (!connection.reader.GetBufferedBytes().empty()) return std::nullopt;
+  const std::optional<size_t> worker_index = GetRuntime().SelectMigrationTarget();
+  if (!worker_index || !connection.socket->DetachFromWorker()) return std::nullopt;
+  migration_count.Increment();
+  return worker_index;
+}
+
+void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> socket) {
+  ServerState& state = registration.GetState();
+  ServerConnection connection(std::move(socket), state.options);
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
-  auto next_action = ServerExchange::NextAction::kReadRequest;
-  while (next_action == ServerExchange::NextAction::kReadRequest) {
+  while (true) {
     const Status status = ReadRequestHead(state, connection);
     if (!status) return RejectInvalidHead(connection, status.error());
     if (state.is_stopped) {
@@ -145,12 +185,23 @@ void ServeRequests(ServerState& state, ServerConnection& connection) {
     RunHandler(state, connection, exchange);
     exchange.SendBufferedResponse();
     --running_handler_count;
-    next_action = exchange.FinishExchange();
+    const ServerExchange::NextAction next_action = exchange.FinishExchange();
+    if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
+    if (next_action != ServerExchange::NextAction::kReadRequest) return;
+    if (const std::optional<size_t> worker_index = BeginMigration(connection)) {
+      return GetRuntime().SpawnFiber(*worker_index,
+                                     [registration = std::move(registration),
+                                      socket = std::move(connection.socket)]() mutable {
+                                       socket->AttachToWorker();
+                                       ServeRequests(std::move(registration), std::move(socket));
+                                     });
+    }
   }
-  if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
 }
 
-void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket, size_t connection_count) {
+void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket) {
+  ConnectionRegistration registration(state);
+  const size_t connection_count = registration.GetInitialCount();
   const HttpServerOptions& options = state.options;
   if (connection_count > options.max_connection_count + options.max_refused_connection_count)
     return;
@@ -160,10 +211,10 @@ void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket, size_t 
     if (!tls_socket) return;
     socket = std::move(*tls_socket);
   }
+  if (connection_count <= options.max_connection_count)
+    return ServeRequests(std::move(registration), std::move(socket));
   ServerConnection connection(std::move(socket), options);
-  if (connection_count > options.max_connection_count)
-    return ServeExcessConnection(state, connection);
-  ServeRequests(state, connection);
+  ServeExcessConnection(state, connection);
 }
 
 class ListeningServer final : public HttpServer {
@@ -195,16 +246,9 @@ class ListeningServer final : public HttpServer {
 
 Result<std::unique_ptr<HttpServer>> StartHttpServer(HttpServerOptions options,
                                                     HttpHandler handler) {
-  static auto& connection_gauge =
-      RegisterGauge("wakedb_http_connections", "Open inbound HTTP connections.");
   auto state = std::make_shared<ServerState>(std::move(options), std::move(handler));
   const auto accept_connection = [state](std::unique_ptr<Socket> socket) {
-    // The listener, and this closure with it, can be destroyed while the connection is open.
-    const std::shared_ptr<ServerState> owned_state = state->shared_from_this();
-    connection_gauge.Increment();
-    ServeConnection(*owned_state, std::move(socket), ++owned_state->connection_count);
-    --owned_state->connection_count;
-    connection_gauge.Decrement();
+    ServeConnection(*state, std::move(socket));
   };
   ASSIGN_OR_RETURN(auto listener,
                    GetRuntime().GetNetwork().Listen(state->options.address, accept_connection));

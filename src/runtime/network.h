@@ -46,6 +46,11 @@ class Socket {
   // Like Close(), but may discard bytes in both directions. It resets a TCP connection, so the peer
   // stops sending and the local port is free at once.
   virtual void Abort() { Close(); }
+  // Starts a move to another worker, or returns false if this kind of socket cannot move. No call
+  // may be pending, and the next one must be AttachToWorker() on the new worker.
+  virtual bool DetachFromWorker() { return false; }
+  // On failure it closes the socket.
+  virtual void AttachToWorker() {}
 
   Status WriteBytes(std::string_view bytes, TimePoint deadline) {
     return WriteBuffers({&bytes, 1}, deadline);

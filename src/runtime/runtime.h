@@ -15,6 +15,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string_view>
 
 #include "base/identifiers.h"
@@ -84,6 +85,9 @@ class Runtime {
   // Whether many callers wait for admission on this worker, so that optional work should be
   // skipped.
   virtual bool IsWorkerSaturated() = 0;
+  // While the caller's worker has a backlog, returns the index of an idle shared worker that should
+  // take one of its connections, at a limited rate (journal/worker-balance.md).
+  virtual std::optional<size_t> SelectMigrationTarget() { return std::nullopt; }
   // Runs blocking or CPU-heavy `task` on a thread pool and suspends the caller until it returns.
   // `task` must not use the runtime.
   virtual void RunBlocking(Task task) = 0;

@@ -102,6 +102,9 @@ class TlsSocket final : public Socket {
     transport_->Abort();
   }
 
+  bool DetachFromWorker() override { return transport_->DetachFromWorker(); }
+  void AttachToWorker() override { transport_->AttachToWorker(); }
+
  private:
   std::unexpected<Error> MakeTlsError(std::string_view operation) {
     std::string reason = TakeOpenSslError();

@@ -103,7 +103,7 @@ class RealNetwork final : public Network {
 
  private:
   std::unique_ptr<RealSocket> CreateSocket() {
-    return std::make_unique<RealSocket>(sockets_[current_worker->GetIndex()], linger_budget_);
+    return std::make_unique<RealSocket>(sockets_, linger_budget_);
   }
 
   Result<Endpoints> ResolveAddress(const Address& address, TimePoint deadline) {

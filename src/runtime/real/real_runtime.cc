@@ -86,6 +86,13 @@ class RealRuntime final : public Runtime {
 
   bool IsWorkerSaturated() override { return current_worker->IsSaturated(); }
 
+  std::optional<size_t> SelectMigrationTarget() override {
+    if (!current_worker->TryBeginMigration()) return std::nullopt;
+    // A worker is thus selected in proportion to its idle time.
+    const size_t index = GenerateRandom() % options_.worker_count;
+    return workers_[index].IsIdle() ? std::optional(index) : std::nullopt;
+  }
+
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) override {
     current_worker->SpawnFiberAfterAdmission(request, std::move(task));
   }

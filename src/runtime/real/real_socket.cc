@@ -44,8 +44,8 @@ std::unexpected<Error> MakeSocketError(std::string_view operation, int error) {
 int RealSocket::RegisterDescriptor(int descriptor) {
   if (descriptor < 0) return errno;
   descriptor_.number = descriptor;
-  registry_.push_back(*this);
-  return worker_.GetPoller().AddDescriptor(descriptor_) ? 0 : errno;
+  registries_[worker_->GetIndex()].push_back(*this);
+  return worker_->GetPoller().AddDescriptor(descriptor_) ? 0 : errno;
 }
 
 void RealSocket::ConfigureConnection() {
@@ -60,11 +60,11 @@ int RealSocket::ConnectTo(const sockaddr& address, socklen_t address_size, TimeP
   if (error == 0 && connect(descriptor_.number, &address, address_size) != 0) error = errno;
   if (error == EINPROGRESS) {
     // epoll reports the state as of the poll, so the events of the unconnected socket are gone.
-    if (!worker_.WaitUntilReady(descriptor_.output, deadline)) return kDeadlineExceeded;
+    if (!worker_->WaitUntilReady(descriptor_.output, deadline)) return kDeadlineExceeded;
     socklen_t error_size = sizeof(error);
     getsockopt(descriptor_.number, SOL_SOCKET, SO_ERROR, &error, &error_size);
   } else {
-    worker_.YieldFiber();  // A caller that retries at once must not block the worker.
+    worker_->YieldFiber();  // A caller that retries at once must not block the worker.
   }
   if (error == 0) ConfigureConnection();
   return error;
@@ -93,15 +93,15 @@ Result<int> RealSocket::AcceptDescriptor() {
     if (errno == ECONNABORTED || errno == EPROTO) continue;
     if (errno != EAGAIN) return MakeSocketError("accept", errno);
     descriptor_.input.is_ready = false;
-    worker_.WaitUntilReady(descriptor_.input, kNoDeadline);
+    worker_->WaitUntilReady(descriptor_.input, kNoDeadline);
   }
 }
 
 Result<size_t> RealSocket::ReadSome(std::span<char> buffer, TimePoint deadline) {
   // Otherwise a fast sender would keep the worker from its other fibers.
-  if (descriptor_.input.is_ready && IsOpen() && ReadBootTime() < deadline) worker_.YieldFiber();
+  if (descriptor_.input.is_ready && IsOpen() && ReadBootTime() < deadline) worker_->YieldFiber();
   while (true) {
-    const bool is_ready = worker_.WaitUntilReady(descriptor_.input, deadline);
+    const bool is_ready = worker_->WaitUntilReady(descriptor_.input, deadline);
     if (!IsOpen()) return MakeSocketError("socket read", ENOTCONN);
     PrefetchMemory(buffer.data(), std::min(buffer.size(), kPrefetchedBufferBytes));
     const ssize_t size = recv(descriptor_.number, buffer.data(), buffer.size(), 0);
@@ -130,7 +130,7 @@ Status RealSocket::WriteBuffers(std::span<const std::string_view> buffers, TimeP
     }
     if (errno != EAGAIN) return MakeSocketError("socket write", errno);
     descriptor_.output.is_ready = false;
-    if (!worker_.WaitUntilReady(descriptor_.output, deadline)) {
+    if (!worker_->WaitUntilReady(descriptor_.output, deadline)) {
       return MakeSocketError("socket write", kDeadlineExceeded);
     }
   }
@@ -156,10 +156,22 @@ void RealSocket::Abort() {
   Close();
 }
 
+bool RealSocket::DetachFromWorker() {
+  if (!IsOpen()) return false;
+  detached_descriptor_ = worker_->GetPoller().ReleaseDescriptor(descriptor_);
+  unlink();
+  return true;
+}
+
+void RealSocket::AttachToWorker() {
+  worker_ = current_worker;
+  if (RegisterDescriptor(std::exchange(detached_descriptor_, -1)) != 0) Close();
+}
+
 void RealSocket::StartLingering() {
-  auto socket = std::make_unique<RealSocket>(registry_, linger_budget_);
+  auto socket = std::make_unique<RealSocket>(registries_, linger_budget_);
   if (--linger_budget_ < 0 ||
-      socket->RegisterDescriptor(worker_.GetPoller().ReleaseDescriptor(descriptor_)) != 0) {
+      socket->RegisterDescriptor(worker_->GetPoller().ReleaseDescriptor(descriptor_)) != 0) {
     ++linger_budget_;
     return;
   }
@@ -170,7 +182,7 @@ void RealSocket::StartLingering() {
 }
 
 void RealSocket::CloseDescriptor() {
-  worker_.GetPoller().CloseDescriptor(descriptor_);
+  worker_->GetPoller().CloseDescriptor(descriptor_);
   descriptor_.input.is_ready = descriptor_.output.is_ready = true;
   unlink();
 }

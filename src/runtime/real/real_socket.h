@@ -26,9 +26,10 @@ class RealSocket final : public Socket,
   // The open sockets of one worker.
   using Registry = boost::intrusive::list<RealSocket, boost::intrusive::constant_time_size<false>>;
 
-  // `linger_budget` is the number of further sockets that may keep their descriptor after Close().
-  RealSocket(Registry& registry, std::atomic<ptrdiff_t>& linger_budget)
-      : registry_(registry), linger_budget_(linger_budget) {}
+  // `registries` has an element for each worker. `linger_budget` is the number of further sockets
+  // that may keep their descriptor after Close().
+  RealSocket(std::span<Registry> registries, std::atomic<ptrdiff_t>& linger_budget)
+      : registries_(registries), linger_budget_(linger_budget) {}
   RealSocket(const RealSocket&) = delete;
   ~RealSocket() override { Close(); }
 
@@ -46,6 +47,8 @@ class RealSocket final : public Socket,
   Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override;
   void Close() override;
   void Abort() override;
+  bool DetachFromWorker() override;
+  void AttachToWorker() override;
   // Unlike Close(), it needs no running worker.
   void CloseDescriptor();
 
@@ -59,9 +62,10 @@ class RealSocket final : public Socket,
   void DiscardInput(TimePoint deadline);
 
   PolledDescriptor descriptor_;
-  Worker& worker_ = *current_worker;
-  Registry& registry_;
+  Worker* worker_ = current_worker;
+  std::span<Registry> registries_;
   std::atomic<ptrdiff_t>& linger_budget_;
+  int detached_descriptor_ = -1;
   bool needs_linger_ = false;
 };
 

@@ -13,6 +13,9 @@ constexpr Duration kAdmissionSlice = 2ms;
 constexpr Duration kMaxAdmissionPause = 1ms;
 // Fibers that resume each other within this time after a poll run without another one.
 constexpr Duration kMinPollInterval = 200us;
+// After this long with queued work, a worker offers one connection per kMigrationInterval.
+constexpr Duration kMinBacklogDuration = 4ms;
+constexpr Duration kMigrationInterval = 500us;
 
 Duration ReadClock(clockid_t clock) {
   timespec time{};
@@ -57,8 +60,11 @@ void Worker::RunEventLoop(Runtime& runtime) {
   current_runtime = &runtime;
   current_worker = this;
   while (!stopped_) {
-    PollEvents();
+    const TimePoint poll_deadline = PrepareToPoll();
+    PollEvents(poll_deadline);
     StartTimeSlice();
+    if (poll_deadline != TimePoint::min())
+      next_migration_time_ = slice_start_time_ + kMinBacklogDuration;
     RunBatch();
     ResumeExpiredFibers();
     RunAdmissionSlice();
@@ -132,6 +138,17 @@ bool Worker::IsSaturated() const {
   return admission_queue_.GetLength() >= kMinQueueLength;
 }
 
+bool Worker::IsIdle() {
+  const std::lock_guard lock(inbox_.mutex);
+  return inbox_.is_worker_blocked;
+}
+
+bool Worker::TryBeginMigration() {
+  if (slice_start_time_ < next_migration_time_) return false;
+  next_migration_time_ = slice_start_time_ + kMigrationInterval;
+  return true;
+}
+
 bool Worker::ResolveAdmission(WorkerFiber& fiber, TimePoint now) {
   using enum WorkerFiber::Admission;
   constexpr size_t kMaxQueueLength = 16384;
@@ -171,8 +188,8 @@ TimePoint Worker::PrepareToPoll() {
   return timers_.empty() ? kNoDeadline : timers_.begin()->timer_time_;
 }
 
-void Worker::PollEvents() {
-  poller_.PollEvents(PrepareToPoll(), running_batch_);
+void Worker::PollEvents(TimePoint deadline) {
+  poller_.PollEvents(deadline, running_batch_);
   has_yielded_ = false;
   std::unique_lock lock(inbox_.mutex);
   inbox_.is_worker_blocked = false;

@@ -55,7 +55,7 @@ class WorkerFiber final : public Fiber, public boost::intrusive::set_base_hook<>
   FiberContext context_;
 };
 
-// One thread's event loop and fibers. Only SpawnFiber() and Stop() are thread-safe.
+// One thread's event loop and fibers. Only SpawnFiber(), IsIdle() and Stop() are thread-safe.
 class Worker {
  public:
   explicit Worker(size_t index) : index_(index) {}
@@ -68,6 +68,9 @@ class Worker {
   void PrioritizeFibers(absl::FunctionRef<void()> function);
   bool WaitForAdmission(const AdmissionRequest& request);
   bool IsSaturated() const;
+  bool IsIdle();
+  // Returns true at most once per interval, and only while the worker has a backlog.
+  bool TryBeginMigration();
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
     AddReadyFiber(std::move(task)).RequestAdmission(request);
   }
@@ -102,7 +105,7 @@ class Worker {
   // Returns until when the next poll may block.
   TimePoint PrepareToPoll();
   // Fills `running_batch_` with the fibers that the network or another thread has resumed.
-  void PollEvents();
+  void PollEvents(TimePoint deadline);
   void ResumeExpiredFibers();
   void RunReadyFibers();
   void RunAdmissionSlice();
@@ -130,6 +133,8 @@ class Worker {
   TimePoint admission_end_time_ = kNoDeadline;
   // When the last admission slice ended.
   TimePoint last_admission_time_;
+  // Postponed by each poll that starts with nothing to run.
+  TimePoint next_migration_time_;
   // When the last poll or fiber returned.
   TimePoint slice_start_time_;
   // Readings of the thread's CPU clock.
