@@ -182,6 +182,29 @@ TEST(WaiterLimit, CountsQueriesThatArriveDuringTheLeaseWaitOfATakeover) {
   });
 }
 
+TEST(WaiterLimit, KeepsNothingForQueriesThatEndDuringAClaim) {
+  TestClusterOptions options = MakeOptions();
+  options.database.max_waiting_queries = 3;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateDatabases(cluster, 1);
+    cluster.GetBucket("us").SetInterceptor(
+        [](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (request.operation == StoreOperation::kPut && request.key.contains("manifests/"))
+            behavior.first_byte_delay = 5s;
+        });
+    const TimePoint start_time = GetTime();
+    const size_t initial_fiber_count = cluster.GetSimulation().GetFiberCount();
+    // The manifest's GET proves this bound, so the reads do not wait for the claim.
+    for (int index = 0; index < 1000; ++index) {
+      ASSERT_OK(TestCluster::Client(cluster, "us-0", "0")
+                    .ExecuteSql({"SELECT 1"}, {.max_staleness = 10s}));
+    }
+    EXPECT_LT(GetTime() - start_time, 5s);
+    EXPECT_LT(cluster.GetSimulation().GetFiberCount(), initial_fiber_count + 20);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+  });
+}
+
 TEST(PackPrefetch, OverlapsTheManifestReadExceptInABurstOfResolutions) {
   for (const size_t database_count : {4, 40}) {
     TestClusterOptions options = MakeOptions();

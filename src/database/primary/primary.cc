@@ -167,6 +167,7 @@ void Primary::AdvanceState(State state) {
     const std::lock_guard lock(mutex_);
     if (state_ >= state) return;
     state_ = state;
+    for (std::shared_ptr<void>& resource : claim_resources_) resource.reset();
     changed_.NotifyAll();
   }
   NotifyObservers();
@@ -183,6 +184,16 @@ Status Primary::WaitForState(State state, TimePoint deadline) {
   if (changed_.WaitUntil(lock, deadline, [&] { return state_ >= state; })) return {};
   return MakeError(ErrorCode::kUnavailable, "timed out waiting for the {} of database {}",
                    state == State::kActive ? "claim" : "release", GetName());
+}
+
+std::shared_ptr<void> Primary::HoldDuringClaim(std::shared_ptr<void> resource) {
+  const std::lock_guard lock(mutex_);
+  if (state_ != State::kClaiming) return nullptr;
+  const auto entry = claim_resources_.insert(claim_resources_.end(), std::move(resource));
+  return {this, [self = shared_from_this(), entry](void*) {
+            const std::lock_guard end_lock(self->mutex_);
+            self->claim_resources_.erase(entry);
+          }};
 }
 
 bool Primary::HasLease() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -57,6 +58,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   State GetState() const { return state_; }
   TimePoint GetWakeTime() const { return wake_time_; }
   Status WaitForState(State state, TimePoint deadline);
+  // Keeps `resource` until the result is destroyed or the claim ends. The destructor of `resource`
+  // must not suspend or call this object.
+  std::shared_ptr<void> HoldDuringClaim(std::shared_ptr<void> resource);
   // After StartRelease(), waits until the wake packs are written or their update has failed.
   void WaitForWakePacks(TimePoint deadline) { release_completion_.WaitForValue(deadline); }
 
@@ -125,6 +129,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   size_t activity_count_ = 0;
   bool delays_activities_ = false;
   std::vector<std::weak_ptr<PrimaryObserver>> observers_;
+  std::list<std::shared_ptr<void>> claim_resources_;
 };
 
 }  // namespace wakedb

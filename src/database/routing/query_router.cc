@@ -20,18 +20,6 @@ Status AdmitQuery(const NodeContext& node, std::string_view database_name) {
   return GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kQuery);
 }
 
-// The result holds `permit` until it is destroyed, or until the claim of `primary` ends. The claim
-// of a takeover includes the lease wait (T4), and a query can run long after it.
-WaiterLimit::Permit LimitPermitToClaim(WaiterLimit::Permit permit, std::shared_ptr<Primary> primary,
-                                       TimePoint deadline) {
-  const auto holder = std::make_shared<WaiterLimit::Permit>(std::move(permit));
-  SpawnFiber([weak_holder = std::weak_ptr(holder), primary = std::move(primary), deadline] {
-    std::ignore = primary->WaitForState(Primary::State::kActive, deadline);
-    if (const auto live_holder = weak_holder.lock()) live_holder->reset();
-  });
-  return holder;
-}
-
 // Ends a forwarded query whose sender accepts a result head, and starts the chunk that holds it. No
 // event starts with it and version 0.1 ignores it, so the two versions can share a cluster.
 constexpr std::string_view kHeadMarker = "\xff";
@@ -174,7 +162,7 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
     WaiterLimit::Permit permit;
     if (primary->GetState() == Primary::State::kClaiming) {
       ASSIGN_OR_RETURN(permit, waiters_.AcquirePermit(name));
-      permit = LimitPermitToClaim(std::move(permit), primary, query.deadline);
+      permit = primary->HoldDuringClaim(std::move(permit));
     }
     return MakeLocalOutcome(primary_executor_.ExecuteQuery(std::move(primary), query));
   }
@@ -219,7 +207,8 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
       resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kQuery, query.deadline);
   if (location && location->local_primary) {
     const Duration wake_time = GetTime() - start_time;
-    permit = LimitPermitToClaim(std::move(permit), location->local_primary, query.deadline);
+    // The claim of a takeover includes the lease wait (T4), and a query can run long after it.
+    permit = location->local_primary->HoldDuringClaim(std::move(permit));
     Result<QueryAnswer> answer = primary_executor_.ExecuteQuery(location->local_primary, query);
     if (answer) {
       answer->response.timing.wake_time = wake_time;

@@ -73,6 +73,7 @@ class Scheduler {
   Duration GetSimulatedTime() const { return now_; }
   Fiber& GetCurrentFiber() { return *current_fiber_; }
   uint64_t GetTraceHash() const { return trace_hash_; }
+  size_t GetFiberCount() const { return fibers_.size() - free_fibers_.size(); }
   uint64_t GenerateRandom() { return random_(); }
   Duration GenerateDelay(Duration min_delay, Duration max_delay) {
     return min_delay + Duration(random_() % (max_delay - min_delay).count());

@@ -171,6 +171,7 @@ class Simulator final : public Simulation {
     topology_.GetLink(source_host, destination_host).SetBandwidth(bytes_per_second);
   }
   uint64_t GetTraceHash() const override { return scheduler_.GetTraceHash(); }
+  size_t GetFiberCount() const override { return scheduler_.GetFiberCount(); }
 
  private:
   Scheduler scheduler_;

@@ -46,6 +46,8 @@ class Simulation {
 
   // Returns a hash of every scheduling decision so far, to check that a seed replays.
   virtual uint64_t GetTraceHash() const = 0;
+  // Counts the unfinished fibers of all processes, including killed ones.
+  virtual size_t GetFiberCount() const = 0;
 
  protected:
   ~Simulation() = default;
