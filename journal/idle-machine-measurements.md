@@ -180,3 +180,170 @@ Costs are means per wake, with hedges. A storm of 25,000 outlasts `idle_timeout`
   (seed 421880071, 2,000 wakes, 2 retries) passed. Probably a refused attempt had already woken the database for its retry; that is an inference.
 - The first final run of `shop` was again the slowest and used 1.6 times the CPU time, as in [wake-storm.md](wake-storm.md).
 - The virtual cores waited for the host for a total of 39, 1 and 12 s in the baseline runs, which lasted about 67 s each, and 45, 76 and 11 s in the final runs of about 400 s.
+
+## One region at the peak, and a second comparison
+
+Two more comparisons used the same kind of dedicated machine and the same method: three alternating runs of each commit, older first, no warm-up
+run, and the newer commit's `wakedb-bench`. Every run is listed. Times are in ms, and misses are bold.
+
+### One region's share of the peak
+
+F1 took 55 and 62 s in the [full peak](full-peak.md), and [the rig's slow link](takeover.md) was the suspected cause. Here one region's load runs over
+loopback, on two nodes pinned to 8 cores each. *Before* is `7516270` and *after* is `78cc433`. After the ramp, one node is killed at 31 s and
+restarted at 61 s, and the other is paused from 91 to 121 s. `BENCH` is the generator's path and `DATASET` is `shop` at 2 GB.
+
+    export TMPDIR=/dev/shm WAKEDB_IDLE_TIMEOUT=10s
+    data=$(mktemp -d); cluster=$data/cluster.json; bench="taskset -c 16-31 $BENCH"
+    taskset -c 16-31 build/release/wakedb dev --data-dir $data --base-port 0 --regions us --nodes-per-region 2 -- --threads 8 >/dev/null &
+    dev=$!
+    until [ -e $cluster ]; do kill -0 $dev || exit; sleep 0.1; done
+    pids=($(jq '.nodes[].pid' $cluster)); mapfile -t argv < <(jq -r '.nodes[1].argv[]' $cluster)
+    taskset -apc 0-7 ${pids[0]}; taskset -apc 8-15 ${pids[1]}
+    peak="$bench peak --cluster $cluster --dataset $DATASET --threads 10 --databases 8000 --wakes-per-minute 2083 --reads 125000 --writes 3333 --reads-per-request 10 --seconds 140 --allow-failures"
+    $peak --steps import,fork
+    start=$(($(date +%s) + 3))
+    $peak --steps load --seed $SEED --start-time $start --result peak.result &
+    load=$!
+    sleep_until() { sleep $(jq -n "$start + 30 + $1 - now"); }
+    sleep_until 31; kill -KILL ${pids[1]}
+    sleep_until 61; taskset -c 8-15 "${argv[@]}" &>$data/logs/restarted.log &
+    restarted=$!
+    sleep_until 91; kill -STOP ${pids[0]}
+    sleep_until 121; kill -CONT ${pids[0]}
+    wait $load; status=$?
+    cp -r $data/logs .; kill -KILL $restarted $dev; wait; sleep 1; rm -rf $data; exit $status
+
+The first 30 s, without a fault, as p50 / p99 / p99.9. The generator's lateness had a p99 of at most 0.7.
+
+| Run | Seed | Reads/s | Wake | Read | Commit | Cores of each node |
+|---|---|---|---|---|---|---|
+| Before 1 | 4183016545 | 127,856 | 77 / 254 / 277 | 0.5 / 36 / 64 | 50 / 99 / 124 | 2.5, 2.8 |
+| Before 2 | 1982480037 | 127,430 | 67 / 233 / 277 | 0.5 / 35 / 64 | 49 / 96 / 121 | 2.5, 2.5 |
+| Before 3 | 1953932041 | 124,613 | 66 / 231 / 258 | 0.5 / 36 / 64 | 50 / 98 / 120 | 2.3, 2.2 |
+| After 1 | 2668921313 | 125,640 | 66 / 241 / 277 | 0.5 / 36 / 63 | 48 / 95 / 120 | 2.3, 2.3 |
+| After 2 | 3517696670 | 122,180 | 67 / 226 / 256 | 0.5 / 36 / 64 | 49 / 96 / 120 | 2.2, 2.3 |
+| After 3 | 2124999749 | 119,610 | 64 / 229 / 273 | 0.5 / 36 / 64 | 49 / 95 / 118 | 2.2, 2.1 |
+
+Failed operations are those of the fault's 10 s window, plus those until the next fault or the end. The survivor's cores are the mean over the outage.
+
+| Fault | Run | Databases | Failover p50 / p99 | Failed operations | Survivor's cores | Read p99 in each 10 s from the fault |
+|---|---|---|---|---|---|---|
+| Kill | Before 1 | 341 | 2,751 / 3,557 | 970 + 326 | 4.8 | 3,624, 7,315, 424, 7,650, 8,590, 612 |
+| Kill | Before 2 | 327 | 2,785 / 3,691 | 1,058 + 0 | 4.6 | 4,362, 315, 931, 4,362, 7,516, 2,986 |
+| Kill | Before 3 | 300 | 3,121 / 3,590 | 1,241 + 3,015 | 4.5 | 3,456, 6,510, 9,932, 10,066, 6,442, 10,066 |
+| Kill | After 1 | 338 | 2,584 / 3,355 | 947 + 0 | 4.1 | 2,651, 46, 48, 69, 44, 38 |
+| Kill | After 2 | 343 | 2,819 / 3,523 | 696 + 0 | 4.3 | 2,785, 110, 123, 145, 57, 45 |
+| Kill | After 3 | 318 | 2,584 / 3,188 | 719 + 0 | 4.1 | 2,517, 47, 49, 56, 41, 37 |
+| Pause | Before 1 | 275 | 4,295 / **5,302** | 715 + 301 | 5.5 | 7,919, 6,577, 5,704, 3,792, 2,483 |
+| Pause | Before 2 | 323 | 3,926 / 4,094 | 915 + 905 | 4.6 | 5,033, 8,456, 9,798, 1,158, 1,711 |
+| Pause | Before 3 | 299 | 3,859 / 3,993 | 990 + 0 | 4.4 | 4,127, 98, 61, 914, 45 |
+| Pause | After 1 | 311 | 3,859 / 3,959 | 267 + 0 | 4.3 | 3,825, 45, 47, 48, 39 |
+| Pause | After 2 | 293 | 3,725 / 3,825 | 160 + 0 | 4.4 | 3,725, 42, 48, 120, 41 |
+| Pause | After 3 | 300 | 3,892 / 4,027 | 391 + 0 | 4.6 | 3,926, 4,899, 6,711, 5,570, 1,510 |
+
+All 140 s; the counts include the ramp. Writes in flight on the paused node wait for it, which sets the p99.9 of commits.
+
+| Run | Wake | Read | Commit | Requests | Acknowledged writes | Unknown outcome | Largest RSS, MiB |
+|---|---|---|---|---|---|---|---|
+| Before 1 | 110 / 3,959 / 6,778 | 0.9 / 5,570 / 9,932 | 72 / 2,751 / 31,407 | 2,552,187 | 535,063 | 1,079 | 12,671 |
+| Before 2 | 93 / 1,141 / 3,523 | 0.7 / 4,027 / 9,932 | 68 / 1,829 / 31,139 | 2,580,425 | 540,173 | 1,177 | 13,011 |
+| Before 3 | 95 / 1,292 / 30,602 | 0.8 / 4,194 / 10,201 | 67 / 1,845 / 31,139 | 2,506,766 | 524,883 | 1,471 | 13,023 |
+| After 1 | 79 / 612 / 3,624 | 0.7 / 2,282 / 3,691 | 62 / 1,711 / 30,870 | 2,549,001 | 534,615 | 1,033 | 8,029 |
+| After 2 | 83 / 864 / 3,993 | 0.7 / 2,315 / 3,590 | 64 / 1,745 / 30,602 | 2,540,975 | 534,666 | 798 | 7,983 |
+| After 3 | 82 / 638 / 4,563 | 0.7 / 3,053 / 7,046 | 65 / 1,678 / 30,870 | 2,559,722 | 538,811 | 804 | 7,947 |
+
+- No answer was wrong, every acknowledged write was read back, and every wake made a store request. 97% of the read requests hit the cache.
+- The newer commit meets F1 in all six faults, and C1 before them. The older one meets F1 in five, so the misses of tens of seconds depend on the rig.
+  **This does not isolate the network:** the rig's nodes also had fewer usable cores, and served reads for other regions.
+- The gain is in the time after the takeover. Before, reads took seconds and operations failed for up to a minute after a fault. After, no operation
+  failed outside the fault's window.
+- **In After 3, the p99 of reads still stayed at seconds for the 50 s from the pause to the end,** while that of commits was at most 411 after the first window.
+  The reads' lateness was as large and that of wakes was 0.5, so the reads queued for their database's client connections. Why those queues did not drain was not investigated.
+- The virtual cores waited for the host for a total of 1.6 to 2.8 s per run.
+
+### Reads, commits and failover
+
+*Before* is `7516270` and *after* is `7e26181`. Each run executed these commands in order, in about 300 s:
+
+    export SIZE=50MB TMPDIR=/dev/shm
+    NODES=1 THREADS=1 bench/run reads --threads 8 --databases 1 --seconds 5
+    NODES=1 THREADS=8 bench/run reads --threads 12 --databases 1 --seconds 5    # and --databases 500
+    NODES=1 bench/run roofline --seconds 3
+    THREADS=4 bench/run commits --databases 1500 --rate 5000 --seconds 15       # and --profile express
+    NODES=1 THREADS=8 bench/run commits --databases 1 --rate 10000 --seconds 30
+    SIZE=2GB THREADS=8 bench/run failover --fault kill --fault-seconds 10       # and --fault pause
+
+**This machine's host was contended.** The roofline is one binary, yet its best run is 1.43 times its worst.
+
+| | Before 1 | After 1 | Before 2 | After 2 | Before 3 | After 3 |
+|---|---|---|---|---|---|---|
+| Total wait of the virtual cores for the host, s | 13 | 289 | 83 | 64 | 374 | 34 |
+| Roofline per core | 110,966 | 77,849 | 109,282 | 109,041 | 90,558 | 101,596 |
+| Its seed | 416260244 | 3860274771 | 1194487048 | 2058448107 | 946547434 | 2854226426 |
+
+| Node threads, databases | Run | Seed | Reads/s | Per node core | Generator cores | p99 at half load | Lateness p99 |
+|---|---|---|---|---|---|---|---|
+| 1, 1 | Before 1 | 2415329489 | 44,403 | **44,910** | 1.31 | 1.09 | 0.24 |
+| 1, 1 | Before 2 | 3085119342 | 41,768 | **42,070** | 1.28 | 0.68 | 0.24 |
+| 1, 1 | Before 3 | 2487911868 | 41,414 | **41,771** | 1.30 | 0.63 | 0.23 |
+| 1, 1 | After 1 | 207057088 | 54,659 | 55,384 | 1.32 | **33.16** | 14.58 |
+| 1, 1 | After 2 | 2958374302 | 49,381 | 50,037 | 1.50 | **15.30** | 0.28 |
+| 1, 1 | After 3 | 625693360 | 49,507 | **49,944** | 1.57 | 0.91 | 0.26 |
+| 8, 1 | Before 1 | 2356976314 | 353,294 | **44,586** | 8.49 | 0.80 | 0.17 |
+| 8, 1 | Before 2 | 1871644054 | 275,406 | **35,466** | 7.82 | **9.04** | 5.01 |
+| 8, 1 | Before 3 | 3159094654 | 347,897 | **44,108** | 8.65 | 0.88 | 0.23 |
+| 8, 1 | After 1 | 755617539 | 272,678 | **35,203** | 7.81 | 0.97 | 0.33 |
+| 8, 1 | After 2 | 3196504854 | 284,217 | **35,902** | 7.83 | 0.58 | 0.18 |
+| 8, 1 | After 3 | 3362110448 | 248,956 | **35,775** | 7.05 | **2.47** | 1.17 |
+| 8, 500 | Before 1 | 1310175239 | 296,889 | **37,285** | 7.37 | 0.90 | 0.15 |
+| 8, 500 | Before 2 | 2392313957 | 187,731 | **25,287** | 5.84 | **9.37** | 4.29 |
+| 8, 500 | Before 3 | 2663254688 | 272,772 | **34,245** | 7.66 | 0.84 | 0.17 |
+| 8, 500 | After 1 | 4196688625 | 142,456 | **22,429** | 4.99 | **25.10** | 16.97 |
+| 8, 500 | After 2 | 2223538652 | 263,972 | **33,262** | 7.62 | 0.85 | 0.18 |
+| 8, 500 | After 3 | 2901804608 | 234,753 | **29,841** | 7.21 | **2.31** | 1.05 |
+
+One thread's median rose by 19%, to R1's rate, but two runs miss its p99, one of them without generator lateness.
+**With eight threads the medians fell, by 19% with one database and 13% with 500.** The generator, which is one binary, also made 15% and 9% fewer
+reads per core, so the host may explain much of that. These runs do not exclude a regression.
+
+| Target | Run | Seed | Commits/s | p50 / p99 | PUTs/s | Node cores | Largest log tail, MiB | Lateness p99 |
+|---|---|---|---|---|---|---|---|---|
+| C1, `standard` | Before 1 | 2960129890 | 4,977 | 48.0 / 90.7 | 260 | 1.49 | 4.2 | 0.7 |
+| C1, `standard` | Before 2 | 2112599383 | 4,958 | 48.0 / 91.5 | 220 | 1.44 | 4.1 | 0.7 |
+| C1, `standard` | Before 3 | 1854216724 | 4,963 | 47.8 / 90.7 | 323 | 1.98 | 4.2 | 1.2 |
+| C1, `standard` | After 1 | 4074469062 | 4,967 | 49.9 / 92.8 | 311 | 2.16 | 4.1 | 2.2 |
+| C1, `standard` | After 2 | 3810888003 | 4,940 | 48.2 / 87.8 | 234 | 1.59 | 4.1 | 0.8 |
+| C1, `standard` | After 3 | 3816457472 | 4,972 | 47.8 / 89.7 | 245 | 1.48 | 4.1 | 0.7 |
+| C1, `express` | Before 1 | 1113447082 | 4,994 | 9.6 / 15.8 | 984 | 1.60 | 4.1 | 0.5 |
+| C1, `express` | Before 2 | 3406717009 | 5,013 | 9.9 / 16.4 | 983 | 1.79 | 4.1 | 0.6 |
+| C1, `express` | Before 3 | 3105206584 | 4,988 | 10.5 / 18.2 | 955 | 2.28 | 4.1 | 1.2 |
+| C1, `express` | After 1 | 2254871886 | 4,973 | 10.3 / 18.0 | 996 | 2.19 | 4.1 | 1.1 |
+| C1, `express` | After 2 | 3117756374 | 5,019 | 9.7 / 15.9 | 958 | 1.68 | 4.1 | 0.5 |
+| C1, `express` | After 3 | 2415007560 | 5,001 | 9.6 / 15.6 | 958 | 1.53 | 4.0 | 0.5 |
+| C2 | Before 1 | 2214682541 | 9,987 | 53.2 / 114 | 85 | 1.43 | 7.0 | 1.3 |
+| C2 | Before 2 | 2078143376 | 9,972 | 53.4 / 111 | 85 | 1.47 | 6.6 | 1.3 |
+| C2 | Before 3 | 4213376167 | 9,992 | 56.8 / 129 | 83 | 1.62 | 6.9 | 1.7 |
+| C2 | After 1 | 481311439 | 9,909 | 57.0 / 132 | 82 | 1.56 | 15.7 | 1.6 |
+| C2 | After 2 | 1722966467 | 10,036 | 55.6 / 122 | 83 | 1.43 | 7.2 | 1.2 |
+| C2 | After 3 | 3628568963 | 9,990 | 55.2 / 128 | 85 | 1.53 | 7.2 | 1.5 |
+
+C1 is met in every run. C2 sustains the offered rate to within 0.4%, except in After 1, which was 0.9% below it with a tail near the cap.
+
+| Fault | Run | Seed | Databases | Recovery p50 / p99 | Client errors | Writes read back |
+|---|---|---|---|---|---|---|
+| Kill | Before 1 | 2457364817 | 496 | 2,282 / 2,382 | 563 | 327,391 |
+| Kill | Before 2 | 2499588446 | 485 | 2,357 / 2,515 | 868 | 326,144 |
+| Kill | Before 3 | 3427255165 | 502 | 2,416 / 2,525 | 656 | 326,826 |
+| Kill | After 1 | 2914081465 | 462 | 2,475 / 2,584 | 548 | 326,266 |
+| Kill | After 2 | 429713610 | 478 | 2,617 / 2,684 | 1,544 | 325,256 |
+| Kill | After 3 | 3922470617 | 500 | 2,416 / 2,575 | 1,791 | 324,813 |
+| Pause | Before 1 | 3365483755 | 514 | 3,590 / 3,674 | 684 | 327,025 |
+| Pause | Before 2 | 3592329529 | 497 | 3,414 / 3,532 | 594 | 327,270 |
+| Pause | Before 3 | | | No result | | |
+| Pause | After 1 | 4133713104 | 475 | 3,314 / 3,414 | 1,729 | 325,462 |
+| Pause | After 2 | 3027053406 | 493 | 3,515 / 3,607 | 1,865 | 326,327 |
+| Pause | After 3 | 768906656 | 499 | 3,464 / 3,582 | 811 | 325,555 |
+
+F1 is met in every completed run. Before 3 reached the timeout of 321 s for all its commands 62 s into the pause scenario, which takes 72 s.
+**Four of the newer commit's six faults had two to three times the client errors.** These clients never retry, so the new bound on queries that wait for a
+takeover (`125e227`) is a possible cause; the errors' codes were not kept. No answer was wrong, and no operation failed outside `failover`.
