@@ -303,7 +303,7 @@ All 140 s; the counts include the ramp. Writes in flight on the paused node wait
 | 8, 500 | After 3 | 2901804608 | 234,753 | **29,841** | 7.21 | **2.31** | 1.05 |
 
 One thread's median rose by 19%, to R1's rate, but two runs miss its p99, one of them without generator lateness.
-**With eight threads the medians fell, by 19% with one database and 13% with 500.** The generator, which is one binary, also made 15% and 9% fewer
+**With eight threads the medians fell, by 19% with one database and 13% with 500.** The generator, which is one binary, also made 12% and 9% fewer
 reads per core, so the host may explain much of that. These runs do not exclude a regression.
 
 | Target | Run | Seed | Commits/s | p50 / p99 | PUTs/s | Node cores | Largest log tail, MiB | Lateness p99 |
