@@ -157,7 +157,8 @@ TEST(HedgingTest, CancelsLosersOfLargeGetsWithoutChangingTheHedgeRate) {
       SleepFor(5s);
       const StoreStatistics statistics = bucket.GetStatistics();
       EXPECT_NEAR(statistics.get_count, 4450, 100);
-      EXPECT_NEAR(statistics.get_bytes / size_bytes, size_bytes < 128 * kKiB ? 4450 : 2150, 100);
+      EXPECT_NEAR(static_cast<double>(statistics.get_bytes) / size_bytes,
+                  size_bytes < 128 * kKiB ? 4450 : 2150, 100);
     });
   }
 }
