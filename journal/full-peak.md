@@ -5,7 +5,8 @@
 The first 10-minute run collapsed and served 69% of the offered reads. After [admission control](admission-control.md), a
 [congestion window](store-congestion.md) and less CPU per request, two more runs served 96.4% and 97.8%, and overloaded regions recovered.
 **Their p99 is still the clients' 10 s timeout**, because more than 1% of the operations were on a failed or overloaded node. In no run was an
-answer wrong or an acknowledged write lost. [The later runs](#the-second-and-third-runs) are at the end.
+answer wrong or an acknowledged write found missing. [Two runs of the final code](#the-fourth-and-fifth-runs) served 97.0% and 96.9%. They had a slow
+store VM and a lost node VM. [Without this rig's network](worker-balance.md#result), a region meets the targets through the same kill and pause.
 
 ## Rig
 
@@ -180,3 +181,48 @@ Idle one-thread nodes in 12 regions without delays, on 7 VMs with one `standard`
 
 Store requests per node are constant; nearly all GETs are of the log. Peer connections grow with the cluster. Among 200 nodes, another region saw a
 killed node as down after 1.75 s and a paused one after 1.84 s.
+
+## The fourth and fifth runs
+
+Both are of `dc5270f`, with the same workload and faults. The stores now had 8 cores and kept their files on tmpfs, because a 4-core store on disk had limited a
+[smaller trial](takeover.md#a-second-pass-on-that-rig). We expected under 1% of the operations to fail, which would make the overall p99 meaningful. **That was wrong in both runs.**
+
+| | Fourth | Fifth |
+|---|---|---|
+| Wakes/min, reads/s and writes/s served | 24,121; 1,456 k; 38,944 | 24,171; 1,454 k; 39,043 |
+| Wrong answers | 0 in 118 M requests | 0 in 118 M requests |
+| Acknowledged writes; of those, not read back | 24,171,667; 0 | 24,262,394; **262,523**, see below |
+| Writes with an unknown outcome; wakes without a store request | 35,109; 8 | 167,081; 4 |
+| History checker beside it | 0 violations in 671,615 | **14 of `progress`** in 555,148, see below |
+| Mean cores per node; largest RSS | 1.9 to 3.8; 8.0 GiB | 1.4 to 4.0; 10.4 GiB |
+| Cache hits; remote reads served by replicas | 97.2%; 83.2% | 97.3%; 84.5% |
+| PUT/s, mean and highest window; GET/s; cost | 3,332, 3,616; 35,309; $111/h | 3,308, 3,429; 37,873; $114/h |
+
+| Run | Seconds | Event | Reads/s | Wake | Local read | Commit | Failed | Recovery p50 / p99, s |
+|---|---|---|---|---|---|---|---|---|
+| Fourth | 0 to 240 | None | 1,490 k | 127 / 5,570 / 11,140 | 6.0 / 161 / 7,650 | 69 / 470 / 7,583 | 0.03% | |
+| | 240 to 300 | Kill | 1,477 k | 136 / 11,543 / 13,153 | 6.7 / 11,006 / 12,885 | 71 / 11,274 / 18,790 | 3.2% | 11 / 42 |
+| | 360 to 420 | Pause | 1,372 k | 138 / 11,677 / 18,522 | 6.2 / 11,274 / 13,153 | 71 / 16,375 / 25,501 | 6.5% | 8 / 68 |
+| | 480 to 540 | Partition | 1,415 k | 130 / 11,543 / 13,153 | 5.8 / 11,140 / 13,019 | 69 / 12,751 / 20,670 | 5.9% | |
+| | 0 to 600 | | 1,456 k | 131 / 11,140 / 13,019 | 6.1 / 10,872 / 12,885 | 70 / 11,140 / 20,133 | 2.6% | 4 / 66 |
+| Fifth | 0 to 240 | None | 1,501 k | 120 / 872 / 2,416 | 5.8 / 103 / 1,762 | 68 / 214 / 923 | 0.006% | |
+| | 240 to 300 | Kill, without a restart | 1,423 k | 133 / 11,945 / 13,556 | 6.7 / 11,274 / 13,153 | 72 / 12,348 / 19,596 | 5.6% | 17 / 83 |
+| | 360 to 420 | Pause | 1,431 k | 136 / 11,811 / 13,153 | 6.9 / 10,872 / 12,616 | 73 / 11,409 / 30,333 | 4.0% | 4 / 25 |
+| | 480 to 540 | Partition | 1,397 k | 134 / 12,214 / 13,824 | 5.6 / 11,409 / 13,153 | 71 / 12,751 / 45,097 | 7.1% | 20 / 84 |
+| | 0 to 600 | | 1,454 k | 126 / 11,409 / 13,153 | 6.0 / 10,737 / 12,885 | 70 / 11,274 / 18,254 | 2.9% | 9 / 84 |
+
+Before its faults, the fifth run's W1 to W5 had a p99 of 596, 319, 973, 1,594 and 696 ms.
+
+- **In the fourth run, sao-paulo's store was the limit.** Its VM lost 1.1 cores to its host and retransmitted the most packets. A node received about 45 MB/s from it, where the
+  average node used 67. The region refused requests before any fault, and its backlog from the pause lasted for 3 minutes after the pause ended. tokyo's failures ended
+  within 20 s of its node's restart. sydney, whose store had the next highest steal, also refused requests for a while before its partition. Both store VMs were replaced for the fifth run.
+- **In the fifth run, tokyo-2's VM was lost** after its process was killed and before the restart, for an unknown reason. tokyo-1 carried the region alone for the last 6 minutes. It was
+  overloaded for over 5 of them, with 13,000 connections and 2,000 to 8,000 refusals a second, and caught up only at the end. Its health checks flapped, which the recovery figures count.
+  So on this rig one node can barely carry a region, and cannot also drain a backlog.
+- **That run's checks are incomplete.** The read-back of 2,560 databases sent its sleep request to the lost VM, so 1.1% of the writes went unverified. All the others were present, including the
+  rest of tokyo's after the VM was replaced. Twelve `progress` violations are the lost node not answering. The other two concern one database, whose final export was requested from that node. It passed `verify`
+  afterwards, but its final contents were not compared with the history. No other guarantee was violated.
+- One region alone on five such VMs, at `dfe0b7d`, had a wake p99 of 302 to 348 ms and commits of 60 / 120 ms before its faults. Its kill and pause took 14.6 and 9.5 s at p99, and no operation
+  failed after the node returned. That run has no remote reads, and fewer of our own VMs to share hosts with.
+
+Open: a survivor at its capacity spends CPU on connections and retries that it then refuses. A load balancer that bounds connections per node should help, and was not tried.

@@ -93,6 +93,8 @@ A loser's age is a censored sample, and the quantiles are Kaplan-Meier estimates
 
 Cancellation saves about 30% of the bytes. With the larger packs of format 2, the first measurement was 3.23 to 1.95 MB. It **costs** 0.3 to 0.9 ms of CPU time per wake, and W1's p99
 was higher in all four pairs, by far where the machine was most overloaded. It stays on because the link was the limit on separate VMs. Where CPU is scarcer than bandwidth, raise the threshold.
+On an idle machine the cost vanished. In three alternating pairs of 4,000 wakes, W1's p99 was 114, 112 and 111 ms with cancellation and 112, 108 and 113 ms without, at the same CPU time and
+1.9 against 2.7 MB.
 [Over TLS](s3-review.md#cancelled-gets-over-tls) the default is 1 MiB, so these packs of `shop` are not cancelled there.
 
 The local store counts a body of up to 256 KiB as sent even after a reset, so the real figures with cancellation are too high by an estimated 0.2 MB.

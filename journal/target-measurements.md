@@ -155,3 +155,44 @@ One run each, with `SIZE=50MB`.
 | C2 | `NODES=1 THREADS=8 bench/run commits --databases 1 --rate 10000 --seconds 30` | 2804987962 | 8 | 0.0 | 9,965/s without a backlog, 57 / 133, tail 7.1 MiB | met |
 
 C2's warm-up of 5 s had a backlog: 927 / 1,132.
+
+## The final code
+
+`dc5270f` on the same otherwise idle guest, with default settings. Each scenario exited with status 0. Its host took 1 to 2.5 cores during the wake storms, and mostly under 0.5 afterwards.
+
+### W6
+
+One cluster held the three sources, and they alternated in storms of 4,000 wakes. The history has 3,001,643 transactions. A storm at 20 GB directly after the import, with a W1 p99 of 130, warmed the processes.
+
+| Source | Seeds | W1 p99 | Ratio | All, p99 | Rounds | GETs | MB | CPU ms |
+|---|---|---|---|---|---|---|---|---|
+| 2 GB | 2174962684, 2442373218, 3690694033 | 110, 116, 116 | | 238, 239, 231 | 3.5 | 27 | 1.9 | 8.7 |
+| 20 GB | 2350929398, 2925723287, 2511628020 | 131, 128, 132 | 1.18, 1.10, 1.14 | 303, 303, 294 | 4.6 | 44 | 3.2 | 12.3 |
+| 2 GB after the history | 3336374280, 331641772, 1916292890 | 118, 127, 124 | 1.07, 1.09, 1.07 | 242, 243, 235 | 3.5 | 27 | 2.6 | 10.3 |
+
+The plot in `docs/performance.md` is a storm of 25,000 with seed 4109984857, whose W1 to W5 had a p99 of 114, 57, 191, 263 and 222.
+
+### R1 on 8 threads
+
+[Runs on a contended host](idle-machine-measurements.md#reads-commits-and-failover) had suggested a regression of 13 to 19%. Three alternating runs of three commits, with one generator binary, show none.
+Cells are thousands of reads/s per node core.
+
+| Commit | 1 database | Its p99 at half load | 500 databases | Its p99 at half load |
+|---|---|---|---|---|
+| `7516270` | 53.4, 50.9, 53.2 | 0.96, 0.47, 0.52 | 39.2, 38.4, 38.7 | 0.79, 0.78, 0.68 |
+| `0062943` | 57.5, 51.3, 54.5 | 0.45, 1.81, 0.48 | 47.8, 44.8, 47.2 | 0.76, 0.82, 1.08 |
+| `dc5270f`, which adds [connection migration](worker-balance.md) | 63.2, 54.1, 52.3 | 0.35, 0.41, 1.53 | 48.9, 49.7, 49.6 | 0.91, 0.58, 0.56 |
+
+### Other scenarios
+
+| Scenario | Seed | Result |
+|---|---|---|
+| R2 and R3, twice | 1224957929, 3858594631 | The slowest replica's p99 was RTT / 2 + 6.5 and 7.6 ms. Replicas served 100%. |
+| F2 | 4094834134 | Ratios of 1.30 for reads, 1.09 for commits and 0.99 for wakes |
+| M1 on `wide` | 1978163708 | 963 KiB, up from 767. The cause was not investigated. |
+| Rolling restart | 1391823968 | No client error |
+| A dead node's 1,000 databases | 2422661884 | 2,718 / 3,246 |
+| One node's share of the peak, one read per request | 413411467 | 4.3 cores; wakes 63 / 243, reads 0.2 / 1.4, commits 48 / 98; no failure |
+| Three times that | 2233359912 | 91% of the wakes and 88% of the writes, but **only 17,400 of 187,500 reads/s**. RSS 5.6 of 8 GiB. |
+
+In the last run the generator used 11.2 of its 12 threads, so it was saturated too. The node spent its 7.7 cores on wakes and writes, and served fewer reads than at a third of the load.
