@@ -183,6 +183,9 @@ Cells are thousands of reads/s per node core.
 | `0062943` | 57.5, 51.3, 54.5 | 0.45, 1.81, 0.48 | 47.8, 44.8, 47.2 | 0.76, 0.82, 1.08 |
 | `dc5270f`, which adds [connection migration](worker-balance.md) | 63.2, 54.1, 52.3 | 0.35, 0.41, 1.53 | 48.9, 49.7, 49.6 | 0.91, 0.58, 0.56 |
 
+On one thread (seeds 1297846060, 268189961, 4046100273) it was 57.6, **39.6** and **41.3**, with a p99 of **42**, **59** and 1.0 at half load. The maximum of the two slow runs was 54 and 73, which fits one stall
+in the 5 s phase. A lease lapse was the guess, but later runs on a loaded machine counted none. The cause is unknown. `7516270` had no such stall in its three runs, so it may be a regression.
+
 ### Other scenarios
 
 | Scenario | Seed | Result |
