@@ -206,3 +206,122 @@ Each mutation changes one event in a copy of history 9203. The unchanged copy ha
 | A read's hash is off by one | `prefix` |
 | A read's total is off by one | `atomicity` |
 | An export fails `integrity_check` | `integrity` |
+
+## Third check, after connection migration and the waiter limit
+
+The check was repeated on a release build of 3501775. It found no lost write and no wrong read. **The review found one fault, a
+leak of fibers, which that commit fixes.** A node also exceeded the smallest `memory_limit` by 9%, which is not fixed.
+
+### Review
+
+**4fbe903 leaked a fiber for each query that ended during a claim.** The fiber released the query's waiter permit when the claim
+ended, and lived until then or until `request_timeout`. A read with a staleness bound does not wait for the claim, so nothing bounded these fibers.
+With the manifest's PUT stalled, 8 s of such reads on 16 connections raised a node from 17 to 1,604 MiB. Before Linux 6.13 it would have
+aborted at about 32,000 fibers, which was not tested. Now the primary holds the permits in a list, and the same run reaches 19 MiB.
+`WaiterLimit.KeepsNothingForQueriesThatEndDuringAClaim` fails on the old code. The simulation does not count fibers, and passed with the fault.
+
+**dfe0b7d, which moves HTTP connections between threads, showed no fault.**
+
+| Concern | Finding |
+|---|---|
+| Lost input | A connection moves only when its reader is empty, and `EPOLL_CTL_ADD` reports bytes that arrived meanwhile. Without the first condition, `KeepsPipelinedRequests` fails. |
+| TLS | Buffered records move with the socket. Each call clears the thread's OpenSSL error queue first. |
+| Lifetimes | The new fiber owns the socket and the server's state. The old fiber's destructors access neither. |
+| Drain | A moving connection has no running handler, like any idle one. |
+| Streams, batons, transactions | They belong to the node's stream table, and could already continue on another connection and thread. |
+
+### Promises and their checks
+
+The five promises of the design and the 17 guarantees are unchanged, and so are the rows of the second check's table that are omitted here.
+Named tests were mapped by name. Only those in `tests/database` were run for this check.
+
+| Promise | Checked by | Not checked |
+|---|---|---|
+| Design 1 to 5, and every guarantee | Histories, simulation | Amazon S3, faults on databases of gigabytes, a suspended VM |
+| A client does not notice that its connection moves | Histories, also over TLS and with sanitizers; `ConnectionMigration` | The checker accepts a broken connection as an unknown outcome. |
+| Past `max_waiting_queries`, queries get 429 | Histories; `WaiterLimit` | |
+| Memory thresholds refuse requests, and answers stay right | Histories with `constrained` settings; `MemoryLimit` | |
+| TLS for clients and peers | Histories with `constrained` settings | TLS to the store under faults |
+| Runahead, read-ahead, packs and cancelled hedges change no answer | Cold queries under faults, compared with SQLite | One schema of 90 MiB |
+| 0.1.0 and this version share a cluster and their data | `upgrade.test.js`, if `PREVIOUS_WAKEDB` is set; `store_compatibility.test.js` | The histories with mixed versions were not repeated. |
+| `VACUUM` keeps answers right | `SqlitePageCacheTest`, `ClusterDifferentialTest` | The histories with `VACUUM` were not repeated. |
+
+### Simulation
+
+Each range ran until a time limit.
+
+| Build | Seeds | Count | Failed |
+|---|---|---|---|
+| dfe0b7d | 3,000,000 to 3,011,870 | 11,871 | 0 |
+| 3501775 | 3,100,000 to 3,208,426; 3,300,000 to 3,343,671; 3,400,000 to 3,456,667; 3,500,000 to 3,557,174; 3,600,000 to 3,662,567 | 328,510 | 0 |
+
+### Fault runner
+
+Every run had `--overlap --duration-s 270`, and up to six shared one machine. "Bursts" are unrecorded reads from `wrk` on a random node.
+In the "forced" builds a connection moves after two of three responses, whatever the load. The sanitized runs had only `kill`, `terminate`,
+`isolate`, `short-pause`, `partition-regions` and `store-faulty`. Counters were sampled every second, so they are lower bounds.
+
+| Seed | Settings | Variant | Operations | Writes: acknowledged, refused, unknown | Migrations | Violations |
+|---|---|---|---|---|---|---|
+| 9400 | default | | 631,979 | 64,227; 2,703; 8,341 | 413 | 0 |
+| 9401 | short | | 608,323 | 58,377; 2,507; 6,482 | 519 | 0 |
+| 9402 | default | Bursts | 586,115 | 57,431; 2,658; 8,439 | 2,211 | 0 |
+| 9403 | short | Bursts | 641,377 | 60,990; 2,926; 6,927 | 2,159 | 0 |
+| 9404 | default | Bursts | 717,428 | 82,458; 3,326; 8,402 | 2,237 | 0 |
+| 9405 | short | Bursts | 677,264 | 60,379; 3,370; 8,637 | 1,985 | 0 |
+| 9411 | short | Forced | 558,582 | 52,337; 2,897; 10,380 | 345,322 | 0 |
+| 9413 | short | Forced, `tsan` | 127,775 | 2,208; 1,983; 11,410 | 57,916 | 0 |
+| 9415 | short | Forced, `asan` | 624,341 | 38,385; 1,828; 9,532 | 392,486 | 0 |
+
+### History checker on separate machines
+
+Two regions with a round trip of 80 ms. Each had three node VMs of 4 cores and a store VM, with the profile `standard` or `express`.
+Three clusters shared these VMs and their faults, each with a disk cache of 1 GiB. `constrained` means TLS for clients and peers, a
+`memory_limit` of 256 MiB and a `max_waiting_queries` of 8. `wrk` loaded the clusters in turn with unrecorded reads on 6 to 1,500 connections
+per node, and the constrained one also with results of 900 KB.
+
+| Fault | Schedule A, 320 s | Schedule B, 210 s |
+|---|---|---|
+| Power loss | One node, twice; one store; both stores; all nodes and stores | A store and a node while another node is paused; an isolated node |
+| Pause | Three nodes for 30 s, two at once | A node for 30 s; a store for 10 s |
+| Partition, 14 s | The regions; two nodes from the rest; one-way from the stores to two nodes; one-way from a node | One node; one-way between the regions |
+| Wall clock | +2 days and -3 hours on one node each, and back | The same |
+| Other | | One node at 10 Mbit/s for 35 s. SIGTERM on two VMs, where SIGKILL after 10 s interrupted three of the six drains. |
+
+| Seed | Settings | Schedule | Databases | Operations | Writes: acknowledged, refused, unknown | Violations |
+|---|---|---|---|---|---|---|
+| 9501 | default | A | 3 | 532,511 | 46,773; 1,764; 5,359 | 0 |
+| 9502 | default | A | 20 | 1,196,202 | 211,539; 4,821; 13,750 | 0 |
+| 9503 | short | A | 3 | 484,866 | 29,035; 1,566; 5,666 | 0 |
+| 9504 | short | A | 20 | 1,182,086 | 182,007; 5,092; 12,402 | 0 |
+| 9505 | constrained | A | 3 | 510,553 | 40,901; 6,282; 3,480 | 0 |
+| 9506 | constrained | A | 3 | 497,108 | 40,883; 6,649; 3,433 | 0 |
+| 9511 | default | B | 3 | 369,925 | 31,264; 1,159; 2,711 | 0 |
+| 9512 | default | B | 20 | 758,099 | 135,260; 2,961; 7,587 | 0 |
+| 9513 | short | B | 3 | 291,304 | 16,670; 905; 2,860 | 0 |
+| 9514 | short | B | 20 | 692,107 | 109,894; 2,863; 7,625 | 0 |
+| 9515 | constrained | B | 3 | 336,534 | 28,957; 3,752; 3,193 | 0 |
+| 9516 | constrained | B | 3 | 300,450 | 26,300; 4,784; 3,316 | 0 |
+
+- None lacked required coverage. The histories contain 49,039 `OVERLOADED` refusals.
+- With the unrecorded load, the nodes moved 173,277 connections, and refused 225,526 queries for CPU, 182,381 past `max_waiting_queries`,
+  and 223,750 allocations, wakes and queries for memory.
+- The nodes logged 116 takeover starts, 28 fenced streams and no error. No process exited by itself.
+- 19 restores were refused, all with the 3 s retention period of `short`. Ten of those requests took longer than 3 s. The other nine came
+  while a clock was 3 hours behind, and were not traced.
+
+**Cold queries.** During both schedules, a separate client queried forks of an imported 90 MiB database on the default and constrained
+clusters, mostly after a sleep with `drop_cache`. It ran lookups, joins, ranges, descending scans, long index lookups, `CREATE INDEX` and
+`CREATE TABLE ... AS`. All 1,023 answers matched SQLite 3.40 on the original file, and all 12 final exports passed `integrity_check`.
+With 40 values changed in the reference file, the client reports wrong answers.
+
+### What failed
+
+- **Resident memory reached 279 MiB with a `memory_limit` of 256 MiB** in schedule A, and 254 MiB in B. The cause was not investigated.
+  The limits page names work that the thresholds do not count.
+- **`PRAGMA quick_check` of the 90 MiB database reached the 60 s statement timeout** in 4 of 6 runs on the constrained cluster, and in none of 6
+  on the default one. On an otherwise idle node it took 8 s with a large cache, 9 s with 65 MiB, and timed out with 8 MiB, after 254,000
+  evictions. So the probable cause is a cache much smaller than the database.
+- **A trial of the set-up on one machine, without faults, failed.** Its cold client (seed 9433) took that timeout for an unexpected error and
+  retried until the trial was stopped. It now counts the timeout, and checks an export too. The trial's other cold clients (9431, 9435) passed.
+  Its histories (9421, 9423) had no violation in 179,656 operations, but lacked the required unknown outcomes.
