@@ -184,7 +184,12 @@ Cells are thousands of reads/s per node core.
 | `dc5270f`, which adds [connection migration](worker-balance.md) | 63.2, 54.1, 52.3 | 0.35, 0.41, 1.53 | 48.9, 49.7, 49.6 | 0.91, 0.58, 0.56 |
 
 On one thread (seeds 1297846060, 268189961, 4046100273) it was 57.6, **39.6** and **41.3**, with a p99 of **42**, **59** and 1.0 at half load. The maximum of the two slow runs was 54 and 73, which fits one stall
-in the 5 s phase. A lease lapse was the guess, but later runs on a loaded machine counted none. The cause is unknown. `7516270` had no such stall in its three runs, so it may be a regression.
+in the 5 s phase. A lease lapse was the guess, but later runs on a loaded machine counted none. The cause is unknown. Six more alternating pairs show that the older commit stalls too:
+
+| Commit | Thousands of reads/s | p99 at half load |
+|---|---|---|
+| `7516270` | 36.6, 43.6, 41.7, 35.1, 39.8, 43.7 | 1.6, 31, 0.7, 1.3, 0.6, 56 |
+| `dc5270f` | 30.1, 37.4, 46.8, 50.7, 51.7, 43.9 | 0.6, 0.9, 0.8, 1.5, 20, 1.7 |
 
 ### Other scenarios
 
