@@ -73,11 +73,12 @@ constexpr bool IsRetryable(ErrorCode code) { return code <= ErrorCode::kFenced; 
 #define WAKEDB_CHECK(condition) \
   ((condition) ? void() : ::wakedb::AbortOnFailedCheck(#condition, __FILE__, __LINE__))
 
-#define RETURN_IF_ERROR(...)                                     \
-  do {                                                           \
-    if (auto checked_result = (__VA_ARGS__); !checked_result) {  \
-      return std::unexpected(std::move(checked_result).error()); \
-    }                                                            \
+// Does not copy the value of a named result. The argument must not be a reference into a temporary.
+#define RETURN_IF_ERROR(...)                                                                  \
+  do {                                                                                        \
+    if (auto&& checked_result = (__VA_ARGS__); !checked_result) {                             \
+      return std::unexpected(std::forward<decltype(checked_result)>(checked_result).error()); \
+    }                                                                                         \
   } while (false)
 
 #define WAKEDB_CONCAT_TOKENS(left, right) left##right

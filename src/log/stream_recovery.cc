@@ -129,7 +129,7 @@ class StreamSealer {
       permits.AcquirePermit();
       Result<SlotContent> content = objects_.ReadSlot(slot, context);
       permits.ReleasePermit();
-      if (!content) return std::unexpected(content.error());
+      RETURN_IF_ERROR(content);
       if (content->kind == SlotKind::kEmpty) return 0;
       const SlotNumber repeated_slot_count = content->repeated_slot_count;
       const std::lock_guard lock(mutex);

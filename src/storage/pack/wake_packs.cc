@@ -135,8 +135,7 @@ Status WakePacks::FetchPack(PackKind kind, const StoreContext& context) {
     CountPackEvent(kind, "missing");
     return {};
   }
-  // RETURN_IF_ERROR would copy the pack.
-  if (!object) return std::unexpected(std::move(object).error());
+  RETURN_IF_ERROR(object);
   CountPackEvent(kind, "fetched");
   LoadPack(kind, std::move(object->bytes));
   return {};
