@@ -6,8 +6,6 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxCursorCount = 8;
-// SQLite's limit. It also ends a cycle of child pointers.
-constexpr size_t kMaxTreeDepth = 20;
 // A lookup or a short range can span two leaves.
 constexpr size_t kMinScanLength = 3;
 // Bounds the pages that a scan prefetches as a multiple of those that it has read.

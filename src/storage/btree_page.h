@@ -16,6 +16,9 @@
 
 namespace wakedb {
 
+// SQLite's limit. It also ends a cycle of child pointers.
+inline constexpr size_t kMaxTreeDepth = 20;
+
 enum class BtreePageType : uint8_t {
   kIndexInterior = 2,
   kTableInterior = 5,

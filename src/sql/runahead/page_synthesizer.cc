@@ -9,8 +9,6 @@ constexpr size_t kMaxPayloadPageCount = 8;
 // Exceeds SQLite's cache, so a page that is dropped here is normally read again before its
 // children.
 constexpr size_t kMaxInteriorBytes = 8 * kMiB;
-// SQLite's limit. It also ends a cycle of child pointers.
-constexpr size_t kMaxTreeDepth = 20;
 constexpr uint64_t kVirtualFanout = 16;
 // The assumed extent of a table past its last divider.
 constexpr int64_t kOpenRangeSize = int64_t{1} << 48;

@@ -11,8 +11,6 @@
 namespace wakedb {
 namespace {
 
-// SQLite's limit.
-constexpr size_t kMaxTreeDepth = 20;
 constexpr size_t kMaxTreeCount = 4096;
 constexpr double kSampledFraction = 1.0 / 8;
 constexpr double kMaxSampleCount = 32;
