@@ -33,12 +33,16 @@ auto StartLoopbackNode(NodeOptions options) {
   return StartNode(options, {.default_store = CreateScheduledStore(CreateMemoryStore("local"))});
 }
 
+auto StartInsecureNode(Duration admission_timeout) {
+  NodeOptions options;
+  options.authentication.is_insecure_dev = true;
+  options.database.admission_timeout = admission_timeout;
+  return StartLoopbackNode(options);
+}
+
 TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
   RunOnRealRuntime({.worker_count = 1}, [] {
-    NodeOptions options;
-    options.authentication.is_insecure_dev = true;
-    options.database.admission_timeout = 1ns;
-    const auto node = StartLoopbackNode(options);
+    const auto node = StartInsecureNode(/*admission_timeout=*/1ns);
     ASSERT_OK(node);
     const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
     const auto send_request = [&](const HttpRequest& request) {
@@ -112,10 +116,7 @@ TEST(Admission, UnauthorizedRequestDoesNotEnterTheQueueOfItsDatabase) {
 
 TEST(Admission, OpenTransactionDoesNotEnterTheQueueOfItsDatabase) {
   RunOnRealRuntime({.worker_count = 1}, [] {
-    NodeOptions options;
-    options.authentication.is_insecure_dev = true;
-    options.database.admission_timeout = 1h;
-    const auto node = StartLoopbackNode(options);
+    const auto node = StartInsecureNode(/*admission_timeout=*/1h);
     ASSERT_OK(node);
     const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
     ASSERT_OK(client->SendRequest({"PUT", "/admin/v1/databases/shop"}, kNoDeadline));
