@@ -3,6 +3,8 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <fstream>
 
@@ -38,12 +40,6 @@ Status CreateBucket(const S3StoreOptions& options) {
   return MakeError(ErrorCode::kTimeout, "MinIO at {} did not become ready", options.endpoint);
 }
 
-Result<Address> FindFreeAddress() {
-  ASSIGN_OR_RETURN(const auto listener, GetRuntime().GetNetwork().Listen(
-                                            {"127.0.0.1", 0}, [](std::unique_ptr<Socket>) {}));
-  return listener->GetAddress();
-}
-
 }  // namespace
 
 MinioServer::~MinioServer() {
@@ -54,8 +50,14 @@ MinioServer::~MinioServer() {
 
 Result<S3StoreOptions> MinioServer::StartWithBucket(const std::filesystem::path& directory,
                                                     bool uses_tls) {
-  ASSIGN_OR_RETURN(const Address free_address, FindFreeAddress());
-  const std::string address = free_address.ToString();
+  // While this socket is bound, the kernel assigns its port to no other, but MinIO can listen on
+  // it.
+  using boost::asio::ip::tcp;
+  boost::asio::io_context io_context;
+  tcp::socket reservation(io_context, tcp::v4());
+  reservation.set_option(tcp::socket::reuse_address(true));
+  reservation.bind({boost::asio::ip::address_v4::loopback(), 0});
+  const std::string address = Address{"127.0.0.1", reservation.local_endpoint().port()}.ToString();
   S3StoreOptions options{.bucket = "bucket",
                          .endpoint = (uses_tls ? "https://" : "http://") + address,
                          .credentials = {"wakedb", GenerateUniqueId().ToString()},
