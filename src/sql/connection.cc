@@ -73,7 +73,9 @@ class SqliteConnection final : public Connection {
           TransferPragmas([&] { return pragmas.ReplaceValues(handle, context.state.pragmas); }));
     }
     state_.governor.StartProgram(context);
+    const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
     const Status status = RunSteps(program, context);
+    context.read_context.cpu_time += GetRuntime().GetFiberCpuTime() - start_cpu_time;
     state_.governor.FinishProgram();
     ResourceGovernor::RunSuspending([&] { state_.runahead.FinishProgram(); });
     RETURN_IF_ERROR(status);

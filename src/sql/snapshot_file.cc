@@ -117,6 +117,7 @@ Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
   return ResourceGovernor::RunSuspending([&] {
     ReadContext& context = context_->read_context;
     const uint32_t round_count = context.round_count;
+    ++context.page_read_count;
     Result<PageRef> page = ReadWithRunahead(page_number);
     if (page && context.round_count >= SiblingPrefetcher::kMinRoundCount) {
       prefetcher_.RecordRead(*snapshot_, page_number, *page, context.round_count > round_count,

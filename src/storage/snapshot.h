@@ -34,6 +34,10 @@ struct ReadContext {
   bool allows_read_ahead = true;
   // The last blocks read. If the cache evicts them at once, each page would otherwise cost a GET.
   std::shared_ptr<RetainedBlocks> retained_blocks;
+
+  // A SQL connection adds the CPU time of each program, and the pages that it loads into SQLite.
+  Duration cpu_time{};
+  uint64_t page_read_count = 0;
 };
 
 // The pages that may differ between two commits of a database.
