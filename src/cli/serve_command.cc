@@ -158,15 +158,14 @@ Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {
 }
 
 const CLI::Option* AddSettingFlag(CLI::App& app, const Setting& setting) {
-  const std::string default_value = setting.format_value ? setting.format_value() : "\"\"";
-  const bool has_default = default_value != "\"\"" && default_value != "[]";
+  const std::string default_value = setting.FormatForHelp();
   const std::string description =
-      has_default ? fmt::format("{} Default: {}", setting.description, default_value)
-                  : setting.description;
+      setting.description + (default_value.empty() ? "" : " Default: " + default_value);
   CLI::Option* const flag =
       setting.kind == Setting::Kind::kBoolean
           ? app.add_flag(setting.GetFlagName(), description)
           : app.add_option(setting.GetFlagName(), description)->type_name("VALUE");
+  if (!setting.tuning_section.empty()) flag->group("");  // Hides it from --help.
   return flag->take_all();
 }
 
@@ -182,6 +181,11 @@ void AddServeCommand(CLI::App& app, AllocatorHooks allocator) {
       ->envname("WAKEDB_CONFIG");
   serve.add_flag("--check-config", command->checks_config_only,
                  "Print the effective settings, without secrets, and exit.");
+  const auto print_tuning_page = [command] {
+    fmt::print("{}", FormatTuningPage(command->settings));
+    throw CLI::Success();
+  };
+  serve.add_flag_callback("--help-tuning", print_tuning_page, "Print the other settings and exit.");
   for (const Setting& setting : command->settings)
     command->flags.push_back(AddSettingFlag(serve, setting));
   SetCommandAction(serve, [=] { return RunServeCommand(*command, allocator); });

@@ -1,4 +1,5 @@
-// The one table of `wakedb serve` settings. docs/configuration.md lists the same names.
+// The one table of `wakedb serve` settings. docs/configuration.md describes those for operators.
+// After a change to the others, run `wakedb serve --help-tuning > docs/tuning.md`.
 
 #include "cli/serve_config.h"
 
@@ -13,10 +14,14 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
   SqlOptions& sql = database.sql;
   StoreSchedulerOptions& scheduler = config.scheduler;
   constexpr ZeroPolicy kAllowZero = ZeroPolicy::kAllow;
+  std::vector<Setting> settings;
+  const auto add_settings = [&](std::string_view tuning_section, std::vector<Setting> members) {
+    for (Setting& member : members)
+      settings.emplace_back(std::move(member)).tuning_section = tuning_section;
+  };
   // One line per setting.
   // clang-format off
-  return {
-    // Process
+  add_settings(/*tuning_section=*/"", {
     BindSetting("node_id", node.node_id, "Unique name of this node. Empty selects HOSTNAME-PORT."),
     BindSetting("region", node.region, "Region of this node."),
     BindSetting("listen", node.http.address, "HOST:PORT for clients."),
@@ -26,14 +31,10 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("data_dir", config.data_directory, "Directory for temporary files. Empty selects the system's."),
     BindSetting("threads", config.thread_count, "Worker threads. 0 selects one per available core.", kAllowZero),
     BindSetting("memory_limit", database.memory_limit_bytes, "Resident memory of the process. 0 selects 80% of the machine's or cgroup's memory.", kAllowZero),
-    BindSetting("huge_pages", config.huge_pages, "Use transparent huge pages while memory use is far below memory_limit. Slows wakes on a VM whose memory is backed on demand."),
     BindSetting("log_format", config.logging.format, "text or json."),
     BindSetting("log_level", config.logging.level, "debug, info, warning, error or off."),
-    BindSetting("start_timeout", node.start_timeout, "Limit on checking the store, and on joining the cluster."),
     BindSetting("drain_delay", node.drain_delay, "Least time between failing /readyz and closing the listener.", kAllowZero),
     BindSetting("drain_timeout", node.drain_timeout, "Limit on the rest of a graceful shutdown."),
-
-    // Security
     BindSetting("jwt_public_key_file", config.public_key_files, "Files of Ed25519 public keys that verify tokens."),
     BindSetting("cluster_secret_file", config.cluster_secret_file, "File of the secret that all nodes share."),
     BindSecretSetting("cluster_secret", node.peers.cluster_secret, "The secret itself, for use as an environment variable."),
@@ -43,29 +44,42 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("peer_tls_private_key_file", config.peer_tls.private_key_file, "PEM key of peer_tls_certificate_file."),
     BindSetting("peer_tls_ca_file", config.peer_tls.ca_file, "Authorities of the peer certificates. Empty selects the system's."),
     BindSetting("insecure_dev", node.authentication.is_insecure_dev, "Require no token, secret or AWS credentials. Loopback only."),
-
-    // Object store
     BindSetting("store", config.store_url, "s3://BUCKET/PREFIX of the catalog and of regions without their own bucket."),
     BindSetting("store_endpoint", config.store_endpoint, "URL of an S3-compatible server. Empty selects AWS_ENDPOINT_URL or Amazon S3."),
     BindSetting("region_store", config.region_store_urls, "REGION=s3://BUCKET/PREFIX entries."),
+    BindSetting("idle_timeout", database.idle_timeout, "A primary or replica without requests for this long sleeps."),
+    BindSetting("idle_transaction_timeout", database.idle_transaction_timeout, "A transaction without requests for this long is rolled back."),
+    BindSetting("retention_period", database.collection.retention_period, "How far back a fork at a token or timestamp can reach.", kAllowZero),
+    BindSetting("read_statement_timeout", sql.read_statement_timeout, "Run time of a statement that only reads."),
+    BindSetting("write_statement_timeout", sql.write_statement_timeout, "Run time of a statement that writes."),
+  });
+
+  add_settings("Process", {
+    BindSetting("huge_pages", config.huge_pages, "Use transparent huge pages while memory use is far below memory_limit. Slows wakes on a VM whose memory is backed on demand."),
+    BindSetting("start_timeout", node.start_timeout, "Limit on checking the store, and on joining the cluster."),
+  });
+
+  add_settings("Object store", {
     BindSetting("store_max_concurrency", scheduler.max_concurrency, "Requests in flight per bucket, for reads and for writes."),
     BindSetting("store_max_connections", config.store_max_connections, "Open connections to all buckets, except those of commits and heartbeats."),
     BindSetting("store_max_queue_length", scheduler.max_queue_length, "Queued requests per bucket and priority."),
     BindSetting("hedge_requests", scheduler.hedge_requests, "Send a slow store request again."),
-    BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again."),
+    BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again. Under congestion, only the slowest tenth are, and once."),
     BindSetting("hedge_large_gets_early", scheduler.hedge_large_gets_early, "Hedge GETs of 256 KiB or more as early as small ones: faster wakes for more bytes."),
     BindSetting("min_cancelled_get_bytes", scheduler.min_cancelled_get_bytes, "A GET that returns this much cancels its other attempts. Each then costs a new connection in place of its body. 0 selects 1 MiB if the region's bucket uses TLS, otherwise 128 KiB.", kAllowZero),
     BindSetting("put_hedge_quantiles", scheduler.put_hedge_quantiles, "Latency quantiles at which a PUT is sent again."),
+  });
 
-    // Cluster
+  add_settings("Cluster", {
     BindSetting("heartbeat_interval", node.membership.heartbeat_interval, "Time between heartbeats in the store."),
     BindSetting("failure_timeout", node.membership.failure_timeout, "A node whose heartbeat is unchanged for this long is down."),
     BindSetting("peer_liveness_timeout", node.peers.liveness_timeout, "A peer connection that answers no ping for this long fails."),
     BindSetting("peer_max_calls_per_worker", node.peers.max_calls_per_worker, "Concurrent calls from other nodes, per thread."),
     BindSetting("simulated_rtt_ms", config.simulated_round_trips_ms, "REGION=MS entries: delay to that region's nodes and bucket, for tests."),
+  });
 
-    // Client protocols
-    BindSetting("max_connections", node.http.max_connection_count, "Open client connections."),
+  add_settings("Client protocols", {
+    BindSetting("max_connections", node.http.max_connection_count, "Open client connections. The open file limit and memory_limit can lower it."),
     BindSetting("max_header_bytes", node.http.max_head_bytes, "Size of a request line and its headers."),
     BindSetting("http_idle_timeout", node.http.idle_timeout, "An HTTP connection without requests for this long is closed."),
     BindSetting("http_io_timeout", node.http.io_timeout, "Limit on each read or write inside a request."),
@@ -76,17 +90,16 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_stored_sql_bytes", hrana.max_stored_sql_bytes, "Stored SQL of all streams and connections."),
     BindSetting("max_websocket_streams", hrana.max_websocket_streams, "Open streams of one WebSocket connection."),
     BindSetting("max_websocket_requests", hrana.max_websocket_requests, "Unanswered requests at which a WebSocket is no longer read."),
+  });
 
-    // Databases
+  add_settings("Databases", {
     BindSetting("default_page_size", database.default_page_size, "Page size of a database that is created empty."),
-    BindSetting("idle_timeout", database.idle_timeout, "A primary or replica without requests for this long sleeps."),
-    BindSetting("ownership_timeout", database.ownership_timeout, "If longer than idle_timeout, an idle primary closes its connections and sleeps only after this time.", kAllowZero),
+    BindSetting("ownership_timeout", database.ownership_timeout, "If longer than idle_timeout, an idle primary closes its connections and sleeps only after this time, or when memory is needed. That saves wakes and PUTs, but a crash or drain affects more databases.", kAllowZero),
     BindSetting("flush_tail_bytes", database.flush_tail_bytes, "Size at which a log tail is flushed."),
-    BindSetting("flush_interval", database.flush_interval, "Age at which a log tail is flushed."),
+    BindSetting("flush_interval", database.flush_interval, "A log tail is flushed at a random 75% to 100% of this age."),
     BindSetting("max_tail_bytes", database.max_tail_bytes, "Size of a log tail at which writers wait for a flush."),
     BindSetting("request_timeout", database.request_timeout, "Limit on routing, waking, proving freshness and waiting for the write lock."),
     BindSetting("commit_timeout", database.commit_timeout, "A commit not confirmed within this time has an unknown outcome."),
-    BindSetting("idle_transaction_timeout", database.idle_transaction_timeout, "A transaction without requests for this long is rolled back."),
     BindSetting("idle_session_timeout", database.idle_session_timeout, "A session without requests for this long loses its temporary objects."),
     BindSetting("max_open_databases", database.max_open_databases, "Awake databases."),
     BindSetting("max_replicas", database.max_replicas, "Replicas. Further reads are forwarded."),
@@ -104,26 +117,26 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("replicate_through_store", database.replicate_through_store, "Make replicas follow the log in the store, which raises their lag."),
     BindSetting("spread_hot_reads", database.balancing.spread_hot_reads, "Serve the reads of a database that overloads its node from replicas on other nodes."),
     BindSetting("balance_placement", database.balancing.balance_placement, "Hand databases and wakes from an overloaded node to less loaded nodes of its region."),
+  });
 
-    // Retention
-    BindSetting("retention_period", database.collection.retention_period, "How far back a fork at a token or timestamp can reach.", kAllowZero),
+  add_settings("Retention", {
     BindSetting("collection_grace_period", database.collection.grace_period, "How long readers and exports can use a dropped layer."),
     BindSetting("creation_timeout", database.collection.creation_timeout, "A fork or import that takes longer is cancelled."),
     BindSetting("collection_step_interval", database.collection.step_interval, "Pause of garbage collection after each listing and each database."),
     BindSetting("collection_pass_interval", database.collection.pass_interval, "Pause between two passes over the databases."),
     BindSetting("collection_stream_pass_interval", database.collection.stream_pass_interval, "Pause between two passes over the log streams."),
+  });
 
-    // SQL
-    BindSetting("read_statement_timeout", sql.read_statement_timeout, "Run time of a statement that only reads."),
-    BindSetting("write_statement_timeout", sql.write_statement_timeout, "Run time of a statement that writes."),
+  add_settings("SQL", {
     BindSetting("max_result_bytes", sql.max_result_bytes, "Size of the results of a request, except a cursor's."),
     BindSetting("max_sql_bytes", sql.max_sql_bytes, "Size of the text of one statement."),
     BindSetting("max_value_bytes", sql.max_value_bytes, "Size of one value or stored row."),
     BindSetting("max_connection_memory_bytes", sql.max_connection_memory_bytes, "Heap memory of one SQLite connection."),
     BindSetting("max_temporary_bytes", sql.max_temporary_bytes, "Temporary files of one SQLite connection, beyond twice the database size."),
     BindSetting("runahead", sql.runahead, "On a page miss, find the request's other missing pages and fetch them in parallel."),
+  });
 
-    // Log
+  add_settings("Log", {
     BindSetting("stream_per_database", database.stream_per_database, "Give each awake database its own log stream, for comparison. It multiplies store requests, and slows wakes and takeovers."),
     BindEnumSetting("page_encoding", storage.page_encoding, {"xor", "image", "dictionary"}, "How a log record stores a changed page: xor, image (more bytes) or dictionary (more CPU)."),
     BindSetting("log_window", stream.window, "Log slots in flight (W)."),
@@ -137,9 +150,10 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("trim_interval", stream.trim_interval, "Time between updates of the trim mark."),
     BindSetting("segment_delete_delay", stream.delete_delay, "Time between trimming a log segment and deleting it.", kAllowZero),
     BindSetting("acknowledge_in_stream_order", stream.acknowledge_in_stream_order, "Make a commit wait for other databases' earlier slots, for comparison."),
+  });
 
-    // Storage
-    BindSetting("memory_cache_bytes", storage.memory_cache_bytes, "Cached pages, blocks and indexes of all databases. 0 selects half of memory_limit.", kAllowZero),
+  add_settings("Storage", {
+    BindSetting("memory_cache_bytes", storage.memory_cache_bytes, "Cached pages, blocks and indexes of all databases. 0 selects half of memory_limit. Sleeping databases keep about 1 GiB of it at most.", kAllowZero),
     BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction spills to disk."),
     BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the unit that a ranged GET reads. A layer of mostly index pages uses a quarter of it."),
     BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
@@ -148,9 +162,10 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
     BindSetting("disk_cache_bytes", storage.disk_cache_bytes, "Size of the block cache in data_dir. 0 disables it.", kAllowZero),
     BindSetting("read_ahead", storage.read_ahead, "Prefetch after sequential cache misses."),
-    BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read adjacent blocks of a layer with one GET."),
-  };
+    BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read blocks of a layer that are at most 64 KiB apart with one GET."),
+  });
   // clang-format on
+  return settings;
 }
 
 }  // namespace wakedb

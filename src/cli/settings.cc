@@ -72,6 +72,15 @@ std::string Setting::GetVariableName() const {
   return std::string(kVariablePrefix) + absl::AsciiStrToUpper(name);
 }
 
+std::string Setting::FormatForHelp() const {
+  std::string text = format_value ? absl::StrReplaceAll(format_value(), {{"\"", ""}}) : "";
+  const uint64_t size = name.ends_with("_bytes") ? ParseDecimal<uint64_t>(text).value_or(0) : 0;
+  for (const auto& [unit, suffix] : {std::pair(kGiB, "GiB"), {kMiB, "MiB"}, {kKiB, "KiB"}}) {
+    if (size > 0 && size % unit == 0) return fmt::format("{}{}", size / unit, suffix);
+  }
+  return text == "[]" ? "" : text;
+}
+
 Status ParseSettingValue(std::string_view text, uint64_t& value) {
   static const std::map<std::string, uint64_t> kUnits = {{"", 1},
                                                          {"b", 1},
@@ -179,7 +188,8 @@ Status ApplyTomlSettings(std::span<const Setting> settings, std::string_view tex
     const auto setting = std::ranges::find(settings, key.str(), &Setting::name);
     if (setting == settings.end()) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "{} is unknown: `wakedb serve --help` lists the settings", source);
+                       "{} is unknown: `wakedb serve --help` and `--help-tuning` list the settings",
+                       source);
     }
     const auto texts = ConvertTomlValue(node, setting->kind == Setting::Kind::kList);
     if (!texts) return AddSource(source, texts.error());
@@ -196,10 +206,10 @@ Status ApplyEnvironmentSettings(std::span<const Setting> settings,
     const auto setting = std::ranges::find(settings, name, &Setting::GetVariableName);
     if (setting == settings.end()) {
       if (IsForeignVariable(name)) continue;
-      return MakeError(
-          ErrorCode::kInvalidArgument,
-          "environment variable {} is unknown: `wakedb serve --help` lists the settings",
-          QuoteExcerpt(name));
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "environment variable {} is unknown: `wakedb serve --help` and "
+                       "`--help-tuning` list the settings",
+                       QuoteExcerpt(name));
     }
     const absl::string_view value = absl::ClippedSubstr(ToAbslView(entry), name.size() + 1);
     std::vector<std::string> texts{std::string(value)};
@@ -219,6 +229,24 @@ std::string FormatSettings(std::span<const Setting> settings) {
       document += fmt::format("{} = {}\n", setting.name, setting.format_value());
   }
   return document;
+}
+
+std::string FormatTuningPage(std::span<const Setting> settings) {
+  std::string page = R"(# Tuning
+
+`wakedb serve --help-tuning` prints this page. Its settings are given like [the others](configuration.md).
+The defaults suit most deployments, and a release may change or remove these settings.
+Sizes and counts named `max_*` are limits per node unless the description says otherwise.
+)";
+  std::string_view section;
+  for (const Setting& setting : settings) {
+    if (setting.tuning_section.empty()) continue;
+    if (std::exchange(section, setting.tuning_section) != setting.tuning_section)
+      page += fmt::format("\n## {}\n\n| Setting | Default | Meaning |\n|---|---|---|\n", section);
+    page += fmt::format("| `{}` | {} | {} |\n", setting.name, setting.FormatForHelp(),
+                        setting.description);
+  }
+  return page;
 }
 
 }  // namespace wakedb

@@ -25,9 +25,13 @@ struct Setting {
   std::function<Status(std::span<const std::string> texts)> parse_value;
   // Returns the bound variable as a TOML value. Null for a secret.
   std::function<std::string()> format_value;
+  // The heading under which `--help-tuning` lists it. Empty if `--help` does.
+  std::string tuning_section = {};
 
   std::string GetFlagName() const;
   std::string GetVariableName() const;
+  // The bound variable as help shows it, such as 64MiB. Empty for a secret or an empty list.
+  std::string FormatForHelp() const;
 };
 
 // Numbers and durations must be positive unless the setting says otherwise.
@@ -120,5 +124,8 @@ Status ApplyEnvironmentSettings(std::span<const Setting> settings,
 
 // Returns a TOML document of the current values, without secrets.
 std::string FormatSettings(std::span<const Setting> settings);
+
+// Returns docs/tuning.md.
+std::string FormatTuningPage(std::span<const Setting> settings);
 
 }  // namespace wakedb

@@ -107,6 +107,16 @@ TEST_F(ServeConfigTest, PrintedSettingsParseBackAndOmitSecrets) {
   EXPECT_EQ(FormatSettings(settings), document);
 }
 
+TEST_F(ServeConfigTest, ManualListsEverySetting) {
+  EXPECT_EQ(ReadConfigFile("docs/tuning.md").value(), FormatTuningPage(settings))
+      << "run `build/release/wakedb serve --help-tuning > docs/tuning.md`";
+  const std::string page = ReadConfigFile("docs/configuration.md").value();
+  for (const Setting& setting : settings) {
+    EXPECT_EQ(page.contains("\n| `" + setting.name + "` |"), setting.tuning_section.empty())
+        << setting.name << " in docs/configuration.md";
+  }
+}
+
 TEST_F(ServeConfigTest, RefusesUnsafeOrInconsistentSettings) {
   EXPECT_OK(ResolveToml("insecure_dev = true"));
   EXPECT_ERROR(ResolveToml("cluster_secret = '0123456789abcdef'"), ErrorCode::kInvalidArgument,
