@@ -9,6 +9,11 @@
 
 namespace wakedb {
 
+struct FileWrite {
+  uint64_t offset = 0;
+  std::string_view bytes;
+};
+
 // An unnamed scratch file that disappears with this object or the process. Calls may suspend and
 // may come from any worker. A full disk or an I/O error is kUnavailable.
 class TemporaryFile {
@@ -17,7 +22,13 @@ class TemporaryFile {
 
   // Fills all of `buffer`. Bytes that were never written read as zero.
   virtual Status ReadAt(uint64_t offset, std::span<char> buffer) = 0;
-  virtual Status WriteAt(uint64_t offset, std::string_view bytes) = 0;
+  // Applies `writes` in order. A call costs a thread switch, so batch small writes.
+  virtual Status WriteBatch(std::span<const FileWrite> writes) = 0;
+
+  Status WriteAt(uint64_t offset, std::string_view bytes) {
+    const FileWrite write{offset, bytes};
+    return WriteBatch({&write, 1});
+  }
 };
 
 // A node's local disk. Nothing on it outlives the process, so a restart cannot read stale data.

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
+#include <vector>
 
 #include "runtime/disk.h"
 #include "sql/resource_governor.h"
@@ -8,14 +11,22 @@
 
 namespace wakedb {
 
-// A journal, sort file or temporary database. Its recently used blocks are in memory and the rest
-// on disk, so a small file never reaches the disk and sequential access to a large one is batched.
+struct ScratchFileOptions {
+  // The unit of disk I/O. The default is the page size of temporary B-trees.
+  size_t block_bytes = 4 * kKiB;
+  size_t max_buffered_block_count = 512;
+  size_t max_read_ahead_block_count = 16;
+  // The default covers the 16 inputs of one merge in SQLite's sorter.
+  size_t max_read_window_count = 20;
+};
+
+// A journal, sort file or temporary database. Written blocks collect in a buffer that is flushed in
+// one disk call, so a small file never reaches the disk. Only sequential reads are read ahead, so
+// random access transfers only the blocks that it uses (journal/warm-sql.md).
 class ScratchFile final : public VfsFile {
  public:
-  // The default `max_block_count` covers the 16 inputs of one merge in SQLite's sorter.
-  explicit ScratchFile(ResourceGovernor& governor, size_t block_bytes = 128 * kKiB,
-                       size_t max_block_count = 24)
-      : governor_(governor), block_bytes_(block_bytes), max_block_count_(max_block_count) {}
+  explicit ScratchFile(ResourceGovernor& governor, const ScratchFileOptions& options = {})
+      : governor_(governor), options_(options) {}
   ~ScratchFile() override { TruncateTo(0); }
 
   int ReadAt(uint64_t offset, std::span<char> buffer) override;
@@ -25,27 +36,37 @@ class ScratchFile final : public VfsFile {
   uint64_t GetSizeBytes() const override { return size_bytes_; }
 
  private:
-  struct Block {
+  // A copy of consecutive blocks of `disk_file_`.
+  struct ReadWindow {
     uint64_t offset = 0;
-    // A prefix of the block. The rest is zeros.
     std::string bytes;
-    bool is_dirty = false;
+
+    uint64_t GetEndOffset() const { return offset + bytes.size(); }
   };
 
-  // Calls `visit(block, index_in_block, size)` for each part of the range, in order.
-  template <typename Function>
-  int VisitBlocks(uint64_t offset, size_t size, Function visit);
-  // Makes the block at `offset` the first of `blocks_`.
-  Status LoadBlock(uint64_t offset);
-  Status EvictLastBlock();
+  // Leaves unchanged the parts of `buffer` whose blocks are neither buffered nor on disk.
+  Status ReadBlocks(uint64_t offset, std::span<char> buffer);
+  // Makes the first of `read_windows_` contain the block at `block_offset`. A disk read also covers
+  // the blocks up to `end_offset`, within the read-ahead limit.
+  Status LoadReadWindow(uint64_t block_offset, uint64_t end_offset);
+  Status WriteBlocks(uint64_t offset, std::string_view bytes);
+  // Returns the position in `write_buffer_` of the block at `block_offset`, adding it if necessary.
+  Result<size_t> BufferBlock(uint64_t block_offset, bool preserves_content);
+  Status FlushWriteBuffer();
+  void ClearWriteBuffer();
 
   ResourceGovernor& governor_;
-  const size_t block_bytes_;
-  const size_t max_block_count_;
+  const ScratchFileOptions options_;
   uint64_t size_bytes_ = 0;
+  // Whole blocks, in the order of `buffered_offsets_`. They are newer than `disk_file_`.
+  std::string write_buffer_;
+  std::vector<uint64_t> buffered_offsets_;
+  // Maps a block's file offset to its position in `write_buffer_`.
+  absl::flat_hash_map<uint64_t, size_t> buffer_positions_;
   // Most recently used first.
-  std::list<Block> blocks_;
+  std::list<ReadWindow> read_windows_;
   std::unique_ptr<TemporaryFile> disk_file_;
+  // A multiple of the block size.
   uint64_t disk_size_bytes_ = 0;
 };
 

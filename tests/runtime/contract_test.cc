@@ -110,6 +110,17 @@ TEST(RuntimeContract, TemporaryFileReadsZerosWhereUnwritten) {
   });
 }
 
+TEST(RuntimeContract, TemporaryFileAppliesBatchInOrder) {
+  RunOnBothRuntimes([] {
+    ASSERT_OK_AND_ASSIGN(const auto file, GetRuntime().GetDisk().CreateTemporaryFile());
+    const FileWrite writes[] = {{4, "ef"}, {0, "axxd"}, {1, "bc"}};
+    ASSERT_OK(file->WriteBatch(writes));
+    std::string buffer(6, 'x');
+    ASSERT_OK(file->ReadAt(0, buffer));
+    EXPECT_EQ(buffer, "abcdef");
+  });
+}
+
 TEST(SocketContract, TransfersInBothDirectionsAtOnce) {
   RunOnBothRuntimes([] {
     SocketPair sockets = ConnectSocketPair();

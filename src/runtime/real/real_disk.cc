@@ -1,14 +1,19 @@
 #include "runtime/real/real_disk.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
 namespace {
+
+// Copying this much on the worker costs about as much as a switch to the blocking pool and back.
+constexpr size_t kMaxInlineReadBytes = 128 * kKiB;
 
 // Runs `system_call`, which returns -1 and sets errno on failure, on the blocking pool.
 template <typename Function>
@@ -39,6 +44,14 @@ class RealFile final : public TemporaryFile {
   }
 
   Status ReadAt(uint64_t offset, std::span<char> buffer) override {
+    if (buffer.size() <= kMaxInlineReadBytes) {
+      // Reads the prefix that is in the kernel's page cache. The loop below reports any error.
+      const iovec vector{buffer.data(), buffer.size()};
+      if (const ssize_t size = preadv2(descriptor_, &vector, 1, offset, RWF_NOWAIT); size > 0) {
+        buffer = buffer.subspan(size);
+        offset += size;
+      }
+    }
     const auto read_some = [&] { return pread(descriptor_, buffer.data(), buffer.size(), offset); };
     while (!buffer.empty()) {
       ASSIGN_OR_RETURN(const size_t size, RunSystemCall("reading a temporary file", read_some));
@@ -50,13 +63,20 @@ class RealFile final : public TemporaryFile {
     return {};
   }
 
-  Status WriteAt(uint64_t offset, std::string_view bytes) override {
-    const auto write_some = [&] { return pwrite(descriptor_, bytes.data(), bytes.size(), offset); };
-    while (!bytes.empty()) {
-      ASSIGN_OR_RETURN(const size_t size, RunSystemCall("writing a temporary file", write_some));
-      bytes.remove_prefix(size);
-      offset += size;
-    }
+  Status WriteBatch(std::span<const FileWrite> writes) override {
+    // A buffered write can block on writeback, and ext4 does not support RWF_NOWAIT for it.
+    const auto write_all = [&]() -> ssize_t {
+      for (auto [offset, bytes] : writes) {
+        while (!bytes.empty()) {
+          const ssize_t size = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
+          if (size < 0) return size;
+          bytes.remove_prefix(size);
+          offset += size;
+        }
+      }
+      return 0;
+    };
+    RETURN_IF_ERROR(RunSystemCall("writing a temporary file", write_all));
     return {};
   }
 

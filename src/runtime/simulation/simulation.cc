@@ -28,16 +28,18 @@ class SimulatedFile final : public TemporaryFile {
     return {};
   }
 
-  Status WriteAt(uint64_t offset, std::string_view bytes) override {
+  Status WriteBatch(std::span<const FileWrite> writes) override {
     YieldFiber();
     if (disk_full_) {
       return MakeError(ErrorCode::kUnavailable,
                        "writing a temporary file failed: No space left on device");
     }
-    while (!bytes.empty()) {
-      const std::span<char> range = GetBlockRange(offset, bytes.size());
-      bytes.remove_prefix(bytes.copy(range.data(), range.size()));
-      offset += range.size();
+    for (auto [offset, bytes] : writes) {
+      while (!bytes.empty()) {
+        const std::span<char> range = GetBlockRange(offset, bytes.size());
+        bytes.remove_prefix(bytes.copy(range.data(), range.size()));
+        offset += range.size();
+      }
     }
     return {};
   }
