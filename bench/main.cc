@@ -142,6 +142,9 @@ int main(int argc, char** argv) {
     CLI::App& command = *app.add_subcommand(name);
     AddScenarioOptions(command, std::bind_front(MeasureScenario, configure(command)));
   }
+  CLI::App& warm_sql_command = *app.add_subcommand("warm-sql");
+  AddScenarioOptions(warm_sql_command, ConfigureWarmSql(warm_sql_command));
+  warm_sql_command.get_option("--profile")->default_val("local");
   CLI::App& peak_command = *app.add_subcommand("peak");
   AddScenarioOptions(peak_command, ConfigurePeak(peak_command));
   CLI::App& merge_command = *app.add_subcommand("peak-merge");

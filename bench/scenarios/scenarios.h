@@ -19,6 +19,7 @@ Scenario ConfigureNoisyNeighbor(CLI::App& command);
 Scenario ConfigureIdleMemory(CLI::App& command);
 Scenario ConfigureReplicas(CLI::App& command);
 Scenario ConfigureFailover(CLI::App& command);
+ClusterCommand ConfigureWarmSql(CLI::App& command);
 ClusterCommand ConfigurePeak(CLI::App& command);
 std::function<Status()> ConfigurePeakMerge(CLI::App& command);
 
