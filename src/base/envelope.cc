@@ -23,6 +23,13 @@ std::string EncodeEnvelope(const ObjectFormat& format, std::string_view payload)
 
 Result<std::string_view> DecodeEnvelope(const ObjectFormat& format, std::string_view bytes,
                                         std::string_view key) {
+  ASSIGN_OR_RETURN(const VersionedPayload payload,
+                   DecodeVersionedEnvelope(format, format.version, bytes, key));
+  return payload.bytes;
+}
+
+Result<VersionedPayload> DecodeVersionedEnvelope(const ObjectFormat& format, uint16_t max_version,
+                                                 std::string_view bytes, std::string_view key) {
   ByteReader reader(bytes);
   if (bytes.size() < kOverheadSize || reader.ReadBytes(kMagicSize) != format.magic) {
     return MakeError(ErrorCode::kCorrupt, "object {} has no {} header", key, format.magic);
@@ -33,11 +40,12 @@ Result<std::string_view> DecodeEnvelope(const ObjectFormat& format, std::string_
   if (reader.ReadFixed<uint64_t>() != ComputeChecksum(bytes)) {
     return MakeError(ErrorCode::kCorrupt, "object {} has a checksum mismatch", key);
   }
-  if (version != format.version) {
-    return MakeError(ErrorCode::kCorrupt, "object {} has format version {}; this release reads {}",
-                     key, version, format.version);
+  if (version < format.version || version > max_version) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "object {} has format version {}; this release reads {} to {}", key, version,
+                     format.version, max_version);
   }
-  return payload;
+  return VersionedPayload{version, payload};
 }
 
 }  // namespace wakedb

@@ -22,16 +22,31 @@ std::string EncodeEnvelope(const ObjectFormat& format, std::string_view payload)
 Result<std::string_view> DecodeEnvelope(const ObjectFormat& format, std::string_view bytes,
                                         std::string_view key);
 
-// Encodes a struct that declares WAKEDB_FIELDS and a static ObjectFormat kFormat.
+struct VersionedPayload {
+  uint16_t version = 0;
+  std::string_view bytes;
+};
+
+// Like DecodeEnvelope(), but accepts each version from `format.version` to `max_version`.
+Result<VersionedPayload> DecodeVersionedEnvelope(const ObjectFormat& format, uint16_t max_version,
+                                                 std::string_view bytes, std::string_view key);
+
+// Encodes a struct that declares WAKEDB_FIELDS and a static ObjectFormat kFormat. The version is
+// one above that of kFormat if the payload has a trailer of WAKEDB_FIELDS_V2 fields.
 template <typename T>
 std::string EncodeObject(const T& value) {
-  return EncodeEnvelope(T::kFormat, SerializeValue(value));
+  ObjectFormat format = T::kFormat;
+  std::string payload = SerializeValue(value, FormatLevel::kV1);
+  if (internal::AppendV2Trailer(payload, value)) ++format.version;
+  return EncodeEnvelope(format, payload);
 }
 
 template <typename T>
 Result<T> DecodeObject(std::string_view bytes, std::string_view key) {
-  ASSIGN_OR_RETURN(const std::string_view payload, DecodeEnvelope(T::kFormat, bytes, key));
-  return DeserializeValue<T>(payload, key);
+  constexpr uint16_t kMaxVersion = T::kFormat.version + (internal::kHasV2Fields<T> ? 1 : 0);
+  ASSIGN_OR_RETURN(const VersionedPayload payload,
+                   DecodeVersionedEnvelope(T::kFormat, kMaxVersion, bytes, key));
+  return DeserializeValue<T>(payload.bytes, key);
 }
 
 }  // namespace wakedb

@@ -6,15 +6,7 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kListPageSize = 1000;
-constexpr Duration kMaxListedAge = 1min;
-constexpr Duration kMaxStoredAge = 1h;
 constexpr size_t kMaxDeletesPerListing = 16;
-
-Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, TimePoint deadline) {
-  ASSIGN_OR_RETURN(const StoredObject object,
-                   store.GetObject(key, std::nullopt, {deadline, StorePriority::kCommit}));
-  return DecodeObject<Heartbeat>(object.bytes, key);
-}
 
 std::optional<ListedHeartbeat> ParseListedHeartbeat(const ObjectInfo& object) {
   const std::string path = object.key.substr(kHeartbeatPrefix.size());
@@ -25,7 +17,14 @@ std::optional<ListedHeartbeat> ParseListedHeartbeat(const ObjectInfo& object) {
 
 }  // namespace
 
-Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, TimePoint deadline) {
+Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, TimePoint deadline) {
+  ASSIGN_OR_RETURN(const StoredObject object,
+                   store.GetObject(key, std::nullopt, {deadline, StorePriority::kCommit}));
+  return DecodeObject<Heartbeat>(object.bytes, key);
+}
+
+Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, Duration max_age,
+                                                    TimePoint deadline) {
   std::vector<ObjectInfo> objects;
   for (bool is_truncated = true; is_truncated;) {
     const std::string last_key = objects.empty() ? "" : objects.back().key;
@@ -52,9 +51,9 @@ Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, TimePoin
     std::optional<ListedHeartbeat> listed = ParseListedHeartbeat(object);
     if (!listed) continue;
     const Duration age = newest_time - object.modified_time;
-    if (age <= kMaxListedAge) {
+    if (age <= max_age) {
       heartbeats.push_back(*std::move(listed));
-    } else if (age > kMaxStoredAge && newest_by_region[listed->region] != &object &&
+    } else if (age > kMaxStoredHeartbeatAge && newest_by_region[listed->region] != &object &&
                delete_count++ < kMaxDeletesPerListing) {
       // If the node restarts just now, its next write creates the heartbeat again.
       deletes.SpawnTask([&] { std::ignore = store.DeleteObject(object.key, {deadline}); });

@@ -10,9 +10,14 @@ struct ListedHeartbeat {
   std::string etag;
 };
 
-// Returns the heartbeats in `store` that are nearly as recent as its newest, and deletes a few that
-// are more than an hour older. The newest heartbeat of each region is never deleted.
-Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, TimePoint deadline);
+inline constexpr Duration kMaxStoredHeartbeatAge = 1h;
+
+Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, TimePoint deadline);
+
+// Returns the heartbeats in `store` that are at most `max_age` older than its newest, and deletes a
+// few that are past kMaxStoredHeartbeatAge. The newest heartbeat of each region is never deleted.
+Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, Duration max_age,
+                                                    TimePoint deadline);
 
 // Whether a node of `region` has ever joined. Unlike a node's view, no outage changes the result.
 Result<bool> HasRegionHeartbeat(const RegionalStores& stores, std::string_view region,

@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "cluster/failure_detector.h"
+#include "cluster/format_negotiator.h"
 #include "cluster/heartbeat_reader.h"
 #include "cluster/placement_table.h"
 
@@ -16,6 +17,7 @@ namespace {
 // Announcements carry changes. Listing only repairs what a partition or concurrent joins hid.
 constexpr Duration kMaxListInterval = 30s;
 constexpr Duration kListTimeout = 5s;
+constexpr Duration kMaxListedAge = 1min;
 constexpr size_t kMaxConcurrentReads = 64;
 
 // The request and the response of PeerMethod::kMembership: a probe, or an announcement to all.
@@ -62,10 +64,12 @@ class HeartbeatMembership final : public Membership {
                 std::bind_front(&HeartbeatMembership::HandleLocalWrite, this)),
         reader_(stores, options.failure_timeout,
                 std::bind_front(&HeartbeatMembership::HandleRead, this)),
+        formats_(stores, local_node_->GetFormatLevel()),
         detector_(local_node_, options) {}
 
   // Writes before it lists, so of two nodes that join together at least one sees the other.
   Status Join(TimePoint deadline) {
+    RETURN_IF_ERROR(formats_.CheckLocalLevel(deadline));
     RETURN_IF_ERROR(writer_.WriteFirstHeartbeat(deadline));
     // From here on fibers refer to this object, so the join must not fail. An unreachable bucket
     // only delays the discovery of its nodes.
@@ -80,7 +84,8 @@ class HeartbeatMembership final : public Membership {
     });
     SpawnFiber([this] { RunTicks(); });
     TaskGroup listings;
-    for (ObjectStore* store : GetDistinctStores()) {
+    listings.SpawnTask([&] { formats_.StartNegotiation(deadline); });
+    for (ObjectStore* store : stores_.GetDistinctStores()) {
       listings.SpawnTask([=, this] {
         const TimePoint list_deadline = std::min(deadline, GetTime() + kListTimeout);
         EtagMap etags;
@@ -104,6 +109,8 @@ class HeartbeatMembership final : public Membership {
   NodeRef GetPlacement(std::string_view region, std::string_view database_name) override {
     return placement_.GetPlacement(region, database_name);
   }
+
+  FormatLevel GetFormatLevel() override { return formats_.GetLevel(); }
 
   void SetLocalLoad(NodeLoad load) override {
     const std::lock_guard lock(mutex_);
@@ -189,14 +196,6 @@ class HeartbeatMembership final : public Membership {
  private:
   using EtagMap = std::map<std::string, std::string>;
   using SuspicionTimes = std::map<std::string, TimePoint, std::less<>>;
-
-  std::vector<ObjectStore*> GetDistinctStores() const {
-    std::vector<ObjectStore*> stores = {stores_.default_store.get()};
-    for (const auto& [region, store] : stores_.stores_by_region) {
-      if (std::ranges::count(stores, store.get()) == 0) stores.push_back(store.get());
-    }
-    return stores;
-  }
 
   NodeRef FindKnownNode(std::string_view node_id) {
     const std::lock_guard lock(mutex_);
@@ -385,7 +384,7 @@ class HeartbeatMembership final : public Membership {
 
   // Reads only the heartbeats whose listing contradicts the view. `etags` is the previous listing.
   Status DiscoverNodes(ObjectStore& store, EtagMap& etags, TimePoint deadline) {
-    ASSIGN_OR_RETURN(const auto listing, ListHeartbeats(store, deadline));
+    ASSIGN_OR_RETURN(const auto listing, ListHeartbeats(store, kMaxListedAge, deadline));
     EtagMap previous_etags = std::exchange(etags, {});
     std::vector<const ListedHeartbeat*> unread;
     std::unique_lock lock(mutex_);
@@ -416,6 +415,7 @@ class HeartbeatMembership final : public Membership {
   const MembershipOptions options_;
   HeartbeatWriter writer_;
   HeartbeatReader reader_;
+  FormatNegotiator formats_;
   PlacementTable placement_;
   std::atomic<bool> has_suspects_ = false;
 

@@ -55,6 +55,10 @@ class Membership {
   // Returns the active node of `region` with the highest rendezvous hash for the database, or null.
   virtual NodeRef GetPlacement(std::string_view region, std::string_view database_name) = 0;
 
+  // The highest level that every node of every region reads. It only rises, and other nodes may see
+  // it rise earlier, so it limits what this node introduces and never what it accepts. Lock-free.
+  virtual FormatLevel GetFormatLevel() = 0;
+
   // This node's probes and its answers to probes carry `load` from now on.
   virtual void SetLocalLoad(NodeLoad load) = 0;
   // Returns the other active nodes of this region that currently answer probes, sorted by id.

@@ -13,11 +13,16 @@ namespace {
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr uint64_t kMaintenanceRoundsPerTrim = 8;
 
+StorageOptions BindFormatLevel(StorageOptions options, Membership& membership) {
+  options.get_format_level = [&membership] { return membership.GetFormatLevel(); };
+  return options;
+}
+
 class NodeDatabaseService final : public DatabaseService {
  public:
   NodeDatabaseService(const RegionalStores& stores, PeerNetwork& peers, Membership& membership,
                       const DatabaseOptions& options)
-      : storage_(CreateStorageEngine(options.storage)),
+      : storage_(CreateStorageEngine(BindFormatLevel(options.storage, membership))),
         node_{stores, peers, membership, *storage_, options} {}
 
   Status StartService(TimePoint deadline) {

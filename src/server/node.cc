@@ -65,8 +65,10 @@ class NodeImpl final : public Node {
 
  private:
   Result<NodeInfo> BuildNodeInfo() const {
-    NodeInfo node{options_.node_id, options_.region, GenerateUniqueId(),
-                  options_.advertised_peer_address, options_.advertised_url};
+    NodeInfo node{
+        options_.node_id, options_.region,
+        MakeIncarnation(GenerateUniqueId(), static_cast<FormatLevel>(options_.max_format_level)),
+        options_.advertised_peer_address, options_.advertised_url};
     if (node.peer_address.host.empty()) node.peer_address = options_.peers.listen_address;
     if (IsWildcardHost(node.peer_address.host)) {
       return MakeError(ErrorCode::kInvalidArgument,

@@ -23,6 +23,8 @@ struct NodeOptions {
   HranaOptions hrana;
   MembershipOptions membership;
   DatabaseOptions database;
+  // The FormatLevel that this node announces. A lower one keeps a rollback possible.
+  size_t max_format_level = std::to_underlying(FormatLevel::kNewest);
 
   Duration start_timeout = 30s;
   // Least time between failing /readyz and closing the listener, for a load balancer to notice.

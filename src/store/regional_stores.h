@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "store/object_store.h"
 
@@ -18,6 +20,14 @@ struct RegionalStores {
   ObjectStore& GetStore(std::string_view region) const {
     const auto entry = stores_by_region.find(region);
     return entry == stores_by_region.end() ? *default_store : *entry->second;
+  }
+
+  std::vector<ObjectStore*> GetDistinctStores() const {
+    std::vector<ObjectStore*> stores = {default_store.get()};
+    for (const auto& [region, store] : stores_by_region) {
+      if (std::ranges::count(stores, store.get()) == 0) stores.push_back(store.get());
+    }
+    return stores;
   }
 };
 

@@ -53,6 +53,68 @@ TEST(Envelope, RejectsUnknownVersion) {
                "format version 2");
 }
 
+struct V1Child {
+  uint32_t number = 0;
+
+  WAKEDB_FIELDS(number)
+};
+
+struct V2Child {
+  uint32_t number = 0;
+  uint32_t added_number = 7;
+
+  bool operator==(const V2Child&) const = default;
+  WAKEDB_FIELDS(number)
+  WAKEDB_FIELDS_V2(added_number)
+};
+
+template <typename Child>
+struct Parent {
+  static constexpr ObjectFormat kFormat = {"TEST", 1};
+
+  std::vector<Child> children;
+  std::optional<std::variant<std::monostate, std::pair<std::string, Child>>> choice;
+
+  bool operator==(const Parent&) const = default;
+  WAKEDB_FIELDS(children, choice)
+};
+
+struct V2Root {
+  Parent<V2Child> parent;
+  std::vector<V2Child> added_children;
+
+  bool operator==(const V2Root&) const = default;
+  WAKEDB_FIELDS(parent)
+  WAKEDB_FIELDS_V2(added_children)
+};
+
+TEST(V2Fields, DefaultsGiveTheEncodingOfVersion1) {
+  const Parent<V1Child> v1_parent{{{1}, {2}}, std::pair("a", V1Child{3})};
+  const Parent<V2Child> v2_parent{{{1}, {2}}, std::pair("a", V2Child{3})};
+  EXPECT_EQ(EncodeObject(v2_parent), EncodeObject(v1_parent));
+  EXPECT_EQ(DecodeObject<Parent<V2Child>>(EncodeObject(v1_parent), "key").value(), v2_parent);
+}
+
+TEST(V2Fields, Version1ReaderRefusesOtherValuesUnlessTheyAreOmitted) {
+  const Parent<V2Child> parent{{{1}, {2, 0}}};
+  EXPECT_EQ(DecodeObject<Parent<V2Child>>(EncodeObject(parent), "key").value(), parent);
+  EXPECT_ERROR(DecodeObject<Parent<V1Child>>(EncodeObject(parent), "key"), ErrorCode::kCorrupt,
+               "format version 2");
+  EXPECT_ERROR(DeserializeValue<Parent<V1Child>>(SerializeValue(parent), "message"),
+               ErrorCode::kCorrupt);
+  EXPECT_EQ(SerializeValue(parent, FormatLevel::kV1), SerializeValue(Parent<V1Child>{{{1}, {2}}}));
+}
+
+TEST(V2Fields, RoundTripAtEveryDepth) {
+  EXPECT_TRUE(rc::check([] {
+    const auto child = rc::gen::construct<V2Child>(rc::gen::arbitrary<uint32_t>(),
+                                                   rc::gen::element(7U, 7U, 0U, 300U));
+    const auto children = rc::gen::resize(3, rc::gen::container<std::vector<V2Child>>(child));
+    const V2Root root{{*children, std::pair("a", *child)}, *children};
+    RC_ASSERT(DeserializeValue<V2Root>(SerializeValue(root), "root").value() == root);
+  }));
+}
+
 TEST(Compression, RoundTripsWithinTheSizeLimit) {
   const std::string bytes(1000, 'x');
   EXPECT_EQ(DecompressBytes(CompressBytes(bytes), 1000).value(), bytes);

@@ -81,7 +81,8 @@ struct TestCluster {
 
   TestNode StartNode(size_t index, char region) {
     const std::string id = fmt::format("node{}", index);
-    TestNode node{{id, {region}, GenerateUniqueId(), {id, 7000}}, GenerateUniqueId()};
+    TestNode node{{id, {region}, MakeIncarnation(GenerateUniqueId()), {id, 7000}},
+                  GenerateUniqueId()};
     Future<Status> published;
     node.process = &simulation.StartProcess(id, [&] {
       const RegionalStores stores{std::make_shared<GetCountingStore>(

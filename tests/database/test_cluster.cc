@@ -99,7 +99,10 @@ std::vector<std::string> TestCluster::ListNodeIds() const {
 }
 
 Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
-  const NodeInfo info{node_id, GetRegion(node_id), GenerateUniqueId(), {node_id, 7000}};
+  const NodeInfo info{node_id,
+                      GetRegion(node_id),
+                      MakeIncarnation(GenerateUniqueId(), options_.get_format_level(node_id)),
+                      {node_id, 7000}};
   PeerNetworkOptions peer_options{info.peer_address, "a cluster secret for the database tests"};
   for (const auto& [region, bucket] : buckets_) {
     if (region != info.region) {

@@ -27,6 +27,10 @@ struct TestClusterOptions {
   DatabaseOptions database{.balancing = {.min_forwarded_percent = 0}};
   MembershipOptions membership;
   StoreSchedulerOptions store_scheduler;
+  // The level that a node announces, each time it starts.
+  std::function<FormatLevel(const std::string& node_id)> get_format_level = [](const std::string&) {
+    return FormatLevel::kNewest;
+  };
 
   // Optional decorators, called in the node's process each time it starts.
   std::function<std::shared_ptr<ObjectStore>(const std::string& node_id,

@@ -16,6 +16,7 @@ struct NodeContext {
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }
+  FormatLevel GetFormatLevel() const { return membership.GetFormatLevel(); }
 
   // Runtime::WaitForAdmission(), unless an `admission_timeout` of zero disables the queue.
   bool WaitForAdmission(std::string_view tenant, TimePoint deadline) const {

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/format_level.h"
+#include "store/regional_stores.h"
+
+namespace wakedb {
+
+inline constexpr std::string_view kFormatLevelKey = "cluster/format-level";
+
+// Tracks the cluster's format level, which is stored in the default bucket and only rises. It
+// raises the level to `local_level` when every heartbeat of the last hour, in every bucket, has at
+// least that level. It lives as long as the process. Only GetLevel() is thread-safe.
+class FormatNegotiator {
+ public:
+  FormatNegotiator(RegionalStores stores, FormatLevel local_level)
+      : stores_(std::move(stores)), local_level_(local_level) {}
+
+  // A lower bound of the stored level.
+  FormatLevel GetLevel() const { return level_; }
+
+  // Fails only if the stored level is known to exceed `local_level`.
+  Status CheckLocalLevel(TimePoint deadline);
+
+  // Tries to raise the level, and repeats that in the background until it is `local_level`. Call it
+  // after this node's first heartbeat.
+  void StartNegotiation(TimePoint deadline);
+
+ private:
+  Status ReadLevel(TimePoint deadline);
+  Status RaiseLevel(TimePoint deadline);
+  Status CheckHeartbeats(ObjectStore& store, TimePoint deadline) const;
+  void SetLevel(FormatLevel level);
+
+  const RegionalStores stores_;
+  const FormatLevel local_level_;
+  std::atomic<FormatLevel> level_ = FormatLevel::kV1;
+  PutCondition condition_ = PutCondition::RequireAbsent();
+};
+
+}  // namespace wakedb
