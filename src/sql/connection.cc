@@ -73,9 +73,14 @@ class SqliteConnection final : public Connection {
           TransferPragmas([&] { return pragmas.ReplaceValues(handle, context.state.pragmas); }));
     }
     state_.governor.StartProgram(context);
+    const bool was_in_transaction = IsInTransaction();
     const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
     const Status status = RunSteps(program, context);
     context.read_context.cpu_time += GetRuntime().GetFiberCpuTime() - start_cpu_time;
+    if (state_.transaction.InterceptsStatements() && !was_in_transaction &&
+        IsStatelessRead(program)) {
+      state_.transaction.ClearFailedCommit();
+    }
     state_.governor.FinishProgram();
     ResourceGovernor::RunSuspending([&] { state_.runahead.FinishProgram(); });
     RETURN_IF_ERROR(status);
@@ -84,11 +89,13 @@ class SqliteConnection final : public Connection {
     return {};
   }
 
-  bool IsInTransaction() const override { return state_.IsInTransaction(); }
+  bool IsInTransaction() const override {
+    return state_.IsInTransaction() || state_.transaction.IsAborted();
+  }
 
   bool IsBoundToSession() const override {
-    return IsInTransaction() || state_.authorizer.HasCreatedTemporaryObject() ||
-           state_.has_assigned_auto_vacuum;
+    return IsInTransaction() || state_.transaction.InterceptsStatements() ||
+           state_.authorizer.HasCreatedTemporaryObject() || state_.has_assigned_auto_vacuum;
   }
 
   void ReleaseMemory() override {
@@ -123,6 +130,13 @@ class SqliteConnection final : public Connection {
                      status.error().message);
   }
 
+  // Drivers guard steps with "not is_autocommit". In an aborted transaction those are skipped,
+  // except for the one that ends it.
+  bool IsAutocommitForCondition(const Step& step) const {
+    if (!state_.transaction.IsAborted()) return !state_.IsInTransaction();
+    return ClassifyStatement(step.sql) != StatementKind::kEndTransaction;
+  }
+
   Status RunSteps(const Program& program, ExecutionContext& context) {
     StatementRunner runner(state_, program, context);
     context.results.reserve(std::min(program.steps.size() * kTypicalStepResultBytes, 16 * kKiB));
@@ -132,7 +146,7 @@ class SqliteConnection final : public Connection {
     for (size_t index = 0; index < program.steps.size(); ++index) {
       ASSIGN_OR_RETURN(const bool is_enabled,
                        EvaluateCondition(program.steps[index].condition, {outcomes.data(), index},
-                                         !IsInTransaction()));
+                                         IsAutocommitForCondition(program.steps[index])));
       if (!is_enabled) continue;
       if (index > 0) state_.governor.YieldIfDue();
       writer.VisitStepBegin(index);

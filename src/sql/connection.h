@@ -93,6 +93,7 @@ class Connection {
   // cannot interrupt. Earlier steps may have committed.
   virtual Status ExecuteProgram(const Program& program, ExecutionContext& context) = 0;
 
+  // Also true for a transaction that SQLite has rolled back and the client has not ended yet.
   virtual bool IsInTransaction() const = 0;
 
   // Whether it holds session state outside PortableState: an open transaction or temporary

@@ -6,6 +6,7 @@
 #include "sql/session_counters.h"
 #include "sql/snapshot_file.h"
 #include "sql/statement_cache.h"
+#include "sql/transaction_tracker.h"
 
 namespace wakedb {
 
@@ -16,6 +17,7 @@ struct SqlConnectionState {
   SqlAuthorizer authorizer;
   SessionCounters counters;
   SessionPragmas pragmas;
+  TransactionTracker transaction;
 
   // Null after a stack overflow.
   SqliteHandle handle;

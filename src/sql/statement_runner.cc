@@ -73,9 +73,15 @@ SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
 SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& summary) {
   connection_.runahead.StartStatement(
       {std::span(program_.steps).subspan(step_index_), sql_offset_, &context_.state});
-  SqlStatus status = PrepareAndRun(kind, summary);
+  TransactionTracker& transaction = connection_.transaction;
+  const bool was_in_transaction = connection_.IsInTransaction();
+  const std::string_view sql = GetStep().kind == Step::Kind::kDescribe ? "" : GetRemainingSql();
+  SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
+                         ? RunAfterAbort(kind, summary)
+                         : PrepareAndRun(kind, summary);
   connection_.statements.TrimTo(kMaxStatementCacheBytes);
   if (!connection_.IsInTransaction()) {
+    if (was_in_transaction) transaction.RecordTransactionEnd(sql, status);
     connection_.is_transaction_read_only = false;
     // A failed statement can commit too: INSERT OR FAIL keeps its earlier rows.
     RETURN_IF_ERROR(CheckFatalError(file_.FinishTransaction()));
@@ -85,7 +91,25 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   return status;
 }
 
+SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summary) {
+  using enum TransactionTracker::Action;
+  // A ROLLBACK ends the aborted transaction only if it succeeds.
+  TransactionTracker updated = connection_.transaction;
+  const auto action = updated.InterceptStatement(GetRemainingSql());
+  if (action && *action != kExecute) {
+    RETURN_IF_ERROR(AdvanceTo(SkipStatement(GetRemainingSql()).data()));
+    if (*action == kRestartSavepoint)
+      RETURN_IF_ERROR(QueryText(handle_, updated.GetSavepointSql()));
+    if (GetStep().kind == Step::Kind::kExecute) writer_.VisitColumns({});
+  }
+  connection_.transaction = std::move(updated);
+  RETURN_IF_ERROR(action);
+  return *action == kExecute ? PrepareAndRun(kind, summary) : SqlStatus();
+}
+
 SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summary) {
+  const std::string_view sql = GetRemainingSql();
+  const bool was_in_transaction = connection_.IsInTransaction();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   RETURN_IF_ERROR(EnterStatement(is_describe ? StatementKind::kExplain : kind));
   PreparedStatement owner;
@@ -94,6 +118,9 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   if (is_describe) return WriteDescription(statement, kind);
   SqlStatus status = ExecuteStatement(*prepared, kind, summary);
   sqlite3_clear_bindings(statement);
+  if (status && (IsBegin(kind) || kind == StatementKind::kOtherTransactionControl)) {
+    connection_.transaction.RecordControlStatement(sql, was_in_transaction);
+  }
   return status;
 }
 
@@ -170,11 +197,7 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
   } else {
     ASSIGN_OR_RETURN(owner, CompileSql(step.sql.c_str() + sql_offset_, &tail));
   }
-  sql_offset_ = tail - step.sql.c_str();
-  if (step.kind != Step::Kind::kSequence &&
-      ClassifyStatement(GetRemainingSql()) != StatementKind::kEmpty) {
-    return MakeSqlError("SQL_MANY_STATEMENTS", "SQL contains more than one statement");
-  }
+  RETURN_IF_ERROR(AdvanceTo(tail));
   const PragmaRule* rule = connection_.authorizer.GetInterceptedPragma().rule;
   if (rule != nullptr && rule->substitute_sql != nullptr) {
     ASSIGN_OR_RETURN(owner, CompileSql(rule->substitute_sql));
@@ -185,6 +208,16 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
     return connection_.statements.AddStatement(step.sql, std::move(owner));
   }
   return &owner;
+}
+
+SqlStatus StatementRunner::AdvanceTo(const char* tail) {
+  const Step& step = GetStep();
+  sql_offset_ = tail - step.sql.c_str();
+  if (step.kind != Step::Kind::kSequence &&
+      ClassifyStatement(GetRemainingSql()) != StatementKind::kEmpty) {
+    return MakeSqlError("SQL_MANY_STATEMENTS", "SQL contains more than one statement");
+  }
+  return {};
 }
 
 SqlStatus StatementRunner::WriteDescription(sqlite3_stmt* statement, StatementKind kind) {

@@ -28,6 +28,7 @@ class StatementRunner {
   bool IsReadOnly() const { return context_.is_read_only || connection_.is_transaction_read_only; }
 
   SqlStatus RunNextStatement(StatementKind kind, StepSummary& summary);
+  SqlStatus RunAfterAbort(StatementKind kind, StepSummary& summary);
   SqlStatus PrepareAndRun(StatementKind kind, StepSummary& summary);
   SqlStatus EnterStatement(StatementKind kind);
   Status PinSnapshot(StatementKind kind);
@@ -35,6 +36,8 @@ class StatementRunner {
 
   // Advances past the statement, which is owned by the cache or else by `owner`.
   SqlResult<PreparedStatement*> PrepareNextStatement(StatementKind kind, PreparedStatement& owner);
+  // `tail` is the text after the current statement.
+  SqlStatus AdvanceTo(const char* tail);
   SqlResult<PreparedStatement> CompileSql(const char* sql, const char** tail = nullptr);
 
   SqlStatus WriteDescription(sqlite3_stmt* statement, StatementKind kind);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <string>
 #include <string_view>
 
 namespace wakedb {
@@ -18,6 +19,18 @@ struct Token {
   std::string_view GetUnquotedText() const {
     const bool is_quoted = text.size() >= 2 && std::string_view("'\"`[").contains(text[0]);
     return is_quoted ? text.substr(1, text.size() - 2) : text;
+  }
+
+  // Also replaces each doubled quote by a single one.
+  std::string GetIdentifier() const {
+    const std::string_view unquoted = GetUnquotedText();
+    const bool has_escapes = unquoted.size() < text.size() && text[0] != '[';
+    std::string identifier;
+    for (size_t index = 0; index < unquoted.size(); ++index) {
+      identifier += unquoted[index];
+      if (has_escapes && unquoted[index] == text[0]) ++index;
+    }
+    return identifier;
   }
 
   // Empty at the end of the input.
@@ -52,7 +65,7 @@ class Tokenizer {
     if (remaining_.empty()) return {};
     const char first = remaining_[0];
     if (first == '[') return {ConsumeThrough("]", 1)};
-    if (first == '\'' || first == '"' || first == '`') return {ConsumeThrough({&first, 1}, 1)};
+    if (first == '\'' || first == '"' || first == '`') return {ConsumeQuoted(first)};
     const size_t word_size =
         std::ranges::find_if_not(remaining_, IsWordCharacter) - remaining_.begin();
     return {ConsumeBytes(std::max<size_t>(word_size, 1))};
@@ -81,6 +94,14 @@ class Tokenizer {
   std::string_view ConsumeThrough(std::string_view terminator, size_t start_index) {
     const size_t index = std::min(remaining_.find(terminator, start_index), remaining_.size());
     return ConsumeBytes(index + terminator.size());
+  }
+
+  std::string_view ConsumeQuoted(char quote) {
+    size_t index = remaining_.find(quote, 1);
+    while (index < remaining_.size() - 1 && remaining_[index + 1] == quote) {
+      index = remaining_.find(quote, index + 2);
+    }
+    return ConsumeBytes(std::min(index, remaining_.size()) + 1);
   }
 
   std::string_view remaining_;

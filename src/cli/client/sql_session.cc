@@ -26,8 +26,11 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
 Status SqlSession::SendKeepAlive() {
   if (baton_.is_null()) return {};
   // Only a statement reaches the primary. Outside a transaction it would keep the database awake.
-  RETURN_IF_ERROR(is_in_transaction_ ? ExecuteStatement("SELECT 1")
-                                     : SendPipeline(Json::array({{{"type", "get_autocommit"}}})));
+  // Its result is ignored, because it fails in an aborted transaction.
+  const Json request = is_in_transaction_
+                           ? Json{{"type", "execute"}, {"stmt", {{"sql", "SELECT 1"}}}}
+                           : Json{{"type", "get_autocommit"}};
+  RETURN_IF_ERROR(SendPipeline(Json::array({request})));
   return {};
 }
 

@@ -1,0 +1,90 @@
+#include "tests/sql/test_database.h"
+
+namespace wakedb {
+namespace {
+
+constexpr char kSchema[] = R"(
+    CREATE TABLE t(a UNIQUE);
+    CREATE TRIGGER reject BEFORE INSERT ON t WHEN new.a = 'bad'
+      BEGIN SELECT RAISE(ROLLBACK, 'bad value'); END)";
+constexpr char kAbortingSql[] = "INSERT INTO t VALUES ('bad')";
+
+SQL_TEST(AbortedTransactionTest, RunsNothingAfterAnyAutomaticRollback) {
+  const std::pair<const char*, const char*> failures[] = {
+      {kAbortingSql, "SQLITE_CONSTRAINT"},
+      {"INSERT OR ROLLBACK INTO t VALUES (1)", "SQLITE_CONSTRAINT"},
+      {"INSERT INTO plain VALUES (zeroblob(2000000))", "SQLITE_FULL"},
+      {"INSERT INTO plain VALUES (randomblob(30000000))", "SQLITE_NOMEM"},
+      {"INSERT INTO t VALUES (3) RETURNING zeroblob(200000)", "RESPONSE_TOO_LARGE"},
+  };
+  for (const auto& [sql, code] : failures) {
+    SCOPED_TRACE(sql);
+    TestDatabase database;
+    TestSession session(database,
+                        {.max_result_bytes = 64 * kKiB, .max_connection_memory_bytes = 16 * kMiB},
+                        1 * kMiB);
+    session.RunScript(kSchema);
+    session.RunScript("CREATE TABLE plain(a); BEGIN; INSERT INTO t VALUES (1)");
+    EXPECT_STEP_ERROR(session.RunSql(sql), code);
+    for (const char* later : {"INSERT INTO t VALUES (2)", "SELECT 1", "BEGIN", "SAVEPOINT s",
+                              "RELEASE s", "ROLLBACK TO s", "ROLLBACK now"}) {
+      EXPECT_STEP_ERROR(session.RunSql(later), "SQLITE_ABORT", code) << later;
+    }
+    EXPECT_STEP_ERROR(session.RunSql("ROLLBACK; SELECT 1"), "SQL_MANY_STATEMENTS");
+    session.RunStep({Step::Kind::kDescribe, "ROLLBACK"});
+    EXPECT_STEP_ERROR(session.RunStep({Step::Kind::kSequence, "DROP TABLE t"}), "SQLITE_ABORT");
+    EXPECT_TRUE(session.connection->IsInTransaction());
+    // The write lock is free.
+    TestSession(database).RunScript("INSERT INTO t VALUES (10)");
+    session.RunScript("ROLLBACK; INSERT INTO t VALUES (20)");
+    EXPECT_FALSE(session.connection->IsBoundToSession());
+    EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(30));
+  }
+}
+
+SQL_TEST(AbortedTransactionTest, CommitFailsAndEndsIt) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kSchema);
+  for (const char* next : {"ROLLBACK", "INSERT INTO t VALUES (1)"}) {
+    const auto results =
+        session.RunProgram(MakeProgram({"BEGIN", kAbortingSql, "END TRANSACTION"}));
+    EXPECT_STEP_ERROR(results[2], "SQLITE_ABORT", "bad value");
+    EXPECT_FALSE(session.connection->IsInTransaction());
+    session.RunScript(next);
+    EXPECT_FALSE(session.connection->IsBoundToSession());
+  }
+}
+
+SQL_TEST(AbortedTransactionTest, EndsAtTheOutermostSavepoint) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kSchema);
+  session.RunProgram(MakeProgram({"SAVEPOINT a", "SAVEPOINT b", kAbortingSql}));
+  EXPECT_STEP_ERROR(session.RunSql("ROLLBACK TO b"), "SQLITE_ABORT");
+  session.RunScript("ROLLBACK TO SAVEPOINT \"A\"; INSERT INTO t VALUES (1)");
+  session.RunSql(kAbortingSql);
+  EXPECT_STEP_ERROR(session.RunSql("RELEASE a"), "SQLITE_ABORT", "cannot commit");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
+
+  for (const char* begin : {"BEGIN", "SAVEPOINT a"}) {
+    session.RunProgram(MakeProgram({begin, "SAVEPOINT a", kAbortingSql}));
+    EXPECT_STEP_ERROR(session.RunSql("ROLLBACK TO a"), "SQLITE_ABORT");
+    session.RunScript("ROLLBACK");
+  }
+}
+
+SQL_TEST(AbortedTransactionTest, SkipsGuardedStepsButNotTheRollback) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kSchema);
+  Program program = MakeProgram(
+      {"BEGIN", kAbortingSql, "INSERT INTO t VALUES (1)", "ROLLBACK", "INSERT INTO t VALUES (2)"});
+  program.steps[2].condition = program.steps[3].condition = {{ConditionTerm::Kind::kIsAutocommit},
+                                                             {ConditionTerm::Kind::kNot}};
+  EXPECT_EQ(session.RunProgram(program)[2].error_code, "");
+  EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2));
+}
+
+}  // namespace
+}  // namespace wakedb
