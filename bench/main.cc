@@ -19,6 +19,7 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"commits", ConfigureCommits},        {"replicas", ConfigureReplicas},
     {"failover", ConfigureFailover},      {"noisy-neighbor", ConfigureNoisyNeighbor},
     {"idle-memory", ConfigureIdleMemory}, {"skew", ConfigureSkew},
+    {"misses", ConfigureMisses},
 };
 
 // Adds what each node of the first region has done against overload since its start.

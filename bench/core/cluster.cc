@@ -211,9 +211,14 @@ Status Cluster::SetStoreProfile(std::string_view profile) {
 
 Result<StoreCounters> Cluster::FetchStoreCounters(const StoreCounters& start) {
   constexpr std::pair<const char*, double StoreCounters::*> kFields[] = {
-      {"get_count", &StoreCounters::get_count},   {"put_count", &StoreCounters::put_count},
-      {"list_count", &StoreCounters::list_count}, {"get_bytes", &StoreCounters::get_bytes},
-      {"put_bytes", &StoreCounters::put_bytes},   {"copy_count", &StoreCounters::put_count},
+      {"get_count", &StoreCounters::get_count},
+      {"put_count", &StoreCounters::put_count},
+      {"list_count", &StoreCounters::list_count},
+      {"get_bytes", &StoreCounters::get_bytes},
+      {"put_bytes", &StoreCounters::put_bytes},
+      {"copy_count", &StoreCounters::put_count},
+      {"handshake_count", &StoreCounters::handshake_count},
+      {"cpu_seconds", &StoreCounters::cpu_seconds},
   };
   StoreCounters counters;
   for (const auto& [name, field] : kFields) counters.*field = -(start.*field);

@@ -29,6 +29,8 @@ struct StoreCounters {
   double list_count = 0;
   double get_bytes = 0;
   double put_bytes = 0;
+  double handshake_count = 0;
+  double cpu_seconds = 0;
 
   double ComputeDollars() const { return ((put_count + list_count) * 5 + get_count * 0.4) / 1e6; }
 };

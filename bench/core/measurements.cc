@@ -34,6 +34,7 @@ void Measurements::RecordOutcome(const Outcome& outcome) {
   lateness.RecordValue(outcome.lateness.count());
   AddTiming(timing, outcome.timing);
   retry_count += outcome.retry_count;
+  miss_count += outcome.timing.get_count > 0;
   if (outcome.status) return;
   ++(outcome.status.HasError(ErrorCode::kCorrupt) ? wrong_answer_count : failure_count);
 }
@@ -43,6 +44,7 @@ void Measurements::MergeFrom(const Measurements& other) {
   lateness.MergeFrom(other.lateness);
   AddTiming(timing, other.timing);
   retry_count += other.retry_count;
+  miss_count += other.miss_count;
   failure_count += other.failure_count;
   wrong_answer_count += other.wrong_answer_count;
 }

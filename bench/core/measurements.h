@@ -45,6 +45,8 @@ struct Measurements {
   uint64_t retry_count = 0;
   uint64_t failure_count = 0;
   uint64_t wrong_answer_count = 0;
+  // Operations that waited for a GET.
+  uint64_t miss_count = 0;
 
   void RecordOutcome(const Outcome& outcome);
   void MergeFrom(const Measurements& other);
@@ -52,7 +54,8 @@ struct Measurements {
     return latency.GetCount() - failure_count - wrong_answer_count;
   }
 
-  WAKEDB_FIELDS(latency, lateness, timing, retry_count, failure_count, wrong_answer_count)
+  WAKEDB_FIELDS(latency, lateness, timing, retry_count, failure_count, wrong_answer_count,
+                miss_count)
 };
 
 // Collects outcomes from all workers without a lock.

@@ -91,6 +91,8 @@ void Report::AddStoreCounters(const std::string& name, const StoreCounters& coun
                              {"lists", counters.list_count / divisor},
                              {"get_bytes", counters.get_bytes / divisor},
                              {"put_bytes", counters.put_bytes / divisor},
+                             {"handshakes", counters.handshake_count / divisor},
+                             {"store_cpu_s", counters.cpu_seconds / divisor},
                              {"dollars", counters.ComputeDollars() / divisor}};
 }
 

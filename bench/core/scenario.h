@@ -16,7 +16,7 @@ struct RunOptions {
   ClusterOptions cluster;
   std::string dataset_file;
   std::string source;
-  std::string profile = "standard";
+  std::string profile = "s3";
   uint64_t seed = std::random_device()();
   size_t thread_count = 4;
   std::string json_file;

@@ -11,6 +11,7 @@ namespace wakedb::bench {
 
 Scenario ConfigureWakeStorm(CLI::App& command);
 Scenario ConfigureReads(CLI::App& command);
+Scenario ConfigureMisses(CLI::App& command);
 Scenario ConfigureSkew(CLI::App& command);
 Scenario ConfigureRoofline(CLI::App& command);
 Scenario ConfigureInterfaces(CLI::App& command);

@@ -28,6 +28,12 @@ void AddDevCommand(CLI::App& app) {
       .add_option("--region-rtt-ms", options->region_rtt_ms,
                   "Round-trip time between any two regions")
       ->check(CLI::Range(0, 10000));
+  command
+      .add_option("--node-binary", options->node_executable,
+                  "Another build's wakedb to run the nodes")
+      ->check(CLI::ExistingFile);
+  command.add_option("--node-cpus", options->node_cpus, "FIRST-LAST: CPUs that the nodes share");
+  command.add_option("--store-cpus", options->store_cpus, "FIRST-LAST: CPUs of the store");
   command.add_option("serve-flags", options->serve_arguments, "After '--': flags for every node")
       ->take_all();
   SetCommandAction(command, [options] { return RunDevCluster(*options); });

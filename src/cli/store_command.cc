@@ -7,6 +7,7 @@
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/signals.h"
 #include "server/authenticator.h"
+#include "store/profile.h"
 
 namespace wakedb {
 namespace {
@@ -14,11 +15,15 @@ namespace {
 struct StoreCommandOptions {
   LocalStoreOptions store;
   std::string listen = "127.0.0.1:9000";
+  std::string tls_listen;
   size_t thread_count = std::min(std::thread::hardware_concurrency(), 8U);
 };
 
 Status RunStore(StoreCommandOptions options) {
   ASSIGN_OR_RETURN(options.store.address, Address::ParseHostPort(options.listen));
+  if (!options.tls_listen.empty()) {
+    ASSIGN_OR_RETURN(options.store.tls_address, Address::ParseHostPort(options.tls_listen));
+  }
   BlockTerminationSignals();
   Result<std::unique_ptr<LocalStore>> store;
   RunOnRealRuntime({.worker_count = options.thread_count}, [&] {
@@ -45,7 +50,14 @@ void AddStoreCommand(CLI::App& app) {
       ->required();
   command.add_option("--listen", options->listen, "HOST:PORT. The store checks no credentials");
   command.add_option("--profile", options->store.profile,
-                     "Latency and faults: local, standard, throttled, express or faulty");
+                     "Latency and faults: " + StoreProfile::FormatNames());
+  command.add_option(
+      "--tls-listen", options->tls_listen,
+      "HOST:PORT for HTTPS, which the s3 profiles need. Clients trust DATA_DIR/ca.pem");
+  command
+      .add_option("--tls-name", options->store.tls_host_names,
+                  "Host name or IP address for the certificate, besides loopback (repeatable)")
+      ->take_all();
   command.add_option("--bucket", options->store.buckets, "Bucket to create (repeatable)")
       ->take_all();
   command.add_option("--threads", options->thread_count, "Worker threads")

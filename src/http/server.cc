@@ -170,9 +170,11 @@ std::optional<size_t> BeginMigration(ServerConnection& connection) {
   return worker_index;
 }
 
-void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> socket) {
+void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> socket,
+                   size_t remaining_request_count) {
   ServerState& state = registration.GetState();
   ServerConnection connection(std::move(socket), state.options);
+  connection.remaining_request_count = remaining_request_count;
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
   while (true) {
     const Status status = ReadRequestHead(state, connection);
@@ -189,12 +191,13 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
     if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
     if (next_action != ServerExchange::NextAction::kReadRequest) return;
     if (const std::optional<size_t> worker_index = BeginMigration(connection)) {
-      return GetRuntime().SpawnFiber(*worker_index,
-                                     [registration = std::move(registration),
-                                      socket = std::move(connection.socket)]() mutable {
-                                       socket->AttachToWorker();
-                                       ServeRequests(std::move(registration), std::move(socket));
-                                     });
+      return GetRuntime().SpawnFiber(
+          *worker_index,
+          [registration = std::move(registration), socket = std::move(connection.socket),
+           count = connection.remaining_request_count]() mutable {
+            socket->AttachToWorker();
+            ServeRequests(std::move(registration), std::move(socket), count);
+          });
     }
   }
 }
@@ -206,13 +209,15 @@ void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket) {
   if (connection_count > options.max_connection_count + options.max_refused_connection_count)
     return;
   if (options.tls) {
+    options.before_handshake();
     auto tls_socket =
         options.tls->HandshakeAsServer(std::move(socket), GetTime() + options.io_timeout);
     if (!tls_socket) return;
     socket = std::move(*tls_socket);
   }
   if (connection_count <= options.max_connection_count)
-    return ServeRequests(std::move(registration), std::move(socket));
+    return ServeRequests(std::move(registration), std::move(socket),
+                         options.max_requests_per_connection);
   ServerConnection connection(std::move(socket), options);
   ServeExcessConnection(state, connection);
 }

@@ -74,6 +74,8 @@ struct HttpServerOptions {
   Address address;
   // Null serves plain HTTP.
   std::shared_ptr<TlsContext> tls;
+  // Called on the fiber of each TLS connection. It may suspend.
+  std::function<void()> before_handshake = [] {};
   size_t max_connection_count = 16000;
   // Served even past that limit. A load balancer would otherwise move a full node's clients to the
   // other nodes, and fill them too.
@@ -82,6 +84,9 @@ struct HttpServerOptions {
   size_t max_refused_connection_count = 1024;
   size_t max_head_bytes = 32 * kKiB;
   Duration idle_timeout = 120s;
+  // The last response has "Connection: close".
+  size_t max_requests_per_connection = SIZE_MAX;
+  bool closes_connection_after_503 = false;
   // Limit on receiving a whole request head, and on each later read or write.
   Duration io_timeout = 30s;
   // Called for a request whose whole body arrived with its head. If it returns a value, the handler

@@ -12,7 +12,8 @@ struct ServerConnection {
   ServerConnection(std::unique_ptr<Socket> accepted_socket, const HttpServerOptions& options)
       : socket(std::move(accepted_socket)),
         reader(*socket, HTTP_REQUEST, options.max_head_bytes),
-        io_timeout(options.io_timeout) {}
+        io_timeout(options.io_timeout),
+        closes_after_503(options.closes_connection_after_503) {}
 
   // Starts loading the request that `reader` holds, and the response buffer, into the CPU's caches.
   void PrefetchRequest() const;
@@ -21,6 +22,8 @@ struct ServerConnection {
   std::unique_ptr<Socket> socket;
   MessageReader reader;
   Duration io_timeout;
+  bool closes_after_503;
+  size_t remaining_request_count = SIZE_MAX;
   // Reused, so that a response needs no allocation.
   std::string response_head;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -63,6 +64,8 @@ std::string RequestStatistics::FormatJson(const ObjectTable::Usage& usage) {
   };
   const std::lock_guard lock(mutex_);
   Json json = convert_to_json(total_);
+  json["handshake_count"] = handshake_count_.load();
+  json["cpu_seconds"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   json["object_count"] = usage.object_count;
   json["stored_bytes"] = usage.stored_bytes;
   json["kinds"] = Json::object();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -16,6 +17,7 @@ class RequestStatistics {
                      bool is_throttled);
   // Subtracts the part of a recorded response body that the connection did not accept.
   void RecordUnsentBytes(std::string_view key, uint64_t size);
+  void RecordHandshake() { ++handshake_count_; }
   std::string FormatJson(const ObjectTable::Usage& usage);
 
  private:
@@ -29,6 +31,7 @@ class RequestStatistics {
   // Needs `mutex_`.
   Counters& GetKindCounters(std::string_view key);
 
+  std::atomic<uint64_t> handshake_count_ = 0;
   std::mutex mutex_;
   Counters total_;
   std::map<std::string, Counters> counters_by_kind_;

@@ -51,6 +51,13 @@ S3Result<void> CheckInjectedError(StoreFault fault) {
   }
 }
 
+// The access key identifies the sender, because nodes on one machine share their address.
+uint64_t IdentifyRequest(const HttpRequestHead& head, StoreOperation operation) {
+  const std::string_view authorization = FindHeader(head.headers, "Authorization").value_or("");
+  return ComputeRequestIdentity(authorization.substr(0, authorization.find('/')), operation,
+                                head.path, FindHeader(head.headers, "Range").value_or(head.query));
+}
+
 }  // namespace
 
 void SendS3Error(HttpExchange& exchange, const S3Error& error) {
@@ -74,15 +81,24 @@ std::shared_ptr<StoreProfile> S3Service::GetProfile() {
   return profile_;
 }
 
+Status S3Service::SetProfile(std::string_view name) {
+  ASSIGN_OR_RETURN(auto profile, StoreProfile::CreateFromName(name));
+  if (profile->GetConnectionBehavior() && !serves_tls_) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "store profile {0} needs HTTPS: start `wakedb store` with --tls-listen, or "
+                     "`wakedb dev` with --store-profile {0}",
+                     name);
+  }
+  const std::lock_guard lock(profile_mutex_);
+  profile_ = std::move(profile);
+  return {};
+}
+
 S3Result<void> S3Service::SwitchProfile(HttpExchange& exchange) {
   std::string name;
   ASSIGN_OR_RETURN(name, ConvertToS3Result(exchange.ReadBody(kKiB)));
   absl::StripAsciiWhitespace(&name);
-  ASSIGN_OR_RETURN(auto profile, ConvertToS3Result(StoreProfile::CreateFromName(name)));
-  {
-    const std::lock_guard lock(profile_mutex_);
-    profile_ = std::move(profile);
-  }
+  RETURN_IF_ERROR(ConvertToS3Result(SetProfile(name)));
   spdlog::info("profile_switched profile={}", name);
   exchange.SendResponse(200, {}, "");
   return {};
@@ -94,7 +110,9 @@ S3Result<void> S3Service::ServeS3Request(HttpExchange& exchange) {
   ASSIGN_OR_RETURN(call.request, ParseS3Request(exchange.GetRequest()));
   const ParsedS3Request& request = call.request;
   const std::string& key = request.key.empty() ? request.list.prefix : request.key;
-  call.behavior = call.profile->SampleRequest(request.operation, key, now, GenerateRandom());
+  call.behavior =
+      call.profile->SampleRequest(request.operation, key, now, GenerateRandom(),
+                                  IdentifyRequest(exchange.GetRequest(), request.operation));
   call.first_byte_time = now + call.behavior.first_byte_delay +
                          call.profile->GetTransferTime(request.operation, request.body_size);
 

@@ -11,9 +11,12 @@ namespace wakedb {
 // effect on arrival and its response is delayed, so the latency includes the real I/O time.
 class S3Service : public std::enable_shared_from_this<S3Service> {
  public:
-  S3Service(std::unique_ptr<ObjectTable> table, std::shared_ptr<StoreProfile> profile)
-      : table_(std::move(table)), profile_(std::move(profile)) {}
+  S3Service(std::unique_ptr<ObjectTable> table, bool serves_tls)
+      : table_(std::move(table)), serves_tls_(serves_tls) {}
 
+  // Must succeed once before the first request.
+  Status SetProfile(std::string_view name);
+  void RecordHandshake() { statistics_.RecordHandshake(); }
   void HandleRequest(HttpExchange& exchange);
 
  private:
@@ -48,6 +51,7 @@ class S3Service : public std::enable_shared_from_this<S3Service> {
   S3Result<ObjectEntry> RequireObject(const std::string& path) const;
 
   const std::unique_ptr<ObjectTable> table_;
+  const bool serves_tls_;
   RequestStatistics statistics_;
   std::shared_mutex profile_mutex_;
   std::shared_ptr<StoreProfile> profile_;

@@ -17,6 +17,10 @@ struct LocalStoreOptions {
   // Created if it is missing. Only one store at a time can use it.
   std::filesystem::path directory;
   Address address = {"127.0.0.1", 0};
+  // Also serves HTTPS, treating connections as S3 does. Clients trust GetStoreAuthorityPath().
+  std::optional<Address> tls_address;
+  // Names and IP addresses of the certificate, besides those of loopback.
+  std::vector<std::string> tls_host_names;
   // A profile name of store/profile.h.
   std::string profile = "local";
   // Created if they are missing.
@@ -31,6 +35,8 @@ class LocalStore {
   virtual ~LocalStore() = default;
 
   virtual Address GetAddress() const = 0;
+  // Needs LocalStoreOptions::tls_address.
+  virtual Address GetTlsAddress() const = 0;
   std::string GetUrl() const { return "http://" + GetAddress().ToString(); }
 };
 

@@ -5,12 +5,11 @@
 #include <openssl/ssl.h>
 
 #include "base/bytes.h"
+#include "runtime/openssl_pointer.h"
 
 namespace wakedb {
 namespace {
 
-template <typename T, auto Free>
-using OpenSslPointer = std::unique_ptr<T, std::integral_constant<decltype(Free), Free>>;
 using ContextPointer = OpenSslPointer<SSL_CTX, &SSL_CTX_free>;
 
 constexpr size_t kReadSize = 32 * kKiB;
@@ -187,6 +186,11 @@ Result<std::shared_ptr<TlsContext>> CreateTlsContext(const TlsOptions& options) 
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  if (!options.allows_resumption) {
+    SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  }
 
   if (!options.certificate_file.empty() || !options.private_key_file.empty()) {
     if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1) {

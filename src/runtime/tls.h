@@ -7,12 +7,14 @@
 
 namespace wakedb {
 
-// Paths of PEM files.
 struct TlsOptions {
+  // Paths of PEM files.
   std::string certificate_file;
   std::string private_key_file;
   // Trusted authorities. Empty selects the system's.
   std::string ca_file;
+  // Whether a server lets clients resume sessions.
+  bool allows_resumption = true;
 };
 
 // Wraps sockets in TLS 1.2 or later. Thread-safe.

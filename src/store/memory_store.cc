@@ -1,5 +1,7 @@
 #include "store/memory_store.h"
 
+#include <fmt/format.h>
+
 #include <map>
 #include <mutex>
 
@@ -27,7 +29,8 @@ class MemoryStoreImpl final : public MemoryStore,
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
     return SendRequest<StoredObject>(
-        {StoreOperation::kGet, key}, context, [this, key, range]() -> Result<StoredObject> {
+        {.operation = StoreOperation::kGet, .key = key, .range = range}, context,
+        [this, key, range]() -> Result<StoredObject> {
           ASSIGN_OR_RETURN(const Entry entry, FindEntry(key));
           const std::string_view bytes = range ? SliceBytes(*entry.bytes, *range) : *entry.bytes;
           statistics_.get_bytes += bytes.size();
@@ -127,12 +130,18 @@ class MemoryStoreImpl final : public MemoryStore,
   template <typename T>
   Result<T> SendRequest(InterceptedRequest request, const StoreContext& context, Effect<T> effect) {
     request.priority = context.priority;
+    const ByteRange range = request.range.value_or(ByteRange{});
+    // Each simulated process has its own runtime.
+    const uint64_t identity =
+        ComputeRequestIdentity(fmt::to_string(fmt::ptr(&GetRuntime())), request.operation,
+                               request.key, fmt::format("{}+{}", range.offset, range.size));
     const auto reply = std::make_shared<Future<Result<T>>>();
-    runtime_.SpawnFiber(GetRuntime().GetWorkerIndex() % runtime_.GetWorkerCount(),
-                        [self = shared_from_this(), request, reply, effect = std::move(effect),
-                         stop_token = context.stop_token] {
-                          reply->SetValue(self->ServeRequest(request, effect, stop_token));
-                        });
+    runtime_.SpawnFiber(
+        GetRuntime().GetWorkerIndex() % runtime_.GetWorkerCount(),
+        [self = shared_from_this(), request, identity, reply, effect = std::move(effect),
+         stop_token = context.stop_token] {
+          reply->SetValue(self->ServeRequest(request, identity, effect, stop_token));
+        });
     const std::stop_callback fail_on_stop(context.stop_token, [&] {
       reply->SetValue(MakeFaultError(request, StoreFault::kReplyLost));
     });
@@ -143,16 +152,16 @@ class MemoryStoreImpl final : public MemoryStore,
   }
 
   template <typename T>
-  Result<T> ServeRequest(const InterceptedRequest& request, const Effect<T>& effect,
-                         const std::stop_token& stop_token) {
+  Result<T> ServeRequest(const InterceptedRequest& request, uint64_t identity,
+                         const Effect<T>& effect, const std::stop_token& stop_token) {
     const auto [profile, interceptor, has_outage] = RecordArrival(request);
     if (has_outage) {
       SleepFor(1ms);
       return MakeStoreError(ErrorCode::kUnavailable, request.operation, request.key,
                             "connection refused");
     }
-    RequestBehavior behavior =
-        profile->SampleRequest(request.operation, request.key, GetTime(), GenerateRandom());
+    RequestBehavior behavior = profile->SampleRequest(request.operation, request.key, GetTime(),
+                                                      GenerateRandom(), identity);
     if (interceptor) (*interceptor)(request, behavior);
     if (request.bytes) SleepFor(profile->GetTransferTime(request.operation, request.bytes->size()));
 

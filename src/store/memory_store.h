@@ -16,6 +16,8 @@ struct InterceptedRequest {
   StorePriority priority = StorePriority::kQuery;
   // Null except for a PUT.
   SharedBytes bytes;
+  // Absent except for a ranged GET.
+  std::optional<ByteRange> range;
 };
 
 // Counts include requests that failed.

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "http/client.h"
+#include "localstore/certificate_chain.h"
 #include "localstore/file.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/sync.h"
@@ -234,6 +235,33 @@ TEST_F(LocalStoreTest, AppliesFaultyWritesExactlyWhenNotRefused) {
       EXPECT_EQ(SendRequest(request).status, statuses[index] <= 200 ? 200 : 404);
     }
   });
+}
+
+TEST_F(LocalStoreTest, ProfileS3NeedsHttps) {
+  RunWithStore([&] { EXPECT_EQ(PutObject("/_profile", "s3"), 400); });
+}
+
+TEST(LocalStoreTlsTest, ClosesConnectionsAfter100RequestsAndKeepsItsRootAcrossRestarts) {
+  const TemporaryDirectory directory;
+  std::shared_ptr<TlsContext> tls;
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    RunOnRealRuntime({}, [&] {
+      ASSERT_OK_AND_ASSIGN(const auto store,
+                           StartLocalStore({.directory = directory.GetPath(),
+                                            .tls_address = Address{"127.0.0.1", 0}}));
+      if (!tls)
+        tls = CreateTlsContext({.ca_file = GetStoreAuthorityPath(directory.GetPath())}).value();
+      const auto client =
+          CreateHttpClient({.uses_tls = true, .address = store->GetTlsAddress()}, {.tls = tls})
+              .value();
+      for (int number = 1; number <= 201; ++number) {
+        ASSERT_OK_AND_ASSIGN(const auto response,
+                             client->SendRequest({"GET", "/_stats"}, kNoDeadline));
+        EXPECT_EQ(FindHeader(response.headers, "Connection") == "close", number % 100 == 0);
+        EXPECT_EQ(nlohmann::json::parse(response.body)["handshake_count"], (number + 99) / 100);
+      }
+    });
+  }
 }
 
 }  // namespace

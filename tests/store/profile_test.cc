@@ -1,5 +1,7 @@
 #include "store/profile.h"
 
+#include <cmath>
+
 #include "tests/store/fleet_workload.h"
 #include "tests/support/assertions.h"
 
@@ -17,9 +19,9 @@ std::vector<RequestBehavior> SampleRequests(std::string_view name, StoreOperatio
   const auto profile = *StoreProfile::CreateFromName(name);
   std::vector<RequestBehavior> behaviors(kSampleCount);
   for (size_t i = 0; i < kSampleCount; ++i) {
-    behaviors[i] =
-        profile->SampleRequest(operation, partitions.substr(i % partitions.size()),
-                               TimePoint(duration / kSampleCount * i), i * 0x9e3779b97f4a7c15);
+    behaviors[i] = profile->SampleRequest(operation, partitions.substr(i % partitions.size()),
+                                          TimePoint(duration / kSampleCount * i),
+                                          i * 0x9e3779b97f4a7c15, /*identity=*/i);
   }
   return behaviors;
 }
@@ -35,7 +37,8 @@ TEST(ProfileTest, RejectsUnknownName) {
 TEST(ProfileTest, LatencyHasTheSpecifiedQuantiles) {
   const std::tuple<std::string_view, StoreOperation, double, double> cases[] = {
       {"local", kPut, 0, 0},          {"standard", kGet, 25, 100}, {"standard", kPut, 40, 150},
-      {"throttled", kList, 100, 200}, {"express", kCopy, 6, 10},   {"faulty", kDelete, 100, 275}};
+      {"throttled", kList, 100, 200}, {"express", kCopy, 6, 10},   {"faulty", kDelete, 100, 275},
+      {"s3", kGet, 27, 113},          {"s3-slow", kGet, 54, 105}};
   for (const auto& [name, operation, p50_ms, p99_ms] : cases) {
     LatencySamples samples;
     for (const auto& behavior : SampleRequests(name, operation))
@@ -44,6 +47,33 @@ TEST(ProfileTest, LatencyHasTheSpecifiedQuantiles) {
     EXPECT_NEAR(samples.GetQuantileMs(0.99), p99_ms, p99_ms * 0.03) << name;
     EXPECT_EQ(samples.GetQuantileMs(0.9998) > 2000, name != "local" && name != "faulty") << name;
   }
+}
+
+// Of the log-latencies of pairs of requests that are `interval` apart.
+double MeasureCorrelation(std::string_view name, Duration interval, bool has_same_identity) {
+  const auto profile = *StoreProfile::CreateFromName(name);
+  double product_sum = 0;
+  double square_sum = 0;
+  for (int64_t index = 0; index < 20000; ++index) {
+    const TimePoint time(index * 1237ms);
+    const auto sample_log_latency = [&](int repeat) {
+      const auto behavior = profile->SampleRequest(
+          kGet, "0", time + repeat * interval, 2 * index + repeat, has_same_identity ? 0 : repeat);
+      return std::log(ToMilliseconds(behavior.first_byte_delay % 2s) / 27);  // Without any stall.
+    };
+    const double first = sample_log_latency(0);
+    product_sum += first * sample_log_latency(1);
+    square_sum += first * first;
+  }
+  return product_sum / square_sum;
+}
+
+TEST(ProfileTest, OnlyRepeatedRequestsWithinOneSecondAreCorrelated) {
+  EXPECT_NEAR(MeasureCorrelation("s3", 900ms, true), 0.5, 0.03);
+  EXPECT_NEAR(MeasureCorrelation("s3-correlated", 900ms, true), 1, 1e-6);
+  EXPECT_NEAR(MeasureCorrelation("s3", 1001ms, true), 0, 0.03);
+  EXPECT_NEAR(MeasureCorrelation("s3", 10ms, false), 0, 0.03);
+  EXPECT_NEAR(MeasureCorrelation("standard", 10ms, true), 0, 0.05);
 }
 
 TEST(ProfileTest, FaultyInjectsEachApplicableFaultInOnePercent) {

@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/decimal.h"
 #include "base/identifiers.h"
 #include "cli/dev/world_regions.h"
 #include "cli/serve_config.h"
+#include "localstore/certificate_chain.h"
+#include "store/profile.h"
 
 namespace wakedb {
 namespace {
@@ -50,11 +53,31 @@ Status ValidateOptions(const DevOptions& options) {
 
 std::string GetBucketName(const std::string& region) { return "wakedb-" + region; }
 
-std::vector<std::string> BuildServeArgv(const DevOptions& options, const std::string& executable,
-                                        const ProcessPlan& store, const ProcessPlan& node) {
-  const size_t thread_count =
-      std::clamp<size_t>(std::thread::hardware_concurrency() / CountNodes(options), 1, 8);
-  std::vector<std::string> argv = {executable, "serve", "--insecure-dev"};
+// Appends a command prefix that pins a process to `cpus`. Returns the number of usable CPUs.
+Result<size_t> AppendAffinityPrefix(const std::string& cpus, std::vector<std::string>& argv) {
+  if (cpus.empty()) return std::thread::hardware_concurrency();
+  const auto first = ParseDecimal<uint16_t>(cpus.substr(0, cpus.find('-')));
+  const auto last = ParseDecimal<uint16_t>(cpus.substr(cpus.find('-') + 1));
+  if (!first || !last || *first > *last) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "CPU range {:?} is not FIRST-LAST or one CPU number", cpus);
+  }
+  argv.insert(argv.end(), {"/usr/bin/taskset", "--cpu-list", cpus});
+  return *last - *first + 1;
+}
+
+Result<std::vector<std::string>> BuildServeArgv(const DevOptions& options, const ProcessPlan& store,
+                                                const ProcessPlan& node) {
+  std::vector<std::string> argv;
+  if (store.tls_address) {
+    // With credentials a node signs its requests, and the store can tell the nodes apart.
+    argv = {"/usr/bin/env",
+            "AWS_CA_BUNDLE=" + GetStoreAuthorityPath(options.data_directory / "store").native(),
+            "AWS_ACCESS_KEY_ID=" + node.id, "AWS_SECRET_ACCESS_KEY=unchecked"};
+  }
+  ASSIGN_OR_RETURN(const size_t cpu_count, AppendAffinityPrefix(options.node_cpus, argv));
+  const size_t thread_count = std::clamp<size_t>(cpu_count / CountNodes(options), 1, 8);
+  argv.insert(argv.end(), {options.node_executable, "serve", "--insecure-dev"});
   const auto add_flag = [&](const std::string& name, const std::string& value) {
     argv.insert(argv.end(), {name, value});
   };
@@ -64,7 +87,8 @@ std::vector<std::string> BuildServeArgv(const DevOptions& options, const std::st
   add_flag("--peer-listen", node.peer_address.ToString());
   // No key prefix: the store partitions its rate limit by a key's first byte.
   add_flag("--store", "s3://" + GetBucketName(options.regions.front()));
-  add_flag("--store-endpoint", store.GetUrl());
+  add_flag("--store-endpoint",
+           store.tls_address ? "https://" + store.tls_address->ToString() : store.GetUrl());
   add_flag("--data-dir", options.data_directory / "nodes" / node.id);
   add_flag("--threads", std::to_string(thread_count));
   // A flag would override the variable.
@@ -90,6 +114,9 @@ std::vector<std::string> BuildServeArgv(const DevOptions& options, const std::st
 Result<ClusterPlan> PlanCluster(DevOptions options, const std::string& executable) {
   if (options.regions == std::vector<std::string>{"world"}) options.regions = GetWorldRegionNames();
   RETURN_IF_ERROR(ValidateOptions(options));
+  options.node_executable = options.node_executable.empty()
+                                ? executable
+                                : std::filesystem::absolute(options.node_executable).native();
   const std::filesystem::path log_directory = options.data_directory / "logs";
 
   ClusterPlan plan{.store = {.id = "store", .log_path = log_directory / "store.log"}};
@@ -106,16 +133,24 @@ Result<ClusterPlan> PlanCluster(DevOptions options, const std::string& executabl
 
   ProcessPlan& store = plan.store;
   ASSIGN_OR_RETURN(store.address, ReservePort(0, plan));
-  store.argv = {executable,   "store",
-                "--data-dir", options.data_directory / "store",
-                "--listen",   store.address.ToString(),
-                "--profile",  options.store_profile};
+  ASSIGN_OR_RETURN(const size_t cpu_count, AppendAffinityPrefix(options.store_cpus, store.argv));
+  store.argv.insert(store.argv.end(),
+                    {executable, "store", "--data-dir", options.data_directory / "store",
+                     "--listen", store.address.ToString(), "--profile", options.store_profile});
+  if (!options.store_cpus.empty())
+    store.argv.insert(store.argv.end(), {"--threads", std::to_string(cpu_count)});
+  // The store reports an unknown profile.
+  if (const auto profile = StoreProfile::CreateFromName(options.store_profile);
+      profile && (*profile)->GetConnectionBehavior()) {
+    ASSIGN_OR_RETURN(store.tls_address, ReservePort(0, plan));
+    store.argv.insert(store.argv.end(), {"--tls-listen", store.tls_address->ToString()});
+  }
   for (const std::string& region : options.regions) {
     store.argv.insert(store.argv.end(), {"--bucket", GetBucketName(region)});
   }
   for (ProcessPlan& node : plan.nodes) {
     ASSIGN_OR_RETURN(node.peer_address, ReservePort(0, plan));
-    node.argv = BuildServeArgv(options, executable, store, node);
+    ASSIGN_OR_RETURN(node.argv, BuildServeArgv(options, store, node));
   }
   return plan;
 }

@@ -17,6 +17,11 @@ struct DevOptions {
   std::string store_profile = "local";
   // Absent: EstimateRoundTripMs() between world regions, and otherwise 0.
   std::optional<int> region_rtt_ms;
+  // Empty selects the executable that runs the store.
+  std::string node_executable;
+  // FIRST-LAST, or one CPU number. Empty sets no affinity.
+  std::string node_cpus;
+  std::string store_cpus;
   // Appended to each node's command line.
   std::vector<std::string> serve_arguments;
 };
@@ -28,6 +33,8 @@ struct ProcessPlan {
   std::string region;
   Address address;
   Address peer_address;
+  // Set for a store whose profile needs HTTPS.
+  std::optional<Address> tls_address;
   std::filesystem::path log_path;
   std::vector<std::string> argv;
 };
