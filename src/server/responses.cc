@@ -4,7 +4,6 @@
 #include "server/websocket.h"
 
 namespace wakedb {
-namespace {
 
 int GetHttpStatus(ErrorCode code) {
   switch (code) {
@@ -37,8 +36,6 @@ int GetHttpStatus(ErrorCode code) {
   }
   return 500;
 }
-
-}  // namespace
 
 void SendJsonResponse(HttpExchange& exchange, int status, std::string_view body) {
   exchange.SendResponse(status, {&kJsonContentType, 1}, body);

@@ -8,6 +8,8 @@ namespace wakedb {
 inline constexpr HttpHeaderView kJsonContentType{"Content-Type", "application/json"};
 inline constexpr std::string_view kCommitTokenHeader = "Wakedb-Commit-Token";
 
+int GetHttpStatus(ErrorCode code);
+
 void SendJsonResponse(HttpExchange& exchange, int status, std::string_view body);
 
 // Sends {"code", "message"} with the status that tells the client whether to retry.

@@ -40,6 +40,7 @@ test("a script stops at its first error and rolls back", async (context) => {
   );
   cli.expectFailure("shell shop", /without COMMIT/, "BEGIN; INSERT INTO t VALUES (2);");
   cli.expectFailure("shell shop", /unknown command/, ".tabels");
+  cli.expectFailure("shell shop", /line 2: .*db import/, "BEGIN;\nPRAGMA writable_schema=ON;");
   cli.expectFailure("shell absent", /NOT_FOUND/, "SELECT 1");
   cli.runWakedb("shell shop", "BEGIN; INSERT INTO t\nVALUES (3); COMMIT");
   assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), [{ x: 3 }]);

@@ -138,7 +138,11 @@ Status Shell::ProcessLine(const std::string& line) {
 
 Status Shell::RunStatement(const ScriptStatement& statement) {
   command_line_number_ = statement.line_number;
-  ASSIGN_OR_RETURN(const Json result, session_.ExecuteStatement(statement.sql));
+  Result<Json> executed = session_.ExecuteStatement(statement.sql);
+  // A dump creates its virtual tables, such as those of FTS5, by writing to sqlite_schema.
+  if (!executed && executed.error().message.contains("writable_schema"))
+    executed.error().message += ". Load a dump with `wakedb db import NAME FILE`";
+  ASSIGN_OR_RETURN(const Json result, std::move(executed));
   if (result.at("cols").empty()) return {};
   return WriteStandardOutput(prints_json_ ? FormatResultAsJson(result)
                                           : FormatResultAsTable(result));
