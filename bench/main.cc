@@ -22,6 +22,11 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"misses", ConfigureMisses},
 };
 
+constexpr std::pair<const char*, ClusterCommand (*)(CLI::App&)> kClusterCommands[] = {
+    {"cold-sql", ConfigureColdSql},
+    {"peak", ConfigurePeak},
+};
+
 // Adds what each node of the first region has done against overload since its start.
 void ReportNodes(Cluster& cluster, Report& report) {
   constexpr std::pair<const char*, const char*> kCounters[] = {
@@ -146,8 +151,10 @@ int main(int argc, char** argv) {
   CLI::App& warm_sql_command = *app.add_subcommand("warm-sql");
   AddScenarioOptions(warm_sql_command, ConfigureWarmSql(warm_sql_command));
   warm_sql_command.get_option("--profile")->default_val("local");
-  CLI::App& peak_command = *app.add_subcommand("peak");
-  AddScenarioOptions(peak_command, ConfigurePeak(peak_command));
+  for (const auto& [name, configure] : kClusterCommands) {
+    CLI::App& command = *app.add_subcommand(name);
+    AddScenarioOptions(command, configure(command));
+  }
   CLI::App& merge_command = *app.add_subcommand("peak-merge");
   SetAction(merge_command, ConfigurePeakMerge(merge_command));
   CLI11_PARSE(app, argc, argv);

@@ -54,7 +54,10 @@ void AppendTransaction(std::string& output, std::span<const Query> queries) {
 std::optional<Value> DecodeValue(simdjson::dom::element cell) {
   std::string_view type;
   std::string_view text;
-  if (cell["type"].get(type) || cell["value"].get(text)) return std::nullopt;
+  if (cell["type"].get(type)) return std::nullopt;
+  if (type == "null") return std::monostate();
+  if (double number = 0; type == "float" && !cell["value"].get(number)) return number;
+  if (cell["value"].get(text)) return std::nullopt;
   if (type == "text") return std::string(text);
   int64_t integer = 0;
   if (type == "integer" && absl::SimpleAtoi({text.data(), text.size()}, &integer)) return integer;
@@ -88,7 +91,15 @@ std::string FormatRows(const std::vector<Row>& rows) {
   for (const Row& row : rows) {
     text += " |";
     for (const Value& value : row) {
-      std::visit([&](const auto& content) { absl::StrAppend(&text, content, "|"); }, value);
+      std::visit(
+          [&]<typename Content>(const Content& content) {
+            if constexpr (std::is_same_v<Content, std::monostate>) {
+              text += "NULL|";
+            } else {
+              text += fmt::format("{}|", content);
+            }
+          },
+          value);
     }
   }
   return text;
@@ -164,8 +175,8 @@ Result<std::vector<std::vector<Row>>> DecodePipelineResponse(const std::string& 
     RETURN_IF_ERROR(CheckNoError(result["step_errors"].at(step)));
     auto rows = DecodeRows(is_transaction ? result["step_results"].at(step) : result);
     if (!rows) {
-      return MakeError(ErrorCode::kCorrupt, "no rows of integers and text for step {} in {:.500}",
-                       step, body);
+      return MakeError(ErrorCode::kCorrupt,
+                       "no rows of numbers, text and NULLs for step {} in {:.500}", step, body);
     }
     const bool is_begin_or_commit = is_transaction && (step == 0 || step > query_count);
     if (!is_begin_or_commit) answers.push_back(std::move(*rows));

@@ -9,12 +9,14 @@
 
 namespace wakedb::bench {
 
-using Value = std::variant<int64_t, std::string>;
+// std::monostate is NULL.
+using Value = std::variant<int64_t, std::string, double, std::monostate>;
 using Row = std::vector<Value>;
 
 // A SQL statement with its exact answer.
 struct Query {
   std::string sql;
+  // Integers and text only.
   Row arguments;
   std::vector<Row> expected_rows;
   // For the roofline: the longest chain of leaf pages in which each one locates the next.

@@ -14,9 +14,11 @@ Row ReadRow(sqlite3_stmt* statement) {
   for (int column = 0; column < sqlite3_column_count(statement); ++column) {
     if (sqlite3_column_type(statement, column) == SQLITE_INTEGER) {
       row.emplace_back(int64_t{sqlite3_column_int64(statement, column)});
+    } else if (sqlite3_column_type(statement, column) == SQLITE_FLOAT) {
+      row.emplace_back(sqlite3_column_double(statement, column));
     } else {
       const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, column));
-      row.emplace_back(text ? text : "NULL");
+      row.push_back(text ? Value(text) : Value(std::monostate()));
     }
   }
   return row;
@@ -24,11 +26,11 @@ Row ReadRow(sqlite3_stmt* statement) {
 
 }  // namespace
 
-Result<SqliteFile> SqliteFile::OpenFile(const std::string& path) {
+Result<SqliteFile> SqliteFile::OpenFile(const std::string& path, const char* vfs_name) {
   sqlite3* connection = nullptr;
   const int result_code =
       sqlite3_open_v2(path.c_str(), &connection,
-                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, vfs_name);
   SqliteFile file;
   file.connection_.reset(connection);
   RETURN_IF_ERROR(file.CheckResultCode(result_code, path));

@@ -16,10 +16,12 @@ namespace wakedb::bench {
 class SqliteFile {
  public:
   // Creates the file if it does not exist.
-  static Result<SqliteFile> OpenFile(const std::string& path);
+  static Result<SqliteFile> OpenFile(const std::string& path, const char* vfs_name = nullptr);
+
+  sqlite3* GetConnection() const { return connection_.get(); }
 
   Status ExecuteScript(const std::string& sql);
-  // Keeps the prepared statement. A column that is not an integer is returned as text.
+  // Keeps the prepared statement. A blob is returned as text.
   Result<std::vector<Row>> ExecuteStatement(const std::string& sql, const Row& arguments = {});
 
  private:

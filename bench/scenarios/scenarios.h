@@ -21,6 +21,7 @@ Scenario ConfigureIdleMemory(CLI::App& command);
 Scenario ConfigureReplicas(CLI::App& command);
 Scenario ConfigureFailover(CLI::App& command);
 ClusterCommand ConfigureWarmSql(CLI::App& command);
+ClusterCommand ConfigureColdSql(CLI::App& command);
 ClusterCommand ConfigurePeak(CLI::App& command);
 std::function<Status()> ConfigurePeakMerge(CLI::App& command);
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <random>
+
+#include "bench/cold/application.h"
+#include "bench/dataset/sqlite_file.h"
+
+namespace wakedb::bench {
+
+// Adds the SQL functions uniform, skewed, recent, word, words, uuid and noise to `file`. They draw
+// from `random`, which must outlive their calls.
+void RegisterDataFunctions(SqliteFile& file, std::mt19937_64& random);
+
+// Returns the path of the application's SQLite file in `directory`, and generates it if it is
+// missing. The file name has a hash of the schema and growth SQL, so a stale file is never used.
+Result<std::filesystem::path> PrepareApplicationFile(const Application& application,
+                                                     uint64_t size_bytes,
+                                                     const std::filesystem::path& directory);
+
+}  // namespace wakedb::bench
