@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -13,6 +14,19 @@ struct FileWrite {
   uint64_t offset = 0;
   std::string_view bytes;
 };
+
+// Extends the last of `writes` instead if `write` follows it both in the file and in memory.
+inline void AppendFileWrite(std::vector<FileWrite>& writes, const FileWrite& write) {
+  if (!writes.empty()) {
+    auto& [offset, bytes] = writes.back();
+    if (offset + bytes.size() == write.offset &&
+        bytes.data() + bytes.size() == write.bytes.data()) {
+      bytes = {bytes.data(), bytes.size() + write.bytes.size()};
+      return;
+    }
+  }
+  writes.push_back(write);
+}
 
 // An unnamed scratch file that disappears with this object or the process. Calls may suspend and
 // may come from any worker. A full disk or an I/O error is kUnavailable.

@@ -134,11 +134,7 @@ Status ScratchFile::FlushWriteBuffer() {
   std::vector<FileWrite> writes;
   for (size_t index = 0; index < buffered_offsets_.size(); ++index) {
     const uint64_t offset = buffered_offsets_[index];
-    if (index > 0 && offset == buffered_offsets_[index - 1] + block_bytes) {
-      writes.back().bytes = {writes.back().bytes.data(), writes.back().bytes.size() + block_bytes};
-    } else {
-      writes.push_back({offset, {&write_buffer_[index * block_bytes], block_bytes}});
-    }
+    AppendFileWrite(writes, {offset, {&write_buffer_[index * block_bytes], block_bytes}});
     disk_size_bytes_ = std::max(disk_size_bytes_, offset + block_bytes);
   }
   read_windows_.remove_if([&](const ReadWindow& window) {

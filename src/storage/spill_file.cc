@@ -1,5 +1,7 @@
 #include "storage/spill_file.h"
 
+#include <algorithm>
+
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -25,16 +27,24 @@ Status VisitExtents(std::span<const PageNumber> page_numbers, uint32_t page_size
 }  // namespace
 
 Status SpillFile::WritePages(const PageBatch& batch) {
-  RETURN_IF_ERROR(VisitExtents(batch.page_numbers, page_size_, [&](size_t begin, size_t end) {
-    std::string extent;
-    extent.reserve((end - begin) * page_size_);
+  // Scattered pages share a disk call too, because each call switches threads.
+  const size_t pages_per_call = kMaxExtentBytes / page_size_;
+  const auto write_pages = [&](size_t call_index) {
+    const size_t begin = call_index * pages_per_call;
+    const size_t end = std::min(begin + pages_per_call, batch.page_numbers.size());
+    const auto buffer = std::make_unique_for_overwrite<char[]>((end - begin) * page_size_);
+    std::vector<FileWrite> writes;
     for (size_t i = begin; i < end; ++i) {
       const PageNumber page_number = batch.page_numbers[i];
       GetChecksum(page_number) = ComputePageChecksum(page_number, batch.images[i], page_size_);
-      extent.append(batch.images[i].get(), page_size_);
+      char* const image = &buffer[(i - begin) * page_size_];
+      std::copy_n(batch.images[i].get(), page_size_, image);
+      AppendFileWrite(writes, {GetOffset(page_number), {image, page_size_}});
     }
-    return file_->WriteAt(GetOffset(batch.page_numbers[begin]), extent);
-  }));
+    return file_->WriteBatch(writes);
+  };
+  const size_t call_count = (batch.page_numbers.size() + pages_per_call - 1) / pages_per_call;
+  RETURN_IF_ERROR(RunConcurrently(call_count, kDiskConcurrency, write_pages));
   pages_.addMany(batch.page_numbers.size(), batch.page_numbers.data());
   return {};
 }
