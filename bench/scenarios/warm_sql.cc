@@ -16,11 +16,11 @@ namespace wakedb::bench {
 namespace {
 
 constexpr double kTargetRatio = 2;
-// A case is not repeated after this time, so that a slow node does not multiply the run time.
-constexpr Duration kMaxCaseDuration = 3s;
+// The first repetition warms SQLite's caches, so a second follows unless it takes this long.
+constexpr double kSingleRepetitionSeconds = 1.5;
 
 struct WarmSqlOptions {
-  int repeat_count = 4;
+  double seconds = 0.4;
   std::vector<std::string> included_cases;
   std::vector<std::string> excluded_cases;
 
@@ -31,13 +31,15 @@ struct WarmSqlOptions {
 };
 
 // Each is the minimum over a case's repetitions.
-struct CaseTimes {
+struct CaseCosts {
   double local_ms = INFINITY;
   double local_cpu_ms = INFINITY;
   double statement_ms = INFINITY;
   double request_ms = INFINITY;
   // It remains NaN if the nodes' processes are not known.
   double node_cpu_ms = NAN;
+  // Zero unless the node had to read from the store.
+  double get_count = INFINITY;
 };
 
 void UpdateMinimum(double& minimum, double value) { minimum = std::fmin(minimum, value); }
@@ -87,10 +89,10 @@ class WarmSqlBenchmark {
     RETURN_IF_ERROR(cluster_.SetStoreProfile(run_options_.profile));
     for (const WarmSqlCase& sql_case : ListWarmSqlCases()) {
       if (!options_.IncludesCase(sql_case.name)) continue;
-      if (const Result<CaseTimes> times = MeasureCase(sql_case)) {
-        ReportCase(sql_case.name, *times);
+      if (const Result<CaseCosts> costs = MeasureCase(sql_case)) {
+        ReportCase(sql_case.name, *costs);
       } else {
-        report_.violations.push_back(fmt::format("{}: {}", sql_case.name, times.error().message));
+        report_.violations.push_back(fmt::format("{}: {}", sql_case.name, costs.error().message));
       }
     }
     ReportHeadline();
@@ -118,39 +120,44 @@ class WarmSqlBenchmark {
     return {};
   }
 
-  Result<CaseTimes> MeasureCase(const WarmSqlCase& sql_case) {
-    CaseTimes times;
-    CaseTimes unreported_times;
-    const TimePoint deadline = GetTime() + kMaxCaseDuration;
-    for (int index = 0; index < options_.repeat_count && GetTime() < deadline; ++index) {
-      RETURN_IF_ERROR(CompareStatements(sql_case.statements, sql_case.key_count, times));
-      RETURN_IF_ERROR(CompareStatements(sql_case.final_statements, 1, unreported_times));
+  Result<CaseCosts> MeasureCase(const WarmSqlCase& sql_case) {
+    CaseCosts costs;
+    CaseCosts unreported_costs;
+    const TimePoint start_time = GetTime();
+    const auto needs_repetition = [&](int index) {
+      const double seconds = ToSeconds(GetTime() - start_time);
+      return index == 0 || (index == 1 && seconds < kSingleRepetitionSeconds) ||
+             seconds < options_.seconds;
+    };
+    for (int index = 0; needs_repetition(index); ++index) {
+      RETURN_IF_ERROR(CompareStatements(sql_case.statements, sql_case.key_count, costs));
+      RETURN_IF_ERROR(CompareStatements(sql_case.final_statements, 1, unreported_costs));
     }
-    return times;
+    return costs;
   }
 
   Status CompareStatements(std::span<const std::string> statements, int key_count,
-                           CaseTimes& times) {
+                           CaseCosts& costs) {
     if (statements.empty()) return {};
     std::vector<Query> queries = BuildQueries(statements, key_count, run_options_.seed);
-    RETURN_IF_ERROR(ExecuteLocally(queries, times));
-    return ExecuteOnNode(queries, times);
+    RETURN_IF_ERROR(ExecuteLocally(queries, costs));
+    return ExecuteOnNode(queries, costs);
   }
 
   // Sets the expected rows of `queries`.
-  Status ExecuteLocally(std::span<Query> queries, CaseTimes& times) {
+  Status ExecuteLocally(std::span<Query> queries, CaseCosts& costs) {
     const double start_cpu_ms = ReadThreadCpuMs();
     const TimePoint start_time = GetTime();
     for (Query& query : queries) {
       ASSIGN_OR_RETURN(query.expected_rows,
                        local_file_.ExecuteStatement(query.sql, query.arguments));
     }
-    UpdateMinimum(times.local_ms, ToMilliseconds(GetTime() - start_time));
-    UpdateMinimum(times.local_cpu_ms, ReadThreadCpuMs() - start_cpu_ms);
+    UpdateMinimum(costs.local_ms, ToMilliseconds(GetTime() - start_time));
+    UpdateMinimum(costs.local_cpu_ms, ReadThreadCpuMs() - start_cpu_ms);
     return {};
   }
 
-  Status ExecuteOnNode(std::span<const Query> queries, CaseTimes& times) {
+  Status ExecuteOnNode(std::span<const Query> queries, CaseCosts& costs) {
     const std::string body = EncodePipeline(queries, QueryGrouping::kIndependent);
     const HttpRequest request{"POST", fmt::format("/db/{}/v3/pipeline", database_), {}, body};
     uint64_t retry_count = 0;
@@ -158,23 +165,27 @@ class WarmSqlBenchmark {
     const TimePoint start_time = GetTime();
     ASSIGN_OR_RETURN(const HttpResponse response,
                      cluster_.GetNode(node_index_).SendRequest(request, retry_count));
-    UpdateMinimum(times.request_ms, ToMilliseconds(GetTime() - start_time));
+    UpdateMinimum(costs.request_ms, ToMilliseconds(GetTime() - start_time));
     // Another process's CPU clock omits a running thread's time since the last scheduler tick.
     SleepFor(1ms);
-    UpdateMinimum(times.node_cpu_ms, 1000 * (cluster_.ReadNodeCpuSeconds() - start_cpu_seconds));
+    UpdateMinimum(costs.node_cpu_ms, 1000 * (cluster_.ReadNodeCpuSeconds() - start_cpu_seconds));
     RETURN_IF_ERROR(CheckPipelineResponse(response.body, queries, QueryGrouping::kIndependent));
-    UpdateMinimum(times.statement_ms, SumStatementDurationsMs(response.body));
+    UpdateMinimum(costs.statement_ms, SumStatementDurationsMs(response.body));
+    Outcome outcome;
+    ReadPipelineHeaders(response.headers, outcome);
+    UpdateMinimum(costs.get_count, outcome.timing.get_count);
     return {};
   }
 
-  void ReportCase(const std::string& name, const CaseTimes& times) {
-    report_.sections["cases"][name] = {{"local_ms", times.local_ms},
-                                       {"statement_ms", times.statement_ms},
-                                       {"request_ms", times.request_ms},
-                                       {"node_cpu_ms", times.node_cpu_ms},
-                                       {"statement_ratio", times.statement_ms / times.local_ms},
-                                       {"request_ratio", times.request_ms / times.local_ms},
-                                       {"cpu_ratio", times.node_cpu_ms / times.local_cpu_ms}};
+  void ReportCase(const std::string& name, const CaseCosts& costs) {
+    report_.sections["cases"][name] = {{"local_ms", costs.local_ms},
+                                       {"statement_ms", costs.statement_ms},
+                                       {"request_ms", costs.request_ms},
+                                       {"node_cpu_ms", costs.node_cpu_ms},
+                                       {"gets", costs.get_count},
+                                       {"statement_ratio", costs.statement_ms / costs.local_ms},
+                                       {"request_ratio", costs.request_ms / costs.local_ms},
+                                       {"cpu_ratio", costs.node_cpu_ms / costs.local_cpu_ms}};
   }
 
   void ReportHeadline() {
@@ -213,8 +224,8 @@ ClusterCommand ConfigureWarmSql(CLI::App& command) {
   std::vector<std::string> names;
   for (const WarmSqlCase& sql_case : ListWarmSqlCases()) names.push_back(sql_case.name);
   command.description("Warm reads and writes on a node, beside local SQLite on the same file");
-  AddNumberOption(command, "--repeats", options->repeat_count, 1,
-                  "Repetitions of each case, within 3 s; the fastest is reported");
+  AddNumberOption(command, "--seconds", options->seconds, 0.01,
+                  "Time for which each case repeats; the fastest repetition is reported");
   command.add_option("--cases", options->included_cases, "Run only these cases")
       ->take_all()
       ->delimiter(',')

@@ -110,7 +110,7 @@ std::vector<WarmSqlCase> ListWrites() {
        {"UPDATE events SET amount = amount + 1 WHERE user_id < 500"},
        1,
        {check_events}},
-      {"bulk_indexed_insert", {insert_rows + "200000"}, 1, clear_copies},
+      {"bulk_indexed_insert", {insert_rows + "100000"}, 1, clear_copies},
       {"insert_and_delete",
        {"BEGIN", insert_rows + "30000", "DELETE FROM copies WHERE id % 3 > 0", "COMMIT"},
        1,
