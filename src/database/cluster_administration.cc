@@ -8,6 +8,7 @@
 #include "database/collection/pins.h"
 #include "database/common/database_copy.h"
 #include "database/common/retry.h"
+#include "database/stored_schema.h"
 #include "storage/database_file.h"
 #include "storage/pack/wake_packs.h"
 #include "storage/verification.h"
@@ -102,6 +103,7 @@ class ClusterAdministration final : public Administration {
     if (snapshot.HasError(ErrorCode::kOutcomeUnknown))
       snapshot.error().code = ErrorCode::kUnavailable;
     ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
+    RETURN_IF_ERROR(CheckImportedSchema(node_, manifest));
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
     // After a failure, the first sleep builds the pack.
     ReadContext context{MakeDeadline(), StorePriority::kBackground};
@@ -133,6 +135,7 @@ class ClusterAdministration final : public Administration {
           report.status = DescribeManifest(name, manifest);
           RETURN_IF_ERROR(
               VerifyDatabaseFile(store, manifest.snapshot, node_.storage.GetTransferLimits()));
+          RETURN_IF_ERROR(VerifyStoredSchema(node_, manifest));
           ASSIGN_OR_RETURN(report.damaged_pack_keys, ListDamagedPacks(store, name));
           return includes_history ? VerifyRestoreHistory(store, name, manifest) : Status();
         }));

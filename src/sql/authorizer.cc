@@ -4,8 +4,11 @@ namespace wakedb {
 
 void SqlAuthorizer::AttachTo(sqlite3* handle) {
   const auto authorize = [](void* self, int action, const char* first, const char* second,
-                            const char* schema, const char*) {
-    return static_cast<SqlAuthorizer*>(self)->AuthorizeAction(action, first, second, schema);
+                            const char* schema, const char* trigger) {
+    auto& authorizer = *static_cast<SqlAuthorizer*>(self);
+    if (trigger != nullptr && authorizer.dropped_table_)
+      authorizer.dropped_table_->fires_triggers = true;
+    return authorizer.AuthorizeAction(action, first, second, schema);
   };
   sqlite3_set_authorizer(handle, authorize, this);
 }
@@ -25,6 +28,10 @@ int SqlAuthorizer::AuthorizeAction(int action, const char* first, const char* se
       // VACUUM attaches an unnamed temporary database.
       if (kind_ == StatementKind::kVacuum && first != nullptr && *first == '\0') return SQLITE_OK;
       return DenyAction("ATTACH or VACUUM INTO");
+    case SQLITE_DROP_TABLE:
+    case SQLITE_DROP_TEMP_TABLE:
+      dropped_table_ = std::make_unique<DroppedTable>(schema, first);
+      return SQLITE_OK;
     case SQLITE_DETACH:
       return DenyAction("DETACH");
     case SQLITE_INSERT:

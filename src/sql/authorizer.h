@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/drop_table_guard.h"
 #include "sql/pragmas.h"
 #include "sql/statement_kind.h"
 
@@ -26,6 +27,7 @@ class SqlAuthorizer {
     kind_ = kind;
     intercepted_pragma_.rule = nullptr;
     checks_integrity_ = false;
+    dropped_table_.reset();
   }
 
   // Runs `function`, whose SQL is not the tenant's, without checks.
@@ -42,6 +44,8 @@ class SqlAuthorizer {
   std::optional<SqlError> TakeDenial() { return std::exchange(denial_, std::nullopt); }
   // Whether the compiled statement uses integrity_check or quick_check.
   bool ChecksIntegrity() const { return checks_integrity_; }
+  // The table that the compiled statement drops, or null.
+  const DroppedTable* GetDroppedTable() const { return dropped_table_.get(); }
   bool HasCreatedTemporaryObject() const { return has_created_temporary_object_; }
 
  private:
@@ -54,6 +58,7 @@ class SqlAuthorizer {
   bool checks_integrity_ = false;
   bool has_created_temporary_object_ = false;
   InterceptedPragma intercepted_pragma_;
+  std::unique_ptr<DroppedTable> dropped_table_;
   std::optional<SqlError> denial_;
 };
 

@@ -5,12 +5,15 @@
 
 #include <algorithm>
 
+#include "sql/tokenizer.h"
+
 namespace wakedb {
 namespace {
 
 using enum PragmaPolicy;
 
 constexpr size_t kMaxValueBytes = 32;
+constexpr std::string_view kForeignKeys = "foreign_keys";
 
 constexpr PragmaRule kRules[] = {
     {"collation_list", kRead},
@@ -38,7 +41,7 @@ constexpr PragmaRule kRules[] = {
     {"user_version", kStored},
     {"auto_vacuum", kAutoVacuum},
     {"automatic_index", kSession, "1"},
-    {"foreign_keys", kSession, "1"},
+    {kForeignKeys, kSession, "1"},
     {"analysis_limit", kSession},
     {"case_sensitive_like", kSession},
     {"defer_foreign_keys", kSession},
@@ -76,6 +79,11 @@ constexpr PragmaRule kRules[] = {
     {"writable_schema", kProtected},
 };
 
+bool IsEnablingValue(std::string_view value) {
+  const Token token{value};
+  return token == "1" || token == "ON" || token == "TRUE" || token == "YES";
+}
+
 }  // namespace
 
 const PragmaRule* FindPragmaRule(std::string_view name) {
@@ -95,16 +103,27 @@ SqlStatus AssignPragma(sqlite3* handle, const PragmaRule& rule, std::string_view
   return {};
 }
 
+bool SessionPragmas::UsesDefaultForeignKeys() const {
+  return std::ranges::none_of(values_,
+                              [](const auto& entry) { return entry.first == kForeignKeys; });
+}
+
 SqlStatus SessionPragmas::AssignValue(sqlite3* handle, const PragmaRule& rule,
                                       std::string_view value) {
   RETURN_IF_ERROR(AssignPragma(handle, rule, value));
+  if (rule.name == kForeignKeys && sqlite3_get_autocommit(handle) == 0) {
+    // SQLite ignores it in a transaction, but an attempt to turn it off withdraws an earlier ON.
+    if (!IsEnablingValue(value)) std::erase(values_, Values::value_type(kForeignKeys, "1"));
+    return {};
+  }
   return RecordValue(handle, rule, value);
 }
 
 SqlStatus SessionPragmas::ReplaceValues(sqlite3* handle, const Values& values) {
   for (const auto& [name, value] : values_) {
     const PragmaRule& rule = *FindPragmaRule(name);
-    RETURN_IF_ERROR(AssignPragma(handle, rule, rule.default_value));
+    if (value != rule.default_value)
+      RETURN_IF_ERROR(AssignPragma(handle, rule, rule.default_value));
   }
   values_.clear();
   for (const auto& [name, value] : values) {
@@ -112,26 +131,32 @@ SqlStatus SessionPragmas::ReplaceValues(sqlite3* handle, const Values& values) {
     if (rule == nullptr || rule->policy != kSession) {
       return MakeSqlError("SQLITE_AUTH", "PRAGMA {} is not a session setting", name);
     }
-    RETURN_IF_ERROR(AssignValue(handle, *rule, value));
+    if (value == rule->default_value) {
+      // An assignment would make SQLite compile every cached statement again.
+      values_.emplace_back(rule->name, value);
+    } else {
+      RETURN_IF_ERROR(AssignValue(handle, *rule, value));
+    }
   }
   return {};
 }
 
 SqlStatus SessionPragmas::RefreshValues(sqlite3* handle) {
   for (const auto& [name, value] : Values(values_)) {
-    RETURN_IF_ERROR(RecordValue(handle, *FindPragmaRule(name), value));
+    if (name != kForeignKeys) RETURN_IF_ERROR(RecordValue(handle, *FindPragmaRule(name), value));
   }
   return {};
 }
 
-// SQLite's value can differ from the assigned one: foreign_keys does not change in a transaction.
-// Only case_sensitive_like cannot be read.
+// SQLite's value can differ from the assigned one, such as 1 for ON. Only case_sensitive_like
+// cannot be read.
 SqlStatus SessionPragmas::RecordValue(sqlite3* handle, const PragmaRule& rule,
                                       std::string_view assigned_value) {
   const auto current_value = QueryText(handle, fmt::format("PRAGMA {}", rule.name));
   const std::string_view value = current_value && *current_value ? **current_value : assigned_value;
   std::erase_if(values_, [&](const auto& entry) { return entry.first == rule.name; });
-  if (value != rule.default_value) values_.emplace_back(rule.name, value);
+  if (value != rule.default_value || rule.name == kForeignKeys)
+    values_.emplace_back(rule.name, value);
   if (!current_value) return std::unexpected(current_value.error());
   return {};
 }

@@ -38,13 +38,15 @@ const PragmaRule* FindPragmaRule(std::string_view name);
 
 SqlStatus AssignPragma(sqlite3* handle, const PragmaRule& rule, std::string_view value);
 
-// The kSession PRAGMAs of one connection that differ from their defaults. The functions run SQL
-// that the caller must exempt from the authorizer.
+// The kSession PRAGMAs of one connection that differ from their defaults, and foreign_keys once the
+// session has set it. The functions run SQL that the caller must exempt from the authorizer.
 class SessionPragmas {
  public:
   using Values = std::vector<std::pair<std::string, std::string>>;
 
   const Values& GetValues() const { return values_; }
+  // Whether foreign keys are on only because that is the default.
+  bool UsesDefaultForeignKeys() const;
 
   SqlStatus AssignValue(sqlite3* handle, const PragmaRule& rule, std::string_view value);
   SqlStatus ReplaceValues(sqlite3* handle, const Values& values);

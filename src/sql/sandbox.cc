@@ -78,7 +78,7 @@ SqlStatus ConfigureSandbox(sqlite3* handle, uint32_t page_size, uint64_t max_siz
                                    "fts5",   "fts5vocab", "geopoly",      "json_each", "json_tree",
                                    "rtree",  "rtree_i32", nullptr};
   WAKEDB_CHECK(sqlite3_drop_modules(handle, allowed_modules) == SQLITE_OK);
-  WAKEDB_CHECK(sqlite3_db_config(handle, SQLITE_DBCONFIG_DEFENSIVE, 1, nullptr) == SQLITE_OK);
+  SetHandleOption(handle, SQLITE_DBCONFIG_DEFENSIVE, true);
   SetLimits(handle, options);
   return ReplaceFunctions(handle);
 }

@@ -53,6 +53,38 @@ SqlResult<std::optional<std::string>> QueryText(sqlite3* handle, const std::stri
   return text;
 }
 
+SqlResult<TextRows> QueryRows(sqlite3* handle, const std::string& sql,
+                              std::initializer_list<std::string_view> arguments) {
+  sqlite3_stmt* statement = nullptr;
+  if (sqlite3_prepare_v3(handle, sql.c_str(), -1, 0, &statement, nullptr) != SQLITE_OK) {
+    return GetLastSqlError(handle);
+  }
+  const StatementHandle owner(statement);
+  for (int index = 0; const std::string_view argument : arguments) {
+    if (sqlite3_bind_text64(statement, ++index, argument.data(), argument.size(), SQLITE_STATIC,
+                            SQLITE_UTF8) != SQLITE_OK) {
+      return GetLastSqlError(handle);
+    }
+  }
+  TextRows rows;
+  while (true) {
+    const int code = sqlite3_step(statement);
+    if (code == SQLITE_DONE) return rows;
+    if (code != SQLITE_ROW) return GetLastSqlError(handle);
+    TextRow& row = rows.emplace_back(sqlite3_column_count(statement));
+    for (size_t index = 0; index < row.size(); ++index) {
+      if (sqlite3_column_type(statement, index) == SQLITE_NULL) continue;
+      const unsigned char* text = sqlite3_column_text(statement, index);
+      if (text == nullptr) return GetLastSqlError(handle);
+      row[index] = reinterpret_cast<const char*>(text);
+    }
+  }
+}
+
+void SetHandleOption(sqlite3* handle, int option, bool is_enabled) {
+  WAKEDB_CHECK(sqlite3_db_config(handle, option, int{is_enabled}, nullptr) == SQLITE_OK);
+}
+
 SqlStatus DefineFunction(sqlite3* handle, const char* name, int argument_count,
                          SqlFunction function, void* user_data) {
   const int code =

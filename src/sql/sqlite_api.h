@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -44,6 +45,16 @@ std::unexpected<SqlError> GetLastSqlError(sqlite3* handle);
 
 // Runs `sql` and returns the first column of its last row, if it has a row.
 SqlResult<std::optional<std::string>> QueryText(sqlite3* handle, const std::string& sql);
+
+using TextRow = std::vector<std::string>;
+using TextRows = std::vector<TextRow>;
+
+// Runs only the first statement of `sql`, with `arguments` bound as text. NULL is returned as "".
+SqlResult<TextRows> QueryRows(sqlite3* handle, const std::string& sql,
+                              std::initializer_list<std::string_view> arguments = {});
+
+// Sets a boolean SQLITE_DBCONFIG_* option.
+void SetHandleOption(sqlite3* handle, int option, bool is_enabled);
 
 using SqlFunction = void (*)(sqlite3_context*, int argument_count, sqlite3_value** arguments);
 

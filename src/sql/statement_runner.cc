@@ -112,6 +112,9 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   const bool was_in_transaction = connection_.IsInTransaction();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   RETURN_IF_ERROR(EnterStatement(is_describe ? StatementKind::kExplain : kind));
+  if (kind == StatementKind::kOtherWrite) {
+    if (const auto alteration = ParseAlterColumn(sql)) return RunAlterColumn(*alteration);
+  }
   PreparedStatement owner;
   ASSIGN_OR_RETURN(PreparedStatement* const prepared, PrepareNextStatement(kind, owner));
   sqlite3_stmt* const statement = prepared->handle.get();
@@ -122,6 +125,18 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
     connection_.transaction.RecordControlStatement(sql, was_in_transaction);
   }
   return status;
+}
+
+SqlStatus StatementRunner::RunAlterColumn(const AlterColumnStatement& statement) {
+  const Step& step = GetStep();
+  RETURN_IF_ERROR(AdvanceTo(SkipStatement(GetRemainingSql()).data()));
+  if (!step.positional_arguments.empty() || !step.named_arguments.empty()) {
+    return MakeSqlError("ARGS_INVALID", "ALTER COLUMN takes no arguments");
+  }
+  if (step.kind != Step::Kind::kDescribe) RETURN_IF_ERROR(AlterColumn(connection_, statement));
+  if (step.kind != Step::Kind::kSequence) writer_.VisitColumns({});
+  if (step.kind == Step::Kind::kDescribe) writer_.VisitDescription({});
+  return {};
 }
 
 SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
@@ -245,6 +260,10 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
   sqlite3_stmt* const statement = prepared.handle.get();
   if (GetStep().kind == Step::Kind::kExecute) RETURN_IF_ERROR(BindArguments(statement, GetStep()));
   if (kind != StatementKind::kExplain) RETURN_IF_ERROR(ApplyInterceptedPragma());
+  if (const DroppedTable* table = connection_.authorizer.GetDroppedTable();
+      table != nullptr && IsWrite(kind) && connection_.pragmas.UsesDefaultForeignKeys()) {
+    RETURN_IF_ERROR(CheckDropKeepsOtherTables(handle_, *table));
+  }
 
   running_statement_ = statement;
   const SqlResult<uint64_t> row_count = StepToCompletion(prepared);

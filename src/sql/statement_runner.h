@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/alter_column.h"
 #include "sql/connection_state.h"
 #include "sql/program_analysis.h"
 #include "sql/result_writer.h"
@@ -30,6 +31,7 @@ class StatementRunner {
   SqlStatus RunNextStatement(StatementKind kind, StepSummary& summary);
   SqlStatus RunAfterAbort(StatementKind kind, StepSummary& summary);
   SqlStatus PrepareAndRun(StatementKind kind, StepSummary& summary);
+  SqlStatus RunAlterColumn(const AlterColumnStatement& statement);
   SqlStatus EnterStatement(StatementKind kind);
   Status PinSnapshot(StatementKind kind);
   SqlStatus CheckSchema();

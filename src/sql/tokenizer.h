@@ -1,12 +1,17 @@
 #pragma once
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <string>
 #include <string_view>
 
 namespace wakedb {
+
+inline std::string QuoteIdentifier(const std::string& name) {
+  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
 
 struct Token {
   // `keyword` is in upper case.

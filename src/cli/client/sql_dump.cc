@@ -1,5 +1,6 @@
 #include "cli/client/sql_dump.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sqlite3.h>
 
 #include "cli/client/statement_splitter.h"
@@ -7,7 +8,8 @@
 namespace wakedb {
 namespace {
 
-int AuthorizeAction(void* /*context*/, int action, const char* first, const char* second,
+// `created_name` is a std::string that receives the name of the first table or index created.
+int AuthorizeAction(void* created_name, int action, const char* first, const char* second,
                     const char* /*schema*/, const char* /*trigger*/) {
   const auto is_named = [](const char* name, const char* expected) {
     return name != nullptr && sqlite3_stricmp(name, expected) == 0;
@@ -15,6 +17,11 @@ int AuthorizeAction(void* /*context*/, int action, const char* first, const char
   switch (action) {
     case SQLITE_ATTACH:  // VACUUM attaches an unnamed temporary file, and VACUUM INTO a named one.
       return is_named(first, "") ? SQLITE_OK : SQLITE_DENY;
+    case SQLITE_CREATE_INDEX:
+    case SQLITE_CREATE_TABLE:
+    case SQLITE_CREATE_VTABLE:
+      if (auto& name = *static_cast<std::string*>(created_name); name.empty()) name = first;
+      return SQLITE_OK;
     case SQLITE_FUNCTION:
       return is_named(second, "load_extension") || is_named(second, "fts3_tokenizer") ? SQLITE_DENY
                                                                                       : SQLITE_OK;
@@ -26,14 +33,17 @@ int AuthorizeAction(void* /*context*/, int action, const char* first, const char
   }
 }
 
-Status ExecuteStatement(sqlite3* database, const ScriptStatement& statement) {
+Status ExecuteStatement(sqlite3* database, const ScriptStatement& statement,
+                        std::string& created_name) {
   std::string cause;
   if (const Status status = ValidateSqlText(statement.sql); !status) {
     cause = status.error().message;
   } else {
+    created_name.clear();
     const int code = sqlite3_exec(database, statement.sql.c_str(), nullptr, nullptr, nullptr);
     if (code == SQLITE_OK) return {};
     cause = code == SQLITE_AUTH ? "a dump cannot access other files" : sqlite3_errmsg(database);
+    if (!created_name.empty()) cause += fmt::format(" (while creating {:?})", created_name);
   }
   return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", statement.line_number, cause);
 }
@@ -57,7 +67,11 @@ Status CheckSchema(sqlite3* database) {
 }  // namespace
 
 Status LoadSqlDump(const ByteSource& source, sqlite3* database) {
-  sqlite3_set_authorizer(database, AuthorizeAction, nullptr);
+  std::string created_name;
+  sqlite3_set_authorizer(database, AuthorizeAction, &created_name);
+  const absl::Cleanup remove_authorizer = [&] {
+    sqlite3_set_authorizer(database, nullptr, nullptr);
+  };
   StatementSplitter splitter;
   size_t transaction_line_number = 0;
   std::string buffer(64 * kKiB, '\0');
@@ -72,7 +86,7 @@ Status LoadSqlDump(const ByteSource& source, sqlite3* database) {
     }
     for (const ScriptStatement& statement : splitter.AppendText(text)) {
       if (sqlite3_get_autocommit(database) != 0) transaction_line_number = statement.line_number;
-      RETURN_IF_ERROR(ExecuteStatement(database, statement));
+      RETURN_IF_ERROR(ExecuteStatement(database, statement, created_name));
     }
   }
   if (const size_t line_number = splitter.TakeRemainder().line_number; line_number != 0) {

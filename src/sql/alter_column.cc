@@ -1,0 +1,232 @@
+#include "sql/alter_column.h"
+
+#include <absl/strings/match.h>
+#include <fmt/ranges.h>
+
+#include "sql/tokenizer.h"
+
+namespace wakedb {
+namespace {
+
+struct ColumnInfo {
+  std::string name;
+  std::string type;
+  std::string default_value;
+  bool is_generated = false;
+};
+
+class ColumnAlteration {
+ public:
+  ColumnAlteration(SqlConnectionState& connection, const AlterColumnStatement& statement)
+      : handle_(connection.handle.get()),
+        authorizer_(connection.authorizer),
+        statement_(statement),
+        new_name_(Tokenizer(statement.definition).ReadToken().GetIdentifier()) {}
+
+  // The caller rolls back after an error.
+  SqlStatus ApplyChanges() {
+    RETURN_IF_ERROR(ResolveTable());
+    ASSIGN_OR_RETURN(const std::vector<ColumnInfo> old_columns, ListColumns());
+    const auto old_column = std::ranges::find_if(old_columns, [&](const ColumnInfo& column) {
+      return absl::EqualsIgnoreCase(column.name, statement_.column);
+    });
+    if (old_column == old_columns.end()) {
+      return MakeSqlError("SQLITE_ERROR", "no such column: {}", statement_.column);
+    }
+    if (old_column->name != new_name_) {
+      RETURN_IF_ERROR(RunSql("ALTER TABLE {} RENAME COLUMN {} TO {}", qualified_table_,
+                             QuoteIdentifier(old_column->name), QuoteIdentifier(new_name_)));
+    }
+    const size_t column_index = old_column - old_columns.begin();
+    ASSIGN_OR_RETURN(const std::string old_sql, ReadCreateSql());
+    const std::string_view old_definition = FindColumnDefinition(old_sql, column_index);
+    if (old_definition.empty()) return MakeSchemaError();
+    std::string new_sql = old_sql;
+    new_sql.replace(old_definition.data() - old_sql.data(), old_definition.size(),
+                    statement_.definition);
+    ASSIGN_OR_RETURN(const std::vector<ColumnInfo> columns, ValidateCreateSql(new_sql));
+    if (columns.size() != old_columns.size()) return MakeSchemaError();
+    const ColumnInfo& column = columns[column_index];
+
+    // A row older than its ADD COLUMN stores no value, and would take the new default.
+    const bool changes_type = !absl::EqualsIgnoreCase(column.type, old_column->type);
+    if (!column.is_generated &&
+        (changes_type || column.default_value != old_column->default_value)) {
+      RETURN_IF_ERROR(RewriteValues({&column, 1}));
+    }
+    RETURN_IF_ERROR(EditSchema(fmt::format("UPDATE {}.sqlite_master SET sql = ?2 WHERE type = "
+                                           "'table' AND name = ?1 COLLATE NOCASE",
+                                           schema_),
+                               {table_, new_sql}));
+    if (changes_type || column.is_generated || HasKeyword(old_definition, "COLLATE") ||
+        HasKeyword(statement_.definition, "COLLATE")) {
+      RETURN_IF_ERROR(RunSql("REINDEX {}", qualified_table_));
+    }
+    return column.is_generated ? RewriteValues(columns) : RewriteValues({&column, 1});
+  }
+
+ private:
+  template <typename... Args>
+  SqlResult<TextRows> RunSql(fmt::format_string<Args...> format, Args&&... args) {
+    return QueryRows(handle_, fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  std::unexpected<SqlError> MakeSchemaError() const {
+    return MakeSqlError("SQLITE_CORRUPT", "cannot read the definition of table {}", table_);
+  }
+
+  SqlStatus ResolveTable() {
+    constexpr char kSql[] = R"sql(
+        SELECT schema, name, type FROM pragma_table_list(?1)
+        WHERE ?2 COLLATE NOCASE IN ('', schema) ORDER BY schema = 'main')sql";
+    ASSIGN_OR_RETURN(const TextRows rows,
+                     QueryRows(handle_, kSql, {statement_.table, statement_.schema.value_or("")}));
+    if (rows.empty()) return MakeSqlError("SQLITE_ERROR", "no such table: {}", statement_.table);
+    schema_ = rows[0][0] == "temp" ? "temp" : "main";
+    table_ = rows[0][1];
+    qualified_table_ = fmt::format("{}.{}", schema_, QuoteIdentifier(table_));
+    if (rows[0][2] == "table" && !absl::StartsWithIgnoreCase(table_, "sqlite_")) return {};
+    return MakeSqlError("SQLITE_ERROR", "{} may not be altered: it is not an ordinary table",
+                        table_);
+  }
+
+  SqlResult<std::string> ReadCreateSql() {
+    ASSIGN_OR_RETURN(
+        const TextRows rows,
+        QueryRows(
+            handle_,
+            fmt::format(
+                "SELECT sql FROM {}.sqlite_master WHERE type = 'table' AND name = ? COLLATE NOCASE",
+                schema_),
+            {table_}));
+    if (rows.size() != 1) return MakeSchemaError();
+    return rows[0][0];
+  }
+
+  SqlResult<std::vector<ColumnInfo>> ListColumns() {
+    ASSIGN_OR_RETURN(
+        const TextRows rows,
+        QueryRows(
+            handle_,
+            "SELECT name, type, dflt_value, hidden FROM pragma_table_xinfo(?, ?) ORDER BY cid",
+            {table_, schema_}));
+    std::vector<ColumnInfo> columns;
+    columns.reserve(rows.size());
+    for (const TextRow& row : rows) columns.push_back({row[0], row[1], row[2], row[3] != "0"});
+    return columns;
+  }
+
+  // Returns what determines the table's B-trees, the order of its rows and the fields of its
+  // records.
+  SqlResult<TextRows> DescribeLayout() {
+    constexpr char kSql[] = R"sql(
+        SELECT '', cid, name, pk, hidden FROM pragma_table_xinfo(?1, ?2)
+        UNION ALL
+        SELECT list.name, key.seqno, key.name, key."desc", iif(list.origin = 'pk', upper(key.coll), '')
+        FROM pragma_index_list(?1, ?2) list, pragma_index_xinfo(list.name, ?2) key
+        WHERE list.origin != 'c' AND key.key ORDER BY 1, 2)sql";
+    ASSIGN_OR_RETURN(TextRows layout, QueryRows(handle_, kSql, {table_, schema_}));
+    ASSIGN_OR_RETURN(const std::string sql, ReadCreateSql());
+    if (HasKeyword(sql, "AUTOINCREMENT")) layout.push_back({"AUTOINCREMENT"});
+    return layout;
+  }
+
+  // SQLite checks less when it loads a schema than when it runs CREATE TABLE. So this hides the
+  // table, runs `create_sql`, and rolls both back. Returns the new columns.
+  SqlResult<std::vector<ColumnInfo>> ValidateCreateSql(std::string create_sql) {
+    ASSIGN_OR_RETURN(const TextRows old_layout, DescribeLayout());
+    RETURN_IF_ERROR(RunSql("SAVEPOINT wakedb_validation"));
+    RETURN_IF_ERROR(EditSchema(
+        fmt::format("DELETE FROM {}.sqlite_master WHERE tbl_name = ? COLLATE NOCASE", schema_),
+        {table_}));
+    // The stored text omits TEMP.
+    if (schema_ == "temp") create_sql.insert(std::string_view("CREATE").size(), " TEMP");
+    RETURN_IF_ERROR(QueryRows(handle_, create_sql));
+    ASSIGN_OR_RETURN(const TextRows new_layout, DescribeLayout());
+    ASSIGN_OR_RETURN(std::vector<ColumnInfo> columns, ListColumns());
+    RETURN_IF_ERROR(QueryText(handle_, "ROLLBACK TO wakedb_validation; RELEASE wakedb_validation"));
+    if (new_layout == old_layout) return columns;
+    return MakeSqlError(
+        "SQLITE_ERROR",
+        "ALTER COLUMN cannot add, remove or change PRIMARY KEY, AUTOINCREMENT, "
+        "UNIQUE or GENERATED on {}.{}: keep them in the new definition, or rebuild the table",
+        table_, statement_.column);
+  }
+
+  // Runs `sql`, which changes sqlite_master, and makes every connection reload the schema.
+  SqlStatus EditSchema(const std::string& sql, std::initializer_list<std::string_view> arguments) {
+    ASSIGN_OR_RETURN(const TextRows version, RunSql("PRAGMA {}.schema_version", schema_));
+    const auto next_version = static_cast<int32_t>(std::stoll(version.at(0).at(0)) + 1);
+    SetHandleOption(handle_, SQLITE_DBCONFIG_DEFENSIVE, false);
+    SetHandleOption(handle_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, true);
+    const SqlStatus status = authorizer_.RunTrusted([&]() -> SqlStatus {
+      RETURN_IF_ERROR(QueryRows(handle_, sql, arguments));
+      // Unlike writable_schema = RESET, this also makes a later rollback drop the parsed schema.
+      RETURN_IF_ERROR(RunSql("PRAGMA {}.schema_version = {}", schema_, next_version));
+      return {};
+    });
+    SetHandleOption(handle_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, false);
+    SetHandleOption(handle_, SQLITE_DBCONFIG_DEFENSIVE, true);
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(RunSql("SELECT 1 FROM {}.sqlite_master WHERE 0", schema_));
+    return {};
+  }
+
+  // Stores the values of `columns` again, which applies their affinity and checks their
+  // constraints.
+  SqlStatus RewriteValues(std::span<const ColumnInfo> columns) {
+    std::vector<std::string> assignments;
+    for (const ColumnInfo& column : columns) {
+      if (!column.is_generated)
+        assignments.push_back(fmt::format("{0} = {0}", QuoteIdentifier(column.name)));
+    }
+    const int64_t initial_change_count = sqlite3_total_changes64(handle_);
+    SetHandleOption(handle_, SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
+    const auto updated =
+        RunSql("UPDATE OR ABORT {} SET {}", qualified_table_, fmt::join(assignments, ", "));
+    SetHandleOption(handle_, SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
+    if (!updated) {
+      return MakeSqlError(updated.error().code, "cannot apply ALTER COLUMN to the rows of {}: {}",
+                          table_, updated.error().message);
+    }
+    if (sqlite3_total_changes64(handle_) - initial_change_count == sqlite3_changes64(handle_))
+      return {};
+    return MakeSqlError("SQLITE_CONSTRAINT",
+                        "ALTER COLUMN {}.{} would change other rows through an ON UPDATE action or "
+                        "a temporary trigger: turn foreign keys off, or drop the trigger",
+                        table_, statement_.column);
+  }
+
+  sqlite3* const handle_;
+  SqlAuthorizer& authorizer_;
+  const AlterColumnStatement& statement_;
+  const std::string new_name_;
+  std::string_view schema_;
+  std::string table_;
+  std::string qualified_table_;
+};
+
+}  // namespace
+
+SqlStatus AlterColumn(SqlConnectionState& connection, const AlterColumnStatement& statement) {
+  sqlite3* const handle = connection.handle.get();
+  const bool was_in_transaction = connection.IsInTransaction();
+  RETURN_IF_ERROR(QueryText(handle, "SAVEPOINT wakedb_alter_column"));
+  SqlStatus status = [&]() -> SqlStatus {
+    RETURN_IF_ERROR(ColumnAlteration(connection, statement).ApplyChanges());
+    RETURN_IF_ERROR(QueryText(handle, "RELEASE wakedb_alter_column"));
+    return {};
+  }();
+  if (status || !connection.IsInTransaction()) return status;
+  const auto rolled_back = QueryText(
+      handle, was_in_transaction ? "ROLLBACK TO wakedb_alter_column; RELEASE wakedb_alter_column"
+                                 : "ROLLBACK");
+  if (!rolled_back) {
+    connection.governor.RecordFatalError(
+        {ErrorCode::kInternal,
+         "cannot roll back a failed ALTER COLUMN: " + rolled_back.error().message});
+  }
+  return status;
+}
+
+}  // namespace wakedb
