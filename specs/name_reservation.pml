@@ -1,4 +1,4 @@
-/* N1 to N3 and G5: creators with homes in either of two buckets compete for one name, while its
+/* N1 to N3, G5 and R1: creators with homes in either of two buckets compete for one name, while its
  * databases are deleted and a collector cancels creations (src/database/common/catalog.cc). Each store
  * request is one step, and a creator that pauses includes a write that lands late. */
 
@@ -8,12 +8,15 @@
 #define CREATOR_COUNT 3
 #endif
 #ifndef MAX_REVISION
-#define MAX_REVISION 2
+#define MAX_REVISION 3
 #endif
 
 /* The name's manifest in each bucket. Revision 0 is the first tombstone. */
 byte revision[2];
 bool is_live[2];
+/* Times count the deletions. */
+byte revocation_time[2];
+byte deletion_count;
 
 /* The catalog entry. ETag 0 means that it is absent. */
 byte entry_etag;
@@ -27,6 +30,11 @@ active [CREATOR_COUNT] proctype CreateDatabase() {
     :: !is_live[0] -> home = 0
     :: !is_live[1] -> home = 1
     fi;
+    if /* It may have read the other bucket's tombstone before the last deletion there. */
+    :: revocation_time[1 - home] > revocation_time[home] ->
+       revocation_time[home] = revocation_time[1 - home]; revision[home]++
+    :: skip
+    fi;
     recorded_revision = revision[home]
   };
 reserve:
@@ -34,7 +42,11 @@ reserve:
   !is_live[home] && revision[home] == recorded_revision;
   if
   :: seen_etag != 0 && seen_bucket != home ->
-     atomic { !is_live[seen_bucket] || NO_N2_TOMBSTONE -> previous_revision = revision[seen_bucket] };
+     atomic {
+       (!is_live[seen_bucket] || NO_N2_TOMBSTONE) &&
+         (revocation_time[seen_bucket] <= revocation_time[home] || NO_R1_PREVIOUS_HOME);
+       previous_revision = revision[seen_bucket]
+     };
      atomic {
        if
        :: revision[seen_bucket] == previous_revision && previous_revision < MAX_REVISION ->
@@ -67,15 +79,20 @@ retry:
 
 /* A deletion and a cancellation both write a new tombstone. */
 inline WriteTombstone(bucket) {
-  revision[bucket] < MAX_REVISION -> revision[bucket]++; is_live[bucket] = false
+  revision[bucket] < MAX_REVISION -> revision[bucket]++;
+  deletion_count = deletion_count + is_live[bucket];
+  revocation_time[bucket] = (is_live[bucket] -> deletion_count : revocation_time[bucket]);
+  is_live[bucket] = false
 }
 
 #define IS_REACHABLE(bucket) (!is_live[bucket] || (entry_etag != 0 && entry_bucket == bucket))
+#define ENDS_OLD_TOKENS(bucket) (!is_live[bucket] || revocation_time[bucket] == deletion_count)
 
 init {
   do
   :: d_step { WriteTombstone(0) }
   :: d_step { WriteTombstone(1) }
   :: assert(IS_REACHABLE(0) && IS_REACHABLE(1)) /* existence and single-writer */
+  :: assert(ENDS_OLD_TOKENS(0) && ENDS_OLD_TOKENS(1))
   od
 }

@@ -27,7 +27,10 @@ struct DbOptions {
   // Optional, so that an empty value is an error and not a fork of the current state.
   std::optional<std::string> commit_token;
   std::optional<std::string> timestamp;
+  std::optional<std::string> database_id;
+  std::optional<std::string> new_name;
   std::string file_path;
+  bool purges = false;
   bool drops_cache = false;
   bool skips_history = false;
   bool is_confirmed = false;
@@ -55,25 +58,43 @@ std::string FormatScalar(const Json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+// Returns the fields that select a commit or a deleted database.
+Json MakeSelection(const DbOptions& options) {
+  Json fields = Json::object();
+  if (options.commit_token) fields["token"] = *options.commit_token;
+  if (options.timestamp) fields["timestamp"] = *options.timestamp;
+  if (options.database_id) fields["id"] = *options.database_id;
+  return fields;
+}
+
 Result<Json> CreateDatabase(NodeClient& client, const DbOptions& options) {
   ASSIGN_OR_RETURN(Json body, MakeSettings(options));
-  if (!options.source_name.empty()) body["fork_from"]["database"] = options.source_name;
-  if (options.commit_token) body["fork_from"]["token"] = *options.commit_token;
-  if (options.timestamp) body["fork_from"]["timestamp"] = *options.timestamp;
+  if (!options.source_name.empty()) {
+    body["fork_from"] = MakeSelection(options);
+    body["fork_from"]["database"] = options.source_name;
+  }
   return client.SendJson("PUT", options.MakeTarget(), body);
 }
 
-Result<Json> ListDatabases(NodeClient& client, const DbOptions& /*options*/) {
+// `target` has a query string.
+Result<Json> ListAllPages(NodeClient& client, const std::string& target) {
   Json databases = Json::array();
   std::string cursor_parameter;
   while (true) {
-    ASSIGN_OR_RETURN(
-        Json page,
-        client.SendJson("GET", fmt::format("{}?limit=1000{}", kDatabasesPath, cursor_parameter)));
+    ASSIGN_OR_RETURN(Json page, client.SendJson("GET", target + cursor_parameter));
     for (Json& database : page.at("databases")) databases.push_back(std::move(database));
     if (page.at("next_cursor").is_null()) return databases;
     cursor_parameter = "&cursor=" + EncodePercent(FormatScalar(page["next_cursor"]));
   }
+}
+
+Result<Json> ListDatabases(NodeClient& client, const DbOptions& /*options*/) {
+  return ListAllPages(client, fmt::format("{}?limit=1000", kDatabasesPath));
+}
+
+Result<Json> ListDeletedDatabases(NodeClient& client, const DbOptions& options) {
+  return ListAllPages(client,
+                      "/admin/v1/deleted-databases?limit=1000&name=" + EncodePercent(options.name));
 }
 
 Result<Json> ShowDatabase(NodeClient& client, const DbOptions& options) {
@@ -170,21 +191,47 @@ Result<Json> VerifyDatabase(NodeClient& client, const DbOptions& options) {
       "POST", options.MakeTarget(options.skips_history ? "/verify?history=false" : "/verify"));
 }
 
-Status ConfirmDeletion(const std::string& name) {
+Status ConfirmDeletion(const DbOptions& options, std::string_view consequence) {
+  if (options.is_confirmed) return {};
+  const std::string& name = options.name;
   if (isatty(STDIN_FILENO) == 0) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "stdin is not a terminal: give --yes to delete {}", name);
   }
-  fmt::print(stderr, "Deleting {} cannot be undone. Type its name to confirm: ", name);
+  fmt::print(stderr, "{} Type its name to confirm: ", consequence);
   std::string answer;
   if (std::getline(std::cin, answer) && answer == name) return {};
   return MakeError(ErrorCode::kInvalidArgument, "{} was not deleted", name);
 }
 
+Status ConfirmPurge(const DbOptions& options) {
+  return ConfirmDeletion(options, fmt::format("Purging {} cannot be undone.", options.name));
+}
+
 Result<Json> DeleteDatabase(NodeClient& client, const DbOptions& options) {
-  if (!options.is_confirmed) RETURN_IF_ERROR(ConfirmDeletion(options.name));
-  RETURN_IF_ERROR(client.SendJson("DELETE", options.MakeTarget()));
+  RETURN_IF_ERROR(options.purges
+                      ? ConfirmPurge(options)
+                      : ConfirmDeletion(options, fmt::format("Deleting {} also revokes its tokens.",
+                                                             options.name)));
+  RETURN_IF_ERROR(
+      client.SendJson("DELETE", options.MakeTarget(options.purges ? "?purge=true" : "")));
   return Json{{"name", options.name}};
+}
+
+Result<Json> PurgeDeletedDatabases(NodeClient& client, const DbOptions& options) {
+  RETURN_IF_ERROR(ConfirmPurge(options));
+  RETURN_IF_ERROR(client.SendJson("POST", options.MakeTarget("/purge"), MakeSelection(options)));
+  return Json{{"name", options.name}};
+}
+
+Result<Json> UndeleteDatabase(NodeClient& client, const DbOptions& options) {
+  Json body = MakeSelection(options);
+  if (options.new_name) body["new_name"] = *options.new_name;
+  return client.SendJson("POST", options.MakeTarget("/undelete"), body);
+}
+
+Result<Json> RevokeTokens(NodeClient& client, const DbOptions& options) {
+  return client.SendJson("POST", options.MakeTarget("/revoke-tokens"));
 }
 
 std::string FormatField(std::string_view name, const Json& value) {
@@ -247,6 +294,22 @@ std::string FormatVerification(const Json& report) {
   return text;
 }
 
+std::string FormatDeletedListing(const Json& databases) {
+  return FormatObjects(databases, {"name", "id", "size_bytes", "deleted_at", "restorable_until"});
+}
+
+std::string FormatRevocation(const Json& status) {
+  return fmt::format("Revoked the tokens of {} issued before {}\n", FormatScalar(status.at("name")),
+                     FormatScalar(status.at("tokens_revoked_at")));
+}
+
+// CLI11's own binding would turn an empty value into an absent one.
+CLI::Option* AddOptionalText(CLI::App& command, const char* flag, std::optional<std::string>& value,
+                             const char* description) {
+  return command.add_option_function<std::string>(
+      flag, [&value](const std::string& text) { value = text; }, description);
+}
+
 void AddNameArgument(CLI::App& command, const char* argument, std::string& name,
                      const char* description = "Name of the database.") {
   command.add_option(argument, name, description)->required()->check([](const std::string& text) {
@@ -292,10 +355,21 @@ void AddDbCommand(CLI::App& app) {
       add_command("verify", "Read every page from the store and check the checksums.",
                   VerifyDatabase, FormatVerification);
   auto* const remove =
-      add_command("delete", "Delete a database.", DeleteDatabase, MakeSummaryFormatter("Deleted"));
+      add_command("delete", "Delete a database, restorably for the retention period.",
+                  DeleteDatabase, MakeSummaryFormatter("Deleted"));
+  auto* const list_deleted =
+      add_command("list-deleted", "List the deleted databases that are restorable.",
+                  ListDeletedDatabases, FormatDeletedListing);
+  auto* const undelete = add_command("undelete", "Restore a deleted database.", UndeleteDatabase,
+                                     MakeSummaryFormatter("Undeleted"));
+  auto* const purge = add_command("purge", "Erase the deleted databases of a name.",
+                                  PurgeDeletedDatabases, MakeSummaryFormatter("Purged"));
+  auto* const revoke =
+      add_command("revoke-tokens", "Revoke all tokens issued for a database so far.", RevokeTokens,
+                  FormatRevocation);
 
   AddNameArgument(*fork, "source", options->source_name, "Database to copy.");
-  for (CLI::App* command : {show, download, sleep, move, verify, remove}) {
+  for (CLI::App* command : {show, download, sleep, move, verify, remove, undelete, purge, revoke}) {
     AddNameArgument(*command, "name", options->name);
   }
   for (CLI::App* command : {create, fork, upload}) {
@@ -303,13 +377,19 @@ void AddDbCommand(CLI::App& app) {
     command->add_option("--region", options->region, "Primary region.");
     command->add_option("--max-size", options->max_size, "Size limit, such as 10GiB.");
   }
-  CLI::Option* const token = fork->add_option_function<std::string>(
-      "--token", [options](const std::string& text) { options->commit_token = text; },
-      "Copy the state at this commit token.");
-  fork->add_option_function<std::string>(
-          "--timestamp", [options](const std::string& text) { options->timestamp = text; },
-          "Copy the state at this RFC 3339 time.")
-      ->excludes(token);
+  for (CLI::App* command : {fork, undelete}) {
+    CLI::Option* const token = AddOptionalText(*command, "--token", options->commit_token,
+                                               "Use the state at this commit token.");
+    AddOptionalText(*command, "--timestamp", options->timestamp,
+                    "Use the state at this RFC 3339 time.")
+        ->excludes(token);
+  }
+  for (CLI::App* command : {undelete, purge}) {
+    AddOptionalText(*command, "--id", options->database_id,
+                    "One of the name's deleted databases, from list-deleted.");
+  }
+  AddOptionalText(*undelete, "--new-name", options->new_name, "Restore it under this name.");
+  list_deleted->add_option("name", options->name, "List only those that had this name.");
   upload->add_option("file", options->file_path, "SQLite file, SQL dump, or - for a dump on stdin.")
       ->required();
   download->add_option("file", options->file_path, "Path of the new file.")->required();
@@ -318,7 +398,9 @@ void AddDbCommand(CLI::App& app) {
   verify->add_flag("--skip-history", options->skips_history,
                    "Do not read what only a restore needs.");
   move->add_option("region", options->region, "New primary region.")->required();
-  remove->add_flag("-y,--yes", options->is_confirmed, "Do not ask for confirmation.");
+  remove->add_flag("--purge", options->purges, "Erase it and the name's deleted databases now.");
+  for (CLI::App* command : {remove, purge})
+    command->add_flag("-y,--yes", options->is_confirmed, "Do not ask for confirmation.");
 }
 
 }  // namespace wakedb

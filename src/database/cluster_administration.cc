@@ -4,6 +4,7 @@
 
 #include "cluster/heartbeat_reader.h"
 #include "database/collection/collection_context.h"
+#include "database/collection/deleted_databases.h"
 #include "database/collection/fork_point.h"
 #include "database/collection/pins.h"
 #include "database/common/database_copy.h"
@@ -17,6 +18,7 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kOperationTimeout = 30s;
+constexpr Duration kPurgeTimeout = 2min;
 constexpr size_t kListConcurrency = 128;
 
 TimePoint MakeDeadline() { return GetTime() + kOperationTimeout; }
@@ -30,7 +32,8 @@ DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifes
                         .page_size = snapshot.page_size,
                         .size_bytes = snapshot.GetSizeBytes(),
                         .max_size_bytes = manifest.max_size_bytes,
-                        .layer_count = snapshot.layers.size()};
+                        .layer_count = snapshot.layers.size(),
+                        .revocation_time = manifest.revocation_time};
   if (manifest.owner) status.owner_node_id = manifest.owner->node_id;
   for (const LayerInfo& layer : snapshot.layers) status.layer_bytes += layer.size_bytes;
   return status;
@@ -61,29 +64,7 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
     ASSIGN_OR_RETURN(const VersionedManifest parent,
                      control_.FlushDatabase(source.database_name, MakeDeadline()));
-    manifest.home_region = parent.manifest.home_region;
-    ApplySettings({parent.manifest.primary_region, parent.manifest.max_size_bytes}, manifest);
-    ApplySettings(settings, manifest);
-
-    ObjectStore& store = node_.stores.GetStore(manifest.home_region);
-    ASSIGN_OR_RETURN(const ForkPoint point,
-                     FindForkPoint(node_, parent.manifest, source, {MakeDeadline()}));
-    const DatabaseId source_id = parent.manifest.database_id;
-    const uint64_t version = point.base.lineage.version;
-    ASSIGN_OR_RETURN(const auto record,
-                     catalog_.BeginCreation(name, manifest,
-                                            MakePinPath(source_id, version, manifest.database_id),
-                                            {MakeDeadline()}));
-    // G4: the pin counts only if the snapshot is still retained after the pin is stored.
-    RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, {MakeDeadline()}));
-    RETURN_IF_ERROR(
-        CheckVersionIsRetained(store, source.database_name, source_id, version, {MakeDeadline()}));
-    ASSIGN_OR_RETURN(
-        manifest.snapshot,
-        BuildForkSnapshot(node_.storage, store, manifest.database_id, point, MakeDeadline()));
-    ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
-    node_.storage.CreateWakePacks(name)->CopyPacks(store, source.database_name, {MakeDeadline()});
-    return status;
+    return CreateFork(name, std::move(manifest), settings, source, parent.manifest);
   }
 
   Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
@@ -178,18 +159,8 @@ class ClusterAdministration final : public Administration {
   Result<DatabaseStatus> UpdateDatabase(const std::string& name,
                                         const DatabaseSettings& settings) override {
     RETURN_IF_ERROR(ValidateSettings(settings));
-    const TimePoint deadline = MakeDeadline();
-    const auto update_settings = [&]() -> Result<VersionedManifest> {
-      ASSIGN_OR_RETURN(VersionedManifest stored, FindManifest(name));
-      ApplySettings(settings, stored.manifest);
-      return SwapManifest(node_.stores.GetStore(stored.manifest.home_region), name, stored,
-                          {deadline});
-    };
-    ASSIGN_OR_RETURN(const auto updated,
-                     RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings));
-    // Settings apply from the next wake.
     ASSIGN_OR_RETURN(const auto released,
-                     control_.ReleaseDatabase(name, updated.manifest, deadline));
+                     UpdateSettings(name, std::bind_front(ApplySettings, settings)));
     return DescribeManifest(name, released.manifest);
   }
 
@@ -201,21 +172,143 @@ class ClusterAdministration final : public Administration {
     } else {
       control_.ReleaseClaimingPrimary(name, stored.manifest, deadline);
     }
-    if (!drop_cache) return {};
-    return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
-      return control_.DropCaches(name, stored.manifest.database_id, deadline);
-    });
+    return drop_cache ? DropCaches(name, stored.manifest.database_id, deadline) : Status();
+  }
+
+  Result<DatabaseStatus> RevokeTokens(const std::string& name) override {
+    RETURN_IF_ERROR(node_.RequireUpgradedCluster("revoking tokens"));
+    ASSIGN_OR_RETURN(const auto released, UpdateSettings(name, [](Manifest& manifest) {
+                       manifest.revocation_time = std::max(manifest.revocation_time, GetWallTime());
+                     }));
+    // R2 does not cover the copies that serve stale reads without contacting the store.
+    if (!released.manifest.owner)
+      control_.ReleaseClaimingPrimary(name, released.manifest, MakeDeadline());
+    RETURN_IF_ERROR(DropCaches(name, released.manifest.database_id, MakeDeadline()));
+    return DescribeManifest(name, released.manifest);
   }
 
   Status DeleteDatabase(const std::string& name) override {
-    ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
-    RETURN_IF_ERROR(control_.DeleteDatabase(name, stored.manifest.database_id, MakeDeadline()));
-    // A node that this misses sees the tombstone itself.
-    std::ignore = control_.DropCaches(name, stored.manifest.database_id, MakeDeadline());
+    // The garbage collection of an older release ignores deleted manifests.
+    RETURN_IF_ERROR(WriteTombstone(name, node_.GetFormatLevel() >= FormatLevel::kV2
+                                             ? DeletionMode::kRestorable
+                                             : DeletionMode::kPermanent));
+    // After a failure, garbage collection or the next operation on the name does this.
+    std::ignore = catalog_.FinishDeletion(name, {MakeDeadline()});
     return {};
   }
 
+  Result<DeletedDatabaseListing> ListDeletedDatabases(const std::string& name,
+                                                      const std::string& start_after,
+                                                      size_t max_count) override {
+    if (!name.empty()) {
+      RETURN_IF_ERROR(ValidateName("database", name));
+      RETURN_IF_ERROR(catalog_.FinishDeletion(name, {MakeDeadline()}));
+    }
+    return ListRestorableDatabases(node_, name, start_after, max_count, {MakeDeadline()});
+  }
+
+  Result<DatabaseStatus> UndeleteDatabase(const UndeleteRequest& request) override {
+    const std::string& deleted_name = request.source.database_name;
+    const std::string name = request.new_name.value_or(deleted_name);
+    RETURN_IF_ERROR(ValidateName("database", deleted_name));
+    ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, {}));
+    RETURN_IF_ERROR(catalog_.FinishDeletion(deleted_name, {MakeDeadline()}));
+    ASSIGN_OR_RETURN(
+        const Manifest deleted,
+        FindRestorableManifest(node_, deleted_name, request.database_id, {MakeDeadline()}));
+    return CreateFork(name, std::move(manifest), {}, request.source, deleted);
+  }
+
+  Status PurgeDeletedDatabases(const std::string& name,
+                               std::optional<DatabaseId> database_id) override {
+    RETURN_IF_ERROR(ValidateName("database", name));
+    return PurgeDatabases(name, database_id, nullptr);
+  }
+
+  Status DeleteAndPurgeDatabase(const std::string& name) override {
+    const Result<Manifest> deleted = WriteTombstone(name, DeletionMode::kPermanent);
+    if (!deleted.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(deleted);
+    return PurgeDatabases(name, std::nullopt, deleted ? &*deleted : nullptr);
+  }
+
  private:
+  Result<DatabaseStatus> CreateFork(const std::string& name, Manifest manifest,
+                                    const DatabaseSettings& settings, const ForkSource& source,
+                                    const Manifest& parent) {
+    manifest.home_region = parent.home_region;
+    ApplySettings({parent.primary_region, parent.max_size_bytes}, manifest);
+    ApplySettings(settings, manifest);
+
+    ObjectStore& store = node_.stores.GetStore(manifest.home_region);
+    ASSIGN_OR_RETURN(const ForkPoint point, FindForkPoint(node_, parent, source, {MakeDeadline()}));
+    const DatabaseId source_id = parent.database_id;
+    const uint64_t version = point.base.lineage.version;
+    ASSIGN_OR_RETURN(const auto record,
+                     catalog_.BeginCreation(name, manifest,
+                                            MakePinPath(source_id, version, manifest.database_id),
+                                            {MakeDeadline()}));
+    // G4: the pin counts only if the snapshot is still retained after the pin is stored.
+    RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, {MakeDeadline()}));
+    RETURN_IF_ERROR(
+        CheckVersionIsRetained(store, source.database_name, parent, version, {MakeDeadline()}));
+    ASSIGN_OR_RETURN(
+        manifest.snapshot,
+        BuildForkSnapshot(node_.storage, store, manifest.database_id, point, MakeDeadline()));
+    ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
+    // The packs under a deleted database's name can be those of a later database.
+    if (!parent.is_tombstone)
+      node_.storage.CreateWakePacks(name)->CopyPacks(store, source.database_name, {MakeDeadline()});
+    return status;
+  }
+
+  // C5. Returns a manifest from after the epoch in which the settings changed.
+  Result<VersionedManifest> UpdateSettings(const std::string& name,
+                                           const std::function<void(Manifest&)>& update) {
+    const TimePoint deadline = MakeDeadline();
+    const auto update_settings = [&]() -> Result<VersionedManifest> {
+      ASSIGN_OR_RETURN(VersionedManifest stored, FindManifest(name));
+      update(stored.manifest);
+      return SwapManifest(node_.stores.GetStore(stored.manifest.home_region), name, stored,
+                          {deadline});
+    };
+    ASSIGN_OR_RETURN(const auto updated,
+                     RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings));
+    // Settings apply from the next wake.
+    return control_.ReleaseDatabase(name, updated.manifest, deadline);
+  }
+
+  Status DropCaches(const std::string& name, DatabaseId database_id, TimePoint deadline) {
+    return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown,
+                              [&] { return control_.DropCaches(name, database_id, deadline); });
+  }
+
+  // Returns a manifest of the database that it deleted.
+  Result<Manifest> WriteTombstone(const std::string& name, DeletionMode mode) {
+    ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
+    RETURN_IF_ERROR(
+        control_.DeleteDatabase(name, stored.manifest.database_id, mode, MakeDeadline()));
+    // A node that this misses sees the tombstone itself.
+    std::ignore = control_.DropCaches(name, stored.manifest.database_id, MakeDeadline());
+    return stored.manifest;
+  }
+
+  // Fails with kNotFound if nothing was purged. `just_deleted` has no deleted manifest.
+  Status PurgeDatabases(const std::string& name, std::optional<DatabaseId> database_id,
+                        const Manifest* just_deleted) {
+    const StoreContext context{GetTime() + kPurgeTimeout, StorePriority::kBackground};
+    const auto purge = [&]() -> Result<size_t> {
+      if (just_deleted != nullptr)
+        RETURN_IF_ERROR(PurgeDatabaseObjects(node_, name, *just_deleted, context));
+      RETURN_IF_ERROR(catalog_.FinishDeletion(name, context));
+      return PurgeDeletedManifests(node_, name, database_id, context);
+    };
+    ASSIGN_OR_RETURN(const size_t purged_count,
+                     RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge));
+    if (purged_count > 0 || just_deleted != nullptr) return {};
+    return MakeError(ErrorCode::kNotFound, "no deleted database {}{} is stored", name,
+                     database_id ? " with id " + database_id->ToString() : "");
+  }
+
   Status ReadFlushedDatabase(
       const std::string& name,
       const std::function<Status(ObjectStore&, const Manifest&)>& read_layers) {
@@ -225,7 +318,7 @@ class ClusterAdministration final : public Administration {
     ObjectStore& store = node_.stores.GetStore(manifest.home_region);
     Status status = read_layers(store, manifest);
     if (status.HasError(ErrorCode::kCorrupt)) {
-      RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest.database_id,
+      RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest,
                                              manifest.snapshot.lineage.version, {MakeDeadline()}));
     }
     return status;
@@ -238,8 +331,8 @@ class ClusterAdministration final : public Administration {
     Status status = VerifyHistory(store, min_time, manifest.min_retained_version,
                                   node_.storage.GetTransferLimits(), cursor);
     if (!status.HasError(ErrorCode::kCorrupt)) return status;
-    RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest.database_id,
-                                           cursor.link->base_version, {MakeDeadline()}));
+    RETURN_IF_ERROR(
+        CheckVersionIsRetained(store, name, manifest, cursor.link->base_version, {MakeDeadline()}));
     return MakeError(ErrorCode::kCorrupt,
                      "{} (the current state is intact, but restores before token {} can fail)",
                      status.error().message,

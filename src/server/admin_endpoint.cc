@@ -21,6 +21,7 @@ struct AdminRequest {
   HttpExchange& exchange;
   Administration& administration;
   Membership& membership;
+  const Authenticator& authenticator;
   std::string database_name;
   QueryParameters parameters;
 
@@ -37,6 +38,14 @@ struct AdminRequest {
     if (value && *value >= 1 && *value <= max_value) return value;
     return MakeError(ErrorCode::kInvalidArgument, "{} must be an integer from 1 to {}, got {}",
                      name, max_value, QuoteExcerpt(*text));
+  }
+
+  Result<bool> GetBooleanParameter(std::string_view name, bool default_value) const {
+    const std::optional<std::string> text = FindParameter(name);
+    if (!text) return default_value;
+    if (text == "true" || text == "false") return text == "true";
+    return MakeError(ErrorCode::kInvalidArgument, "{} must be true or false, got {}", name,
+                     QuoteExcerpt(*text));
   }
 
   Status SendDatabaseStatus(int http_status, const Result<DatabaseStatus>& status) const {
@@ -81,8 +90,45 @@ Status UpdateDatabase(const AdminRequest& request) {
       200, request.administration.UpdateDatabase(request.database_name, settings));
 }
 
+Status RevokeTokens(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
+  RETURN_IF_ERROR(ParseEmptyBody(body));
+  ASSIGN_OR_RETURN(const DatabaseStatus status,
+                   request.administration.RevokeTokens(request.database_name));
+  SleepFor(request.authenticator.GetReissueDelay());
+  return request.SendDatabaseStatus(200, status);
+}
+
 Status DeleteDatabase(const AdminRequest& request) {
-  RETURN_IF_ERROR(request.administration.DeleteDatabase(request.database_name));
+  ASSIGN_OR_RETURN(const bool purges, request.GetBooleanParameter("purge", false));
+  RETURN_IF_ERROR(purges ? request.administration.DeleteAndPurgeDatabase(request.database_name)
+                         : request.administration.DeleteDatabase(request.database_name));
+  SleepFor(request.authenticator.GetReissueDelay());
+  SendJsonResponse(request.exchange, 200, "{}");
+  return {};
+}
+
+Status ListDeletedDatabases(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
+  ASSIGN_OR_RETURN(
+      const DeletedDatabaseListing listing,
+      request.administration.ListDeletedDatabases(request.FindParameter("name").value_or(""),
+                                                  request.FindParameter("cursor").value_or(""),
+                                                  limit.value_or(kDefaultListLimit)));
+  SendJsonResponse(request.exchange, 200, FormatDeletedDatabaseListing(listing));
+  return {};
+}
+
+Status UndeleteDatabase(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
+  ASSIGN_OR_RETURN(const UndeleteRequest parsed, ParseUndeleteBody(request.database_name, body));
+  return request.SendDatabaseStatus(201, request.administration.UndeleteDatabase(parsed));
+}
+
+Status PurgeDeletedDatabases(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
+  ASSIGN_OR_RETURN(const std::optional<DatabaseId> database_id, ParsePurgeBody(body));
+  RETURN_IF_ERROR(request.administration.PurgeDeletedDatabases(request.database_name, database_id));
   SendJsonResponse(request.exchange, 200, "{}");
   return {};
 }
@@ -148,13 +194,9 @@ Status ExportDatabase(const AdminRequest& request) {
 }
 
 Status VerifyDatabase(const AdminRequest& request) {
-  const std::string history = request.FindParameter("history").value_or("true");
-  if (history != "true" && history != "false") {
-    return MakeError(ErrorCode::kInvalidArgument, "history must be true or false, got {}",
-                     QuoteExcerpt(history));
-  }
+  ASSIGN_OR_RETURN(const bool includes_history, request.GetBooleanParameter("history", true));
   ASSIGN_OR_RETURN(const VerificationReport report,
-                   request.administration.VerifyDatabase(request.database_name, history == "true"));
+                   request.administration.VerifyDatabase(request.database_name, includes_history));
   SendJsonResponse(request.exchange, 200, FormatVerificationReport(report));
   return {};
 }
@@ -164,7 +206,7 @@ struct Route {
   // "*" stands for the database name.
   std::string_view pattern;
   Status (*handler)(const AdminRequest&);
-  std::array<std::string_view, 2> parameter_names;
+  std::array<std::string_view, 3> parameter_names;
 };
 
 constexpr Route kRoutes[] = {
@@ -173,7 +215,11 @@ constexpr Route kRoutes[] = {
     {"GET", "databases/*", InspectDatabase},
     {"PUT", "databases/*", CreateDatabase},
     {"PATCH", "databases/*", UpdateDatabase},
-    {"DELETE", "databases/*", DeleteDatabase},
+    {"DELETE", "databases/*", DeleteDatabase, {"purge"}},
+    {"GET", "deleted-databases", ListDeletedDatabases, {"name", "cursor", "limit"}},
+    {"POST", "databases/*/undelete", UndeleteDatabase},
+    {"POST", "databases/*/purge", PurgeDeletedDatabases},
+    {"POST", "databases/*/revoke-tokens", RevokeTokens},
     {"POST", "databases/*/sleep", SleepDatabase},
     {"POST", "databases/*/import", ImportDatabase, {"primary_region", "max_size_bytes"}},
     {"GET", "databases/*/export", ExportDatabase},
@@ -199,9 +245,10 @@ Status CallHandler(const Route& route, AdminRequest& request) {
 }  // namespace
 
 Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
-                          Administration& administration, Membership& membership) {
+                          Administration& administration, Membership& membership,
+                          const Authenticator& authenticator) {
   constexpr std::string_view kPrefix = "databases/";
-  AdminRequest request{exchange, administration, membership};
+  AdminRequest request{exchange, administration, membership, authenticator};
   std::string pattern(path);
   if (path.starts_with(kPrefix)) {
     path.remove_prefix(kPrefix.size());

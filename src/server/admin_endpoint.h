@@ -3,12 +3,14 @@
 #include "cluster/membership.h"
 #include "database/api/administration.h"
 #include "http/server.h"
+#include "server/authenticator.h"
 
 namespace wakedb {
 
 // Serves an authorized request whose path is "/admin/v1/" followed by `path`. After an error, no
 // response has been sent.
 Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
-                          Administration& administration, Membership& membership);
+                          Administration& administration, Membership& membership,
+                          const Authenticator& authenticator);
 
 }  // namespace wakedb

@@ -20,8 +20,10 @@ Status CheckFieldNames(const Json& object, std::string_view description, FieldNa
   }
   for (const auto& field : object.items()) {
     if (std::ranges::find(known_names, field.key()) != known_names.end()) continue;
-    return MakeError(ErrorCode::kInvalidArgument, "unknown field {} in {}: expected {}",
-                     QuoteExcerpt(field.key()), description, fmt::join(known_names, ", "));
+    return MakeError(
+        ErrorCode::kInvalidArgument, "unknown field {} in {}: expected {}",
+        QuoteExcerpt(field.key()), description,
+        std::empty(known_names) ? "no field" : fmt::to_string(fmt::join(known_names, ", ")));
   }
   return {};
 }
@@ -68,20 +70,14 @@ Result<WallTime> ParseTimestamp(const std::string& text) {
   return WallTime(std::chrono::microseconds(absl::ToUnixMicros(time)));
 }
 
-Result<ForkSource> ReadForkSource(const Json& object) {
-  RETURN_IF_ERROR(CheckFieldNames(object, "fork_from", {"database", "token", "timestamp"}));
-  std::optional<std::string> database_name;
+Result<ForkSource> ReadTargetCommit(const std::string& database_name, const Json& object) {
   std::optional<std::string> token;
   std::optional<std::string> timestamp;
-  RETURN_IF_ERROR(ReadField(object, "database", database_name));
   RETURN_IF_ERROR(ReadField(object, "token", token));
   RETURN_IF_ERROR(ReadField(object, "timestamp", timestamp));
-  if (!database_name || (token && timestamp)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     R"(fork_from needs "database", and at most one of "token" and "timestamp")");
-  }
-  RETURN_IF_ERROR(ValidateName("database", *database_name));
-  ForkSource source{.database_name = *database_name};
+  if (token && timestamp)
+    return MakeError(ErrorCode::kInvalidArgument, R"(give at most one of "token" and "timestamp")");
+  ForkSource source{.database_name = database_name};
   if (token) {
     ASSIGN_OR_RETURN(source.token, CommitToken::ParseText(*token));
   }
@@ -89,6 +85,32 @@ Result<ForkSource> ReadForkSource(const Json& object) {
     ASSIGN_OR_RETURN(source.timestamp, ParseTimestamp(*timestamp));
   }
   return source;
+}
+
+Result<ForkSource> ReadForkSource(const Json& object) {
+  RETURN_IF_ERROR(CheckFieldNames(object, "fork_from", {"database", "token", "timestamp"}));
+  std::optional<std::string> database_name;
+  RETURN_IF_ERROR(ReadField(object, "database", database_name));
+  if (!database_name)
+    return MakeError(ErrorCode::kInvalidArgument, R"(fork_from needs "database")");
+  RETURN_IF_ERROR(ValidateName("database", *database_name));
+  return ReadTargetCommit(*database_name, object);
+}
+
+Result<std::optional<DatabaseId>> ReadDatabaseId(const Json& object) {
+  std::optional<std::string> text;
+  RETURN_IF_ERROR(ReadField(object, "id", text));
+  if (!text) return std::nullopt;
+  if (const std::optional<DatabaseId> database_id = DatabaseId::ParseHex(*text)) return database_id;
+  return MakeError(ErrorCode::kInvalidArgument, "id {} must be 32 lowercase hexadecimal digits",
+                   QuoteExcerpt(*text));
+}
+
+// Zero becomes null.
+OrderedJson ConvertToJson(WallTime time) {
+  if (time == WallTime()) return {};
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ",
+                          absl::FromUnixMicros(time.time_since_epoch() / 1us), absl::UTCTimeZone());
 }
 
 OrderedJson ConvertToJson(const std::optional<std::string>& text) {
@@ -114,6 +136,7 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
           {"max_size_bytes", status.max_size_bytes},
           {"layer_count", status.layer_count},
           {"layer_bytes", status.layer_bytes},
+          {"tokens_revoked_at", ConvertToJson(status.revocation_time)},
           {"log_tail_bytes", status.log_tail_bytes},
           {"replicas", std::move(replicas)}};
 }
@@ -149,6 +172,29 @@ Result<bool> ParseSleepBody(std::string_view body) {
   return drop_cache.value_or(false);
 }
 
+Result<UndeleteRequest> ParseUndeleteBody(const std::string& database_name, std::string_view body) {
+  Json object;
+  RETURN_IF_ERROR(ParseBody(body, {"id", "new_name", "token", "timestamp"}, object));
+  UndeleteRequest request;
+  ASSIGN_OR_RETURN(request.source, ReadTargetCommit(database_name, object));
+  ASSIGN_OR_RETURN(request.database_id, ReadDatabaseId(object));
+  RETURN_IF_ERROR(ReadField(object, "new_name", request.new_name));
+  if (!request.database_id && request.source.token)
+    request.database_id = request.source.token->database_id;
+  return request;
+}
+
+Result<std::optional<DatabaseId>> ParsePurgeBody(std::string_view body) {
+  Json object;
+  RETURN_IF_ERROR(ParseBody(body, {"id"}, object));
+  return ReadDatabaseId(object);
+}
+
+Status ParseEmptyBody(std::string_view body) {
+  Json object;
+  return ParseBody(body, {}, object);
+}
+
 std::string FormatDatabaseStatus(const DatabaseStatus& status) {
   return FormatJson(ConvertToJson(status));
 }
@@ -160,6 +206,21 @@ std::string FormatDatabaseListing(const DatabaseListing& listing) {
     // A listing reads manifests only, which do not have these.
     database.erase("log_tail_bytes");
     database.erase("replicas");
+  }
+  return FormatJson(
+      {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
+}
+
+std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) {
+  OrderedJson databases = OrderedJson::array();
+  for (const DeletedDatabaseStatus& status : listing.databases) {
+    databases.push_back({{"name", status.name},
+                         {"id", status.token.database_id.ToString()},
+                         {"primary_region", status.primary_region},
+                         {"token", status.token.ToString()},
+                         {"size_bytes", status.size_bytes},
+                         {"deleted_at", ConvertToJson(status.deletion_time)},
+                         {"restorable_until", ConvertToJson(status.expiry_time)}});
   }
   return FormatJson(
       {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});

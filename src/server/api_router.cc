@@ -103,7 +103,7 @@ Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
     endpoint = Endpoint::kAdmin;
     RETURN_IF_ERROR(authenticator_.AuthorizeAdministration(FindBearerToken(head.headers)));
     return HandleAdminRequest(exchange, head.path.substr(kAdminPrefix.size()),
-                              context_.databases.GetAdministration(), membership_);
+                              context_.databases.GetAdministration(), membership_, authenticator_);
   }
   if (std::ranges::count(kMonitoringPaths, head.path) > 0) {
     return RequireMethod(exchange, "GET") ? ServeMonitoringRequest(exchange) : Status();

@@ -13,8 +13,21 @@ namespace {
 
 constexpr size_t kCacheGenerationBytes = 8 * kMiB;
 constexpr size_t kCacheEntryOverheadBytes = 256;
+// A later "iat", such as one in milliseconds, would exempt the token from revocations.
+constexpr WallTime::duration kMaxIssuerClockLead = 1min;
 
 }  // namespace
+
+void DatabaseAccess::RestrictQuery(QueryRequest& query) const {
+  query.is_read_only = is_read_only;
+  query.token_issue_time = token_issue_time;
+  // R4: a copy from before the token was issued can be that of an earlier database of this name. A
+  // commit token excludes that by its database id.
+  auto& [max_staleness, min_token] = query.freshness;
+  if (!token_issue_time || min_token || max_staleness == Duration::zero()) return;
+  const Duration token_age = std::max<Duration>(GetWallTime() - *token_issue_time, 0s);
+  max_staleness = std::min(max_staleness.value_or(token_age), token_age);
+}
 
 Authenticator::Authenticator(AuthenticationOptions options)
     : options_(std::move(options)), caches_by_worker_(GetRuntime().GetWorkerCount()) {}
@@ -22,18 +35,31 @@ Authenticator::Authenticator(AuthenticationOptions options)
 Result<DatabaseAccess> Authenticator::AuthorizeDatabase(std::string_view token,
                                                         std::string_view database_name) {
   if (options_.is_insecure_dev) return DatabaseAccess{.is_read_only = false};
-  ASSIGN_OR_RETURN(const TokenClaims* const claims, AuthenticateToken(token));
+  const WallTime now = GetWallTime();
+  ASSIGN_OR_RETURN(const TokenClaims* const claims, AuthenticateToken(token, now));
   const AccessLevel level = claims->GetAccessLevel(database_name);
   if (level == AccessLevel::kNone) {
     return MakeError(ErrorCode::kPermissionDenied, "the token grants no access to database \"{}\"",
                      database_name);
   }
-  return DatabaseAccess{.is_read_only = level == AccessLevel::kReadOnly};
+  DatabaseAccess access{.is_read_only = level == AccessLevel::kReadOnly};
+  // A token for every database belongs to no tenant, so no database's revocation ends it.
+  if (claims->default_access == AccessLevel::kNone) {
+    const bool is_plausible = claims->issue_time <= now + kMaxIssuerClockLead;
+    access.token_issue_time = is_plausible ? claims->issue_time : WallTime();
+  }
+  return access;
+}
+
+Duration Authenticator::GetReissueDelay() const {
+  if (options_.is_insecure_dev) return {};
+  const WallTime now = GetWallTime();
+  return std::chrono::ceil<std::chrono::seconds>(now) - now;
 }
 
 Status Authenticator::AuthorizeAdministration(std::string_view token) {
   if (options_.is_insecure_dev) return {};
-  ASSIGN_OR_RETURN(const TokenClaims* const claims, AuthenticateToken(token));
+  ASSIGN_OR_RETURN(const TokenClaims* const claims, AuthenticateToken(token, GetWallTime()));
   if (claims->is_admin) return {};
   return MakeError(ErrorCode::kPermissionDenied,
                    "administration needs a token from `wakedb token create --admin`");
@@ -52,7 +78,7 @@ Status Authenticator::CheckRequestOrigin(std::span<const HttpHeaderView> headers
   return {};
 }
 
-Result<const TokenClaims*> Authenticator::AuthenticateToken(std::string_view token) {
+Result<const TokenClaims*> Authenticator::AuthenticateToken(std::string_view token, WallTime now) {
   if (token.empty()) {
     return MakeError(ErrorCode::kUnauthenticated, "the request has no bearer token");
   }
@@ -69,7 +95,7 @@ Result<const TokenClaims*> Authenticator::AuthenticateToken(std::string_view tok
     cache.current_bytes += token.size() + kCacheEntryOverheadBytes;
     entry = cache.current.emplace(std::string(token), std::move(claims)).first;
   }
-  RETURN_IF_ERROR(entry->second.CheckValidity(GetWallTime()));
+  RETURN_IF_ERROR(entry->second.CheckValidity(now));
   return &entry->second;
 }
 

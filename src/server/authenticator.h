@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "database/api/session.h"
 #include "http/message.h"
 #include "server/jwt.h"
 
@@ -17,6 +18,11 @@ struct AuthenticationOptions {
 
 struct DatabaseAccess {
   bool is_read_only = true;
+  // See QueryRequest.
+  std::optional<WallTime> token_issue_time;
+
+  // Applies the token's limits to `query`, whose freshness must be set.
+  void RestrictQuery(QueryRequest& query) const;
 };
 
 // Decides what a token may do. Thread-safe, and never suspends.
@@ -27,6 +33,10 @@ class Authenticator {
   // `token` is empty if the client sent none. Both fail with kUnauthenticated or kPermissionDenied.
   Result<DatabaseAccess> AuthorizeDatabase(std::string_view token, std::string_view database_name);
   Status AuthorizeAdministration(std::string_view token);
+
+  // An "iat" claim usually has whole seconds. Returns the time until a new token's claim is no
+  // longer before the present, and so before a revocation that has just ended.
+  Duration GetReissueDelay() const;
 
   // Without tokens, a web page could reach the node by a cross-site request or by DNS rebinding.
   // In that mode this rejects a Host or Origin that is not a loopback name.
@@ -42,7 +52,7 @@ class Authenticator {
   };
 
   // The pointer is valid until the next call on this worker.
-  Result<const TokenClaims*> AuthenticateToken(std::string_view token);
+  Result<const TokenClaims*> AuthenticateToken(std::string_view token, WallTime now);
 
   const AuthenticationOptions options_;
   std::vector<TokenCache> caches_by_worker_;

@@ -97,6 +97,11 @@ WallTime ParseNumericDate(const Json& claim, WallTime default_time) {
   return WallTime(std::chrono::duration_cast<WallTime::duration>(seconds));
 }
 
+// A malformed "iat" does not invalidate the token: it counts as absent.
+WallTime ParseIssueTime(const Json& claim) {
+  return claim.is_number() ? ParseNumericDate(claim, {}) : WallTime();
+}
+
 // Throws Json::exception if a claim has the wrong type.
 Result<TokenClaims> ParseClaims(const Json& payload) {
   // In libSQL "roa" and "rwa" add ATTACH, and "ddl" adds shared schemas. Neither exists here.
@@ -112,6 +117,7 @@ Result<TokenClaims> ParseClaims(const Json& payload) {
     return MakeInvalidTokenError(R"(claim "aud" does not include "wakedb")");
   }
   TokenClaims claims{.is_admin = GetClaim(payload, "admin") == true,
+                     .issue_time = ParseIssueTime(GetClaim(payload, "iat")),
                      .not_before = ParseNumericDate(GetClaim(payload, "nbf"), WallTime::min()),
                      .expiry_time = ParseNumericDate(GetClaim(payload, "exp"), WallTime::max())};
   if (const Json permissions = GetClaim(payload, "p"); !permissions.is_null()) {

@@ -5,10 +5,11 @@
 
 namespace wakedb {
 
-void ConvertToTombstone(Manifest& manifest) {
+void ConvertToTombstone(Manifest& manifest, DeletionMode mode) {
   manifest.is_tombstone = true;
   manifest.owner.reset();
-  manifest.snapshot = {};
+  manifest.is_restorable = mode == DeletionMode::kRestorable;
+  if (!manifest.is_restorable) manifest.snapshot = {};
   manifest.snapshot.lineage.RecordDrop(GetWallTime());
 }
 

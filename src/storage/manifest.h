@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -44,9 +45,23 @@ struct Manifest {
   // Settings.
   std::string primary_region;
   uint64_t max_size_bytes = 64 * kGiB;
+  // Authentication tokens for this name that were issued before it are refused. It only rises, also
+  // from one database of the name to the next (R1). Zero if none was revoked.
+  WallTime revocation_time;
+
+  // A tombstone that still has the database's last snapshot (D1).
+  bool is_restorable = false;
+
+  // For a tombstone. Zero if the name has had no database in this bucket.
+  WallTime GetDeletionTime() const { return snapshot.lineage.drop_time; }
+  // A deletion revokes tokens too.
+  WallTime GetRevocationTime() const {
+    return is_tombstone ? std::max(revocation_time, GetDeletionTime()) : revocation_time;
+  }
 
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
+  WAKEDB_FIELDS_V2(revocation_time, is_restorable)
 };
 
 struct VersionedManifest {
@@ -55,8 +70,10 @@ struct VersionedManifest {
   std::string etag;
 };
 
+enum class DeletionMode : uint8_t { kRestorable, kPermanent };
+
 // Marks the database as deleted. The epoch stays, so a later database of that name continues it.
-void ConvertToTombstone(Manifest& manifest);
+void ConvertToTombstone(Manifest& manifest, DeletionMode mode);
 
 std::string MakeManifestKey(std::string_view database_name);
 

@@ -42,6 +42,17 @@ test("db commands manage a database from creation to deletion", async (context) 
   await cli.startOnTerminal("db delete shop").exchangeText("y\n", /was not deleted/);
   await cli.startOnTerminal("db delete shop").exchangeText("shop\n", /Deleted shop/);
   cli.expectFailure("db show shop", /NOT_FOUND/);
+
+  const [{ id }] = cli.runJson("db list-deleted");
+  assert.match(cli.runWakedb("db list-deleted shop"), new RegExp(`shop +${id}`));
+  cli.expectFailure("db undelete shop --id=1", /32 lowercase hexadecimal digits/);
+  assert.equal(cli.runJson(`db undelete shop --id=${id} --new-name=saved`).name, "saved");
+  assert.equal(cli.runJson("db show saved").tokens_revoked_at, null);
+  assert.match(cli.runWakedb("db revoke-tokens saved"), /tokens of saved issued before 2/);
+  cli.expectFailure("db purge shop", /--yes/);
+  cli.runJson("db purge shop --yes");
+  cli.runJson("db delete saved --purge --yes");
+  for (const name of ["shop", "saved"]) cli.expectFailure(`db undelete ${name}`, /NOT_FOUND/);
 });
 
 test("db list returns every page", async (context) => {

@@ -106,7 +106,8 @@ PathSet CollectionFixture::ListLivePaths(const std::vector<std::string>& names) 
 }
 
 void CollectionFixture::ExpectNoDatabaseObjects() {
-  for (const char* prefix : {"layers/", "pins/", "databases/", "packs/"}) {
+  for (const char* prefix :
+       {"layers/", "pins/", "databases/", "packs/", "tree-packs/", "deleted/"}) {
     EXPECT_EQ(ListPaths(prefix), PathSet());
   }
 }

@@ -1,9 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
-import { once } from "node:events";
 import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import tls from "node:tls";
@@ -15,18 +13,16 @@ import {
   selectColumn,
   sendAdminRequest,
 } from "./support/api.js";
-import { REPOSITORY_ROOT, TestEnvironment, waitUntil, WAKEDB_PATH } from "./support/processes.js";
+import {
+  findFreeAddress,
+  REPOSITORY_ROOT,
+  TestEnvironment,
+  waitUntil,
+  WAKEDB_PATH,
+} from "./support/processes.js";
 
 const MINIO_PATH = join(REPOSITORY_ROOT, ".deps/conda/bin/minio");
 const skip = !existsSync(MINIO_PATH) && `${MINIO_PATH} is absent: install micromamba to get MinIO`;
-
-async function findFreeAddress() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return `127.0.0.1:${port}`;
-}
 
 /** Returns the variables that select the server, which has the bucket "wakedb". */
 async function startMinio(environment) {

@@ -24,6 +24,15 @@ struct ForkSource {
   std::optional<WallTime> timestamp;
 };
 
+struct UndeleteRequest {
+  // The deleted name and, optionally, an earlier state than its last.
+  ForkSource source;
+  // Required if several restorable databases had that name.
+  std::optional<DatabaseId> database_id;
+  // The default is the deleted name.
+  std::optional<std::string> new_name;
+};
+
 struct ReplicaStatus {
   std::string node_id;
   std::string region;
@@ -48,6 +57,8 @@ struct DatabaseStatus {
   uint64_t layer_bytes = 0;
   uint64_t log_tail_bytes = 0;
   std::vector<ReplicaStatus> replicas;
+  // See Manifest::revocation_time.
+  WallTime revocation_time;
 };
 
 struct VerificationReport {
@@ -61,6 +72,22 @@ struct DatabaseListing {
   // From the manifests alone: without log tails and replicas.
   std::vector<DatabaseStatus> databases;
   // The `start_after` of the next page, if there is one.
+  std::optional<std::string> next_cursor;
+};
+
+struct DeletedDatabaseStatus {
+  std::string name;
+  std::string primary_region;
+  // Its last commit.
+  CommitToken token;
+  uint64_t size_bytes = 0;
+  WallTime deletion_time;
+  // It is restorable until this time.
+  WallTime expiry_time;
+};
+
+struct DeletedDatabaseListing {
+  std::vector<DeletedDatabaseStatus> databases;
   std::optional<std::string> next_cursor;
 };
 
@@ -96,7 +123,22 @@ class Administration {
   virtual Result<DatabaseStatus> UpdateDatabase(const std::string& name,
                                                 const DatabaseSettings& settings) = 0;
   virtual Status SleepDatabase(const std::string& name, bool drop_cache) = 0;
+  // Ends the authentication tokens that name the database and were issued before the call.
+  virtual Result<DatabaseStatus> RevokeTokens(const std::string& name) = 0;
+
+  // Also revokes the name's tokens. The database stays restorable for the retention period.
   virtual Status DeleteDatabase(const std::string& name) = 0;
+  // Lists the restorable databases that had `name`, or any name if that is empty.
+  virtual Result<DeletedDatabaseListing> ListDeletedDatabases(const std::string& name,
+                                                              const std::string& start_after,
+                                                              size_t max_count) = 0;
+  // Creates a fork of a deleted database.
+  virtual Result<DatabaseStatus> UndeleteDatabase(const UndeleteRequest& request) = 0;
+  // Erases the deleted database `database_id`, or else all that had `name`. Forks keep their pages.
+  virtual Status PurgeDeletedDatabases(const std::string& name,
+                                       std::optional<DatabaseId> database_id) = 0;
+  // Also erases the live database, if there is one, without reading or flushing it.
+  virtual Status DeleteAndPurgeDatabase(const std::string& name) = 0;
 };
 
 }  // namespace wakedb

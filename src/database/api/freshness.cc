@@ -34,4 +34,11 @@ std::string CommitToken::ToString() const {
   return text;
 }
 
+std::unexpected<Error> MakeForeignTokenError(const CommitToken& token,
+                                             std::string_view database_name) {
+  // A node recognizes this text in the errors of its peers, which can run another release.
+  return MakeError(ErrorCode::kInvalidArgument, "commit token {} does not belong to database {}",
+                   token.ToString(), database_name);
+}
+
 }  // namespace wakedb

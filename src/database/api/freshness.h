@@ -23,6 +23,9 @@ struct CommitToken {
   WAKEDB_FIELDS(database_id, lsn)
 };
 
+std::unexpected<Error> MakeForeignTokenError(const CommitToken& token,
+                                             std::string_view database_name);
+
 // What a read must include. The default is linearizable.
 struct Freshness {
   // Every write acknowledged more than this long before the read arrived. Absent: no time bound.

@@ -16,8 +16,12 @@ struct QueryRequest {
   bool is_read_only = false;
   // The session ends with this request, so a transaction left open is rolled back.
   bool closes_session = false;
+  // When the client's authentication token was issued, or zero if that is unknown. Absent if the
+  // database's revocations do not apply to the client.
+  std::optional<WallTime> token_issue_time;
 
   WAKEDB_FIELDS(program, freshness, is_read_only, closes_session)
+  WAKEDB_FIELDS_V2(token_issue_time)
 };
 
 // Where the executing node spent a request's time.

@@ -4,6 +4,7 @@
 #include "database/collection/object_scan.h"
 #include "database/collection/pins.h"
 #include "database/collection/stream_collection.h"
+#include "storage/deleted_manifest.h"
 #include "storage/pack/pack_format.h"
 
 namespace wakedb {
@@ -48,7 +49,8 @@ Status VisitStream(const NodeContext& node, OwnerControl& control, const Collect
   return CollectStream(context, node, control, stream_id, slots);
 }
 
-// Deletes the layers and pins that a paused writer stored after their database was retired.
+// Deletes the layers, pins and deleted manifests that a paused writer stored after their database
+// was retired.
 Status VisitLateObjects(const CollectionContext& context, const std::string& component,
                         Objects objects) {
   ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
@@ -80,6 +82,7 @@ void StartGarbageCollection(const NodeContext& node, OwnerControl& control) {
       {"log/", 1, options.stream_pass_interval, bind_node(VisitStream)},
       {kLayerPrefix, 1, options.pass_interval, VisitLateObjects},
       {kPinPrefix, kForkIdComponentIndex, options.pass_interval, VisitLateObjects},
+      {kDeletedManifestPrefix, 2, options.pass_interval, VisitLateObjects},
       {GetPackPrefix(kWorkingSetPack), 1, options.pass_interval, VisitWakePack},
       {GetPackPrefix(kTreePack), 1, options.pass_interval, VisitWakePack},
   };

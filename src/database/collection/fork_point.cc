@@ -53,7 +53,7 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
   };
   Result<std::vector<LogRecord>> records = read_records();
   if (records.HasError(ErrorCode::kCorrupt) && cursor.link) {
-    RETURN_IF_ERROR(CheckVersionIsRetained(store, source.database_name, manifest.database_id,
+    RETURN_IF_ERROR(CheckVersionIsRetained(store, source.database_name, manifest,
                                            cursor.link->base_version, context));
   }
   ForkPoint point{std::move(cursor.snapshot)};

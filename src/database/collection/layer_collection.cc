@@ -4,6 +4,7 @@
 
 #include "database/collection/pins.h"
 #include "database/common/retry.h"
+#include "storage/deleted_manifest.h"
 #include "storage/layer_key.h"
 #include "storage/restore_history.h"
 #include "store/partitioned_keys.h"
@@ -42,11 +43,10 @@ Status RaiseMinRetainedVersion(const CollectionContext& context, const DatabaseR
   return RetryUntilDeadline(GetTime() + kSwapTimeout, ErrorCode::kUnavailable, [&]() -> Status {
     ASSIGN_OR_RETURN(auto stored, ReadManifest(context.store, record.name, context.request));
     Manifest& manifest = stored.manifest;
-    // A deleted database retains no version.
-    if (manifest.is_tombstone || manifest.database_id != record.database_id ||
-        manifest.min_retained_version >= version) {
-      return {};
-    }
+    // D3: a deleted database retains the versions that its last manifest retained.
+    if (manifest.is_tombstone || manifest.database_id != record.database_id)
+      return MakeError(ErrorCode::kNotFound, "database {} was deleted", record.name);
+    if (manifest.min_retained_version >= version) return {};
     manifest.min_retained_version = version;
     RETURN_IF_ERROR(SwapManifest(context.store, record.name, std::move(stored), context.request));
     return {};
@@ -54,8 +54,8 @@ Status RaiseMinRetainedVersion(const CollectionContext& context, const DatabaseR
 }
 
 // Deletes the `candidates` that no fork pins and, with `releases_pin`, the database's own pin
-// unless a fork inherits layers through it. The manifest must already refuse new pins on all of
-// them. Returns whether no layer is pinned.
+// unless a fork inherits layers through it. The manifest or a purge marker must already refuse new
+// pins on all of them. Returns whether no layer is pinned.
 Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const DatabaseRecord& record,
                                    const LayerSizes& candidates, bool releases_pin) {
   ASSIGN_OR_RETURN(const auto pinned,
@@ -125,13 +125,41 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
 Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state) {
   const DatabaseRecord& record = state.record;
   const Manifest& manifest = state.stored.manifest;
+  if (manifest.is_restorable) {
+    RETURN_IF_ERROR(ArchiveTombstone(context.store, record.name, state.stored, context.request));
+  }
+  const CollectionOptions& options = context.options;
   if (manifest.database_id == record.database_id &&
-      !context.HasElapsed(manifest.snapshot.lineage.drop_time, context.options.grace_period)) {
+      !context.HasElapsed(manifest.GetDeletionTime(), options.grace_period)) {
     return {};
   }
+  ASSIGN_OR_RETURN(
+      const std::optional<Manifest> deleted,
+      ReadDeletedManifest(context.store, MakeDeletedManifestPath(record.name, record.database_id),
+                          context.request));
+  if (deleted && !context.HasElapsed(deleted->GetDeletionTime(),
+                                     options.retention_period + options.grace_period)) {
+    // Only an interrupted purge is continued.
+    ASSIGN_OR_RETURN(const bool is_purged,
+                     IsDatabasePurged(context.store, record.database_id, context.request));
+    if (!is_purged) return {};
+  }
+  return PurgeDeletedDatabase(context, record);
+}
+
+Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseRecord& record) {
+  // While forks pin its layers, each pass comes here again, and must cost no PUT.
+  ASSIGN_OR_RETURN(const bool is_purged,
+                   IsDatabasePurged(context.store, record.database_id, context.request));
+  if (!is_purged)
+    RETURN_IF_ERROR(MarkDatabasePurged(context.store, record.database_id, context.request));
   ASSIGN_OR_RETURN(const auto candidates, ListStoredLayers(context, record.database_id));
   ASSIGN_OR_RETURN(const bool is_unpinned,
                    DeleteUnpinnedObjects(context, record, candidates, !record.pin_path.empty()));
+  // After the layers, so that a repeated purge request still finds the database.
+  RETURN_IF_ERROR(context.store.DeleteObject(
+      MakePartitionedKey(MakeDeletedManifestPath(record.name, record.database_id)),
+      context.request));
   if (!is_unpinned) return {};
   RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
   return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});

@@ -14,7 +14,11 @@ inline constexpr std::string_view kLayerPrefix = "layers/";
 Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,
                            bool finds_orphans);
 
-// Retires the database once no fork needs its layers or those that it inherited.
+// Purges the database once its retention and grace periods have passed.
 Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state);
+
+// D2: ends the restorability of a deleted database and deletes its unpinned layers. Retires it if
+// no fork needs its layers or those that it inherited.
+Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseRecord& record);
 
 }  // namespace wakedb

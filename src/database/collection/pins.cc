@@ -2,6 +2,7 @@
 
 #include "runtime/sync.h"
 #include "storage/database_record.h"
+#include "storage/deleted_manifest.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -35,13 +36,18 @@ Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapsho
   return PutImmutableObject(store, path, EncodeObject(pin), context);
 }
 
-Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, DatabaseId database_id,
+Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const Manifest& source,
                               uint64_t version, const StoreContext& context) {
-  ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store, name, context));
-  const Manifest& manifest = stored.manifest;
-  if (!manifest.is_tombstone && manifest.database_id == database_id &&
-      manifest.min_retained_version <= version) {
-    return {};
+  if (source.is_tombstone) {
+    ASSIGN_OR_RETURN(const bool is_purged, IsDatabasePurged(store, source.database_id, context));
+    if (!is_purged) return {};
+  } else {
+    ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store, name, context));
+    const Manifest& manifest = stored.manifest;
+    if (!manifest.is_tombstone && manifest.database_id == source.database_id &&
+        manifest.min_retained_version <= version) {
+      return {};
+    }
   }
   return MakeError(ErrorCode::kUnavailable,
                    "snapshot version {} of database {} expired during the operation", version,

@@ -18,8 +18,9 @@ std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_
 Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapshot& snapshot,
                 const StoreContext& context);
 
-// Fails with kUnavailable if collection of that snapshot version may have begun.
-Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, DatabaseId database_id,
+// Fails with kUnavailable if collection of that snapshot version may have begun. `source` is the
+// manifest or deleted manifest that retained it.
+Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const Manifest& source,
                               uint64_t version, const StoreContext& context);
 
 // Includes the layers that the source inherited. Reads one pin per pinned snapshot, whatever the

@@ -1,9 +1,8 @@
 #include "database/common/catalog.h"
 
-#include <set>
-
 #include "database/common/retry.h"
 #include "runtime/sync.h"
+#include "storage/deleted_manifest.h"
 #include "storage/pack/wake_packs.h"
 #include "store/partitioned_keys.h"
 
@@ -26,6 +25,22 @@ std::string MakeCatalogPath(std::string_view name) {
   return fmt::format("{}{}", kCatalogPrefix, name);
 }
 
+struct StoredEntry {
+  // Null if the name has no entry.
+  ObjectStore* home = nullptr;
+  std::string etag;
+};
+
+Result<StoredEntry> ReadEntry(const RegionalStores& stores, const std::string& name,
+                              const StoreContext& context) {
+  const std::string key = MakePartitionedKey(MakeCatalogPath(name));
+  const auto object = stores.default_store->GetObject(key, std::nullopt, context);
+  if (object.HasError(ErrorCode::kNotFound)) return StoredEntry();
+  RETURN_IF_ERROR(object);
+  ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
+  return StoredEntry{&stores.GetStore(entry.home_region), object->etag};
+}
+
 Result<VersionedManifest> ReadTombstone(ObjectStore& store, const std::string& name,
                                         const StoreContext& context) {
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
@@ -40,17 +55,14 @@ Status CheckEntryWasNotLost(const RegionalStores& stores, ObjectStore& checked_s
                             const std::string& name, const StoreContext& context) {
   const StoreContext search_context{std::min(context.deadline, GetTime() + kBucketSearchTimeout)};
   bool has_live_manifest = false;
-  std::set<ObjectStore*> searched_stores = {&checked_store};
   TaskGroup reads;
-  const auto search_store = [&](ObjectStore* store) {
-    if (!searched_stores.insert(store).second) return;
+  for (ObjectStore* const store : stores.GetDistinctStores()) {
+    if (store == &checked_store) continue;
     reads.SpawnTask([&, store] {
       const auto stored = ReadManifest(*store, name, search_context);
       has_live_manifest |= stored && !stored->manifest.is_tombstone;
     });
-  };
-  search_store(stores.default_store.get());
-  for (const auto& [region, store] : stores.stores_by_region) search_store(store.get());
+  }
   reads.JoinAll();
   if (!has_live_manifest) return {};
   // A concurrent creation has stored its entry by now.
@@ -82,12 +94,8 @@ Result<VersionedManifest> Catalog::FindManifest(const std::string& name,
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*likely_home, name, context));
   if (!stored.manifest.is_tombstone) return stored;
 
-  const std::string key = MakePartitionedKey(MakeCatalogPath(name));
-  const auto object = node_.stores.default_store->GetObject(key, std::nullopt, context);
-  if (!object.HasError(ErrorCode::kNotFound)) {
-    RETURN_IF_ERROR(object);
-    ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
-    ObjectStore* const home = &node_.stores.GetStore(entry.home_region);
+  ASSIGN_OR_RETURN(const StoredEntry entry, ReadEntry(node_.stores, name, context));
+  if (ObjectStore* const home = entry.home) {
     if (home != likely_home) remote_homes_.StoreHint(name, home);
     if (home != likely_home || stored.etag.empty()) {
       ASSIGN_OR_RETURN(stored, ReadManifestOrTombstone(*home, name, context));
@@ -107,41 +115,65 @@ Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
                                                const std::string& home_region,
                                                const StoreContext& context) {
   const std::string& name = record.name;
-  ObjectStore& catalog_store = *node_.stores.default_store;
   ObjectStore& home = node_.stores.GetStore(home_region);
-  const std::string key = MakePartitionedKey(MakeCatalogPath(name));
-  PutCondition condition = PutCondition::RequireAbsent();
-  const auto object = catalog_store.GetObject(key, std::nullopt, context);
+  ASSIGN_OR_RETURN(const StoredEntry stored_entry, ReadEntry(node_.stores, name, context));
   ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
   // A cancelled creator must not cancel the one that cancelled it.
   if (tombstone.manifest.revision != record.tombstone_revision) return tombstone;
-  if (!object.HasError(ErrorCode::kNotFound)) {
-    RETURN_IF_ERROR(object);
-    condition = PutCondition::RequireEtag(object->etag);
-    ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
-    if (ObjectStore& previous_home = node_.stores.GetStore(entry.home_region);
-        &previous_home != &home) {
-      ASSIGN_OR_RETURN(VersionedManifest previous, ReadTombstone(previous_home, name, context));
-      RETURN_IF_ERROR(SwapManifest(previous_home, name, std::move(previous), context));
+  if (stored_entry.home != nullptr && stored_entry.home != &home) {
+    ASSIGN_OR_RETURN(VersionedManifest previous, ReadTombstone(*stored_entry.home, name, context));
+    if (previous.manifest.GetRevocationTime() > tombstone.manifest.GetRevocationTime()) {
+      // R1: a database of this name was deleted during this creation, which cancels it.
+      return SwapManifest(home, name, std::move(tombstone), context);
     }
+    RETURN_IF_ERROR(SwapManifest(*stored_entry.home, name, std::move(previous), context));
   }
   const CatalogEntry entry{home_region, GenerateUniqueId()};
-  RETURN_IF_ERROR(
-      catalog_store.PutObject(key, ShareBytes(EncodeObject(entry)), condition, context));
+  RETURN_IF_ERROR(node_.stores.default_store->PutObject(
+      MakePartitionedKey(MakeCatalogPath(name)), ShareBytes(EncodeObject(entry)),
+      stored_entry.home != nullptr ? PutCondition::RequireEtag(stored_entry.etag)
+                                   : PutCondition::RequireAbsent(),
+      context));
   return tombstone;
 }
 
-// The first object of a name is a tombstone, so a missing manifest is never an unfinished creation.
-Result<VersionedManifest> Catalog::ReadOrCreateTombstone(ObjectStore& home, const std::string& name,
-                                                         const StoreContext& context) {
+// Returns a stored tombstone in `home` that is archived (D1) and has the name's revocation time
+// (R1). The first object of a name is a tombstone, so a missing manifest is never an unfinished
+// creation.
+Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std::string& name,
+                                                    const StoreContext& context) {
+  ASSIGN_OR_RETURN(const StoredEntry entry, ReadEntry(node_.stores, name, context));
   ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
-  if (!tombstone.etag.empty()) return tombstone;
+  ASSIGN_OR_RETURN(tombstone, ArchiveTombstone(home, name, std::move(tombstone), context));
+  VersionedManifest previous = tombstone;
+  if (entry.home != nullptr && entry.home != &home) {
+    ASSIGN_OR_RETURN(previous, ReadTombstone(*entry.home, name, context));
+    RETURN_IF_ERROR(ArchiveTombstone(*entry.home, name, previous, context));
+  }
   // A tombstone in place of a lost manifest would let garbage collection delete its layers.
-  if (const auto existing = FindManifest(name, context); !existing.HasError(ErrorCode::kNotFound)) {
-    RETURN_IF_ERROR(existing);
-    return MakeNameInUseError(name);
+  if (previous.etag.empty()) {
+    if (entry.home != nullptr) return MakeMissingManifestError(name);
+    RETURN_IF_ERROR(CheckEntryWasNotLost(node_.stores, home, name, context));
+  }
+  const WallTime revocation_time = previous.manifest.GetRevocationTime();
+  if (std::max(revocation_time, tombstone.manifest.GetRevocationTime()) > WallTime())
+    RETURN_IF_ERROR(node_.RequireUpgradedCluster("reusing the name of a deleted database"));
+  if (revocation_time > tombstone.manifest.GetRevocationTime()) {
+    tombstone.manifest.revocation_time = revocation_time;
+  } else if (!tombstone.etag.empty()) {
+    return tombstone;
   }
   return SwapManifest(home, name, std::move(tombstone), context);
+}
+
+Status Catalog::FinishDeletion(const std::string& name, const StoreContext& context) {
+  return RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&]() -> Status {
+    ASSIGN_OR_RETURN(const StoredEntry entry, ReadEntry(node_.stores, name, context));
+    if (entry.home == nullptr) return {};
+    ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*entry.home, name, context));
+    RETURN_IF_ERROR(ArchiveTombstone(*entry.home, name, std::move(stored), context));
+    return {};
+  });
 }
 
 Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Manifest& manifest,
@@ -149,7 +181,7 @@ Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Man
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);
   ASSIGN_OR_RETURN(const VersionedManifest tombstone,
                    RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable,
-                                      [&] { return ReadOrCreateTombstone(home, name, context); }));
+                                      [&] { return PrepareTombstone(home, name, context); }));
   DatabaseRecord record{manifest.database_id, name, tombstone.manifest.revision,
                         std::move(pin_path)};
   RETURN_IF_ERROR(PutImmutableObject(home, MakeDatabaseRecordPath(record.database_id),
@@ -175,6 +207,7 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
         created.manifest.creation_time = GetWallTime();
         created.manifest.revision = tombstone.manifest.revision;
         created.manifest.epoch = tombstone.manifest.epoch;
+        created.manifest.revocation_time = tombstone.manifest.GetRevocationTime();
         auto swapped = SwapManifest(home, name, std::move(created), context);
         if (swapped || swapped.HasError(ErrorCode::kPreconditionFailed)) return swapped;
         // No retry: if this one landed and the database was then deleted, its id would be reused.

@@ -36,6 +36,9 @@ class Catalog {
   Result<VersionedManifest> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest,
                                              const StoreContext& context);
 
+  // Archives the name's tombstone if it is restorable (D1).
+  Status FinishDeletion(const std::string& name, const StoreContext& context);
+
   Result<NamePage> ListNames(const std::string& start_after, size_t max_count,
                              const StoreContext& context);
 
@@ -43,8 +46,8 @@ class Catalog {
 
  private:
   ObjectStore* GetLikelyHome(const std::string& name);
-  Result<VersionedManifest> ReadOrCreateTombstone(ObjectStore& home, const std::string& name,
-                                                  const StoreContext& context);
+  Result<VersionedManifest> PrepareTombstone(ObjectStore& home, const std::string& name,
+                                             const StoreContext& context);
   Result<VersionedManifest> ReserveName(const DatabaseRecord& record,
                                         const std::string& home_region,
                                         const StoreContext& context);

@@ -25,6 +25,18 @@ class alignas(64) DatabaseCopy {
   CpuIsolation& GetIsolation() { return isolation_; }
   TimePoint GetLastUseTime() const { return last_use_time_; }
 
+  WallTime GetRevocationTime() const { return revocation_time_; }
+  // R2. The argument is QueryRequest::token_issue_time.
+  Status CheckTokenIsNotRevoked(std::optional<WallTime> issue_time) const {
+    if (!issue_time || *issue_time >= revocation_time_) return {};
+    return MakeError(
+        ErrorCode::kUnauthenticated,
+        "the token was revoked: after a revocation or deletion, database {} needs a token whose "
+        "\"iat\" claim is at least {} and not in the future",
+        name_,
+        std::chrono::ceil<std::chrono::seconds>(revocation_time_).time_since_epoch().count());
+  }
+
   // Returns false if the copy is in use or already closing. Never suspends.
   virtual bool TryStartSleep() = 0;
 
@@ -40,6 +52,7 @@ class alignas(64) DatabaseCopy {
       : node_(node),
         name_(std::move(name)),
         id_(manifest.database_id),
+        revocation_time_(manifest.revocation_time),
         pages_(std::move(pages)),
         connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql) {}
   ~DatabaseCopy() = default;
@@ -51,6 +64,7 @@ class alignas(64) DatabaseCopy {
   const NodeContext& node_;
   const std::string name_;
   const DatabaseId id_;
+  const WallTime revocation_time_;
   const std::shared_ptr<PageStore> pages_;
   ConnectionPool connections_;
   CpuIsolation isolation_{node_.options};

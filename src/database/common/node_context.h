@@ -23,6 +23,13 @@ struct NodeContext {
     return options.admission_timeout == Duration::zero() ||
            GetRuntime().WaitForAdmission(tenant, deadline);
   }
+
+  // Fails with a retryable error while a node of the previous release may be running.
+  Status RequireUpgradedCluster(std::string_view operation) const {
+    if (GetFormatLevel() >= FormatLevel::kV2) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "{} needs format level 2 (release 0.2.0) on every node", operation);
+  }
 };
 
 }  // namespace wakedb

@@ -52,13 +52,13 @@ void Primary::ClaimOwnership() {
 }
 
 void Primary::StartRelease(ReleaseMode mode) {
-  if (mode == ReleaseMode::kDelete) is_deleting_ = true;
+  if (const std::lock_guard lock(mutex_); mode > release_mode_) release_mode_ = mode;
   if (is_release_started_.exchange(true)) return;
   SpawnFiberOnAnyWorker([self = shared_from_this()] {
     const bool is_released = self->RunRelease();
     // First, so that the next wake does not wait for the packs.
     self->AdvanceState(State::kClosed);
-    if (is_released && !self->is_deleting_) {
+    if (is_released && self->release_mode_ == ReleaseMode::kSleep) {
       const Status updated = self->snapshots_.UpdateWakePacks();
       if (!updated) ReportFailure("pack_update", self->GetName(), updated.error());
     }
@@ -91,8 +91,13 @@ bool Primary::RunRelease() {
   const auto end_lease = [&] { AdvanceState(State::kReleasing); };
   // Until the tail is uploaded, this primary is the only way to reach it.
   for (Backoff backoff(5s); state_ == State::kQuiescing;) {
-    const Status released =
-        is_deleting_ ? snapshots_.WriteTombstone(end_lease) : snapshots_.ReleaseEpoch(end_lease);
+    const ReleaseMode mode = release_mode_;
+    const DeletionMode deletion_mode = mode == ReleaseMode::kDeleteRestorably
+                                           ? DeletionMode::kRestorable
+                                           : DeletionMode::kPermanent;
+    const Status released = mode == ReleaseMode::kSleep
+                                ? snapshots_.ReleaseEpoch(end_lease)
+                                : snapshots_.WriteTombstone(deletion_mode, end_lease);
     if (released) return true;
     ReportFailure("release", GetName(), released.error());
     backoff.WaitBeforeRetry();

@@ -36,7 +36,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
     kClosed,
   };
 
-  enum class ReleaseMode : uint8_t { kSleep, kDelete };
+  // Each overrides those before it.
+  enum class ReleaseMode : uint8_t { kSleep, kDeleteRestorably, kDeletePermanently };
 
   // `pages` holds every commit of the epochs up to that of `manifest`, all in its base.
   // `fresh_as_of` is when the GET was sent if it showed no owner (F2), and otherwise the minimum.
@@ -118,7 +119,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   TimePoint pack_update_time_ = wake_time_;
   Future<std::monostate> release_completion_;
   std::atomic<bool> is_release_started_ = false;
-  std::atomic<bool> is_deleting_ = false;
+  // Written under `mutex_`.
+  std::atomic<ReleaseMode> release_mode_ = ReleaseMode::kSleep;
 
   std::mutex mutex_;
   ConditionVariable changed_;

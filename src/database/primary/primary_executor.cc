@@ -165,10 +165,10 @@ class PrimaryExecution final : public TransactionHost {
         (token->lsn > pipeline.GetConfirmedLsn() && token->lsn > pipeline.GetAppendedLsn())) {
       // Only the current owner knows where the log ends.
       RETURN_IF_ERROR(WaitForLease());
-      return MakeError(ErrorCode::kInvalidArgument, "commit token {} {} database {}",
-                       token->ToString(),
-                       is_foreign ? "does not belong to" : "is beyond the end of the log of",
-                       primary_.GetName());
+      if (is_foreign) return MakeForeignTokenError(*token, primary_.GetName());
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "commit token {} is beyond the end of the log of database {}",
+                       token->ToString(), primary_.GetName());
     }
     if (token->lsn > GetPinnedLsn().value_or(token->lsn)) {
       return MakeError(ErrorCode::kInvalidArgument,
@@ -253,6 +253,7 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteBoundQuery(const ActiveQuery& query)
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
                                                       const ActiveQuery& query) {
+  RETURN_IF_ERROR(binding.primary->CheckTokenIsNotRevoked(query.request.token_issue_time));
   binding.primary->GetRequestCounter().RecordRequest(query.arrival_time,
                                                      query.envelope.is_stateless_read);
   binding.primary->RecordUse(query.arrival_time);

@@ -101,10 +101,18 @@ Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& end_lease) {
   return {};
 }
 
-Status SnapshotWriter::WriteTombstone(const std::function<void()>& end_lease) {
+Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease) {
   const std::lock_guard lock(mutex_);
+  StoredSnapshot snapshot;
+  if (mode == DeletionMode::kRestorable) {
+    ReadContext context = MakeFlushContext();
+    ASSIGN_OR_RETURN(snapshot, database_.GetPages().UploadTail(epoch_, context));
+  }
   end_lease();
-  return UpdateManifestLocked(ConvertToTombstone);
+  return UpdateManifestLocked([&](Manifest& manifest) {
+    manifest.snapshot = snapshot;
+    ConvertToTombstone(manifest, mode);
+  });
 }
 
 bool SnapshotWriter::IsOwnerLocked() const {
@@ -146,7 +154,8 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
       continue;
     }
     if (current->manifest.primary_region != stored_.manifest.primary_region ||
-        current->manifest.max_size_bytes != stored_.manifest.max_size_bytes) {
+        current->manifest.max_size_bytes != stored_.manifest.max_size_bytes ||
+        current->manifest.revocation_time != stored_.manifest.revocation_time) {
       has_changed_settings_ = true;
     }
     stored_ = *std::move(current);

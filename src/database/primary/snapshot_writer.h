@@ -35,7 +35,7 @@ class SnapshotWriter {
   // Both end the epoch, and need every appended commit to be confirmed. `end_lease` runs before
   // the compare-and-swap is first sent (C3). If it has not run, the epoch continues.
   Status ReleaseEpoch(const std::function<void()>& end_lease);
-  Status WriteTombstone(const std::function<void()>& end_lease);
+  Status WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease);
 
  private:
   // C2: whether the last manifest seen shows this database, epoch and stream.

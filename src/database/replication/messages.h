@@ -20,8 +20,11 @@ struct SubscribeMessage {
   std::string database_name;
   DatabaseId database_id;
   Lsn applied_lsn = 0;
+  // The owner refuses a replica that does not know of the last revocation (R3).
+  WallTime revocation_time;
 
   WAKEDB_FIELDS(id, database_name, database_id, applied_lsn)
+  WAKEDB_FIELDS_V2(revocation_time)
 };
 
 // Either side can end a subscription. No later probe reply covers it.

@@ -105,6 +105,8 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     const std::shared_ptr<Replica>& replica, const ActiveQuery& query) {
   static auto& stale_count = RegisterForwardCounter("stale");
   static auto& cold_count = RegisterForwardCounter("cold");
+  if (Status checked = replica->CheckTokenIsNotRevoked(query.request.token_issue_time); !checked)
+    return std::make_optional<Result<QueryAnswer>>(std::unexpected(std::move(checked).error()));
   replica->RecordUse(query.arrival_time);
   if (!replica->WaitUntilFreshEnough(query)) {
     stale_count.Increment();

@@ -117,7 +117,8 @@ class Subscriber::Link {
         Replica& replica = *subscription->replica;
         replica.SetProbeRequester([this] { RequestProbe(); });
         messages.emplace_back(SubscribeMessage{++last_id_, replica.GetName(), replica.GetId(),
-                                               replica.GetAppliedLsn()});
+                                               replica.GetAppliedLsn(),
+                                               replica.GetRevocationTime()});
         subscriptions_.emplace(last_id_, std::move(subscription));
       }
       if (sends_probe) {

@@ -53,7 +53,7 @@ void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifes
 }
 
 Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database_id,
-                                    TimePoint deadline) {
+                                    DeletionMode mode, TimePoint deadline) {
   return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&]() -> Status {
     Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline});
     if (stored.HasError(ErrorCode::kNotFound)) return {};
@@ -61,16 +61,25 @@ Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database
     Manifest& manifest = stored->manifest;
     if (manifest.database_id != database_id) return {};
     if (manifest.owner) {
-      // Closing a failed owner's stream suffices, so a database that cannot be recovered can go.
-      ASSIGN_OR_RETURN(const bool is_fenced, resolver_.FenceFailedOwner(*manifest.owner, deadline));
+      // A permanent deletion needs no log tail, so a database that cannot be recovered can go.
+      const bool is_permanent = mode == DeletionMode::kPermanent;
+      ASSIGN_OR_RETURN(const bool is_fenced,
+                       is_permanent ? resolver_.FenceFailedOwner(*manifest.owner, deadline)
+                                    : Result<bool>(false));
       if (!is_fenced) {
-        RETURN_IF_ERROR(SendToOwner(name, manifest, ControlOperation::kDelete, deadline));
+        Status sent = SendToOwner(name, manifest,
+                                  is_permanent ? ControlOperation::kDeletePermanently
+                                               : ControlOperation::kDeleteRestorably,
+                                  deadline);
+        if (sent.HasError(ErrorCode::kCorrupt))
+          sent.error().message += " (a deletion with purge does not read the database)";
+        RETURN_IF_ERROR(sent);
         // The next attempt sees the tombstone.
         return MakeError(ErrorCode::kUnavailable, "the deletion of database {} is unconfirmed",
                          name);
       }
     }
-    ConvertToTombstone(manifest);
+    ConvertToTombstone(manifest, mode);
     RETURN_IF_ERROR(
         SwapManifest(node_.stores.GetStore(manifest.home_region), name, *stored, {deadline}));
     return {};
@@ -156,9 +165,15 @@ Status OwnerControl::ControlPrimary(const Request& request) {
                      request.database_name);
   }
   if (request.operation == ControlOperation::kFlush) return primary->FlushTail();
-  primary->StartRelease(request.operation == ControlOperation::kDelete
-                            ? Primary::ReleaseMode::kDelete
-                            : Primary::ReleaseMode::kSleep);
+  Primary::ReleaseMode mode = Primary::ReleaseMode::kSleep;
+  if (request.operation == ControlOperation::kDeleteRestorably) {
+    // A tail that cannot be flushed fails the request, instead of leaving the release in a loop.
+    if (primary->GetState() <= Primary::State::kActive) RETURN_IF_ERROR(primary->FlushTail());
+    mode = Primary::ReleaseMode::kDeleteRestorably;
+  } else if (request.operation == ControlOperation::kDeletePermanently) {
+    mode = Primary::ReleaseMode::kDeletePermanently;
+  }
+  primary->StartRelease(mode);
   RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, deadline));
   primary->WaitForWakePacks(deadline);
   return {};

@@ -11,9 +11,10 @@ enum class ControlOperation : uint8_t {
   kInspect,
   kFlush,
   kSleep,
-  kDelete,
+  kDeletePermanently,
   kDropCache,
-  kMaxValue = kDropCache
+  kDeleteRestorably,
+  kMaxValue = kDeleteRestorably
 };
 
 // What only a database's owner knows.
@@ -43,7 +44,8 @@ class OwnerControl {
   // Ends the epoch of `manifest`, and returns a later manifest.
   Result<VersionedManifest> ReleaseDatabase(const std::string& name, const Manifest& manifest,
                                             TimePoint deadline);
-  Status DeleteDatabase(const std::string& name, DatabaseId database_id, TimePoint deadline);
+  Status DeleteDatabase(const std::string& name, DatabaseId database_id, DeletionMode mode,
+                        TimePoint deadline);
 
   // A wake answers reads before its claim is stored, so `manifest` can lack an owner although a
   // primary exists. Releases that primary if it is on the node that placement selects and answers.

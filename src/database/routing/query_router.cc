@@ -24,6 +24,16 @@ Status AdmitQuery(const NodeContext& node, std::string_view database_name) {
 // event starts with it and version 0.1 ignores it, so the two versions can share a cluster.
 constexpr std::string_view kHeadMarker = "\xff";
 
+// The sender's instance has references.
+template <typename Envelope = QueryEnvelope, typename Request = QueryRequest>
+struct ForwardedQuery {
+  Envelope envelope;
+  Request request;
+  Duration timeout{};
+
+  WAKEDB_FIELDS(envelope, request, timeout)
+};
+
 }  // namespace
 
 Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const QueryRequest& request,
@@ -94,9 +104,13 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
     if (node_.membership.WaitWhileSuspect(target.id, query.deadline))
       return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
   }
-  std::string message;
-  WriteFields(message, query.envelope, query.request, query.deadline - GetTime());
-  if (query.result_sink) message += kHeadMarker;
+  // A hint can name an incarnation from before the target's upgrade.
+  const FormatLevel level = std::max(target.GetFormatLevel(), node_.GetFormatLevel());
+  std::string message = SerializeValue(
+      ForwardedQuery<const QueryEnvelope&, const QueryRequest&>{query.envelope, query.request,
+                                                                query.deadline - GetTime()},
+      level);
+  if (query.result_sink && level == FormatLevel::kV1) message += kHeadMarker;
   const ByteSink chunk_sink = [&query](std::string_view chunk) -> Status {
     if (!chunk.starts_with(kHeadMarker)) return query.result_sink->write_events(chunk);
     chunk.remove_prefix(kHeadMarker.size());
@@ -118,16 +132,16 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
 
 Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
                                                  const ByteSink& chunk_sink) {
-  ByteReader reader(message);
-  QueryEnvelope envelope;
-  QueryRequest request;
-  Duration timeout{};
-  ReadFields(reader, envelope, request, timeout);
-  if (reader.HasFailed()) return MakeError(ErrorCode::kCorrupt, "forwarded query is malformed");
+  auto forwarded = DeserializeValue<ForwardedQuery<>>(message, "forwarded query");
+  if (!forwarded && message.ends_with(kHeadMarker)) {
+    message.remove_suffix(kHeadMarker.size());
+    forwarded = DeserializeValue<ForwardedQuery<>>(message, "forwarded query");
+  }
+  RETURN_IF_ERROR(forwarded);
+  auto& [envelope, request, timeout] = *forwarded;
   std::optional<ResultSink> sink;
   if (envelope.streams_results) {
     sink = {chunk_sink, [&](QueryResponse head) -> Status {
-              if (reader.GetRemaining() != kHeadMarker) return {};
               SetLocalOrigin(head);
               return chunk_sink(std::string(kHeadMarker) + SerializeValue(head));
             }};

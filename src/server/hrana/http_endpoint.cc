@@ -110,12 +110,12 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
 Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
                                          HttpResponder& responder) {
   Pipeline& pipeline = request.pipeline;
-  QueryRequest query{.is_read_only = request.access.is_read_only,
-                     .closes_session = pipeline.EndsWithClose()};
+  QueryRequest query{.closes_session = pipeline.EndsWithClose()};
   RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
       pipeline, query.closes_session ? nullptr : &context_.sql_budget));
   query.program = std::move(pipeline.program);
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
+  request.access.RestrictQuery(query);
 
   std::optional<std::string> next_baton;
   if (!query.closes_session) {

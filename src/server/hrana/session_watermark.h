@@ -17,6 +17,11 @@ class SessionWatermark {
     return is_in_transaction ? covered_chunk_count_ : chunk_count_;
   }
 
+  // Whether `error` shows that the session's state belongs to an earlier database of that name.
+  bool IsDatabaseReplaced(const Error& error, std::string_view database_name) const {
+    return token_ && error.message == MakeForeignTokenError(*token_, database_name).error().message;
+  }
+
   void RecordCursorChunk() { ++chunk_count_; }
 
   void RecordResponse(const CommitToken& token, uint64_t covered_chunk_count) {

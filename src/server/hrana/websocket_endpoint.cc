@@ -28,7 +28,7 @@ struct PendingRequest {
   Pipeline pipeline;
   TimePoint start_time;
   size_t size_bytes = 0;
-  bool is_read_only = true;
+  DatabaseAccess access;
 
   const HranaRequest& GetRequest() const { return pipeline.requests.front(); }
 };
@@ -153,8 +153,7 @@ class HranaConnection {
 
   // Stored SQL and the token apply in order of arrival, however long the request then queues.
   Status PrepareRequest(PendingRequest& pending) {
-    ASSIGN_OR_RETURN(const DatabaseAccess access, AuthorizeToken());
-    pending.is_read_only = access.is_read_only;
+    ASSIGN_OR_RETURN(pending.access, AuthorizeToken());
     ASSIGN_OR_RETURN(const size_t sql_bytes,
                      sql_store_.ResolveSqlTexts(pending.pipeline, &context_.sql_budget));
     pending.size_bytes += sql_bytes;
@@ -263,12 +262,15 @@ class HranaConnection {
 
   Result<QueryResponse> ExecuteProgram(Stream& stream, PendingRequest& pending,
                                        const ResultSink* sink) {
-    QueryRequest query{.program = std::move(pending.pipeline.program),
-                       .is_read_only = pending.is_read_only};
+    QueryRequest query{.program = std::move(pending.pipeline.program)};
     ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, default_hints_));
     ASSIGN_OR_RETURN(const uint64_t covered_chunk_count,
                      watermark_.RaiseFreshness(query.freshness, stream.is_in_transaction));
+    pending.access.RestrictQuery(query);
     Result<QueryResponse> response = stream.session->ExecuteQuery(query, sink);
+    // No later request of this session can succeed, and a driver reconnects only after a close.
+    if (!response && watermark_.IsDatabaseReplaced(response.error(), database_name_))
+      Close(CloseCode::kGoingAway, "the database was deleted and its name was reused");
     stream.is_in_transaction = response && response->is_in_transaction;
     if (response) watermark_.RecordResponse(response->token, covered_chunk_count);
     return response;

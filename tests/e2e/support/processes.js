@@ -1,6 +1,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { closeSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -13,6 +14,14 @@ export const WAKEDB_PATH = join(
   process.env.PRESET ?? "release",
   "wakedb",
 );
+
+export async function findFreeAddress() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address();
+  await once(server.close(), "close");
+  return `127.0.0.1:${port}`;
+}
 
 /** Polls until `checkCondition` returns a truthy value. An exception counts as false. */
 export async function waitUntil(description, checkCondition, timeoutMs = 120_000) {

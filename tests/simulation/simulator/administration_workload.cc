@@ -97,10 +97,67 @@ Status RunInspect(Workload& workload, const std::string& node_id,
 Status RunDelete(Workload& workload, const std::string& node_id, const std::string& database_name) {
   const SentRequest request{database_name};
   workload.checker.BeginDeletion(request);
-  const Status deleted =
-      workload.cluster.CallAdministration(node_id, &Administration::DeleteDatabase, database_name);
+  const Status deleted = workload.cluster.CallAdministration(
+      node_id,
+      DrawOneIn(4) ? &Administration::DeleteAndPurgeDatabase : &Administration::DeleteDatabase,
+      database_name);
   workload.checker.EndDeletion(request, deleted.has_value());
   return CheckOutcome(workload, "delete", request, deleted);
+}
+
+Status RunRevoke(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  const SentRequest request{database_name};
+  const auto revoked =
+      workload.cluster.CallAdministration(node_id, &Administration::RevokeTokens, database_name);
+  if (revoked) workload.checker.RecordRevocation(request);
+  return CheckOutcome(workload, "revoke", request, revoked);
+}
+
+void RunReadWithOldToken(Workload& workload, const std::string& node_id,
+                         const std::string& database_name) {
+  const SentRequest request{database_name, {DrawValue<Duration>({0s, 200ms, 1s})}};
+  const auto result = TestCluster::Client(workload.cluster, node_id, database_name)
+                          .SendRequest({.program = MakeProgram({MakeSelectSql()}),
+                                        .freshness = request.freshness,
+                                        .token_issue_time = WallTime()});
+  if (result) {
+    workload.checker.CheckNotRevoked(request);
+  } else if (result.HasError(ErrorCode::kUnauthenticated)) {
+    ++workload.event_counts["revoked_read"];
+  } else {
+    workload.checker.CheckError(request, result.error());
+  }
+}
+
+Status RunUndelete(Workload& workload, const std::string& node_id,
+                   const std::string& database_name) {
+  const SentRequest request{database_name};
+  const auto listing = workload.cluster.CallAdministration(
+      node_id, &Administration::ListDeletedDatabases, database_name, "", size_t{100});
+  RETURN_IF_ERROR(CheckOutcome(workload, "list_deleted", request, listing));
+  if (listing->databases.empty() || !workload.cluster.IsRunning(node_id)) return {};
+  const DatabaseId deleted_id = DrawElement(listing->databases).token.database_id;
+  if (DrawOneIn(4)) {
+    const Status purged = workload.cluster.CallAdministration(
+        node_id, &Administration::PurgeDeletedDatabases, database_name, deleted_id);
+    if (!purged.HasError(ErrorCode::kNotFound))
+      RETURN_IF_ERROR(CheckOutcome(workload, "purge", request, purged));
+    workload.checker.RecordPurge(deleted_id);
+    SleepFor(1ns);
+    if (!workload.cluster.IsRunning(node_id)) return {};
+  }
+  const SentRequest creation{DrawElement(workload.transient_names)};
+  const auto created = workload.cluster.CallAdministration(
+      node_id, &Administration::UndeleteDatabase,
+      UndeleteRequest{{database_name}, deleted_id, creation.database_name});
+  // It has expired or was purged.
+  if (created.HasError(ErrorCode::kNotFound)) return {};
+  if (created) {
+    workload.checker.CheckNotPurged(creation, deleted_id);
+    workload.checker.RecordCreation(creation, created->token.database_id);
+    workload.checker.RecordUndeletion(deleted_id, created->token);
+  }
+  return CheckOutcome(workload, "undelete", creation, created);
 }
 
 Status RunFork(Workload& workload, const std::string& node_id, const std::string& database_name) {

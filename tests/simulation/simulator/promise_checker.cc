@@ -62,6 +62,7 @@ void PromiseChecker::RecordCommit(const CommitToken& token, WriteId write_id) {
                                 write_id, token.ToString()));
   }
   if (!is_new) return;
+  if (token.lsn > database.last_lsn) CheckFinalToken({token.database_id, database.last_lsn});
   if (!database.write_ids.insert(write_id).second) {
     ReportViolation(fmt::format("duplicate write: {} again at {}", write_id, token.ToString()));
   }
@@ -110,10 +111,14 @@ void PromiseChecker::RecordFork(const SentRequest& source, const CommitToken& fo
   const auto source_id = target ? target->database_id : FindCertainDatabase(source);
   if (!source_id) return;
   CheckFreshness(source, {*source_id, fork_token.lsn});
+  LinkFork(*source_id, fork_token);
+}
+
+void PromiseChecker::LinkFork(DatabaseId source_id, const CommitToken& fork_token) {
   DatabaseHistory& fork = databases_[fork_token.database_id];
-  fork.fork_point = {*source_id, fork_token.lsn};
+  fork.fork_point = {source_id, fork_token.lsn};
   for (const auto& [lsn, write_id] : fork.writes_by_lsn) {
-    if (lsn <= fork_token.lsn) RecordCommit({*source_id, lsn}, write_id);
+    if (lsn <= fork_token.lsn) RecordCommit({source_id, lsn}, write_id);
   }
 }
 
@@ -125,7 +130,36 @@ void PromiseChecker::EndDeletion(const SentRequest& request, bool is_acknowledge
   NameHistory& name = names_[request.database_name];
   --name.pending_deletion_count;
   name.last_deletion_end_time = GetTime();
-  if (is_acknowledged) MarkEarlierDatabasesDeleted(request);
+  if (!is_acknowledged) return;
+  MarkEarlierDatabasesDeleted(request);
+  RecordRevocation(request);
+}
+
+void PromiseChecker::RecordUndeletion(DatabaseId deleted_id, const CommitToken& token) {
+  databases_[deleted_id].last_lsn = token.lsn;
+  CheckFinalToken({deleted_id, token.lsn});
+  LinkFork(deleted_id, token);
+}
+
+void PromiseChecker::RecordPurge(DatabaseId deleted_id) {
+  TimePoint& purge_time = databases_[deleted_id].purge_time;
+  purge_time = std::min(purge_time, GetTime());
+}
+
+void PromiseChecker::CheckNotPurged(const SentRequest& request, DatabaseId deleted_id) {
+  if (databases_[deleted_id].purge_time < request.send_time)
+    ReportViolation(fmt::format("purged database: {} was undeleted", deleted_id.ToString()));
+}
+
+void PromiseChecker::RecordRevocation(const SentRequest& request) {
+  TimePoint& revocation_time = names_[request.database_name].first_revocation_time;
+  revocation_time = std::min(revocation_time, GetTime());
+}
+
+void PromiseChecker::CheckNotRevoked(const SentRequest& request) {
+  const TimePoint fresh_time = request.send_time - request.freshness.max_staleness.value();
+  if (names_[request.database_name].first_revocation_time < fresh_time)
+    ReportViolation(fmt::format("revoked token: {} accepted it", request.database_name));
 }
 
 void PromiseChecker::ReportViolation(std::string description) {

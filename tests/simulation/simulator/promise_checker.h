@@ -46,6 +46,17 @@ class PromiseChecker {
   void BeginDeletion(const SentRequest& request);
   void EndDeletion(const SentRequest& request, bool is_acknowledged);
 
+  // `deleted_id` is the database from which the undeleted one with `token` was created.
+  void RecordUndeletion(DatabaseId deleted_id, const CommitToken& token);
+  void RecordPurge(DatabaseId deleted_id);
+  // `request` was sent before its purge was acknowledged, if there was one.
+  void CheckNotPurged(const SentRequest& request, DatabaseId deleted_id);
+
+  // A revocation or deletion of the name has been acknowledged.
+  void RecordRevocation(const SentRequest& request);
+  // `request`, whose authentication token precedes every revocation, has been answered.
+  void CheckNotRevoked(const SentRequest& request);
+
   void ReportViolation(std::string description);
   const std::vector<std::string>& GetViolations() const { return violations_; }
 
@@ -59,6 +70,9 @@ class PromiseChecker {
     TimePoint first_seen_time = GetTime();
     // It was deleted at this time or earlier.
     TimePoint deletion_time = TimePoint::max();
+    TimePoint purge_time = TimePoint::max();
+    // Known once it has been undeleted.
+    Lsn last_lsn = std::numeric_limits<Lsn>::max();
     // The commits up to this one are the source's.
     std::optional<CommitToken> fork_point;
   };
@@ -71,10 +85,12 @@ class PromiseChecker {
 
     size_t pending_deletion_count = 0;
     TimePoint last_deletion_end_time = TimePoint::min();
+    TimePoint first_revocation_time = TimePoint::max();
   };
 
   // Returns the database that has had the name ever since `request` was sent, if that is certain.
   std::optional<DatabaseId> FindCertainDatabase(const SentRequest& request);
+  void LinkFork(DatabaseId source_id, const CommitToken& fork_token);
   // For the databases that had the name before `request` was sent.
   void MarkEarlierDatabasesDeleted(const SentRequest& request);
 

@@ -54,14 +54,15 @@ void RunSessions(Workload& workload, const Schedule& schedule) {
 
 void RunAdministrators(Workload& workload, const Schedule& schedule) {
   std::vector<Operation> operations = {RunInspect};
-  for (const Operation operation : {RunExport, RunSleep, RunUpdate}) {
+  for (const Operation operation : {RunExport, RunSleep, RunUpdate, RunRevoke}) {
     if (DrawOneIn(2)) operations.push_back(operation);
   }
   if (!workload.transient_names.empty())
-    operations.insert(operations.end(), {RunImport, RunFork, RunFork, RunDelete});
+    operations.insert(operations.end(), {RunImport, RunFork, RunFork, RunDelete, RunUndelete});
   RunClients(workload, schedule, DrawValue<Duration>({250ms, 1s}), [&](const std::string& node_id) {
     const Operation operation = DrawElement(operations);
-    const bool needs_transient = operation == RunImport || operation == RunDelete;
+    const bool needs_transient =
+        operation == RunImport || operation == RunDelete || operation == RunUndelete;
     // The checker has seen the outcome.
     std::ignore = operation(
         workload, node_id,
@@ -94,6 +95,11 @@ void CheckFinalState(Workload& workload, const std::string& name) {
 void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& schedule) {
   TaskGroup tasks;
   tasks.SpawnTask([&] { RunSessions(workload, schedule); });
+  tasks.SpawnTask([&] {
+    RunClients(workload, schedule, 500ms, [&](const std::string& node_id) {
+      RunReadWithOldToken(workload, node_id, DrawDatabaseName(workload));
+    });
+  });
   tasks.SpawnTask([&] { RunAdministrators(workload, schedule); });
   workload.event_counts["fault"] = InjectFaults(targets, schedule);
   tasks.JoinAll();

@@ -35,6 +35,10 @@ void RunRandomSession(Workload& workload, const std::string& node_id,
 Status RunSingleWrite(Workload& workload, const std::string& node_id,
                       const std::string& database_name);
 
+// Reads with an authentication token that every revocation ends.
+void RunReadWithOldToken(Workload& workload, const std::string& node_id,
+                         const std::string& database_name);
+
 // Each calls the Administration function of that name and checks its outcome.
 Status RunImport(Workload& workload, const std::string& node_id, const std::string& database_name);
 Status RunExport(Workload& workload, const std::string& node_id, const std::string& database_name);
@@ -42,6 +46,10 @@ Status RunSleep(Workload& workload, const std::string& node_id, const std::strin
 Status RunUpdate(Workload& workload, const std::string& node_id, const std::string& database_name);
 Status RunInspect(Workload& workload, const std::string& node_id, const std::string& database_name);
 Status RunDelete(Workload& workload, const std::string& node_id, const std::string& database_name);
+Status RunRevoke(Workload& workload, const std::string& node_id, const std::string& database_name);
+// Undeletes one of the name's deleted databases, sometimes after purging it.
+Status RunUndelete(Workload& workload, const std::string& node_id,
+                   const std::string& database_name);
 // `database_name` is the source. The fork gets a transient name.
 Status RunFork(Workload& workload, const std::string& node_id, const std::string& database_name);
 

@@ -1,0 +1,174 @@
+#include "database/collection/deleted_databases.h"
+
+#include <algorithm>
+#include <map>
+
+#include "database/collection/layer_collection.h"
+#include "runtime/sync.h"
+#include "storage/deleted_manifest.h"
+#include "storage/pack/pack_format.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kListPageSize = 1000;
+constexpr size_t kReadConcurrency = 64;
+
+struct DeletedManifest {
+  std::string name;
+  Manifest manifest;
+  // A purge has begun.
+  bool is_purged = false;
+
+  bool IsRestorable(WallTime retention_start) const {
+    return !is_purged && manifest.GetDeletionTime() > retention_start;
+  }
+};
+
+struct ManifestPage {
+  std::vector<DeletedManifest> entries;
+  std::optional<std::string> next_cursor;
+};
+
+// A name can have had its home in any bucket. A cursor is "<name>/<id>".
+Result<ManifestPage> ReadManifestPage(const NodeContext& node, const std::string& name,
+                                      const std::string& start_after, size_t max_count,
+                                      const StoreContext& context) {
+  const std::string root(kDeletedManifestPrefix);
+  const std::string prefix = name.empty() ? root : root + name + '/';
+  const std::vector<ObjectStore*> stores = node.stores.GetDistinctStores();
+  std::vector<std::pair<std::string, ObjectStore*>> locations;
+  bool is_truncated = false;
+  RETURN_IF_ERROR(RunConcurrently(stores.size(), stores.size(), [&](size_t index) -> Status {
+    ASSIGN_OR_RETURN(
+        const ObjectListing listing,
+        ListPartitionedPaths(*stores[index], prefix, root + start_after, max_count, context));
+    for (const ObjectInfo& object : listing.objects)
+      locations.emplace_back(object.key, stores[index]);
+    is_truncated |= listing.is_truncated;
+    return {};
+  }));
+  std::ranges::sort(locations);
+  is_truncated |= locations.size() > max_count;
+  locations.resize(std::min(locations.size(), max_count));
+
+  ManifestPage page{std::vector<DeletedManifest>(locations.size())};
+  if (is_truncated && !locations.empty())
+    page.next_cursor = locations.back().first.substr(root.size());
+  RETURN_IF_ERROR(RunConcurrently(locations.size(), kReadConcurrency, [&](size_t index) -> Status {
+    const auto& [path, store] = locations[index];
+    ASSIGN_OR_RETURN(std::optional<Manifest> manifest, ReadDeletedManifest(*store, path, context));
+    if (!manifest) return {};
+    ASSIGN_OR_RETURN(const bool is_purged,
+                     IsDatabasePurged(*store, manifest->database_id, context));
+    page.entries[index] = {path.substr(root.size(), path.rfind('/') - root.size()),
+                           *std::move(manifest), is_purged};
+    return {};
+  }));
+  std::erase_if(page.entries, [](const DeletedManifest& entry) { return entry.name.empty(); });
+  return page;
+}
+
+Status VisitManifests(const NodeContext& node, const std::string& name,
+                      std::optional<DatabaseId> database_id, const StoreContext& context,
+                      const std::function<Status(const DeletedManifest&)>& visit_entry) {
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    ASSIGN_OR_RETURN(const ManifestPage page,
+                     ReadManifestPage(node, name, *cursor, kListPageSize, context));
+    for (const DeletedManifest& entry : page.entries) {
+      if (!database_id || entry.manifest.database_id == *database_id)
+        RETURN_IF_ERROR(visit_entry(entry));
+    }
+    cursor = page.next_cursor;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
+                                                       const std::string& name,
+                                                       const std::string& start_after,
+                                                       size_t max_count,
+                                                       const StoreContext& context) {
+  if (!start_after.empty()) {
+    const size_t separator_index = start_after.find('/');
+    RETURN_IF_ERROR(ValidateName("cursor", start_after.substr(0, separator_index)));
+    RETURN_IF_ERROR(ValidateName("cursor", start_after.substr(separator_index + 1)));
+  }
+  ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
+  ASSIGN_OR_RETURN(const ManifestPage page,
+                   ReadManifestPage(node, name, start_after, max_count, context));
+  const auto period =
+      std::chrono::ceil<WallTime::duration>(node.options.collection.retention_period);
+  DeletedDatabaseListing listing{.next_cursor = page.next_cursor};
+  for (const DeletedManifest& entry : page.entries) {
+    if (!entry.IsRestorable(retention_start)) continue;
+    const Manifest& manifest = entry.manifest;
+    listing.databases.push_back({.name = entry.name,
+                                 .primary_region = manifest.primary_region,
+                                 .token = {manifest.database_id, manifest.snapshot.commit.lsn},
+                                 .size_bytes = manifest.snapshot.GetSizeBytes(),
+                                 .deletion_time = manifest.GetDeletionTime(),
+                                 .expiry_time = manifest.GetDeletionTime() + period});
+  }
+  return listing;
+}
+
+Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::string& name,
+                                        std::optional<DatabaseId> database_id,
+                                        const StoreContext& context) {
+  ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
+  std::optional<Manifest> found;
+  RETURN_IF_ERROR(
+      VisitManifests(node, name, database_id, context, [&](const DeletedManifest& entry) -> Status {
+        if (!entry.IsRestorable(retention_start)) return {};
+        // They can belong to different tenants, so no default is safe.
+        if (found) {
+          return MakeError(ErrorCode::kInvalidArgument,
+                           "several deleted databases had the name {}: select one by its id, "
+                           "which `wakedb db list-deleted {}` shows",
+                           name, name);
+        }
+        found = entry.manifest;
+        return {};
+      }));
+  if (found) return *std::move(found);
+  return MakeError(ErrorCode::kNotFound,
+                   "no deleted database {}{} is within the retention period and unpurged", name,
+                   database_id ? " with id " + database_id->ToString() : "");
+}
+
+Result<size_t> PurgeDeletedManifests(const NodeContext& node, const std::string& name,
+                                     std::optional<DatabaseId> database_id,
+                                     const StoreContext& context) {
+  std::multimap<WallTime, Manifest, std::greater<>> manifests;
+  RETURN_IF_ERROR(
+      VisitManifests(node, name, database_id, context, [&](const DeletedManifest& entry) {
+        // Purging needs no layer list.
+        manifests.emplace(entry.manifest.GetRevocationTime(), entry.manifest)->second.snapshot = {};
+        return Status();
+      }));
+  // The newest first: an undeleted database pins the layers of its predecessor.
+  for (const auto& [time, manifest] : manifests)
+    RETURN_IF_ERROR(PurgeDatabaseObjects(node, name, manifest, context));
+  return manifests.size();
+}
+
+Status PurgeDatabaseObjects(const NodeContext& node, const std::string& name,
+                            const Manifest& manifest, const StoreContext& context) {
+  ObjectStore& store = node.stores.GetStore(manifest.home_region);
+  // A later database of that name may not have replaced them yet.
+  for (const PackKind kind : kPackKinds)
+    RETURN_IF_ERROR(store.DeleteObject(MakePackKey(kind, name), context));
+  ASSIGN_OR_RETURN(const DatabaseState state,
+                   ReadDatabaseState(store, manifest.database_id, context));
+  if (state.phase != DatabasePhase::kDeleted) return {};
+  Status purged = PurgeDeletedDatabase({node.options.collection, store, context}, state.record);
+  // A fork has just released its pin.
+  if (purged.HasError(ErrorCode::kNotFound)) purged.error().code = ErrorCode::kUnavailable;
+  return purged;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,33 @@
+#pragma once
+
+// Finds and purges the deleted databases that are still stored (docs/retention.md).
+
+#include "database/api/administration.h"
+#include "database/common/node_context.h"
+#include "storage/manifest.h"
+
+namespace wakedb {
+
+// Implements Administration::ListDeletedDatabases().
+Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
+                                                       const std::string& name,
+                                                       const std::string& start_after,
+                                                       size_t max_count,
+                                                       const StoreContext& context);
+
+// Returns the last manifest of `database_id`, or else of the only restorable database that was
+// deleted under `name`.
+Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::string& name,
+                                        std::optional<DatabaseId> database_id,
+                                        const StoreContext& context);
+
+// Purges `database_id`, or else every database deleted under `name`. Returns their number.
+Result<size_t> PurgeDeletedManifests(const NodeContext& node, const std::string& name,
+                                     std::optional<DatabaseId> database_id,
+                                     const StoreContext& context);
+
+// Deletes the wake packs of a deleted database, and its layers that no fork pins.
+Status PurgeDatabaseObjects(const NodeContext& node, const std::string& name,
+                            const Manifest& manifest, const StoreContext& context);
+
+}  // namespace wakedb

@@ -1,0 +1,30 @@
+#pragma once
+
+// The last manifest of a deleted database outlives the reuse of its name as a separate object, from
+// which a fork can start until the database is purged (D1 to D3).
+
+#include "storage/manifest.h"
+
+namespace wakedb {
+
+inline constexpr std::string_view kDeletedManifestPrefix = "deleted/";
+
+// Returns "deleted/<name>/<id>".
+std::string MakeDeletedManifestPath(std::string_view name, DatabaseId database_id);
+
+// D1: copies a restorable tombstone to its deleted manifest, and then removes the snapshot from the
+// tombstone. Returns a tombstone that a creator may replace. Has the outcomes of SwapManifest().
+Result<VersionedManifest> ArchiveTombstone(ObjectStore& store, const std::string& name,
+                                           VersionedManifest tombstone,
+                                           const StoreContext& context);
+
+// Returns nothing if `path` has no object.
+Result<std::optional<Manifest>> ReadDeletedManifest(ObjectStore& store, std::string_view path,
+                                                    const StoreContext& context);
+
+// D2: the marker is never deleted, so a deleted manifest that lands late restores nothing.
+Status MarkDatabasePurged(ObjectStore& store, DatabaseId database_id, const StoreContext& context);
+Result<bool> IsDatabasePurged(ObjectStore& store, DatabaseId database_id,
+                              const StoreContext& context);
+
+}  // namespace wakedb

@@ -1,0 +1,121 @@
+#include "storage/database_file.h"
+#include "storage/manifest.h"
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+Result<QueryResult> CountItems(TestCluster& cluster, const std::string& node_id,
+                               WallTime issue_time, Duration max_staleness = {}) {
+  return TestCluster::Client(cluster, node_id, "db")
+      .SendRequest({.program = MakeProgram({kCountItems}),
+                    .freshness = {max_staleness},
+                    .token_issue_time = issue_time});
+}
+
+void ExpectRevokedOnEveryNode(TestCluster& cluster, WallTime issue_time) {
+  for (const std::string& node_id : cluster.ListNodeIds()) {
+    for (const Duration max_staleness : {1h, 0h}) {
+      EXPECT_ERROR(CountItems(cluster, node_id, issue_time, max_staleness),
+                   ErrorCode::kUnauthenticated, "revoked");
+      EXPECT_OK(CountItems(cluster, node_id, GetWallTime(), max_staleness));
+    }
+  }
+}
+
+TEST(Revocation, ReachesReplicasAndSurvivesSleepAndTakeover) {
+  for (const bool replicates_through_store : {false, true}) {
+    TestClusterOptions options{.regions = {"us", "eu"}};
+    options.database.replicate_through_store = replicates_through_store;
+    RunWithCluster(options, [](TestCluster& cluster) {
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      const WallTime issue_time = GetWallTime();
+      ASSERT_EQ(cluster.CountOnReplica({1h}), 0);
+      EXPECT_TRUE(CountItems(cluster, "eu-0", issue_time, 1h).value().response.is_replica);
+      ASSERT_OK(cluster.CallAdministration("us-1", &Administration::RevokeTokens, "db"));
+      ExpectRevokedOnEveryNode(cluster, issue_time);
+      ASSERT_EQ(cluster.CountOnReplica({1h}), 0);
+      ExpectRevokedOnEveryNode(cluster, issue_time);
+
+      const std::string owner_id = cluster.InspectDatabase("us-0").owner_node_id.value();
+      cluster.KillNode(owner_id);
+      cluster.StartNode(owner_id);
+      ExpectRevokedOnEveryNode(cluster, issue_time);
+    });
+  }
+}
+
+TEST(Revocation, AddsNoStoreRequestToAWake) {
+  RunWithCluster({.store_profile = "local"}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    const QueryTiming expected = cluster.ExecuteSql("us-0", {kCountItems}).value().response.timing;
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+    const QueryTiming actual = CountItems(cluster, "us-0", GetWallTime()).value().response.timing;
+    EXPECT_GT(actual.store_round_count, 0);
+    EXPECT_LE(actual.store_round_count, expected.store_round_count);
+    EXPECT_LE(actual.store_request_count, expected.store_request_count);
+  });
+}
+
+TEST(Revocation, DeletionEndsTokensWhereverTheNameIsReused) {
+  RunWithCluster({.regions = {"us", "eu", "ap"}, .nodes_per_region = 1}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    EXPECT_OK(CountItems(cluster, "us-0", WallTime()));
+    for (const char* node_id : {"us-0", "eu-0", "ap-0", "us-0"}) {
+      const WallTime issue_time = GetWallTime();
+      ASSERT_OK(cluster.CallAdministration("eu-0", &Administration::DeleteDatabase, "db"));
+      const WallTime later_issue_time = GetWallTime();
+      ASSERT_OK(cluster.CreateItemsDatabase(node_id));
+      ExpectRevokedOnEveryNode(cluster, issue_time);
+      EXPECT_OK(CountItems(cluster, "us-0", later_issue_time));
+    }
+  });
+}
+
+TEST(Revocation, MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens) {
+  FormatLevel level = FormatLevel::kV1;
+  TestClusterOptions options;
+  options.get_format_level = [&](const std::string& id) {
+    return id == "us-0" ? level : FormatLevel::kV2;
+  };
+  RunWithCluster(options, [&](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-1"));
+    const WallTime issue_time = GetWallTime();
+    EXPECT_ERROR(cluster.CallAdministration("us-1", &Administration::RevokeTokens, "db"),
+                 ErrorCode::kUnavailable, "every node");
+    ASSERT_OK(cluster.CallAdministration("us-1", &Administration::DeleteDatabase, "db"));
+    EXPECT_ERROR(cluster.CreateItemsDatabase("us-1"), ErrorCode::kUnavailable, "every node");
+    const Manifest tombstone =
+        ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value().manifest;
+    EXPECT_EQ(SerializeValue(tombstone), SerializeValue(tombstone, FormatLevel::kV1));
+
+    level = FormatLevel::kV2;
+    cluster.StopNode("us-0", 10s);
+    cluster.StartNode("us-0");
+    SleepFor(2min);
+    ASSERT_OK(cluster.CreateItemsDatabase("us-1"));
+    ExpectRevokedOnEveryNode(cluster, issue_time);
+  });
+}
+
+TEST(Revocation, ImportThatOverlapsADeletionInAnotherBucketIsCancelled) {
+  RunWithCluster({.regions = {"us", "eu"}}, [](TestCluster& cluster) {
+    std::string file = MakeEmptyDatabaseFile(4096);
+    const ByteSource source = [&](std::span<char> buffer) -> Result<size_t> {
+      if (file.size() == 4096) {
+        EXPECT_OK(cluster.CreateItemsDatabase("eu-0"));
+        EXPECT_OK(cluster.CallAdministration("eu-0", &Administration::DeleteDatabase, "db"));
+      }
+      const size_t size = file.copy(buffer.data(), buffer.size());
+      file.erase(0, size);
+      return size;
+    };
+    EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::ImportDatabase, "db", source,
+                                            DatabaseSettings{}),
+                 ErrorCode::kUnavailable, "cancelled");
+  });
+}
+
+}  // namespace
+}  // namespace wakedb

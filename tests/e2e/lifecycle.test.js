@@ -1,0 +1,177 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { sign } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import {
+  createDatabase,
+  getDatabaseUrl,
+  inspectDatabase,
+  openClient,
+  selectColumn,
+  selectValue,
+  sendAdminRequest,
+} from "./support/api.js";
+import { startCluster } from "./support/cluster.js";
+import { findFreeAddress, TestEnvironment, waitUntil, WAKEDB_PATH } from "./support/processes.js";
+
+const SELECT_ITEMS = "SELECT * FROM items";
+const SELECT_STALE_ITEMS = `/*+ max_staleness_ms=600000 */ ${SELECT_ITEMS}`;
+const REVOKED = { code: "UNAUTHENTICATED", message: /revoked/ };
+
+/** Starts the nodes "us" and "eu", which require tokens. */
+async function startAuthenticatedCluster(context) {
+  const environment = new TestEnvironment(context);
+  const runWakedb = (...args) =>
+    execFileSync(WAKEDB_PATH, args, { cwd: environment.directory, encoding: "utf8" }).trim();
+  runWakedb("token", "generate-keys");
+  const storeAddress = await findFreeAddress();
+  await environment.startServer(
+    [WAKEDB_PATH, "store", "--data-dir=store", `--listen=${storeAddress}`, "--bucket=wakedb"],
+    async () => (await fetch(`http://${storeAddress}/_stats`)).ok,
+  );
+  const nodes = [];
+  for (const region of ["us", "eu"]) {
+    const address = await findFreeAddress();
+    const flags = `--node-id=${region} --region=${region} --threads=2 --data-dir=${region}
+      --store=s3://wakedb --store-endpoint=http://${storeAddress}
+      --listen=${address} --peer-listen=127.0.0.1:0
+      --jwt-public-key-file=jwt-public.pem --cluster-secret-file=cluster-secret`.split(/\s+/);
+    await environment.startServer(
+      [WAKEDB_PATH, "serve", ...flags],
+      async () => (await fetch(`http://${address}/readyz`)).ok,
+      { AWS_ACCESS_KEY_ID: "test", AWS_SECRET_ACCESS_KEY: "test", AWS_SESSION_TOKEN: undefined },
+    );
+    nodes.push({ region, url: `http://${address}` });
+  }
+  const createToken = (flag) => runWakedb("token", "create", flag);
+  return {
+    admin: { ...nodes[0], authToken: createToken("--admin") },
+    createToken,
+    signClaims(claims) {
+      const message = [{ alg: "EdDSA" }, claims]
+        .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+        .join(".");
+      const key = readFileSync(join(environment.directory, "jwt-private.pem"));
+      return `${message}.${sign(null, Buffer.from(message), key).toString("base64url")}`;
+    },
+    /** Returns an HTTP and a WebSocket client for each node. */
+    openClients: (authToken, name = "app") =>
+      nodes.flatMap((node) =>
+        ["http", "ws"].map((scheme) => openClient(context, { ...node, authToken }, name, scheme)),
+      ),
+    waitForReplica: (authToken) =>
+      waitUntil("a replica answers", async () => {
+        const response = await fetch(`${getDatabaseUrl(nodes[1], "app")}v2/pipeline`, {
+          method: "POST",
+          headers: { Authorization: `Bearer ${authToken}` },
+          body: JSON.stringify({
+            requests: [{ type: "execute", stmt: { sql: SELECT_STALE_ITEMS } }, { type: "close" }],
+          }),
+        });
+        return response.headers.get("Wakedb-Served-By").includes("role=replica");
+      }),
+  };
+}
+
+async function expectRevoked(clients) {
+  for (const client of clients) {
+    for (const sql of [SELECT_STALE_ITEMS, SELECT_ITEMS, "DELETE FROM items"])
+      await assert.rejects(client.execute(sql), REVOKED);
+  }
+}
+
+async function expectItem(clients, expected) {
+  for (const client of clients) assert.equal(await selectValue(client, SELECT_ITEMS), expected);
+}
+
+test("a deleted database's tokens do not open the next database of its name", async (context) => {
+  const { admin, createToken, signClaims, openClients, waitForReplica } =
+    await startAuthenticatedCluster(context);
+  await createDatabase(admin, "app");
+  const oldTokens = [
+    createToken("--database=app"),
+    signClaims({ id: "app" }),
+    signClaims({ id: "app", iat: Date.now() }),
+    signClaims({ id: "app", iat: "today" }),
+  ];
+  const oldClients = oldTokens.flatMap((token) => openClients(token));
+  const platformToken = createToken("--all-databases");
+  await oldClients[0].execute("CREATE TABLE items AS SELECT 'old tenant'");
+  await expectItem(oldClients, "old tenant");
+
+  await sendAdminRequest(admin, "DELETE", "databases/app");
+  const newToken = createToken("--database=app");
+  await createDatabase(admin, "app");
+  const newClients = openClients(newToken);
+  await newClients[0].execute("CREATE TABLE items AS SELECT 'new tenant'");
+  await waitForReplica(newToken);
+  await expectRevoked([...oldClients, ...openClients(oldTokens[0])]);
+  await expectItem([...newClients, ...openClients(platformToken)], "new tenant");
+});
+
+test("revocation ends one database's tokens on open connections and replicas", async (context) => {
+  const { admin, createToken, signClaims, openClients, waitForReplica } =
+    await startAuthenticatedCluster(context);
+  const names = ["app", "other"];
+  const oldToken = signClaims({ p: { rw: { ns: names } }, iat: Date.now() / 1000 });
+  for (const name of names) {
+    await createDatabase(admin, name);
+    await openClients(oldToken, name)[0].execute(`CREATE TABLE items AS SELECT '${name}'`);
+  }
+  const oldClients = openClients(oldToken);
+  await expectItem(oldClients, "app");
+  await waitForReplica(oldToken);
+  const transactions = await Promise.all(
+    oldClients.map((client, index) => client.transaction(index === 0 ? "write" : "read")),
+  );
+  await expectItem(transactions, "app");
+  await transactions[0].execute("DELETE FROM items");
+
+  await sendAdminRequest(admin, "POST", "databases/app/revoke-tokens");
+  const newToken = createToken("--database=app");
+  await assert.rejects(transactions.shift().commit());
+  for (const transaction of transactions) await assert.rejects(transaction.execute(SELECT_ITEMS));
+  await expectRevoked(oldClients);
+  await waitForReplica(newToken);
+  await expectRevoked(oldClients);
+  await expectItem(openClients(newToken), "app");
+  await expectItem(openClients(oldToken, "other"), "other");
+});
+
+test("a deleted database is restorable until it is purged", async (context) => {
+  const { nodes } = await startCluster(context, "--regions=us,eu");
+  const [us, eu] = nodes;
+  await createDatabase(us, "app", { primary_region: "eu", max_size_bytes: 1 << 20 });
+  const client = openClient(context, us, "app");
+  await client.execute("CREATE TABLE items AS SELECT 'kept'");
+  await sendAdminRequest(us, "DELETE", "databases/app");
+  await assert.rejects(client.execute(SELECT_ITEMS), { code: "NOT_FOUND" });
+  const [deleted] = (await sendAdminRequest(eu, "GET", "deleted-databases")).databases;
+  assert.equal(Date.parse(deleted.restorable_until) - Date.parse(deleted.deleted_at), 86_400_000);
+
+  await sendAdminRequest(us, "POST", "databases/app/undelete");
+  await expectItem([client], "kept");
+  const status = await inspectDatabase(us, "app");
+  assert.deepEqual([status.primary_region, status.max_size_bytes], ["eu", 1 << 20]);
+
+  await assert.rejects(sendAdminRequest(us, "DELETE", "databases/app?purge=1"), { status: 400 });
+  await sendAdminRequest(us, "DELETE", "databases/app?purge=true");
+  await assert.rejects(sendAdminRequest(us, "POST", "databases/app/undelete"), { status: 404 });
+});
+
+test("a WebSocket client reconnects after its database's name is reused", async (context) => {
+  const { nodes } = await startCluster(context, "--regions=us,eu");
+  await createDatabase(nodes[0], "app");
+  const clients = nodes.map((node) => openClient(context, node, "app", "ws"));
+  await clients[0].execute("CREATE TABLE items AS SELECT 'old'");
+  await expectItem(clients, "old");
+  await sendAdminRequest(nodes[0], "DELETE", "databases/app");
+  await createDatabase(nodes[0], "app");
+  for (const client of clients) {
+    await assert.rejects(client.execute(SELECT_ITEMS), /name was reused/);
+    assert.deepEqual(await selectColumn(client, "SELECT name FROM sqlite_schema"), []);
+  }
+});
