@@ -97,7 +97,7 @@ SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summar
   TransactionTracker updated = connection_.transaction;
   const auto action = updated.InterceptStatement(GetRemainingSql());
   if (action && *action != kExecute) {
-    RETURN_IF_ERROR(AdvanceTo(SkipStatement(GetRemainingSql()).data()));
+    RETURN_IF_ERROR(SkipCurrentStatement());
     if (*action == kRestartSavepoint)
       RETURN_IF_ERROR(QueryText(handle_, updated.GetSavepointSql()));
     if (GetStep().kind == Step::Kind::kExecute) writer_.VisitColumns({});
@@ -129,7 +129,7 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
 
 SqlStatus StatementRunner::RunAlterColumn(const AlterColumnStatement& statement) {
   const Step& step = GetStep();
-  RETURN_IF_ERROR(AdvanceTo(SkipStatement(GetRemainingSql()).data()));
+  RETURN_IF_ERROR(SkipCurrentStatement());
   if (!step.positional_arguments.empty() || !step.named_arguments.empty()) {
     return MakeSqlError("ARGS_INVALID", "ALTER COLUMN takes no arguments");
   }
@@ -223,6 +223,11 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
     return connection_.statements.AddStatement(step.sql, std::move(owner));
   }
   return &owner;
+}
+
+SqlStatus StatementRunner::SkipCurrentStatement() {
+  const char* const tail = SkipStatement(GetRemainingSql()).data();
+  return AdvanceTo(tail);
 }
 
 SqlStatus StatementRunner::AdvanceTo(const char* tail) {

@@ -38,6 +38,8 @@ class StatementRunner {
 
   // Advances past the statement, which is owned by the cache or else by `owner`.
   SqlResult<PreparedStatement*> PrepareNextStatement(StatementKind kind, PreparedStatement& owner);
+  // Advances past a statement that SQLite does not compile.
+  SqlStatus SkipCurrentStatement();
   // `tail` is the text after the current statement.
   SqlStatus AdvanceTo(const char* tail);
   SqlResult<PreparedStatement> CompileSql(const char* sql, const char** tail = nullptr);
