@@ -46,10 +46,10 @@ SQL_TEST(AlterColumnTest, PrefersATemporaryTableAndRefusesSideEffects) {
   session.RunScript(R"(
       CREATE TABLE t AS SELECT 5 c;
       CREATE TEMP TABLE t(c);
-      CREATE TEMP TRIGGER copy AFTER UPDATE ON temp.t BEGIN INSERT INTO t VALUES (0); END;
+      CREATE TEMP TRIGGER copy AFTER UPDATE ON main.t BEGIN INSERT INTO t VALUES (0); END;
       ALTER TABLE t ALTER COLUMN c TO c DEFAULT 1;
       INSERT INTO t DEFAULT VALUES)");
-  EXPECT_STEP_ERROR(session.RunSql("ALTER TABLE t ALTER COLUMN c TO c"), "SQLITE_CONSTRAINT",
+  EXPECT_STEP_ERROR(session.RunSql("ALTER TABLE main.t ALTER COLUMN c TO c"), "SQLITE_CONSTRAINT",
                     "temporary trigger");
   EXPECT_EQ(session.QueryValue("SELECT group_concat(c) FROM t"), Value("1"));
   EXPECT_EQ(session.QueryValue(kDefinitionSql), Value("CREATE TABLE t(c)"));
