@@ -210,6 +210,23 @@ TEST(RealRuntime, BoundsTheDescriptorsThatWaitForABlockedWorker) {
   });
 }
 
+TEST(RealRuntime, ReadsCachedFileWithoutSuspending) {
+  for (const char* directory : {"/var/tmp", "/dev/shm"}) {
+    RunOnRealRuntime({.scratch_directory = directory}, [&] {
+      ASSERT_OK_AND_ASSIGN(const auto file, GetRuntime().GetDisk().CreateTemporaryFile());
+      for (const uint64_t offset : {size_t{0}, kMiB - 1, 5 * kGiB}) {
+        ASSERT_OK(file->WriteAt(offset, "abc"));
+        const auto has_suspended = std::make_shared<bool>(false);
+        SpawnFiber([has_suspended] { *has_suspended = true; });
+        std::string buffer(3, 'x');
+        ASSERT_OK(file->ReadAt(offset, buffer));
+        EXPECT_EQ(buffer, "abc");
+        EXPECT_FALSE(*has_suspended) << directory << " at offset " << offset;
+      }
+    });
+  }
+}
+
 TEST(RealRuntime, ErrorNamesMissingScratchDirectory) {
   RunOnRealRuntime({.scratch_directory = "missing-directory"}, [] {
     EXPECT_ERROR(GetRuntime().GetDisk().CreateTemporaryFile(), ErrorCode::kUnavailable,

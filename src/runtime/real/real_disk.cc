@@ -1,10 +1,14 @@
 #include "runtime/real/real_disk.h"
 
+#include <absl/base/thread_annotations.h>
 #include <fcntl.h>
-#include <sys/uio.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <mutex>
 
 #include "base/bytes.h"
 #include "runtime/runtime.h"
@@ -29,12 +33,53 @@ Result<size_t> RunSystemCall(std::string_view operation, Function system_call) {
                    std::generic_category().message(error_number));
 }
 
+// Tells which parts of a file are in the kernel's page cache, through a mapping that is never
+// accessed. Unlike RWF_NOWAIT, mincore() also works on tmpfs (journal/warm-sql.md). Thread-safe.
+class PageCacheProbe {
+ public:
+  explicit PageCacheProbe(int descriptor) : descriptor_(descriptor) {}
+  ~PageCacheProbe() { UnmapFile(); }
+
+  // `size_bytes` is at most kMaxInlineReadBytes.
+  bool IsRangeCached(uint64_t offset, size_t size_bytes) {
+    static const size_t page_size = getpagesize();
+    const uint64_t begin = offset - offset % page_size;
+    const uint64_t end = offset + size_bytes;
+    std::array<unsigned char, kMaxInlineReadBytes / (4 * kKiB) + 1> flags{};
+    const std::lock_guard lock(mutex_);
+    if (end > mapping_.size() && !MapFile(std::bit_ceil(end))) return false;
+    return mincore(mapping_.data() + begin, end - begin, flags.data()) == 0 &&
+           std::ranges::all_of(std::span(flags).first((end - begin + page_size - 1) / page_size),
+                               [](unsigned char flag) { return (flag & 1) != 0; });
+  }
+
+ private:
+  bool MapFile(size_t size_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    void* const address = mmap(nullptr, size_bytes, PROT_NONE, MAP_SHARED, descriptor_, 0);
+    if (address == MAP_FAILED) return false;
+    UnmapFile();
+    mapping_ = {static_cast<char*>(address), size_bytes};
+    return true;
+  }
+
+  void UnmapFile() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
+  }
+
+  const int descriptor_;
+  std::mutex mutex_;
+  std::span<char> mapping_ ABSL_GUARDED_BY(mutex_);
+};
+
 class RealFile final : public TemporaryFile {
  public:
-  explicit RealFile(int descriptor) : descriptor_(descriptor) {}
+  explicit RealFile(int descriptor)
+      : descriptor_(descriptor), cache_probe_(std::make_unique<PageCacheProbe>(descriptor)) {}
 
   // Closing frees the file's blocks and cached pages, which would stall a worker for a large file.
   ~RealFile() override {
+    // The mapping must not hold the last reference to the file.
+    cache_probe_.reset();
     const auto close_file = [descriptor = descriptor_] { close(descriptor); };
     if (current_runtime == nullptr) {
       close_file();
@@ -44,15 +89,12 @@ class RealFile final : public TemporaryFile {
   }
 
   Status ReadAt(uint64_t offset, std::span<char> buffer) override {
-    if (buffer.size() <= kMaxInlineReadBytes) {
-      // Reads the prefix that is in the kernel's page cache. The loop below reports any error.
-      const iovec vector{buffer.data(), buffer.size()};
-      if (const ssize_t size = preadv2(descriptor_, &vector, 1, offset, RWF_NOWAIT); size > 0) {
-        buffer = buffer.subspan(size);
-        offset += size;
-      }
-    }
     const auto read_some = [&] { return pread(descriptor_, buffer.data(), buffer.size(), offset); };
+    // The loop below repeats a read that is short or fails.
+    if (buffer.size() <= kMaxInlineReadBytes &&
+        cache_probe_->IsRangeCached(offset, buffer.size()) && read_some() == std::ssize(buffer)) {
+      return {};
+    }
     while (!buffer.empty()) {
       ASSIGN_OR_RETURN(const size_t size, RunSystemCall("reading a temporary file", read_some));
       if (size == 0) break;
@@ -82,6 +124,7 @@ class RealFile final : public TemporaryFile {
 
  private:
   const int descriptor_;
+  std::unique_ptr<PageCacheProbe> cache_probe_;
 };
 
 }  // namespace
