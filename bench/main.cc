@@ -23,8 +23,9 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
 };
 
 constexpr std::pair<const char*, ClusterCommand (*)(CLI::App&)> kClusterCommands[] = {
-    {"cold-sql", ConfigureColdSql},
-    {"peak", ConfigurePeak},
+    {"cold-sql", ConfigureColdSql},       {"cold-writes", ConfigureColdWrites},
+    {"cold-search", ConfigureColdSearch}, {"cold-storm", ConfigureColdStorm},
+    {"cold-deploy", ConfigureColdDeploy}, {"peak", ConfigurePeak},
 };
 
 // Adds what each node of the first region has done against overload since its start.

@@ -34,27 +34,6 @@ void AppendWord(std::string& text, uint64_t rank) {
   text += "n";
 }
 
-// Word frequencies follow Zipf's law with exponent 1.
-std::string DrawWords(Random& random, int64_t word_count) {
-  std::string text;
-  for (int64_t index = 0; index < word_count; ++index) {
-    if (index > 0) text += ' ';
-    AppendWord(text,
-               static_cast<uint64_t>(std::exp(DrawFraction(random) * std::log(kVocabularySize))));
-  }
-  return text;
-}
-
-std::string DrawNoise(Random& random, int64_t byte_count) {
-  std::string text(std::max<int64_t>(byte_count, 0), ' ');
-  uint64_t bits = 0;
-  for (size_t index = 0; index < text.size(); ++index, bits >>= 6) {
-    if (index % 10 == 0) bits = random();
-    text[index] = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"[bits % 64];
-  }
-  return text;
-}
-
 std::string FormatUuid(int64_t number) {
   std::string text = fmt::format("{:016x}{:016x}", HashNumber(1, number), HashNumber(2, number));
   for (const size_t offset : {8, 13, 18, 23}) text.insert(offset, 1, '-');
@@ -119,6 +98,26 @@ Status WriteApplicationFile(const Application& application, uint64_t size_bytes,
 }
 
 }  // namespace
+
+std::string DrawWords(Random& random, int64_t word_count) {
+  std::string text;
+  for (int64_t index = 0; index < word_count; ++index) {
+    if (index > 0) text += ' ';
+    AppendWord(text,
+               static_cast<uint64_t>(std::exp(DrawFraction(random) * std::log(kVocabularySize))));
+  }
+  return text;
+}
+
+std::string DrawNoise(Random& random, int64_t byte_count) {
+  std::string text(std::max<int64_t>(byte_count, 0), ' ');
+  uint64_t bits = 0;
+  for (size_t index = 0; index < text.size(); ++index, bits >>= 6) {
+    if (index % 10 == 0) bits = random();
+    text[index] = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"[bits % 64];
+  }
+  return text;
+}
 
 void RegisterDataFunctions(SqliteFile& file, Random& random) {
   RegisterFunction<DrawUniform>(file, "uniform", random);

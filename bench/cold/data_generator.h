@@ -7,6 +7,12 @@
 
 namespace wakedb::bench {
 
+// Word frequencies follow Zipf's law with exponent 1.
+std::string DrawWords(std::mt19937_64& random, int64_t word_count);
+
+// Returns uniformly random characters of the Base64 alphabet.
+std::string DrawNoise(std::mt19937_64& random, int64_t byte_count);
+
 // Adds the SQL functions uniform, skewed, recent, word, words, uuid and noise to `file`. They draw
 // from `random`, which must outlive their calls.
 void RegisterDataFunctions(SqliteFile& file, std::mt19937_64& random);

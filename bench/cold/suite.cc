@@ -13,6 +13,10 @@
 namespace wakedb::bench {
 
 void DataOptions::AddOptions(CLI::App& command) {
+  command
+      .add_option("--application-directory", application_directory,
+                  "Directory with one subdirectory for each application")
+      ->envname("APPLICATION_DIR");
   command.add_option("--dataset-directory", dataset_directory, "Directory of the generated files")
       ->envname("DATASET_DIR");
   command.add_option("--size", size_bytes, "Size of each database, such as 200MB or 2GB")
@@ -23,10 +27,6 @@ void DataOptions::AddOptions(CLI::App& command) {
 
 void SuiteOptions::AddOptions(CLI::App& command) {
   DataOptions::AddOptions(command);
-  command
-      .add_option("--application-directory", application_directory,
-                  "Directory with one subdirectory for each application")
-      ->envname("APPLICATION_DIR");
   command.add_option("--filter", filter, "Regular expression to search for in APPLICATION/NAME");
   command.add_flag("--held-out", use_held_out, "Use the held-out applications, and no others");
 }

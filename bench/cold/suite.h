@@ -9,7 +9,11 @@
 
 namespace wakedb::bench {
 
+// Target Q1.
+inline constexpr Duration kFirstQueryTarget = 450ms;
+
 struct DataOptions {
+  std::string application_directory = "bench/applications";
   std::string dataset_directory = "build/release/datasets";
   uint64_t size_bytes = 2'000'000'000;
 
@@ -17,7 +21,6 @@ struct DataOptions {
 };
 
 struct SuiteOptions : DataOptions {
-  std::string application_directory = "bench/applications";
   std::string filter;
   bool use_held_out = false;
 

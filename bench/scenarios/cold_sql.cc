@@ -8,8 +8,6 @@
 namespace wakedb::bench {
 namespace {
 
-constexpr Duration kFirstQueryTarget = 450ms;
-
 struct ColdSqlOptions : SuiteOptions {
   double timeout_seconds = 60;
   size_t repeat_count = 1;

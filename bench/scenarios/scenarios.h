@@ -22,6 +22,10 @@ Scenario ConfigureReplicas(CLI::App& command);
 Scenario ConfigureFailover(CLI::App& command);
 ClusterCommand ConfigureWarmSql(CLI::App& command);
 ClusterCommand ConfigureColdSql(CLI::App& command);
+ClusterCommand ConfigureColdWrites(CLI::App& command);
+ClusterCommand ConfigureColdSearch(CLI::App& command);
+ClusterCommand ConfigureColdStorm(CLI::App& command);
+ClusterCommand ConfigureColdDeploy(CLI::App& command);
 ClusterCommand ConfigurePeak(CLI::App& command);
 std::function<Status()> ConfigurePeakMerge(CLI::App& command);
 
