@@ -91,8 +91,8 @@ Result<std::vector<std::string>> BuildServeArgv(const DevOptions& options, const
            store.tls_address ? "https://" + store.tls_address->ToString() : store.GetUrl());
   add_flag("--data-dir", options.data_directory / "nodes" / node.id);
   add_flag("--threads", std::to_string(thread_count));
-  // A flag would override the variable.
-  if (std::getenv("WAKEDB_MEMORY_LIMIT") == nullptr) {
+  // A flag would override the variable. A single node keeps its default.
+  if (CountNodes(options) > 1 && std::getenv("WAKEDB_MEMORY_LIMIT") == nullptr) {
     const size_t limit_bytes =
         std::max(kMinMemoryLimitBytes, ComputeDefaultMemoryLimit() / CountNodes(options));
     add_flag("--memory-limit", fmt::format("{}MiB", limit_bytes / kMiB));
