@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReconnectDelay = 100ms;
 // Reconnection stops when no call has asked for the peer for this long.
 constexpr Duration kReconnectTimeout = 5s;
+// Bounds the cost of the pings that precede idempotent calls (journal/read-retries.md).
+constexpr Duration kMinCallPingInterval = 5ms;
 
 // One connection's calls in progress. Only its worker uses it.
 class OutboundCalls {
@@ -22,23 +24,29 @@ class OutboundCalls {
     Error cause = connection_.ServeFrames([&](const Frame& frame) { return HandleFrame(frame); },
                                           [&] { return !calls_.empty(); });
     while (!calls_.empty()) {
-      FinishCall(calls_.begin()->first, MakeError(ErrorCode::kOutcomeUnknown, "{}", cause.message));
+      const auto [number, call] = *calls_.begin();
+      const bool was_peer_silent = call->ping_offset == connection_.GetReceivedByteCount();
+      const ErrorCode code = was_peer_silent ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown;
+      FinishCall(number, MakeError(code, "{}", cause.message));
     }
     return cause;
   }
 
   Result<std::string> CallPeer(PeerMethod method, std::string_view request, TimePoint deadline,
-                               const ByteSink* chunk_sink) {
+                               const ByteSink* chunk_sink, const CallOptions& options) {
     const std::string& node_id = connection_.GetPeer().id;
     if (draining_) return MakeError(ErrorCode::kUnavailable, "node {} is shutting down", node_id);
     if (GetTime() >= deadline) {
       return MakeError(ErrorCode::kUnavailable, "deadline passed before calling node {}", node_id);
     }
     const uint64_t number = next_stream_number_++;
+    const auto ping_offset = options.is_idempotent ? std::optional(SendPingIfDue()) : std::nullopt;
     RETURN_IF_ERROR(connection_.SendFrame(
         {FrameType::kRequest, number, request, std::to_underlying(method)}, deadline));
-    Call call{{connection_, number, MessageStream::kCallWindowSize}};
+    Call call{{connection_, number, MessageStream::kCallWindowSize}, ping_offset};
     calls_.emplace_hint(calls_.end(), number, &call);
+    const std::stop_callback cancel_call(
+        options.stop_token, [&] { connection_.SendControlFrame({FrameType::kCancel, number}); });
 
     Status sink_status;
     while (sink_status) {
@@ -62,8 +70,21 @@ class OutboundCalls {
  private:
   struct Call {
     MessageStream chunks;
+    // For an idempotent call, the result of SendPingIfDue().
+    std::optional<uint64_t> ping_offset;
     std::optional<Result<std::string>> result;
   };
+
+  // Returns the number of bytes that had been received when the latest ping was queued. The peer
+  // answers a ping before it starts a later request, so it has started none unless more arrive.
+  uint64_t SendPingIfDue() {
+    if (const TimePoint now = GetTime(); now >= next_ping_time_) {
+      next_ping_time_ = now + kMinCallPingInterval;
+      ping_offset_ = connection_.GetReceivedByteCount();
+      connection_.SendControlFrame({FrameType::kPing});
+    }
+    return ping_offset_;
+  }
 
   Status HandleFrame(const Frame& frame) {
     if (frame.type == FrameType::kResponse) {
@@ -95,6 +116,8 @@ class OutboundCalls {
   PeerConnection connection_;
   std::map<uint64_t, Call*> calls_;
   uint64_t next_stream_number_ = 1;
+  TimePoint next_ping_time_ = TimePoint::min();
+  uint64_t ping_offset_ = 0;
   bool draining_ = false;
 };
 
@@ -181,9 +204,9 @@ PeerClient::PeerClient(const NodeInfo& local_node, const PeerNetworkOptions& opt
 
 Result<std::string> PeerClient::CallPeer(const NodeInfo& node, PeerMethod method,
                                          std::string_view request, TimePoint deadline,
-                                         const ByteSink* chunk_sink) {
+                                         const ByteSink* chunk_sink, const CallOptions& options) {
   ASSIGN_OR_RETURN(const auto calls, GetLink(node)->WaitForConnection(deadline));
-  return calls->CallPeer(method, request, deadline, chunk_sink);
+  return calls->CallPeer(method, request, deadline, chunk_sink, options);
 }
 
 void PeerClient::PrepareConnections(const NodeRef& node) {

@@ -15,7 +15,8 @@ class PeerClient {
   PeerClient(const NodeInfo& local_node, const PeerNetworkOptions& options);
 
   Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method, std::string_view request,
-                               TimePoint deadline, const ByteSink* chunk_sink);
+                               TimePoint deadline, const ByteSink* chunk_sink,
+                               const CallOptions& options);
   void PrepareConnections(const NodeRef& node);
 
  private:

@@ -60,10 +60,16 @@ void PeerConnection::SendControlFrame(const Frame& frame) {
   if (!closing_) EnqueueFrame(frame);
 }
 
+void PeerConnection::FlushPongs() {
+  std::unique_lock lock(mutex_);
+  output_taken_.WaitUntil(lock, kNoDeadline, [&] { return closing_ || !has_queued_pong_; });
+}
+
 void PeerConnection::EnqueueFrame(const Frame& frame) {
   const bool is_liveness_frame = frame.type <= FrameType::kPong;
   if (is_liveness_frame && output_.size() >= kMaxQueuedSize) return;
   AppendFrame(output_, frame);
+  has_queued_pong_ |= frame.type == FrameType::kPong;
   output_queued_.NotifyOne();
   if (is_monitor_idle_ && !is_liveness_frame) monitor_wakeup_.NotifyOne();
 }
@@ -91,6 +97,7 @@ Status PeerConnection::ReadFrames(const FrameHandler& handle_frame) {
   while (true) {
     ASSIGN_OR_RETURN(const size_t size, socket_->ReadSome(buffer, kNoDeadline));
     if (size == 0) return MakeError(ErrorCode::kUnavailable, "closed by the peer");
+    received_byte_count_ += size;
     unanswered_ping_count_ = 0;
     std::string_view remaining = input.append(buffer.data(), size);
     while (true) {
@@ -119,6 +126,7 @@ Status PeerConnection::WriteFrames() {
       output_queued_.WaitUntil(lock, kNoDeadline, [&] { return closing_ || !output_.empty(); });
       if (output_.empty()) return {};
       batch.swap(output_);
+      has_queued_pong_ = false;
       output_taken_.NotifyAll();
     }
     RETURN_IF_ERROR(socket_->WriteBytes(batch, kNoDeadline));

@@ -23,10 +23,14 @@ class PeerConnection {
   Status SendFrame(const Frame& frame, TimePoint deadline);
   // Never suspends. For small frames whose number is bounded by other traffic.
   void SendControlFrame(const Frame& frame);
+  // Suspends until the answers to all received pings have been passed to the socket.
+  void FlushPongs();
   // Ends the connection once the queued frames are written.
   void Close();
 
   const NodeInfo& GetPeer() const { return peer_; }
+  // Only for the socket's worker.
+  uint64_t GetReceivedByteCount() const { return received_byte_count_; }
 
  private:
   Status ReadFrames(const FrameHandler& handle_frame);
@@ -39,7 +43,8 @@ class PeerConnection {
   const NodeInfo peer_;
   const Duration ping_interval_;
   const Duration silence_timeout_;
-  // Only the socket's worker uses these two.
+  // Only the socket's worker uses these three.
+  uint64_t received_byte_count_ = 0;
   int unanswered_ping_count_ = 0;
   bool has_partial_frame_ = false;
 
@@ -48,6 +53,7 @@ class PeerConnection {
   ConditionVariable output_taken_;
   ConditionVariable monitor_wakeup_;
   std::string output_;
+  bool has_queued_pong_ = false;
   bool is_monitor_idle_ = false;
   bool closing_ = false;
   std::optional<Error> end_cause_;

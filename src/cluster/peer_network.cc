@@ -21,7 +21,7 @@ class TcpPeerNetwork final : public PeerNetwork {
 
   const NodeRef& GetLocalNode() const override { return local_node_; }
 
-  void SetCallHandler(PeerMethod method, CallHandler handler) override {
+  void SetCancellableCallHandler(PeerMethod method, CancellableCallHandler handler) override {
     server_.SetCallHandler(method, std::move(handler));
   }
 
@@ -30,8 +30,9 @@ class TcpPeerNetwork final : public PeerNetwork {
   }
 
   Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method, std::string_view request,
-                               TimePoint deadline, const ByteSink* chunk_sink) override {
-    return client_.CallPeer(node, method, request, deadline, chunk_sink);
+                               TimePoint deadline, const ByteSink* chunk_sink,
+                               const CallOptions& options) override {
+    return client_.CallPeer(node, method, request, deadline, chunk_sink, options);
   }
 
   void PrepareConnections(const NodeRef& node) override { client_.PrepareConnections(node); }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/bytes.h"
@@ -49,6 +50,14 @@ struct PeerNetworkOptions {
   size_t max_calls_per_worker = 8192;
 };
 
+struct CallOptions {
+  // A stop request is passed on to the handler. The call still returns the handler's result.
+  std::stop_token stop_token;
+  // A transport failure is then also kUnavailable if the peer had stopped answering before the
+  // request was sent. So kOutcomeUnknown means that the request may have caused the failure.
+  bool is_idempotent = false;
+};
+
 // Authenticated, multiplexed calls between nodes. It lives as long as the process. Thread-safe.
 class PeerNetwork {
  public:
@@ -56,6 +65,9 @@ class PeerNetwork {
   // response, with flow control per call, and fails once the caller is gone.
   using CallHandler =
       std::function<Result<std::string>(std::string_view request, const ByteSink& chunk_sink)>;
+  // `stop_token` is stopped when the caller cancels the call or its connection ends.
+  using CancellableCallHandler = std::function<Result<std::string>(
+      std::string_view request, const ByteSink& chunk_sink, const std::stop_token& stop_token)>;
   // Runs on its own fiber for each channel that a peer opens.
   using ChannelHandler = std::function<void(std::shared_ptr<PeerChannel>)>;
 
@@ -64,7 +76,13 @@ class PeerNetwork {
   virtual const NodeRef& GetLocalNode() const = 0;
 
   // Calls and channels that arrive before their handler is set are refused with kUnavailable.
-  virtual void SetCallHandler(PeerMethod method, CallHandler handler) = 0;
+  virtual void SetCancellableCallHandler(PeerMethod method, CancellableCallHandler handler) = 0;
+  void SetCallHandler(PeerMethod method, CallHandler handler) {
+    SetCancellableCallHandler(
+        method, [handler = std::move(handler)](auto request, const auto& chunk_sink, const auto&) {
+          return handler(request, chunk_sink);
+        });
+  }
   virtual void SetChannelHandler(ChannelHandler handler) = 0;
 
   // Returns the handler's response or error. A transport failure or timeout is kUnavailable if the
@@ -74,7 +92,8 @@ class PeerNetwork {
   // is known to be unreachable fails without suspending.
   virtual Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method,
                                        std::string_view request, TimePoint deadline,
-                                       const ByteSink* chunk_sink) = 0;
+                                       const ByteSink* chunk_sink,
+                                       const CallOptions& options = {}) = 0;
 
   // Connects every worker to `node` in the background, so that no call waits for a handshake.
   virtual void PrepareConnections(const NodeRef& node) = 0;

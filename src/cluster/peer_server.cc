@@ -29,6 +29,19 @@ void ReportHandshakeFailure(const Error& error) {
               "peer_handshake_failed error={:?}", error.message);
 }
 
+struct InboundCall {
+  InboundCall(PeerConnection& connection, uint64_t stream_number)
+      : chunks(connection, stream_number, MessageStream::kCallWindowSize) {}
+
+  void Cancel() {
+    stop_source.request_stop();
+    chunks.EndStream();
+  }
+
+  MessageStream chunks;
+  std::stop_source stop_source;
+};
+
 }  // namespace
 
 // One connection's calls in progress. Only its worker uses it.
@@ -37,7 +50,7 @@ struct PeerServer::InboundCalls {
       : connection(std::move(socket), liveness_timeout) {}
 
   PeerConnection connection;
-  std::map<uint64_t, MessageStream> streams;
+  std::map<uint64_t, InboundCall> streams;
 };
 
 PeerServer::PeerServer(const PeerNetworkOptions& options)
@@ -87,7 +100,7 @@ void PeerServer::ServeCalls(AuthenticatedSocket socket) {
   lock.unlock();
   calls->connection.ServeFrames([&](const Frame& frame) { return HandleFrame(calls, frame); },
                                 [&] { return draining_ || !calls->streams.empty(); });
-  for (auto& [number, stream] : calls->streams) stream.EndStream();
+  for (auto& [number, call] : calls->streams) call.Cancel();
   lock.lock();
   call_connections_.erase(entry);
 }
@@ -105,13 +118,13 @@ Status PeerServer::HandleFrame(const std::shared_ptr<InboundCalls>& calls, const
   }
   const auto entry = calls->streams.find(frame.stream_number);
   if (entry == calls->streams.end()) return {};
-  if (frame.type != FrameType::kCancel) return entry->second.HandleFrame(frame);
-  entry->second.EndStream();
+  if (frame.type != FrameType::kCancel) return entry->second.chunks.HandleFrame(frame);
+  entry->second.Cancel();
   return {};
 }
 
 Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const Frame& frame) {
-  const PeerNetwork::CallHandler* handler = call_handlers_[frame.method];
+  const PeerNetwork::CancellableCallHandler* handler = call_handlers_[frame.method];
   if (handler == nullptr) {
     return MakeError(ErrorCode::kUnavailable, "peer method {} has no handler", frame.method);
   }
@@ -123,14 +136,17 @@ Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const F
     return MakeError(ErrorCode::kOverloaded, "the peer is already serving {} calls of {} bytes",
                      load.call_count, load.request_size);
   }
-  const auto [entry, is_new] = calls->streams.try_emplace(
-      frame.stream_number, calls->connection, frame.stream_number, MessageStream::kCallWindowSize);
+  const auto [entry, is_new] =
+      calls->streams.try_emplace(frame.stream_number, calls->connection, frame.stream_number);
   if (!is_new) return MakeError(ErrorCode::kCorrupt, "stream {} is in use", frame.stream_number);
   ++load.call_count;
   load.request_size += frame.payload.size();
   SpawnFiber([calls, entry, handler, &load, request = std::string(frame.payload)] {
-    const ByteSink sink = [&](std::string_view chunk) { return entry->second.SendMessage(chunk); };
-    SendResult(calls->connection, entry->first, (*handler)(request, sink));
+    calls->connection.FlushPongs();  // For CallOptions::is_idempotent.
+    InboundCall& call = entry->second;
+    const ByteSink sink = [&](std::string_view chunk) { return call.chunks.SendMessage(chunk); };
+    SendResult(calls->connection, entry->first,
+               (*handler)(request, sink, call.stop_source.get_token()));
     calls->streams.erase(entry);
     --load.call_count;
     load.request_size -= request.size();
@@ -138,7 +154,7 @@ Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const F
   return {};
 }
 
-void PeerServer::SetCallHandler(PeerMethod method, PeerNetwork::CallHandler handler) {
+void PeerServer::SetCallHandler(PeerMethod method, PeerNetwork::CancellableCallHandler handler) {
   const std::lock_guard lock(mutex_);
   call_handlers_[std::to_underlying(method)] =
       &call_handler_storage_.emplace_back(std::move(handler));

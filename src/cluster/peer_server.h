@@ -16,7 +16,7 @@ class PeerServer {
   // Runs the handshake and serves the connection.
   void ServeSocket(const NodeInfo& local_node, std::unique_ptr<Socket> socket);
 
-  void SetCallHandler(PeerMethod method, PeerNetwork::CallHandler handler);
+  void SetCallHandler(PeerMethod method, PeerNetwork::CancellableCallHandler handler);
   void SetChannelHandler(PeerNetwork::ChannelHandler handler);
   void DrainCalls(TimePoint deadline);
 
@@ -39,11 +39,12 @@ class PeerServer {
   const PeerNetworkOptions& options_;
   std::vector<WorkerLoad> load_by_worker_;
   // These point into call_handler_storage_, which only grows, so a call takes no shared lock.
-  std::array<std::atomic<const PeerNetwork::CallHandler*>, UINT8_MAX + 1> call_handlers_{};
+  std::array<std::atomic<const PeerNetwork::CancellableCallHandler*>, UINT8_MAX + 1>
+      call_handlers_{};
   std::atomic<bool> draining_ = false;
 
   std::mutex mutex_;
-  std::list<PeerNetwork::CallHandler> call_handler_storage_;
+  std::list<PeerNetwork::CancellableCallHandler> call_handler_storage_;
   PeerNetwork::ChannelHandler channel_handler_;
   std::list<PeerConnection*> call_connections_;
   // Includes admitted connections that are still finishing their handshake.

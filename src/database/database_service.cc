@@ -27,8 +27,8 @@ class NodeDatabaseService final : public DatabaseService {
 
   Status StartService(TimePoint deadline) {
     RETURN_IF_ERROR(streams_.OpenStream(deadline));
-    node_.peers.SetCallHandler(PeerMethod::kExecuteProgram,
-                               std::bind_front(&QueryRouter::HandlePeerQuery, &router_));
+    node_.peers.SetCancellableCallHandler(PeerMethod::kExecuteProgram,
+                                          std::bind_front(&QueryRouter::HandlePeerQuery, &router_));
     node_.peers.SetCallHandler(PeerMethod::kControlDatabase,
                                [this](std::string_view message, const ByteSink&) {
                                  return control_.HandlePeerRequest(message);

@@ -133,8 +133,7 @@ void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
 // With a fiber for each handler, a busy worker receives a batch of requests, handles them all on
 // one recently used stack, and then sends all responses. Each stage stays in the CPU's caches
 // (journal/warm-path.md).
-void RunHandler(const ServerState& state, const ServerConnection& connection,
-                HttpExchange& exchange) {
+void RunHandler(const ServerState& state, ServerConnection& connection, HttpExchange& exchange) {
   Future<bool> finished;
   const auto handle_request = [&] {
     state.handler(exchange);
@@ -154,7 +153,13 @@ void RunHandler(const ServerState& state, const ServerConnection& connection,
       head.content_length == body.size() ? state.options.request_admission(head, body)
                                          : std::nullopt;
   admission ? GetRuntime().SpawnFiberAfterAdmission(*admission, task) : SpawnFiber(task);
+  if (finished.WaitForValue(head.arrival_time + state.options.cancellation_delay)) return;
+  const std::stop_token disconnect_token =
+      connection.socket ? connection.socket->GetDisconnectToken() : std::stop_token();
+  if (finished.WaitForValue(kNoDeadline, disconnect_token)) return;
+  connection.stop_source.request_stop();
   finished.WaitForValue();
+  connection.stop_source = {};
 }
 
 // A client that reuses its most recently released connection prefers those of the slowest worker,

@@ -28,6 +28,8 @@ struct HttpRequestHead {
 class HttpExchange {
  public:
   virtual const HttpRequestHead& GetRequest() const = 0;
+  // Stopped once the client has disconnected. Its callbacks run on a fiber of the handler's worker.
+  virtual std::stop_token GetStopToken() const = 0;
 
   // Reads the whole body, or fails with kLimitExceeded as soon as it is known to exceed
   // `max_size`. kBodyPadding readable bytes follow the view, as simdjson requires.
@@ -89,6 +91,9 @@ struct HttpServerOptions {
   bool closes_connection_after_503 = false;
   // Limit on receiving a whole request head, and on each later read or write.
   Duration io_timeout = 30s;
+  // A younger request is not cancelled, because a client that has closed only its output and awaits
+  // the response looks like one that has disconnected.
+  Duration cancellation_delay = 1s;
   // Called for a request whose whole body arrived with its head. If it returns a value, the handler
   // starts through Runtime::SpawnFiberAfterAdmission(). It must not suspend.
   std::function<std::optional<AdmissionRequest>(const HttpRequestHead&, std::string_view body)>

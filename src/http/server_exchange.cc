@@ -41,6 +41,8 @@ class PrefixedSocket final : public Socket {
     socket_->Close();
   }
 
+  std::stop_token GetDisconnectToken() override { return socket_->GetDisconnectToken(); }
+
  private:
   std::string prefix_;
   std::unique_ptr<Socket> socket_;

@@ -26,6 +26,8 @@ struct ServerConnection {
   size_t remaining_request_count = SIZE_MAX;
   // Reused, so that a response needs no allocation.
   std::string response_head;
+  // Likewise, until it is stopped.
+  std::stop_source stop_source;
 };
 
 // Replaces `head` with the status line, Date and `headers`, without the final empty line.
@@ -39,6 +41,7 @@ class ServerExchange final : public HttpExchange {
   ServerExchange(ServerConnection& connection, const std::atomic<bool>& is_draining);
 
   const HttpRequestHead& GetRequest() const override { return request_; }
+  std::stop_token GetStopToken() const override { return connection_.stop_source.get_token(); }
   Result<std::string_view> ReadBody(size_t max_size) override;
   Result<size_t> ReadBodyChunk(std::span<char> buffer) override;
   void SendResponse(int status, std::span<const HttpHeaderView> headers,

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -51,6 +52,9 @@ class Socket {
   virtual bool DetachFromWorker() { return false; }
   // On failure it closes the socket.
   virtual void AttachToWorker() {}
+  // The token is stopped once the peer has ended its output or reset the connection, even if input
+  // is unread. Its callbacks may run outside a fiber, and then can only resume fibers.
+  virtual std::stop_token GetDisconnectToken() { return {}; }
 
   Status WriteBytes(std::string_view bytes, TimePoint deadline) {
     return WriteBuffers({&bytes, 1}, deadline);

@@ -4,12 +4,14 @@
 
 namespace wakedb {
 
-bool ConditionVariable::WaitForNotification(std::unique_lock<std::mutex>& lock,
-                                            TimePoint deadline) {
+bool ConditionVariable::WaitForNotification(std::unique_lock<std::mutex>& lock, TimePoint deadline,
+                                            const std::stop_token& stop_token) {
   Waiter waiter;
   waiter.fiber = &GetRuntime().GetCurrentFiber();
   waiters_.push_back(waiter);
-  while (!waiter.notified && (deadline == kNoDeadline || GetTime() < deadline)) {
+  const std::stop_callback resume_fiber(stop_token, [&] { waiter.fiber->Resume(); });
+  while (!waiter.notified && !stop_token.stop_requested() &&
+         (deadline == kNoDeadline || GetTime() < deadline)) {
     lock.unlock();
     waiter.fiber->Suspend(deadline);
     lock.lock();
@@ -32,10 +34,10 @@ void ConditionVariable::NotifyAll() {
   }
 }
 
-bool Semaphore::AcquirePermit(TimePoint deadline) {
+bool Semaphore::AcquirePermit(TimePoint deadline, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   // A notification transfers the permit directly to the waiter.
-  if (permit_count_ == 0) return released_.WaitForNotification(lock, deadline);
+  if (permit_count_ == 0) return released_.WaitForNotification(lock, deadline, stop_token);
   --permit_count_;
   return true;
 }

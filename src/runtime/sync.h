@@ -1,29 +1,39 @@
 #pragma once
 
 // Synchronization that suspends a fiber instead of blocking its thread. Every class works across
-// workers. Only the functions that wait suspend the caller.
+// workers. Only the functions that wait suspend the caller. A wait that takes a `stop_token` treats
+// a stop request like its deadline.
 
 #include <boost/intrusive/list.hpp>
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 
 #include "base/result.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
 
+// The error is retryable, because work that is dropped before it commits has no effect.
+inline Status CheckNotCancelled(const std::stop_token& stop_token) {
+  if (!stop_token.stop_requested()) return {};
+  return MakeError(ErrorCode::kUnavailable, "the request was cancelled: its client disconnected");
+}
+
 // Every call, notifications included, needs the mutex that guards the awaited state.
 class ConditionVariable {
  public:
   // Releases `lock` while suspended. Returns false if `deadline` passed without a notification.
-  bool WaitForNotification(std::unique_lock<std::mutex>& lock, TimePoint deadline = kNoDeadline);
+  bool WaitForNotification(std::unique_lock<std::mutex>& lock, TimePoint deadline = kNoDeadline,
+                           const std::stop_token& stop_token = {});
 
   // Returns false if `predicate` is still false at `deadline`.
   template <typename Predicate>
-  bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline, Predicate predicate) {
+  bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline, Predicate predicate,
+                 const std::stop_token& stop_token = {}) {
     while (!predicate()) {
-      if (!WaitForNotification(lock, deadline)) return predicate();
+      if (!WaitForNotification(lock, deadline, stop_token)) return predicate();
     }
     return true;
   }
@@ -57,10 +67,10 @@ class Future {
   }
 
   // Returns null if `deadline` passes first. The value lives as long as this object.
-  T* WaitForValue(TimePoint deadline = kNoDeadline) {
+  T* WaitForValue(TimePoint deadline = kNoDeadline, const std::stop_token& stop_token = {}) {
     std::unique_lock lock(mutex_);
-    return ready_.WaitUntil(lock, deadline, [&] { return value_.has_value(); }) ? &*value_
-                                                                                : nullptr;
+    const auto has_value = [&] { return value_.has_value(); };
+    return ready_.WaitUntil(lock, deadline, has_value, stop_token) ? &*value_ : nullptr;
   }
 
  private:
@@ -75,7 +85,7 @@ class Semaphore {
   explicit Semaphore(size_t permit_count) : permit_count_(permit_count) {}
 
   // Returns false if `deadline` passes first.
-  bool AcquirePermit(TimePoint deadline = kNoDeadline);
+  bool AcquirePermit(TimePoint deadline = kNoDeadline, const std::stop_token& stop_token = {});
   void ReleasePermit();
   size_t GetWaiterCount();
 

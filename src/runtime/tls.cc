@@ -103,6 +103,7 @@ class TlsSocket final : public Socket {
 
   bool DetachFromWorker() override { return transport_->DetachFromWorker(); }
   void AttachToWorker() override { transport_->AttachToWorker(); }
+  std::stop_token GetDisconnectToken() override { return transport_->GetDisconnectToken(); }
 
  private:
   std::unexpected<Error> MakeTlsError(std::string_view operation) {

@@ -51,6 +51,8 @@ class WebSocket {
   // Queues a close frame behind the messages. `reason` is UTF-8.
   void Close(CloseCode code, std::string_view reason);
 
+  std::stop_token GetDisconnectToken() { return socket_->GetDisconnectToken(); }
+
  private:
   bool IsOpen() const;
   Status ReadFrames(TimePoint deadline);

@@ -64,6 +64,23 @@ class PeerNetworkTest : public testing::Test {
   int execution_count_ = 0;
 };
 
+TEST_F(PeerNetworkTest, IdempotentCallThatCrashesItsPeerHasUnknownOutcome) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    RunTest(
+        [&](Simulation&) {
+          server_->SetCallHandler(kMethod, [&](auto, const auto&) {
+            server_process_->SetPaused(true);
+            SleepUntil(kNoDeadline);
+            return "";
+          });
+          EXPECT_ERROR(client_->CallPeer(server_node_, kMethod, "", kNoDeadline, nullptr,
+                                         {.is_idempotent = true}),
+                       ErrorCode::kOutcomeUnknown);
+        },
+        seed);
+  }
+}
+
 TEST_F(PeerNetworkTest, ReturnsResponsesAndErrors) {
   RunTest([&](Simulation&) {
     const std::string request(5 * kMiB, 'x');

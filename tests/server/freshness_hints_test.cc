@@ -104,10 +104,9 @@ RC_GTEST_PROP(FreshnessHintsTest, ProgramGetsStrictestRequirement, ()) {
 TEST(SessionWatermarkTest, CursorRowsForceLinearizableReadsUntilOneCoversThem) {
   SessionWatermark watermark;
   const auto execute_read = [&](Lsn lsn, bool is_in_transaction) {
-    Freshness freshness{.max_staleness = 1h};
-    watermark.RecordResponse(MakeToken(lsn),
-                             watermark.RaiseFreshness(freshness, is_in_transaction).value());
-    return freshness;
+    QueryRequest query{.freshness = {.max_staleness = 1h}};
+    watermark.RecordResponse(MakeToken(lsn), watermark.RaiseFreshness(query, is_in_transaction));
+    return Freshness{query.freshness.max_staleness, query.observed_token};
   };
   EXPECT_EQ(execute_read(5, false).max_staleness, 1h);
   watermark.RecordCursorChunk();

@@ -36,6 +36,10 @@ inline Json MakePipeline(const std::vector<Json>& requests, const Json& baton = 
   return {{"baton", baton}, {"requests", requests}};
 }
 
+inline constexpr std::string_view kEndlessInsert =
+    "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s) "
+    "INSERT INTO t SELECT count(*) FROM s";
+
 // Returns SQL that selects the integers from 1 to `row_count`, each with 100 bytes of text.
 inline std::string MakeSeriesQuery(int row_count) {
   return "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < " +

@@ -120,6 +120,42 @@ TEST_F(HranaWebSocketTest, StreamsRunConcurrentlyAndEachInOrder) {
   });
 }
 
+TEST_F(HranaWebSocketTest, TransactionKeepsItsSnapshotAfterACommitOnAnotherStream) {
+  RunWithNodes([&] {
+    for (node_index = 0; node_index < nodes.size(); ++node_index) {
+      Client client = OpenConnection();
+      const auto count_rows = [&] {
+        return GetFirstValue(client.ExecuteRequest(MakeExecute("SELECT count(*) FROM t")));
+      };
+      client.ExecuteRequest(MakeExecute("BEGIN TRANSACTION READONLY"));
+      EXPECT_EQ(count_rows(), MakeInteger(node_index));
+      client.ExecuteRequest(MakeExecute("INSERT INTO t VALUES (NULL)"), 2);
+      EXPECT_EQ(count_rows(), MakeInteger(node_index));
+      EXPECT_EQ(client.ExecuteRequest(MakeExecute("COMMIT"))["type"], "response_ok");
+      EXPECT_EQ(count_rows(), MakeInteger(node_index + 1));
+    }
+  });
+}
+
+TEST_F(HranaWebSocketTest, DisconnectCancelsAWriteEvenUnderBackpressure) {
+  options.hrana.max_websocket_requests = 2;
+  options.database.sql.write_statement_timeout = 2s;
+  RunWithNodes([&] {
+    for (const int request_count : {1, 3}) {
+      for (node_index = 0; node_index < nodes.size(); ++node_index) {
+        std::optional<Client> client = OpenConnection();
+        for (int index = 0; index < request_count; ++index)
+          client->SendRequest(MakeExecute(kEndlessInsert));
+        SleepFor(50ms);
+        client.reset();
+        const TimePoint start_time = GetTime();
+        EXPECT_EQ(ExecuteSql("INSERT INTO t VALUES (NULL)").status, 200);
+        EXPECT_LT(GetTime() - start_time, 200ms);
+      }
+    }
+  });
+}
+
 TEST_F(HranaWebSocketTest, StreamThatFailedToOpenKeepsConnectionUsable) {
   options.hrana.max_websocket_streams = 2;
   RunWithNodes([&] {

@@ -47,6 +47,11 @@ TEST(RequestDecoderTest, DecodesExactValues) {
       {R"({"type":"float","value":1e999})", HUGE_VAL},
       {R"({"type":"float","value":-1e999})", -HUGE_VAL},
       {R"({"t\u0079pe":"text","value":"a\u0000\ud83d\ude00"})", std::string("a\0\U0001F600", 6)},
+      {R"({"type":"text","value":"a\ud83d"})", "a\uFFFD"},
+      {R"({"type":"text","value":"\uDE00\uD83D\u0041"})", "\uFFFD\uFFFDA"},
+      {R"({"type":"text","value":"\ud83d\u0041"})", "\uFFFDA"},
+      {R"({"type":"text","value":"\ud83d\ud83d\ude00\ude00"})", "\uFFFD\U0001F600\uFFFD"},
+      {R"({"type":"text","value":"\\ud83d\ude00\\\ud83d\n"})", "\\ud83d\uFFFD\\\uFFFD\n"},
       {R"({"type":"blob","base64":"/w=="})", Blob{"\xff"}},
       {R"({"type":"blob","base64":"/w"})", Blob{"\xff"}},
       {R"({"type":"blob","base64":"","unknown":{"value":[1]}})", Blob{}}};

@@ -90,6 +90,10 @@ class SessionClient implements Client {
 
 type BatchStatement = libsql.InStatement | [string, libsql.InArgs?];
 
+async function isFirstOfStream(request: Request): Promise<boolean> {
+  return !((await request.clone().json()) as { baton?: string | null }).baton;
+}
+
 /** Creates a client for one session on the database at `config.url`. */
 export function createClient(config: Config): Client {
   const { freshness = "linearizable", retryTimeoutMs = 10_000, sessionToken } = config;
@@ -104,13 +108,19 @@ export function createClient(config: Config): Client {
   if (!url.pathname.endsWith("/")) url.pathname += "/";
   const openClient = (fetch: Fetch) => libsql.createClient({ ...config, url: url.href, fetch });
 
-  const sendRequest = addSessionTracking(addOutcomeCheck(config.fetch ?? fetch), session);
+  const sendRequest = addOutcomeCheck(config.fetch ?? fetch);
   const retryingClient: libsql.Client = openClient(
-    addRetries(sendRequest, retryTimeoutMs, () => retryingClient.closed),
+    addRetries(
+      addSessionTracking(sendRequest, session),
+      retryTimeoutMs,
+      () => retryingClient.closed,
+    ),
   );
+  // A transaction keeps the snapshot of its first request, which a later token could exceed.
+  const sendTransactionRequest = addSessionTracking(sendRequest, session, isFirstOfStream);
   const transactionClient = openClient((request) => {
     request.headers.set("Wakedb-Max-Staleness-Ms", "0");
-    return sendRequest(request);
+    return sendTransactionRequest(request);
   });
   return new SessionClient(session, retryingClient, transactionClient, freshness);
 }

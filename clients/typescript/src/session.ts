@@ -33,11 +33,18 @@ export class Session {
   }
 }
 
-/** Wraps `sendRequest` so that requests carry the session's token and responses advance it. */
-export function addSessionTracking(sendRequest: Fetch, session: Session): Fetch {
+/**
+ * Wraps `sendRequest` so that responses advance the session's token, and the requests that satisfy
+ * `needsToken` carry it.
+ */
+export function addSessionTracking(
+  sendRequest: Fetch,
+  session: Session,
+  needsToken: (request: Request) => boolean | Promise<boolean> = () => true,
+): Fetch {
   return async (request) => {
     const minToken = session.exportToken();
-    if (minToken) request.headers.set("Wakedb-Min-Token", minToken);
+    if (minToken && (await needsToken(request))) request.headers.set("Wakedb-Min-Token", minToken);
     const response = await sendRequest(request);
     const commitToken = response.headers.get("Wakedb-Commit-Token");
     if (commitToken) session.importToken(commitToken);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <stop_token>
 #include <string>
 
 #include "base/bytes.h"
@@ -19,6 +20,14 @@ struct QueryRequest {
   // When the client's authentication token was issued, or zero if that is unknown. Absent if the
   // database's revocations do not apply to the client.
   std::optional<WallTime> token_issue_time;
+
+  // The remaining fields are not serialized.
+  // A state that the client has seen elsewhere. Like the session's own token, and unlike
+  // `freshness.min_token`, it does not apply to the snapshot of an open transaction.
+  std::optional<CommitToken> observed_token;
+  // Stopped once no client awaits the response. The request then leaves its queue or stops running,
+  // on whichever node has it, and fails as described at Session::ExecuteQuery().
+  std::stop_token stop_token;
 
   WAKEDB_FIELDS(program, freshness, is_read_only, closes_session)
   WAKEDB_FIELDS_V2(token_issue_time)

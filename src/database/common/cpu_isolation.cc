@@ -34,10 +34,12 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
  public:
   enum class Placement : uint8_t { kRestartable, kPinned, kInterrupted, kIsolated };
 
-  MeteredHost(CpuIsolation& isolation, ExecutionContext& context, Placement placement)
-      : isolation_(isolation), context_(context), placement_(placement) {}
+  MeteredHost(CpuIsolation& isolation, ExecutionContext& context, const std::stop_token& stop_token,
+              Placement placement)
+      : isolation_(isolation), context_(context), stop_token_(stop_token), placement_(placement) {}
 
   Status RunProgram(ProgramFunction function, const ByteSink& result_sink) {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token_));
     ExecutionContext context{*this,
                              context_.read_context,
                              context_.state,
@@ -66,6 +68,8 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
   Status FinishTimeSlice(Duration virtual_cpu_time) override {
     charged_cpu_time_ -= virtual_cpu_time;
     ChargeElapsedTime();
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token_));
+    RETURN_IF_ERROR(context_.host.FinishTimeSlice(virtual_cpu_time));
     if (placement_ == Placement::kIsolated || !isolation_.IsIsolated()) return {};
     if (placement_ == Placement::kPinned) {
       isolation_.WaitForTimeSlice();
@@ -84,19 +88,20 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
 
   CpuIsolation& isolation_;
   ExecutionContext& context_;
+  const std::stop_token& stop_token_;
   Placement placement_;
   // The reading of the fiber's CPU clock up to which nothing is owed.
   Duration charged_cpu_time_ = GetRuntime().GetFiberCpuTime() + kFreeCpuTime;
 };
 
 Status CpuIsolation::RunProgram(ProgramKind kind, ExecutionContext& context,
-                                ProgramFunction function) {
+                                const std::stop_token& stop_token, ProgramFunction function) {
   using enum MeteredHost::Placement;
-  if (!options_.isolate_tenants) return function(context);
-  if (IsIsolated()) return RunIsolated(kind, context, function);
+  if (IsIsolated()) return RunIsolated(kind, context, stop_token, function);
 
   PortableState initial_state = context.state;
-  MeteredHost host(*this, context, kind == ProgramKind::kBound ? kPinned : kRestartable);
+  MeteredHost host(*this, context, stop_token,
+                   kind == ProgramKind::kBound ? kPinned : kRestartable);
   Status status = host.RunProgram(function, [&](std::string_view events) {
     host.PreventRestart();
     return host.IsInterrupted() ? Status() : (*context.result_sink)(events);
@@ -106,16 +111,18 @@ Status CpuIsolation::RunProgram(ProgramKind kind, ExecutionContext& context,
   restart_count.Increment();
   context.state = std::move(initial_state);
   context.results.clear();
-  return RunIsolated(kind, context, function);
+  return RunIsolated(kind, context, stop_token, function);
 }
 
 Status CpuIsolation::RunIsolated(ProgramKind kind, ExecutionContext& context,
-                                 ProgramFunction function) {
+                                 const std::stop_token& stop_token, ProgramFunction function) {
   static auto& run_count = RegisterProgramCounter("run");
   static auto& refusal_count = RegisterProgramCounter("refused");
   // Other programs may hold the write lock or its queue, so they must not wait behind reads.
   const bool needs_permit = kind == ProgramKind::kStatelessRead;
-  if (needs_permit && !read_permits_.AcquirePermit(GetTime() + options_.request_timeout)) {
+  if (needs_permit &&
+      !read_permits_.AcquirePermit(GetTime() + options_.request_timeout, stop_token)) {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     refusal_count.Increment();
     return MakeError(ErrorCode::kOverloaded,
                      "the database is over its CPU share and already runs {} reads",
@@ -124,7 +131,7 @@ Status CpuIsolation::RunIsolated(ProgramKind kind, ExecutionContext& context,
   run_count.Increment();
   const size_t caller_index = GetRuntime().GetWorkerIndex();
   Status status = RunOnWorker(SelectLowPriorityWorker(), [&] {
-    MeteredHost host(*this, context, MeteredHost::Placement::kIsolated);
+    MeteredHost host(*this, context, stop_token, MeteredHost::Placement::kIsolated);
     return host.RunProgram(function, [&](std::string_view events) {
       return RunOnWorker(caller_index, [&] { return (*context.result_sink)(events); });
     });
@@ -134,6 +141,7 @@ Status CpuIsolation::RunIsolated(ProgramKind kind, ExecutionContext& context,
 }
 
 void CpuIsolation::ChargeCpuTime(Duration cpu_time) {
+  if (!options_.isolate_tenants) return;
   const TimePoint now = GetTime();
   const std::lock_guard lock(mutex_);
   const TimePoint previous = isolation_end_time_;

@@ -27,8 +27,9 @@ class CpuIsolation {
 
   // Calls `function`, possibly on another worker. If the database becomes isolated before the call
   // has committed or streamed anything, the call fails and is repeated. The result sink always runs
-  // on the caller's worker.
-  Status RunProgram(ProgramKind kind, ExecutionContext& context, ProgramFunction function);
+  // on the caller's worker. A stop request ends the program after its current time slice.
+  Status RunProgram(ProgramKind kind, ExecutionContext& context, const std::stop_token& stop_token,
+                    ProgramFunction function);
 
   bool IsIsolated() const {
     const TimePoint end_time = isolation_end_time_;
@@ -38,7 +39,8 @@ class CpuIsolation {
  private:
   class MeteredHost;
 
-  Status RunIsolated(ProgramKind kind, ExecutionContext& context, ProgramFunction function);
+  Status RunIsolated(ProgramKind kind, ExecutionContext& context, const std::stop_token& stop_token,
+                     ProgramFunction function);
   // `cpu_time` passed without a yield.
   void ChargeCpuTime(Duration cpu_time);
   // Gives the programs that cannot leave the shared workers one time slice at a time.

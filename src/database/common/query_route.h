@@ -59,6 +59,7 @@ struct ActiveQuery {
   // Limit on everything before the program starts.
   TimePoint deadline;
 
+  bool IsIdempotent() const { return envelope.is_stateless_read || request.is_read_only; }
   bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
 
   // Whether a copy that is fresh as of `time` satisfies the staleness bound. The minimum time

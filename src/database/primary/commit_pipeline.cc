@@ -34,6 +34,11 @@ Lsn CommitPipeline::RejectCommits() {
   return appended_lsn_;
 }
 
+Status CommitPipeline::CheckAcceptsCommits() {
+  const std::lock_guard lock(mutex_);
+  return is_rejecting_ ? MakeFencedError() : Status();
+}
+
 void CommitPipeline::AbandonCommits() {
   RejectCommits();
   const std::lock_guard lock(mutex_);
@@ -41,12 +46,13 @@ void CommitPipeline::AbandonCommits() {
   for (const auto& [lsn, waiter] : confirmation_waiters_) waiter->SetValue({});
 }
 
-Status CommitPipeline::AcquireWriteLock(TimePoint deadline) {
+Status CommitPipeline::AcquireWriteLock(TimePoint deadline, const std::stop_token& stop_token) {
   if (write_lock_.GetWaiterCount() >= options_.max_waiting_writers) {
     return MakeError(ErrorCode::kOverloaded, "{} transactions already wait for the write lock",
                      options_.max_waiting_writers);
   }
-  if (!write_lock_.AcquirePermit(deadline)) {
+  if (!write_lock_.AcquirePermit(deadline, stop_token)) {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     return MakeError(ErrorCode::kOverloaded, "timed out waiting for the database's write lock");
   }
   std::unique_lock lock(mutex_);

@@ -20,10 +20,12 @@ class CommitPipeline {
   void AcceptCommits(std::shared_ptr<LogAppender> appender);
   // Makes later appends fail with kFenced. Returns the last appended LSN.
   Lsn RejectCommits();
+  // Fails with kFenced after RejectCommits().
+  Status CheckAcceptsCommits();
   // Also fails every wait: the unconfirmed commits have an unknown outcome.
   void AbandonCommits();
 
-  Status AcquireWriteLock(TimePoint deadline);
+  Status AcquireWriteLock(TimePoint deadline, const std::stop_token& stop_token);
   void ReleaseWriteLock() { write_lock_.ReleasePermit(); }
 
   // Both need the write lock. After an error nothing was appended.

@@ -225,8 +225,9 @@ std::shared_ptr<void> Primary::BeginActivity() {
           }};
 }
 
-Result<std::shared_ptr<WriteSet>> Primary::BeginWrite() {
-  RETURN_IF_ERROR(pipeline_.AcquireWriteLock(GetTime() + GetNode().options.request_timeout));
+Result<std::shared_ptr<WriteSet>> Primary::BeginWrite(const std::stop_token& stop_token) {
+  RETURN_IF_ERROR(
+      pipeline_.AcquireWriteLock(GetTime() + GetNode().options.request_timeout, stop_token));
   return std::shared_ptr<WriteSet>(GetPages().CreateWriteSet().release(),
                                    [self = shared_from_this()](WriteSet* write_set) {
                                      delete write_set;

@@ -57,6 +57,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   void RunMaintenance();
 
   State GetState() const { return state_; }
+  bool IsClosedForDeletion() const {
+    return release_mode_ != ReleaseMode::kSleep && state_ == State::kClosed;
+  }
   TimePoint GetWakeTime() const { return wake_time_; }
   Status WaitForState(State state, TimePoint deadline);
   // Keeps `resource` until the result is destroyed or the claim ends. The destructor of `resource`
@@ -76,7 +79,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::shared_ptr<void> BeginActivity();
 
   // The pointer holds the write lock.
-  Result<std::shared_ptr<WriteSet>> BeginWrite();
+  Result<std::shared_ptr<WriteSet>> BeginWrite(const std::stop_token& stop_token);
   // After an error the commit did not and will not take effect.
   Status CommitWrite(WriteSet& write_set, ReadContext& context);
   WriteQueue& GetWriteQueue() { return *write_queue_; }

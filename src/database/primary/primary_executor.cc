@@ -16,6 +16,8 @@ class PrimaryExecution final : public TransactionHost {
 
   Result<QueryAnswer> RunProgram() {
     RETURN_IF_ERROR(CheckToken());
+    // Proven first, so that the read stays valid if the database is released while it runs.
+    is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease();
     observed_lsn_ = GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
     if (query_.result_sink && query_.envelope.is_stateless_read) {
       streamed_snapshot_ = BeginRead(/*may_write=*/false);
@@ -23,6 +25,7 @@ class PrimaryExecution final : public TransactionHost {
 
     QueryAnswer answer{.session = {query_.envelope.session.portable}};
     const ByteSink validating_sink = [this](std::string_view events) -> Status {
+      primary_.RecordUse(GetTime());
       RETURN_IF_ERROR(WaitUntilResultsAreValid());
       if (!std::exchange(has_streamed_, true)) {
         RETURN_IF_ERROR(
@@ -38,7 +41,7 @@ class PrimaryExecution final : public TransactionHost {
                              query_.request.is_read_only};
     const auto execute = [&] {
       return primary_.GetIsolation().RunProgram(
-          GetProgramKind(), context,
+          GetProgramKind(), context, query_.request.stop_token,
           [this](ExecutionContext& metered) { return ExecuteOnConnection(metered); });
     };
     const Status executed = UsesWriteQueue() ? RunInWriteQueue(execute) : execute();
@@ -73,7 +76,9 @@ class PrimaryExecution final : public TransactionHost {
   }
 
   Result<std::shared_ptr<WriteSet>> BeginWrite() override {
-    ASSIGN_OR_RETURN(std::shared_ptr<WriteSet> write_set, primary_.BeginWrite());
+    ASSIGN_OR_RETURN(std::shared_ptr<WriteSet> write_set,
+                     primary_.BeginWrite(query_.request.stop_token));
+    binding_.write_set = write_set;
     write_base_lsn_ = write_set->GetBase()->GetCommit().lsn;
     // An upgrade from an older snapshot fails, and then reads nothing from the write set.
     if (binding_.pinned_snapshot.expired()) observed_lsn_ = write_base_lsn_;
@@ -94,6 +99,18 @@ class PrimaryExecution final : public TransactionHost {
     // The program's next statement must see this commit, and a bulk commit reaches the head only
     // when it is confirmed.
     return write_set.IsBulk() ? WaitUntilResultsAreValid() : Status();
+  }
+
+  // Stops a program that can no longer commit or be answered.
+  Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override {
+    primary_.RecordUse(GetTime());
+    is_fresh_ = is_fresh_ || CanProveFreshness();
+    if (primary_.IsClosedForDeletion() ||
+        (!is_fresh_ && primary_.GetState() > Primary::State::kQuiescing)) {
+      return MakeError(ErrorCode::kFenced, "database {} was deleted or moved while the request ran",
+                       primary_.GetName());
+    }
+    return binding_.write_set.expired() ? Status() : primary_.GetPipeline().CheckAcceptsCommits();
   }
 
   bool HasCommitted() const { return has_committed_; }
@@ -126,7 +143,8 @@ class PrimaryExecution final : public TransactionHost {
                                  options_.sql)) {
             queue.RequestPrefetches();
           }
-        });
+        },
+        query_.request.stop_token);
   }
 
   Status ExecuteOnConnection(ExecutionContext& context) {
@@ -170,10 +188,12 @@ class PrimaryExecution final : public TransactionHost {
                        "commit token {} is beyond the end of the log of database {}",
                        token->ToString(), primary_.GetName());
     }
-    if (token->lsn > GetPinnedLsn().value_or(token->lsn)) {
+    // An open transaction keeps its snapshot, whatever else its session has seen since.
+    if (const std::optional<CommitToken>& requested = query_.request.freshness.min_token;
+        requested && requested->lsn > GetPinnedLsn().value_or(requested->lsn)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "commit token {} is newer than the snapshot of the open transaction",
-                       token->ToString());
+                       requested->ToString());
     }
     return pipeline.WaitForConfirmation(token->lsn, query_.deadline);
   }
@@ -186,13 +206,17 @@ class PrimaryExecution final : public TransactionHost {
       RETURN_IF_ERROR(pipeline.WaitForConfirmation(lsn, start_time + options_.commit_timeout));
       commit_wait_time_ += GetTime() - start_time;
     }
-    // A confirmed commit shows that the stream was still open after the query arrived.
-    is_fresh_ = is_fresh_ || has_committed_ || primary_.HasLease() ||
-                (query_.envelope.is_stateless_read &&
-                 query_.AcceptsFreshTime(primary_.GetInitialFreshTime()));
-    if (!is_fresh_) RETURN_IF_ERROR(WaitForLease());
+    if (!is_fresh_ && !CanProveFreshness()) RETURN_IF_ERROR(WaitForLease());
     is_fresh_ = true;
     return {};
+  }
+
+  bool CanProveFreshness() {
+    // Results wait for the commit's confirmation, which shows that the stream was still open after
+    // the query arrived.
+    return has_committed_ || primary_.HasLease() ||
+           (query_.envelope.is_stateless_read &&
+            query_.AcceptsFreshTime(primary_.GetInitialFreshTime()));
   }
 
   const DatabaseOptions& options_;

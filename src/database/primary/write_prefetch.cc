@@ -52,7 +52,7 @@ bool PrefetchWritePages(DatabaseCopy& database, const Program& program, Portable
   std::string results;
   ExecutionContext context{host, read_context, state, results};
   std::ignore = database.GetIsolation().RunProgram(
-      CpuIsolation::ProgramKind::kUnbound, context, [&](ExecutionContext& metered) -> Status {
+      CpuIsolation::ProgramKind::kUnbound, context, {}, [&](ExecutionContext& metered) -> Status {
         ASSIGN_OR_RETURN(
             const auto connection,
             OpenConnection(head->GetPageSize(), size_bytes + kMaxMemoryBytes, options));

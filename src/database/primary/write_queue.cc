@@ -12,7 +12,8 @@ constexpr size_t kMaxRunningPrefetches = 128;
 }  // namespace
 
 Status WriteQueue::RunInOrder(TimePoint deadline, absl::FunctionRef<Status()> function,
-                              absl::FunctionRef<void()> prefetch) {
+                              absl::FunctionRef<void()> prefetch,
+                              const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   if (!std::exchange(is_running_, true)) {
     prefetch_budget_ = 0;
@@ -32,17 +33,19 @@ Status WriteQueue::RunInOrder(TimePoint deadline, absl::FunctionRef<Status()> fu
   if (next_prefetcher_ == waiters_.end()) --next_prefetcher_;
   StartPrefetchesLocked();
   lock.unlock();
-  if (!waiter.needs_prefetch.WaitForValue(deadline)) waiter.needs_prefetch.SetValue(false);
+  if (!waiter.needs_prefetch.WaitForValue(deadline, stop_token))
+    waiter.needs_prefetch.SetValue(false);
   if (*waiter.needs_prefetch.WaitForValue()) {
     prefetch();
     const std::lock_guard prefetch_lock(mutex_);
     --running_prefetch_count_;
     StartPrefetchesLocked();
   }
-  if (!waiter.finished.WaitForValue(deadline)) {
+  if (!waiter.finished.WaitForValue(deadline, stop_token)) {
     const std::lock_guard timeout_lock(mutex_);
     if (waiter.is_linked()) {
       UnlinkWaiterLocked(waiter);
+      RETURN_IF_ERROR(CheckNotCancelled(stop_token));
       return MakeError(ErrorCode::kOverloaded, "timed out waiting for the database's write lock");
     }
   }

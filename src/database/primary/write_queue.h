@@ -19,10 +19,11 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
 
   // Returns the result of `function`, which may suspend and may run on any worker. Fails with
   // kOverloaded, without calling it, if the queue is full or `deadline` passes before its turn.
+  // A stop request also removes it from the queue.
   // After RequestPrefetches() the waiting caller may run `prefetch`, even beside `function`.
   Status RunInOrder(
       TimePoint deadline, absl::FunctionRef<Status()> function,
-      absl::FunctionRef<void()> prefetch = [] {});
+      absl::FunctionRef<void()> prefetch = [] {}, const std::stop_token& stop_token = {});
   // Reports that a function or prefetch waited for pages, so the next waiters probably will too.
   void RequestPrefetches();
 

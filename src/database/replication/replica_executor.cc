@@ -95,7 +95,7 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snaps
     return {};
   };
   RETURN_IF_ERROR(replica.GetIsolation().RunProgram(CpuIsolation::ProgramKind::kStatelessRead,
-                                                    context, execute));
+                                                    context, request.stop_token, execute));
   return answer;
 }
 
@@ -136,7 +136,13 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   Result<QueryAnswer> answer =
       ExecuteOnSnapshot(*replica, snapshot, query.request, query.envelope.session,
                         query.result_sink ? &sink : nullptr, StorePriority::kQuery);
-  if (answer || snapshot->MayFetch()) return std::make_optional(std::move(answer));
+  // A program that broke its connection would do the same on the primary.
+  const bool is_program_at_fault =
+      answer.HasError(ErrorCode::kLimitExceeded) || answer.HasError(ErrorCode::kInternal);
+  if (answer || snapshot->MayFetch() || is_program_at_fault ||
+      query.request.stop_token.stop_requested()) {
+    return std::make_optional(std::move(answer));
+  }
   cold_count.Increment();
   StartWarming(replica, query);
   return std::nullopt;
@@ -146,7 +152,8 @@ void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
                                    const ActiveQuery& query) {
   if (warming_count_ >= kMaxWarmingCount) return;
   ++warming_count_;
-  SpawnFiber([this, replica, request = query.request, session = query.envelope.session] {
+  SpawnFiber([this, replica, request = query.request, session = query.envelope.session]() mutable {
+    request.stop_token = {};  // Its client may disconnect as soon as the primary has answered.
     const ByteSink discard = [](std::string_view) { return Status(); };
     // After a failure the next read misses again and repeats this.
     std::ignore = ExecuteOnSnapshot(*replica, replica->GetPages().GetVisibleSnapshot(), request,

@@ -9,7 +9,8 @@ namespace {
 // More redirects than this mean that the nodes' views disagree for the moment.
 constexpr int kMaxRedirectCount = 6;
 
-Status AdmitQuery(const NodeContext& node, std::string_view database_name) {
+Status AdmitQuery(const NodeContext& node, std::string_view database_name,
+                  const std::stop_token& stop_token) {
   if (!node.WaitForAdmission(database_name, GetTime() + node.options.admission_timeout)) {
     static auto& refusal_count = RegisterCounter(
         "wakedb_queries_shed_total", "Queries refused because their thread was saturated.");
@@ -17,6 +18,7 @@ Status AdmitQuery(const NodeContext& node, std::string_view database_name) {
     return MakeError(ErrorCode::kOverloaded, "node {} has no CPU time for the query",
                      node.GetLocalNode().id);
   }
+  RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   return GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kQuery);
 }
 
@@ -60,13 +62,13 @@ Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const Query
     Result<QueryAnswer> answer = FollowRedirects(envelope, query);
     if (answer) return answer;
     ErrorCode& code = answer.error().code;
-    if (code == ErrorCode::kOutcomeUnknown &&
-        (envelope.is_stateless_read || request.is_read_only)) {
-      code = ErrorCode::kUnavailable;
-    }
-    if (code == ErrorCode::kOverloaded) return answer;
+    // A read that was running on a node when it failed may be the cause, and would then make the
+    // next node fail too (journal/read-retries.md).
+    const bool may_retry = IsRetryable(code);
+    if (code == ErrorCode::kOutcomeUnknown && query.IsIdempotent()) code = ErrorCode::kUnavailable;
+    if (code == ErrorCode::kOverloaded || request.stop_token.stop_requested()) return answer;
     InvalidateRoute(envelope.database_name);
-    if (!IsRetryable(code) || has_streamed || envelope.session.binding ||
+    if (!may_retry || has_streamed || envelope.session.binding ||
         !backoff.WaitBeforeRetry(query.deadline)) {
       return answer;
     }
@@ -104,6 +106,7 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
     if (node_.membership.WaitWhileSuspect(target.id, query.deadline))
       return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
   }
+  RETURN_IF_ERROR(CheckNotCancelled(query.request.stop_token));
   // A hint can name an incarnation from before the target's upgrade.
   const FormatLevel level = std::max(target.GetFormatLevel(), node_.GetFormatLevel());
   std::string message = SerializeValue(
@@ -120,7 +123,8 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   // The target enforces the statement timeouts, and the connection detects its failure.
   ASSIGN_OR_RETURN(const std::string reply,
                    node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
-                                        query.result_sink ? &chunk_sink : nullptr));
+                                        query.result_sink ? &chunk_sink : nullptr,
+                                        {query.request.stop_token, query.IsIdempotent()}));
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
   if (!outcome) {
     outcome.error().code = ErrorCode::kOutcomeUnknown;
@@ -131,7 +135,8 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
 }
 
 Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
-                                                 const ByteSink& chunk_sink) {
+                                                 const ByteSink& chunk_sink,
+                                                 const std::stop_token& stop_token) {
   auto forwarded = DeserializeValue<ForwardedQuery<>>(message, "forwarded query");
   if (!forwarded && message.ends_with(kHeadMarker)) {
     message.remove_suffix(kHeadMarker.size());
@@ -139,6 +144,7 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   }
   RETURN_IF_ERROR(forwarded);
   auto& [envelope, request, timeout] = *forwarded;
+  request.stop_token = stop_token;
   std::optional<ResultSink> sink;
   if (envelope.streams_results) {
     sink = {chunk_sink, [&](QueryResponse head) -> Status {
@@ -147,7 +153,8 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
             }};
   }
   const TimePoint now = GetTime();
-  if (!envelope.session.binding) RETURN_IF_ERROR(AdmitQuery(node_, envelope.database_name));
+  if (!envelope.session.binding)
+    RETURN_IF_ERROR(AdmitQuery(node_, envelope.database_name, stop_token));
   // With the wait for admission, even the cheapest reads would seem worth spreading.
   const TimePoint start_time = GetTime();
   ASSIGN_OR_RETURN(QueryOutcome outcome,
@@ -164,7 +171,7 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
 
 Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
   if (!query.envelope.session.binding)
-    RETURN_IF_ERROR(AdmitQuery(node_, query.envelope.database_name));
+    RETURN_IF_ERROR(AdmitQuery(node_, query.envelope.database_name, query.request.stop_token));
   return DispatchAdmittedQuery(query);
 }
 

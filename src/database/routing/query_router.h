@@ -23,12 +23,14 @@ class QueryRouter {
         replicas_(replicas),
         primary_executor_(primary_executor) {}
 
-  // On the session's node. Follows redirects, and retries what did not take effect.
+  // On the session's node. Follows redirects, and retries what neither took effect nor may
+  // have made a node fail.
   Result<QueryAnswer> RouteQuery(QueryEnvelope& envelope, const QueryRequest& request,
                                  const ResultSink* result_sink);
 
   // The handler of PeerMethod::kExecuteProgram.
-  Result<std::string> HandlePeerQuery(std::string_view message, const ByteSink& chunk_sink);
+  Result<std::string> HandlePeerQuery(std::string_view message, const ByteSink& chunk_sink,
+                                      const std::stop_token& stop_token);
 
   // Whether this node has a copy of the database or a hint of its primary.
   bool HasRoute(const std::string& name);

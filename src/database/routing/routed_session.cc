@@ -46,15 +46,21 @@ class RoutedSession final : public Session {
   Result<QueryAnswer> RouteQuery(const QueryRequest& request, const ResultSink* result_sink) {
     envelope_.is_stateless_read = RunsAsStatelessRead(request.program);
     envelope_.freshness = request.freshness;
-    if (std::optional<CommitToken>& required = envelope_.freshness.min_token; token_) {
-      if (required && required->database_id != token_->database_id) {
-        return MakeError(ErrorCode::kInvalidArgument,
-                         "commit token {} does not belong to database {}", required->ToString(),
-                         envelope_.database_name);
-      }
-      if (!required || required->lsn < token_->lsn) required = token_;
-    }
+    RETURN_IF_ERROR(RaiseRequiredToken(request.observed_token));
+    RETURN_IF_ERROR(RaiseRequiredToken(token_));
     return router_.RouteQuery(envelope_, request, result_sink);
+  }
+
+  Status RaiseRequiredToken(const std::optional<CommitToken>& token) {
+    if (!token) return {};
+    std::optional<CommitToken>& required = envelope_.freshness.min_token;
+    if (required && required->database_id != token->database_id) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "commit token {} does not belong to database {}", required->ToString(),
+                       envelope_.database_name);
+    }
+    if (!required || required->lsn < token->lsn) required = token;
+    return {};
   }
 
   QueryRouter& router_;

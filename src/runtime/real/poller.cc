@@ -16,7 +16,8 @@ namespace {
 
 constexpr size_t kMaxEventsPerPoll = 128;
 constexpr uint32_t kFailureEvents = EPOLLERR | EPOLLHUP;
-constexpr uint32_t kExceptionalInputEvents = EPOLLRDHUP | EPOLLPRI | kFailureEvents;
+constexpr uint32_t kDisconnectEvents = EPOLLRDHUP | kFailureEvents;
+constexpr uint32_t kExceptionalInputEvents = EPOLLPRI | kDisconnectEvents;
 
 bool WatchEvents(int epoll_descriptor, PolledDescriptor& descriptor, uint32_t events) {
   epoll_event event{.events = events | EPOLLET, .data = {.ptr = &descriptor}};
@@ -73,6 +74,10 @@ void Poller::PollEvents(TimePoint deadline, std::vector<WorkerFiber*>& waiters) 
     if (event.events & kExceptionalInputEvents) descriptor.has_exceptional_input = true;
     if (event.events & (EPOLLIN | kExceptionalInputEvents)) MarkReady(descriptor.input, waiters);
     if (event.events & (EPOLLOUT | kFailureEvents)) MarkReady(descriptor.output, waiters);
+    if (event.events & kDisconnectEvents) {
+      descriptor.is_disconnected = true;
+      descriptor.disconnect_source.request_stop();
+    }
   }
   if (std::exchange(timer_.input.is_ready, false)) timer_deadline_ = kNoDeadline;
 }

@@ -2,6 +2,7 @@
 
 // Internal to runtime/real.
 
+#include <stop_token>
 #include <vector>
 
 #include "base/time.h"
@@ -23,8 +24,11 @@ struct PolledDescriptor {
   // The end of the stream, an error or urgent data is pending. A short read then does not show that
   // the input is exhausted.
   bool has_exceptional_input = false;
+  bool is_disconnected = false;
   Direction input;
   Direction output;
+  // Stopped when `is_disconnected` is set. It has a state only after its user has assigned one.
+  std::stop_source disconnect_source{std::nostopstate};
 };
 
 // One worker's epoll instance and timer. Unlike Asio's reactor, it allocates nothing for a read and

@@ -168,6 +168,13 @@ void RealSocket::AttachToWorker() {
   if (RegisterDescriptor(std::exchange(detached_descriptor_, -1)) != 0) Close();
 }
 
+std::stop_token RealSocket::GetDisconnectToken() {
+  std::stop_source& source = descriptor_.disconnect_source;
+  if (!source.stop_possible()) source = {};
+  if (descriptor_.is_disconnected) source.request_stop();
+  return source.get_token();
+}
+
 void RealSocket::StartLingering() {
   auto socket = std::make_unique<RealSocket>(registries_, linger_budget_);
   if (--linger_budget_ < 0 ||

@@ -49,6 +49,7 @@ class RealSocket final : public Socket,
   void Abort() override;
   bool DetachFromWorker() override;
   void AttachToWorker() override;
+  std::stop_token GetDisconnectToken() override;
   // Unlike Close(), it needs no running worker.
   void CloseDescriptor();
 

@@ -29,6 +29,7 @@ struct Endpoint {
       receiver->peer_state = oldest.sender_state;
       receiver->packets_in_flight.pop_front();
       receiver->ResumeFibers();
+      if (receiver->peer_state != State::kOpen) receiver->disconnect_source.request_stop();
     };
     link.SendPacket(deliver, size_bytes);
   }
@@ -56,6 +57,7 @@ struct Endpoint {
   size_t unread_output_size = 0;
   Fiber* reader = nullptr;
   Fiber* writer = nullptr;
+  std::stop_source disconnect_source;
 };
 
 struct ListeningPort {
@@ -136,6 +138,7 @@ class SimulatedSocket final : public Socket {
   }
 
   void Close() override { endpoint_->CloseEndpoint(State::kClosed); }
+  std::stop_token GetDisconnectToken() override { return endpoint_->disconnect_source.get_token(); }
 
  private:
   const std::shared_ptr<Endpoint> endpoint_;

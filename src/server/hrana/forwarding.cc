@@ -38,8 +38,10 @@ std::string EncodeResponse(int status, std::span<const HttpHeaderView> headers,
 
 class ForwardedExchange final : public HttpExchange {
  public:
-  ForwardedExchange(ForwardedRequest& request, const ByteSink& chunk_sink)
+  ForwardedExchange(ForwardedRequest& request, const ByteSink& chunk_sink,
+                    const std::stop_token& stop_token)
       : chunk_sink_(chunk_sink),
+        stop_token_(stop_token),
         headers_(MakeHeaderViews(request.headers)),
         head_{.method = "POST",
               .path = request.path,
@@ -50,6 +52,7 @@ class ForwardedExchange final : public HttpExchange {
   }
 
   const HttpRequestHead& GetRequest() const override { return head_; }
+  std::stop_token GetStopToken() const override { return stop_token_; }
 
   // The forwarding node has applied the size limit.
   Result<std::string_view> ReadBody(size_t) override {
@@ -88,6 +91,7 @@ class ForwardedExchange final : public HttpExchange {
 
  private:
   const ByteSink& chunk_sink_;
+  const std::stop_token& stop_token_;
   const std::vector<HttpHeaderView> headers_;
   const HttpRequestHead head_;
   std::string padded_body_;
@@ -111,8 +115,9 @@ Status ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node, std::string
     ASSIGN_OR_RETURN(const ForwardedResponse response, decode_response(chunk));
     return exchange.BeginResponse(response.status, MakeHeaderViews(response.headers), std::nullopt);
   };
-  const Result<std::string> reply = peers.CallPeer(node, PeerMethod::kForwardHranaRequest, request,
-                                                   GetTime() + kForwardTimeout, &chunk_sink);
+  const Result<std::string> reply =
+      peers.CallPeer(node, PeerMethod::kForwardHranaRequest, request, GetTime() + kForwardTimeout,
+                     &chunk_sink, {exchange.GetStopToken()});
   if (is_streaming) {
     // An unfinished response closes the connection, which tells the client that it is truncated.
     if (reply) std::ignore = exchange.FinishResponse();
@@ -125,13 +130,13 @@ Status ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node, std::string
 }
 
 void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler) {
-  peers.SetCallHandler(
+  peers.SetCancellableCallHandler(
       PeerMethod::kForwardHranaRequest,
-      [handler = std::move(handler)](std::string_view bytes,
-                                     const ByteSink& chunk_sink) -> Result<std::string> {
+      [handler = std::move(handler)](std::string_view bytes, const ByteSink& chunk_sink,
+                                     const std::stop_token& stop_token) -> Result<std::string> {
         ASSIGN_OR_RETURN(auto request,
                          DeserializeValue<ForwardedRequest>(bytes, "forwarded request"));
-        ForwardedExchange exchange(request, chunk_sink);
+        ForwardedExchange exchange(request, chunk_sink, stop_token);
         RETURN_IF_ERROR(handler(exchange, request.database_name));
         return exchange.TakeResponse();
       });

@@ -55,9 +55,9 @@ Status HttpResponder::ExecuteProgram(const QueryRequest& query, const ResultSink
   return {};
 }
 
-Status HttpResponder::ExecutePipeline(const QueryRequest& query,
-                                      std::span<const HranaRequest> requests,
+Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                                       const std::optional<std::string>& next_baton) {
+  query.stop_token = exchange_.GetStopToken();
   ResponseEncoder encoder;
   if (query.program.steps.empty() && stream_.last_response) {
     // Closing a stream must work without a round trip to the primary.
@@ -70,8 +70,9 @@ Status HttpResponder::ExecutePipeline(const QueryRequest& query,
   return {};
 }
 
-Status HttpResponder::ExecuteCursor(const QueryRequest& query,
+Status HttpResponder::ExecuteCursor(QueryRequest& query,
                                     const std::optional<std::string>& next_baton) {
+  query.stop_token = exchange_.GetStopToken();
   body_ += '{';
   AppendBatonFields(body_, next_baton);
   body_ += "}\n";

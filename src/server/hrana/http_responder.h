@@ -14,10 +14,10 @@ class HttpResponder {
       : exchange_(exchange), stream_(stream) {}
 
   // `next_baton` is absent if the stream ends with this request.
-  Status ExecutePipeline(const QueryRequest& query, std::span<const HranaRequest> requests,
+  Status ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                          const std::optional<std::string>& next_baton);
   // Starts sending the response if the results exceed one chunk.
-  Status ExecuteCursor(const QueryRequest& query, const std::optional<std::string>& next_baton);
+  Status ExecuteCursor(QueryRequest& query, const std::optional<std::string>& next_baton);
 
   // Sends the rest of the response. If `status` is an error and nothing has been sent, returns it
   // instead.

@@ -5,6 +5,7 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 
 #include "base/bytes.h"
@@ -13,7 +14,7 @@
 #include "server/text.h"
 
 // simdjson's On Demand parser reports errors by exception, and so do the functions here, up to
-// DecodeDocument(). Its DOM parser is no alternative: it rejects 100000000000000000000, which is
+// ParseDocument(). Its DOM parser is no alternative: it rejects 100000000000000000000, which is
 // how JavaScript prints the float 1e20.
 
 namespace wakedb {
@@ -303,7 +304,7 @@ class RequestDecoder {
 };
 
 template <typename T>
-Result<T> DecodeDocument(std::string_view json, T (*decode)(JsonObject)) {
+Result<T> ParseDocument(std::string_view json, T (*decode)(JsonObject)) {
   // A parser keeps buffers of several times its largest input, so large inputs get their own.
   constexpr size_t kMaxReusedParserInput = 256 * kKiB;
   thread_local simdjson::ondemand::parser reused_parser;
@@ -322,6 +323,48 @@ Result<T> DecodeDocument(std::string_view json, T (*decode)(JsonObject)) {
   } catch (const Error& error) {
     return std::unexpected(error);
   }
+}
+
+// Returns the UTF-16 code unit of the \uXXXX escape that starts `text`, or 0.
+uint16_t ParseUnicodeEscape(std::string_view text) {
+  uint16_t code_unit = 0;
+  if (text.size() >= 6 && text.starts_with("\\u"))
+    std::from_chars(text.data() + 2, text.data() + 6, code_unit, 16);
+  return code_unit;
+}
+
+// Returns a padded copy of `json` with U+FFFD for each escaped unpaired surrogate, if it has one.
+std::optional<std::string> ReplaceUnpairedSurrogates(std::string_view json) {
+  constexpr std::string_view kReplacement = "\\ufffd";
+  const auto is_low_surrogate = [](uint16_t code_unit) { return (code_unit & 0xfc00) == 0xdc00; };
+  std::optional<std::string> copy;
+  // Each step skips the escaped character, which can be a backslash.
+  for (size_t index = json.find('\\'); index != json.npos; index = json.find('\\', index + 2)) {
+    const uint16_t code_unit = ParseUnicodeEscape(json.substr(index));
+    if ((code_unit & 0xf800) != 0xd800) continue;
+    const size_t next_index = index + kReplacement.size();
+    if (!is_low_surrogate(code_unit) &&
+        is_low_surrogate(ParseUnicodeEscape(json.substr(next_index)))) {
+      index = next_index;
+      continue;
+    }
+    if (!copy) {
+      copy.emplace().reserve(json.size() + kJsonPadding);
+      copy->append(json);
+    }
+    copy->replace(index, kReplacement.size(), kReplacement);
+  }
+  return copy;
+}
+
+// A JavaScript string can have an unpaired surrogate, which simdjson rejects.
+template <typename T>
+Result<T> DecodeDocument(std::string_view json, T (*decode)(JsonObject)) {
+  Result<T> decoded = ParseDocument(json, decode);
+  if (decoded) return decoded;
+  if (const auto replaced = ReplaceUnpairedSurrogates(json))
+    decoded = ParseDocument(*replaced, decode);
+  return decoded;
 }
 
 Pipeline DecodePipelineObject(JsonObject object) {

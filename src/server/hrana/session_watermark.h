@@ -1,5 +1,6 @@
 #pragma once
 
+#include "database/api/session.h"
 #include "server/freshness_hints.h"
 
 namespace wakedb {
@@ -8,11 +9,11 @@ namespace wakedb {
 // read on another stream does not go backwards.
 class SessionWatermark {
  public:
-  // Raises `freshness` to the watermark. Returns the argument for RecordResponse().
-  Result<uint64_t> RaiseFreshness(Freshness& freshness, bool is_in_transaction) const {
-    RETURN_IF_ERROR(MergeToken(freshness.min_token, token_));
+  // Makes `query` include the watermark. Returns the argument for RecordResponse().
+  uint64_t RaiseFreshness(QueryRequest& query, bool is_in_transaction) const {
+    query.observed_token = token_;
     // A cursor shows rows before their token is known. Only a linearizable read covers them.
-    if (covered_chunk_count_ < chunk_count_) freshness.max_staleness = Duration::zero();
+    if (covered_chunk_count_ < chunk_count_) query.freshness.max_staleness = Duration::zero();
     // An open transaction keeps its older snapshot, so its token covers nothing new.
     return is_in_transaction ? covered_chunk_count_ : chunk_count_;
   }

@@ -41,6 +41,8 @@ struct Cursor {
   std::optional<QueryResponse> response;
   bool is_finished = false;
   bool is_closed = false;
+  // Stopped when the cursor or its connection is closed.
+  std::stop_source close_source;
 };
 
 struct Stream {
@@ -64,6 +66,8 @@ class HranaConnection {
 
   ~HranaConnection() {
     is_closed_ = true;
+    stop_source_.request_stop();
+    for (const auto& [id, cursor] : cursors_) cursor->close_source.request_stop();
     streams_.clear();
     state_changed_.NotifyAll();
     stream_tasks_.JoinAll();
@@ -76,10 +80,11 @@ class HranaConnection {
         return Close(CloseCode::kGoingAway, "the node is shutting down");
       if (!token_ && GetTime() >= hello_deadline)
         return Close(CloseCode::kPolicyViolation, "timeout before hello");
-      state_changed_.WaitUntil([&] {
+      const auto has_capacity = [&] {
         return pending_count_ < context_.options.max_websocket_requests &&
                pending_bytes_ < context_.options.max_request_bytes;
-      });
+      };
+      if (!state_changed_.WaitUntil(has_capacity, kNoDeadline, disconnect_token_)) return;
       websocket_.WaitForSendCapacity();
       const Result<std::string> text = websocket_.ReceiveMessage(GetTime() + kPollInterval);
       if (text) {
@@ -106,7 +111,8 @@ class HranaConnection {
         return entry.second->is_in_transaction || HasOpenCursor(*entry.second);
       });
     };
-    state_changed_.WaitUntil([&] { return pending_count_ == 0 || needs_more_messages(); });
+    state_changed_.WaitUntil([&] { return pending_count_ == 0 || needs_more_messages(); },
+                             kNoDeadline, disconnect_token_);
     return !needs_more_messages();
   }
 
@@ -254,18 +260,20 @@ class HranaConnection {
       SendResponse(pending, std::move(encoder), nullptr);
       return {};
     }
-    ASSIGN_OR_RETURN(const QueryResponse response, ExecuteProgram(stream, pending, nullptr));
+    ASSIGN_OR_RETURN(const QueryResponse response,
+                     ExecuteProgram(stream, pending, nullptr, stop_source_));
     RETURN_IF_ERROR(encoder.EncodeEvents(response.results, request.step_count));
     SendResponse(pending, std::move(encoder), &response);
     return {};
   }
 
   Result<QueryResponse> ExecuteProgram(Stream& stream, PendingRequest& pending,
-                                       const ResultSink* sink) {
-    QueryRequest query{.program = std::move(pending.pipeline.program)};
+                                       const ResultSink* sink,
+                                       const std::stop_source& stop_source) {
+    QueryRequest query{.program = std::move(pending.pipeline.program),
+                       .stop_token = stop_source.get_token()};
     ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, default_hints_));
-    ASSIGN_OR_RETURN(const uint64_t covered_chunk_count,
-                     watermark_.RaiseFreshness(query.freshness, stream.is_in_transaction));
+    const uint64_t covered_chunk_count = watermark_.RaiseFreshness(query, stream.is_in_transaction);
     pending.access.RestrictQuery(query);
     Result<QueryResponse> response = stream.session->ExecuteQuery(query, sink);
     // No later request of this session can succeed, and a driver reconnects only after a close.
@@ -296,7 +304,8 @@ class HranaConnection {
                        ToSeconds(timeout));
     };
     const ResultSink sink{write_events};
-    Result<QueryResponse> response = ExecuteProgram(stream, pending, &sink);
+    Result<QueryResponse> response =
+        ExecuteProgram(stream, pending, &sink, is_cancellable ? cursor.close_source : stop_source_);
     const Status status =
         response ? encoder.EncodeEvents(response->results) : std::unexpected(response.error());
     if (status) {
@@ -320,6 +329,7 @@ class HranaConnection {
 
   void CloseCursor(Cursor& cursor) {
     cursor.is_closed = true;
+    cursor.close_source.request_stop();
     cursor.entries.clear();
     // These must not report "done", which would pass a truncated result off as complete.
     for (const PendingRequest& fetch : std::exchange(cursor.fetches, {})) {
@@ -386,6 +396,9 @@ class HranaConnection {
   const std::string database_name_;
   const FreshnessHints default_hints_;
   WebSocket websocket_;
+  const std::stop_token disconnect_token_ = websocket_.GetDisconnectToken();
+  // Cancels the running requests when the connection ends.
+  std::stop_source stop_source_;
   // Absent before the first hello.
   std::optional<std::string> token_;
   SqlStore sql_store_;
