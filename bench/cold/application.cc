@@ -44,7 +44,7 @@ Result<std::vector<std::string>> SplitStatements(const std::string& text) {
   std::string statement;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
-    if (line.find_first_not_of(' ') == std::string::npos || line.starts_with("--")) continue;
+    if (line.find_first_not_of(" \t\r") == std::string::npos || line.starts_with("--")) continue;
     statement += (statement.empty() ? "" : "\n") + line;
     if (sqlite3_complete(statement.c_str())) statements.push_back(std::exchange(statement, ""));
   }

@@ -30,30 +30,30 @@ Status WaitUntilClusterIsIdle(Cluster& cluster) {
 
 }  // namespace
 
-Result<ColdRun> MeasureColdRun(Cluster& cluster, const std::string& source,
-                               const SqlOperation& operation, const std::string& profile,
-                               Duration timeout) {
+Result<ColdRun> ColdRunner::MeasureOperation(const std::string& source,
+                                             const SqlOperation& operation) {
+  if (previous_run_failed_) RETURN_IF_ERROR(WaitUntilClusterIsIdle(cluster_));
   const std::string database = fmt::format("bench-{:016x}", GenerateRandom());
-  RETURN_IF_ERROR(cluster.ForkDatabase(database, source));
-  RETURN_IF_ERROR(cluster.SleepDatabase(database));
-  RETURN_IF_ERROR(cluster.SetStoreProfile(profile));
-  ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster.FetchStoreCounters());
-  const double start_cpu_seconds = cluster.ReadNodeCpuSeconds();
-  ColdRun run{ExecuteRequests(cluster.GetNode(GenerateRandom()), database, operation.requests,
-                              GetTime(), timeout)};
-  const double cpu_seconds = cluster.ReadNodeCpuSeconds() - start_cpu_seconds;
-  ASSIGN_OR_RETURN(run.store, cluster.FetchStoreCounters(start_counters));
-  RETURN_IF_ERROR(cluster.SetStoreProfile("local"));
+  RETURN_IF_ERROR(cluster_.ForkDatabase(database, source));
+  RETURN_IF_ERROR(cluster_.SleepDatabase(database));
+  RETURN_IF_ERROR(cluster_.SetStoreProfile(profile_));
+  ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
+  const double start_cpu_seconds = cluster_.ReadNodeCpuSeconds();
+  ColdRun run{ExecuteRequests(cluster_.GetNode(GenerateRandom()), database, operation.requests,
+                              GetTime(), timeout_)};
+  const double cpu_seconds = cluster_.ReadNodeCpuSeconds() - start_cpu_seconds;
+  ASSIGN_OR_RETURN(run.store, cluster_.FetchStoreCounters(start_counters));
+  RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
 
   Status& status = run.outcome.status;
   if (status && run.store.get_count == 0)
     status = MakeError(ErrorCode::kInternal, "the store counted no GET, so the fork was not cold");
-  if (status) status = VerifyWrites(cluster, database, operation);
-  if (!status) RETURN_IF_ERROR(WaitUntilClusterIsIdle(cluster));
+  if (status) status = VerifyWrites(cluster_, database, operation);
+  previous_run_failed_ = !status;
   if (status.HasError(ErrorCode::kCorrupt)) {
     status.error().message.insert(0, fmt::format("database {}: ", database));
   } else {
-    RETURN_IF_ERROR(cluster.DeleteDatabase(database));
+    RETURN_IF_ERROR(cluster_.DeleteDatabase(database));
   }
 
   const double time_ms = 1000 * ToSeconds(run.outcome.latency);

@@ -15,9 +15,20 @@ struct ColdRun {
   Json row;
 };
 
-// The cluster must have no other load. An error of the operation itself is in `outcome.status`.
-Result<ColdRun> MeasureColdRun(Cluster& cluster, const std::string& source,
-                               const SqlOperation& operation, const std::string& profile,
-                               Duration timeout);
+// Runs one operation at a time. The cluster must have no other load.
+class ColdRunner {
+ public:
+  ColdRunner(Cluster& cluster, std::string profile, Duration timeout)
+      : cluster_(cluster), profile_(std::move(profile)), timeout_(timeout) {}
+
+  // An error of the operation itself is in `outcome.status`.
+  Result<ColdRun> MeasureOperation(const std::string& source, const SqlOperation& operation);
+
+ private:
+  Cluster& cluster_;
+  std::string profile_;
+  Duration timeout_;
+  bool previous_run_failed_ = false;
+};
 
 }  // namespace wakedb::bench

@@ -117,13 +117,12 @@ class DataFlowAnalysis {
 
   void TrackRegisters(const Instruction& instruction) {
     const auto& [opcode, p1, p2, p3, p5, operand_count] = instruction;
-    if (instruction.HasOpcode({"Integer", "Int64", "Real", "String8", "Null", "Variable"})) {
+    // A new rowid sorts after all others, so it locates an index entry as a constant does.
+    if (instruction.HasOpcode(
+            {"Integer", "Int64", "Real", "String8", "Null", "Variable", "NewRowid"})) {
       registers_[p2] = {};
     } else if (instruction.HasOpcode({"Column", "VColumn"})) {
       registers_[p3] = {cursors_[p1].depth};
-    } else if (opcode == "NewRowid") {
-      // It sorts after all others, so its position in an index does not depend on its value.
-      registers_[p2] = {};
     } else if (opcode == "Rowid") {
       registers_[p2] = {cursors_[p1].depth, cursors_[p1].root_page};
     } else if (instruction.HasOpcode({"IdxRowid", "RowData", "SorterData", "Count"})) {

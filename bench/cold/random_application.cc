@@ -20,8 +20,8 @@ constexpr const char* kPredicates[] = {
     "a.token < printf('%08x', 4294 * {share})",
     "a.parent_id IN (SELECT id FROM {parent} WHERE score <= {share})",
     "a.id IN (SELECT parent_id FROM {child} WHERE score <= {share})",
-    "a.score <= {share} AND NOT EXISTS (SELECT 1 FROM {child} WHERE parent_id = a.id AND category "
-    "= 1)",
+    R"(a.score <= {share}
+  AND NOT EXISTS (SELECT 1 FROM {child} WHERE parent_id = a.id AND category = 1))",
 };
 
 constexpr const char* kStatements[] = {

@@ -57,8 +57,8 @@ Status WriteApplication(const std::filesystem::path& directory, const Applicatio
   return {};
 }
 
-Result<Ranking> SearchSchema(const ColdSearchOptions& options, const std::string& profile,
-                             uint64_t seed, Cluster& cluster, Report& report) {
+Result<Ranking> SearchSchema(const ColdSearchOptions& options, ColdRunner& runner, uint64_t seed,
+                             Cluster& cluster, Report& report) {
   const Application application = GenerateApplication(seed);
   ASSIGN_OR_RETURN(const auto prepared, PrepareApplications(cluster, {application}, options));
   std::mt19937_64 random(~seed);
@@ -77,8 +77,7 @@ Result<Ranking> SearchSchema(const ColdSearchOptions& options, const std::string
                      ParseOperations(application.name, sql, /*is_migration=*/false));
     ASSIGN_OR_RETURN(const SqlOperation operation,
                      prepared[0].BuildOperation(definitions[0], seed));
-    ASSIGN_OR_RETURN(ColdRun run, MeasureColdRun(cluster, prepared[0].GetSourceName(), operation,
-                                                 profile, ToDuration(options.timeout_seconds)));
+    ASSIGN_OR_RETURN(ColdRun run, runner.MeasureOperation(prepared[0].GetSourceName(), operation));
     if (!run.outcome.status)
       report.violations.push_back(operation.name + ": " + run.outcome.status.error().message);
     run.row["statement"] = operation.requests[0].queries[0].sql.substr(0, 40);
@@ -93,10 +92,11 @@ Result<Ranking> SearchSchema(const ColdSearchOptions& options, const std::string
 Status RunColdSearch(const ColdSearchOptions& options, const RunOptions& run_options,
                      Cluster& cluster) {
   Report report = CreateReport(run_options, options);
+  ColdRunner runner(cluster, run_options.profile, ToDuration(options.timeout_seconds));
   Ranking total;
   for (size_t index = 0; index < options.schema_count; ++index) {
-    ASSIGN_OR_RETURN(Ranking ranking, SearchSchema(options, run_options.profile,
-                                                   run_options.seed + index, cluster, report));
+    ASSIGN_OR_RETURN(Ranking ranking,
+                     SearchSchema(options, runner, run_options.seed + index, cluster, report));
     for (const auto& [ratio, candidate] : ranking | std::views::take(kWorstCount))
       report.sections["worst_statements"][candidate.name] = candidate.row;
     total.merge(ranking);

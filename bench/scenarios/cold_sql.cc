@@ -54,6 +54,7 @@ Status RunColdSql(const ColdSqlOptions& options, const RunOptions& run_options, 
   ASSIGN_OR_RETURN(const auto selection, SelectApplications(options));
   ASSIGN_OR_RETURN(const auto applications, PrepareApplications(cluster, selection, options));
   Report report = CreateReport(run_options, options);
+  ColdRunner runner(cluster, run_options.profile, ToDuration(options.timeout_seconds));
   Summary summary;
   for (const PreparedApplication& application : applications) {
     for (const OperationTemplate& definition : application.operations) {
@@ -61,8 +62,7 @@ Status RunColdSql(const ColdSqlOptions& options, const RunOptions& run_options, 
         ASSIGN_OR_RETURN(const SqlOperation operation,
                          application.BuildOperation(definition, run_options.seed + index));
         ASSIGN_OR_RETURN(const ColdRun run,
-                         MeasureColdRun(cluster, application.GetSourceName(), operation,
-                                        run_options.profile, ToDuration(options.timeout_seconds)));
+                         runner.MeasureOperation(application.GetSourceName(), operation));
         const std::string name = operation.name + (index > 0 ? fmt::format("#{}", index) : "");
         report.sections[operation.is_migration ? "migrations" : "first_queries"][name] = run.row;
         if (!run.outcome.status)
