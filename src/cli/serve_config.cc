@@ -85,6 +85,10 @@ Status CheckRanges(const ServeConfig& config) {
                      "listen and peer_listen must be HOST:PORT"));
   RETURN_IF_ERROR(CheckCondition(config.thread_count <= kMaxThreadCount,
                                  "threads must be at most {}", kMaxThreadCount));
+  constexpr size_t kNewestLevel = std::to_underlying(FormatLevel::kNewest);
+  RETURN_IF_ERROR(CheckCondition(node.max_format_level <= kNewestLevel,
+                                 "max_format_level must be at most {}, got {}", kNewestLevel,
+                                 node.max_format_level));
   const uint32_t page_size = node.database.default_page_size;
   RETURN_IF_ERROR(CheckCondition(
       IsValidPageSize(page_size),

@@ -7,7 +7,7 @@ namespace wakedb {
 namespace {
 
 constexpr uint8_t kPayloadVersion = 1;
-// Written only with kDictionary, so that release 0.1.0 reads every other payload.
+// Written only with kDictionary.
 constexpr uint8_t kDictionaryPayloadVersion = 2;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kStrideBytes = 64;

@@ -1,10 +1,9 @@
 // Needs the binary of the previous release in PREVIOUS_WAKEDB. See docs/testing.md.
 
 import assert from "node:assert/strict";
-import { realpathSync } from "node:fs";
+import { readdirSync, readFileSync, realpathSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   createDatabase,
@@ -12,79 +11,157 @@ import {
   inspectDatabase,
   openClient,
   selectColumn,
+  selectValue,
   sendAdminRequest,
 } from "./support/api.js";
 import { startClusterWithBinary } from "./support/cluster.js";
 import { waitUntil, WAKEDB_PATH } from "./support/processes.js";
+import { CREATE_WRITES, SELECT_WRITE_IDS, WriteLoad } from "./support/write_load.js";
 
+// With this many names, each of the two nodes of the primary region owns some.
+const DATABASE_NAMES = ["a", "b", "c", "d", "e", "f"];
 // The index has enough interior pages for a tree pack.
 const SCHEMA = `
   CREATE TABLE items(id INTEGER PRIMARY KEY, key UNIQUE DEFAULT (hex(randomblob(30))));
-  WITH RECURSIVE ids(id) AS (SELECT -1 UNION ALL SELECT id - 1 FROM ids LIMIT 100000)
+  WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 5000)
   INSERT INTO items(id) SELECT id FROM ids`;
-const SELECT_IDS = "SELECT id FROM items WHERE id > 0 ORDER BY id";
+const INSERT_ITEM = "INSERT INTO items DEFAULT VALUES RETURNING id";
+const COUNT_ITEMS = "SELECT count(*) FROM items";
+const DECODING_ERROR = /malformed|format version|has no handler|peer_protocol_error|_unreadable/;
 
-/** Inserts rows through each client while `action` runs, and records them in `writes`. */
-async function writeDuring(clients, writes, action) {
-  let isRunning = true;
-  const writers = clients.map(async (client) => {
-    while (isRunning) {
-      const id = ++writes.lastId;
-      await client.execute(`INSERT INTO items(id) VALUES (${id})`).then(
-        () => writes.acknowledgedIds.push(id),
-        () => sleep(50),
-      );
-    }
+async function readFormatLevel(node) {
+  const metrics = await (await fetch(`${node.url}/metrics`)).text();
+  return Number(/^wakedb_format_level (\d+)/m.exec(metrics)?.[1] ?? 1);
+}
+
+/** Waits until a replica answers through `node`. Every answer must have `expectedCount` rows. */
+async function checkReplicaRead(node, name, token, expectedCount) {
+  const counts = new Set();
+  await waitUntil(`a replica of ${name} answers through ${node.id}`, async () => {
+    const requests = [{ type: "execute", stmt: { sql: COUNT_ITEMS } }, { type: "close" }];
+    const response = await fetch(`${node.url}/db/${name}/v2/pipeline`, {
+      method: "POST",
+      headers: { "Wakedb-Min-Token": token },
+      body: JSON.stringify({ requests }),
+    });
+    counts.add(Number((await response.json()).results[0].response.result.rows[0][0].value));
+    return response.headers.get("Wakedb-Served-By").includes("role=replica");
   });
-  await action().finally(() => (isRunning = false));
-  await Promise.all(writers);
+  assert.deepEqual([...counts], [expectedCount]);
+}
+
+/** A large result is streamed between nodes, with its token ahead of the rows. */
+async function checkCursor(node, name, token, expectedCount) {
+  const response = await fetch(`${node.url}/db/${name}/v3/cursor`, {
+    method: "POST",
+    body: JSON.stringify({ batch: { steps: [{ stmt: { sql: "SELECT * FROM items" } }] } }),
+  });
+  assert.equal((await response.text()).match(/"type":"row"/g)?.length, expectedCount);
+  assert.equal(response.headers.get("Wakedb-Commit-Token"), token);
+}
+
+/** Two regions of two nodes of the previous release, with continuous writes through each node. */
+class UpgradeCluster {
+  #restorePoints = [];
+
+  static async start(context) {
+    const flags = ["--regions=us,eu", "--nodes-per-region=2", "--", "--threads=2"];
+    const cluster = await startClusterWithBinary(context, PREVIOUS_PATH, ...flags);
+    const [node] = cluster.nodes;
+    for (const name of ["load", ...DATABASE_NAMES]) {
+      await createDatabase(node, name);
+      await openClient(context, node, name).executeMultiple(`${CREATE_WRITES}; ${SCHEMA}`);
+    }
+    const load = new WriteLoad(context);
+    load.startWriters(cluster.nodes.map((member) => openClient(context, member, "load")));
+    return Object.assign(new UpgradeCluster(), cluster, { context, load });
+  }
+
+  async replaceNode(node, binaryPath, signal, extraFlags = []) {
+    await this.killAndWipeNode(node, signal);
+    node.baseFlags ??= node.argv.slice(1);
+    node.argv = [binaryPath, ...node.baseFlags, ...extraFlags];
+    await this.restartNode(node);
+    assert.equal(realpathSync(`/proc/${node.pid}/exe`), realpathSync(binaryPath));
+    await this.load.waitForAcknowledgements(100);
+    await Promise.all(DATABASE_NAMES.map((name, index) => this.exerciseDatabase(name, index)));
+  }
+
+  /** Sends each kind of peer message from every node, and rewrites each kind of stored object. */
+  async exerciseDatabase(name, index) {
+    let rowCount, token;
+    for (const node of this.nodes) {
+      const transaction = await openClient(this.context, node, name).transaction("write");
+      rowCount = await selectValue(transaction, INSERT_ITEM);
+      await transaction.commit();
+      ({ token } = await inspectDatabase(node, name));
+      await checkCursor(node, name, token, rowCount);
+      if (node.region === "eu") await checkReplicaRead(node, name, token, rowCount);
+    }
+    const node = this.nodes[index % this.nodes.length];
+    this.#restorePoints.push({ database: name, token, rowCount });
+    const forkName = `${name}-fork-${rowCount}`;
+    await createDatabase(node, forkName, { fork_from: { database: name } });
+    await sendAdminRequest(node, "POST", `databases/${name}/sleep`, { drop_cache: true });
+    for (const reader of this.nodes) {
+      await sendAdminRequest(reader, "POST", `databases/${name}/verify`, {});
+      const client = openClient(this.context, reader, forkName);
+      assert.equal(await selectValue(client, COUNT_ITEMS), rowCount);
+    }
+    await sendAdminRequest(node, "DELETE", `databases/${forkName}`);
+  }
+
+  async expectFormatLevel(level) {
+    for (const node of this.nodes) assert.equal(await readFormatLevel(node), level, node.id);
+  }
+
+  async finishUpgrade() {
+    for (const node of this.nodes) {
+      await waitUntil(`${node.id} has level 2`, async () => (await readFormatLevel(node)) === 2);
+    }
+    await this.replaceNode(this.nodes[0], WAKEDB_PATH, "SIGKILL");
+    await this.load.stopWriters();
+    for (const node of this.nodes) {
+      const client = openClient(this.context, node, "load");
+      this.load.checkStoredIds(await selectColumn(client, SELECT_WRITE_IDS));
+    }
+    const [node] = this.nodes;
+    await exportAndCheckDatabase(node, "load", join(this.directory, "load.db"));
+    for (const [index, { database, token, rowCount }] of this.#restorePoints.entries()) {
+      const name = `restored-${index}`;
+      await createDatabase(node, name, { fork_from: { database, token } });
+      assert.equal(await selectValue(openClient(this.context, node, name), COUNT_ITEMS), rowCount);
+    }
+    // A retry can hide an object or message that one release cannot decode.
+    const restartLogs = readdirSync(this.directory).filter((name) => name.endsWith(".log"));
+    const errorLines = [...this.nodes.map(({ log }) => log), ...restartLogs]
+      .flatMap((path) => readFileSync(resolve(this.directory, path), "utf8").split("\n"))
+      .filter((line) => DECODING_ERROR.test(line));
+    assert.deepEqual(errorLines, []);
+    this.context.diagnostic(`${this.load.acknowledgedIds.length} writes acknowledged`);
+  }
 }
 
 const skip = !process.env.PREVIOUS_WAKEDB && "PREVIOUS_WAKEDB is not set";
+const PREVIOUS_PATH = resolve(process.env.PREVIOUS_WAKEDB ?? "");
 
-test("keeps every write through rolling upgrades and a downgrade", { skip }, async (context) => {
-  const previousPath = resolve(process.env.PREVIOUS_WAKEDB);
-  const flags = ["--regions=us,eu", "--nodes-per-region=2"];
-  const cluster = await startClusterWithBinary(context, previousPath, ...flags);
-  const [firstNode] = cluster.nodes;
-  await createDatabase(firstNode, "shop");
-  const clients = cluster.nodes.map((node) => openClient(context, node, "shop"));
-  await clients[0].executeMultiple(SCHEMA);
-
-  const writes = { lastId: 0, acknowledgedIds: [] };
-  const restorePoints = [];
-  for (const [binaryPath, signal] of [
-    [WAKEDB_PATH, "SIGTERM"],
-    [previousPath, "SIGKILL"],
-    [WAKEDB_PATH, "SIGKILL"],
-  ]) {
-    const ids = await selectColumn(clients[0], SELECT_IDS);
-    restorePoints.push({ ids, token: (await inspectDatabase(firstNode, "shop")).token });
-    await sendAdminRequest(firstNode, "POST", "databases/shop/sleep", {});
-    await writeDuring(clients, writes, async () => {
-      for (const node of cluster.nodes) {
-        await cluster.killAndWipeNode(node, signal);
-        node.argv[0] = binaryPath;
-        await cluster.restartNode(node);
-        assert.equal(realpathSync(`/proc/${node.pid}/exe`), realpathSync(binaryPath));
-        const expectedCount = writes.acknowledgedIds.length + 100;
-        await waitUntil("writes resume", () => writes.acknowledgedIds.length >= expectedCount);
-      }
-    });
-    for (const client of clients) {
-      const storedIds = new Set(await selectColumn(client, SELECT_IDS));
-      const lostIds = writes.acknowledgedIds.filter((id) => !storedIds.has(id));
-      assert.deepEqual(lostIds, []);
-    }
-    await exportAndCheckDatabase(firstNode, "shop", join(cluster.directory, "shop.db"));
+test("a rolling upgrade changes formats after the last node", { skip }, async (context) => {
+  const cluster = await UpgradeCluster.start(context);
+  for (const node of cluster.nodes) {
+    await cluster.expectFormatLevel(1);
+    await cluster.replaceNode(node, WAKEDB_PATH, "SIGTERM");
   }
+  await cluster.finishUpgrade();
+});
 
-  const report = await sendAdminRequest(firstNode, "POST", "databases/shop/verify", {});
-  assert.deepEqual(report.damaged_wake_packs, []);
-  for (const [index, { ids, token }] of restorePoints.entries()) {
-    const name = `restored-${index}`;
-    await createDatabase(firstNode, name, { fork_from: { database: "shop", token } });
-    assert.deepEqual(await selectColumn(openClient(context, firstNode, name), SELECT_IDS), ids);
+test("max_format_level keeps a rollback possible through crashes", { skip }, async (context) => {
+  const cluster = await UpgradeCluster.start(context);
+  for (const node of [...cluster.nodes].reverse()) {
+    await cluster.replaceNode(node, WAKEDB_PATH, "SIGKILL", ["--max-format-level=1"]);
   }
-  context.diagnostic(`${writes.acknowledgedIds.length} of ${writes.lastId} writes acknowledged`);
+  await cluster.expectFormatLevel(1);
+  for (const binaryPath of [PREVIOUS_PATH, WAKEDB_PATH]) {
+    for (const node of cluster.nodes) await cluster.replaceNode(node, binaryPath, "SIGKILL");
+  }
+  await cluster.finishUpgrade();
 });

@@ -80,8 +80,8 @@ TEST(StreamFollowerTest, LostSlotFailsOnlyItsDatabase) {
   });
 }
 
-// A replica accepts a sweep once the next one closes the gap before its records, as in version
-// 0.1.0. A repeated record (A6) must therefore not outlive a later record that a sweep has seen.
+// A replica accepts a sweep once the next one closes the gap before its records.
+// A repeated record (A6) must therefore not outlive a later record that a sweep has seen.
 TEST(StreamFollowerTest, F4IndexDropsOnlyAPrefixOfTheRecordsThatItHasHeld) {
   constexpr DatabaseId kDatabaseId = {1, 1};
   constexpr StreamId kStreamId = {2, 2};

@@ -91,17 +91,5 @@ TEST(PageCodecTest, IndexPagesAreSmallerThanWithZstdAlone) {
   EXPECT_LT(encoded_bytes, compressed_bytes * 3 / 4);
 }
 
-TEST(PageCodecTest, DecodesThePagesOfOlderPacks) {
-  std::string expected(kPageSize, '\0');
-  BtreePageBuilder builder(BtreePageType::kIndexInterior, expected);
-  for (int64_t i = 1; i <= 4; ++i)
-    builder.AddIndexChild(7 * i, BuildRecordFromInteger(100 * i * i, 2));
-  builder.FinishPage(99);
-  const std::string bytes = absl::HexStringToBytes(
-      "28b52ffd602a01fd01007403040e0e0e0e040802000004ff0700000004040301096405030209019005000000"
-      "01f40500000002bc800402000000040114000000006300010007af0228");
-  EXPECT_EQ(DecodeToString(bytes), expected);
-}
-
 }  // namespace
 }  // namespace wakedb

@@ -175,19 +175,6 @@ SIMULATED_TEST(WakePackTest, SlowTreePackBuildResumesFromAPartialPack) {
   EXPECT_GT(update_count, 1);
 }
 
-SIMULATED_TEST(WakePackTest, PackOfVersion1ServesItsPages) {
-  ModeledPageStore database;
-  PackFirstPages(database);
-  const DecodedPack pack = DecodePack(ReadPackBytes(database, kWorkingSetPack), "").value();
-  std::string payload;
-  WriteFields(payload, pack.directory.page_count, pack.directory.layers, pack.directory.pages,
-              pack.data);
-  ASSERT_OK(database.store.PutObject(MakePackKey(kWorkingSetPack, "db"),
-                                     ShareBytes(EncodeEnvelope({"WKPK", 1}, payload)), {},
-                                     {kNoDeadline}));
-  EXPECT_EQ(CountGetsOfColdScan(database), 0);
-}
-
 SIMULATED_TEST(WakePackTest, QueryAbandonsAStalledPrefetch) {
   ModeledPageStore database;
   database.LoadPages(1, 8);

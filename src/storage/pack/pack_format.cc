@@ -16,22 +16,10 @@ constexpr size_t kMaxPackedPages = 8192;
 constexpr size_t kInitialDataBytes = 512 * kKiB;
 
 Result<DecodedPack> DeserializePack(std::string bytes, std::string_view key) {
-  ByteReader header(bytes);
-  header.ReadBytes(kPackFormat.magic.size());
-  const auto version = std::clamp<uint16_t>(header.ReadFixed<uint16_t>(), 1, kPackFormat.version);
-  ASSIGN_OR_RETURN(const std::string_view payload,
-                   DecodeEnvelope({kPackFormat.magic, version}, bytes, key));
+  ASSIGN_OR_RETURN(const std::string_view payload, DecodeEnvelope(kPackFormat, bytes, key));
   ByteReader reader(payload);
   PackDirectory directory;
-  if (version == 1) {
-    ReadFields(reader, directory.page_count, directory.layers, directory.pages);
-  } else {
-    ReadFields(reader, directory);
-  }
-  if (version < kPackFormat.version) {
-    directory.outline_groups.clear();
-    directory.is_partial = true;
-  }
+  ReadFields(reader, directory);
   const std::string_view data = reader.ReadLengthPrefixed();
   if (reader.HasFailed() || !reader.IsAtEnd()) {
     return MakeError(ErrorCode::kCorrupt, "{} is malformed ({} bytes)", key, payload.size());

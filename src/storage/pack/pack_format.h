@@ -61,7 +61,7 @@ struct PackDirectory {
   // Both are sorted by page number.
   std::vector<PackedPage> pages;
   std::vector<PackedOutlineGroup> outline_groups;
-  // Whether a rewrite would add to it: the build ran out of time, or it has an older version.
+  // Whether a rewrite would add to it, because the build ran out of time.
   bool is_partial = false;
 
   // Both return null if there is no such entry.

@@ -5,14 +5,9 @@
 #include "base/compression.h"
 #include "base/serialization.h"
 #include "storage/pack/cell_columns.h"
-#include "storage/pack/legacy_page_codec.h"
 
 namespace wakedb {
 namespace {
-
-// The first byte of a zstd frame. A pack copies unchanged pages from its predecessor, so any
-// version of a pack can hold the legacy encoding.
-constexpr char kLegacyFirstByte = 0x28;
 
 void XorPage(std::string_view source, char* destination) {
   // The compiler vectorizes only a loop of fixed length over a local copy.
@@ -49,7 +44,6 @@ std::string EncodePackedPage(std::string_view image) {
 }
 
 PageRef DecodePackedPage(std::string_view bytes, uint32_t page_size) {
-  if (bytes.starts_with(kLegacyFirstByte)) return DecodeLegacyPackedPage(bytes, page_size);
   ByteReader reader(bytes);
   CellColumns columns;
   ReadFields(reader, columns.has_children, columns.has_rowids);
