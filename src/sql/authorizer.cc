@@ -1,6 +1,16 @@
 #include "sql/authorizer.h"
 
 namespace wakedb {
+namespace {
+
+// StatementRunner replaces these statements, but cannot replace their table functions. FTS5 reads
+// SQLite's own data_version, always with a schema name.
+bool IsEmulatedPragma(std::string_view name) {
+  const PragmaRule* rule = FindPragmaRule(name);
+  return rule != nullptr && (rule->substitute_sql != nullptr || rule->name == "data_version");
+}
+
+}  // namespace
 
 void SqlAuthorizer::AttachTo(sqlite3* handle) {
   const auto authorize = [](void* self, int action, const char* first, const char* second,
@@ -19,6 +29,10 @@ int SqlAuthorizer::AuthorizeAction(int action, const char* first, const char* se
   const bool is_temporary = schema != nullptr && std::string_view(schema) == "temp";
   switch (action) {
     case SQLITE_PRAGMA:
+      if (schema == nullptr && kind_ != StatementKind::kReadPragma &&
+          kind_ != StatementKind::kExplain && IsEmulatedPragma(first)) {
+        return DenyAction(fmt::format("pragma_{0}, unlike PRAGMA {0},", first));
+      }
       return AuthorizePragma(first, second, is_temporary);
     case SQLITE_READ:
       if (first != nullptr && sqlite3_strlike("pragma_%_check", first, 0) == 0)

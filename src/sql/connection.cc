@@ -98,6 +98,8 @@ class SqliteConnection final : public Connection {
            state_.authorizer.HasCreatedTemporaryObject() || state_.has_assigned_auto_vacuum;
   }
 
+  bool IsReusable() const override { return !state_.pragmas.HasReplacedLike(); }
+
   void ReleaseMemory() override {
     state_.runahead.ReleaseMemory();
     const ResourceGovernor::Activation activation(state_.governor);

@@ -97,8 +97,10 @@ class Connection {
   virtual bool IsInTransaction() const = 0;
 
   // Whether it holds session state outside PortableState: an open transaction or temporary
-  // objects. If not, any other session can use it next and observes nothing of this one.
+  // objects.
   virtual bool IsBoundToSession() const = 0;
+  // For an unbound connection: whether another session would observe nothing of the earlier ones.
+  virtual bool IsReusable() const = 0;
 
   // Frees SQLite's cached pages and most prepared statements of an idle connection. Never suspends.
   virtual void ReleaseMemory() = 0;

@@ -110,6 +110,7 @@ bool SessionPragmas::UsesDefaultForeignKeys() const {
 
 SqlStatus SessionPragmas::AssignValue(sqlite3* handle, const PragmaRule& rule,
                                       std::string_view value) {
+  has_replaced_like_ |= rule.name == "case_sensitive_like";
   RETURN_IF_ERROR(AssignPragma(handle, rule, value));
   if (rule.name == kForeignKeys && sqlite3_get_autocommit(handle) == 0) {
     // SQLite ignores it in a transaction, but an attempt to turn it off withdraws an earlier ON.

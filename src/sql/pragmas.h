@@ -47,6 +47,8 @@ class SessionPragmas {
   const Values& GetValues() const { return values_; }
   // Whether foreign keys are on only because that is the default.
   bool UsesDefaultForeignKeys() const;
+  // Setting case_sensitive_like makes LIKE non-deterministic for the rest of the connection's life.
+  bool HasReplacedLike() const { return has_replaced_like_; }
 
   SqlStatus AssignValue(sqlite3* handle, const PragmaRule& rule, std::string_view value);
   SqlStatus ReplaceValues(sqlite3* handle, const Values& values);
@@ -57,6 +59,7 @@ class SessionPragmas {
   SqlStatus RecordValue(sqlite3* handle, const PragmaRule& rule, std::string_view assigned_value);
 
   Values values_;
+  bool has_replaced_like_ = false;
 };
 
 }  // namespace wakedb

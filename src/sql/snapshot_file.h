@@ -28,6 +28,7 @@ class SnapshotFile final : public VfsFile {
   void SetWritable(bool is_writable) { is_writable_ = is_writable; }
 
   bool IsPinned() const { return snapshot_ != nullptr; }
+  Lsn GetLsn() const { return snapshot_->GetCommit().lsn; }
   void PinForRead(bool may_write);
   Status PinForWrite();
   // Hands the write set to the host if SQLite committed changes, and drops the pins.
@@ -47,7 +48,6 @@ class SnapshotFile final : public VfsFile {
  private:
   enum class WriteState : uint8_t { kUnchanged, kUncommitted, kCommitted };
 
-  Lsn GetLsn() const { return snapshot_->GetCommit().lsn; }
   Status AcquireWriteSet();
   void ReleaseWriteSet();
   // Returns nothing if SQLite must drop all its cached pages.

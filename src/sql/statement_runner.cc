@@ -216,6 +216,11 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
   const PragmaRule* rule = connection_.authorizer.GetInterceptedPragma().rule;
   if (rule != nullptr && rule->substitute_sql != nullptr) {
     ASSIGN_OR_RETURN(owner, CompileSql(rule->substitute_sql));
+  } else if (kind == StatementKind::kReadPragma && sqlite3_column_count(owner.handle.get()) == 1 &&
+             sqlite3_stricmp(sqlite3_column_name(owner.handle.get(), 0), "data_version") == 0) {
+    // SQLite's value belongs to the pooled connection.
+    const std::string sql = fmt::format("SELECT {} AS data_version", file_.GetLsn());
+    ASSIGN_OR_RETURN(owner, CompileSql(sql.c_str()));
   }
   if (connection_.authorizer.ChecksIntegrity()) {
     RETURN_IF_ERROR(RefreshFullTextIndexes(handle_));

@@ -33,6 +33,7 @@ std::unique_ptr<Connection> ConnectionPool::TakeSharedConnection(bool is_writer)
 }
 
 void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed) {
+  if (!connection->IsReusable()) return;
   if (!has_committed && uses_slots_) {
     WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
     const std::lock_guard lock(slot.mutex);
