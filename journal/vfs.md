@@ -51,7 +51,7 @@ One run each, on a 2.3 GB table (2.8 GB with the index), with SQLite's memory li
 
 The first design assumed that appends dominate. But sort runs and VACUUM's copy are read back a page at a time, and each disk call
 is a round trip to the thread pool. The machine's load was lower in the second run, so part of the gain may be noise.
-The write set's spill file is the next suspect; it has not been profiled.
+Those blocks made temporary B-trees 40 times slower than local SQLite, and [have been replaced](warm-sql.md).
 
 ## Stack overflow
 
