@@ -176,10 +176,10 @@ std::optional<size_t> BeginMigration(ServerConnection& connection) {
 }
 
 void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> socket,
-                   size_t remaining_request_count) {
+                   size_t request_count) {
   ServerState& state = registration.GetState();
   ServerConnection connection(std::move(socket), state.options);
-  connection.remaining_request_count = remaining_request_count;
+  connection.request_count = request_count;
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
   while (true) {
     const Status status = ReadRequestHead(state, connection);
@@ -196,13 +196,12 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
     if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
     if (next_action != ServerExchange::NextAction::kReadRequest) return;
     if (const std::optional<size_t> worker_index = BeginMigration(connection)) {
-      return GetRuntime().SpawnFiber(
-          *worker_index,
-          [registration = std::move(registration), socket = std::move(connection.socket),
-           count = connection.remaining_request_count]() mutable {
-            socket->AttachToWorker();
-            ServeRequests(std::move(registration), std::move(socket), count);
-          });
+      return GetRuntime().SpawnFiber(*worker_index, [registration = std::move(registration),
+                                                     socket = std::move(connection.socket),
+                                                     count = connection.request_count]() mutable {
+        socket->AttachToWorker();
+        ServeRequests(std::move(registration), std::move(socket), count);
+      });
     }
   }
 }
@@ -222,7 +221,7 @@ void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket) {
   }
   if (connection_count <= options.max_connection_count)
     return ServeRequests(std::move(registration), std::move(socket),
-                         options.max_requests_per_connection);
+                         /*request_count=*/0);
   ServerConnection connection(std::move(socket), options);
   ServeExcessConnection(state, connection);
 }

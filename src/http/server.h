@@ -86,9 +86,9 @@ struct HttpServerOptions {
   size_t max_refused_connection_count = 1024;
   size_t max_head_bytes = 32 * kKiB;
   Duration idle_timeout = 120s;
-  // The last response has "Connection: close".
-  size_t max_requests_per_connection = SIZE_MAX;
-  bool closes_connection_after_503 = false;
+  // If set, decides whether the response to a connection's `request_number`, which starts at 1, has
+  // "Connection: close".
+  std::function<bool(size_t request_number, int status)> should_close_connection;
   // Limit on receiving a whole request head, and on each later read or write.
   Duration io_timeout = 30s;
   // A younger request is not cancelled, because a client that has closed only its output and awaits

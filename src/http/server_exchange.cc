@@ -85,8 +85,7 @@ void ServerConnection::PrefetchRequest() const {
 ServerExchange::ServerExchange(ServerConnection& connection, const std::atomic<bool>& is_draining)
     : connection_(connection),
       is_draining_(is_draining),
-      keep_alive_(connection.reader.GetHead().keep_alive &&
-                  --connection.remaining_request_count > 0) {
+      keep_alive_(connection.reader.GetHead().keep_alive) {
   const MessageHead& head = connection.reader.GetHead();
   const size_t separator = head.target.find('?');
   request_ = {.method = head.method,
@@ -152,7 +151,8 @@ void ServerExchange::PrepareResponse(int status, std::span<const HttpHeaderView>
                                      std::optional<uint64_t> content_length) {
   WAKEDB_CHECK(response_state_ == ResponseState::kNotStarted);
   const bool is_http_1_0 = connection_.reader.GetHead().is_http_1_0;
-  if (is_draining_ || (status == 503 && connection_.closes_after_503) ||
+  if (is_draining_ ||
+      (connection_.should_close && connection_.should_close(++connection_.request_count, status)) ||
       (is_http_1_0 && !content_length) || IsClientAwaitingContinue() ||
       connection_.reader.GetRemainingBodySize().value_or(SIZE_MAX) > kMaxDiscardedBodySize) {
     keep_alive_ = false;

@@ -13,7 +13,7 @@ struct ServerConnection {
       : socket(std::move(accepted_socket)),
         reader(*socket, HTTP_REQUEST, options.max_head_bytes),
         io_timeout(options.io_timeout),
-        closes_after_503(options.closes_connection_after_503) {}
+        should_close(options.should_close_connection) {}
 
   // Starts loading the request that `reader` holds, and the response buffer, into the CPU's caches.
   void PrefetchRequest() const;
@@ -22,8 +22,8 @@ struct ServerConnection {
   std::unique_ptr<Socket> socket;
   MessageReader reader;
   Duration io_timeout;
-  bool closes_after_503;
-  size_t remaining_request_count = SIZE_MAX;
+  decltype(HttpServerOptions::should_close_connection) should_close;
+  size_t request_count = 0;
   // Reused, so that a response needs no allocation.
   std::string response_head;
   // Likewise, until it is stopped.

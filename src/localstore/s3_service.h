@@ -16,6 +16,7 @@ class S3Service : public std::enable_shared_from_this<S3Service> {
 
   // Must succeed once before the first request.
   Status SetProfile(std::string_view name);
+  std::shared_ptr<StoreProfile> GetProfile();
   void RecordHandshake() { statistics_.RecordHandshake(); }
   void HandleRequest(HttpExchange& exchange);
 
@@ -38,7 +39,6 @@ class S3Service : public std::enable_shared_from_this<S3Service> {
     TimePoint first_byte_time;
   };
 
-  std::shared_ptr<StoreProfile> GetProfile();
   // If one of these fails, it has sent nothing.
   S3Result<void> SwitchProfile(HttpExchange& exchange);
   S3Result<void> ServeS3Request(HttpExchange& exchange);

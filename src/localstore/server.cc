@@ -26,9 +26,13 @@ Result<HttpServerOptions> BuildTlsServerOptions(const LocalStoreOptions& options
   tls_options.allows_resumption = behavior.allows_resumption;
   HttpServerOptions server_options{.address = *options.tls_address,
                                    .max_connection_count = kMaxConnectionCount,
-                                   .idle_timeout = behavior.idle_timeout,
-                                   .max_requests_per_connection = behavior.max_request_count,
-                                   .closes_connection_after_503 = true};
+                                   .idle_timeout = behavior.idle_timeout};
+  server_options.should_close_connection = [weak_service, behavior](size_t request_number,
+                                                                    int status) {
+    if (status != 503 && request_number % behavior.max_request_count != 0) return false;
+    const auto service = weak_service.lock();
+    return service && service->GetProfile()->GetConnectionBehavior();
+  };
   ASSIGN_OR_RETURN(server_options.tls, CreateTlsContext(tls_options));
   server_options.before_handshake = [weak_service = std::move(weak_service), behavior] {
     if (const auto service = weak_service.lock()) service->RecordHandshake();

@@ -40,6 +40,9 @@ class Socket {
 
   // Returns 0 at end of stream. The socket stays usable after kTimeout.
   virtual Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) = 0;
+  // Returns false if, as of the worker's last poll, ReadSome() has nothing to report at `deadline`.
+  // It needs no system call. A socket below TLS must override it.
+  virtual bool WaitForInput(TimePoint /*deadline*/) { return true; }
   // Writes all of `buffers` in order. After an error, any prefix may have been sent.
   virtual Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) = 0;
   // Makes pending and later calls fail. Bytes already written are still delivered.

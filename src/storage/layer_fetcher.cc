@@ -14,6 +14,8 @@ namespace {
 // A request continues after its reader's deadline, so that the reader's retry finds the result.
 constexpr Duration kMinFetchTimeout = 5s;
 constexpr Duration kMaxFetchTimeout = 60s;
+// Covers the first requests of an application, which are hedged early (journal/hedging.md).
+constexpr Duration kWakeDuration = 2s;
 // A prefetch may be queued or stalled, and is not hedged. This is above the p99 of a GET.
 constexpr Duration kMaxJoinedPrefetchAge = 120ms;
 // Uncompressed. Receiving and discarding this much costs less than another request.
@@ -57,7 +59,8 @@ StoreContext LayerFetcher::MakeStoreContext(const ReadContext& context) const {
       context.priority == StorePriority::kPrefetch ? kMinFetchTimeout : kMaxFetchTimeout;
   return {.deadline = std::clamp(context.deadline, now + kMinFetchTimeout, now + max_timeout),
           .priority = context.priority,
-          .tenant = database_id_.low};
+          .tenant = database_id_.low,
+          .is_steady_state = now - creation_time_ > kWakeDuration};
 }
 
 LayerIndexRef LayerFetcher::FindIndex(const LayerInfo& layer, uint32_t page_size) {

@@ -104,6 +104,7 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
 
   ObjectStore& store_;
   const DatabaseId database_id_;
+  const TimePoint creation_time_ = GetTime();
   const std::shared_ptr<MemoryCache> cache_;
   const std::shared_ptr<WakePacks> packs_;
   const std::shared_ptr<DiskCache> disk_cache_;

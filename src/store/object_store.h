@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "http/request_progress.h"
 
 namespace wakedb {
 
@@ -50,6 +51,13 @@ struct StoreContext {
   // Whether the caller waits for many requests at once. Early hedges of them all shorten its wait
   // least per CPU time, so only these stop while the workers are saturated.
   bool is_in_wide_round = false;
+  // A read of a database that has been awake for a while. It is hedged later and less often.
+  bool is_steady_state = false;
+  // One of many requests that a timer or a suspicion starts. It waits behind others for a
+  // connection, and few are opened for it. Priorities from kFlush down always behave so.
+  bool is_bulk = false;
+  // If set, the backend reports the progress of the attempt here.
+  RequestProgress* progress = nullptr;
   // With it, the scheduled store makes a GET of its backend fail early, on the same worker.
   std::stop_token stop_token;
 };

@@ -248,7 +248,8 @@ TEST(LocalStoreTlsTest, ClosesConnectionsAfter100RequestsAndKeepsItsRootAcrossRe
     RunOnRealRuntime({}, [&] {
       ASSERT_OK_AND_ASSIGN(const auto store,
                            StartLocalStore({.directory = directory.GetPath(),
-                                            .tls_address = Address{"127.0.0.1", 0}}));
+                                            .tls_address = Address{"127.0.0.1", 0},
+                                            .profile = "s3"}));
       if (!tls)
         tls = CreateTlsContext({.ca_file = GetStoreAuthorityPath(directory.GetPath())}).value();
       const auto client =
