@@ -24,7 +24,7 @@ typedef Manifest {
   byte epoch;
   byte owner;
   byte snapshot;
-  bit setting /* Stands for the settings and min_retained_version. */
+  bit setting /* Stands for the settings, min_retained_version and usage. */
 }
 
 mtype = {CLOSED, RECOVERING, OPENED, CLAIMING, ACTIVE, RELEASING};

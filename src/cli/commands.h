@@ -27,6 +27,7 @@ void AddTokenCommand(CLI::App& app);
 void AddDevCommand(CLI::App& app);
 void AddStoreCommand(CLI::App& app);
 void AddDbCommand(CLI::App& app);
+void AddTopCommand(CLI::App& db);
 void AddShellCommand(CLI::App& app);
 
 }  // namespace wakedb

@@ -261,8 +261,10 @@ std::string FormatListing(const Json& databases) {
 std::string FormatStatus(const Json& status) {
   std::vector<TableRow> rows;
   for (const auto& [name, value] : status.items()) {
-    if (name != "replicas") rows.push_back({FormatLabel(name), FormatField(name, value)});
+    if (!value.is_structured()) rows.push_back({FormatLabel(name), FormatField(name, value)});
   }
+  for (const Json usage = status.value("usage", Json()); const auto& [name, value] : usage.items())
+    rows.push_back({FormatLabel(name), FormatField(name, value)});
   std::string text = FormatTable(std::move(rows));
   if (const Json& replicas = status.at("replicas"); !replicas.empty()) {
     text +=

@@ -35,6 +35,7 @@ int main(int argc, char** argv) {
   wakedb::AddDevCommand(app);
   wakedb::AddServeCommand(app, InitializeAllocator());
   wakedb::AddDbCommand(app);
+  wakedb::AddTopCommand(*app.get_subcommand("db"));
   wakedb::AddShellCommand(app);
   wakedb::AddStoreCommand(app);
   wakedb::AddTokenCommand(app);

@@ -33,6 +33,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("memory_limit", database.memory_limit_bytes, "Resident memory of the process. 0 selects 80% of the machine's or cgroup's memory.", kAllowZero),
     BindSetting("log_format", config.logging.format, "text or json."),
     BindSetting("log_level", config.logging.level, "debug, info, warning, error or off."),
+    BindSetting("slow_query_threshold", database.slow_query_threshold, "A SQL request that takes this long is logged. 0 logs none.", kAllowZero),
     BindSetting("drain_delay", node.drain_delay, "Least time between failing /readyz and closing the listener.", kAllowZero),
     BindSetting("drain_timeout", node.drain_timeout, "Limit on the rest of a graceful shutdown."),
     BindSetting("max_format_level", node.max_format_level, "Highest format level that the cluster may use. 1 keeps a rollback to 0.1.0 possible."),

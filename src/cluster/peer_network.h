@@ -19,7 +19,8 @@ enum class PeerMethod : uint8_t {
   kControlDatabase,
   kForwardHranaRequest,
   kAssignDatabase,
-  kMaxValue = kAssignDatabase,
+  kSampleUsage,
+  kMaxValue = kSampleUsage,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

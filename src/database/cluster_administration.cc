@@ -34,6 +34,7 @@ DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifes
                         .max_size_bytes = manifest.max_size_bytes,
                         .layer_count = snapshot.layers.size(),
                         .revocation_time = manifest.revocation_time};
+  status.usage = manifest.usage;
   if (manifest.owner) status.owner_node_id = manifest.owner->node_id;
   for (const LayerInfo& layer : snapshot.layers) status.layer_bytes += layer.size_bytes;
   return status;
@@ -46,8 +47,9 @@ void ApplySettings(const DatabaseSettings& settings, Manifest& manifest) {
 
 class ClusterAdministration final : public Administration {
  public:
-  ClusterAdministration(const NodeContext& node, Catalog& catalog, OwnerControl& control)
-      : node_(node), catalog_(catalog), control_(control) {}
+  ClusterAdministration(const NodeContext& node, Catalog& catalog, OwnerControl& control,
+                        UsageSampler& usage_sampler)
+      : node_(node), catalog_(catalog), control_(control), usage_sampler_(usage_sampler) {}
 
   Result<DatabaseStatus> CreateDatabase(const std::string& name,
                                         const DatabaseSettings& settings) override {
@@ -131,6 +133,7 @@ class ClusterAdministration final : public Administration {
       status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
       status.log_tail_bytes = owner->log_tail_bytes;
       status.replicas = std::move(owner->replicas);
+      status.usage = owner->usage.value_or(status.usage);
     }
     return status;
   }
@@ -154,6 +157,10 @@ class ClusterAdministration final : public Administration {
                   [](const DatabaseStatus& status) { return status.name.empty(); });
     if (page.is_truncated && !page.names.empty()) listing.next_cursor = page.names.back();
     return listing;
+  }
+
+  UsageSample SampleUsage(Duration interval) override {
+    return usage_sampler_.SampleCluster(interval);
   }
 
   Result<DatabaseStatus> UpdateDatabase(const std::string& name,
@@ -381,14 +388,15 @@ class ClusterAdministration final : public Administration {
   const NodeContext& node_;
   Catalog& catalog_;
   OwnerControl& control_;
+  UsageSampler& usage_sampler_;
 };
 
 }  // namespace
 
 std::unique_ptr<Administration> CreateClusterAdministration(const NodeContext& node,
-                                                            Catalog& catalog,
-                                                            OwnerControl& control) {
-  return std::make_unique<ClusterAdministration>(node, catalog, control);
+                                                            Catalog& catalog, OwnerControl& control,
+                                                            UsageSampler& usage_sampler) {
+  return std::make_unique<ClusterAdministration>(node, catalog, control, usage_sampler);
 }
 
 }  // namespace wakedb

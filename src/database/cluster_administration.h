@@ -4,11 +4,12 @@
 
 #include "database/api/administration.h"
 #include "database/routing/owner_control.h"
+#include "database/usage_sampler.h"
 
 namespace wakedb {
 
 std::unique_ptr<Administration> CreateClusterAdministration(const NodeContext& node,
-                                                            Catalog& catalog,
-                                                            OwnerControl& control);
+                                                            Catalog& catalog, OwnerControl& control,
+                                                            UsageSampler& usage_sampler);
 
 }  // namespace wakedb

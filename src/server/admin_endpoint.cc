@@ -60,6 +60,14 @@ Status ListNodes(const AdminRequest& request) {
   return {};
 }
 
+Status SampleUsage(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const auto seconds, request.FindIntegerParameter("seconds", /*max_value=*/20));
+  const UsageSample sample =
+      request.administration.SampleUsage(std::chrono::seconds(seconds.value_or(2)));
+  SendJsonResponse(request.exchange, 200, FormatUsageSample(sample));
+  return {};
+}
+
 Status ListDatabases(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
   ASSIGN_OR_RETURN(const DatabaseListing listing, request.administration.ListDatabases(
@@ -211,6 +219,7 @@ struct Route {
 
 constexpr Route kRoutes[] = {
     {"GET", "nodes", ListNodes},
+    {"GET", "usage", SampleUsage, {"seconds"}},
     {"GET", "databases", ListDatabases, {"cursor", "limit"}},
     {"GET", "databases/*", InspectDatabase},
     {"PUT", "databases/*", CreateDatabase},

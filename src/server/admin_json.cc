@@ -117,6 +117,12 @@ OrderedJson ConvertToJson(const std::optional<std::string>& text) {
   return text ? OrderedJson(*text) : OrderedJson();
 }
 
+OrderedJson ConvertToJson(const Usage& usage) {
+  OrderedJson object;
+  for (const auto& [name, counter] : kUsageCounters) object[name] = usage.*counter;
+  return object;
+}
+
 OrderedJson ConvertToJson(const DatabaseStatus& status) {
   OrderedJson replicas = OrderedJson::array();
   for (const ReplicaStatus& replica : status.replicas) {
@@ -138,6 +144,7 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
           {"layer_bytes", status.layer_bytes},
           {"tokens_revoked_at", ConvertToJson(status.revocation_time)},
           {"log_tail_bytes", status.log_tail_bytes},
+          {"usage", ConvertToJson(status.usage)},
           {"replicas", std::move(replicas)}};
 }
 
@@ -224,6 +231,14 @@ std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) 
   }
   return FormatJson(
       {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
+}
+
+std::string FormatUsageSample(const UsageSample& sample) {
+  OrderedJson databases = OrderedJson::array();
+  for (const auto& [name, usage] : sample.usage_by_database)
+    databases.push_back({{"name", name}, {"usage", ConvertToJson(usage)}});
+  return FormatJson(
+      {{"databases", std::move(databases)}, {"missing_nodes", sample.missing_node_ids}});
 }
 
 std::string FormatVerificationReport(const VerificationReport& report) {

@@ -25,6 +25,7 @@ Status ParseEmptyBody(std::string_view body);
 std::string FormatDatabaseStatus(const DatabaseStatus& status);
 std::string FormatDatabaseListing(const DatabaseListing& listing);
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing);
+std::string FormatUsageSample(const UsageSample& sample);
 std::string FormatVerificationReport(const VerificationReport& report);
 std::string FormatNodeListing(std::span<const NodeStatus> nodes);
 

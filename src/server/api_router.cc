@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "server/admin_endpoint.h"
+#include "server/audit_log.h"
 #include "server/json_writer.h"
 #include "server/responses.h"
 #include "server/websocket.h"
@@ -90,7 +91,13 @@ std::optional<std::string_view> ApiRouter::FindDatabaseOfNewStream(const HttpReq
 void ApiRouter::HandleRequest(HttpExchange& exchange) {
   Endpoint endpoint = Endpoint::kOther;
   const Status status = RouteRequest(exchange, endpoint);
-  if (!status) SendErrorResponse(exchange, status.error());
+  if (!status) {
+    const HttpRequestHead& head = exchange.GetRequest();
+    LogAccessDenial(
+        endpoint == Endpoint::kAdmin ? "" : ParseSqlTarget(head).database_name.value_or(""),
+        FindBearerToken(head.headers), status.error());
+    SendErrorResponse(exchange, status.error());
+  }
   // An established WebSocket connection records each of its requests itself.
   if (endpoint == Endpoint::kWebSocket && status) return;
   metrics_.RecordRequest(endpoint, exchange.GetRequest().arrival_time, status);
@@ -102,8 +109,11 @@ Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
   if (head.path.starts_with(kAdminPrefix)) {
     endpoint = Endpoint::kAdmin;
     RETURN_IF_ERROR(authenticator_.AuthorizeAdministration(FindBearerToken(head.headers)));
-    return HandleAdminRequest(exchange, head.path.substr(kAdminPrefix.size()),
-                              context_.databases.GetAdministration(), membership_, authenticator_);
+    return RunAuditedRequest(exchange, [&](HttpExchange& audited) {
+      return HandleAdminRequest(audited, head.path.substr(kAdminPrefix.size()),
+                                context_.databases.GetAdministration(), membership_,
+                                authenticator_);
+    });
   }
   if (std::ranges::count(kMonitoringPaths, head.path) > 0) {
     return RequireMethod(exchange, "GET") ? ServeMonitoringRequest(exchange) : Status();

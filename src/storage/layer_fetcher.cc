@@ -351,6 +351,7 @@ Result<std::string> LayerFetcher::ReadRange(const LayerId& id, ByteRange range,
   static auto& byte_count =
       RegisterCounter("wakedb_layer_read_bytes_total", "Bytes read from layers.");
   request_count.Increment();
+  ++read_count_;
   Result<StoredObject> object = store_.GetObject(MakeLayerKey(id), range, context);
   // Absence never means "empty" (G4).
   if (object.HasError(ErrorCode::kNotFound)) {
@@ -360,6 +361,7 @@ Result<std::string> LayerFetcher::ReadRange(const LayerId& id, ByteRange range,
   if (!object) return std::unexpected(std::move(object).error());
   if (object->bytes.size() != range.size) return MakeLayerError(id, "the object is truncated");
   byte_count.Increment(range.size);
+  read_bytes_ += range.size;
   return std::move(object->bytes);
 }
 

@@ -13,6 +13,7 @@
 #include "storage/layer_format.h"
 #include "storage/memory_cache.h"
 #include "storage/storage_engine.h"
+#include "storage/usage.h"
 
 namespace wakedb {
 
@@ -41,6 +42,9 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
 
   // May be null.
   WakePacks* GetPacks() const { return packs_.get(); }
+  Usage GetUsage() const {
+    return {.store_request_count = read_count_, .store_read_bytes = read_bytes_};
+  }
 
   // These return null if the store would be needed. They never suspend.
   LayerIndexRef FindIndex(const LayerInfo& layer, uint32_t page_size);
@@ -111,6 +115,8 @@ class LayerFetcher : public std::enable_shared_from_this<LayerFetcher> {
   // Uncompressed size up to which nearby blocks share a GET.
   const size_t max_merged_bytes_;
 
+  std::atomic<uint64_t> read_count_ = 0;
+  std::atomic<uint64_t> read_bytes_ = 0;
   std::atomic<size_t> pending_request_count_ = 0;
   std::mutex mutex_;
   absl::flat_hash_map<CacheKey, std::shared_ptr<Fetch>> fetches_;

@@ -31,6 +31,7 @@ class LayeredPageStore final : public PageStore {
   }
   SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
   uint64_t GetTailBytes() override { return GetHistory()->GetState().tail_bytes; }
+  Usage GetStoreUsage() const override { return fetcher_->GetUsage(); }
 
   std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) override {
     // A3: the history's visible LSN rises before readers get the snapshot.

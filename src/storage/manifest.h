@@ -7,6 +7,7 @@
 
 #include "base/envelope.h"
 #include "storage/stored_snapshot.h"
+#include "storage/usage.h"
 #include "store/object_store.h"
 
 namespace wakedb {
@@ -51,6 +52,8 @@ struct Manifest {
 
   // A tombstone that still has the database's last snapshot (D1).
   bool is_restorable = false;
+  // Since the creation. Only the owner changes it, or any node while there is none.
+  Usage usage;
 
   // For a tombstone. Zero if the name has had no database in this bucket.
   WallTime GetDeletionTime() const { return snapshot.lineage.drop_time; }
@@ -61,7 +64,7 @@ struct Manifest {
 
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
-  WAKEDB_FIELDS_V2(revocation_time, is_restorable)
+  WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage)
 };
 
 struct VersionedManifest {

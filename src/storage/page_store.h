@@ -7,6 +7,7 @@
 
 #include "storage/snapshot.h"
 #include "storage/stored_snapshot.h"
+#include "storage/usage.h"
 
 namespace wakedb {
 
@@ -43,6 +44,8 @@ class PageStore {
 
   // Size of the records after the base.
   virtual uint64_t GetTailBytes() = 0;
+  // The GETs of layers so far.
+  virtual Usage GetStoreUsage() const = 0;
   // Returns the visible records after `lsn`, stopping once they exceed `max_bytes`, or nothing if
   // `lsn` is before the base.
   virtual std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) = 0;

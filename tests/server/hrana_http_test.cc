@@ -123,7 +123,7 @@ TEST_F(HranaHttpTest, ReportsTokensAndTiming) {
     extra_headers = {{"Wakedb-Min-Token", second_token}};
     EXPECT_THAT(GetHeader(ExecuteSql("SELECT * FROM t"), "Server-Timing"),
                 MatchesRegex("wake;dur=[0-9.]+, pages;dur=[0-9.]+, commit;dur=[0-9.]+, "
-                             "rounds;desc=[0-9]+, gets;desc=[1-9][0-9]*"));
+                             "rounds;desc=[0-9]+, gets;desc=[1-9][0-9]*, cross-region;desc=0"));
     CommitToken future_token = CommitToken::ParseText(second_token).value();
     ++future_token.lsn;
     EXPECT_TRUE(IsHttpError(ExecuteSql("/*+ min_token=" + future_token.ToString() + " */ SELECT 1"),

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "database/api/freshness.h"
+#include "storage/usage.h"
 
 namespace wakedb {
 
@@ -59,6 +61,13 @@ struct DatabaseStatus {
   std::vector<ReplicaStatus> replicas;
   // See Manifest::revocation_time.
   WallTime revocation_time;
+  Usage usage;
+};
+
+// The usage during one interval, of the databases that had any.
+struct UsageSample {
+  std::map<std::string, Usage> usage_by_database;
+  std::vector<std::string> missing_node_ids;
 };
 
 struct VerificationReport {
@@ -119,6 +128,8 @@ class Administration {
   virtual Result<DatabaseStatus> InspectDatabase(const std::string& name) = 0;
   virtual Result<DatabaseListing> ListDatabases(const std::string& start_after,
                                                 size_t max_count) = 0;
+  // Suspends for `interval`.
+  virtual UsageSample SampleUsage(Duration interval) = 0;
 
   virtual Result<DatabaseStatus> UpdateDatabase(const std::string& name,
                                                 const DatabaseSettings& settings) = 0;

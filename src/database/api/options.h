@@ -68,6 +68,8 @@ struct DatabaseOptions {
   Duration request_timeout = 10s;
   // A commit that is not confirmed within this time has an unknown outcome.
   Duration commit_timeout = 20s;
+  // Zero turns the slow-query log off.
+  Duration slow_query_threshold = 1s;
   // An open transaction without requests for this long is rolled back.
   Duration idle_transaction_timeout = 5s;
   // The same for a session that holds only temporary objects.

@@ -33,7 +33,7 @@ struct QueryRequest {
   WAKEDB_FIELDS_V2(token_issue_time)
 };
 
-// Where the executing node spent a request's time.
+// Where a request's time went. The round counts include the nodes that routed it.
 struct QueryTiming {
   // Waiting for the database to open. Zero if it was awake.
   Duration wake_time{};
@@ -44,8 +44,14 @@ struct QueryTiming {
   // Serial store round trips and GETs, for the wake and the pages.
   uint32_t store_round_count = 0;
   uint32_t store_request_count = 0;
+  // Serial round trips to the nodes and buckets of other regions.
+  uint32_t cross_region_round_count = 0;
+  Duration cpu_time{};
+  // What the node fetched of the database's layers while the program ran.
+  uint64_t store_read_bytes = 0;
 
   WAKEDB_FIELDS(wake_time, page_wait_time, commit_wait_time, store_round_count, store_request_count)
+  WAKEDB_FIELDS_V2(cross_region_round_count, cpu_time, store_read_bytes)
 };
 
 struct QueryResponse {

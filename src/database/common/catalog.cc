@@ -89,15 +89,21 @@ std::shared_ptr<WakePacks> Catalog::PrefetchWakePacks(const std::string& name) {
 }
 
 Result<VersionedManifest> Catalog::FindManifest(const std::string& name,
-                                                const StoreContext& context) {
+                                                const StoreContext& context, RoundCounts* rounds) {
+  const auto count_round = [&](const ObjectStore* store) {
+    if (rounds != nullptr) *rounds += {1, store != &node_.GetLocalStore()};
+  };
   ObjectStore* const likely_home = GetLikelyHome(name);
+  count_round(likely_home);
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*likely_home, name, context));
   if (!stored.manifest.is_tombstone) return stored;
 
   ASSIGN_OR_RETURN(const StoredEntry entry, ReadEntry(node_.stores, name, context));
+  count_round(node_.stores.default_store.get());
   if (ObjectStore* const home = entry.home) {
     if (home != likely_home) remote_homes_.StoreHint(name, home);
     if (home != likely_home || stored.etag.empty()) {
+      count_round(home);
       ASSIGN_OR_RETURN(stored, ReadManifestOrTombstone(*home, name, context));
       // A tombstone is stored before the entry, and no manifest is ever deleted (G3).
       if (stored.etag.empty()) return MakeMissingManifestError(name);

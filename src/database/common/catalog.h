@@ -5,6 +5,7 @@
 
 #include "database/common/hint_cache.h"
 #include "database/common/node_context.h"
+#include "database/common/round_counts.h"
 #include "storage/database_record.h"
 
 namespace wakedb {
@@ -23,7 +24,9 @@ class Catalog {
   explicit Catalog(const NodeContext& node) : node_(node) {}
 
   // Returns the live manifest, or kNotFound. In the home region this is one local GET.
-  Result<VersionedManifest> FindManifest(const std::string& name, const StoreContext& context);
+  // Adds to `rounds` if that is not null.
+  Result<VersionedManifest> FindManifest(const std::string& name, const StoreContext& context,
+                                         RoundCounts* rounds = nullptr);
 
   // Starts to fetch the wake packs from the bucket that FindManifest() tries first.
   std::shared_ptr<WakePacks> PrefetchWakePacks(const std::string& name);

@@ -8,6 +8,7 @@
 #include "database/common/cpu_isolation.h"
 #include "database/common/node_context.h"
 #include "database/common/request_counter.h"
+#include "database/common/usage_meter.h"
 #include "runtime/runtime.h"
 #include "storage/manifest.h"
 
@@ -24,6 +25,13 @@ class alignas(64) DatabaseCopy {
   RequestCounter& GetRequestCounter() { return request_counter_; }
   CpuIsolation& GetIsolation() { return isolation_; }
   TimePoint GetLastUseTime() const { return last_use_time_; }
+  // Whether its layers are in another region's bucket.
+  bool HasRemoteHome() const { return has_remote_home_; }
+  UsageMeter& GetUsageMeter() { return usage_meter_; }
+  // The usage of this copy alone.
+  virtual Usage GetLocalUsage() const {
+    return usage_meter_.SumCounters() + pages_->GetStoreUsage();
+  }
 
   WallTime GetRevocationTime() const { return revocation_time_; }
   // R2. The argument is QueryRequest::token_issue_time.
@@ -53,6 +61,7 @@ class alignas(64) DatabaseCopy {
         name_(std::move(name)),
         id_(manifest.database_id),
         revocation_time_(manifest.revocation_time),
+        has_remote_home_(&node.stores.GetStore(manifest.home_region) != &node.GetLocalStore()),
         pages_(std::move(pages)),
         connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql) {}
   ~DatabaseCopy() = default;
@@ -65,7 +74,9 @@ class alignas(64) DatabaseCopy {
   const std::string name_;
   const DatabaseId id_;
   const WallTime revocation_time_;
+  const bool has_remote_home_;
   const std::shared_ptr<PageStore> pages_;
+  UsageMeter usage_meter_;
   ConnectionPool connections_;
   CpuIsolation isolation_{node_.options};
   std::atomic<TimePoint> last_use_time_ = GetTime();

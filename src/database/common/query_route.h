@@ -7,6 +7,7 @@
 
 #include "cluster/node_info.h"
 #include "database/api/session.h"
+#include "database/common/round_counts.h"
 #include "sql/connection.h"
 
 namespace wakedb {
@@ -58,6 +59,8 @@ struct ActiveQuery {
   TimePoint arrival_time;
   // Limit on everything before the program starts.
   TimePoint deadline;
+  // The router adds them to the outcome.
+  mutable RoundCounts routing_rounds;
 
   bool IsIdempotent() const { return envelope.is_stateless_read || request.is_read_only; }
   bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
@@ -85,8 +88,10 @@ struct QueryRedirect {
   RouteFlags route;
   // The session's node may send later queries for the primary straight to `node`.
   bool locates_primary = false;
+  RoundCounts routing_rounds;
 
   WAKEDB_FIELDS(node, route, locates_primary)
+  WAKEDB_FIELDS_V2(routing_rounds)
 };
 
 using QueryOutcome = std::variant<QueryAnswer, QueryRedirect>;

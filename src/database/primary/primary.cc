@@ -117,6 +117,10 @@ void Primary::RunMaintenance() {
     pack_update_time_ = GetTime();
     SpawnSnapshotTask(is_updating_packs_, "pack_update", &SnapshotWriter::UpdateWakePacks);
   }
+  if (snapshots_.IsUsageCheckpointDue()) {
+    SpawnSnapshotTask(is_checkpointing_usage_, "usage_checkpoint",
+                      &SnapshotWriter::CheckpointUsage);
+  }
   if (snapshots_.HasChangedSettings()) StartRelease(ReleaseMode::kSleep);
   if (!IsIdle()) return;
   if (GetTime() - GetLastUseTime() >= GetNode().options.ownership_timeout) {

@@ -88,6 +88,12 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Puts every commit appended before the call into the manifest's snapshot.
   Status FlushTail();
 
+  Usage GetLocalUsage() const override {
+    return DatabaseCopy::GetLocalUsage() + Usage{.wake_count = 1};
+  }
+  Usage GetTotalUsage() { return snapshots_.GetTotalUsage(); }
+  void AddReplicaUsage(const Usage& usage) { snapshots_.AddReplicaUsage(usage); }
+
   // A query that fails after it has woken the database leaves its GET of the manifest to the timing
   // of the next answer, usually that of its retry.
   void AddUnreportedGet() { ++unreported_get_count_; }
@@ -118,6 +124,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;
   std::atomic<bool> is_updating_packs_ = false;
+  std::atomic<bool> is_checkpointing_usage_ = false;
   // Used only by RunMaintenance().
   TimePoint pack_update_time_ = wake_time_;
   Future<std::monostate> release_completion_;

@@ -44,7 +44,12 @@ class PrimaryExecution final : public TransactionHost {
           GetProgramKind(), context, query_.request.stop_token,
           [this](ExecutionContext& metered) { return ExecuteOnConnection(metered); });
     };
+    const uint64_t initial_read_bytes = primary_.GetPages().GetStoreUsage().store_read_bytes;
     const Status executed = UsesWriteQueue() ? RunInWriteQueue(execute) : execute();
+    primary_.GetUsageMeter().RecordProgram(
+        read_context_,
+        context.state.total_change_count - query_.envelope.session.portable.total_change_count,
+        !query_.request.program.steps.empty());
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
     if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(WaitForLease());
     RETURN_IF_ERROR(executed);
@@ -57,7 +62,11 @@ class PrimaryExecution final : public TransactionHost {
         .page_wait_time = read_context_.wait_time,
         .commit_wait_time = commit_wait_time_,
         .store_round_count = read_context_.round_count,
-        .store_request_count = read_context_.request_count + primary_.TakeUnreportedGets()};
+        .store_request_count = read_context_.request_count + primary_.TakeUnreportedGets(),
+        .cross_region_round_count = primary_.HasRemoteHome() ? read_context_.round_count : 0,
+        .cpu_time = read_context_.cpu_time,
+        .store_read_bytes =
+            primary_.GetPages().GetStoreUsage().store_read_bytes - initial_read_bytes};
     return answer;
   }
 

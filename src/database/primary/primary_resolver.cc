@@ -79,7 +79,8 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester));
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
-  const Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline});
+  RoundCounts rounds;
+  const Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline}, &rounds);
   // This also cancels a prefetch that still waits for admission.
   if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
   RETURN_IF_ERROR(stored);
@@ -87,6 +88,7 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
   if (stored->manifest.owner) wake->admission.reset();  // Releases the permit.
 
   Result<PrimaryLocation> location = LocatePrimary(name, *stored, *wake, read_time, deadline);
+  if (location) location->manifest_rounds = rounds;
   if (location.HasError(ErrorCode::kCorrupt)) {
     // Objects that only an outdated manifest needs may have been collected.
     ASSIGN_OR_RETURN(const VersionedManifest current, catalog_.FindManifest(name, {deadline}));

@@ -18,6 +18,7 @@ struct PrimaryLocation {
   NodeRef remote_node;
   // The wake counts as running until its queries have destroyed their locations.
   std::shared_ptr<WakePacer::Permit> wake_permit;
+  RoundCounts manifest_rounds;
 };
 
 // Finds a database's primary from its manifest, and wakes or takes it over. Thread-safe.

@@ -22,6 +22,7 @@ SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& data
       pipeline_(pipeline),
       epoch_(manifest.manifest.epoch + 1),
       has_changed_settings_(manifest.manifest.primary_region != node.GetLocalNode().region),
+      other_usage_(manifest.manifest.usage),
       stored_(std::move(manifest)) {}
 
 Status SnapshotWriter::ClaimEpoch() {
@@ -32,6 +33,7 @@ Status SnapshotWriter::ClaimEpoch() {
   claim.manifest.owner = {local_node.id, local_node.region, stream_.GetId(),
                           stream_.GetNextUnattemptedSlot()};
   claim.manifest.snapshot = *database_.GetPages().GetBase();
+  UpdateUsage(claim.manifest);
   ASSIGN_OR_RETURN(stored_, SwapManifest(store_, database_.GetName(), std::move(claim),
                                          {GetTime() + node_.options.request_timeout}));
   return {};
@@ -84,6 +86,29 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
   RETURN_IF_ERROR(pipeline_.AppendBulkCommit(record, std::move(snapshot)));
   last_bulk_lsn_ = record->commit.lsn;
   return {};
+}
+
+Usage SnapshotWriter::GetTotalUsage() {
+  const std::lock_guard lock(usage_mutex_);
+  return other_usage_ + database_.GetLocalUsage();
+}
+
+void SnapshotWriter::AddReplicaUsage(const Usage& usage) {
+  const std::lock_guard lock(usage_mutex_);
+  other_usage_ += usage;
+}
+
+Status SnapshotWriter::CheckpointUsage() {
+  const std::lock_guard lock(mutex_);
+  if (Manifest manifest = stored_.manifest; !UpdateUsage(manifest)) return {};
+  return UpdateManifestLocked([](Manifest&) {});
+}
+
+bool SnapshotWriter::UpdateUsage(Manifest& manifest) {
+  usage_checkpoint_time_ = GetTime() + kUsageCheckpointInterval;
+  if (node_.GetFormatLevel() < FormatLevel::kV2) return false;
+  const Usage usage = GetTotalUsage();
+  return std::exchange(manifest.usage, usage) != usage;
 }
 
 Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& end_lease) {
@@ -143,6 +168,7 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
   bool is_updated = false;
   for (Backoff backoff(2s); IsOwnerLocked() && !stream_.IsStopped(); backoff.WaitBeforeRetry()) {
     VersionedManifest next = stored_;
+    UpdateUsage(next.manifest);
     update(next.manifest);
     auto current = SwapManifest(store_, database_.GetName(), std::move(next), make_context());
     is_updated = current.has_value();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <atomic>
 #include <functional>
 #include <string>
@@ -32,6 +34,12 @@ class SnapshotWriter {
   // Uploads the write set as layers and appends the record that names them. Needs the write lock.
   Status CommitBulkWrite(WriteSet& write_set, ReadContext& context);
 
+  // Since the database's creation. Every write of the manifest stores it. Neither suspends.
+  Usage GetTotalUsage();
+  void AddReplicaUsage(const Usage& usage);
+  bool IsUsageCheckpointDue() const { return GetTime() >= usage_checkpoint_time_.load(); }
+  Status CheckpointUsage();
+
   // Both end the epoch, and need every appended commit to be confirmed. `end_lease` runs before
   // the compare-and-swap is first sent (C3). If it has not run, the epoch continues.
   Status ReleaseEpoch(const std::function<void()>& end_lease);
@@ -44,6 +52,8 @@ class SnapshotWriter {
   Status FlushTailLocked();
   Status StoreSnapshotLocked(StoredSnapshot snapshot);
   Status UpdateManifestLocked(const std::function<void(Manifest&)>& update);
+  // Also postpones the next checkpoint. Returns whether `manifest` changed.
+  bool UpdateUsage(Manifest& manifest);
   ReadContext MakeFlushContext() const;
 
   const NodeContext& node_;
@@ -53,6 +63,11 @@ class SnapshotWriter {
   CommitPipeline& pipeline_;
   const Epoch epoch_;
   std::atomic<bool> has_changed_settings_ = false;
+
+  std::atomic<TimePoint> usage_checkpoint_time_ = kNoDeadline;
+  std::mutex usage_mutex_;
+  // Of earlier epochs and of replicas.
+  Usage other_usage_ ABSL_GUARDED_BY(usage_mutex_);
 
   FiberMutex mutex_;
   VersionedManifest stored_;

@@ -8,6 +8,7 @@
 
 #include "log/record.h"
 #include "storage/stored_snapshot.h"
+#include "storage/usage.h"
 
 namespace wakedb {
 
@@ -60,7 +61,15 @@ struct UpdateMessage {
   WAKEDB_FIELDS(id, changes)
 };
 
-using SubscriberMessage = std::variant<SubscribeMessage, EndMessage, ProbeMessage>;
+// A replica's usage since its last report. It is never sent again. Needs format level 2.
+struct UsageMessage {
+  SubscriptionId id = 0;
+  Usage usage;
+
+  WAKEDB_FIELDS(id, usage)
+};
+
+using SubscriberMessage = std::variant<SubscribeMessage, EndMessage, ProbeMessage, UsageMessage>;
 using PublisherMessage = std::variant<UpdateMessage, EndMessage, ProbeReplyMessage>;
 
 }  // namespace wakedb

@@ -198,6 +198,12 @@ class Publisher {
     return {};
   }
 
+  Status HandleMessage(const UsageMessage& message) {
+    if (const auto subscription = FindSubscription(message.id))
+      subscription->GetPrimary().AddReplicaUsage(message.usage);
+    return {};
+  }
+
   Status HandleMessage(const ProbeMessage& probe) {
     for (const auto& [id, applied_lsn] : probe.applied_lsns) {
       if (const auto subscription = FindSubscription(id))

@@ -42,6 +42,10 @@ class Replica final : public DatabaseCopy {
   // Returns once a query has found the replica too old since the last call, or at `deadline`.
   void WaitForDemand(TimePoint deadline);
 
+  // Only for the fiber that feeds the replica.
+  Usage GetUnreportedUsage() const { return GetLocalUsage() - reported_usage_; }
+  void MarkUsageReported(const Usage& usage) { reported_usage_ += usage; }
+
   // Called periodically.
   void ReleaseOldSnapshots();
 
@@ -61,6 +65,7 @@ class Replica final : public DatabaseCopy {
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
   std::atomic<bool> is_subscribed_ = false;
   std::atomic<bool> is_closed_ = false;
+  Usage reported_usage_;
 
   std::mutex mutex_;
   ConditionVariable progressed_;

@@ -94,8 +94,13 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snaps
       replica.GetConnections().ReleaseConnection(std::move(connection));
     return {};
   };
-  RETURN_IF_ERROR(replica.GetIsolation().RunProgram(CpuIsolation::ProgramKind::kStatelessRead,
-                                                    context, request.stop_token, execute));
+  const Status executed = replica.GetIsolation().RunProgram(
+      CpuIsolation::ProgramKind::kStatelessRead, context, request.stop_token, execute);
+  // The primary counts a read that it has to repeat.
+  replica.GetUsageMeter().RecordProgram(read_context, /*rows_written=*/0,
+                                        executed && priority == StorePriority::kQuery);
+  RETURN_IF_ERROR(executed);
+  answer.response.timing.cpu_time = read_context.cpu_time;
   return answer;
 }
 

@@ -23,17 +23,36 @@ void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
     RunFeed(name, *feed);
     replicas_.EraseEntry(name, feed->replica);
     feeds_.EraseEntry(name, feed);
+    if (feed->replica) StoreUsageIfUnowned(*feed->replica);
   });
 }
 
 void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
   Status status = RefreshManifest(name, feed);
+  TimePoint checkpoint_time = GetTime();
   while (feed.replica && !feed.replica->IsClosed()) {
     const TimePoint start_time = GetTime();
     status = status ? AdvanceReplica(name, feed) : RefreshManifest(name, feed);
     if (!status && !IsRetryable(status.error().code)) feed.replica->Close();
+    if (!feed.manifest.owner && start_time - checkpoint_time >= kUsageCheckpointInterval) {
+      checkpoint_time = start_time;
+      StoreUsageIfUnowned(*feed.replica);
+    }
     SleepUntil(start_time + kMinRefreshInterval);
   }
+}
+
+// A replica can serve a sleeping database indefinitely, with no primary to report to.
+void ReplicaManager::StoreUsageIfUnowned(Replica& replica) {
+  const Usage usage = replica.GetUnreportedUsage();
+  if (usage.request_count == 0 || node_.GetFormatLevel() < FormatLevel::kV2) return;
+  const StoreContext context{GetTime() + node_.options.request_timeout, StorePriority::kBackground};
+  Result<VersionedManifest> stored = catalog_.FindManifest(replica.GetName(), context);
+  if (!stored || stored->manifest.owner || stored->manifest.database_id != replica.GetId()) return;
+  stored->manifest.usage += usage;
+  stored = SwapManifest(node_.stores.GetStore(stored->manifest.home_region), replica.GetName(),
+                        *stored, context);
+  if (stored || stored.HasError(ErrorCode::kOutcomeUnknown)) replica.MarkUsageReported(usage);
 }
 
 Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {

@@ -42,6 +42,7 @@ class ReplicaManager {
   };
 
   void RunFeed(const std::string& name, Feed& feed);
+  void StoreUsageIfUnowned(Replica& replica);
   Status RefreshManifest(const std::string& name, Feed& feed);
   Status AdvanceReplica(const std::string& name, Feed& feed);
   Status SweepStream(const std::string& name, Feed& feed);

@@ -18,6 +18,7 @@ constexpr size_t kMaxUpdateBytes = 128 * kMiB;
 // channel's subscriptions (journal/skew.md).
 constexpr Duration kMinProbeGap = 1ms;
 constexpr Duration kProbeGapPerSubscription = 2us;
+constexpr Duration kUsageReportInterval = 1s;
 
 Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
   ASSIGN_OR_RETURN(const std::string changes, DecompressBytes(update.changes, kMaxUpdateBytes));
@@ -46,6 +47,7 @@ class Subscriber::Link {
     Future<Status> outcome;
     bool has_update = false;
     bool has_unreported_update = false;
+    TimePoint usage_report_time = GetTime();
   };
 
   explicit Link(const NodeContext& node) : node_(node) {}
@@ -132,12 +134,21 @@ class Subscriber::Link {
     }
   }
 
-  // Also ends the subscriptions of closed replicas.
+  // Also reports usage, and ends the subscriptions of closed replicas.
   void AppendProbe(std::vector<SubscriberMessage>& messages) {
-    ProbeMessage probe{GetTime().time_since_epoch()};
+    const TimePoint now = GetTime();
+    ProbeMessage probe{now.time_since_epoch()};
     for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
       const auto& [id, subscription] = *entry++;
-      if (subscription->replica->IsClosed()) {
+      const bool is_closed = subscription->replica->IsClosed();
+      if (subscription->has_update && (is_closed || now >= subscription->usage_report_time) &&
+          node_.GetFormatLevel() >= FormatLevel::kV2) {
+        subscription->usage_report_time = now + kUsageReportInterval;
+        const Usage usage = subscription->replica->GetUnreportedUsage();
+        subscription->replica->MarkUsageReported(usage);
+        if (usage != Usage()) messages.emplace_back(UsageMessage{id, usage});
+      }
+      if (is_closed) {
         messages.emplace_back(EndMessage{id});
         EndSubscription(id, {});
       } else if (std::exchange(subscription->has_unreported_update, false)) {

@@ -141,7 +141,8 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message) {
                        primary->GetPages().GetTailBytes()};
     for (const auto& observer : primary->GetObservers())
       status.replicas.push_back(observer->GetReplicaStatus());
-    return SerializeValue(status);
+    status.usage = primary->GetTotalUsage();
+    return SerializeValue(status, node_.GetFormatLevel());
   }
   if (request.operation == ControlOperation::kDropCache) {
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();

@@ -22,8 +22,11 @@ struct OwnerStatus {
   CommitInfo commit;
   uint64_t log_tail_bytes = 0;
   std::vector<ReplicaStatus> replicas;
+  // Absent below format level 2.
+  std::optional<Usage> usage;
 
   WAKEDB_FIELDS(commit, log_tail_bytes, replicas)
+  WAKEDB_FIELDS_V2(usage)
 };
 
 // Carries administrative operations to the node that must perform them. Thread-safe.

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "database/common/retry.h"
+#include "database/routing/slow_query_log.h"
 
 namespace wakedb {
 namespace {
@@ -36,10 +37,26 @@ struct ForwardedQuery {
   WAKEDB_FIELDS(envelope, request, timeout)
 };
 
+void AddRoutingRounds(const ActiveQuery& query, QueryTiming& timing) {
+  timing.store_round_count += query.routing_rounds.store_count;
+  timing.cross_region_round_count += query.routing_rounds.cross_region_count;
+}
+
 }  // namespace
 
 Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const QueryRequest& request,
                                             const ResultSink* result_sink) {
+  const TimePoint start_time = GetTime();
+  Result<QueryAnswer> answer = RouteWithRetries(envelope, request, result_sink, start_time);
+  const Duration threshold = node_.options.slow_query_threshold;
+  if (const Duration duration = GetTime() - start_time; duration >= threshold && threshold > 0s)
+    LogSlowQuery(slow_query_limiter_, envelope.database_name, request.program, duration, answer);
+  return answer;
+}
+
+Result<QueryAnswer> QueryRouter::RouteWithRetries(QueryEnvelope& envelope,
+                                                  const QueryRequest& request,
+                                                  const ResultSink* result_sink, TimePoint now) {
   bool has_streamed = false;
   std::optional<ResultSink> tracking_sink;
   if (result_sink != nullptr) {
@@ -53,14 +70,16 @@ Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const Query
       return result_sink->write_head(std::move(head));
     };
   }
-  const TimePoint now = GetTime();
   const ActiveQuery query{envelope, request, tracking_sink ? &*tracking_sink : nullptr, now,
                           now + node_.options.request_timeout};
   envelope.streams_results = result_sink != nullptr;
   envelope.route = {};
   for (Backoff backoff;;) {
     Result<QueryAnswer> answer = FollowRedirects(envelope, query);
-    if (answer) return answer;
+    if (answer) {
+      AddRoutingRounds(query, answer->response.timing);
+      return answer;
+    }
     ErrorCode& code = answer.error().code;
     // A read that was running on a node when it failed may be the cause, and would then make the
     // next node fail too (journal/read-retries.md).
@@ -87,6 +106,7 @@ Result<QueryAnswer> QueryRouter::FollowRedirects(QueryEnvelope& envelope,
     // A node that was reached as the primary, and redirects, shows that the hint is stale.
     if (!envelope.route.may_use_hint) InvalidateRoute(envelope.database_name);
     envelope.route = redirect->route;
+    query.routing_rounds += redirect->routing_rounds;
     if (redirect->locates_primary && redirect->node.id != node_.GetLocalNode().id) {
       remote_primaries_.StoreHint(envelope.database_name,
                                   std::make_shared<const NodeInfo>(redirect->node));
@@ -125,6 +145,7 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
                    node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
                                         query.result_sink ? &chunk_sink : nullptr,
                                         {query.request.stop_token, query.IsIdempotent()}));
+  if (target.region != node_.GetLocalNode().region) ++query.routing_rounds.cross_region_count;
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
   if (!outcome) {
     outcome.error().code = ErrorCode::kOutcomeUnknown;
@@ -157,16 +178,21 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
     RETURN_IF_ERROR(AdmitQuery(node_, envelope.database_name, stop_token));
   // With the wait for admission, even the cheapest reads would seem worth spreading.
   const TimePoint start_time = GetTime();
-  ASSIGN_OR_RETURN(QueryOutcome outcome,
-                   DispatchAdmittedQuery({envelope, request, sink ? &*sink : nullptr, now,
-                                          now + std::clamp(timeout, Duration::zero(),
-                                                           node_.options.request_timeout)}));
+  const ActiveQuery query{
+      envelope, request, sink ? &*sink : nullptr, now,
+      now + std::clamp(timeout, Duration::zero(), node_.options.request_timeout)};
+  ASSIGN_OR_RETURN(QueryOutcome outcome, DispatchAdmittedQuery(query));
+  if (auto* const redirect = std::get_if<QueryRedirect>(&outcome)) {
+    redirect->routing_rounds = query.routing_rounds;
+  } else {
+    AddRoutingRounds(query, std::get<QueryAnswer>(outcome).response.timing);
+  }
   if (auto* const answer = std::get_if<QueryAnswer>(&outcome);
       answer && envelope.is_stateless_read) {
     answer->is_hot = read_spreader_.RecordForwardedRead(
         envelope.database_name, GetTime() - start_time - answer->response.timing.page_wait_time);
   }
-  return SerializeValue(outcome);
+  return SerializeValue(outcome, node_.GetFormatLevel());
 }
 
 Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
@@ -226,6 +252,7 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
   InvalidateRoute(name);
   Result<PrimaryLocation> location =
       resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kQuery, query.deadline);
+  if (location) query.routing_rounds += location->manifest_rounds;
   if (location && location->local_primary) {
     const Duration wake_time = GetTime() - start_time;
     // The claim of a takeover includes the lease wait (T4), and a query can run long after it.
@@ -233,7 +260,6 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
     Result<QueryAnswer> answer = primary_executor_.ExecuteQuery(location->local_primary, query);
     if (answer) {
       answer->response.timing.wake_time = wake_time;
-      ++answer->response.timing.store_round_count;
       ++answer->response.timing.store_request_count;
     } else {
       location->local_primary->AddUnreportedGet();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/log_rate_limiter.h"
 #include "database/balancing/read_spreader.h"
 #include "database/common/hint_cache.h"
 #include "database/primary/primary_executor.h"
@@ -38,6 +39,8 @@ class QueryRouter {
   ReadSpreader& GetReadSpreader() { return read_spreader_; }
 
  private:
+  Result<QueryAnswer> RouteWithRetries(QueryEnvelope& envelope, const QueryRequest& request,
+                                       const ResultSink* result_sink, TimePoint now);
   Result<QueryAnswer> FollowRedirects(QueryEnvelope& envelope, const ActiveQuery& query);
   Result<QueryOutcome> SendQuery(const NodeInfo& target, const ActiveQuery& query);
   // Executes the query on this node, or says where to send it.
@@ -57,6 +60,7 @@ class QueryRouter {
   WaiterLimit waiters_{node_.options.max_waiting_queries};
   // Primaries that placement in this region does not find.
   HintCache<NodeRef> remote_primaries_;
+  LogRateLimiter slow_query_limiter_;
 };
 
 }  // namespace wakedb

@@ -16,17 +16,19 @@ bool MayCommit(const Program& program) {
   });
 }
 
-// Returns an empty string if the request waited for neither a wake nor the store.
+// Returns an empty string if the request waited for no wake, store request or other region.
 std::string FormatServerTiming(const QueryTiming& timing) {
   if (timing.wake_time + timing.page_wait_time + timing.commit_wait_time == Duration::zero() &&
-      timing.store_request_count == 0) {
+      timing.store_request_count + timing.store_round_count + timing.cross_region_round_count ==
+          0) {
     return {};
   }
   return fmt::format(
-      "wake;dur={:.3f}, pages;dur={:.3f}, commit;dur={:.3f}, rounds;desc={}, gets;desc={}",
+      "wake;dur={:.3f}, pages;dur={:.3f}, commit;dur={:.3f}, rounds;desc={}, gets;desc={}, "
+      "cross-region;desc={}",
       ToMilliseconds(timing.wake_time), ToMilliseconds(timing.page_wait_time),
-      ToMilliseconds(timing.commit_wait_time), timing.store_round_count,
-      timing.store_request_count);
+      ToMilliseconds(timing.commit_wait_time), timing.store_round_count, timing.store_request_count,
+      timing.cross_region_round_count);
 }
 
 }  // namespace

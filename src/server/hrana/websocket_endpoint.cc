@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/metrics.h"
+#include "server/audit_log.h"
 #include "server/hrana/request_decoder.h"
 #include "server/hrana/result_encoder.h"
 #include "server/hrana/session_watermark.h"
@@ -149,6 +150,7 @@ class HranaConnection {
     token_ = std::move(token);
     const Result<DatabaseAccess> access = AuthorizeToken();
     if (access) return websocket_.SendMessage(R"({"type":"hello_ok"})");
+    LogAccessDenial(database_name_, *token_, access.error());
     std::string message = R"({"type":"hello_error","error":)";
     AppendJsonError(message, access.error());
     websocket_.SendMessage(message + '}');
