@@ -123,7 +123,7 @@ class HeartbeatMembership final : public Membership {
     for (const auto& [id, member] : detector_.GetMembers()) {
       if (member.is_probed && member.node->region == local_node_->region &&
           member.state == NodeState::kActive && !detector_.IsDown(member) &&
-          member.answer_silence <= 2 * options_.heartbeat_interval) {
+          !IsOutdated(*member.node) && member.answer_silence <= 2 * options_.heartbeat_interval) {
         loads.push_back({member.node, member.load});
       }
     }
@@ -220,7 +220,22 @@ class HeartbeatMembership final : public Membership {
     if (view == view_) return;
     ReportViewChange(view_, view);
     view_ = std::move(view);
-    placement_.SetNodes(view_);
+    placement_.SetNodes(ExcludeOutdatedNodes(view_));
+  }
+
+  // Whether the node runs a release that cannot read what the cluster already writes.
+  bool IsOutdated(const NodeInfo& node) const {
+    return node.GetFormatLevel() < formats_.GetLevel();
+  }
+
+  std::vector<NodeStatus> ExcludeOutdatedNodes(std::vector<NodeStatus> nodes) const {
+    std::erase_if(nodes, [&](const NodeStatus& status) {
+      if (status.state != NodeState::kActive || !IsOutdated(*status.node)) return false;
+      spdlog::error("node_outdated node={} format_level={}", status.node->id,
+                    std::to_underlying(status.node->GetFormatLevel()));
+      return true;
+    });
+    return nodes;
   }
 
   // Needs mutex_.

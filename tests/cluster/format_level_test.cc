@@ -111,6 +111,22 @@ TEST(FormatLevel, UnreachableBucketHoldsTheLevel) {
   });
 }
 
+TEST(FormatLevel, OldNodeThatJoinsAfterTheUpgradeGetsNoDatabase) {
+  RunCluster([](TestCluster& cluster) {
+    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV2).value();
+    // Release 0.1.0 does not read this object.
+    EXPECT_OK(
+        cluster.stores.default_store->DeleteObject(std::string(kFormatLevelKey), {GetTime() + 5s}));
+    EXPECT_OK(cluster.StartNode("b", "us", FormatLevel::kV1));
+    SleepFor(10s);
+    ASSERT_EQ(node.membership->ListNodes().size(), 2);
+    EXPECT_TRUE(node.membership->ListPeerLoads().empty());
+    for (int index = 0; index < 20; ++index) {
+      EXPECT_EQ(node.membership->GetPlacement("us", std::to_string(index))->id, "a");
+    }
+  });
+}
+
 TEST(FormatLevel, DamagedObjectIsReplaced) {
   RunCluster([](TestCluster& cluster) {
     EXPECT_OK(cluster.stores.default_store->PutObject(std::string(kFormatLevelKey),

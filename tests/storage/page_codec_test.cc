@@ -1,6 +1,5 @@
 #include "storage/pack/page_codec.h"
 
-#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 

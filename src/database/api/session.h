@@ -73,8 +73,8 @@ struct QueryResponse {
 struct ResultSink {
   // Each chunk holds a whole number of events.
   ByteSink write_events;
-  // Called before the first chunk with the executing node and the token so far, unless that node
-  // runs version 0.1. A stateless read ends with the same token.
+  // Called before the first chunk with the executing node and the token so far.
+  // A stateless read ends with the same token.
   std::function<Status(QueryResponse head)> write_head = [](const QueryResponse&) {
     return Status();
   };

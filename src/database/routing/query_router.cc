@@ -23,8 +23,8 @@ Status AdmitQuery(const NodeContext& node, std::string_view database_name,
   return GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kQuery);
 }
 
-// Ends a forwarded query whose sender accepts a result head, and starts the chunk that holds it. No
-// event starts with it and version 0.1 ignores it, so the two versions can share a cluster.
+// Starts the chunk that holds a result head; no event starts with it. A node of format level 1
+// sends that chunk only if the forwarded query ends with this marker.
 constexpr std::string_view kHeadMarker = "\xff";
 
 // The sender's instance has references.
