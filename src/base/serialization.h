@@ -53,19 +53,17 @@ void ReadV1Fields(ByteReader& reader, T&... values) {
 
 // Whether T or a type within it declares WAKEDB_FIELDS_V2.
 template <typename T>
-constexpr bool kHasV2Fields = [] {
-  if constexpr (requires(T value) { value.TieV2Fields(); }) {
-    return true;
-  } else if constexpr (requires(T value) { value.TieFields(); }) {
-    return kHasV2Fields<decltype(std::declval<T&>().TieFields())>;
-  } else {
-    return false;
-  }
-}();
+constexpr bool kHasV2Fields = false;
+
+template <typename T>
+  requires requires(T value) { value.TieFields(); }
+constexpr bool kHasV2Fields<T> = requires(T value) { value.TieV2Fields(); } ||
+                                 kHasV2Fields<decltype(std::declval<T&>().TieFields())>;
 
 template <template <typename...> typename Container, typename... T>
   requires(!requires(Container<T...> value) { value.TieFields(); })
-constexpr bool kHasV2Fields<Container<T...>> = (kHasV2Fields<std::remove_cvref_t<T>> || ...);
+constexpr bool kHasV2Fields<Container<T...>> =
+    std::disjunction_v<std::bool_constant<kHasV2Fields<std::remove_cvref_t<T>>>...>;
 
 // Calls `visit` for each struct within `value` that declares WAKEDB_FIELDS_V2, parents first.
 template <typename T, typename Visitor>
