@@ -148,7 +148,7 @@ TEST_F(HranaHttpTest, TransactionContinuesThroughAnyNode) {
 
 TEST_F(HranaHttpTest, BatonIsSingleUseBoundToDatabaseAndExpires) {
   RunWithNodes([&] {
-    const Json first_baton = OpenStream();
+    const Json first_baton = OpenStream({MakeStoreSql(1, "SELECT 1")});
     const Json second_baton = GetBodyField(SendPipeline({}, first_baton), "/baton");
     node_index = 1;
     EXPECT_TRUE(IsHttpError(SendPipeline({}, first_baton), 400, "already used"));
@@ -173,9 +173,9 @@ TEST_F(HranaHttpTest, ConcurrentUsesOfOneBatonExecuteOnce) {
   });
 }
 
-TEST_F(HranaHttpTest, StreamOfDeadNodeExpires) {
+TEST_F(HranaHttpTest, StreamWithStoredSqlExpiresWithItsNode) {
   RunWithNodes([&] {
-    const Json baton = OpenStream();
+    const Json baton = OpenStream({MakeStoreSql(1, "SELECT 1")});
     nodes[0].process->Kill();
     SleepFor(10s);
     node_index = 1;

@@ -89,3 +89,13 @@ test("a token of a deleted database is an error until it is cleared", async (con
   client.session.clearToken();
   assert.equal(await selectValue(client, "SELECT count(*) FROM sqlite_schema"), 0);
 });
+
+test("a transaction keeps its snapshot while its session commits elsewhere", async (context) => {
+  const client = (await startRegions(context)).connect(1);
+  const transaction = await client.transaction("read");
+  assert.equal(await selectValue(transaction, SELECT_COUNT), 0);
+  await client.execute(INSERT);
+  assert.equal(await selectValue(transaction, SELECT_COUNT), 0);
+  await transaction.commit();
+  assert.equal(await selectValue(client, SELECT_COUNT), 1);
+});

@@ -26,6 +26,11 @@ struct CommitToken {
 std::unexpected<Error> MakeForeignTokenError(const CommitToken& token,
                                              std::string_view database_name);
 
+inline bool IsForeignTokenError(const Error& error, const CommitToken& token,
+                                std::string_view database_name) {
+  return error.message == MakeForeignTokenError(token, database_name).error().message;
+}
+
 // What a read must include. The default is linearizable.
 struct Freshness {
   // Every write acknowledged more than this long before the read arrived. Absent: no time bound.

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "database/api/freshness.h"
-#include "sql/program.h"
+#include "sql/connection.h"
 
 namespace wakedb {
 
@@ -80,6 +80,17 @@ struct ResultSink {
   };
 };
 
+// What a session on any node needs to continue another one.
+struct SessionCheckpoint {
+  PortableState portable;
+  // The newest state that the session has seen.
+  std::optional<CommitToken> token;
+  // The client may assume an open transaction, which the continuing session has lost.
+  bool is_in_transaction = false;
+
+  WAKEDB_FIELDS(portable, token, is_in_transaction)
+};
+
 // One client's stream of programs on one database. It runs each program wherever it belongs, waking
 // the database or forwarding to another node as necessary, and retries what is safe to retry.
 // Its reads never go backwards and include its own writes. One fiber uses it at a time, on any
@@ -91,13 +102,20 @@ class Session {
   // Returns, and streams to `result_sink` if that is not null, only results whose state is durable.
   // If any commit of the program may have taken effect, an error is kOutcomeUnknown. Any error
   // rolls back the open transaction. Unless the program was a stateless read, later calls then fail
-  // with kStreamExpired.
+  // with kStreamExpired: until one starts with ROLLBACK, or permanently if the session had
+  // temporary objects.
   virtual Result<QueryResponse> ExecuteQuery(const QueryRequest& request,
                                              const ResultSink* result_sink) = 0;
 
   // Whether `program` would be a stateless read now: IsStatelessRead() holds, and the session has
   // neither a transaction nor temporary objects.
   virtual bool RunsAsStatelessRead(const Program& program) const = 0;
+
+  // Returns nothing if the session has or has lost temporary objects. The result sink of a
+  // stateless read may call it too.
+  virtual std::optional<SessionCheckpoint> CreateCheckpoint() const = 0;
+  // Rolls back the open transaction. The session must have no temporary objects.
+  virtual void RestoreCheckpoint(SessionCheckpoint checkpoint) = 0;
 };
 
 }  // namespace wakedb

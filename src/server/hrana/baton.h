@@ -14,9 +14,13 @@ struct Baton {
   UniqueId incarnation;
   uint64_t stream_number = 0;
   uint64_t sequence_number = 0;
+  // A serialized SessionCheckpoint, from which any node can resume the stream. Empty if the stream
+  // has other state.
+  std::string checkpoint;
 
   bool operator==(const Baton&) const = default;
   WAKEDB_FIELDS(node_id, region, incarnation, stream_number, sequence_number)
+  WAKEDB_FIELDS_V2(checkpoint)
 };
 
 // Returns base64url text whose HMAC also covers `database_name`.

@@ -13,8 +13,11 @@ struct ForwardedRequest {
   std::string path;
   HttpHeaders headers;
   std::string body;
+  // Whether the sender reads ForwardedResponse::error.
+  bool accepts_error_field = false;
 
   WAKEDB_FIELDS(database_name, path, headers, body)
+  WAKEDB_FIELDS_V2(accepts_error_field)
 };
 
 // The call's response or, if the body is streamed, its first chunk.
@@ -22,8 +25,11 @@ struct ForwardedResponse {
   int status = 0;
   HttpHeaders headers;
   std::string body;
+  // The handler's error, which replaces the other fields.
+  std::optional<Error> error;
 
   WAKEDB_FIELDS(status, headers, body)
+  WAKEDB_FIELDS_V2(error)
 };
 
 std::vector<HttpHeaderView> MakeHeaderViews(const HttpHeaders& headers) {
@@ -100,12 +106,15 @@ class ForwardedExchange final : public HttpExchange {
 
 }  // namespace
 
-Status ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
-                           std::string_view body, HttpExchange& exchange) {
+Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
+                                   std::string_view database_name, std::string_view body,
+                                   bool is_idempotent, HttpExchange& exchange) {
   const HttpRequestHead& head = exchange.GetRequest();
-  const std::string request = SerializeValue(
-      ForwardedRequest{std::string(database_name), std::string(head.path),
-                       HttpHeaders(head.headers.begin(), head.headers.end()), std::string(body)});
+  const std::string request =
+      SerializeValue(ForwardedRequest{std::string(database_name), std::string(head.path),
+                                      HttpHeaders(head.headers.begin(), head.headers.end()),
+                                      std::string(body), /*accepts_error_field=*/true},
+                     node.GetFormatLevel());
   const auto decode_response = [](std::string_view bytes) {
     return DeserializeValue<ForwardedResponse>(bytes, "forwarded response");
   };
@@ -117,16 +126,17 @@ Status ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node, std::string
   };
   const Result<std::string> reply =
       peers.CallPeer(node, PeerMethod::kForwardHranaRequest, request, GetTime() + kForwardTimeout,
-                     &chunk_sink, {exchange.GetStopToken()});
+                     &chunk_sink, {exchange.GetStopToken(), is_idempotent});
   if (is_streaming) {
     // An unfinished response closes the connection, which tells the client that it is truncated.
     if (reply) std::ignore = exchange.FinishResponse();
-    return {};
+    return Result<Status>(std::in_place);
   }
   if (!reply) return std::unexpected(reply.error());
   ASSIGN_OR_RETURN(const ForwardedResponse response, decode_response(*reply));
+  if (response.error) return Result<Status>(std::in_place, std::unexpected(*response.error));
   exchange.SendResponse(response.status, MakeHeaderViews(response.headers), response.body);
-  return {};
+  return Result<Status>(std::in_place);
 }
 
 void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler) {
@@ -137,7 +147,10 @@ void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler hand
         ASSIGN_OR_RETURN(auto request,
                          DeserializeValue<ForwardedRequest>(bytes, "forwarded request"));
         ForwardedExchange exchange(request, chunk_sink, stop_token);
-        RETURN_IF_ERROR(handler(exchange, request.database_name));
+        const Status status = handler(exchange, request.database_name);
+        if (!status && request.accepts_error_field)
+          return SerializeValue(ForwardedResponse{.error = status.error()});
+        RETURN_IF_ERROR(status);
         return exchange.TakeResponse();
       });
 }

@@ -10,9 +10,11 @@ namespace wakedb {
 using ForwardedRequestHandler =
     std::function<Status(HttpExchange& exchange, std::string_view database_name)>;
 
-// `body` is the body already read from `exchange`. After an error, no response has been sent.
-Status ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
-                           std::string_view body, HttpExchange& exchange);
+// `body` is the body already read from `exchange`. Returns the status of the remote handler, or a
+// transport error of PeerNetwork::CallPeer(). After either error, no response has been sent.
+Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
+                                   std::string_view database_name, std::string_view body,
+                                   bool is_idempotent, HttpExchange& exchange);
 
 void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler);
 

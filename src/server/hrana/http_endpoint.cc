@@ -22,6 +22,27 @@ bool IsNodeDown(Membership& membership, std::string_view node_id) {
   });
 }
 
+// False if a step refers to stored SQL, whose text is unknown here.
+bool IsStatelessRead(const Pipeline& pipeline) {
+  const auto has_own_sql = [](const HranaRequest& request) {
+    return request.sql_references.empty();
+  };
+  return std::ranges::all_of(pipeline.requests, has_own_sql) && IsStatelessRead(pipeline.program);
+}
+
+// Prepares `session` for another request with the baton of a failed one. Returns false if the
+// stream must be closed instead.
+bool RecoverSession(Session& session, bool was_in_transaction, const Error& error) {
+  std::optional<SessionCheckpoint> checkpoint = session.CreateCheckpoint();
+  // A refusal that did not reach the session leaves its transaction and temporary objects intact.
+  if (IsRetryable(error.code) && (was_in_transaction || !checkpoint)) return true;
+  if (!checkpoint) return false;
+  // Over HTTP, no statement can have been pipelined behind a BEGIN of the failed request.
+  checkpoint->is_in_transaction = was_in_transaction;
+  session.RestoreCheckpoint(*std::move(checkpoint));
+  return true;
+}
+
 }  // namespace
 
 HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
@@ -56,7 +77,7 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
 
   if (!request.pipeline.baton && request.pipeline.EndsWithClose()) {
     // The stream ends with its first request, so it needs neither the shared table nor a baton.
-    HttpStream stream;
+    HttpStream stream{.session = context_.databases.OpenSession(std::string(database_name))};
     HttpResponder responder(exchange, stream);
     Status status = ExecuteRequest(request, stream, responder);
     return responder.FinishResponse(std::move(status));
@@ -67,18 +88,45 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   }
   ASSIGN_OR_RETURN(const Baton baton,
                    VerifyBaton(*request.pipeline.baton, database_name, cluster_secret_));
+  if (!baton.checkpoint.empty()) {
+    ASSIGN_OR_RETURN(request.checkpoint,
+                     DeserializeValue<SessionCheckpoint>(baton.checkpoint, "baton"));
+  }
   if (baton.incarnation == peers_.GetLocalNode()->incarnation) {
-    ASSIGN_OR_RETURN(HttpStream* const stream,
-                     streams_.AcquireStream(baton.stream_number, baton.sequence_number));
+    ASSIGN_OR_RETURN(HttpStream* const stream, streams_.AcquireStream(baton, database_name));
     return ServeOnStream(request, *stream, exchange);
   }
-  if (is_forwarded) return MakeNodeStoppedError(baton);
-  ASSIGN_OR_RETURN(const NodeRef node, FindStreamNode(baton));
-  Status status = ForwardHranaRequest(peers_, *node, database_name, body, exchange);
-  if (status.HasError(ErrorCode::kUnavailable) && IsNodeDown(membership_, baton.node_id)) {
-    return MakeNodeStoppedError(baton);
+  return is_forwarded ? ResumeStream(request, baton, exchange)
+                      : ForwardRequest(request, baton, body, exchange);
+}
+
+Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
+                                         std::string_view body, HttpExchange& exchange) {
+  // Such a stream loses nothing by moving, so it does not wait until its node is known to be down.
+  const bool is_stateless = request.checkpoint && !request.checkpoint->is_in_transaction;
+  const Result<NodeRef> node = FindStreamNode(baton);
+  if (node.HasError(ErrorCode::kStreamExpired) ||
+      (is_stateless && (!node || membership_.IsSuspect(baton.node_id)))) {
+    return ResumeStream(request, baton, exchange);
   }
-  return status;
+  RETURN_IF_ERROR(node);
+  const bool is_idempotent = is_stateless && IsStatelessRead(request.pipeline);
+  Result<Status> forwarded =
+      ForwardHranaRequest(peers_, **node, request.database_name, body, is_idempotent, exchange);
+  if (forwarded) return *forwarded;
+  ErrorCode& code = forwarded.error().code;
+  if (code == ErrorCode::kUnavailable && (is_stateless || IsNodeDown(membership_, baton.node_id))) {
+    return ResumeStream(request, baton, exchange);
+  }
+  if (code == ErrorCode::kOutcomeUnknown && is_idempotent) code = ErrorCode::kUnavailable;
+  return std::unexpected(std::move(forwarded).error());
+}
+
+Status HranaHttpEndpoint::ResumeStream(Request& request, const Baton& baton,
+                                       HttpExchange& exchange) {
+  if (!request.checkpoint) return MakeNodeStoppedError(baton);
+  ASSIGN_OR_RETURN(HttpStream* const stream, streams_.OpenStream(request.database_name));
+  return ServeOnStream(request, *stream, exchange);
 }
 
 Result<NodeRef> HranaHttpEndpoint::FindStreamNode(const Baton& baton) {
@@ -94,11 +142,18 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
                                         HttpExchange& exchange) {
   HttpResponder responder(exchange, stream);
   SqlStore previous_sql_store = stream.sql_store;
+  if (!stream.session) {
+    stream.session = context_.databases.OpenSession(std::string(request.database_name));
+    if (request.checkpoint) stream.session->RestoreCheckpoint(*request.checkpoint);
+  }
+  const std::optional<SessionCheckpoint> checkpoint = stream.session->CreateCheckpoint();
+  const bool was_in_transaction = checkpoint && checkpoint->is_in_transaction;
   Status status = ExecuteRequest(request, stream, responder);
-  if (status && !request.pipeline.EndsWithClose()) {
+  if (status ? !request.pipeline.EndsWithClose() : responder.HasSentBaton()) {
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
-  } else if (!status && IsRetryable(status.error().code) && request.pipeline.baton) {
-    // The baton stays valid after a refusal. The session decides whether the stream can continue.
+  } else if (!status && stream.sequence_number > 0 &&
+             RecoverSession(*stream.session, was_in_transaction, status.error())) {
+    // The client has no other baton for this stream.
     stream.sql_store = std::move(previous_sql_store);
     streams_.ReleaseStream(stream, /*consumes_baton=*/false);
   } else {
@@ -117,18 +172,19 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
   request.access.RestrictQuery(query);
 
-  std::optional<std::string> next_baton;
-  if (!query.closes_session) {
+  const auto create_baton = [&](bool has_checkpoint) {
     const NodeInfo& node = *peers_.GetLocalNode();
-    next_baton = SignBaton(
-        {node.id, node.region, node.incarnation, stream.stream_number, stream.sequence_number + 1},
-        request.database_name, cluster_secret_);
-  }
-  if (!stream.session) {
-    stream.session = context_.databases.OpenSession(std::string(request.database_name));
-  }
-  return request.is_cursor ? responder.ExecuteCursor(query, next_baton)
-                           : responder.ExecutePipeline(query, pipeline.requests, next_baton);
+    Baton baton{node.id, node.region, node.incarnation, stream.stream_number,
+                stream.sequence_number + 1};
+    if (has_checkpoint && stream.sql_store.IsEmpty() &&
+        membership_.GetFormatLevel() >= FormatLevel::kV2) {
+      if (const auto checkpoint = stream.session->CreateCheckpoint())
+        baton.checkpoint = SerializeValue(*checkpoint);
+    }
+    return SignBaton(baton, request.database_name, cluster_secret_);
+  };
+  return request.is_cursor ? responder.ExecuteCursor(query, create_baton)
+                           : responder.ExecutePipeline(query, pipeline.requests, create_baton);
 }
 
 }  // namespace wakedb

@@ -28,9 +28,15 @@ class HranaHttpEndpoint {
     DatabaseAccess access;
     FreshnessHints hints;
     Pipeline pipeline;
+    // From the baton.
+    std::optional<SessionCheckpoint> checkpoint;
   };
 
   Status DispatchRequest(HttpExchange& exchange, std::string_view database_name, bool is_forwarded);
+  // Passes the request to the baton's node, or resumes its stream here if that node is unreachable.
+  Status ForwardRequest(Request& request, const Baton& baton, std::string_view body,
+                        HttpExchange& exchange);
+  Status ResumeStream(Request& request, const Baton& baton, HttpExchange& exchange);
   Result<NodeRef> FindStreamNode(const Baton& baton);
   // Serves the request on an acquired stream of `streams_`, and releases or closes it.
   Status ServeOnStream(Request& request, HttpStream& stream, HttpExchange& exchange);

@@ -16,6 +16,13 @@ bool MayCommit(const Program& program) {
   });
 }
 
+void RequestStopAfter(Duration delay, const std::stop_source& stop_source) {
+  SpawnFiber([delay, stop_source] {
+    Future<std::monostate>().WaitForValue(GetTime() + delay, stop_source.get_token());
+    stop_source.request_stop();
+  });
+}
+
 // Returns an empty string if the request waited for no wake, store request or other region.
 std::string FormatServerTiming(const QueryTiming& timing) {
   if (timing.wake_time + timing.page_wait_time + timing.commit_wait_time == Duration::zero() &&
@@ -58,7 +65,7 @@ Status HttpResponder::ExecuteProgram(const QueryRequest& query, const ResultSink
 }
 
 Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
-                                      const std::optional<std::string>& next_baton) {
+                                      BatonFactory create_baton) {
   query.stop_token = exchange_.GetStopToken();
   ResponseEncoder encoder;
   if (query.program.steps.empty() && stream_.last_response) {
@@ -68,33 +75,53 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
     RETURN_IF_ERROR(ExecuteProgram(query, nullptr));
     RETURN_IF_ERROR(encoder.EncodeEvents(response_->results, query.program.steps.size()));
   }
-  body_ = encoder.FormatPipelineBody(requests, next_baton);
+  body_ = encoder.FormatPipelineBody(
+      requests,
+      query.closes_session ? std::nullopt : std::optional(create_baton(/*has_checkpoint=*/true)));
   return {};
 }
 
-Status HttpResponder::ExecuteCursor(QueryRequest& query,
-                                    const std::optional<std::string>& next_baton) {
-  query.stop_token = exchange_.GetStopToken();
-  body_ += '{';
-  AppendBatonFields(body_, next_baton);
-  body_ += "}\n";
+Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_baton) {
+  const bool is_stateless_read = stream_.session->RunsAsStatelessRead(query.program);
+  const bool may_commit = !is_stateless_read && MayCommit(query.program);
+  std::stop_source stop_source;
+  query.stop_token = stop_source.get_token();
+  // A client that has the baton closes a cursor by disconnecting, and then continues its stream.
+  // Stopping any program but a stateless read would roll back its transaction.
+  bool is_disconnected = false;
+  const auto handle_disconnect = [&] {
+    if (std::exchange(is_disconnected, true)) return;
+    if (is_streaming_ && !is_stateless_read)
+      return RequestStopAfter(kCursorWaitTimeout, stop_source);
+    stop_source.request_stop();
+  };
+  const std::stop_callback on_disconnect(exchange_.GetStopToken(), handle_disconnect);
   CursorEncoder encoder(body_);
-  const bool may_commit =
-      !stream_.session->RunsAsStatelessRead(query.program) && MayCommit(query.program);
   const auto write_events = [&](std::string_view events) -> Status {
+    if (is_disconnected) return CheckNotCancelled(query.stop_token);
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
     const bool waits_for_commit = may_commit && !is_streaming_ &&
                                   body_.size() <= kMaxBytesBeforeCommit &&
                                   body_reservation_.GrowTo(body_.capacity());
-    return waits_for_commit ? Status() : SendCursorEntries();
+    if (waits_for_commit) return {};
+    const Status sent =
+        is_streaming_ ? SendCursorEntries() : BeginCursorResponse(create_baton(is_stateless_read));
+    if (!sent) handle_disconnect();
+    return {};
   };
   const auto write_head = [&](QueryResponse head) {
     response_ = std::move(head);
     return Status();
   };
   const ResultSink sink{write_events, write_head};
-  RETURN_IF_ERROR(ExecuteProgram(query, &sink));
+  const Status executed = ExecuteProgram(query, &sink);
+  stop_source.request_stop();  // Ends the fiber of RequestStopAfter().
+  RETURN_IF_ERROR(executed);
+  // A client that closed only its output must not take the remaining entries for the whole result.
+  if (is_disconnected)
+    return MakeError(ErrorCode::kOutcomeUnknown, "the cursor's client disconnected");
   RETURN_IF_ERROR(encoder.EncodeEvents(response_->results));
+  if (!is_streaming_) PrependBatonLine(create_baton(/*has_checkpoint=*/true));
   // A step can see a newer state after the headers have been sent.
   body_.resize(body_.rfind('}'));
   AppendTokenFields(body_, *response_);
@@ -114,14 +141,24 @@ Status HttpResponder::FinishResponse(Status status) {
   return {};
 }
 
+void HttpResponder::PrependBatonLine(const std::string& baton) {
+  std::string line = "{";
+  AppendBatonFields(line, baton);
+  body_.insert(0, line + "}\n");
+}
+
+Status HttpResponder::BeginCursorResponse(const std::string& baton) {
+  is_streaming_ = true;
+  PrependBatonLine(baton);
+  RETURN_IF_ERROR(CallWithHeaders(
+      [&](auto headers) { return exchange_.BeginResponse(200, headers, std::nullopt); }));
+  return SendCursorEntries();
+}
+
 Status HttpResponder::SendCursorEntries() {
   // The last line is held back, in case it is the one that has to carry the token.
   const size_t size = body_.rfind('\n', body_.size() - 2) + 1;
   if (size == 0) return {};
-  if (!std::exchange(is_streaming_, true)) {
-    RETURN_IF_ERROR(CallWithHeaders(
-        [&](auto headers) { return exchange_.BeginResponse(200, headers, std::nullopt); }));
-  }
   RETURN_IF_ERROR(exchange_.WriteResponseChunk(std::string_view(body_).substr(0, size)));
   body_.erase(0, size);
   return {};

@@ -10,20 +10,27 @@ namespace wakedb {
 // release the stream before the client sees the end of the response.
 class HttpResponder {
  public:
+  // Returns the next baton. `has_checkpoint` is false while the program can still change the
+  // session.
+  using BatonFactory = absl::FunctionRef<std::string(bool has_checkpoint)>;
+
   HttpResponder(HttpExchange& exchange, HttpStream& stream)
       : exchange_(exchange), stream_(stream) {}
 
-  // `next_baton` is absent if the stream ends with this request.
   Status ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
-                         const std::optional<std::string>& next_baton);
+                         BatonFactory create_baton);
   // Starts sending the response if the results exceed one chunk.
-  Status ExecuteCursor(QueryRequest& query, const std::optional<std::string>& next_baton);
+  Status ExecuteCursor(QueryRequest& query, BatonFactory create_baton);
+
+  bool HasSentBaton() const { return is_streaming_; }
 
   // Sends the rest of the response. If `status` is an error and nothing has been sent, returns it
   // instead.
   Status FinishResponse(Status status);
 
  private:
+  void PrependBatonLine(const std::string& baton);
+  Status BeginCursorResponse(const std::string& baton);
   Status SendCursorEntries();
   Status ExecuteProgram(const QueryRequest& query, const ResultSink* sink);
   // Returns `send(headers)`.

@@ -20,7 +20,7 @@ class SessionWatermark {
 
   // Whether `error` shows that the session's state belongs to an earlier database of that name.
   bool IsDatabaseReplaced(const Error& error, std::string_view database_name) const {
-    return token_ && error.message == MakeForeignTokenError(*token_, database_name).error().message;
+    return token_ && IsForeignTokenError(error, *token_, database_name);
   }
 
   void RecordCursorChunk() { ++chunk_count_; }

@@ -34,6 +34,7 @@ class SqlStore {
   // step that refers to one. Returns the number of bytes copied. `budget` is null for a store that
   // ends with the request.
   Result<size_t> ResolveSqlTexts(Pipeline& pipeline, StoredSqlBudget* budget);
+  bool IsEmpty() const { return texts_.empty(); }
 
  private:
   Status AddText(int32_t sql_id, std::string sql, StoredSqlBudget* budget);

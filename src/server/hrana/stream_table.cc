@@ -5,8 +5,6 @@
 namespace wakedb {
 namespace {
 
-constexpr Duration kCursorWaitTimeout = 10s;
-
 prometheus::Gauge& GetStreamGauge() {
   static auto& gauge = RegisterGauge("wakedb_hrana_streams", "Open Hrana streams over HTTP.");
   return gauge;
@@ -16,6 +14,10 @@ prometheus::Gauge& GetStreamGauge() {
 
 Result<HttpStream*> StreamTable::OpenStream(std::string_view database_name) {
   const std::lock_guard lock(mutex_);
+  return AddEntry(next_stream_number_++, database_name);
+}
+
+Result<HttpStream*> StreamTable::AddEntry(uint64_t stream_number, std::string_view database_name) {
   if (entries_by_number_.size() >= options_.max_streams) {
     return MakeError(ErrorCode::kOverloaded, "this node has max_streams={} open streams",
                      options_.max_streams);
@@ -30,24 +32,29 @@ Result<HttpStream*> StreamTable::OpenStream(std::string_view database_name) {
   ++count;
   const auto entry = acquired_entries_.emplace(acquired_entries_.end());
   entry->database_name = database_name;
-  entry->stream.stream_number = next_stream_number_++;
+  entry->stream.stream_number = stream_number;
   entries_by_number_.emplace(entry->stream.stream_number, entry);
   GetStreamGauge().Increment();
   return &entry->stream;
 }
 
-Result<HttpStream*> StreamTable::AcquireStream(uint64_t stream_number, uint64_t sequence_number) {
+Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_view database_name) {
   const TimePoint deadline = GetTime() + kCursorWaitTimeout;
   std::unique_lock lock(mutex_);
   while (true) {
-    const auto found = entries_by_number_.find(stream_number);
+    const auto found = entries_by_number_.find(baton.stream_number);
     if (found == entries_by_number_.end()) {
+      if (!baton.checkpoint.empty() && !closed_stream_numbers_.contains(baton.stream_number)) {
+        ASSIGN_OR_RETURN(HttpStream* const stream, AddEntry(baton.stream_number, database_name));
+        stream->sequence_number = baton.sequence_number;
+        return stream;
+      }
       return MakeError(ErrorCode::kStreamExpired,
                        "the stream was closed, or expired after {} s without a request",
                        ToSeconds(options_.stream_idle_timeout));
     }
     const EntryList::iterator entry = found->second;
-    if (sequence_number != entry->stream.sequence_number + (entry->is_acquired ? 1 : 0)) {
+    if (baton.sequence_number != entry->stream.sequence_number + (entry->is_acquired ? 1 : 0)) {
       return MakeError(ErrorCode::kStreamExpired, "the baton was already used");
     }
     if (!entry->is_acquired) {
@@ -75,7 +82,15 @@ void StreamTable::CloseStream(const HttpStream& stream) {
   EntryList removed;
   const std::lock_guard lock(mutex_);
   RemoveEntry(entries_by_number_.at(stream.stream_number), removed);
+  if (closed_stream_numbers_.insert(stream.stream_number).second)
+    tombstones_.emplace_back(GetTime() + options_.stream_idle_timeout, stream.stream_number);
+  if (tombstones_.size() > options_.max_streams) RemoveOldestTombstone();
   released_.NotifyAll();
+}
+
+void StreamTable::RemoveOldestTombstone() {
+  closed_stream_numbers_.erase(tombstones_.front().second);
+  tombstones_.pop_front();
 }
 
 void StreamTable::CloseExpiredStreams() {
@@ -85,6 +100,7 @@ void StreamTable::CloseExpiredStreams() {
   while (!idle_entries_.empty() && idle_entries_.front().expiry_time <= now) {
     RemoveEntry(idle_entries_.begin(), removed);
   }
+  while (!tombstones_.empty() && tombstones_.front().first <= now) RemoveOldestTombstone();
 }
 
 void StreamTable::RemoveEntry(EntryList::iterator entry, EntryList& removed) {

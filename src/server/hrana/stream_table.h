@@ -1,15 +1,22 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <list>
 
 #include "database/api/session.h"
 #include "runtime/sync.h"
+#include "server/hrana/baton.h"
 #include "server/hrana/sql_store.h"
 #include "server/options.h"
 
 namespace wakedb {
+
+// How long a request waits for the cursor before it, and how long that cursor's program may
+// continue after its client has disconnected.
+inline constexpr Duration kCursorWaitTimeout = 10s;
 
 struct HttpStream {
   uint64_t stream_number = 0;
@@ -32,7 +39,8 @@ class StreamTable {
 
   // Fails with kStreamExpired if the stream is closed or the sequence number was used. A cursor
   // sends the next baton before it finishes, so the request with that baton waits for it.
-  Result<HttpStream*> AcquireStream(uint64_t stream_number, uint64_t sequence_number);
+  // If the baton has a checkpoint, an expired stream is opened again, without a session.
+  Result<HttpStream*> AcquireStream(const Baton& baton, std::string_view database_name);
 
   // Without `consumes_baton`, the same baton can be presented again.
   void ReleaseStream(const HttpStream& stream, bool consumes_baton);
@@ -49,6 +57,8 @@ class StreamTable {
   };
   using EntryList = std::list<Entry>;
 
+  Result<HttpStream*> AddEntry(uint64_t stream_number, std::string_view database_name);
+  void RemoveOldestTombstone();
   // Moves the entry to `removed`, so that its session is destroyed outside the lock.
   void RemoveEntry(EntryList::iterator entry, EntryList& removed);
 
@@ -60,6 +70,9 @@ class StreamTable {
   EntryList idle_entries_;
   absl::flat_hash_map<uint64_t, EntryList::iterator> entries_by_number_;
   absl::flat_hash_map<std::string, size_t> counts_by_database_;
+  // Recently closed streams, whose used batons must not open them again, with their expiry times.
+  std::deque<std::pair<TimePoint, uint64_t>> tombstones_;
+  absl::flat_hash_set<uint64_t> closed_stream_numbers_;
   uint64_t next_stream_number_ = 0;
 };
 

@@ -1,0 +1,185 @@
+// HTTP streams after idleness, a failure, the loss of their node and the client's disconnection.
+
+#include "tests/server/node_fixture.h"
+
+namespace wakedb {
+namespace {
+
+constexpr std::string_view kInsert = "INSERT INTO t VALUES (NULL)";
+
+class HttpStreamLifetimeTest : public NodeFixture {
+ protected:
+  // Like the `libsql` driver, it keeps `baton` after an HTTP error.
+  HttpResponse ContinueStream(std::string_view sql) {
+    HttpResponse response = SendPipeline({MakeExecute(sql)}, baton);
+    if (response.status == 200) baton = GetBodyField(response, "/baton");
+    return response;
+  }
+
+  void ExpectSuccess(std::initializer_list<std::string_view> statements) {
+    for (const std::string_view sql : statements)
+      EXPECT_EQ(GetBodyField(ContinueStream(sql), "/results/0/type"), "ok") << sql;
+  }
+
+  void ExpectExpiry(std::initializer_list<std::string_view> statements) {
+    for (const std::string_view sql : statements)
+      EXPECT_TRUE(IsHttpError(ContinueStream(sql), 400, "STREAM_EXPIRED")) << sql;
+  }
+
+  Json SelectValue(std::string_view sql) {
+    return GetBodyField(ContinueStream(sql), "/results/0/response/result/rows/0/0");
+  }
+
+  std::unique_ptr<Socket> StartRequest(std::string_view endpoint, const Json& body) {
+    auto socket = GetRuntime().GetNetwork().Connect(nodes[node_index].address, kNoDeadline).value();
+    const std::string text = body.dump();
+    EXPECT_OK(socket->WriteBytes(
+        fmt::format("POST /db/shop/v3/{} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {}\r\n"
+                    "Content-Length: {}\r\n\r\n{}",
+                    endpoint, token, text.size(), text),
+        kNoDeadline));
+    return socket;
+  }
+
+  // Disconnects as soon as the baton has arrived.
+  void DropCursor(int row_count) {
+    const auto socket = StartRequest(
+        "cursor", {{"baton", baton}, {"batch", MakeBatch({MakeSeriesQuery(row_count)})}});
+    std::string text;
+    for (char byte = 0; byte != '}'; text += byte)
+      ASSERT_EQ(socket->ReadSome({&byte, 1}, kNoDeadline), 1);
+    baton = Json::parse(text.substr(text.find('{'))).at("baton");
+  }
+
+  Json baton;
+};
+
+TEST_F(HttpStreamLifetimeTest, StatelessStreamSurvivesIdlenessAndTheLossOfItsNode) {
+  const std::function<void()> faults[] = {[&] { SleepFor(options.hrana.stream_idle_timeout + 5s); },
+                                          [&] { nodes[0].process->Kill(); },
+                                          [&] { nodes[0].process->SetPaused(true); },
+                                          [&] {
+                                            nodes[0].should_drain = true;
+                                            while (!nodes[0].is_drained) SleepFor(10ms);
+                                          }};
+  for (const auto& inject_fault : faults) {
+    nodes = {};
+    node_index = 0;
+    baton = nullptr;
+    RunWithNodes([&] {
+      ExpectSuccess({"PRAGMA foreign_keys = OFF", "INSERT INTO t(rowid) VALUES (7)"});
+      inject_fault();
+      node_index = 1;
+      EXPECT_EQ(SelectValue("SELECT last_insert_rowid() FROM t"), MakeInteger(7));
+      EXPECT_EQ(SelectValue("PRAGMA foreign_keys"), MakeInteger(0));
+    });
+  }
+}
+
+TEST_F(HttpStreamLifetimeTest, ResumedStreamKeepsItsCommitToken) {
+  RunWithNodes([&] {
+    for (const bool uses_cursor : {false, true}) {
+      baton = nullptr;
+      uses_cursor ? DropCursor(10000) : ExpectSuccess({kInsert});
+      SleepFor(options.hrana.stream_idle_timeout + 5s);
+      ASSERT_EQ(SendRequest("DELETE", "/admin/v1/databases/shop?purge=true").status, 200);
+      ASSERT_EQ(SendRequest("PUT", "/admin/v1/databases/shop").status, 201);
+      EXPECT_TRUE(IsHttpError(ContinueStream("SELECT 1"), 400, "does not belong"));
+      ExpectSuccess({"SELECT 1"});
+    }
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, UsedBatonDoesNotResumeItsStream) {
+  RunWithNodes([&] {
+    ExpectSuccess({kInsert});
+    SleepFor(options.hrana.stream_idle_timeout + 5s);
+    const Json used_baton = baton;
+    ExpectSuccess({kInsert});
+    EXPECT_TRUE(IsHttpError(SendPipeline({}, used_baton), 400, "already used"));
+    EXPECT_EQ(SendPipeline({MakeClose()}, baton).status, 200);
+    ExpectExpiry({kInsert});
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, StreamWithTemporaryObjectsIsNeverResumed) {
+  RunWithNodes([&] {
+    ExpectSuccess({"CREATE TEMP TABLE t(n)", "BEGIN"});
+    SleepFor(options.database.idle_transaction_timeout + 1s);
+    ExpectExpiry({"ROLLBACK", "BEGIN", kInsert});
+    SleepFor(options.hrana.stream_idle_timeout + 5s);
+    ExpectExpiry({"ROLLBACK", "BEGIN", kInsert});
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, LostTransactionBlocksItsStreamUntilRollback) {
+  RunWithNodes([&] {
+    const std::function<void()> faults[] = {
+        [&] { SleepFor(options.database.idle_transaction_timeout + 1s); },
+        [&] { SleepFor(options.hrana.stream_idle_timeout + 5s); },
+        [&] { EXPECT_EQ(ContinueStream("/*+ min_token=x */ SELECT 1").status, 400); },
+        [&] {
+          nodes[std::exchange(node_index, 1 - node_index)].process->SetPaused(true);
+          SleepFor(10s);
+        }};
+    int expected_count = 0;
+    for (const auto& inject_fault : faults) {
+      for (const bool tries_commit : {true, false}) {
+        ExpectSuccess({"BEGIN", kInsert});
+        inject_fault();
+        if (tries_commit) ExpectExpiry({kInsert, "BEGIN", "COMMIT", "ROLLBACK TO s", kInsert});
+        ExpectSuccess({"ROLLBACK", kInsert});
+        EXPECT_EQ(CountRows(), ++expected_count);
+        nodes[1 - node_index].process->SetPaused(false);
+        SleepFor(10s);
+        baton = nullptr;
+      }
+    }
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, RefusedWriteCanBeRepeatedWithItsBaton) {
+  options.database.request_timeout = 1s;
+  RunWithNodes([&] {
+    ExpectSuccess({"SELECT 1"});
+    const Json lock_baton = GetBodyField(SendPipeline({MakeExecute("BEGIN IMMEDIATE")}), "/baton");
+    node_index = 1;
+    EXPECT_TRUE(IsHttpError(ContinueStream(kInsert), 429, "write lock"));
+    SendPipeline({MakeClose()}, lock_baton);
+    ExpectSuccess({kInsert});
+    EXPECT_EQ(CountRows(), 1);
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, BatonOfADroppedCursorContinuesItsStreamAndTransaction) {
+  RunWithNodes([&] {
+    for (node_index = 0; node_index < nodes.size(); ++node_index) {
+      DropCursor(INT_MAX);
+      ExpectSuccess({"BEGIN", kInsert});
+      DropCursor(50000);
+      ExpectSuccess({"COMMIT"});
+      EXPECT_EQ(CountRows(), node_index + 1);
+    }
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, DisconnectCancelsAWriteThroughAnyNodes) {
+  options.http.cancellation_delay = 50ms;
+  options.database.sql.write_statement_timeout = 2s;
+  RunWithNodes([&] {
+    for (const auto& [stream_index, entry_index] : {std::pair(0, 0), {0, 1}, {1, 0}, {1, 1}}) {
+      node_index = stream_index;
+      baton = nullptr;
+      ExpectSuccess({"SELECT 1"});
+      node_index = entry_index;
+      StartRequest("pipeline", MakePipeline({MakeExecute(kEndlessInsert)}, baton));
+      SleepFor(20ms);
+      const TimePoint start_time = GetTime();
+      EXPECT_EQ(ExecuteSql(kInsert).status, 200);
+      EXPECT_LT(GetTime() - start_time, 200ms);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
