@@ -230,6 +230,11 @@ Result<Json> UndeleteDatabase(NodeClient& client, const DbOptions& options) {
   return client.SendJson("POST", options.MakeTarget("/undelete"), body);
 }
 
+Result<Json> RestoreDatabase(NodeClient& client, const DbOptions& options) {
+  const ProgressBar progress("Restoring", 0);
+  return client.SendJson("POST", options.MakeTarget("/restore"), MakeSelection(options));
+}
+
 Result<Json> RevokeTokens(NodeClient& client, const DbOptions& options) {
   return client.SendJson("POST", options.MakeTarget("/revoke-tokens"));
 }
@@ -300,6 +305,12 @@ std::string FormatDeletedListing(const Json& databases) {
   return FormatObjects(databases, {"name", "id", "size_bytes", "deleted_at", "restorable_until"});
 }
 
+std::string FormatRestore(const Json& report) {
+  return fmt::format("Restored {0} to {1}\nTo undo this: wakedb db restore {0} --token {2}\n",
+                     FormatScalar(report.at("name")), FormatScalar(report.at("restored_token")),
+                     FormatScalar(report.at("previous_token")));
+}
+
 std::string FormatRevocation(const Json& status) {
   return fmt::format("Revoked the tokens of {} issued before {}\n", FormatScalar(status.at("name")),
                      FormatScalar(status.at("tokens_revoked_at")));
@@ -366,12 +377,15 @@ void AddDbCommand(CLI::App& app) {
                                      MakeSummaryFormatter("Undeleted"));
   auto* const purge = add_command("purge", "Erase the deleted databases of a name.",
                                   PurgeDeletedDatabases, MakeSummaryFormatter("Purged"));
+  auto* const restore = add_command("restore", "Commit an earlier state of a database again.",
+                                    RestoreDatabase, FormatRestore);
   auto* const revoke =
       add_command("revoke-tokens", "Revoke all tokens issued for a database so far.", RevokeTokens,
                   FormatRevocation);
 
   AddNameArgument(*fork, "source", options->source_name, "Database to copy.");
-  for (CLI::App* command : {show, download, sleep, move, verify, remove, undelete, purge, revoke}) {
+  for (CLI::App* command :
+       {show, download, sleep, move, verify, remove, undelete, purge, restore, revoke}) {
     AddNameArgument(*command, "name", options->name);
   }
   for (CLI::App* command : {create, fork, upload}) {
@@ -379,7 +393,7 @@ void AddDbCommand(CLI::App& app) {
     command->add_option("--region", options->region, "Primary region.");
     command->add_option("--max-size", options->max_size, "Size limit, such as 10GiB.");
   }
-  for (CLI::App* command : {fork, undelete}) {
+  for (CLI::App* command : {fork, undelete, restore}) {
     CLI::Option* const token = AddOptionalText(*command, "--token", options->commit_token,
                                                "Use the state at this commit token.");
     AddOptionalText(*command, "--timestamp", options->timestamp,

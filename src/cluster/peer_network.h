@@ -20,7 +20,8 @@ enum class PeerMethod : uint8_t {
   kForwardHranaRequest,
   kAssignDatabase,
   kSampleUsage,
-  kMaxValue = kSampleUsage,
+  kRestoreDatabase,
+  kMaxValue = kRestoreDatabase,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

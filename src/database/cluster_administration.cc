@@ -48,8 +48,12 @@ void ApplySettings(const DatabaseSettings& settings, Manifest& manifest) {
 class ClusterAdministration final : public Administration {
  public:
   ClusterAdministration(const NodeContext& node, Catalog& catalog, OwnerControl& control,
-                        UsageSampler& usage_sampler)
-      : node_(node), catalog_(catalog), control_(control), usage_sampler_(usage_sampler) {}
+                        UsageSampler& usage_sampler, RestoreService& restores)
+      : node_(node),
+        catalog_(catalog),
+        control_(control),
+        usage_sampler_(usage_sampler),
+        restores_(restores) {}
 
   Result<DatabaseStatus> CreateDatabase(const std::string& name,
                                         const DatabaseSettings& settings) override {
@@ -180,6 +184,10 @@ class ClusterAdministration final : public Administration {
       control_.ReleaseClaimingPrimary(name, stored.manifest, deadline);
     }
     return drop_cache ? DropCaches(name, stored.manifest.database_id, deadline) : Status();
+  }
+
+  Result<RestoreReport> RestoreDatabase(const ForkSource& target) override {
+    return restores_.RestoreDatabase(target, MakeDeadline());
   }
 
   Result<DatabaseStatus> RevokeTokens(const std::string& name) override {
@@ -389,14 +397,16 @@ class ClusterAdministration final : public Administration {
   Catalog& catalog_;
   OwnerControl& control_;
   UsageSampler& usage_sampler_;
+  RestoreService& restores_;
 };
 
 }  // namespace
 
 std::unique_ptr<Administration> CreateClusterAdministration(const NodeContext& node,
                                                             Catalog& catalog, OwnerControl& control,
-                                                            UsageSampler& usage_sampler) {
-  return std::make_unique<ClusterAdministration>(node, catalog, control, usage_sampler);
+                                                            UsageSampler& usage_sampler,
+                                                            RestoreService& restores) {
+  return std::make_unique<ClusterAdministration>(node, catalog, control, usage_sampler, restores);
 }
 
 }  // namespace wakedb

@@ -37,6 +37,10 @@ class NodeDatabaseService final : public DatabaseService {
                                [this](std::string_view message, const auto&...) {
                                  return usage_sampler_.HandlePeerRequest(message);
                                });
+    node_.peers.SetCallHandler(PeerMethod::kRestoreDatabase,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return restores_.HandlePeerRequest(message);
+                               });
     node_.peers.SetChannelHandler([this](std::shared_ptr<PeerChannel> channel) {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });
@@ -96,9 +100,10 @@ class NodeDatabaseService final : public DatabaseService {
   PrimaryExecutor primary_executor_{node_};
   QueryRouter router_{node_, primaries_, resolver_, replicas_, primary_executor_};
   OwnerControl control_{node_, catalog_, primaries_, resolver_, replicas_, router_};
+  RestoreService restores_{node_, catalog_, resolver_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
   const std::unique_ptr<Administration> administration_ =
-      CreateClusterAdministration(node_, catalog_, control_, usage_sampler_);
+      CreateClusterAdministration(node_, catalog_, control_, usage_sampler_, restores_);
 };
 
 }  // namespace

@@ -98,6 +98,14 @@ Status UpdateDatabase(const AdminRequest& request) {
       200, request.administration.UpdateDatabase(request.database_name, settings));
 }
 
+Status RestoreDatabase(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
+  ASSIGN_OR_RETURN(const ForkSource target, ParseRestoreBody(request.database_name, body));
+  ASSIGN_OR_RETURN(const RestoreReport report, request.administration.RestoreDatabase(target));
+  SendJsonResponse(request.exchange, 200, FormatRestoreReport(request.database_name, report));
+  return {};
+}
+
 Status RevokeTokens(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   RETURN_IF_ERROR(ParseEmptyBody(body));
@@ -228,6 +236,7 @@ constexpr Route kRoutes[] = {
     {"GET", "deleted-databases", ListDeletedDatabases, {"name", "cursor", "limit"}},
     {"POST", "databases/*/undelete", UndeleteDatabase},
     {"POST", "databases/*/purge", PurgeDeletedDatabases},
+    {"POST", "databases/*/restore", RestoreDatabase},
     {"POST", "databases/*/revoke-tokens", RevokeTokens},
     {"POST", "databases/*/sleep", SleepDatabase},
     {"POST", "databases/*/import", ImportDatabase, {"primary_region", "max_size_bytes"}},

@@ -179,6 +179,12 @@ Result<bool> ParseSleepBody(std::string_view body) {
   return drop_cache.value_or(false);
 }
 
+Result<ForkSource> ParseRestoreBody(const std::string& database_name, std::string_view body) {
+  Json object;
+  RETURN_IF_ERROR(ParseBody(body, {"token", "timestamp"}, object));
+  return ReadTargetCommit(database_name, object);
+}
+
 Result<UndeleteRequest> ParseUndeleteBody(const std::string& database_name, std::string_view body) {
   Json object;
   RETURN_IF_ERROR(ParseBody(body, {"id", "new_name", "token", "timestamp"}, object));
@@ -239,6 +245,13 @@ std::string FormatUsageSample(const UsageSample& sample) {
     databases.push_back({{"name", name}, {"usage", ConvertToJson(usage)}});
   return FormatJson(
       {{"databases", std::move(databases)}, {"missing_nodes", sample.missing_node_ids}});
+}
+
+std::string FormatRestoreReport(const std::string& database_name, const RestoreReport& report) {
+  return FormatJson({{"name", database_name},
+                     {"token", report.token.ToString()},
+                     {"restored_token", report.restored_token.ToString()},
+                     {"previous_token", report.previous_token.ToString()}});
 }
 
 std::string FormatVerificationReport(const VerificationReport& report) {

@@ -17,6 +17,7 @@ Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body);
 Result<DatabaseSettings> ParseUpdateBody(std::string_view body);
 // Returns the value of "drop_cache".
 Result<bool> ParseSleepBody(std::string_view body);
+Result<ForkSource> ParseRestoreBody(const std::string& database_name, std::string_view body);
 Result<UndeleteRequest> ParseUndeleteBody(const std::string& database_name, std::string_view body);
 // Returns the value of "id".
 Result<std::optional<DatabaseId>> ParsePurgeBody(std::string_view body);
@@ -26,6 +27,7 @@ std::string FormatDatabaseStatus(const DatabaseStatus& status);
 std::string FormatDatabaseListing(const DatabaseListing& listing);
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing);
 std::string FormatUsageSample(const UsageSample& sample);
+std::string FormatRestoreReport(const std::string& database_name, const RestoreReport& report);
 std::string FormatVerificationReport(const VerificationReport& report);
 std::string FormatNodeListing(std::span<const NodeStatus> nodes);
 

@@ -38,6 +38,13 @@ test("db commands manage a database from creation to deletion", async (context) 
   writeFileSync(join(cli.directory, "out.db-wal"), "");
   cli.expectFailure("db export shop out.db --force", /out.db-wal exists/);
 
+  const { token: lastToken } = cli.runJson("db show shop");
+  cli.expectFailure("db restore shop", /either a token or a timestamp/);
+  assert.match(
+    cli.runWakedb(`db restore shop --timestamp=${new Date().toISOString()}`),
+    new RegExp(`undo this: wakedb db restore shop --token ${lastToken}`),
+  );
+
   cli.expectFailure("db delete shop", /--yes/);
   await cli.startOnTerminal("db delete shop").exchangeText("y\n", /was not deleted/);
   await cli.startOnTerminal("db delete shop").exchangeText("shop\n", /Deleted shop/);

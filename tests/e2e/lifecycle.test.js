@@ -175,3 +175,40 @@ test("a WebSocket client reconnects after its database's name is reused", async 
     assert.deepEqual(await selectColumn(client, "SELECT name FROM sqlite_schema"), []);
   }
 });
+
+test("a restore in place keeps tokens and sessions, and can be undone", async (context) => {
+  const { admin, createToken, openClients, waitForReplica } =
+    await startAuthenticatedCluster(context);
+  const restoreDatabase = (body) => sendAdminRequest(admin, "POST", "databases/app/restore", body);
+  const { token: emptyToken } = await createDatabase(admin, "app");
+  const authToken = createToken("--database=app");
+  const clients = openClients(authToken);
+  await clients[0].execute("CREATE TABLE items AS SELECT 'first' AS name");
+  const { token } = await inspectDatabase(admin, "app");
+  await clients[0].batch(["DROP TABLE items", "CREATE TABLE items AS SELECT 'second', 2"]);
+  await expectItem(clients, "second");
+  await waitForReplica(authToken);
+  const transaction = await clients[2].transaction("read");
+  await expectItem([transaction], "second");
+
+  const restored = await restoreDatabase({ token });
+  assert.equal(restored.restored_token, token);
+  await expectItem(clients, "first");
+  await expectItem([transaction], "second");
+  const result = await clients[3].execute(`/*+ min_token=${restored.token} */ ${SELECT_ITEMS}`);
+  assert.deepEqual(result.columns, ["name"]);
+
+  // With the target's schema cookie, these would reach the one that the open transaction has seen.
+  await clients[0].batch(["ALTER TABLE items ADD a", "ALTER TABLE items ADD b"]);
+  await transaction.commit();
+  for (const client of clients)
+    assert.deepEqual((await client.execute(SELECT_ITEMS)).columns, ["name", "a", "b"]);
+
+  await restoreDatabase({ token: emptyToken });
+  await clients[1].execute("CREATE TABLE items AS SELECT 'third'");
+  await expectItem(clients, "third");
+  await restoreDatabase({ token: restored.previous_token });
+  await expectItem(clients, "second");
+  assert.equal(await selectValue(clients[0], "PRAGMA integrity_check"), "ok");
+  await assert.rejects(restoreDatabase({}), { status: 400 });
+});

@@ -28,6 +28,18 @@ void ExpectViolation(const std::string& expected_prefix,
 
 TEST(PromiseChecker, DetectsWrongHistories) {
   ExpectViolation("lost commit", [](auto& checker) { checker.CheckFinalToken({kId, 0}); });
+  ExpectViolation("lost commit",
+                  [](auto& checker) { checker.RecordUndeletion(kId, {kOtherId, 0}); });
+  ExpectViolation("purged database", [](auto& checker) {
+    checker.RecordPurge(kId);
+    SleepFor(1ms);
+    checker.CheckNotPurged({"db"}, kId);
+  });
+  ExpectViolation("revoked token", [](auto& checker) {
+    checker.RecordRevocation({"db"});
+    SleepFor(2ms);
+    for (const Duration bound : {1ms, 3ms}) checker.CheckNotRevoked({"db", {bound}});
+  });
   ExpectViolation("divergent history", [](auto& checker) { checker.RecordPrefix(kId, {11}); });
   ExpectViolation("duplicate write", [](auto& checker) { checker.RecordPrefix(kId, {10, 10}); });
   ExpectViolation("refused write", [](auto& checker) {

@@ -24,6 +24,17 @@ struct ForkSource {
   std::string database_name;
   std::optional<CommitToken> token;
   std::optional<WallTime> timestamp;
+
+  WAKEDB_FIELDS(database_name, token, timestamp)
+};
+
+struct RestoreReport {
+  // The new commit, the commit whose content it has, and the commit that it follows.
+  CommitToken token;
+  CommitToken restored_token;
+  CommitToken previous_token;
+
+  WAKEDB_FIELDS(token, restored_token, previous_token)
 };
 
 struct UndeleteRequest {
@@ -134,6 +145,9 @@ class Administration {
   virtual Result<DatabaseStatus> UpdateDatabase(const std::string& name,
                                                 const DatabaseSettings& settings) = 0;
   virtual Status SleepDatabase(const std::string& name, bool drop_cache) = 0;
+  // Commits the content of an earlier commit, which `target` selects by token or timestamp. Like
+  // any write, it takes effect at most once, and after an error only if that is kOutcomeUnknown.
+  virtual Result<RestoreReport> RestoreDatabase(const ForkSource& target) = 0;
   // Ends the authentication tokens that name the database and were issued before the call.
   virtual Result<DatabaseStatus> RevokeTokens(const std::string& name) = 0;
 

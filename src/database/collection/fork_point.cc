@@ -78,15 +78,21 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
   return point;
 }
 
+Result<std::shared_ptr<PageStore>> OpenForkPoint(StorageEngine& storage, ObjectStore& store,
+                                                 DatabaseId database_id, const ForkPoint& point) {
+  std::shared_ptr<PageStore> pages = storage.OpenPageStore(store, database_id, point.base);
+  for (const LogRecord& record : point.records) {
+    RETURN_IF_ERROR(ApplyMissingRecords(*pages, {std::make_shared<const LogRecord>(record)}));
+  }
+  return pages;
+}
+
 Result<StoredSnapshot> BuildForkSnapshot(StorageEngine& storage, ObjectStore& store,
                                          DatabaseId fork_id, const ForkPoint& point,
                                          TimePoint deadline) {
   StoredSnapshot snapshot = point.base;
   if (!point.records.empty()) {
-    const std::shared_ptr<PageStore> pages = storage.OpenPageStore(store, fork_id, point.base);
-    for (const LogRecord& record : point.records) {
-      RETURN_IF_ERROR(ApplyMissingRecords(*pages, {std::make_shared<const LogRecord>(record)}));
-    }
+    ASSIGN_OR_RETURN(const auto pages, OpenForkPoint(storage, store, fork_id, point));
     ReadContext context{deadline};
     ASSIGN_OR_RETURN(snapshot, pages->UploadTail(0, context));
   }

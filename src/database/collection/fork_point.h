@@ -18,6 +18,11 @@ struct ForkPoint {
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, const StoreContext& context);
 
+// Returns a page store whose visible snapshot is that commit. `database_id` names its cache
+// entries.
+Result<std::shared_ptr<PageStore>> OpenForkPoint(StorageEngine& storage, ObjectStore& store,
+                                                 DatabaseId database_id, const ForkPoint& point);
+
 // Returns the first snapshot of a fork, uploading the records as its own layers of epoch 0.
 // `point.base` must be pinned.
 Result<StoredSnapshot> BuildForkSnapshot(StorageEngine& storage, ObjectStore& store,

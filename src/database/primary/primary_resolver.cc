@@ -46,6 +46,15 @@ Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
                    region, name);
 }
 
+Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name,
+                                const Manifest& manifest, TimePoint deadline) {
+  const std::optional<Owner>& owner = manifest.owner;
+  if (!owner ||
+      node.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id, deadline))
+    return PlacePrimary(node, manifest.primary_region, name);
+  return FindOwnerNode(node, *owner, deadline);
+}
+
 Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
                                                         Requester requester, TimePoint deadline) {
   if (resolutions_.GetSize() >= node_.options.max_concurrent_wakes &&

@@ -87,5 +87,8 @@ Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimeP
 // Returns the node that should wake the database in `region`, or kUnavailable.
 Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
                              const std::string& name);
+// Returns the live owner, or else the node that would wake the database or take it over.
+Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name,
+                                const Manifest& manifest, TimePoint deadline);
 
 }  // namespace wakedb

@@ -112,12 +112,7 @@ Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
 
 Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manifest,
                                  ControlOperation operation, TimePoint deadline) {
-  const Owner& owner = *manifest.owner;
-  Membership& membership = node_.membership;
-  ASSIGN_OR_RETURN(const NodeRef target, membership.IsStreamAbandoned(owner.region, owner.node_id,
-                                                                      owner.stream_id, deadline)
-                                             ? PlacePrimary(node_, manifest.primary_region, name)
-                                             : FindOwnerNode(node_, owner, deadline));
+  ASSIGN_OR_RETURN(const NodeRef target, FindPrimaryNode(node_, name, manifest, deadline));
   RETURN_IF_ERROR(SendRequest(*target, {operation, name, manifest.database_id}, deadline));
   return {};
 }

@@ -95,6 +95,10 @@ Status RunInspect(Workload& workload, const std::string& node_id,
 }
 
 Status RunDelete(Workload& workload, const std::string& node_id, const std::string& database_name) {
+  // The chain of a write, a deletion and an undeletion shows a lost log tail.
+  const bool is_chained = DrawOneIn(2);
+  if (is_chained) std::ignore = RunSingleWrite(workload, node_id, database_name);
+  if (!workload.cluster.IsRunning(node_id)) return {};
   const SentRequest request{database_name};
   workload.checker.BeginDeletion(request);
   const Status deleted = workload.cluster.CallAdministration(
@@ -102,7 +106,10 @@ Status RunDelete(Workload& workload, const std::string& node_id, const std::stri
       DrawOneIn(4) ? &Administration::DeleteAndPurgeDatabase : &Administration::DeleteDatabase,
       database_name);
   workload.checker.EndDeletion(request, deleted.has_value());
-  return CheckOutcome(workload, "delete", request, deleted);
+  RETURN_IF_ERROR(CheckOutcome(workload, "delete", request, deleted));
+  return is_chained && workload.cluster.IsRunning(node_id)
+             ? RunUndelete(workload, node_id, database_name)
+             : Status();
 }
 
 Status RunRevoke(Workload& workload, const std::string& node_id, const std::string& database_name) {

@@ -39,7 +39,7 @@ class CheckedSession {
     for (size_t index = 0; index < write_count; ++index) {
       const StepResult& step = result.steps.at(index);
       if (!step.error_code.empty()) checker_.RecordRefusal(write_ids[index]);
-      RETURN_IF_ERROR(CheckStep(step));
+      RETURN_IF_ERROR(CheckStepResult(checker_, step));
       RecordWrite(result.response.token, step, write_ids[index]);
     }
     return reads_back ? CheckRead(result) : Status();
@@ -50,7 +50,7 @@ class CheckedSession {
     ASSIGN_OR_RETURN(
         const QueryResult result,
         SendCommits({"BEGIN IMMEDIATE", DrawInsertSql(write_id), "COMMIT"}, {write_id}));
-    for (const StepResult& step : result.steps) RETURN_IF_ERROR(CheckStep(step));
+    for (const StepResult& step : result.steps) RETURN_IF_ERROR(CheckStepResult(checker_, step));
     RecordWrite(result.response.token, result.steps.at(1), write_id);
     return {};
   }
@@ -59,20 +59,20 @@ class CheckedSession {
     // This read can execute on unconfirmed state (A4).
     ASSIGN_OR_RETURN(const QueryResult read,
                      SendStatements({DrawValue({"BEGIN", "BEGIN IMMEDIATE"}), MakeSelectSql()}));
-    RETURN_IF_ERROR(CheckStep(read.steps.at(0)));
+    RETURN_IF_ERROR(CheckStepResult(checker_, read.steps.at(0)));
     RETURN_IF_ERROR(CheckRead(read));
 
     const WriteId write_id = ++workload_.last_write_id;
     const Result<QueryResult> inserted = SendStatements({DrawInsertSql(write_id)}, {std::nullopt});
     SleepFor(DrawDuration(DrawOneIn(10) ? 800ms : 10ms));
-    if (!inserted || !CheckStep(inserted->steps.at(0)) || DrawOneIn(5)) {
+    if (!inserted || !CheckStepResult(checker_, inserted->steps.at(0)) || DrawOneIn(5)) {
       checker_.RecordRefusal(write_id);
       if (DrawOneIn(2)) RETURN_IF_ERROR(SendStatements({"ROLLBACK"}, {std::nullopt}));
       return MakeError(ErrorCode::kStreamExpired, "the client abandoned its transaction");
     }
     ASSIGN_OR_RETURN(const QueryResult committed, SendCommits({"COMMIT"}, {write_id}));
     if (!committed.steps.at(0).error_code.empty()) checker_.RecordRefusal(write_id);
-    RETURN_IF_ERROR(CheckStep(committed.steps.at(0)));
+    RETURN_IF_ERROR(CheckStepResult(checker_, committed.steps.at(0)));
     RecordWrite(committed.response.token, inserted->steps.at(0), write_id);
     // Serializability: no commit lies between the transaction's read and its write.
     checker_.RecordCommit({read.response.token.database_id, read.response.token.lsn + 1}, write_id);
@@ -151,22 +151,12 @@ class CheckedSession {
     return QueryResult{*std::move(response), std::move(steps).value()};
   }
 
-  Status CheckStep(const StepResult& step) {
-    if (step.error_code.empty()) return {};
-    // A write conflict, or a statement timeout during a pause.
-    if (!step.error_code.starts_with("SQLITE_BUSY") && step.error_code != "SQLITE_INTERRUPT") {
-      checker_.ReportViolation(
-          fmt::format("unexpected statement error: {}: {}", step.error_code, step.error_message));
-    }
-    return MakeError(ErrorCode::kUnavailable, "{}", step.error_message);
-  }
-
   // The last step of `result` is the read.
   Status CheckRead(const QueryResult& result) {
     const StepResult& step = result.steps.back();
     const CommitToken& token = result.response.token;
     RecordRows(token.database_id, step);
-    RETURN_IF_ERROR(CheckStep(step));
+    RETURN_IF_ERROR(CheckStepResult(checker_, step));
     ++workload_.event_counts[result.response.is_replica ? "replica_read" : "primary_read"];
     if (step.rows.size() != token.lsn) {
       checker_.ReportViolation(fmt::format("wrong token: {} for a read of {} writes",
@@ -211,6 +201,16 @@ Status RunRandomWrite(CheckedSession& session) {
 }
 
 }  // namespace
+
+Status CheckStepResult(PromiseChecker& checker, const StepResult& step) {
+  if (step.error_code.empty()) return {};
+  // A write conflict, or a statement timeout during a pause.
+  if (!step.error_code.starts_with("SQLITE_BUSY") && step.error_code != "SQLITE_INTERRUPT") {
+    checker.ReportViolation(
+        fmt::format("unexpected statement error: {}: {}", step.error_code, step.error_message));
+  }
+  return MakeError(ErrorCode::kUnavailable, "{}", step.error_message);
+}
 
 void RunRandomSession(Workload& workload, const std::string& node_id,
                       const std::string& database_name) {

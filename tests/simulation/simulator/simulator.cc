@@ -5,6 +5,7 @@
 
 #include "tests/simulation/simulator/fault_injector.h"
 #include "tests/simulation/simulator/random_choice.h"
+#include "tests/simulation/simulator/restore_workload.h"
 #include "tests/simulation/simulator/schema.h"
 
 namespace wakedb {
@@ -13,6 +14,7 @@ namespace {
 // Once the faults have ended: for one operation to succeed, and for every request to return.
 constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kCompletionTimeout = 5min;
+const std::string kRestoredName = "restored";
 
 using Operation = Status (*)(Workload&, const std::string& node_id,
                              const std::string& database_name);
@@ -71,7 +73,9 @@ void RunAdministrators(Workload& workload, const Schedule& schedule) {
 }
 
 // Retries `operation` through one node. Returns false if it fails or the database does not exist.
-bool RequireProgress(Workload& workload, Operation operation, const std::string& database_name) {
+bool RequireProgress(Workload& workload,
+                     const std::function<std::remove_pointer_t<Operation>>& operation,
+                     const std::string& database_name) {
   const std::string node_id = DrawElement(workload.cluster.ListNodeIds());
   for (const TimePoint deadline = GetTime() + kRecoveryTimeout;; SleepFor(500ms)) {
     SleepFor(1ns);  // The checker requires only strictly earlier acknowledgements.
@@ -93,7 +97,14 @@ void CheckFinalState(Workload& workload, const std::string& name) {
 }
 
 void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& schedule) {
+  RestoreWorkload restores(workload, kRestoredName);
   TaskGroup tasks;
+  if (DrawOneIn(3)) {
+    tasks.SpawnTask([&] {
+      RunClients(workload, schedule, 200ms,
+                 std::bind_front(&RestoreWorkload::RunRandomOperation, &restores));
+    });
+  }
   tasks.SpawnTask([&] { RunSessions(workload, schedule); });
   tasks.SpawnTask([&] {
     RunClients(workload, schedule, 500ms, [&](const std::string& node_id) {
@@ -107,6 +118,10 @@ void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& 
     for (const std::string& name : *names)
       tasks.SpawnTask([&workload, name] { CheckFinalState(workload, name); });
   }
+  const auto read_restored = [&](Workload&, const std::string& node_id, const std::string&) {
+    return restores.RunFinalRead(node_id);
+  };
+  RequireProgress(workload, read_restored, kRestoredName);
 }
 
 SeedOutcome RunScenario(Simulation& simulation) {
@@ -128,6 +143,7 @@ SeedOutcome RunScenario(Simulation& simulation) {
   if (DrawOneIn(2)) workload.transient_names = {"transient-a", "transient-b"};
   for (const std::string& name : workload.permanent_names)
     RequireProgress(workload, RunImport, name);
+  RequireProgress(workload, RunImport, kRestoredName);
 
   const Schedule schedule = DrawSchedule();
   workload.end_time = schedule.end_time;

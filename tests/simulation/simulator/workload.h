@@ -28,6 +28,9 @@ struct Workload {
   std::map<std::string, std::optional<CommitToken>> last_tokens;
 };
 
+// Fails if the statement did, and reports an error that no fault explains.
+Status CheckStepResult(PromiseChecker& checker, const StepResult& step);
+
 // Runs a few random reads and transactions in one session.
 void RunRandomSession(Workload& workload, const std::string& node_id,
                       const std::string& database_name);

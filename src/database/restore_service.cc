@@ -1,0 +1,147 @@
+#include "database/restore_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "database/collection/fork_point.h"
+#include "database/collection/pins.h"
+#include "database/common/retry.h"
+#include "storage/page_restore.h"
+
+namespace wakedb {
+namespace {
+
+constexpr int kMaxRedirectCount = 3;
+
+std::unexpected<Error> MakeNotOwnerError(const Primary& primary) {
+  return MakeError(ErrorCode::kFenced, "this node no longer owns database {}", primary.GetName());
+}
+
+}  // namespace
+
+struct RestoreService::Request {
+  // A retry must not restore a later database of the same name.
+  DatabaseId database_id;
+  ForkSource target;
+
+  WAKEDB_FIELDS(database_id, target)
+};
+
+Result<RestoreReport> RestoreService::RestoreDatabase(const ForkSource& target,
+                                                      TimePoint retry_deadline) {
+  RETURN_IF_ERROR(ValidateName("database", target.database_name));
+  if (target.token.has_value() == target.timestamp.has_value())
+    return MakeError(ErrorCode::kInvalidArgument, "a restore needs either a token or a timestamp");
+  RETURN_IF_ERROR(node_.RequireUpgradedCluster("a restore in place"));
+  ASSIGN_OR_RETURN(const VersionedManifest stored,
+                   catalog_.FindManifest(target.database_name, {retry_deadline}));
+  for (Backoff backoff(500ms);;) {
+    Result<RestoreReport> report =
+        SendToPrimary({stored.manifest.database_id, target}, retry_deadline);
+    if (report || !IsRetryable(report.error().code) || !backoff.WaitBeforeRetry(retry_deadline))
+      return report;
+  }
+}
+
+Result<RestoreReport> RestoreService::SendToPrimary(const Request& request, TimePoint deadline) {
+  const std::string& name = request.target.database_name;
+  ASSIGN_OR_RETURN(const VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
+  ASSIGN_OR_RETURN(const NodeRef first_node,
+                   FindPrimaryNode(node_, name, stored.manifest, deadline));
+  const std::string message = SerializeValue(request);
+  NodeInfo peer = *first_node;
+  for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
+    // The peer enforces the timeouts, and the connection detects its failure.
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     peer.id == node_.GetLocalNode().id
+                         ? HandlePeerRequest(message)
+                         : node_.peers.CallPeer(peer, PeerMethod::kRestoreDatabase, message,
+                                                kNoDeadline, nullptr));
+    ASSIGN_OR_RETURN(const Reply reply, DeserializeValue<Reply>(bytes, "restore reply"));
+    if (const auto* const report = std::get_if<RestoreReport>(&reply)) return *report;
+    peer = std::get<NodeInfo>(reply);
+  }
+  return MakeError(ErrorCode::kUnavailable, "no node accepted the restore of database {}", name);
+}
+
+Result<std::string> RestoreService::HandlePeerRequest(std::string_view message) {
+  ASSIGN_OR_RETURN(const auto request, DeserializeValue<Request>(message, "restore request"));
+  const std::string& name = request.target.database_name;
+  ASSIGN_OR_RETURN(PrimaryLocation location,
+                   resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kAdministration,
+                                            GetTime() + node_.options.request_timeout));
+  location.wake_permit.reset();
+  if (!location.local_primary) return SerializeValue(Reply(*location.remote_node));
+  Primary& primary = *location.local_primary;
+  RETURN_IF_ERROR(primary.WaitForLease(GetTime() + node_.options.request_timeout));
+  if (primary.GetId() != request.database_id)
+    return MakeError(ErrorCode::kNotFound, "database {} was deleted during the restore", name);
+  ASSIGN_OR_RETURN(const RestoreReport report, CommitRestore(primary, request.target));
+  return SerializeValue(Reply(report));
+}
+
+Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const ForkSource& target) {
+  const std::shared_ptr<void> activity = primary.BeginActivity();
+  if (!activity) return MakeNotOwnerError(primary);
+  primary.RecordUse(GetTime());
+  ASSIGN_OR_RETURN(std::shared_ptr<WriteSet> write_set, primary.BeginWrite(/*stop_token=*/{}));
+  const Lsn previous_lsn = write_set->GetBase()->GetCommit().lsn;
+  ReadContext context{GetTime() + node_.options.sql.write_statement_timeout, StorePriority::kFlush};
+  const Result<Lsn> target_lsn = FillWriteSet(primary, target, *write_set, context);
+  Status appended =
+      target_lsn ? primary.CommitWrite(*write_set, context) : std::unexpected(target_lsn.error());
+  write_set.reset();
+  // An unconfirmed layer upload commits nothing.
+  if (appended.HasError(ErrorCode::kOutcomeUnknown))
+    appended.error().code = ErrorCode::kUnavailable;
+  RETURN_IF_ERROR(appended);
+  if (const Status confirmed = primary.GetPipeline().WaitForConfirmation(
+          previous_lsn + 1, GetTime() + node_.options.commit_timeout);
+      !confirmed) {
+    return MakeError(
+        ErrorCode::kOutcomeUnknown, "the restore may have been committed after token {}: {}",
+        CommitToken{primary.GetId(), previous_lsn}.ToString(), confirmed.error().message);
+  }
+  return RestoreReport{.token = {primary.GetId(), previous_lsn + 1},
+                       .restored_token = {primary.GetId(), *target_lsn},
+                       .previous_token = {primary.GetId(), previous_lsn}};
+}
+
+Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& target,
+                                         WriteSet& write_set, ReadContext& context) {
+  // Under the write lock, this puts the whole history into the manifest.
+  RETURN_IF_ERROR(primary.FlushTail());
+  const auto make_context = [&] { return StoreContext{GetTime() + node_.options.request_timeout}; };
+  ASSIGN_OR_RETURN(const VersionedManifest stored,
+                   catalog_.FindManifest(primary.GetName(), make_context()));
+  const Manifest& manifest = stored.manifest;
+  if (manifest.database_id != primary.GetId() ||
+      manifest.snapshot.commit != write_set.GetBase()->GetCommit())
+    return MakeNotOwnerError(primary);
+  ASSIGN_OR_RETURN(const ForkPoint point, FindForkPoint(node_, manifest, target, make_context()));
+
+  // An id of its own keeps the target's pages apart from the primary's in the cache.
+  const DatabaseId cache_id = GenerateUniqueId();
+  const absl::Cleanup drop_cache = [&] { node_.storage.DropCachedData(cache_id); };
+  ObjectStore& store = node_.stores.GetStore(manifest.home_region);
+  ASSIGN_OR_RETURN(const auto pages, OpenForkPoint(node_.storage, store, cache_id, point));
+  const SnapshotRef snapshot = pages->GetVisibleSnapshot();
+  const PageNumber page_count = snapshot->GetCommit().page_count;
+  if (const uint64_t size_bytes = uint64_t{page_count} * snapshot->GetPageSize();
+      size_bytes > manifest.max_size_bytes && page_count > write_set.GetPageCount()) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the restored state has {} bytes, which exceeds max_size_bytes={}", size_bytes,
+                     manifest.max_size_bytes);
+  }
+  const Status restored = RestorePages(*snapshot, write_set, context, [&] {
+    return primary.GetState() <= Primary::State::kQuiescing ? Status() : MakeNotOwnerError(primary);
+  });
+  // The pages are copied, so the target needs no pin. A collected layer only fails the attempt.
+  if (restored.HasError(ErrorCode::kCorrupt)) {
+    RETURN_IF_ERROR(CheckVersionIsRetained(store, primary.GetName(), manifest,
+                                           point.base.lineage.version, make_context()));
+  }
+  RETURN_IF_ERROR(restored);
+  return snapshot->GetCommit().lsn;
+}
+
+}  // namespace wakedb

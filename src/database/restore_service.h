@@ -1,0 +1,40 @@
+#pragma once
+
+#include <variant>
+
+#include "database/api/administration.h"
+#include "database/primary/primary_resolver.h"
+
+namespace wakedb {
+
+// Restores databases in place. The primary commits the pages of the target commit like any other
+// transaction, so replicas, takeovers and garbage collection need no rule for it. Thread-safe.
+class RestoreService {
+ public:
+  RestoreService(const NodeContext& node, Catalog& catalog, PrimaryResolver& resolver)
+      : node_(node), catalog_(catalog), resolver_(resolver) {}
+
+  // Implements Administration::RestoreDatabase(). Repeats only attempts that had no effect, and
+  // starts none after `retry_deadline`.
+  Result<RestoreReport> RestoreDatabase(const ForkSource& target, TimePoint retry_deadline);
+
+  // For PeerMethod::kRestoreDatabase.
+  Result<std::string> HandlePeerRequest(std::string_view message);
+
+ private:
+  struct Request;
+  // A node that cannot become the primary names the one to ask.
+  using Reply = std::variant<RestoreReport, NodeInfo>;
+
+  Result<RestoreReport> SendToPrimary(const Request& request, TimePoint deadline);
+  Result<RestoreReport> CommitRestore(Primary& primary, const ForkSource& target);
+  // Returns the LSN of the target commit.
+  Result<Lsn> FillWriteSet(Primary& primary, const ForkSource& target, WriteSet& write_set,
+                           ReadContext& context);
+
+  const NodeContext& node_;
+  Catalog& catalog_;
+  PrimaryResolver& resolver_;
+};
+
+}  // namespace wakedb
