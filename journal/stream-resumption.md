@@ -2,7 +2,7 @@
 
 ## Problem
 
-The `libsql` driver, and Knex through it, keeps one baton for the life of a connection and keeps it after an error. So any event that ended a stream
+The `libsql` driver and Knex use one stream for the life of a connection, and `libsql` keeps its baton after an error. So any event that ended a stream
 broke the connection permanently: 60 s without a request, a restart of the node, one refused write, or a cursor that `get()` dropped after its first row.
 
 ## Options
