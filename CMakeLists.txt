@@ -27,7 +27,7 @@ function(add_wakedb_library name)
 endfunction()
 
 # A directory depends only on those before it.
-foreach(directory base allocator runtime http store log storage sql cluster database server
+foreach(directory base allocator runtime sandbox http store log storage sql cluster database server
     localstore cli)
   add_subdirectory(src/${directory})
 endforeach()

@@ -6,15 +6,22 @@ foreach(package absl CLI11 fmt GTest mimalloc nlohmann_json OpenSSL pugixml simd
   find_package(${package} REQUIRED)
 endforeach()
 
-# Only SQLite is taken from the conda prefix: its other libraries must not shadow the system's.
-find_library(SQLITE_LIBRARY libsqlite3.so.0 HINTS ${PROJECT_SOURCE_DIR}/.deps/conda/lib REQUIRED)
-find_file(SQLITE_HEADER sqlite3.h HINTS ${PROJECT_SOURCE_DIR}/.deps/conda/include REQUIRED)
-configure_file(${SQLITE_LIBRARY} sqlite/libsqlite3.so.0 COPYONLY)
-configure_file(${SQLITE_HEADER} sqlite/sqlite3.h COPYONLY)
-add_library(sqlite SHARED IMPORTED)
-set_target_properties(sqlite PROPERTIES
-  IMPORTED_LOCATION ${PROJECT_BINARY_DIR}/sqlite/libsqlite3.so.0
-  INTERFACE_INCLUDE_DIRECTORIES ${PROJECT_BINARY_DIR}/sqlite)
+# scripts/prepare-sources fills these.
+set(SQLITE_DIRECTORY ${PROJECT_SOURCE_DIR}/.deps/sqlite)
+set(WABT_DIRECTORY ${PROJECT_SOURCE_DIR}/.deps/wabt)
+set(SQLITE_FEATURES DQS=3 LIKE_DOESNT_MATCH_BLOBS OMIT_LOAD_EXTENSION SOUNDEX STRICT_SUBTYPE
+  ENABLE_DBSTAT_VTAB ENABLE_EXPLAIN_COMMENTS ENABLE_FTS3 ENABLE_FTS3_PARENTHESIS ENABLE_FTS4
+  ENABLE_FTS5 ENABLE_GEOPOLY ENABLE_MATH_FUNCTIONS ENABLE_PERCENTILE ENABLE_RTREE ENABLE_STAT4
+  ENABLE_UPDATE_DELETE_LIMIT)
+list(TRANSFORM SQLITE_FEATURES PREPEND SQLITE_)
+
+# Without the sandbox, for local files of the command line, tests and benchmarks.
+add_library(sqlite STATIC ${SQLITE_DIRECTORY}/sqlite3.c)
+target_include_directories(sqlite SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/sqlite)
+configure_file(${SQLITE_DIRECTORY}/sqlite3.h sqlite/sqlite3.h COPYONLY)
+target_compile_definitions(sqlite PRIVATE ${SQLITE_FEATURES} SQLITE_USE_URI)
+target_compile_options(sqlite PRIVATE -w -O2 -fno-sanitize=all)
+set_target_properties(sqlite PROPERTIES C_COMPILER_LAUNCHER "${CMAKE_CXX_COMPILER_LAUNCHER}")
 
 # Debian ships llhttp as C source.
 add_library(llhttp STATIC /usr/share/llhttp/api.c /usr/share/llhttp/http.c /usr/share/llhttp/llhttp.c)

@@ -7,7 +7,6 @@ endforeach()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME runtime)
 install(TARGETS wakedb DESTINATION bin)
-install(FILES $<TARGET_FILE:sqlite> DESTINATION lib/wakedb)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/wakedb)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/wakedb)
 install(FILES wakedb.service wakedb.toml DESTINATION share/doc/wakedb/examples)

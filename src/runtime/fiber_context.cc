@@ -103,6 +103,8 @@ thread_local StackPool stack_pool;
 
 }  // namespace
 
+char* AcquireFiberStack() { return stack_pool.AcquireStack(); }
+void ReleaseFiberStack(char* stack) { stack_pool.ReleaseStack(stack); }
 void TrimStackPool() { stack_pool.TrimStacks(); }
 
 AbandonableTask::~AbandonableTask() {

@@ -62,6 +62,9 @@ class FiberContext {
   } sanitizer_ [[maybe_unused]];
 };
 
+// Returns the lowest address of a stack of kFiberStackBytes, from the calling thread's pool.
+char* AcquireFiberStack();
+void ReleaseFiberStack(char* stack);
 // Frees some of the stacks that the calling thread keeps for later fibers.
 void TrimStackPool();
 

@@ -1,6 +1,7 @@
 #include "sql/alter_column.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include "sql/tokenizer.h"
@@ -18,7 +19,7 @@ struct ColumnInfo {
 class ColumnAlteration {
  public:
   ColumnAlteration(SqlConnectionState& connection, const AlterColumnStatement& statement)
-      : handle_(connection.handle.get()),
+      : instance_(connection.host.GetInstance()),
         authorizer_(connection.authorizer),
         statement_(statement),
         new_name_(Tokenizer(statement.definition).ReadToken().GetIdentifier()) {}
@@ -68,7 +69,7 @@ class ColumnAlteration {
  private:
   template <typename... Args>
   SqlResult<TextRows> RunSql(fmt::format_string<Args...> format, Args&&... args) {
-    return QueryRows(handle_, fmt::format(format, std::forward<Args>(args)...));
+    return QueryRows(instance_, fmt::format(format, std::forward<Args>(args)...));
   }
 
   std::unexpected<SqlError> MakeSchemaError() const {
@@ -79,8 +80,9 @@ class ColumnAlteration {
     constexpr char kSql[] = R"sql(
         SELECT schema, name, type FROM pragma_table_list(?1)
         WHERE ?2 COLLATE NOCASE IN ('', schema) ORDER BY schema = 'main')sql";
-    ASSIGN_OR_RETURN(const TextRows rows,
-                     QueryRows(handle_, kSql, {statement_.table, statement_.schema.value_or("")}));
+    ASSIGN_OR_RETURN(
+        const TextRows rows,
+        QueryRows(instance_, kSql, {statement_.table, statement_.schema.value_or("")}));
     if (rows.empty()) return MakeSqlError("SQLITE_ERROR", "no such table: {}", statement_.table);
     schema_ = rows[0][0] == "temp" ? "temp" : "main";
     table_ = rows[0][1];
@@ -94,7 +96,7 @@ class ColumnAlteration {
     ASSIGN_OR_RETURN(
         const TextRows rows,
         QueryRows(
-            handle_,
+            instance_,
             fmt::format(
                 "SELECT sql FROM {}.sqlite_master WHERE type = 'table' AND name = ? COLLATE NOCASE",
                 schema_),
@@ -107,7 +109,7 @@ class ColumnAlteration {
     ASSIGN_OR_RETURN(
         const TextRows rows,
         QueryRows(
-            handle_,
+            instance_,
             "SELECT name, type, dflt_value, hidden FROM pragma_table_xinfo(?, ?) ORDER BY cid",
             {table_, schema_}));
     std::vector<ColumnInfo> columns;
@@ -125,7 +127,7 @@ class ColumnAlteration {
         SELECT list.name, key.seqno, key.name, key."desc", iif(list.origin = 'pk', upper(key.coll), '')
         FROM pragma_index_list(?1, ?2) list, pragma_index_xinfo(list.name, ?2) key
         WHERE list.origin != 'c' AND key.key ORDER BY 1, 2)sql";
-    ASSIGN_OR_RETURN(TextRows layout, QueryRows(handle_, kSql, {table_, schema_}));
+    ASSIGN_OR_RETURN(TextRows layout, QueryRows(instance_, kSql, {table_, schema_}));
     ASSIGN_OR_RETURN(const std::string sql, ReadCreateSql());
     if (HasKeyword(sql, "AUTOINCREMENT")) layout.push_back({"AUTOINCREMENT"});
     return layout;
@@ -141,10 +143,11 @@ class ColumnAlteration {
         {table_}));
     // The stored text omits TEMP.
     if (schema_ == "temp") create_sql.insert(std::string_view("CREATE").size(), " TEMP");
-    RETURN_IF_ERROR(QueryRows(handle_, create_sql));
+    RETURN_IF_ERROR(QueryRows(instance_, create_sql));
     ASSIGN_OR_RETURN(const TextRows new_layout, DescribeLayout());
     ASSIGN_OR_RETURN(std::vector<ColumnInfo> columns, ListColumns());
-    RETURN_IF_ERROR(QueryText(handle_, "ROLLBACK TO wakedb_validation; RELEASE wakedb_validation"));
+    RETURN_IF_ERROR(
+        QueryText(instance_, "ROLLBACK TO wakedb_validation; RELEASE wakedb_validation"));
     if (new_layout == old_layout) return columns;
     return MakeSqlError(
         "SQLITE_ERROR",
@@ -156,17 +159,20 @@ class ColumnAlteration {
   // Runs `sql`, which changes sqlite_master, and makes every connection reload the schema.
   SqlStatus EditSchema(const std::string& sql, std::initializer_list<std::string_view> arguments) {
     ASSIGN_OR_RETURN(const TextRows version, RunSql("PRAGMA {}.schema_version", schema_));
-    const auto next_version = static_cast<int32_t>(std::stoll(version.at(0).at(0)) + 1);
-    SetHandleOption(handle_, SQLITE_DBCONFIG_DEFENSIVE, false);
-    SetHandleOption(handle_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, true);
+    int32_t current_version = 0;
+    if (version.empty() || !absl::SimpleAtoi(version[0][0], &current_version))
+      return MakeSchemaError();
+    const auto next_version = static_cast<int32_t>(int64_t{current_version} + 1);
+    SetHandleOption(instance_, SQLITE_DBCONFIG_DEFENSIVE, false);
+    SetHandleOption(instance_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, true);
     const SqlStatus status = authorizer_.RunTrusted([&]() -> SqlStatus {
-      RETURN_IF_ERROR(QueryRows(handle_, sql, arguments));
+      RETURN_IF_ERROR(QueryRows(instance_, sql, arguments));
       // Unlike writable_schema = RESET, this also makes a later rollback drop the parsed schema.
       RETURN_IF_ERROR(RunSql("PRAGMA {}.schema_version = {}", schema_, next_version));
       return {};
     });
-    SetHandleOption(handle_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, false);
-    SetHandleOption(handle_, SQLITE_DBCONFIG_DEFENSIVE, true);
+    SetHandleOption(instance_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, false);
+    SetHandleOption(instance_, SQLITE_DBCONFIG_DEFENSIVE, true);
     RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(RunSql("SELECT 1 FROM {}.sqlite_master WHERE 0", schema_));
     return {};
@@ -180,16 +186,17 @@ class ColumnAlteration {
       if (!column.is_generated)
         assignments.push_back(fmt::format("{0} = {0}", QuoteIdentifier(column.name)));
     }
-    const int64_t initial_change_count = sqlite3_total_changes64(handle_);
-    SetHandleOption(handle_, SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
+    const int64_t initial_change_count = instance_.GetSharedState().total_change_count;
+    SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
     const auto updated =
         RunSql("UPDATE OR ABORT {} SET {}", qualified_table_, fmt::join(assignments, ", "));
-    SetHandleOption(handle_, SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
+    SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
     if (!updated) {
       return MakeSqlError(updated.error().code, "cannot apply ALTER COLUMN to the rows of {}: {}",
                           table_, updated.error().message);
     }
-    if (sqlite3_total_changes64(handle_) - initial_change_count == sqlite3_changes64(handle_))
+    if (instance_.GetSharedState().total_change_count - initial_change_count ==
+        instance_.GetSharedState().change_count)
       return {};
     return MakeSqlError("SQLITE_CONSTRAINT",
                         "ALTER COLUMN {}.{} would change other rows through an ON UPDATE action or "
@@ -197,7 +204,7 @@ class ColumnAlteration {
                         table_, statement_.column);
   }
 
-  sqlite3* const handle_;
+  Instance& instance_;
   SqlAuthorizer& authorizer_;
   const AlterColumnStatement& statement_;
   const std::string new_name_;
@@ -209,18 +216,18 @@ class ColumnAlteration {
 }  // namespace
 
 SqlStatus AlterColumn(SqlConnectionState& connection, const AlterColumnStatement& statement) {
-  sqlite3* const handle = connection.handle.get();
+  Instance& instance = connection.host.GetInstance();
   const bool was_in_transaction = connection.IsInTransaction();
-  RETURN_IF_ERROR(QueryText(handle, "SAVEPOINT wakedb_alter_column"));
+  RETURN_IF_ERROR(QueryText(instance, "SAVEPOINT wakedb_alter_column"));
   SqlStatus status = [&]() -> SqlStatus {
     RETURN_IF_ERROR(ColumnAlteration(connection, statement).ApplyChanges());
-    RETURN_IF_ERROR(QueryText(handle, "RELEASE wakedb_alter_column"));
+    RETURN_IF_ERROR(QueryText(instance, "RELEASE wakedb_alter_column"));
     return {};
   }();
   if (status || !connection.IsInTransaction()) return status;
   const auto rolled_back = QueryText(
-      handle, was_in_transaction ? "ROLLBACK TO wakedb_alter_column; RELEASE wakedb_alter_column"
-                                 : "ROLLBACK");
+      instance, was_in_transaction ? "ROLLBACK TO wakedb_alter_column; RELEASE wakedb_alter_column"
+                                   : "ROLLBACK");
   if (!rolled_back) {
     connection.governor.RecordFatalError(
         {ErrorCode::kInternal,

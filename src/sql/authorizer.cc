@@ -1,5 +1,7 @@
 #include "sql/authorizer.h"
 
+#include "sql/tokenizer.h"
+
 namespace wakedb {
 namespace {
 
@@ -12,39 +14,31 @@ bool IsEmulatedPragma(std::string_view name) {
 
 }  // namespace
 
-void SqlAuthorizer::AttachTo(sqlite3* handle) {
-  const auto authorize = [](void* self, int action, const char* first, const char* second,
-                            const char* schema, const char* trigger) {
-    auto& authorizer = *static_cast<SqlAuthorizer*>(self);
-    if (trigger != nullptr && authorizer.dropped_table_)
-      authorizer.dropped_table_->fires_triggers = true;
-    return authorizer.AuthorizeAction(action, first, second, schema);
-  };
-  sqlite3_set_authorizer(handle, authorize, this);
-}
-
-int SqlAuthorizer::AuthorizeAction(int action, const char* first, const char* second,
-                                   const char* schema) {
+int SqlAuthorizer::AuthorizeAction(int action, Argument first, Argument second, Argument schema,
+                                   bool is_in_trigger) {
+  if (is_in_trigger && dropped_table_) dropped_table_->fires_triggers = true;
   if (is_trusted_) return SQLITE_OK;
-  const bool is_temporary = schema != nullptr && std::string_view(schema) == "temp";
+  const bool is_temporary = schema == "temp";
   switch (action) {
     case SQLITE_PRAGMA:
-      if (schema == nullptr && kind_ != StatementKind::kReadPragma &&
-          kind_ != StatementKind::kExplain && IsEmulatedPragma(first)) {
-        return DenyAction(fmt::format("pragma_{0}, unlike PRAGMA {0},", first));
+      if (first && !schema && kind_ != StatementKind::kReadPragma &&
+          kind_ != StatementKind::kExplain && IsEmulatedPragma(*first)) {
+        return DenyAction(fmt::format("pragma_{0}, unlike PRAGMA {0},", *first));
       }
-      return AuthorizePragma(first, second, is_temporary);
+      return AuthorizePragma(first.value_or(""), second, is_temporary);
     case SQLITE_READ:
-      if (first != nullptr && sqlite3_strlike("pragma_%_check", first, 0) == 0)
+      if (const Token table{first.value_or("")};
+          table == "PRAGMA_INTEGRITY_CHECK" || table == "PRAGMA_QUICK_CHECK")
         checks_integrity_ = true;
       return SQLITE_OK;
     case SQLITE_ATTACH:
       // VACUUM attaches an unnamed temporary database.
-      if (kind_ == StatementKind::kVacuum && first != nullptr && *first == '\0') return SQLITE_OK;
+      if (kind_ == StatementKind::kVacuum && first == "") return SQLITE_OK;
       return DenyAction("ATTACH or VACUUM INTO");
     case SQLITE_DROP_TABLE:
     case SQLITE_DROP_TEMP_TABLE:
-      dropped_table_ = std::make_unique<DroppedTable>(schema, first);
+      dropped_table_ = std::make_unique<DroppedTable>(std::string(schema.value_or("")),
+                                                      std::string(first.value_or("")));
       return SQLITE_OK;
     case SQLITE_DETACH:
       return DenyAction("DETACH");
@@ -57,11 +51,11 @@ int SqlAuthorizer::AuthorizeAction(int action, const char* first, const char* se
   }
 }
 
-int SqlAuthorizer::AuthorizePragma(std::string_view name, const char* argument, bool is_temporary) {
+int SqlAuthorizer::AuthorizePragma(std::string_view name, Argument argument, bool is_temporary) {
   using enum PragmaPolicy;
   const PragmaRule* rule = FindPragmaRule(name);
   if (rule == nullptr) return DenyAction(fmt::format("PRAGMA {}", name));
-  if (is_temporary && rule->WritesDatabase(argument != nullptr)) {
+  if (is_temporary && rule->WritesDatabase(argument.has_value())) {
     return DenyAction(fmt::format("PRAGMA temp.{}", name));
   }
   if (rule->substitute_sql != nullptr) {
@@ -69,7 +63,7 @@ int SqlAuthorizer::AuthorizePragma(std::string_view name, const char* argument, 
     return SQLITE_IGNORE;
   }
   if (rule->name == "integrity_check" || rule->name == "quick_check") checks_integrity_ = true;
-  if (argument == nullptr) return SQLITE_OK;
+  if (!argument) return SQLITE_OK;
   switch (rule->policy) {
     case kRead:
     case kWrite:
@@ -77,7 +71,7 @@ int SqlAuthorizer::AuthorizePragma(std::string_view name, const char* argument, 
       return SQLITE_OK;
     case kAutoVacuum:
     case kSession:
-      intercepted_pragma_ = {rule, argument};
+      intercepted_pragma_ = {rule, std::string(*argument)};
       return SQLITE_IGNORE;
     case kIgnored:
       return SQLITE_IGNORE;

@@ -19,8 +19,11 @@ class SqlAuthorizer {
     std::string value;
   };
 
-  // This object must outlive `handle`.
-  void AttachTo(sqlite3* handle);
+  using Argument = std::optional<std::string_view>;
+
+  // Has the arguments and result of SQLite's callback.
+  int AuthorizeAction(int action, Argument first, Argument second, Argument schema,
+                      bool is_in_trigger);
 
   // `kind` is the statement that will run, or kExplain for one that is only compiled.
   void StartStatement(StatementKind kind) {
@@ -49,8 +52,7 @@ class SqlAuthorizer {
   bool HasCreatedTemporaryObject() const { return has_created_temporary_object_; }
 
  private:
-  int AuthorizeAction(int action, const char* first, const char* second, const char* schema);
-  int AuthorizePragma(std::string_view name, const char* argument, bool is_temporary);
+  int AuthorizePragma(std::string_view name, Argument argument, bool is_temporary);
   int DenyAction(std::string_view description);
 
   StatementKind kind_ = StatementKind::kEmpty;

@@ -4,14 +4,16 @@
 
 #include "base/metrics.h"
 #include "runtime/runtime.h"
-#include "sql/sandbox.h"
 #include "sql/statement_runner.h"
-#include "sql/vfs.h"
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kIdleStatementCacheBytes = 64 * kKiB;
+// An instance's memory never shrinks. One without session state is replaced after a program if it
+// is larger than the first size, and when idle if it has more than the second size unused.
+constexpr size_t kMaxRetainedBytes = 8 * kMiB;
+constexpr size_t kMaxIdleUnusedBytes = 256 * kKiB;
 constexpr size_t kTypicalStepResultBytes = 384;
 // A message can quote a value, and errors are exempt from the result size limit.
 constexpr size_t kMaxErrorMessageBytes = 1 * kKiB;
@@ -24,109 +26,100 @@ prometheus::Gauge& GetConnectionGauge() {
 
 class SqliteConnection final : public Connection {
  public:
-  SqliteConnection(uint64_t max_size_bytes, const SqlOptions& options)
-      : state_{.governor = ResourceGovernor(options), .max_size_bytes = max_size_bytes} {
+  SqliteConnection(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options)
+      : page_size_(page_size), max_size_bytes_(max_size_bytes), options_(options) {
     GetConnectionGauge().Increment();
   }
 
-  ~SqliteConnection() override {
-    const ResourceGovernor::Activation activation(state_.governor);
-    // Makes SQLite's rollback skip all I/O. The write set is dropped with the file.
-    state_.governor.RecordFatalError({ErrorCode::kStreamExpired, "closed"});
-    RunGuarded([&] {
-      state_.statements.TrimTo(0);
-      state_.handle.reset();
-    });
-    GetConnectionGauge().Decrement();
-  }
-
-  SqlStatus OpenHandle(uint32_t page_size) {
-    const ResourceGovernor::Activation activation(state_.governor);
-    ASSIGN_OR_RETURN(state_.handle, OpenVfsHandle());
-    sqlite3* const handle = state_.handle.get();
-    state_.file = &GetSnapshotFile(handle);
-    handle_memory_ = state_.governor.ListBlocksSince(0);
-    if (state_.governor.GetOptions().runahead) state_.file->EnableRunahead(state_.runahead);
-    RETURN_IF_ERROR(
-        ConfigureSandbox(handle, page_size, state_.max_size_bytes, state_.governor.GetOptions()));
-    state_.authorizer.AttachTo(handle);
-    return state_.counters.AttachTo(handle);
-  }
+  ~SqliteConnection() override { GetConnectionGauge().Decrement(); }
 
   Status ExecuteProgram(const Program& program, ExecutionContext& context) override {
     // With many awake databases, a connection has left the CPU's caches before its next program.
     PrefetchMemory(this, sizeof(*this));
-    handle_memory_.PrefetchRanges();
-    PrefetchMemory(state_.file, sizeof(SnapshotFile));
-    state_.governor.PrefetchState();
-    if (!program.steps.empty()) state_.statements.PrefetchIndex(program.steps.front().sql);
-    RETURN_IF_ERROR(state_.governor.GetFatalStatus());
+    if (!state_) RETURN_IF_ERROR(CreateInstance());
+    PrefetchMemory(&state_->guest, offsetof(SharedState, input_buffer) + kCacheLineBytes);
+    if (!program.steps.empty()) state_->statements.PrefetchIndex(program.steps.front().sql);
+    RETURN_IF_ERROR(state_->governor.GetFatalStatus());
     // Rejects a malformed condition before any step takes effect.
     for (const Step& step : program.steps) {
       RETURN_IF_ERROR(EvaluateCondition(step.condition, {}, /*is_autocommit=*/true));
     }
-    const ResourceGovernor::Activation activation(state_.governor);
-    SessionPragmas& pragmas = state_.pragmas;
-    sqlite3* const handle = state_.handle.get();
+    SessionPragmas& pragmas = state_->pragmas;
+    Instance& instance = state_->host.GetInstance();
     if (pragmas.GetValues() != context.state.pragmas) {
       RETURN_IF_ERROR(
-          TransferPragmas([&] { return pragmas.ReplaceValues(handle, context.state.pragmas); }));
+          TransferPragmas([&] { return pragmas.ReplaceValues(instance, context.state.pragmas); }));
     }
-    state_.governor.StartProgram(context);
+    state_->governor.StartProgram(context);
     const bool was_in_transaction = IsInTransaction();
     const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
     const Status status = RunSteps(program, context);
     context.read_context.cpu_time += GetRuntime().GetFiberCpuTime() - start_cpu_time;
-    if (state_.transaction.InterceptsStatements() && !was_in_transaction &&
+    if (state_->transaction.InterceptsStatements() && !was_in_transaction &&
         IsStatelessRead(program)) {
-      state_.transaction.ClearFailedCommit();
+      state_->transaction.ClearFailedCommit();
     }
-    state_.governor.FinishProgram();
-    ResourceGovernor::RunSuspending([&] { state_.runahead.FinishProgram(); });
+    state_->governor.FinishProgram();
+    state_->runahead.FinishProgram();
     RETURN_IF_ERROR(status);
-    RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(handle); }));
+    RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(instance); }));
     context.state.pragmas = pragmas.GetValues();
+    if (GetMemoryBytes() > kMaxRetainedBytes && !IsBoundToSession()) state_ = std::nullopt;
     return {};
   }
 
   bool IsInTransaction() const override {
-    return state_.IsInTransaction() || state_.transaction.IsAborted();
+    return state_ && (state_->IsInTransaction() || state_->transaction.IsAborted());
   }
 
   bool IsBoundToSession() const override {
-    return IsInTransaction() || state_.transaction.InterceptsStatements() ||
-           state_.authorizer.HasCreatedTemporaryObject() || state_.has_assigned_auto_vacuum;
+    if (!state_) return false;
+    return IsInTransaction() || state_->transaction.InterceptsStatements() ||
+           state_->authorizer.HasCreatedTemporaryObject() || state_->has_assigned_auto_vacuum;
   }
 
-  bool IsReusable() const override { return !state_.pragmas.HasReplacedLike(); }
+  bool IsReusable() const override { return !state_ || !state_->pragmas.HasReplacedLike(); }
 
   void ReleaseMemory() override {
-    state_.runahead.ReleaseMemory();
-    const ResourceGovernor::Activation activation(state_.governor);
-    RunGuarded([&] {
-      state_.statements.TrimTo(kIdleStatementCacheBytes);
-      sqlite3_db_release_memory(state_.handle.get());
-    });
+    if (!state_) return;
+    state_->statements.TrimTo(kIdleStatementCacheBytes);
+    Instance& instance = state_->host.GetInstance();
+    const size_t used_bytes = instance.CallGuest(kGuestReleaseMemory);
+    if ((instance.IsStopped() || GetMemoryBytes() > used_bytes + kMaxIdleUnusedBytes) &&
+        !IsBoundToSession())
+      state_ = std::nullopt;
   }
 
   size_t GetMemoryBytes() const override {
-    return state_.governor.GetMemoryBytes() + state_.runahead.GetMemoryBytes();
+    return state_ ? state_->host.GetInstance().GetMemoryBytes() : 0;
   }
 
  private:
-  void RunGuarded(absl::FunctionRef<void()> function) {
-    if (!state_.handle) return;
-    const Status status = state_.governor.GetExecutionGuard().RunGuarded(function);
-    if (status) return;
-    // The governor frees their memory and files.
-    state_.statements.AbandonStatements();
-    std::ignore = state_.handle.release();
-    state_.governor.RecordFatalError(status.error());
+  Status CreateInstance() {
+    constexpr uint64_t kMaxPageCount = 0xfffffffe;
+    ASSIGN_OR_RETURN(LinearMemory memory, LinearMemory::CreateMemory());
+    state_.emplace(std::move(memory), max_size_bytes_, options_);
+    state_->file.AttachGuest(state_->guest);
+    if (options_.runahead) state_->file.EnableRunahead(state_->runahead);
+    Instance& instance = state_->host.GetInstance();
+    for (const auto& [limit, size_bytes] :
+         {std::pair(SQLITE_LIMIT_LENGTH, options_.max_value_bytes),
+          {SQLITE_LIMIT_SQL_LENGTH, options_.max_sql_bytes}}) {
+      instance.CallGuest(kGuestSetLimit, limit, std::min<size_t>(size_bytes, INT32_MAX));
+    }
+    if (options_.fault_functions) instance.CallGuest(kGuestEnableFaults);
+    const uint64_t max_page_count =
+        std::clamp<uint64_t>(max_size_bytes_ / page_size_, 1, kMaxPageCount);
+    if (instance.CallGuest(kGuestConfigure, page_size_, max_page_count) != SQLITE_OK)
+      state_->governor.RecordFatalError(
+          {ErrorCode::kLimitExceeded, "the connection's memory limit is too low to open it"});
+    return {};
   }
 
   template <typename Function>
   Status TransferPragmas(Function transfer) {
-    const SqlStatus status = state_.authorizer.RunTrusted(transfer);
+    const SqlStatus status = state_->authorizer.RunTrusted(transfer);
+    RETURN_IF_ERROR(state_->governor.GetFatalStatus());
     if (status) return {};
     return MakeError(ErrorCode::kInternal, "cannot transfer the session's PRAGMA values: {}",
                      status.error().message);
@@ -135,28 +128,27 @@ class SqliteConnection final : public Connection {
   // Drivers guard steps with "not is_autocommit". In an aborted transaction those are skipped,
   // except for the one that ends it.
   bool IsAutocommitForCondition(const Step& step) const {
-    if (!state_.transaction.IsAborted()) return !state_.IsInTransaction();
+    if (!state_->transaction.IsAborted()) return !state_->IsInTransaction();
     return ClassifyStatement(step.sql) != StatementKind::kEndTransaction;
   }
 
   Status RunSteps(const Program& program, ExecutionContext& context) {
-    StatementRunner runner(state_, program, context);
     context.results.reserve(std::min(program.steps.size() * kTypicalStepResultBytes, 16 * kKiB));
     ResultWriter writer(context.results);
     absl::InlinedVector<StepOutcome, 32> outcomes(program.steps.size(), StepOutcome::kSkipped);
-    TimePoint start_time = state_.governor.StartTimeSlice();
+    StatementRunner runner(*state_, program, {outcomes.data(), outcomes.size()}, context);
+    TimePoint start_time = state_->governor.StartTimeSlice();
     for (size_t index = 0; index < program.steps.size(); ++index) {
       ASSIGN_OR_RETURN(const bool is_enabled,
                        EvaluateCondition(program.steps[index].condition, {outcomes.data(), index},
                                          IsAutocommitForCondition(program.steps[index])));
       if (!is_enabled) continue;
-      if (index > 0) state_.governor.YieldIfDue();
+      if (index > 0) state_->governor.YieldIfDue();
       writer.VisitStepBegin(index);
       const size_t initial_result_size = context.results.size();
       StepSummary summary;
-      SqlStatus status;
-      RunGuarded([&] { status = ExplainFailure(runner.RunStep(index, summary)); });
-      RETURN_IF_ERROR(state_.governor.GetFatalStatus());
+      const SqlStatus status = ExplainFailure(runner.RunStep(index, summary));
+      RETURN_IF_ERROR(state_->governor.GetFatalStatus());
       const TimePoint end_time = GetTime();
       summary.duration = end_time - std::exchange(start_time, end_time);
       summary.is_autocommit = !IsInTransaction();
@@ -174,16 +166,16 @@ class SqliteConnection final : public Connection {
 
   // Replaces SQLite's generic message by one that names the limit or the denied action.
   SqlStatus ExplainFailure(SqlStatus status) {
-    std::optional<SqlError> limit_error = state_.governor.TakeLimitError();
-    std::optional<SqlError> denial = state_.authorizer.TakeDenial();
+    std::optional<SqlError> limit_error = state_->governor.TakeLimitError();
+    std::optional<SqlError> denial = state_->authorizer.TakeDenial();
     if (status) return status;
     if (limit_error) return std::unexpected(*std::move(limit_error));
     if (denial) return std::unexpected(*std::move(denial));
     auto& [code, message] = status.error();
     if (code == "SQLITE_FULL") {
-      message += fmt::format(" (the database size limit is {} bytes)", state_.max_size_bytes);
+      message += fmt::format(" (the database size limit is {} bytes)", max_size_bytes_);
     } else if (code == "SQLITE_TOOBIG") {
-      const SqlOptions& options = state_.governor.GetOptions();
+      const SqlOptions& options = state_->governor.GetOptions();
       message +=
           fmt::format(" (the limit is {} bytes for a statement and {} bytes for a value or row)",
                       options.max_sql_bytes, options.max_value_bytes);
@@ -191,21 +183,18 @@ class SqliteConnection final : public Connection {
     return status;
   }
 
-  SqlConnectionState state_;
-  // The handle, and the B-tree, pager and page cache of its main file.
-  PrefetchList handle_memory_;
+  const uint32_t page_size_;
+  const uint64_t max_size_bytes_;
+  const SqlOptions options_;
+  // Created by the next program if it is empty.
+  std::optional<SqlConnectionState> state_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Connection>> OpenConnection(uint32_t page_size, uint64_t max_size_bytes,
                                                    const SqlOptions& options) {
-  auto connection = std::make_unique<SqliteConnection>(max_size_bytes, options);
-  if (const SqlStatus status = connection->OpenHandle(page_size); !status) {
-    return MakeError(ErrorCode::kInternal, "cannot open a SQLite connection: {}",
-                     status.error().message);
-  }
-  return connection;
+  return std::make_unique<SqliteConnection>(page_size, max_size_bytes, options);
 }
 
 }  // namespace wakedb

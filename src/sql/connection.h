@@ -64,6 +64,10 @@ struct SqlOptions {
   uint64_t max_temporary_bytes = 2 * kGiB;
   // Whether a page miss starts speculative execution, which fetches later pages in parallel.
   bool runahead = true;
+  // Defines SQL functions that corrupt or hang their own sandbox (sandbox/guest/fault_functions.c).
+  // Off because a caller can damage its database with them. Turn it on only to test containment
+  // (journal/sqlite-sandbox.md).
+  bool fault_functions = false;
 };
 
 struct ExecutionContext {
@@ -89,8 +93,8 @@ class Connection {
 
   // SQL errors and exceeded limits are step errors inside the results. An error of the host, the
   // storage or the result sink stops the program and is returned; the connection must then be
-  // discarded. The same holds for kLimitExceeded after a stack overflow or an operation that SQLite
-  // cannot interrupt. Earlier steps may have committed.
+  // discarded. The same holds after the sandbox has stopped SQLite, for a fault, a stack overflow
+  // or an operation that outlasts the timeout. Earlier steps may have committed.
   virtual Status ExecuteProgram(const Program& program, ExecutionContext& context) = 0;
 
   // Also true for a transaction that SQLite has rolled back and the client has not ended yet.

@@ -4,7 +4,7 @@
 
 namespace wakedb {
 
-SqlStatus CheckDropKeepsOtherTables(sqlite3* handle, const DroppedTable& table) {
+SqlStatus CheckDropKeepsOtherTables(Instance& instance, const DroppedTable& table) {
   // A table's reference to itself matters only if the action fires one of its triggers.
   static constexpr char kActionsSql[] = R"sql(
       SELECT child.name, key.on_delete, group_concat(printf('"%w" NOTNULL', key."from"), ' AND ')
@@ -16,13 +16,13 @@ SqlStatus CheckDropKeepsOtherTables(sqlite3* handle, const DroppedTable& table) 
       GROUP BY child.name, key.id)sql";
   const std::string schema = QuoteIdentifier(table.schema);
   ASSIGN_OR_RETURN(const TextRows actions,
-                   QueryRows(handle, fmt::format(kActionsSql, schema, int{table.fires_triggers}),
+                   QueryRows(instance, fmt::format(kActionsSql, schema, int{table.fires_triggers}),
                              {table.schema, table.name}));
   for (const TextRow& action : actions) {
     // With the constraint enforced, a complete child key has a parent row.
     ASSIGN_OR_RETURN(
         const TextRows rows,
-        QueryRows(handle,
+        QueryRows(instance,
                   fmt::format(
                       "SELECT 1 FROM {0}.{1} WHERE {2} AND EXISTS (SELECT 1 FROM {0}.{3}) LIMIT 1",
                       schema, QuoteIdentifier(action[0]), action[2], QuoteIdentifier(table.name))));

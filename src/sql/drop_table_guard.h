@@ -13,6 +13,6 @@ struct DroppedTable {
 
 // With foreign keys on, DROP TABLE first deletes every row, which runs ON DELETE actions. Fails if
 // they would delete or change rows of another table (journal/schema-migrations.md).
-SqlStatus CheckDropKeepsOtherTables(sqlite3* handle, const DroppedTable& table);
+SqlStatus CheckDropKeepsOtherTables(Instance& instance, const DroppedTable& table);
 
 }  // namespace wakedb

@@ -93,13 +93,13 @@ const PragmaRule* FindPragmaRule(std::string_view name) {
   return nullptr;
 }
 
-SqlStatus AssignPragma(sqlite3* handle, const PragmaRule& rule, std::string_view value) {
+SqlStatus AssignPragma(Instance& instance, const PragmaRule& rule, std::string_view value) {
   if (value.size() > kMaxValueBytes) {
     return MakeSqlError("SQLITE_ERROR", "value of PRAGMA {} exceeds {} bytes", rule.name,
                         kMaxValueBytes);
   }
   const std::string escaped_value = absl::StrReplaceAll(std::string(value), {{"'", "''"}});
-  RETURN_IF_ERROR(QueryText(handle, fmt::format("PRAGMA {} = '{}'", rule.name, escaped_value)));
+  RETURN_IF_ERROR(QueryText(instance, fmt::format("PRAGMA {} = '{}'", rule.name, escaped_value)));
   return {};
 }
 
@@ -108,23 +108,23 @@ bool SessionPragmas::UsesDefaultForeignKeys() const {
                               [](const auto& entry) { return entry.first == kForeignKeys; });
 }
 
-SqlStatus SessionPragmas::AssignValue(sqlite3* handle, const PragmaRule& rule,
+SqlStatus SessionPragmas::AssignValue(Instance& instance, const PragmaRule& rule,
                                       std::string_view value) {
   has_replaced_like_ |= rule.name == "case_sensitive_like";
-  RETURN_IF_ERROR(AssignPragma(handle, rule, value));
-  if (rule.name == kForeignKeys && sqlite3_get_autocommit(handle) == 0) {
+  RETURN_IF_ERROR(AssignPragma(instance, rule, value));
+  if (rule.name == kForeignKeys && instance.GetSharedState().is_in_transaction != 0) {
     // SQLite ignores it in a transaction, but an attempt to turn it off withdraws an earlier ON.
     if (!IsEnablingValue(value)) std::erase(values_, Values::value_type(kForeignKeys, "1"));
     return {};
   }
-  return RecordValue(handle, rule, value);
+  return RecordValue(instance, rule, value);
 }
 
-SqlStatus SessionPragmas::ReplaceValues(sqlite3* handle, const Values& values) {
+SqlStatus SessionPragmas::ReplaceValues(Instance& instance, const Values& values) {
   for (const auto& [name, value] : values_) {
     const PragmaRule& rule = *FindPragmaRule(name);
     if (value != rule.default_value)
-      RETURN_IF_ERROR(AssignPragma(handle, rule, rule.default_value));
+      RETURN_IF_ERROR(AssignPragma(instance, rule, rule.default_value));
   }
   values_.clear();
   for (const auto& [name, value] : values) {
@@ -136,24 +136,24 @@ SqlStatus SessionPragmas::ReplaceValues(sqlite3* handle, const Values& values) {
       // An assignment would make SQLite compile every cached statement again.
       values_.emplace_back(rule->name, value);
     } else {
-      RETURN_IF_ERROR(AssignValue(handle, *rule, value));
+      RETURN_IF_ERROR(AssignValue(instance, *rule, value));
     }
   }
   return {};
 }
 
-SqlStatus SessionPragmas::RefreshValues(sqlite3* handle) {
+SqlStatus SessionPragmas::RefreshValues(Instance& instance) {
   for (const auto& [name, value] : Values(values_)) {
-    if (name != kForeignKeys) RETURN_IF_ERROR(RecordValue(handle, *FindPragmaRule(name), value));
+    if (name != kForeignKeys) RETURN_IF_ERROR(RecordValue(instance, *FindPragmaRule(name), value));
   }
   return {};
 }
 
 // SQLite's value can differ from the assigned one, such as 1 for ON. Only case_sensitive_like
 // cannot be read.
-SqlStatus SessionPragmas::RecordValue(sqlite3* handle, const PragmaRule& rule,
+SqlStatus SessionPragmas::RecordValue(Instance& instance, const PragmaRule& rule,
                                       std::string_view assigned_value) {
-  const auto current_value = QueryText(handle, fmt::format("PRAGMA {}", rule.name));
+  const auto current_value = QueryText(instance, fmt::format("PRAGMA {}", rule.name));
   const std::string_view value = current_value && *current_value ? **current_value : assigned_value;
   std::erase_if(values_, [&](const auto& entry) { return entry.first == rule.name; });
   if (value != rule.default_value || rule.name == kForeignKeys)

@@ -36,7 +36,7 @@ struct PragmaRule {
 // Looks `name` up in the allowlist, ignoring case. Returns null if it is not listed.
 const PragmaRule* FindPragmaRule(std::string_view name);
 
-SqlStatus AssignPragma(sqlite3* handle, const PragmaRule& rule, std::string_view value);
+SqlStatus AssignPragma(Instance& instance, const PragmaRule& rule, std::string_view value);
 
 // The kSession PRAGMAs of one connection that differ from their defaults, and foreign_keys once the
 // session has set it. The functions run SQL that the caller must exempt from the authorizer.
@@ -50,13 +50,14 @@ class SessionPragmas {
   // Setting case_sensitive_like makes LIKE non-deterministic for the rest of the connection's life.
   bool HasReplacedLike() const { return has_replaced_like_; }
 
-  SqlStatus AssignValue(sqlite3* handle, const PragmaRule& rule, std::string_view value);
-  SqlStatus ReplaceValues(sqlite3* handle, const Values& values);
+  SqlStatus AssignValue(Instance& instance, const PragmaRule& rule, std::string_view value);
+  SqlStatus ReplaceValues(Instance& instance, const Values& values);
   // Reads the values again: SQLite resets defer_foreign_keys when a transaction ends.
-  SqlStatus RefreshValues(sqlite3* handle);
+  SqlStatus RefreshValues(Instance& instance);
 
  private:
-  SqlStatus RecordValue(sqlite3* handle, const PragmaRule& rule, std::string_view assigned_value);
+  SqlStatus RecordValue(Instance& instance, const PragmaRule& rule,
+                        std::string_view assigned_value);
 
   Values values_;
   bool has_replaced_like_ = false;

@@ -36,8 +36,7 @@ class DiskMetrics {
 int ScratchFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   std::ranges::fill(buffer, '\0');
   const size_t size = std::min(buffer.size(), size_bytes_ - std::min(offset, size_bytes_));
-  const Status status =
-      ResourceGovernor::RunSuspending([&] { return ReadBlocks(offset, buffer.first(size)); });
+  const Status status = ReadBlocks(offset, buffer.first(size));
   if (!status) return governor_.RecordFatalError(status.error());
   return size < buffer.size() ? SQLITE_IOERR_SHORT_READ : SQLITE_OK;
 }
@@ -89,7 +88,7 @@ int ScratchFile::WriteAt(uint64_t offset, std::string_view bytes) {
   const uint64_t new_size = std::max(size_bytes_, offset + bytes.size());
   if (!governor_.ChargeTemporaryStorage(new_size - size_bytes_)) return SQLITE_FULL;
   size_bytes_ = new_size;
-  const Status status = ResourceGovernor::RunSuspending([&] { return WriteBlocks(offset, bytes); });
+  const Status status = WriteBlocks(offset, bytes);
   return status ? SQLITE_OK : governor_.RecordFatalError(status.error());
 }
 

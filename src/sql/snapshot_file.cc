@@ -9,8 +9,6 @@
 namespace wakedb {
 namespace {
 
-// Looking up more changed pages costs about as much as filling SQLite's cache again.
-constexpr size_t kMaxInvalidatedPageCount = 2048;
 // The storage cache does not see the hits in SQLite's. Filling the latter again keeps hot pages in
 // the former, where commits, other connections and the wake pack need them. The first refill is
 // early, because it protects the pages that were read only once.
@@ -24,9 +22,7 @@ void ClearWalFormat(std::span<char> first_page) {
                        kRollbackJournalVersion);
 }
 
-void SnapshotFile::PinForRead(bool may_write) {
-  snapshot_ = ResourceGovernor::RunSuspending([&] { return context_->host.BeginRead(may_write); });
-}
+void SnapshotFile::PinForRead(bool may_write) { snapshot_ = context_->host.BeginRead(may_write); }
 
 Status SnapshotFile::PinForWrite() {
   RETURN_IF_ERROR(AcquireWriteSet());
@@ -35,41 +31,35 @@ Status SnapshotFile::PinForWrite() {
 }
 
 Status SnapshotFile::AcquireWriteSet() {
-  ASSIGN_OR_RETURN(write_set_,
-                   ResourceGovernor::RunSuspending([&] { return context_->host.BeginWrite(); }));
-  governor_.GetPageCacheControl().is_writing = true;
+  ASSIGN_OR_RETURN(write_set_, context_->host.BeginWrite());
+  guest_->is_writing = true;
   return {};
 }
 
 void SnapshotFile::ReleaseWriteSet() {
   write_set_ = nullptr;
-  governor_.GetPageCacheControl().is_writing = false;
+  guest_->is_writing = false;
 }
 
 Status SnapshotFile::FinishTransaction() {
-  return ResourceGovernor::RunSuspending([&] {
-    Status status = governor_.GetFatalStatus();
-    if (status && write_state_ == WriteState::kCommitted) {
-      page_cache_lsn_ = schema_lsn_ = GetLsn() + 1;
-      status = context_->host.CommitWrite(*write_set_);
-    } else if (write_state_ != WriteState::kUnchanged) {
-      page_cache_lsn_ = schema_lsn_ = std::nullopt;
-    }
-    write_state_ = WriteState::kUnchanged;
-    ReleaseWriteSet();
-    snapshot_.reset();
-    prefetcher_.ClearParents();
-    return status;
-  });
+  Status status = governor_.GetFatalStatus();
+  if (status && write_state_ == WriteState::kCommitted) {
+    page_cache_lsn_ = schema_lsn_ = GetLsn() + 1;
+    status = context_->host.CommitWrite(*write_set_);
+  } else if (write_state_ != WriteState::kUnchanged) {
+    page_cache_lsn_ = schema_lsn_ = std::nullopt;
+  }
+  write_state_ = WriteState::kUnchanged;
+  ReleaseWriteSet();
+  snapshot_.reset();
+  return status;
 }
 
 int SnapshotFile::AcquireLock(int level) {
-  if (level == SQLITE_LOCK_SHARED) {
-    // Only the configuration of a new connection may see the empty file.
-    return IsPinned() || context_ == nullptr ? SQLITE_OK : SQLITE_IOERR_RDLOCK;
-  }
+  if (!IsPinned()) return SQLITE_IOERR_RDLOCK;
+  if (level == SQLITE_LOCK_SHARED) return SQLITE_OK;
   // SQLite takes RESERVED before EXCLUSIVE, and COMMIT takes only the latter.
-  if (level == SQLITE_LOCK_RESERVED && !is_writable_) return SQLITE_READONLY;
+  if ((level == SQLITE_LOCK_RESERVED || !write_set_) && !is_writable_) return SQLITE_READONLY;
   if (write_set_) return SQLITE_OK;
   if (const Status status = AcquireWriteSet(); !status) {
     return governor_.RecordFatalError(status.error());
@@ -93,7 +83,7 @@ uint64_t SnapshotFile::GetSizeBytes() const {
 std::optional<SnapshotDifference> SnapshotFile::FindStalePages(std::optional<Lsn> cached_lsn) {
   const TimePoint now = GetTime();
   if (cached_lsn && now < page_cache_expiry_time_) {
-    if (auto difference = snapshot_->FindDifference(*cached_lsn, kMaxInvalidatedPageCount))
+    if (auto difference = snapshot_->FindDifference(*cached_lsn, kMaxChangedPageCount))
       return difference;
   }
   page_cache_expiry_time_ =
@@ -106,43 +96,27 @@ std::optional<SnapshotDifference> SnapshotFile::FindStalePages(std::optional<Lsn
 // cache. The random bytes are only compared, never stored.
 void SnapshotFile::ReadFileVersion(std::span<char> buffer) {
   if (const auto cached_lsn = std::exchange(page_cache_lsn_, GetLsn()); cached_lsn != GetLsn()) {
-    const ExecutionGuard::CriticalSection section;
     file_version_ = std::bit_cast<decltype(file_version_)>(GenerateUniqueId());
-    governor_.GetPageCacheControl().difference = FindStalePages(cached_lsn);
+    const std::optional<SnapshotDifference> difference = FindStalePages(cached_lsn);
+    guest_->has_changed_pages = difference.has_value();
+    if (difference) {
+      WAKEDB_CHECK(difference->page_numbers.size() <= kMaxChangedPageCount);
+      guest_->common_page_count = difference->common_page_count;
+      guest_->changed_page_count = difference->page_numbers.size();
+      std::ranges::copy(difference->page_numbers, guest_->changed_pages);
+    }
   }
   std::ranges::copy(file_version_, buffer.begin());
 }
 
 Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
-  return ResourceGovernor::RunSuspending([&] {
-    ReadContext& context = context_->read_context;
-    const uint32_t round_count = context.round_count;
-    ++context.page_read_count;
-    Result<PageRef> page = ReadWithRunahead(page_number);
-    if (page && context.round_count >= SiblingPrefetcher::kMinRoundCount) {
-      prefetcher_.RecordRead(*snapshot_, page_number, *page, context.round_count > round_count,
-                             context);
-    }
-    return page;
-  });
-}
-
-Result<PageRef> SnapshotFile::ReadWithRunahead(PageNumber page_number) {
-  const auto read_page = [&](ReadContext& context) {
-    return write_set_ ? write_set_->ReadPage(page_number, context)
-                      : snapshot_->ReadPage(page_number, context);
-  };
   ReadContext& context = context_->read_context;
-  if (runahead_ == nullptr) return read_page(context);
-  // With an expired deadline a hit needs no second lookup, and a miss starts its request.
-  ReadContext probe_context{TimePoint(), context.priority};
-  probe_context.retained_blocks = context.retained_blocks;
-  probe_context.allows_read_ahead = context.allows_read_ahead = !runahead_->ReplacesReadAhead();
-  Result<PageRef> page = read_page(probe_context);
-  context.request_count += probe_context.request_count;
-  if (!page.HasError(ErrorCode::kTimeout)) return page;
-  return runahead_->RunDuringMiss(page_number, snapshot_, context,
-                                  [&] { return read_page(context); });
+  ++context.page_read_count;
+  if (write_set_ && write_set_->ContainsPage(page_number))
+    return write_set_->ReadPage(page_number, context);
+  return runahead_ != nullptr
+             ? runahead_->ReadPage(page_number, *snapshot_, write_set_.get(), context)
+             : snapshot_->ReadPage(page_number, context);
 }
 
 int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
@@ -170,11 +144,12 @@ int SnapshotFile::WriteAt(uint64_t offset, std::string_view bytes) {
   if (!write_set_) return SQLITE_IOERR_WRITE;
   const uint32_t page_size = snapshot_->GetPageSize();
   if (bytes.size() != page_size || offset % page_size != 0) return SQLITE_CORRUPT;
+  // SQLite enforces the size limit too, but the guest is not trusted.
+  if (offset > std::max(max_size_bytes_, GetSizeBytes())) return SQLITE_FULL;
   if (offset == 0) bytes.copy(file_version_.data(), file_version_.size(), kChangeCounterOffset);
   write_state_ = WriteState::kUncommitted;
   governor_.RecordBufferedBytes(bytes.size());
-  const Status status = ResourceGovernor::RunSuspending(
-      [&] { return write_set_->WritePage(offset / page_size + 1, bytes); });
+  const Status status = write_set_->WritePage(offset / page_size + 1, bytes);
   return status ? SQLITE_OK : governor_.RecordFatalError(status.error());
 }
 

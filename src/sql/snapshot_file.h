@@ -3,7 +3,6 @@
 #include <array>
 
 #include "sql/resource_governor.h"
-#include "sql/sibling_prefetcher.h"
 #include "sql/vfs_file.h"
 
 namespace wakedb {
@@ -18,11 +17,14 @@ void ClearWalFormat(std::span<char> first_page);
 // preparing and running a statement see one snapshot. Until the first pin the file is empty.
 class SnapshotFile final : public VfsFile {
  public:
-  explicit SnapshotFile(ResourceGovernor& governor) : governor_(governor) {}
+  SnapshotFile(ResourceGovernor& governor, uint64_t max_size_bytes)
+      : governor_(governor), max_size_bytes_(max_size_bytes) {}
 
+  // Call it once, before any other function.
+  void AttachGuest(SharedState& guest) { guest_ = &guest; }
   // `context` must stay valid while the program runs.
   void SetContext(ExecutionContext& context) { context_ = &context; }
-  // Reports each miss to `runahead`.
+  // Reads pages through `runahead`.
   void EnableRunahead(Runahead& runahead) { runahead_ = &runahead; }
   // Whether the running statement may write.
   void SetWritable(bool is_writable) { is_writable_ = is_writable; }
@@ -55,16 +57,16 @@ class SnapshotFile final : public VfsFile {
   void ReadFileVersion(std::span<char> buffer);
   // Every page that SQLite reads comes through here: the only call that waits for the store.
   Result<PageRef> LoadPage(PageNumber page_number);
-  Result<PageRef> ReadWithRunahead(PageNumber page_number);
 
   ResourceGovernor& governor_;
+  const uint64_t max_size_bytes_;
+  SharedState* guest_ = nullptr;
   ExecutionContext* context_ = nullptr;
   Runahead* runahead_ = nullptr;
   bool is_writable_ = false;
   SnapshotRef snapshot_;
   std::shared_ptr<WriteSet> write_set_;
   WriteState write_state_ = WriteState::kUnchanged;
-  SiblingPrefetcher prefetcher_;
 
   // The states that SQLite's page cache and parsed schema belong to.
   std::optional<Lsn> page_cache_lsn_;

@@ -1,7 +1,8 @@
 #include "sql/sqlite_api.h"
 
+#include "sql/statement_values.h"
+
 namespace wakedb {
-namespace {
 
 std::string_view GetResultCodeName(int extended_code) {
   if (extended_code == SQLITE_BUSY_SNAPSHOT) return "SQLITE_BUSY_SNAPSHOT";
@@ -34,64 +35,104 @@ std::string_view GetResultCodeName(int extended_code) {
 #undef WAKEDB_CODE_NAME
 }
 
-}  // namespace
+namespace {
 
-std::unexpected<SqlError> GetLastSqlError(sqlite3* handle) {
-  return std::unexpected(
-      SqlError{GetResultCodeName(sqlite3_extended_errcode(handle)), sqlite3_errmsg(handle)});
+constexpr uint32_t kMaxParameterCount = 32766;
+// These queries read the schema or one value.
+constexpr size_t kMaxQueryResultBytes = 64 * kMiB;
+
+std::optional<std::string> FormatValue(const ValueView& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) return std::to_string(*integer);
+  if (const auto* real = std::get_if<double>(&value)) return fmt::format("{}", *real);
+  if (const auto* text = std::get_if<std::string_view>(&value)) return std::string(*text);
+  if (const auto* blob = std::get_if<BlobView>(&value)) return std::string(blob->bytes);
+  return std::nullopt;
 }
 
-SqlResult<std::optional<std::string>> QueryText(sqlite3* handle, const std::string& sql) {
+SqlStatus VisitRows(const CompiledStatement& statement, RowVisitor visit_row) {
+  for (size_t remaining_bytes = kMaxQueryResultBytes;;) {
+    const uint32_t code = statement.CallGuest(kGuestStep, /*describes_row=*/true);
+    if (code == SQLITE_DONE) return {};
+    if (code != SQLITE_ROW) return GetLastSqlError(statement.GetInstance());
+    ASSIGN_OR_RETURN(const size_t size_bytes,
+                     VisitCurrentRow(statement.GetInstance(), remaining_bytes, visit_row));
+    remaining_bytes -= std::min(remaining_bytes, size_bytes + sizeof(TextRow));
+  }
+}
+
+}  // namespace
+
+std::unexpected<SqlError> GetLastSqlError(Instance& instance) {
+  const std::string_view code = GetResultCodeName(instance.CallGuest(kGuestGetErrorCode));
+  const auto message = instance.ViewText(instance.CallGuest(kGuestGetErrorMessage));
+  return std::unexpected(SqlError{code, std::string(message.value_or(""))});
+}
+
+SqlResult<GuestBuffer> AllocateGuestBuffer(Instance& instance, size_t size_bytes) {
+  GuestBuffer buffer(instance,
+                     instance.CallGuest(kGuestAllocate, std::min<size_t>(size_bytes, UINT32_MAX)));
+  if (buffer && !instance.ViewBytes(buffer.GetAddress(), size_bytes).empty()) return buffer;
+  return MakeSqlError("SQLITE_NOMEM", "out of memory");
+}
+
+SqlResult<CompiledStatement> GuestScript::CompileStatement(size_t& offset) {
+  if (!text_) {
+    ASSIGN_OR_RETURN(text_, AllocateGuestBuffer(instance_, sql_.size() + 1));
+    const std::span text = instance_.ViewBytes(text_.GetAddress(), sql_.size() + 1);
+    text[sql_.copy(text.data(), sql_.size())] = '\0';
+  }
+  if (instance_.CallGuest(kGuestPrepare, text_.GetAddress() + offset) != SQLITE_OK ||
+      instance_.IsStopped()) {
+    return GetLastSqlError(instance_);
+  }
+  const SharedState& state = instance_.GetSharedState();
+  offset = std::min(sql_.size(), offset + std::max(1u, state.consumed_sql_bytes));
+  return CompiledStatement{{instance_, state.statement},
+                           state.statement_bytes,
+                           std::min(state.parameter_count, kMaxParameterCount),
+                           state.is_explain != 0,
+                           state.is_read_only != 0};
+}
+
+SqlResult<CompiledStatement> CompileStatement(Instance& instance, std::string_view sql) {
+  size_t offset = 0;
+  ASSIGN_OR_RETURN(CompiledStatement statement,
+                   GuestScript(instance, sql).CompileStatement(offset));
+  if (!statement) return MakeSqlError("SQL_NO_STATEMENT", "SQL contains no statement");
+  return statement;
+}
+
+SqlResult<std::optional<std::string>> QueryText(Instance& instance, const std::string& sql) {
   std::optional<std::string> text;
-  const auto store_row = [](void* output, int, char** values, char**) {
-    if (values[0] != nullptr) *static_cast<std::optional<std::string>*>(output) = values[0];
-    return SQLITE_OK;
-  };
-  if (sqlite3_exec(handle, sql.c_str(), store_row, &text, nullptr) != SQLITE_OK) {
-    return GetLastSqlError(handle);
+  GuestScript script(instance, sql);
+  for (size_t offset = 0; offset < sql.size();) {
+    ASSIGN_OR_RETURN(const CompiledStatement statement, script.CompileStatement(offset));
+    if (!statement) break;
+    RETURN_IF_ERROR(VisitRows(statement, [&](std::span<const ValueView> values) {
+      if (!values.empty()) text = FormatValue(values[0]);
+    }));
   }
   return text;
 }
 
-SqlResult<TextRows> QueryRows(sqlite3* handle, const std::string& sql,
+SqlResult<TextRows> QueryRows(Instance& instance, const std::string& sql,
                               std::initializer_list<std::string_view> arguments) {
-  sqlite3_stmt* statement = nullptr;
-  if (sqlite3_prepare_v3(handle, sql.c_str(), -1, 0, &statement, nullptr) != SQLITE_OK) {
-    return GetLastSqlError(handle);
-  }
-  const StatementHandle owner(statement);
-  for (int index = 0; const std::string_view argument : arguments) {
-    if (sqlite3_bind_text64(statement, ++index, argument.data(), argument.size(), SQLITE_STATIC,
-                            SQLITE_UTF8) != SQLITE_OK) {
-      return GetLastSqlError(handle);
-    }
-  }
+  ASSIGN_OR_RETURN(const CompiledStatement statement, CompileStatement(instance, sql));
+  Step step;
+  for (const std::string_view argument : arguments)
+    step.positional_arguments.emplace_back(std::string(argument));
+  ASSIGN_OR_RETURN(const GuestBuffer buffer, BindArguments(statement, step));
   TextRows rows;
-  while (true) {
-    const int code = sqlite3_step(statement);
-    if (code == SQLITE_DONE) return rows;
-    if (code != SQLITE_ROW) return GetLastSqlError(handle);
-    TextRow& row = rows.emplace_back(sqlite3_column_count(statement));
-    for (size_t index = 0; index < row.size(); ++index) {
-      if (sqlite3_column_type(statement, index) == SQLITE_NULL) continue;
-      const unsigned char* text = sqlite3_column_text(statement, index);
-      if (text == nullptr) return GetLastSqlError(handle);
-      row[index] = reinterpret_cast<const char*>(text);
-    }
-  }
+  RETURN_IF_ERROR(VisitRows(statement, [&](std::span<const ValueView> values) {
+    TextRow& row = rows.emplace_back();
+    for (size_t index = 0; index < std::min(row.size(), values.size()); ++index)
+      row[index] = FormatValue(values[index]).value_or("");
+  }));
+  return rows;
 }
 
-void SetHandleOption(sqlite3* handle, int option, bool is_enabled) {
-  WAKEDB_CHECK(sqlite3_db_config(handle, option, int{is_enabled}, nullptr) == SQLITE_OK);
-}
-
-SqlStatus DefineFunction(sqlite3* handle, const char* name, int argument_count,
-                         SqlFunction function, void* user_data) {
-  const int code =
-      sqlite3_create_function(handle, name, argument_count, SQLITE_UTF8 | SQLITE_INNOCUOUS,
-                              user_data, function, nullptr, nullptr);
-  if (code != SQLITE_OK) return GetLastSqlError(handle);
-  return {};
+void SetHandleOption(Instance& instance, int option, bool is_enabled) {
+  instance.CallGuest(kGuestSetOption, option, is_enabled);
 }
 
 }  // namespace wakedb

@@ -9,7 +9,6 @@ PreparedStatement* StatementCache::FindStatement(std::string_view sql) {
   PrefetchMemory(&entry, sizeof(entry));
   PreparedStatement& statement = entry.statement;
   PrefetchMemory(entry.sql.data(), entry.sql.size());
-  statement.memory.PrefetchRanges();
   PrefetchMemory(statement.columns_event.data(), statement.columns_event.size());
   if (entry.sql != sql) return nullptr;
   entries_.splice(entries_.begin(), entries_, found->second);
@@ -17,20 +16,11 @@ PreparedStatement* StatementCache::FindStatement(std::string_view sql) {
 }
 
 PreparedStatement* StatementCache::AddStatement(std::string_view sql, PreparedStatement statement) {
-  const size_t size_bytes =
-      sizeof(Entry) + sql.size() +
-      sqlite3_stmt_status(statement.handle.get(), SQLITE_STMTSTATUS_MEMUSED, 0);
+  const size_t size_bytes = sizeof(Entry) + sql.size() + statement.compiled.size_bytes;
   entries_.push_front({std::string(sql), std::move(statement), size_bytes});
   entries_by_hash_[HashSql(sql)] = entries_.begin();
   size_bytes_ += size_bytes;
   return &entries_.front().statement;
-}
-
-void StatementCache::AbandonStatements() {
-  for (Entry& entry : entries_) std::ignore = entry.statement.handle.release();
-  entries_by_hash_.clear();
-  entries_.clear();
-  size_bytes_ = 0;
 }
 
 void StatementCache::TrimTo(size_t max_bytes) {

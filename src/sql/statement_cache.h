@@ -10,13 +10,20 @@
 
 namespace wakedb {
 
+// What runahead has learned from the executions of one statement.
+struct MissProfile {
+  // Whether a pass has found a page to prefetch.
+  bool has_parallel_misses = false;
+  // Otherwise, the most misses of one execution.
+  size_t serial_miss_count = 0;
+};
+
 struct PreparedStatement {
-  StatementHandle handle;
-  // Its program and registers as first compiled.
-  PrefetchList memory;
-  // The encoded columns, and the value of SQLITE_STMTSTATUS_REPREPARE that they belong to.
+  CompiledStatement compiled;
+  // The encoded columns, and the SharedState::compilation_count that they belong to.
   std::string columns_event;
-  int columns_version = -1;
+  std::optional<uint32_t> columns_version;
+  MissProfile miss_profile;
 };
 
 // One connection's prepared statements by SQL text, evicted in least recently used order.
@@ -29,8 +36,6 @@ class StatementCache {
   // `sql` must not be in the cache.
   PreparedStatement* AddStatement(std::string_view sql, PreparedStatement statement);
   void TrimTo(size_t max_bytes);
-  // Drops every statement without calling SQLite.
-  void AbandonStatements();
 
  private:
   struct Entry {

@@ -6,7 +6,6 @@
 namespace wakedb {
 namespace {
 
-constexpr int kInstructionsPerProgressCheck = 500;
 constexpr size_t kMaxStatementCacheBytes = 512 * kKiB;
 constexpr size_t kResultChunkBytes = 64 * kKiB;
 
@@ -18,45 +17,41 @@ bool IsCacheable(StatementKind kind) {
 
 // FTS5 validates its cached index structure when a cursor opens, but not in an integrity check,
 // which then reports corruption after a commit by another connection (seen in SQLite 3.53).
-SqlStatus RefreshFullTextIndexes(sqlite3* handle) {
+SqlStatus RefreshFullTextIndexes(Instance& instance) {
   constexpr const char* kSql = R"sql(
       SELECT group_concat(printf('SELECT 1 FROM main."%w" LIMIT 1', name), ';')
       FROM main.sqlite_master WHERE type = 'table' AND rootpage = 0 AND instr(lower(sql), 'fts5')
   )sql";
-  ASSIGN_OR_RETURN(const std::optional<std::string> queries, QueryText(handle, kSql));
+  ASSIGN_OR_RETURN(const std::optional<std::string> queries, QueryText(instance, kSql));
   // The integrity check itself reports a table that cannot be read.
-  if (queries) std::ignore = QueryText(handle, *queries);
+  if (queries) std::ignore = QueryText(instance, *queries);
   return {};
 }
 
 }  // namespace
 
 StatementRunner::StatementRunner(SqlConnectionState& connection, const Program& program,
-                                 ExecutionContext& context)
+                                 std::span<const StepOutcome> outcomes, ExecutionContext& context)
     : connection_(connection),
-      handle_(connection.handle.get()),
+      instance_(connection.host.GetInstance()),
       governor_(connection.governor),
-      file_(*connection.file),
+      file_(connection.file),
       program_(program),
       context_(context),
       writer_(context.results),
-      lookahead_(program) {
+      lookahead_(program),
+      remaining_{&program, outcomes} {
   if (connection.IsInTransaction()) is_stateless_read_ = false;
   file_.SetContext(context);
-  const auto check_progress = [](void* self) -> int {
-    return static_cast<StatementRunner*>(self)->ShouldInterrupt();
-  };
-  sqlite3_progress_handler(handle_, kInstructionsPerProgressCheck, check_progress, this);
-}
-
-StatementRunner::~StatementRunner() {
-  if (connection_.handle) sqlite3_progress_handler(handle_, 0, nullptr, nullptr);
+  connection.runahead.StartProgram(remaining_);
+  governor_.StartTimeout(governor_.GetOptions().write_statement_timeout);
 }
 
 SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
   step_index_ = step_index;
   sql_offset_ = 0;
   const Step& step = GetStep();
+  script_.emplace(instance_, step.sql);
   if (context_.result_sink != nullptr) RETURN_IF_ERROR(DrainResults());
   if (step.kind == Step::Kind::kGetAutocommit) return {};
   // SQLite would ignore the text after it, such as a WHERE clause.
@@ -71,10 +66,11 @@ SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
 }
 
 SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& summary) {
-  connection_.runahead.StartStatement(
-      {std::span(program_.steps).subspan(step_index_), sql_offset_, &context_.state});
   TransactionTracker& transaction = connection_.transaction;
   const bool was_in_transaction = connection_.IsInTransaction();
+  remaining_.step_index = step_index_;
+  remaining_.sql_offset = sql_offset_;
+  remaining_.is_in_transaction = was_in_transaction;
   const std::string_view sql = GetStep().kind == Step::Kind::kDescribe ? "" : GetRemainingSql();
   SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
                          ? RunAfterAbort(kind, summary)
@@ -99,7 +95,7 @@ SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summar
   if (action && *action != kExecute) {
     RETURN_IF_ERROR(SkipCurrentStatement());
     if (*action == kRestartSavepoint)
-      RETURN_IF_ERROR(QueryText(handle_, updated.GetSavepointSql()));
+      RETURN_IF_ERROR(QueryText(instance_, updated.GetSavepointSql()));
     if (GetStep().kind == Step::Kind::kExecute) writer_.VisitColumns({});
   }
   connection_.transaction = std::move(updated);
@@ -117,10 +113,8 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   }
   PreparedStatement owner;
   ASSIGN_OR_RETURN(PreparedStatement* const prepared, PrepareNextStatement(kind, owner));
-  sqlite3_stmt* const statement = prepared->handle.get();
-  if (is_describe) return WriteDescription(statement, kind);
+  if (is_describe) return WriteDescription(prepared->compiled, kind);
   SqlStatus status = ExecuteStatement(*prepared, kind, summary);
-  sqlite3_clear_bindings(statement);
   if (status && (IsBegin(kind) || kind == StatementKind::kOtherTransactionControl)) {
     connection_.transaction.RecordControlStatement(sql, was_in_transaction);
   }
@@ -149,12 +143,11 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
   file_.SetWritable(IsWrite(kind));
   governor_.SetDatabaseSize(file_.GetSizeBytes());
   connection_.authorizer.StartStatement(kind);
-  connection_.counters.StartStatement(context_.state);
 
   const SqlOptions& options = governor_.GetOptions();
   const bool is_read = NeedsSnapshot(kind) && !IsWrite(kind);
-  timeout_ = is_read ? options.read_statement_timeout : options.write_statement_timeout;
-  context_.read_context.deadline = GetTime() + timeout_;
+  governor_.StartTimeout(is_read ? options.read_statement_timeout
+                                 : options.write_statement_timeout);
   return NeedsSnapshot(kind) && file_.NeedsSchemaCheck() ? CheckSchema() : SqlStatus();
 }
 
@@ -176,25 +169,13 @@ SqlStatus StatementRunner::CheckSchema() {
   constexpr const char* kSql = "SELECT 1 FROM main.sqlite_master WHERE 0";
   PreparedStatement* prepared = connection_.statements.FindStatement(kSql);
   if (prepared == nullptr) {
-    ASSIGN_OR_RETURN(PreparedStatement owner, CompileSql(kSql));
-    prepared = connection_.statements.AddStatement(kSql, std::move(owner));
+    ASSIGN_OR_RETURN(CompiledStatement compiled, CompileStatement(instance_, kSql));
+    prepared = connection_.statements.AddStatement(kSql, {std::move(compiled)});
   }
-  sqlite3_stmt* const statement = prepared->handle.get();
-  sqlite3_step(statement);
-  if (sqlite3_reset(statement) != SQLITE_OK) return GetLastSqlError(handle_);
+  prepared->compiled.CallGuest(kGuestStep);
+  if (prepared->compiled.CallGuest(kGuestReset) != SQLITE_OK) return GetLastSqlError(instance_);
   file_.MarkSchemaChecked();
   return {};
-}
-
-SqlResult<PreparedStatement> StatementRunner::CompileSql(const char* sql, const char** tail) {
-  const uint32_t allocation_count = governor_.GetAllocationCount();
-  sqlite3_stmt* statement = nullptr;
-  if (sqlite3_prepare_v3(handle_, sql, -1, SQLITE_PREPARE_PERSISTENT, &statement, tail) !=
-      SQLITE_OK) {
-    return GetLastSqlError(handle_);
-  }
-  if (statement == nullptr) return MakeSqlError("SQL_NO_STATEMENT", "SQL contains no statement");
-  return PreparedStatement{StatementHandle(statement), governor_.ListBlocksSince(allocation_count)};
 }
 
 SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKind kind,
@@ -207,23 +188,27 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
   }
   const char* tail = nullptr;
   if (kind == StatementKind::kBeginReadOnly && IsLibsqlBeginReadOnly(GetRemainingSql())) {
-    ASSIGN_OR_RETURN(owner, CompileSql("BEGIN"));
+    ASSIGN_OR_RETURN(owner.compiled, CompileStatement(instance_, "BEGIN"));
     tail = SkipStatement(GetRemainingSql()).data();
   } else {
-    ASSIGN_OR_RETURN(owner, CompileSql(step.sql.c_str() + sql_offset_, &tail));
+    size_t offset = sql_offset_;
+    ASSIGN_OR_RETURN(owner.compiled, script_->CompileStatement(offset));
+    if (!owner.compiled) return MakeSqlError("SQL_NO_STATEMENT", "SQL contains no statement");
+    tail = step.sql.c_str() + offset;
   }
   RETURN_IF_ERROR(AdvanceTo(tail));
   const PragmaRule* rule = connection_.authorizer.GetInterceptedPragma().rule;
   if (rule != nullptr && rule->substitute_sql != nullptr) {
-    ASSIGN_OR_RETURN(owner, CompileSql(rule->substitute_sql));
-  } else if (kind == StatementKind::kReadPragma && sqlite3_column_count(owner.handle.get()) == 1 &&
-             sqlite3_stricmp(sqlite3_column_name(owner.handle.get(), 0), "data_version") == 0) {
+    ASSIGN_OR_RETURN(owner.compiled, CompileStatement(instance_, rule->substitute_sql));
+  } else if (kind == StatementKind::kReadPragma && connection_.guest.column_count == 1 &&
+             instance_.ViewText(owner.compiled.CallGuest(kGuestGetColumnName, 0)) ==
+                 "data_version") {
     // SQLite's value belongs to the pooled connection.
     const std::string sql = fmt::format("SELECT {} AS data_version", file_.GetLsn());
-    ASSIGN_OR_RETURN(owner, CompileSql(sql.c_str()));
+    ASSIGN_OR_RETURN(owner.compiled, CompileStatement(instance_, sql));
   }
   if (connection_.authorizer.ChecksIntegrity()) {
-    RETURN_IF_ERROR(RefreshFullTextIndexes(handle_));
+    RETURN_IF_ERROR(RefreshFullTextIndexes(instance_));
   } else if (is_cacheable) {
     return connection_.statements.AddStatement(step.sql, std::move(owner));
   }
@@ -245,7 +230,8 @@ SqlStatus StatementRunner::AdvanceTo(const char* tail) {
   return {};
 }
 
-SqlStatus StatementRunner::WriteDescription(sqlite3_stmt* statement, StatementKind kind) {
+SqlStatus StatementRunner::WriteDescription(const CompiledStatement& statement,
+                                            StatementKind kind) {
   RETURN_IF_ERROR(WriteColumns(statement, writer_));
   StatementDescription description = DescribeStatement(statement);
   if (IsWrite(kind)) description.is_read_only = false;
@@ -258,74 +244,80 @@ SqlStatus StatementRunner::ApplyInterceptedPragma() {
   if (pragma.rule == nullptr || pragma.rule->policy == PragmaPolicy::kIgnored) return {};
   return connection_.authorizer.RunTrusted([&] {
     if (pragma.rule->policy == PragmaPolicy::kSession) {
-      return connection_.pragmas.AssignValue(handle_, *pragma.rule, pragma.value);
+      return connection_.pragmas.AssignValue(instance_, *pragma.rule, pragma.value);
     }
     connection_.has_assigned_auto_vacuum = true;
-    return AssignPragma(handle_, *pragma.rule, pragma.value);
+    return AssignPragma(instance_, *pragma.rule, pragma.value);
   });
 }
 
 SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, StatementKind kind,
                                             StepSummary& summary) {
-  sqlite3_stmt* const statement = prepared.handle.get();
-  if (GetStep().kind == Step::Kind::kExecute) RETURN_IF_ERROR(BindArguments(statement, GetStep()));
+  const CompiledStatement& statement = prepared.compiled;
+  GuestBuffer arguments;
+  if (GetStep().kind == Step::Kind::kExecute) {
+    ASSIGN_OR_RETURN(arguments, BindArguments(statement, GetStep()));
+  }
   if (kind != StatementKind::kExplain) RETURN_IF_ERROR(ApplyInterceptedPragma());
   if (const DroppedTable* table = connection_.authorizer.GetDroppedTable();
       table != nullptr && IsWrite(kind) && connection_.pragmas.UsesDefaultForeignKeys()) {
-    RETURN_IF_ERROR(CheckDropKeepsOtherTables(handle_, *table));
+    RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance_, *table));
   }
 
-  running_statement_ = statement;
-  const SqlResult<uint64_t> row_count = StepToCompletion(prepared);
-  if (!row_count && sqlite3_data_count(statement) > 0) {
-    // Resetting a statement between its RETURNING rows would commit it.
-    sqlite3_interrupt(handle_);
-    sqlite3_step(statement);
-  }
-  sqlite3_reset(statement);
-  running_statement_ = nullptr;
+  PortableState& session = context_.state;
+  SharedState& guest = connection_.guest;
+  guest.last_insert_rowid = session.last_insert_rowid;
+  guest.change_count = session.change_count;
+  guest.total_change_count = session.total_change_count;
+  guest.visited_row_count = 0;
+  remaining_.sql_offset =
+      GetStep().kind == Step::Kind::kExecute ? GetStep().sql.size() : sql_offset_;
+  connection_.runahead.StartStatement(prepared.miss_profile);
+  const SqlStatus status = StepToCompletion(prepared);
+  statement.CallGuest(kGuestReset);
+  connection_.runahead.FinishStatement();
 
-  summary.rows_written += connection_.counters.FinishStatement(IsRowChange(kind));
-  const uint32_t scan_step_count =
-      sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_FULLSCAN_STEP, /*resetFlg=*/1);
-  if (!row_count) return std::unexpected(row_count.error());
+  summary.rows_read += guest.visited_row_count;
+  summary.rows_written +=
+      static_cast<uint64_t>(guest.total_change_count) - session.total_change_count;
+  session.last_insert_rowid = guest.last_insert_rowid;
+  session.change_count = guest.change_count;
+  session.total_change_count = guest.total_change_count;
+  RETURN_IF_ERROR(status);
   summary.affected_row_count = IsRowChange(kind) ? context_.state.change_count : 0;
   if (kind == StatementKind::kInsert) summary.last_insert_rowid = context_.state.last_insert_rowid;
-  // A lower bound: SQLite counts only the steps between the rows of full scans.
-  const uint64_t matched_row_count =
-      kind == StatementKind::kUpdateOrDelete ? summary.affected_row_count : *row_count;
-  summary.rows_read += std::max(matched_row_count, scan_step_count + uint64_t{scan_step_count > 0});
   return {};
 }
 
-SqlResult<uint64_t> StatementRunner::StepToCompletion(PreparedStatement& prepared) {
-  sqlite3_stmt* const statement = prepared.handle.get();
+SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
+  const CompiledStatement& statement = prepared.compiled;
   const bool writes_columns = GetStep().kind == Step::Kind::kExecute;
   const bool writes_rows = writes_columns && GetStep().returns_rows;
   for (uint64_t row_count = 0;; ++row_count) {
-    const int code = sqlite3_step(statement);
-    governor_.GetExecutionGuard().RecordProgress();
-    if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(handle_);
-    // Some statements, such as PRAGMA integrity_check, turn an I/O error into rows.
-    RETURN_IF_ERROR(CheckFatalError(governor_.GetFatalStatus()));
+    const uint32_t code = statement.CallGuest(kGuestStep, writes_rows);
+    if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(instance_);
     // The first step compiles the statement again after a schema change.
     if (row_count == 0 && writes_columns) RETURN_IF_ERROR(WriteCachedColumns(prepared));
     if (code == SQLITE_DONE) {
       // A statement that has taken effect must not fail on the result size limit.
       const bool is_query =
-          sqlite3_stmt_readonly(statement) != 0 && sqlite3_column_count(statement) > 0;
+          connection_.guest.is_read_only != 0 && connection_.guest.column_count > 0;
       if (is_query) RETURN_IF_ERROR(DrainResults());
-      return row_count;
+      return {};
     }
     if (row_count > 0) governor_.YieldIfDue();
-    if (writes_rows) RETURN_IF_ERROR(WriteCurrentRow(statement, writer_));
+    if (writes_rows) {
+      RETURN_IF_ERROR(
+          VisitCurrentRow(instance_, governor_.GetOptions().max_connection_memory_bytes,
+                          [&](std::span<const ValueView> values) { writer_.VisitRow(values); }));
+    }
     RETURN_IF_ERROR(DrainResults());
   }
 }
 
 SqlStatus StatementRunner::WriteCachedColumns(PreparedStatement& prepared) {
-  sqlite3_stmt* const statement = prepared.handle.get();
-  const int version = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_REPREPARE, /*resetFlg=*/0);
+  const CompiledStatement& statement = prepared.compiled;
+  const uint32_t version = connection_.guest.compilation_count;
   if (version != prepared.columns_version) {
     prepared.columns_event.clear();
     ResultWriter writer(prepared.columns_event);
@@ -349,21 +341,11 @@ SqlStatus StatementRunner::DrainResults() {
   }
   if (results.size() < kResultChunkBytes) return {};
   const TimePoint start_time = GetTime();
-  const Status status =
-      ResourceGovernor::RunSuspending([&] { return (*context_.result_sink)(results); });
+  const Status status = (*context_.result_sink)(results);
   results.clear();
   // Waiting for the client is not run time.
   context_.read_context.deadline += GetTime() - start_time;
   return CheckFatalError(status);
-}
-
-bool StatementRunner::ShouldInterrupt() {
-  governor_.YieldIfDue();
-  // SQLite also calls the progress handler after a statement has halted. An interrupt would then
-  // report a failure for a statement that took effect.
-  if (running_statement_ != nullptr && sqlite3_stmt_busy(running_statement_) == 0) return false;
-  return !governor_.GetFatalStatus() ||
-         !governor_.CheckDeadline(context_.read_context.deadline, timeout_);
 }
 
 SqlStatus StatementRunner::CheckFatalError(const Status& status) {

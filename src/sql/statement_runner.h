@@ -10,13 +10,12 @@ namespace wakedb {
 inline constexpr std::string_view kResponseTooLargeCode = "RESPONSE_TOO_LARGE";
 
 // Runs the statements of one program, each inside the right snapshot or write transaction, and
-// writes their columns, rows and descriptions. The connection's governor must be active.
+// writes their columns, rows and descriptions.
 class StatementRunner {
  public:
   StatementRunner(SqlConnectionState& connection, const Program& program,
-                  ExecutionContext& context);
+                  std::span<const StepOutcome> outcomes, ExecutionContext& context);
   StatementRunner(const StatementRunner&) = delete;
-  ~StatementRunner();
 
   // Sets the row counts of `summary`. The caller checks the governor for a fatal error.
   SqlStatus RunStep(size_t step_index, StepSummary& summary);
@@ -42,22 +41,19 @@ class StatementRunner {
   SqlStatus SkipCurrentStatement();
   // `tail` is the text after the current statement.
   SqlStatus AdvanceTo(const char* tail);
-  SqlResult<PreparedStatement> CompileSql(const char* sql, const char** tail = nullptr);
 
-  SqlStatus WriteDescription(sqlite3_stmt* statement, StatementKind kind);
+  SqlStatus WriteDescription(const CompiledStatement& statement, StatementKind kind);
   SqlStatus ApplyInterceptedPragma();
   SqlStatus ExecuteStatement(PreparedStatement& prepared, StatementKind kind, StepSummary& summary);
-  // Returns the number of rows.
-  SqlResult<uint64_t> StepToCompletion(PreparedStatement& prepared);
+  SqlStatus StepToCompletion(PreparedStatement& prepared);
   SqlStatus WriteCachedColumns(PreparedStatement& prepared);
   // Streams the buffered results, or enforces their size limit.
   SqlStatus DrainResults();
 
-  bool ShouldInterrupt();
   SqlStatus CheckFatalError(const Status& status);
 
   SqlConnectionState& connection_;
-  sqlite3* const handle_;
+  Instance& instance_;
   ResourceGovernor& governor_;
   SnapshotFile& file_;
   const Program& program_;
@@ -69,8 +65,9 @@ class StatementRunner {
 
   size_t step_index_ = 0;
   size_t sql_offset_ = 0;
-  Duration timeout_{};
-  sqlite3_stmt* running_statement_ = nullptr;
+  std::optional<GuestScript> script_;
+  // What runahead may run after the current call of SQLite.
+  RemainingProgram remaining_;
 };
 
 }  // namespace wakedb

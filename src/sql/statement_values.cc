@@ -4,52 +4,39 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 namespace wakedb {
 namespace {
 
-constexpr size_t kInlineColumnCount = 32;
+constexpr size_t kInlineValueCount = 32;
 
-struct ValueBinder {
-  int operator()(std::monostate) const { return sqlite3_bind_null(statement, index); }
-  int operator()(int64_t value) const { return sqlite3_bind_int64(statement, index, value); }
-  int operator()(double value) const { return sqlite3_bind_double(statement, index, value); }
-  int operator()(const std::string& text) const {
-    return sqlite3_bind_text64(statement, index, text.data(), text.size(), SQLITE_STATIC,
-                               SQLITE_UTF8);
-  }
-  int operator()(const Blob& blob) const {
-    return sqlite3_bind_blob64(statement, index, blob.bytes.data(), blob.bytes.size(),
-                               SQLITE_STATIC);
-  }
+using Arguments = absl::InlinedVector<const Value*, kInlineValueCount>;
 
-  sqlite3_stmt* statement;
-  int index;
-};
+uint32_t GetColumnCount(const Instance& instance) {
+  constexpr uint32_t kMaxColumnCount = 2000;
+  return std::min(instance.GetSharedState().column_count, kMaxColumnCount);
+}
 
-using NamedArguments = absl::flat_hash_map<std::string_view, const Value*>;
-
-const Value* FindArgument(sqlite3_stmt* statement, size_t index, const Step& step,
-                          const NamedArguments& named_arguments) {
-  const char* name =
-      named_arguments.empty() ? nullptr : sqlite3_bind_parameter_name(statement, index);
-  if (name != nullptr) {
-    for (const std::string_view key : {name, name + 1}) {
-      if (const auto found = named_arguments.find(key); found != named_arguments.end()) {
-        return found->second;
-      }
-    }
-  }
-  return index <= step.positional_arguments.size() ? &step.positional_arguments[index - 1]
-                                                   : nullptr;
+std::optional<std::string_view> GetParameterName(const CompiledStatement& statement,
+                                                 size_t number) {
+  return statement.GetInstance().ViewText(statement.CallGuest(kGuestGetParameterName, number));
 }
 
 // Hrana forbids an argument that matches no parameter.
-SqlStatus CheckArgumentNames(sqlite3_stmt* statement, NamedArguments unmatched) {
-  for (int index = sqlite3_bind_parameter_count(statement); index > 0; --index) {
-    if (const char* name = sqlite3_bind_parameter_name(statement, index)) {
-      for (const std::string_view key : {name, name + 1}) unmatched.erase(key);
+SqlStatus MatchNamedArguments(const CompiledStatement& statement, const Step& step,
+                              Arguments& arguments) {
+  absl::flat_hash_map<std::string_view, const Value*> values;
+  for (const auto& [name, value] : step.named_arguments) values[name] = &value;
+  auto unmatched = values;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const std::string_view name = GetParameterName(statement, index + 1).value_or("");
+    if (name.empty()) continue;
+    for (const std::string_view key : {name.substr(1), name}) {
+      if (const auto found = values.find(key); found != values.end())
+        arguments[index] = found->second;
+      unmatched.erase(key);
     }
   }
   if (unmatched.empty()) return {};
@@ -57,94 +44,123 @@ SqlStatus CheckArgumentNames(sqlite3_stmt* statement, NamedArguments unmatched) 
                       std::ranges::min(unmatched | std::views::keys));
 }
 
-// Returns false if converting or expanding the value needs more memory than is allowed.
-bool ViewValue(sqlite3_value* value, ValueView& view) {
-  switch (sqlite3_value_type(value)) {
-    case SQLITE_INTEGER:
-      view = int64_t{sqlite3_value_int64(value)};
-      return true;
-    case SQLITE_FLOAT:
-      view = sqlite3_value_double(value);
-      return true;
-    case SQLITE_TEXT: {
-      const auto* text = reinterpret_cast<const char*>(sqlite3_value_text(value));
-      if (text == nullptr) return false;
-      view = std::string_view(text, sqlite3_value_bytes(value));
-      return true;
-    }
-    case SQLITE_BLOB: {
-      const size_t size = sqlite3_value_bytes(value);
-      const auto* bytes = static_cast<const char*>(sqlite3_value_blob(value));
-      if (bytes == nullptr && size > 0) return false;
-      view = BlobView{{bytes, size}};
-      return true;
-    }
-    default:
-      view = std::monostate();
-      return true;
+// Returns the value of each parameter.
+SqlResult<Arguments> MatchArguments(const CompiledStatement& statement, const Step& step) {
+  static const Value kNull;
+  const size_t argument_count =
+      std::max(step.positional_arguments.size(), step.named_arguments.size());
+  if (argument_count > statement.parameter_count) {
+    return MakeSqlError("ARGS_INVALID", "statement has {} parameters but received {} arguments",
+                        statement.parameter_count, argument_count);
   }
+  Arguments arguments(statement.parameter_count, statement.is_explain ? &kNull : nullptr);
+  for (size_t index = 0; const Value& value : step.positional_arguments)
+    arguments[index++] = &value;
+  SqlStatus name_status;
+  if (!step.named_arguments.empty()) name_status = MatchNamedArguments(statement, step, arguments);
+  if (const auto missing = std::ranges::find(arguments, nullptr); missing != arguments.end()) {
+    const size_t number = missing - arguments.begin() + 1;
+    return MakeSqlError("ARGS_INVALID", "parameter {} has no argument",
+                        GetParameterName(statement, number).value_or(std::to_string(number)));
+  }
+  RETURN_IF_ERROR(name_status);
+  return arguments;
+}
+
+std::string_view GetValueBytes(const Value& value) {
+  if (const auto* text = std::get_if<std::string>(&value)) return *text;
+  if (const auto* blob = std::get_if<Blob>(&value)) return blob->bytes;
+  return {};
+}
+
+GuestValue EncodeValue(const Value& value, uint32_t bytes_address) {
+  if (const auto* integer = std::get_if<int64_t>(&value))
+    return {SQLITE_INTEGER, 0, static_cast<uint64_t>(*integer)};
+  if (const auto* real = std::get_if<double>(&value))
+    return {SQLITE_FLOAT, 0, std::bit_cast<uint64_t>(*real)};
+  if (std::holds_alternative<std::monostate>(value)) return {SQLITE_NULL};
+  const uint32_t type = std::holds_alternative<Blob>(value) ? SQLITE_BLOB : SQLITE_TEXT;
+  return {type, static_cast<uint32_t>(GetValueBytes(value).size()), bytes_address};
+}
+
+ValueView DecodeValue(Instance& instance, const GuestValue& value) {
+  if (value.type == SQLITE_INTEGER) return static_cast<int64_t>(value.payload);
+  if (value.type == SQLITE_FLOAT) return std::bit_cast<double>(value.payload);
+  if (value.type == SQLITE_NULL) return std::monostate();
+  const std::span bytes = instance.ViewBytes(value.payload, value.size_bytes);
+  const std::string_view view(bytes.data(), bytes.size());
+  return value.type == SQLITE_TEXT ? ValueView(view) : ValueView(BlobView{view});
 }
 
 }  // namespace
 
-SqlStatus BindArguments(sqlite3_stmt* statement, const Step& step) {
-  const size_t parameter_count = sqlite3_bind_parameter_count(statement);
-  const size_t argument_count =
-      std::max(step.positional_arguments.size(), step.named_arguments.size());
-  if (argument_count > parameter_count) {
-    return MakeSqlError("ARGS_INVALID", "statement has {} parameters but received {} arguments",
-                        parameter_count, argument_count);
+SqlResult<GuestBuffer> BindArguments(const CompiledStatement& statement, const Step& step) {
+  ASSIGN_OR_RETURN(const Arguments arguments, MatchArguments(statement, step));
+  Instance& instance = statement.GetInstance();
+  size_t size_bytes = arguments.size() * sizeof(GuestValue);
+  size_t bytes_offset = size_bytes;
+  for (const Value* value : arguments) size_bytes += GetValueBytes(*value).size();
+  GuestBuffer buffer;
+  if (size_bytes > kInputBufferBytes) {
+    ASSIGN_OR_RETURN(buffer, AllocateGuestBuffer(instance, size_bytes));
   }
-  NamedArguments named_arguments;
-  for (const auto& [name, value] : step.named_arguments) named_arguments[name] = &value;
-  for (size_t index = 1; index <= parameter_count; ++index) {
-    if (const Value* value = FindArgument(statement, index, step, named_arguments)) {
-      if (std::visit(ValueBinder{statement, static_cast<int>(index)}, *value) != SQLITE_OK) {
-        return GetLastSqlError(sqlite3_db_handle(statement));
-      }
-    } else if (sqlite3_stmt_isexplain(statement) == 0) {
-      const char* name = sqlite3_bind_parameter_name(statement, index);
-      return MakeSqlError("ARGS_INVALID", "parameter {} has no argument",
-                          name != nullptr ? name : std::to_string(index));
-    }
+  const uint32_t address = buffer ? buffer.GetAddress() : instance.GetInputBufferAddress();
+  char* const output = instance.ViewBytes(address, size_bytes).data();
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const GuestValue value = EncodeValue(*arguments[index], address + bytes_offset);
+    std::memcpy(output + index * sizeof(value), &value, sizeof(value));
+    bytes_offset += GetValueBytes(*arguments[index]).copy(output + bytes_offset, value.size_bytes);
   }
-  return named_arguments.empty() ? SqlStatus()
-                                 : CheckArgumentNames(statement, std::move(named_arguments));
+  if (statement.CallGuest(kGuestBind, address, arguments.size()) == SQLITE_OK) return buffer;
+  const auto error = GetLastSqlError(instance);
+  statement.CallGuest(kGuestReset);
+  return error;
 }
 
-SqlStatus WriteColumns(sqlite3_stmt* statement, ResultWriter& writer) {
-  absl::InlinedVector<ColumnView, kInlineColumnCount> columns;
-  for (int index = 0, count = sqlite3_column_count(statement); index < count; ++index) {
-    const char* name = sqlite3_column_name(statement, index);
-    if (name == nullptr) return MakeSqlError("SQLITE_NOMEM", "out of memory");
-    columns.push_back({name});
-    if (const char* type = sqlite3_column_decltype(statement, index)) {
-      columns.back().declared_type = type;
-    }
+SqlStatus WriteColumns(const CompiledStatement& statement, ResultWriter& writer) {
+  Instance& instance = statement.GetInstance();
+  absl::InlinedVector<ColumnView, kInlineValueCount> columns;
+  size_t size_bytes = 0;
+  for (uint32_t index = 0, count = GetColumnCount(instance); index < count; ++index) {
+    const auto name = instance.ViewText(statement.CallGuest(kGuestGetColumnName, index));
+    if (!name) return MakeSqlError("SQLITE_NOMEM", "out of memory");
+    const auto type = instance.ViewText(statement.CallGuest(kGuestGetColumnType, index));
+    size_bytes += name->size() + type.value_or("").size();
+    if (size_bytes > instance.GetHeapBytes()) instance.RejectGuest("overlapping column names");
+    columns.push_back({*name, type});
   }
   writer.VisitColumns({columns.data(), columns.size()});
   return {};
 }
 
-SqlStatus WriteCurrentRow(sqlite3_stmt* statement, ResultWriter& writer) {
-  absl::InlinedVector<ValueView, kInlineColumnCount> values;
-  for (int index = 0, count = sqlite3_column_count(statement); index < count; ++index) {
-    if (!ViewValue(sqlite3_column_value(statement, index), values.emplace_back())) {
-      return MakeSqlError("SQLITE_NOMEM", "out of memory");
-    }
+SqlResult<size_t> VisitCurrentRow(Instance& instance, size_t max_bytes, RowVisitor visit_row) {
+  const SharedState& state = instance.GetSharedState();
+  const std::span row =
+      instance.ViewBytes(state.row_address, GetColumnCount(instance) * sizeof(GuestValue));
+  absl::InlinedVector<ValueView, kInlineValueCount> values;
+  size_t size_bytes = sizeof(GuestValue) + row.size();
+  for (size_t offset = 0; offset < row.size(); offset += sizeof(GuestValue)) {
+    GuestValue value;
+    std::memcpy(&value, &row[offset], sizeof(value));
+    size_bytes += value.size_bytes;
+    values.push_back(DecodeValue(instance, value));
   }
-  writer.VisitRow({values.data(), values.size()});
-  return {};
+  if (size_bytes > max_bytes)
+    return MakeSqlError("SQLITE_NOMEM", "result row exceeds the limit of {} bytes", max_bytes);
+  visit_row({values.data(), values.size()});
+  return size_bytes;
 }
 
-StatementDescription DescribeStatement(sqlite3_stmt* statement) {
-  StatementDescription description{.is_explain = sqlite3_stmt_isexplain(statement) != 0,
-                                   .is_read_only = sqlite3_stmt_readonly(statement) != 0};
-  description.parameter_names.resize(sqlite3_bind_parameter_count(statement));
-  for (size_t index = 0; index < description.parameter_names.size(); ++index) {
-    if (const char* name = sqlite3_bind_parameter_name(statement, index + 1)) {
-      description.parameter_names[index] = name;
-    }
+StatementDescription DescribeStatement(const CompiledStatement& statement) {
+  StatementDescription description{.is_explain = statement.is_explain,
+                                   .is_read_only = statement.is_read_only};
+  Instance& instance = statement.GetInstance();
+  size_t size_bytes = 0;
+  for (size_t number = 1; number <= statement.parameter_count; ++number) {
+    const std::optional<std::string_view> name = GetParameterName(statement, number);
+    size_bytes += name.value_or("").size();
+    if (size_bytes > instance.GetHeapBytes()) instance.RejectGuest("overlapping parameter names");
+    description.parameter_names.emplace_back(name);
   }
   return description;
 }

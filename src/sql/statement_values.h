@@ -1,6 +1,6 @@
 #pragma once
 
-// Moves values into and out of a prepared statement.
+// Moves values into and out of a compiled statement.
 
 #include "sql/program.h"
 #include "sql/result_writer.h"
@@ -8,13 +8,21 @@
 
 namespace wakedb {
 
-// Binds without copying, so `step` must stay valid until the bindings are cleared. A named argument
-// takes precedence over a positional one, and its name may omit the prefix character.
-SqlStatus BindArguments(sqlite3_stmt* statement, const Step& step);
+// Copies the arguments into the guest. The buffer, which is null for small ones, must live until
+// the statement is reset, and no other statement may be bound meanwhile. A named argument takes
+// precedence over a positional one, and its name may omit the prefix character.
+SqlResult<GuestBuffer> BindArguments(const CompiledStatement& statement, const Step& step);
 
-SqlStatus WriteColumns(sqlite3_stmt* statement, ResultWriter& writer);
-SqlStatus WriteCurrentRow(sqlite3_stmt* statement, ResultWriter& writer);
+// Call it directly after the statement's compilation or step.
+SqlStatus WriteColumns(const CompiledStatement& statement, ResultWriter& writer);
 
-StatementDescription DescribeStatement(sqlite3_stmt* statement);
+// The values are views of the guest's memory.
+using RowVisitor = absl::FunctionRef<void(std::span<const ValueView>)>;
+
+// Visits the row of the last step, and returns its size. Its values can share their bytes, so the
+// guest's memory limit does not bound it.
+SqlResult<size_t> VisitCurrentRow(Instance& instance, size_t max_bytes, RowVisitor visit_row);
+
+StatementDescription DescribeStatement(const CompiledStatement& statement);
 
 }  // namespace wakedb

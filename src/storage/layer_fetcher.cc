@@ -267,13 +267,16 @@ void LayerFetcher::StartBlockFetches(std::span<const BlockAddress> addresses,
   }
   const bool is_burst = requests.size() > kBurstRequestCount;
   auto send_requests = [self = shared_from_this(), requests = std::move(requests), policy,
-                        store_context, is_burst]() mutable {
+                        store_context, is_burst,
+                        handle_completion = context.handle_completion]() mutable {
     for (size_t i = 0; i < requests.size(); ++i) {
       if (is_burst && i % kRequestsPerYield == 0) YieldFiber();
-      SpawnFiber([self, request = std::move(requests[i]), policy, store_context] {
-        self->RunBlockFetch(request.first, request.lookups, policy, store_context);
-        --self->pending_request_count_;
-      });
+      SpawnFiber(
+          [self, request = std::move(requests[i]), policy, store_context, handle_completion] {
+            self->RunBlockFetch(request.first, request.lookups, policy, store_context);
+            --self->pending_request_count_;
+            if (handle_completion) handle_completion();
+          });
     }
   };
   if (is_burst) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -32,6 +33,8 @@ struct ReadContext {
 
   // False while the caller prefetches the exact pages itself.
   bool allows_read_ahead = true;
+  // If set, each request that PrefetchPages() starts calls it when it ends, on any worker.
+  std::function<void()> handle_completion;
   // The last blocks read. If the cache evicts them at once, each page would otherwise cost a GET.
   std::shared_ptr<RetainedBlocks> retained_blocks;
 
@@ -95,6 +98,8 @@ class WriteSet {
   virtual const SnapshotRef& GetBase() const = 0;
   virtual PageNumber GetPageCount() const = 0;
 
+  // Whether ReadPage() answers without the base.
+  virtual bool ContainsPage(PageNumber page_number) const = 0;
   // A page that neither this write set nor its base holds reads as zeros.
   virtual Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) = 0;
   // Extends the page count to `page_number` if necessary.

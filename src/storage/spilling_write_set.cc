@@ -18,11 +18,13 @@ bool SpillingWriteSet::IsSpilled(PageNumber page_number) const {
          !memory_pages_.contains(page_number);
 }
 
+bool SpillingWriteSet::ContainsPage(PageNumber page_number) const {
+  return page_number > retained_page_count_ || memory_pages_.contains(page_number) ||
+         IsSpilled(page_number);
+}
+
 Result<PageRef> SpillingWriteSet::ReadPage(PageNumber page_number, ReadContext& context) {
-  if (page_number <= retained_page_count_ && !memory_pages_.contains(page_number) &&
-      !IsSpilled(page_number)) {
-    return base_->ReadPage(page_number, context);
-  }
+  if (!ContainsPage(page_number)) return base_->ReadPage(page_number, context);
   ASSIGN_OR_RETURN(std::vector<PageRef> images, ReadChangedPages({&page_number, 1}));
   return std::move(images.front());
 }

@@ -17,6 +17,7 @@ class SpillingWriteSet final : public WriteSet {
 
   const SnapshotRef& GetBase() const override { return base_; }
   PageNumber GetPageCount() const override { return page_count_; }
+  bool ContainsPage(PageNumber page_number) const override;
   Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) override;
   Status WritePage(PageNumber page_number, std::string_view image) override;
   void TruncatePages(PageNumber page_count) override;

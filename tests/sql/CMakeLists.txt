@@ -1,4 +1,4 @@
-add_wakedb_test(sql wakedb_test_support)
+add_wakedb_test(sql wakedb_test_support wakedb_bench)
 
 # Prints the tables of journal/runahead.md.
 add_executable(runahead_experiments experiments/main.cc experiments/operations.cc test_database.cc)

@@ -3,14 +3,12 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "sql/runahead/page_synthesizer.h"
 #include "storage/page.h"
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kPageSize = 512;
-const RootPages kRootPages = {{2, TreeKind::kTable}};
 
 // Random bytes with a plausible header and cell pointers, some of which point past the page.
 std::string GenerateMalformedPage() {
@@ -53,49 +51,6 @@ TEST(BtreePageTest, KeepsCellsOfMalformedPagesWithinTheImage) {
       }
       RC_ASSERT(ReadUnsignedColumn(cell->payload, 3) ==
                 ReadUnsignedColumn(std::string(cell->payload), 3));
-    }
-  }));
-}
-
-TEST(PageSynthesizerTest, BuildsValidPagesFromMalformedParents) {
-  EXPECT_TRUE(rc::check([] {
-    const std::string parent_image = GenerateMalformedPage();
-    PageSynthesizer::ParentHints parent_hints;
-    PageSynthesizer synthesizer(kPageSize, 1U << 31, kRootPages, parent_hints);
-    synthesizer.ObservePage(2, CopyPage(parent_image));
-    const std::optional<BtreePage> parent = BtreePage::ParseImage(2, parent_image);
-    for (size_t index = 0; parent && index <= parent->GetChildCount(); ++index) {
-      std::string image(kPageSize, 'x');
-      synthesizer.SynthesizePage(parent->GetChild(index), image);
-      if (image[0] == 0) continue;
-      const BtreePage page = BtreePage::ParseImage(2, image).value();
-      for (size_t cell_index = 0; cell_index < page.GetCellCount(); ++cell_index) {
-        RC_ASSERT(page.ParseCell(cell_index).has_value());
-      }
-    }
-  }));
-}
-
-TEST(PageSynthesizerTest, SubtreeContainsEveryRowidOfTheParentRange) {
-  EXPECT_TRUE(rc::check([](std::array<int64_t, 3> rowids) {
-    std::ranges::sort(rowids);
-    RC_PRE(rowids[0] < rowids[1]);
-    std::string image(kPageSize, '\0');
-    BtreePageBuilder builder(BtreePageType::kTableInterior, image);
-    builder.AddTableChild(3, rowids[0]);
-    builder.AddTableChild(4, rowids[2]);
-    builder.FinishPage(5);
-    PageSynthesizer::ParentHints parent_hints;
-    PageSynthesizer synthesizer(kPageSize, 5, kRootPages, parent_hints);
-    synthesizer.ObservePage(2, CopyPage(image));
-    for (int depth = 1;; ++depth) {
-      RC_ASSERT(depth < 20);
-      const BtreePage page = BtreePage::ParseImage(2, image).value();
-      size_t index = 0;
-      while (index < page.GetCellCount() && page.ParseCell(index).value().rowid < rowids[1])
-        ++index;
-      if (page.IsLeaf()) return page.ParseCell(index).value().rowid == rowids[1];
-      synthesizer.SynthesizePage(page.GetChild(index), image);
     }
   }));
 }

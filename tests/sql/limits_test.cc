@@ -1,6 +1,4 @@
 #include "runtime/real/real_runtime.h"
-#include "sql/resource_governor.h"
-#include "sql/sqlite_api.h"
 #include "tests/sql/test_database.h"
 
 namespace wakedb {
@@ -37,38 +35,11 @@ SQL_TEST(LimitsTest, TimesOutAndYields) {
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
 }
 
-SQL_TEST(LimitsTest, AbandonsOperationThatSqliteCannotInterrupt) {
+SQL_TEST(LimitsTest, LocalTimeIsUtc) {
   TestDatabase database;
-  const Program program = MakeProgram(
-      {"CREATE TABLE t AS SELECT instr(zeroblob(60000000), zeroblob(30000000) || x'01')"});
-  EXPECT_ERROR(TestSession(database).TryProgram(program), ErrorCode::kLimitExceeded, "CPU time");
-  TestSession(database).RunScript("CREATE TABLE t(a)");
-}
-
-SQL_TEST(LimitsTest, AbandonsNothingWhileAStaticMutexIsHeld) {
-  sqlite3_mutex* const mutex = sqlite3_mutex_alloc(SQLITE_MUTEX_STATIC_APP1);
-  ResourceGovernor governor({});
-  const ResourceGovernor::Activation activation(governor);
-  bool has_left_mutex = false;
-  const Status status = governor.GetExecutionGuard().RunGuarded([&] {
-    sqlite3_mutex_enter(mutex);
-    for (int tick_count = 0; tick_count < 10; ++tick_count) raise(SIGVTALRM);
-    sqlite3_free(sqlite3_malloc(1));
-    has_left_mutex = true;
-    sqlite3_mutex_leave(mutex);
-    sqlite3_malloc(1);
-  });
-  EXPECT_ERROR(status, ErrorCode::kLimitExceeded, "CPU time");
-  EXPECT_TRUE(has_left_mutex);
-}
-
-SQL_TEST(LimitsTest, ConvertsToLocalTime) {
-  TestDatabase database;
-  const time_t time = 1'000'000'000;
-  tm local_time;
   EXPECT_EQ(
       TestSession(database).QueryValue("SELECT unixepoch(1000000000, 'unixepoch', 'localtime')"),
-      Value(time + localtime_r(&time, &local_time)->tm_gmtoff));
+      Value(1'000'000'000));
 }
 
 SQL_TEST(LimitsTest, RollsBackStatementWhoseResultIsTooLarge) {
@@ -102,22 +73,6 @@ SQL_TEST(LimitsTest, NamesTheExceededLimit) {
   session.RunScript("INSERT INTO t VALUES (zeroblob(50000))");
 }
 
-SQL_TEST(LimitsTest, AccountsMemoryPerConnectionAcrossFiberSwitches) {
-  TestDatabase database;
-  const auto measure_memory = [&](int row_count) {
-    TestSession session(database);
-    session.RunScript(
-        kEndlessRows +
-        fmt::format("SELECT group_concat(n) FROM (SELECT n FROM c LIMIT {})", row_count));
-    return session.connection->GetMemoryBytes();
-  };
-  const size_t expected_bytes = measure_memory(100'000);
-  TaskGroup sessions;
-  for (int index = 1; index <= 3; ++index) {
-    sessions.SpawnTask([&, index] { EXPECT_EQ(measure_memory(index * 100'000), expected_bytes); });
-  }
-}
-
 // A failed allocation can hit a commit or a rollback, which must still be atomic.
 SQL_TEST(LimitsTest, StaysAtomicAtEveryMemoryLimit) {
   TestDatabase database;
@@ -148,8 +103,9 @@ SQL_TEST(LimitsTest, AllowsOrdinaryNesting) {
   // SQLite's name lookup is quadratic in the number of table expressions, so each adds 9 levels.
   const std::string deep_level =
       ", c{0} AS (" + RepeatText("SELECT a FROM (", 8) + "SELECT a FROM c{1}" + RepeatText(")", 9);
-  EXPECT_STEP_ERROR(session.RunSql(first + FormatLevels(deep_level, 1000) + " SELECT a FROM c1000"),
-                    "SQLITE_TOOBIG", "nested too deeply");
+  EXPECT_ERROR(session.TryProgram(
+                   MakeProgram({first + FormatLevels(deep_level, 1000) + " SELECT a FROM c1000"})),
+               ErrorCode::kLimitExceeded, "nested too deeply");
 }
 
 TEST(LimitsTest, RecoversFromStackOverflowOnEveryWorker) {
@@ -245,11 +201,7 @@ TEST_P(NestingTest, DoesNotCrash) {
         EXPECT_TRUE(depth > 1 || results->at(0).error_code.empty()) << results->at(0).error_message;
         EXPECT_EQ(results->at(1).rows, std::vector<Row>{Row{1}}) << results->at(1).error_message;
       } else {
-        // The machine's speed decides whether the stack or the CPU time limit comes first.
-        EXPECT_ERROR(results, ErrorCode::kLimitExceeded);
-#ifdef __SANITIZE_THREAD__
-        if (results.error().message.contains("CPU time limit")) continue;
-#endif
+        EXPECT_ERROR(results, ErrorCode::kLimitExceeded, "nested too deeply");
         EXPECT_GT(depth, 500);
       }
     }

@@ -1,11 +1,15 @@
-// Pins the rounds and GETs of the statements that applications and ORMs send. The tree pack holds
+// Bounds the rounds and GETs of the statements that applications and ORMs send. The tree pack holds
 // the interior pages, so the minimum number of rounds is the depth of the dependencies between
-// rows.
+// rows, which bench::ReferenceDatabase derives from the bytecode of plain SQLite.
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <fstream>
+
+#include "bench/cold/reference_database.h"
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
 
@@ -90,403 +94,225 @@ struct Cost {
 
 struct Shape {
   const char* name;
-  // For each of kKeyTypes. Extra GETs are those beyond the ones without runahead.
-  int64_t max_round_counts[std::size(kKeyTypes)];
-  int64_t max_extra_get_counts[std::size(kKeyTypes)];
   const char* sql;
+  // Whether the data decides how far a loop runs: a filter under a LIMIT, or a recursion.
+  bool is_open_ended = false;
 };
 
 constexpr Shape kShapes[] = {
     {"InList",
-     {1, 2, 1},
-     {0, 0, 0},
      "SELECT * FROM users WHERE id IN ({5}, {900}, {1800}, {2700}, {3600}, {4500}, {5400}, "
      "{6300})"},
-    {"NoCaseIndex",
-     {2, 2, 2},
-     {0, 0, 0},
-     "SELECT * FROM users WHERE email IN ('USER5', 'user900', 'uSer7000')"},
-    {"LikePrefix", {2, 2, 2}, {2, 3, 6}, "SELECT * FROM users WHERE email LIKE 'user12%' LIMIT 20"},
-    {"ExpressionIndex", {2, 2, 2}, {0, 0, 0}, "SELECT * FROM users WHERE lower(name) = 'name77'"},
-    {"GeneratedColumn", {2, 2, 2}, {0, 0, 0}, "SELECT * FROM users WHERE plan = 77"},
-    {"PartialIndex",
-     {2, 2, 2},
-     {0, 0, 0},
-     "SELECT * FROM issues WHERE assignee = {40} AND state = 'open'"},
-    {"FirstRow", {2, 2, 2}, {0, 1, 0}, "SELECT * FROM issues WHERE author = {71} LIMIT 1"},
+    {"NoCaseIndex", "SELECT * FROM users WHERE email IN ('USER5', 'user900', 'uSer7000')"},
+    {"LikePrefix", "SELECT * FROM users WHERE email LIKE 'user12%' LIMIT 20"},
+    {"ExpressionIndex", "SELECT * FROM users WHERE lower(name) = 'name77'"},
+    {"GeneratedColumn", "SELECT * FROM users WHERE plan = 77"},
+    {"PartialIndex", "SELECT * FROM issues WHERE assignee = {40} AND state = 'open'"},
+    {"FirstRow", "SELECT * FROM issues WHERE author = {71} LIMIT 1"},
     {"FirstRowWithJoins",
-     {2, 4, 2},
-     {0, 2, 0},
      "SELECT * FROM issues i JOIN users a ON a.id = i.author JOIN users b ON b.id = i.assignee "
      "JOIN projects p ON p.id = i.project WHERE i.id = {7000} LIMIT 1"},
-    {"Or", {2, 2, 2}, {0, 0, 0}, "SELECT * FROM issues WHERE author = {71} OR project = {77}"},
-    {"Page",
-     {2, 2, 2},
-     {0, 2, 6},
-     "SELECT * FROM issues i WHERE i.project = {77} ORDER BY i.created_at DESC LIMIT 20"},
+    {"Or", "SELECT * FROM issues WHERE author = {71} OR project = {77}"},
+    {"Page", "SELECT * FROM issues i WHERE i.project = {77} ORDER BY i.created_at DESC LIMIT 20"},
     {"KeysetPage",
-     {2, 2, 2},
-     {3, 2, 18},
      "SELECT * FROM issues WHERE (project, created_at) > ({77}, 9000) ORDER BY project, created_at "
      "DESC LIMIT 20"},
-    {"ClusteredPage",
-     {1, 1, 1},
-     {0, 0, 0},
-     "SELECT * FROM events WHERE id < 9000 ORDER BY id DESC LIMIT 200"},
-    {"OffsetPage",
-     {2, 2, 2},
-     {6, 21, 156},
-     "SELECT * FROM issues ORDER BY author LIMIT 20 OFFSET 1000"},
-    {"CommaOffsetPage",
-     {2, 2, 2},
-     {33, 34, 39},
-     "SELECT * FROM issues WHERE votes >= 0 ORDER BY author LIMIT 1, 50"},
-    {"FilteredPage",
-     {2, 2, 2},
-     {9, 10, 12},
-     "SELECT * FROM issues WHERE state = 'closed' ORDER BY project LIMIT 20"},
+    {"ClusteredPage", "SELECT * FROM events WHERE id < 9000 ORDER BY id DESC LIMIT 200"},
+    {"OffsetPage", "SELECT * FROM issues ORDER BY author LIMIT 20 OFFSET 1000"},
+    {"CommaOffsetPage", "SELECT * FROM issues WHERE votes >= 0 ORDER BY author LIMIT 1, 50"},
+    {"FilteredPage", "SELECT * FROM issues WHERE state = 'closed' ORDER BY project LIMIT 20"},
     {"InFilterPage",
-     {2, 2, 2},
-     {9, 10, 12},
      "SELECT * FROM issues WHERE state IN ('closed', 'new', 'stale') ORDER BY project LIMIT 20"},
     {"NotNullPage",
-     {2, 2, 2},
-     {9, 10, 12},
      "SELECT * FROM issues WHERE nullif(state, 'open') IS NOT NULL ORDER BY project LIMIT 20"},
-    {"SelectivePage",
-     {3, 4, 4},
-     {10, 96, 122},
-     "SELECT * FROM issues WHERE votes < 10 ORDER BY project LIMIT 20"},
-    {"SortedPage",
-     {2, 2, 2},
-     {0, 0, 0},
-     "SELECT * FROM issues WHERE project IN ({77}, {300}) ORDER BY votes LIMIT 5"},
-    {"FloatLimit",
-     {2, 2, 2},
-     {38, 39, 52},
-     "SELECT * FROM issues WHERE votes >= 0 ORDER BY author LIMIT 60.0"},
-    {"ComputedLimit",
-     {2, 2, 3},
-     {3, 5, 68},
-     "SELECT * FROM issues ORDER BY author LIMIT min(60, 100) + 1"},
-    {"PartialSort", {2, 2, 2}, {5, 7, 22}, "SELECT * FROM issues ORDER BY author, votes LIMIT 30"},
+    {"SelectivePage", "SELECT * FROM issues WHERE votes < 10 ORDER BY project LIMIT 20", true},
+    {"SortedPage", "SELECT * FROM issues WHERE project IN ({77}, {300}) ORDER BY votes LIMIT 5"},
+    {"FloatLimit", "SELECT * FROM issues WHERE votes >= 0 ORDER BY author LIMIT 60.0"},
+    {"ComputedLimit", "SELECT * FROM issues ORDER BY author LIMIT min(60, 100) + 1"},
+    {"PartialSort", "SELECT * FROM issues ORDER BY author, votes LIMIT 30"},
     {"SortedInList",
-     {3, 3, 3},
-     {67, 71, 38},
      "SELECT * FROM issues WHERE project IN ({77}, {300}, {400}) AND state = 'closed' ORDER BY "
      "created_at DESC LIMIT 5"},
-    {"GroupedPage",
-     {5, 5, 4},
-     {34, 32, 4},
-     "SELECT author, sum(votes) FROM issues GROUP BY author LIMIT 3"},
+    {"GroupedPage", "SELECT author, sum(votes) FROM issues GROUP BY author LIMIT 3"},
     {"GroupedJoinPage",
-     {4, 4, 5},
-     {11, 1, 16},
      "SELECT i.*, count(c.padding) FROM issues i LEFT JOIN comments c ON c.issue = i.id WHERE "
      "i.author = {71} GROUP BY i.id ORDER BY i.id LIMIT 10"},
     {"DistinctPage",
-     {3, 3, 3},
-     {11, 25, 28},
      "SELECT DISTINCT i.* FROM issues i JOIN issue_labels x ON x.issue = i.id WHERE project = {77} "
      "ORDER BY created_at DESC LIMIT 20"},
     {"MergedPage",
-     {2, 2, 2},
-     {2, 4, 11},
      "SELECT created_at, votes FROM issues WHERE project = {77} UNION ALL SELECT created_at, votes "
      "FROM issues WHERE project = {300} ORDER BY 1 DESC LIMIT 20"},
     {"SubqueryPage",
-     {3, 4, 5},
-     {0, 2, 8},
      "SELECT * FROM (SELECT * FROM issues WHERE project = {77} ORDER BY created_at DESC LIMIT 20) "
      "i LEFT JOIN comments c ON c.issue = i.id ORDER BY votes"},
     {"SoftDeletedPage",
-     {2, 2, 2},
-     {2, 2, 20},
      "SELECT * FROM users WHERE plan > 77 AND deleted_at IS NULL ORDER BY plan LIMIT 20"},
     {"CasePage",
-     {3, 4, 3},
-     {1, 1, 2},
      "SELECT iif(votes > 5, 1, 0), coalesce(deleted_at, 0) FROM issues i JOIN users u ON u.id = "
      "author WHERE project = {77} ORDER BY created_at LIMIT 20"},
     {"StarJoin",
-     {3, 4, 5},
-     {2, 3, 26},
      "SELECT * FROM issues i INNER JOIN users a ON a.id = i.author INNER JOIN users b ON b.id = "
      "i.assignee INNER JOIN issues p ON p.id = i.parent WHERE i.project = {77} ORDER BY "
      "i.created_at DESC LIMIT 20"},
     {"FilteredStarJoin",
-     {3, 4, 5},
-     {31, 12, 59},
      "SELECT * FROM issues i JOIN users a ON a.id = i.author JOIN projects p ON p.id = i.project "
      "JOIN users b ON b.id = i.assignee WHERE i.created_at > 5000 AND state = 'closed' ORDER BY "
      "i.created_at LIMIT 20"},
     {"StarLeftJoin",
-     {3, 4, 3},
-     {0, 3, 3},
      "SELECT * FROM issues i LEFT JOIN users a ON a.id = i.author LEFT JOIN users b ON b.id = "
      "i.assignee LEFT JOIN issues p ON p.id = i.parent WHERE i.project = {77} ORDER BY "
      "i.created_at DESC LIMIT 20"},
     {"ChainJoin",
-     {4, 6, 4},
-     {0, 1, 0},
      "SELECT * FROM issues i JOIN projects p ON p.id = i.project JOIN users u ON u.id = p.owner "
      "WHERE i.author = {71} LIMIT 20"},
     {"ChildJoin",
-     {4, 6, 5},
-     {15, 39, 43},
      "SELECT * FROM issues i JOIN comments c ON c.issue = i.id JOIN users u ON u.id = c.author "
      "WHERE i.project = {77} ORDER BY i.created_at DESC LIMIT 20"},
     {"FilteredJoin",
-     {6, 9, 8},
-     {28, 45, 34},
      "SELECT * FROM issues i JOIN users u ON u.id = i.author AND u.score % 3 = 0 JOIN projects p "
-     "ON p.id = i.project WHERE i.created_at > 5000 ORDER BY i.created_at LIMIT 20"},
+     "ON p.id = i.project WHERE i.created_at > 5000 ORDER BY i.created_at LIMIT 20",
+     true},
     {"ManyToMany",
-     {3, 5, 3},
-     {0, 1, 0},
      "SELECT l.* FROM issues i JOIN issue_labels x ON x.issue = i.id JOIN labels l ON l.id = "
      "x.label WHERE i.author = {71}"},
     {"AntiJoin",
-     {3, 7, 5},
-     {13, 21, 29},
      "SELECT i.* FROM issues i LEFT JOIN issues c ON c.parent = i.id WHERE i.project = {77} AND "
-     "c.id IS NULL ORDER BY i.created_at LIMIT 5"},
+     "c.id IS NULL ORDER BY i.created_at LIMIT 5",
+     true},
     {"CountSubquery",
-     {2, 3, 3},
-     {0, 3, 6},
      "SELECT *, (SELECT count(*) FROM comments WHERE issue = i.id) FROM issues i WHERE i.project = "
      "{77} ORDER BY i.created_at DESC LIMIT 20"},
     {"LatestSubquery",
-     {3, 4, 4},
-     {1, 3, 53},
      "SELECT *, (SELECT padding FROM comments WHERE issue = i.id ORDER BY created_at DESC LIMIT 1) "
      "FROM issues i WHERE project = {77}"},
     {"JsonSubqueries",
-     {5, 7, 6},
-     {0, 3, 6},
      "SELECT *, (SELECT json_group_array(json_array(padding, (SELECT name FROM users WHERE id = "
      "c.author LIMIT 1))) FROM comments c WHERE issue = i.id) FROM issues i WHERE i.project = {77} "
      "ORDER BY i.created_at DESC LIMIT 20"},
     {"Exists",
-     {5, 5, 5},
-     {203, 199, 119},
      "SELECT * FROM issues i WHERE project IN ({77}, {300}) AND EXISTS (SELECT 1 FROM comments "
      "WHERE issue = i.id AND padding > '')"},
     {"NotExists",
-     {4, 7, 7},
-     {39, 1, 0},
      "SELECT * FROM issues i WHERE project = {77} AND NOT EXISTS (SELECT 1 FROM comments WHERE "
      "issue = i.id) LIMIT 5"},
-    {"ExistsInTable", {1, 1, 1}, {1, 1, 0}, "SELECT EXISTS (SELECT 1 FROM issues WHERE votes > 5)"},
+    {"ExistsInTable", "SELECT EXISTS (SELECT 1 FROM issues WHERE votes > 5)"},
     {"InSubquery",
-     {3, 5, 3},
-     {0, 0, 0},
      "SELECT * FROM users WHERE id IN (SELECT author FROM issues WHERE project = {77})"},
-    {"FilteredMaximum",
-     {2, 2, 2},
-     {4, 4, 2},
-     "SELECT max(created_at) FROM issues WHERE votes > 5 AND created_at < 9000"},
+    {"FilteredMaximum", "SELECT max(created_at) FROM issues WHERE votes > 5 AND created_at < 9000"},
     {"BoundFromSameTable",
-     {2, 2, 2},
-     {0, 0, 0},
      "SELECT sum(votes) FROM issues WHERE created_at > (SELECT max(created_at) FROM issues) - "
      "1000"},
     {"DefaultSubquery",
-     {1, 2, 1},
-     {0, 0, 0},
      "SELECT coalesce(votes, (SELECT sum(score) FROM users)) FROM issues WHERE id = {7000}"},
     {"DefaultBound",
-     {2, 3, 2},
-     {0, 0, 0},
      "SELECT sum(votes) FROM issues WHERE created_at > coalesce((SELECT score + 10000 FROM users "
      "WHERE id = {9990}), 0)"},
     {"Cte",
-     {3, 4, 3},
-     {0, 2, 8},
      "WITH page AS MATERIALIZED (SELECT * FROM issues i WHERE i.project = {77} ORDER BY "
      "i.created_at DESC LIMIT 20) SELECT * FROM page JOIN users u ON u.id = author"},
     {"RecursiveCte",
-     {4, 8, 8},
-     {0, 0, 0},
      "WITH RECURSIVE tree AS (SELECT id, votes FROM issues WHERE id = {100} UNION ALL SELECT i.id, "
-     "i.votes FROM issues i JOIN tree ON i.parent = tree.id) SELECT sum(votes) FROM tree"},
+     "i.votes FROM issues i JOIN tree ON i.parent = tree.id) SELECT sum(votes) FROM tree",
+     true},
     {"View",
-     {3, 4, 3},
-     {1, 6, 9},
      "SELECT * FROM issue_details i WHERE i.project = {77} ORDER BY i.created_at DESC LIMIT 20"},
-    {"ViewWithLimit", {1, 1, 1}, {2, 2, 3}, "SELECT * FROM latest_issues"},
+    {"ViewWithLimit", "SELECT * FROM latest_issues"},
     {"GroupBy",
-     {3, 4, 3},
-     {0, 1, 0},
      "SELECT name, count(*) FROM issue_details WHERE project IN ({77}, {300}) GROUP BY name ORDER "
      "BY 2 DESC, 1 LIMIT 3"},
-    {"AggregateWithLimit",
-     {2, 2, 2},
-     {0, 0, 0},
-     "SELECT sum(votes) FROM issues WHERE project IN ({77}, {300}) LIMIT 1"},
-    {"Distinct", {2, 2, 2}, {0, 0, 0}, "SELECT DISTINCT state FROM issues WHERE project = {77}"},
+    {"AggregateWithLimit", "SELECT sum(votes) FROM issues WHERE project IN ({77}, {300}) LIMIT 1"},
+    {"Distinct", "SELECT DISTINCT state FROM issues WHERE project = {77}"},
     {"Window",
-     {2, 2, 2},
-     {0, 0, 0},
      "SELECT id, rank() OVER (PARTITION BY state ORDER BY votes) FROM issues WHERE project = {77} "
      "LIMIT 5"},
     {"Union",
-     {1, 1, 1},
-     {0, 0, 0},
      "SELECT sum(length(padding)) FROM events WHERE id BETWEEN 1000 AND 1500 UNION ALL SELECT "
      "count(*) FROM issues WHERE created_at BETWEEN 5000 AND 9000"},
-    {"LongRange",
-     {2, 2, 5},
-     {0, 0, 0},
-     "SELECT sum(votes) FROM issues WHERE created_at BETWEEN 5000 AND 10000"},
+    {"LongRange", "SELECT sum(votes) FROM issues WHERE created_at BETWEEN 5000 AND 10000"},
     {"FilteredRanges",
-     {2, 2, 2},
-     {0, 0, 0},
      "SELECT state, count(*) FROM issues WHERE (created_at BETWEEN 1000 AND 1500 OR created_at "
      "BETWEEN 5000 AND 6000) AND votes > 5 GROUP BY 1"},
     {"FilteredLongRange",
-     {2, 2, 5},
-     {0, 0, 0},
      "SELECT sum(iif(state = 'open', votes, 0)) FROM issues WHERE created_at BETWEEN 5000 AND 9000 "
      "AND created_at % 500 > 50"},
     {"RangeJoin",
-     {4, 5, 3},
-     {0, 0, 0},
      "SELECT sum(score) FROM issues i JOIN users u ON u.id = assignee WHERE created_at BETWEEN "
      "5000 AND 6000 AND votes > 5"},
     {"JsonArgument",
-     {2, 2, 2},
-     {0, 0, 0},
      "SELECT u.* FROM json_each('[5, 900, 1800, 7000]') j JOIN users u ON u.email = 'user' || "
      "j.value"},
     {"JsonColumn",
-     {3, 4, 3},
-     {0, 0, 0},
      "SELECT u.* FROM projects p, json_each(p.watchers) j JOIN users u ON u.email = j.value WHERE "
      "p.id IN ({5}, {900})"},
     {"CountAndPage",
-     {2, 2, 2},
-     {0, 2, 6},
      "SELECT count(*) FROM issues WHERE author = {71} AND votes > 5; SELECT * FROM issues i WHERE "
      "i.project = {77} ORDER BY i.created_at DESC LIMIT 20"},
     {"SharedSubquery",
-     {3, 4, 3},
-     {0, 0, 0},
      "SELECT * FROM issues WHERE project = (SELECT project FROM issues WHERE id = {7000}); "
      "SELECT * FROM issues WHERE author = (SELECT author FROM issues WHERE id = {7000})"},
     {"InsertParentAndChild",
-     {1, 2, 1},
-     {0, 1, 1},
      "INSERT INTO comments VALUES ({70000}, {7000}, {5}, 1, ''); INSERT INTO users VALUES "
      "({70000}, 'user55x', 'name3', 0, NULL, '[]', '') RETURNING *"},
     {"InsertSelfReference",
-     {1, 1, 1},
-     {0, 0, 0},
      "INSERT INTO labels VALUES ({70000}, {5}, ''), ({70001}, {900}, ''), ({70002}, {1800}, '')"},
     {"InsertWithTrigger",
-     {1, 2, 2},
-     {0, 4, 4},
      "INSERT INTO issues VALUES ({70000}, {77}, {71}, {40}, NULL, 'open', 70000, 0, ''), ({70001}, "
      "{300}, {501}, {4000}, NULL, 'open', 70001, 0, '') RETURNING id"},
-    {"InsertSelect",
-     {3, 4, 4},
-     {0, 0, 0},
-     "INSERT INTO events(subject) SELECT author FROM issues WHERE project = {77}"},
+    {"InsertSelect", "INSERT INTO events(subject) SELECT author FROM issues WHERE project = {77}"},
     {"InsertWithSubquery",
-     {2, 4, 3},
-     {0, 0, 0},
      "INSERT INTO comments VALUES ({70000}, {7000}, (SELECT id FROM users WHERE email = "
      "'user900'), 1, '')"},
     {"InsertDefaultTime",
-     {1, 2, 1},
-     {0, 0, 0},
      "INSERT INTO comments VALUES ({70000}, {7000}, {5}, unixepoch(), CURRENT_TIMESTAMP)"},
     {"InsertNextNumber",
-     {1, 2, 1},
-     {0, 0, 0},
      "INSERT INTO comments SELECT {70000}, {7000}, {5}, coalesce(max(created_at), 0) + 1, '' FROM "
      "comments WHERE issue = {7000}"},
     {"InsertUnlessExists",
-     {4, 4, 4},
-     {0, 0, 0},
      "INSERT INTO comments SELECT {70000}, {7000}, {5}, 1, '' WHERE NOT EXISTS (SELECT 1 FROM "
-     "issues WHERE author = {71} AND votes < 0)"},
+     "issues WHERE author = {71} AND votes < 0)",
+     true},
     {"InsertOrIgnore",
-     {1, 2, 1},
-     {0, 0, 0},
      "INSERT OR IGNORE INTO issue_labels VALUES ({5}, {900}), ({7000}, {1800}), ({15000}, {2700})"},
     {"Upsert",
-     {1, 2, 1},
-     {0, 8, 0},
      "INSERT INTO projects(id, owner, issue_count) VALUES ({5}, {1}, 1), ({900}, {1}, 1), ({1800}, "
      "{1}, 1), ({2700}, {1}, 1), ({3600}, {1}, 1) ON CONFLICT (id) DO UPDATE SET issue_count = "
      "issue_count + excluded.issue_count RETURNING *"},
     {"Replace",
-     {2, 3, 2},
-     {1, 1, 0},
      "REPLACE INTO comments VALUES ({5}, {7000}, {5}, 1, ''), ({30000}, {900}, {1800}, 1, '')"},
     {"UpdateWithCheck",
-     {3, 4, 3},
-     {19, 19, 19},
      "UPDATE users SET name = 'x', settings = json_set(settings, '$.plan', 7) WHERE id IN ({250}, "
      "{900}, {1800}, {2700}, {3600})"},
-    {"UpdateWithTrigger",
-     {4, 4, 4},
-     {1, 3, 2},
-     "UPDATE issues SET state = 'open' WHERE author = {71} RETURNING id"},
+    {"UpdateWithTrigger", "UPDATE issues SET state = 'open' WHERE author = {71} RETURNING id"},
     {"UpdateAllColumns",
-     {2, 3, 3},
-     {2, 2, 0},
      "UPDATE issues SET project = {77}, author = {71}, assignee = {40}, created_at = 5, votes = 1 "
      "WHERE id = {7000}"},
     {"UpdateFrom",
-     {3, 4, 3},
-     {0, 1, 0},
      "UPDATE users SET score = score + i.votes FROM issues i WHERE i.project = {77} AND users.id = "
      "i.author"},
     {"UpdateWithCte",
-     {2, 3, 2},
-     {0, 2, 2},
      "WITH page AS (SELECT id FROM issues i WHERE i.project = {77} ORDER BY i.created_at DESC "
      "LIMIT 20) UPDATE issues SET votes = votes + 1 WHERE id IN page"},
     {"ClaimRow",
-     {2, 3, 2},
-     {3, 5, 5},
      "UPDATE issues SET votes = 0 WHERE id = (SELECT id FROM issues WHERE project = {77} AND votes "
      "> 50 LIMIT 1) RETURNING *"},
     {"UpdateThenRange",
-     {1, 2, 1},
-     {0, 0, 0},
      "UPDATE users SET deleted_at = 1 WHERE id = {900}; SELECT max(padding) FROM events WHERE id "
      "BETWEEN 1000 AND 1500"},
     {"DeleteList",
-     {2, 3, 2},
-     {1, 4, 2},
      "DELETE FROM comments WHERE id IN ({5}, {900}, {1800}, {2700}, {3600}, {4500}, {5400}, "
      "{6300})"},
-    {"DeleteCascade", {3, 7, 6}, {6, 7, 0}, "DELETE FROM issues WHERE id = {7000}"},
-    {"DeleteNestedCascade", {5, 10, 16}, {6, 11, 41}, "DELETE FROM projects WHERE id = {77}"},
-    {"CreateTableFromQuery",
-     {2, 2, 2},
-     {0, 0, 0},
-     "CREATE TEMP TABLE x AS SELECT * FROM issues WHERE project = {77}"},
+    {"DeleteCascade", "DELETE FROM issues WHERE id = {7000}"},
+    {"DeleteNestedCascade", "DELETE FROM projects WHERE id = {77}"},
+    {"CreateTableFromQuery", "CREATE TEMP TABLE x AS SELECT * FROM issues WHERE project = {77}"},
     {"InsertIntoTemporaryTable",
-     {2, 2, 2},
-     {0, 0, 0},
      "CREATE TEMP TABLE x(a); INSERT INTO x(a) SELECT votes FROM issues WHERE project = {77}"},
-    {"CreateIndex", {1, 1, 1}, {0, 0, 0}, "CREATE INDEX x ON labels(parent)"},
-    {"CreateMissingIndex",
-     {1, 1, 1},
-     {0, 0, 0},
-     "CREATE UNIQUE INDEX IF NOT EXISTS main.[it's] ON `labels`(id, parent)"},
+    {"CreateIndex", "CREATE INDEX x ON labels(parent)"},
+    {"CreateMissingIndex", "CREATE UNIQUE INDEX IF NOT EXISTS main.[it's] ON `labels`(id, parent)"},
     {"CreateExistingObjects",
-     {1, 1, 1},
-     {0, 0, 0},
      "SELECT * FROM events WHERE id = 9000; CREATE INDEX IF NOT EXISTS Events_By_Subject ON "
      "events(subject); CREATE TABLE IF NOT EXISTS labels AS SELECT * FROM events"},
     {"RebuildTable",
-     {3, 4, 3},
-     {0, 0, 0},
      "CREATE TABLE x(a, b, c); INSERT INTO x SELECT * FROM events; DROP TABLE IF EXISTS events"},
 };
 
@@ -524,26 +350,42 @@ class RunaheadApplicationTest : public testing::TestWithParam<size_t> {};
 TEST_P(RunaheadApplicationTest, StaysWithinRoundsAndRequests) {
   RunSimulation(1, [](Simulation&) {
     const KeyType& type = kKeyTypes[GetParam()];
-    TestDatabase database(BuildFile(type), kPageSize, MakePageGranularOptions(kPageSize));
+    const std::string file = BuildFile(type);
+    const std::string path = fmt::format("{}runahead-{}.db", testing::TempDir(), getpid());
+    std::ofstream(path) << file;
+    const auto reference = bench::ReferenceDatabase::LoadFile(path).value();
+    TestDatabase database(file, kPageSize, MakePageGranularOptions(kPageSize));
     database.StoreWakePacks();
     for (const Shape& shape : kShapes) {
       SCOPED_TRACE(shape.name);
-      const Program program =
-          MakeProgram(absl::StrSplit("BEGIN;" + ExpandSql(shape.sql, type) + ";ROLLBACK", ';'));
+      const std::vector<std::string> statements =
+          absl::StrSplit("BEGIN;" + ExpandSql(shape.sql, type) + ";ROLLBACK", ';');
+      const Program program = MakeProgram(statements);
       const auto [expected_results, baseline] = RunCold(database, program, false);
       const auto [results, cost] = RunCold(database, program, true);
       for (const StepResult& result : results) EXPECT_EQ(result.error_message, "");
       EXPECT_OK(CompareResults(program, expected_results, results));
-      // The limits are exact for SQLite 3.53. Other versions generate other loops.
-      const bool is_exact = sqlite3_libversion_number() / 1000 == 3053;
-      EXPECT_LE(cost.round_count, shape.max_round_counts[GetParam()] * (is_exact ? 1 : 2));
-      EXPECT_LE(cost.get_count,
-                (baseline.get_count + shape.max_extra_get_counts[GetParam()]) * (is_exact ? 1 : 2));
+      const auto operation = reference.BuildOperation(
+          {.requests = {statements}, .verification_statements = {"SELECT 1"}}, 0);
+      ASSERT_OK(operation);
+      // The reference counts the wake, which this test omits. That leaves one round for a branch on
+      // a missing row. A write can need another for sibling pages, and an open-ended loop at least
+      // doubles its window in each round.
+      const bool writes = std::ranges::any_of(
+          results, [](const StepResult& result) { return result.summary.rows_written > 0; });
+      const int window_round_count =
+          shape.is_open_ended ? std::bit_width<uint64_t>(baseline.get_count) - 1 : 0;
+      EXPECT_LE(cost.round_count, operation->dependent_round_count + writes + window_round_count);
+      // Only a loop that ends early can make runahead fetch a page that is not needed.
+      const bool ends_early = shape.is_open_ended || std::string_view(shape.sql).contains("LIMIT");
+      const double max_waste_ratio = shape.is_open_ended ? 3 : ends_early ? 2 : 1.1;
+      EXPECT_LE(cost.get_count, baseline.get_count * max_waste_ratio + 2);
     }
+    std::filesystem::remove(path);
   });
 }
 
-// Each key's leaf is unpredictable, but the other pages of the 20 rows are not.
+// A pass draws the same random keys as the real statement, if both insert the same rows.
 SQL_TEST(RunaheadTest, PrefetchesAllRowsOfAnInsertWithRandomKeys) {
   const KeyType& type = kKeyTypes[1];
   TestDatabase database(BuildFile(type), kPageSize, MakePageGranularOptions(kPageSize));
@@ -553,7 +395,7 @@ SQL_TEST(RunaheadTest, PrefetchesAllRowsOfAnInsertWithRandomKeys) {
       "author = {71}";
   const Cost cost = RunCold(database, MakeProgram({ExpandSql(sql, type)}), true).second;
   EXPECT_GT(cost.get_count, 60);
-  EXPECT_LE(cost.round_count, 30);
+  EXPECT_LE(cost.round_count, 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Keys, RunaheadApplicationTest,

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/metrics.h"
-#include "sql/runahead/schema_filter.h"
 #include "storage/btree_page.h"
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
@@ -106,6 +105,7 @@ double GetPassCount() {
 struct QueryShape {
   std::string name;
   std::vector<std::string> statements;
+  // At most the levels of the trees in the longest chain of dependent accesses.
   int64_t max_round_count = 0;
   // GETs in addition to those without runahead.
   size_t max_extra_get_count = 0;
@@ -153,11 +153,7 @@ std::vector<QueryShape> ListQueryShapes() {
        5,
        0},
       {"OverflowChain", {"SELECT content FROM files"}, 2, 0},
-      // Runahead overfetches more with the FTS5 of Debian's SQLite 3.40.
-      {"FullTextSearch",
-       {"SELECT body FROM search('tag77')"},
-       10,
-       SQLITE_VERSION_NUMBER < 3041000 ? 32 : 8},
+      {"FullTextSearch", {"SELECT body FROM search('tag77')"}, 10, 8},
       {"Pipeline",
        {"SELECT * FROM customers WHERE email = 'user5'", "SELECT * FROM missing",
         "SELECT * FROM orders WHERE id = 777", "SELECT * FROM products WHERE id = 5000"},
@@ -167,7 +163,7 @@ std::vector<QueryShape> ListQueryShapes() {
       {"InsertIntoFreePages",
        {"INSERT INTO products VALUES (NULL, zeroblob(9000))",
         "INSERT INTO files VALUES (zeroblob(9000))"},
-       3,
+       5,
        0},
       {"Transaction",
        {"BEGIN", "INSERT INTO customers VALUES (NULL, 'user55x', '')",
@@ -176,8 +172,8 @@ std::vector<QueryShape> ListQueryShapes() {
        5,
        0},
       {"Update", {"UPDATE orders SET total = total + 1 WHERE customer = 700"}, 6, 0},
-      {"Delete", {"DELETE FROM orders WHERE customer = 700"}, 8, 2},
-      {"CascadingDelete", {"DELETE FROM customers WHERE id = 700"}, 9, 4},
+      {"Delete", {"DELETE FROM orders WHERE customer = 700"}, 9, 2},
+      {"CascadingDelete", {"DELETE FROM customers WHERE id = 700"}, 10, 4},
   };
 }
 
@@ -265,53 +261,34 @@ SQL_TEST(RunaheadTest, StaleOutlinesChangeNoResult) {
             reference.database.BeginRead(false)->GetCommit().database_checksum);
 }
 
-SQL_TEST(RunaheadTest, RunsNoPassWhenWarmAndFreesItsConnection) {
+SQL_TEST(RunaheadTest, RunsNoPassWhenWarm) {
   ColdSession cold;
   const std::string sql = "SELECT sum(total) FROM orders WHERE customer = 700";
   const double initial_pass_count = GetPassCount();
   cold.session.QueryValue(sql);
   const double pass_count = GetPassCount();
   EXPECT_GT(pass_count, initial_pass_count);
-  const size_t memory_bytes = cold.session.connection->GetMemoryBytes();
-  for (int index = 0; index < 100; ++index) cold.session.QueryValue(sql);
-  EXPECT_GE(cold.session.connection->GetMemoryBytes(), memory_bytes);
-  for (int index = 0; index < 500; ++index) cold.session.QueryValue(sql);
+  cold.session.QueryValue(sql);
   EXPECT_EQ(GetPassCount(), pass_count);
-  EXPECT_LT(cold.session.connection->GetMemoryBytes(), memory_bytes);
 }
 
-TEST(RunaheadTest, SaturatedWorkerRunsPassesOnlyFromTheThirdMiss) {
-  RunSimulation(1, [](Simulation&) {
-    ColdSession cold;
-    cold.session.QueryValue("SELECT total FROM orders WHERE id = 1");
-    dynamic_cast<SimulatedProcess&>(GetRuntime()).SetAdmissionDelay(1ms);
-    const double pass_count = GetPassCount();
-    EXPECT_EQ(MeasureProgram(cold.session, MakeProgram({"SELECT * FROM orders WHERE id = 9000"}))
-                  .get_count,
-              2);
-    EXPECT_EQ(GetPassCount(), pass_count);
-    const Program list = MakeProgram({"SELECT * FROM orders WHERE customer = 700"});
-    EXPECT_LE(MeasureProgram(cold.session, list).round_count, 6);
-  });
-}
-
-SQL_TEST(RunaheadTest, UsesPrefetchPriorityOnlyForGuesses) {
-  ColdSession cold;
-  cold.session.RunStep({.sql = "SELECT * FROM orders WHERE customer IN (7, 700) LIMIT ?",
-                        .positional_arguments = {int64_t{40}}});
-  EXPECT_EQ(cold.database.prefetch_get_count, 0);
-  cold.session.QueryValue("SELECT content FROM files");
-  EXPECT_GT(cold.database.prefetch_get_count, 0);
-}
-
-SQL_TEST(RunaheadTest, ReusesNoPlanThatDependsOnABoundLimit) {
-  ColdSession cold;
-  Program program =
-      MakeProgram({"SELECT * FROM orders WHERE customer >= ? ORDER BY customer LIMIT ?"});
-  program.steps[0].positional_arguments = {int64_t{700}, int64_t{1}};
-  EXPECT_LE(MeasureProgram(cold.session, program).get_count, 8);
-  program.steps[0].positional_arguments = {int64_t{400}, int64_t{200}};
-  EXPECT_LE(MeasureProgram(cold.session, program).round_count, 4);
+SQL_TEST(RunaheadTest, SkipsPassesOnlyWhileAStatementBehavesAsALookup) {
+  TestDatabase database(GetTestFile(), kPageSize, MakePageGranularOptions(kPageSize));
+  database.StoreWakePacks();
+  database.DropCache();
+  TestSession session(database);
+  const auto measure_list = [&](int64_t first_id, int64_t limit) {
+    return MeasureProgram(session, {{{.sql = "SELECT * FROM orders WHERE id >= ? LIMIT ?",
+                                      .positional_arguments = {first_id, limit}}}});
+  };
+  session.QueryValue("SELECT count(*) FROM sqlite_master");
+  measure_list(105, 1);
+  const double pass_count = GetPassCount();
+  EXPECT_EQ(measure_list(7005, 1).get_count, 1);
+  EXPECT_EQ(GetPassCount(), pass_count);
+  // Only the first range loses a round to the skipped pass.
+  EXPECT_EQ(measure_list(10000, 200).round_count, 2);
+  EXPECT_EQ(measure_list(15000, 200).round_count, 1);
 }
 
 SQL_TEST(RunaheadTest, KeepsThePriorityOfBackgroundWarming) {
@@ -335,16 +312,19 @@ SQL_TEST(RunaheadTest, PreservesAnInteractiveTransaction) {
   EXPECT_EQ(cold.session.QueryValue("SELECT max(id) FROM orders"), Value(int64_t{40000}));
 }
 
-SQL_TEST(RunaheadTest, DoesNotApplyASkippedWrite) {
+SQL_TEST(RunaheadTest, NeitherAppliesNorPrefetchesASkippedWrite) {
   ColdSession cold;
   Program program = MakeProgram({"SELECT * FROM orders WHERE customer = 700", "DELETE FROM files"});
   program.steps[1].condition = {{ConditionTerm::Kind::kStepFailed, 0}};
-  EXPECT_EQ(cold.session.RunProgram(program).size(), 1);
+  const Measurement actual = MeasureProgram(cold.session, program);
+  EXPECT_EQ(actual.results.size(), 1);
+  ColdSession disabled(false);
+  EXPECT_EQ(actual.get_count, MeasureProgram(disabled.session, program).get_count);
   EXPECT_EQ(cold.database.write_lock_count, 0);
   EXPECT_EQ(cold.session.QueryValue("SELECT count(*) FROM files"), Value(int64_t{1}));
 }
 
-SQL_TEST(RunaheadTest, EndsALoopThatOnlySyntheticRowsMakeInfinite) {
+SQL_TEST(RunaheadTest, EndsALoopThatOnlyUnknownRowsMakeInfinite) {
   ColdSession cold;
   const Measurement actual = MeasureProgram(cold.session, MakeProgram({R"sql(
       WITH RECURSIVE r(n) AS (SELECT total FROM orders WHERE id = 9000
@@ -367,24 +347,14 @@ SQL_TEST(RunaheadTest, BoundsThePassesOfLongStatements) {
   }
 }
 
-// The subquery costs each pass about 2.5 million instructions before its first miss, and its
-// rows exceed SQLite's cache.
-SQL_TEST(RunaheadTest, RaisesTheCostLimitWhileAStatementKeepsWaiting) {
+// The subquery takes about 2.5 million instructions before the first miss.
+SQL_TEST(RunaheadTest, ContinuesALongStatementFromItsMiss) {
   ColdSession cold;
   const Measurement actual = MeasureProgram(cold.session, MakeProgram({R"sql(
       WITH r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 150000)
       SELECT sum(total) FROM orders WHERE id IN (SELECT n / 10 FROM r WHERE n % 500 = 0))sql"}));
   EXPECT_GE(actual.get_count, 300);
-  EXPECT_LE(actual.round_count, 45);
-}
-
-// A second speculative execution of the count would exhaust the budget for passes.
-SQL_TEST(RunaheadTest, RunsAWarmQueryInOnlyOnePass) {
-  ColdSession cold;
-  const Program program = MakeProgram({"SELECT * FROM orders WHERE customer = 700",
-                                       "WITH r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE "
-                                       "n < 25000) SELECT count(*) FROM r"});
-  EXPECT_LE(MeasureProgram(cold.session, program).round_count, 6);
+  EXPECT_LE(actual.round_count, 4);
 }
 
 SQL_TEST(RunaheadTest, DoesNotRefetchEvictedPages) {
@@ -467,38 +437,6 @@ SQL_TEST(RunaheadTest, PrefetchesFromTablesThatARowChangeDoesNotName) {
     EXPECT_GE(actual.get_count, 6) << sql;
     EXPECT_LE(actual.round_count, 4) << sql;
   }
-}
-
-SQL_TEST(RunaheadTest, SchemaFilterKeepsOnlyNamedTablesAndStatistics) {
-  TestDatabase database(GetTestFile(), kPageSize);
-  TestSession session(database);
-  AddEmptyTables(session);
-  const SnapshotRef snapshot = database.BeginRead(false);
-  const SchemaPages schema =
-      InspectSchemaPages(*snapshot, FindDatabaseHeader(*snapshot).value(), 1);
-  SchemaFilter filter(schema);
-  const auto list_visible_tables = [&] {
-    std::set<std::string> names;
-    for (const PageNumber page_number : schema.leaf_pages) {
-      std::string image(snapshot->FindCachedPage(page_number).get(), kPageSize);
-      filter.FilterPage(page_number, image);
-      const BtreePage page = BtreePage::ParseImage(page_number, image).value();
-      for (size_t index = 0; index < page.GetCellCount(); ++index) {
-        const std::string name = ReadTableName(page.ParseCell(index).value().payload);
-        if (schema.tables.contains(name)) names.insert(name);
-      }
-    }
-    names.erase("sqlite_stat4");  // Depends on the build of SQLite.
-    return names;
-  };
-  EXPECT_TRUE(filter.ShowTables("SELECT * FROM [T7] JOIN orders", StatementKind::kQuery));
-  EXPECT_FALSE(filter.ShowTables("SELECT * FROM t7", StatementKind::kQuery));
-  EXPECT_THAT(list_visible_tables(), testing::ElementsAre("orders", "sqlite_stat1", "t7"));
-  EXPECT_TRUE(filter.ShowTables("INSERT INTO orders DEFAULT VALUES", StatementKind::kInsert));
-  EXPECT_THAT(list_visible_tables(),
-              testing::ElementsAre("customers", "orders", "products", "sqlite_stat1", "t7"));
-  EXPECT_TRUE(filter.ShowTables("DELETE FROM t7", StatementKind::kUpdateOrDelete));
-  EXPECT_THAT(list_visible_tables(), testing::IsSupersetOf({"customers", "t0", "t99"}));
 }
 
 SQL_TEST(RunaheadTest, GivesTheSameResultsOnACorruptFile) {

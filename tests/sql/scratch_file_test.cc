@@ -30,7 +30,6 @@ DiskUsage GetDiskUsage(const char* operation, const DiskUsage& initial_usage = {
 
 SQL_TEST(ScratchFileTest, MatchesStringUnderRandomAccess) {
   ResourceGovernor governor({.max_temporary_bytes = 1200});
-  const ResourceGovernor::Activation activation(governor);
   ScratchFile file(governor, {.block_bytes = 16,
                               .max_buffered_block_count = 10,
                               .max_read_ahead_block_count = 4,

@@ -1,5 +1,7 @@
 #include "tests/support/reference_database.h"
 
+#include "sql/sqlite_api.h"
+
 namespace wakedb {
 namespace {
 
@@ -69,7 +71,8 @@ ReferenceDatabase::ReferenceDatabase(std::string_view file_bytes) {
     constexpr int kFlags = SQLITE_DESERIALIZE_FREEONCLOSE | SQLITE_DESERIALIZE_RESIZEABLE;
     WAKEDB_CHECK(sqlite3_deserialize(handle, "main", copy, size, size, kFlags) == SQLITE_OK);
   }
-  WAKEDB_CHECK(QueryText(handle, "PRAGMA foreign_keys = ON"));
+  WAKEDB_CHECK(sqlite3_exec(handle, "PRAGMA foreign_keys = ON", nullptr, nullptr, nullptr) ==
+               SQLITE_OK);
 }
 
 std::vector<StepResult> ReferenceDatabase::ExecuteProgram(const Program& program) {
@@ -80,7 +83,8 @@ std::vector<StepResult> ReferenceDatabase::ExecuteProgram(const Program& program
                          ? sqlite3_exec(handle_.get(), step.sql.c_str(), nullptr, nullptr, nullptr)
                          : ExecuteStatement(step, result);
     if (code != SQLITE_OK) {
-      const SqlError error = GetLastSqlError(handle_.get()).error();
+      const SqlError error = {GetResultCodeName(sqlite3_extended_errcode(handle_.get())),
+                              sqlite3_errmsg(handle_.get())};
       result.error_code = error.code;
       result.error_message = error.message;
     }

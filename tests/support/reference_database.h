@@ -1,6 +1,9 @@
 #pragma once
 
-#include "sql/sqlite_api.h"
+#include <sqlite3.h>
+
+#include <memory>
+
 #include "tests/support/result_collector.h"
 
 namespace wakedb {
@@ -23,7 +26,7 @@ class ReferenceDatabase {
  private:
   int ExecuteStatement(const Step& step, StepResult& result);
 
-  SqliteHandle handle_;
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
 };
 
 // Compares columns, rows, errors and affected row counts. The error describes the first difference.

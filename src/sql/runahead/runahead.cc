@@ -9,241 +9,239 @@ namespace wakedb {
 namespace {
 
 // Lets the real request leave first, and a read from the local disk finish without a pass.
-constexpr Duration kStartDelay = 300us;
-constexpr Duration kPollInterval = 3ms;
+constexpr Duration kStartDelay = 200us;
+// A pass follows an arrival after at least this delay, and after this multiple of the previous
+// pass's CPU time, so that one pass serves several arrivals. The last arrival has no delay.
+constexpr Duration kMinArrivalDelay = 3ms;
+constexpr int kArrivalDelayFactor = 16;
 constexpr Duration kPackPollInterval = 1ms;
-constexpr size_t kMaxPolledPageCount = 12;
-// Most programs on an awake database have no more misses, so a pass would save them little.
+// More misses than a lookup has always start a pass.
 constexpr size_t kMaxSkippedMissCount = 2;
-// Reopening the speculative connection costs more than a pass, so it outlasts the usual interval
-// between the misses of an awake database. ReleaseMemory() closes it on an idle one.
-constexpr size_t kMaxWarmProgramCount = 512;
+// After this many serial misses, a second pass assumes that filters reject their rows. After more,
+// the storage reads ahead by itself.
+constexpr size_t kRejectingPassMissCount = 4;
+constexpr size_t kReadAheadMissCount = 8;
 
-// Each pass repeats the running statement from its start. Passes spend a budget that grows
-// with the requests that they start, so their total cost is linear in the requests.
-constexpr int64_t kInitialBudget = 500'000;
-constexpr int64_t kBudgetPerRequest = 10'000;
-constexpr int64_t kBudgetPerStatement = 50'000;
-constexpr int64_t kMinCostPerPass = 5'000;
+// The missing pages of one pass. Each pass that reaches the limit doubles it.
+constexpr size_t kInitialWindowPageCount = 4096;
+constexpr size_t kMaxWindowBytes = 64 * kMiB;
+constexpr size_t kMaxRequestedPageCount = 1 << 18;
+constexpr size_t kMinGuessCount = 64;
 
-// After a pass reaches its cost limit, the limit doubles once the program has waited for the store
-// much longer than such a pass takes. A scan that read-ahead covers seldom waits that long.
-constexpr int64_t kInitialCostLimit = 1'000'000;
-constexpr int64_t kMaxCostLimit = 16'000'000;
-constexpr Duration kWaitPerCostUnit = 500ns;
+// Passes spend a budget that grows with the pages that they find and with the time that the program
+// waits, so their total cost is linear in both.
+constexpr PassCost kInitialBudget = 1'000'000;
+constexpr PassCost kBudgetPerPage = 20'000;
+constexpr Duration kWaitPerCostUnit = 8 * kTimePerCostUnit;
+constexpr PassCost kInitialIdleCost = 300'000;
 
-prometheus::Counter& RegisterRequestCounter(const std::string& kind) {
-  return RegisterCounter("wakedb_runahead_requests_total", "Store requests started by runahead",
-                         {{"kind", kind}});
-}
+// The requests that one program's passes have started. They may outlive it.
+struct PendingRequests {
+  std::mutex mutex;
+  ConditionVariable changed;
+  int64_t count = 0;
+  // The first arrival since the start of the last pass.
+  std::optional<TimePoint> arrival_time;
+};
 
 }  // namespace
 
-// Decides when to run a pass. Its fiber shares the worker of the program's fiber, so the two never
-// run at the same time.
+// Decides when to run a pass, and how far it goes.
 class Runahead::PassScheduler {
  public:
-  PassScheduler(Runahead& runahead, const SnapshotRef& snapshot, ReadContext& context)
-      : runahead_(runahead), snapshot_(snapshot), context_(context) {
-    tasks_.SpawnTask([this] { RunPasses(); });
+  explicit PassScheduler(Runahead& runahead)
+      : runahead_(runahead), statement_(runahead.statement_) {}
+
+  // A scan that never waits must request its next window before it reaches the end of this one.
+  void HandleHit(PageNumber page_number, const PassConnection& connection, ReadContext& context) {
+    if (page_number == window_marker_) RunPass(page_number, connection, context);
   }
 
-  ~PassScheduler() {
-    is_stopped_ = true;
-    NotifyFiber();
-    tasks_.JoinAll();
-  }
-
-  void BeginMiss(PageNumber page_number, bool is_new_statement) {
-    if (is_new_statement) budget_ += kBudgetPerStatement;
-    awaited_page_ = page_number;
-    miss_time_ = GetTime();
-    is_miss_unpredicted_ = std::ranges::count(pending_pages_, page_number) == 0;
-    if (budget_ > 0) NotifyFiber();
-  }
-
-  void EndMiss() {
-    awaited_page_.reset();
-    if (!remaining_wait_) return;
-    *remaining_wait_ -= GetTime() - miss_time_;
-    if (*remaining_wait_ > Duration::zero()) return;
-    remaining_wait_.reset();
-    cost_limit_ *= 2;
-    budget_ = std::max(budget_, cost_limit_);
-  }
-
-  // In a longer scan read-ahead is faster, because its window grows past that of a pass.
-  bool ReplacesReadAhead() const {
-    return budget_ > 0 && pending_pages_.size() > 1 &&
-           requested_pages_.size() < 2 * kMaxMissesPerPass;
+  Result<PageRef> HandleMiss(PageNumber page_number, const PassConnection& connection,
+                             ReadContext& context) {
+    std::optional<Result<PageRef>> page;
+    TaskGroup reader;
+    reader.SpawnTask([&] {
+      Result<PageRef> result = connection.snapshot.ReadPage(page_number, context);
+      const std::lock_guard lock(pending_->mutex);
+      page = std::move(result);
+      GetRuntime().PrioritizeFibers([&] { pending_->changed.NotifyOne(); });
+    });
+    const TimePoint start_time = GetTime();
+    if (history_.requested_pages.size() > kMaxRequestedPageCount) history_.requested_pages.clear();
+    bool is_unpredicted = history_.requested_pages.insert(page_number).second;
+    for (std::unique_lock lock(pending_->mutex); !page;) {
+      const TimePoint now = GetTime();
+      const TimePoint pass_time = budget_ <= 0 ? kNoDeadline
+                                  : is_unpredicted || page_number == window_marker_
+                                      ? start_time + kStartDelay
+                                      : GetArrivalPassTime();
+      if (now < pass_time) {
+        pending_->changed.WaitForNotification(lock, pass_time);
+      } else if (now < pack_deadline_ && connection.snapshot.AwaitsWakePack()) {
+        // A pass would request pages that the pack holds, and would lack its outlines.
+        pending_->changed.WaitForNotification(lock, now + kPackPollInterval);
+      } else {
+        lock.unlock();
+        const bool has_found_pages = RunPass(page_number, connection, context);
+        if (has_found_pages) {
+          statement_.serial_miss_count = 0;
+        } else if (is_unpredicted && ++statement_.serial_miss_count >= kRejectingPassMissCount) {
+          RunRejectingPass(page_number, connection, context);
+        }
+        is_unpredicted = false;
+        lock.lock();
+      }
+    }
+    reader.JoinAll();
+    budget_ += (GetTime() - start_time) / kWaitPerCostUnit;
+    return *std::move(page);
   }
 
  private:
-  void NotifyFiber() {
-    const std::lock_guard lock(mutex_);
-    changed_.NotifyOne();
+  // Needs the mutex of `pending_`.
+  TimePoint GetArrivalPassTime() const {
+    if (!has_dependent_reads_ || !pending_->arrival_time) return kNoDeadline;
+    return *pending_->arrival_time + (pending_->count > 0 ? arrival_delay_ : Duration::zero());
   }
 
-  void WaitForChange(TimePoint deadline) {
-    std::unique_lock lock(mutex_);
-    changed_.WaitForNotification(lock, deadline);
+  PassOptions MakeOptions(const Snapshot& snapshot) const {
+    return {
+        .max_page_count = std::min(window_page_count_, kMaxWindowBytes / snapshot.GetPageSize()),
+        .max_guess_count = kMinGuessCount + 2 * statement_.read_count,
+        .max_cost = budget_,
+        .cost_per_page = kBudgetPerPage,
+        .max_idle_cost = kInitialIdleCost << std::min<size_t>(statement_.serial_miss_count, 16)};
   }
 
-  void RunPasses() {
-    while (!is_stopped_) {
-      const TimePoint now = GetTime();
-      if (!CanFindMisses()) {
-        WaitForChange(kNoDeadline);
-      } else if (now < miss_time_ + kStartDelay) {
-        WaitForChange(miss_time_ + kStartDelay);
-      } else if (now < pack_deadline_ && snapshot_->AwaitsWakePack()) {
-        // A pass would request pages that the pack holds, and would lack its outlines.
-        WaitForChange(now + kPackPollInterval);
-      } else if (is_miss_unpredicted_ || HaveEnoughPagesArrived()) {
-        RunPassAndPrefetch();
-      } else {
-        WaitForChange(now + std::max(kPollInterval, (now - miss_time_) / 16));
-      }
+  // Returns whether it found a new page.
+  bool RunPass(PageNumber page_number, const PassConnection& connection, ReadContext& context) {
+    const uint64_t row_count = runahead_.host_.GetInstance().GetSharedState().visited_row_count;
+    if (row_count >= statement_.limit_row_count) {
+      ++statement_.refutation_count;
+      statement_.limit_row_count = UINT64_MAX;
     }
-  }
-
-  bool CanFindMisses() const {
-    return awaited_page_ && budget_ > 0 &&
-           (is_miss_unpredicted_ || (pending_pages_.size() > 1 && !is_at_last_level_));
-  }
-
-  // Waiting for all pages would add the slowest request of each level to the critical path.
-  bool HaveEnoughPagesArrived() {
-    size_t missing_count = 0;
-    const size_t max_missing_count = std::min(pending_pages_.size(), kMaxPolledPageCount) / 2;
-    std::erase_if(polled_pages_, [&](PageNumber page) {
-      const bool has_arrived =
-          missing_count <= max_missing_count && snapshot_->FindCachedPage(page);
-      missing_count += !has_arrived;
-      return has_arrived;
-    });
-    return missing_count <= max_missing_count;
-  }
-
-  void SetPendingPages(std::vector<PageNumber> page_numbers) {
-    pending_pages_ = std::move(page_numbers);
-    polled_pages_.resize(std::min(pending_pages_.size(), kMaxPolledPageCount));
-    for (size_t index = 0; index < polled_pages_.size(); ++index) {
-      polled_pages_[index] = pending_pages_[index * pending_pages_.size() / polled_pages_.size()];
+    PassOptions options = MakeOptions(connection.snapshot);
+    options.speculation = {.refuted_limit_address = statement_.limit_address,
+                           .refutation_count = statement_.refutation_count};
+    options.skips_requested_leaves = page_number == window_marker_ && !has_dependent_reads_;
+    if (page_number == window_marker_) window_marker_ = 0;
+    {
+      const std::lock_guard lock(pending_->mutex);
+      pending_->arrival_time.reset();
     }
+    const PassResult result = RunPassAndPrefetch(page_number, connection, options, context);
+
+    const SpeculationState& findings = result.speculation;
+    if (findings.exhausted_limit_address != 0 &&
+        findings.exhausted_limit_row_count < statement_.limit_row_count) {
+      statement_.limit_address = findings.exhausted_limit_address;
+      statement_.limit_row_count = findings.exhausted_limit_row_count;
+    }
+    if (result.has_reached_page_limit && !result.new_pages.empty()) {
+      window_page_count_ = 2 * options.max_page_count;
+      window_marker_ = result.new_pages.front();
+    }
+    has_dependent_reads_ = findings.has_dependent_reads != 0;
+    arrival_delay_ =
+        std::max(kMinArrivalDelay, kArrivalDelayFactor * result.cost * kTimePerCostUnit);
+    return !result.new_pages.empty();
   }
 
-  void RunPassAndPrefetch() {
+  // For a loop that ends at its first matching row, such as that of min() or EXISTS.
+  void RunRejectingPass(PageNumber page_number, const PassConnection& connection,
+                        ReadContext& context) {
+    PassOptions options = MakeOptions(connection.snapshot);
+    options.speculation = {.rejects_unknown_rows = true};
+    options.max_page_count = std::min(options.max_page_count, 2 * statement_.read_count);
+    RunPassAndPrefetch(page_number, connection, options, context);
+  }
+
+  PassResult RunPassAndPrefetch(PageNumber page_number, const PassConnection& connection,
+                                const PassOptions& options, ReadContext& context) {
     static auto& pass_count =
         RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program");
-    static auto& required_count = RegisterRequestCounter("required");
-    static auto& guessed_count = RegisterRequestCounter("guessed");
-    const bool is_unpredicted = std::exchange(is_miss_unpredicted_, false);
-    PassResult result = runahead_.RunPass(snapshot_, cost_limit_);
+    static auto& request_count =
+        RegisterCounter("wakedb_runahead_requests_total", "Store requests started by runahead");
+    PassResult result =
+        RunSpeculativePass(connection, page_number, *runahead_.program_, options, history_);
+    budget_ += kBudgetPerPage * std::ssize(result.new_pages) - result.cost;
+    if (!result.new_pages.empty() && statement_.profile != nullptr)
+      statement_.profile->has_parallel_misses = true;
+
+    ReadContext prefetch_context{context.deadline, context.priority};
+    prefetch_context.handle_completion = [pending = pending_] {
+      const std::lock_guard lock(pending->mutex);
+      if (--pending->count == 0 || !pending->arrival_time) pending->changed.NotifyOne();
+      if (!pending->arrival_time) pending->arrival_time = GetTime();
+    };
+    connection.snapshot.PrefetchPages(result.new_pages, prefetch_context);
+    context.request_count += prefetch_context.request_count;
+    request_count.Increment(prefetch_context.request_count);
     pass_count.Increment();
-    budget_ -= std::max(result.cost, kMinCostPerPass);
-    if (result.cost >= cost_limit_) {
-      budget_ = std::min<int64_t>(budget_, 0);  // The next pass would stop at the same point.
-      if (cost_limit_ < kMaxCostLimit) remaining_wait_ = 2 * cost_limit_ * kWaitPerCostUnit;
-    }
-    SetPendingPages({});
-    if (is_stopped_ || !snapshot_) return;
-
-    SetPendingPages(std::move(result.required_pages));
-    std::vector<PageNumber> page_numbers = std::move(result.alternative_pages);
-    page_numbers.insert(page_numbers.end(), pending_pages_.begin(), pending_pages_.end());
-    const uint32_t request_count = PrefetchPages(std::move(page_numbers), context_.priority);
-    required_count.Increment(request_count);
-    is_at_last_level_ = !is_unpredicted && request_count == 0;
-    guessed_count.Increment(
-        PrefetchPages(result.guessed_pages, std::max(context_.priority, StorePriority::kPrefetch)));
-  }
-
-  // Returns the number of requests that it started.
-  uint32_t PrefetchPages(std::vector<PageNumber> page_numbers, StorePriority priority) {
-    // Repeating a request would retry a guess that was shed, or fetch a page that the statement has
-    // already read and the cache has evicted.
-    std::erase_if(page_numbers, [&](PageNumber page) {
-      return !requested_pages_.emplace(page, priority).second;
-    });
-    ReadContext context{context_.deadline, priority};
-    snapshot_->PrefetchPages(page_numbers, context);
-    context_.request_count += context.request_count;
-    budget_ += kBudgetPerRequest * context.request_count;
-    return context.request_count;
+    const std::lock_guard lock(pending_->mutex);
+    pending_->count = std::max<int64_t>(pending_->count, 0) + prefetch_context.request_count;
+    return result;
   }
 
   Runahead& runahead_;
-  // Pinned at least while `awaited_page_` is set.
-  const SnapshotRef& snapshot_;
-  ReadContext& context_;
-  std::optional<PageNumber> awaited_page_;
+  StatementProgress& statement_;
   const TimePoint pack_deadline_ = GetTime() + kMaxWakePackWait;
-  TimePoint miss_time_;
-  bool is_miss_unpredicted_ = false;
-  // Whether the pages that arrived led to no others, so that the remaining ones are unlikely to.
-  bool is_at_last_level_ = false;
-  bool is_stopped_ = false;
-  int64_t budget_ = kInitialBudget;
-  int64_t cost_limit_ = kInitialCostLimit;
-  // How much longer the program must wait for pages before `cost_limit_` doubles.
-  std::optional<Duration> remaining_wait_;
-  // The required pages of the last pass.
-  std::vector<PageNumber> pending_pages_;
-  // A sample of them, less those that have arrived.
-  std::vector<PageNumber> polled_pages_;
-  absl::flat_hash_set<std::pair<PageNumber, StorePriority>> requested_pages_;
-  std::mutex mutex_;
-  ConditionVariable changed_;
-  TaskGroup tasks_;
+  const std::shared_ptr<PendingRequests> pending_ = std::make_shared<PendingRequests>();
+  PassHistory history_;
+  PassCost budget_ = kInitialBudget;
+  size_t window_page_count_ = kInitialWindowPageCount;
+  // The first page of the last full window, or 0.
+  PageNumber window_marker_ = 0;
+  // As of the last pass.
+  bool has_dependent_reads_ = false;
+  Duration arrival_delay_{};
 };
 
-Runahead::Runahead() = default;
+Runahead::Runahead(SqliteHost& host, ResourceGovernor& governor, StatementCache& statements)
+    : host_(host), governor_(governor), statements_(statements) {}
+
 Runahead::~Runahead() = default;
 
-Result<PageRef> Runahead::RunDuringMiss(PageNumber page_number, const SnapshotRef& snapshot,
-                                        ReadContext& context,
-                                        absl::FunctionRef<Result<PageRef>()> wait_for_page) {
-  if (!scheduler_ && skipped_miss_count_ < kMaxSkippedMissCount &&
-      GetRuntime().IsWorkerSaturated()) {
-    ++skipped_miss_count_;
-    return wait_for_page();
-  }
-  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, snapshot, context);
-  scheduler_->BeginMiss(page_number, std::exchange(is_new_statement_, false));
-  Result<PageRef> page = wait_for_page();
-  scheduler_->EndMiss();
-  return page;
-}
-
-bool Runahead::ReplacesReadAhead() const { return scheduler_ && scheduler_->ReplacesReadAhead(); }
-
 void Runahead::FinishProgram() {
-  skipped_miss_count_ = 0;
-  if (scheduler_) {
-    if (connection_) connection_->CancelPass();
-    scheduler_.reset();
-    if (connection_) connection_->FinishProgram();
-    warm_program_count_ = 0;
-  } else if (++warm_program_count_ == kMaxWarmProgramCount) {
-    ReleaseMemory();
-  }
+  scheduler_.reset();
+  statement_ = {};
 }
 
-PassResult Runahead::RunPass(const SnapshotRef& snapshot, int64_t cost_limit) {
-  const std::optional<DatabaseHeader> header = FindDatabaseHeader(*snapshot);
-  // The real connection may have it in SQLite's cache, and then never reads it again.
-  if (!header) return {.required_pages = {1}};
-  if (!connection_ || connection_->GetHeader() != *header) {
-    SchemaPages schema = InspectSchemaPages(*snapshot, *header, kMaxMissesPerPass);
-    if (!schema.missing_pages.empty()) return {.required_pages = std::move(schema.missing_pages)};
-    connection_ = std::make_unique<SpeculativeConnection>(snapshot, *header, std::move(schema));
+void Runahead::FinishStatement() {
+  size_t& serial_miss_count = statement_.profile->serial_miss_count;
+  serial_miss_count = std::clamp(statement_.miss_count, serial_miss_count, kMaxSkippedMissCount);
+  statement_ = {};
+}
+
+// A checkpoint of a warm connection costs more than the miss itself, and gains a lookup nothing.
+bool Runahead::ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const {
+  const MissProfile* const profile = statement_.profile;
+  return scheduler_ || profile == nullptr || profile->has_parallel_misses ||
+         statement_.miss_count > profile->serial_miss_count ||
+         program_->step_index + 1 < program_->program->steps.size() ||
+         snapshot.FindPageOutline(page_number);
+}
+
+Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snapshot,
+                                   WriteSet* write_set, ReadContext& context) {
+  const PassConnection connection{host_, governor_, statements_, snapshot, write_set};
+  ++statement_.read_count;
+  // With an expired deadline a hit needs no second lookup, and a miss starts its request.
+  ReadContext probe_context{TimePoint(), context.priority};
+  probe_context.retained_blocks = context.retained_blocks;
+  probe_context.allows_read_ahead = context.allows_read_ahead =
+      statement_.serial_miss_count >= kReadAheadMissCount;
+  Result<PageRef> page = snapshot.ReadPage(page_number, probe_context);
+  context.request_count += probe_context.request_count;
+  if (!page.HasError(ErrorCode::kTimeout)) {
+    if (scheduler_ && page) scheduler_->HandleHit(page_number, connection, context);
+    return page;
   }
-  // A copy, because the real program can advance while the pass yields.
-  const RemainingProgram program = program_;
-  PassResult result = connection_->RunPass(program, cost_limit);
-  if (!connection_->IsReusable()) connection_.reset();
-  return result;
+  ++statement_.miss_count;
+  if (!ShouldSpeculate(page_number, snapshot)) return snapshot.ReadPage(page_number, context);
+  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this);
+  return scheduler_->HandleMiss(page_number, connection, context);
 }
 
 }  // namespace wakedb

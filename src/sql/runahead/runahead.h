@@ -2,56 +2,55 @@
 
 #include <memory>
 
-#include "sql/runahead/speculative_connection.h"
+#include "sql/runahead/speculative_pass.h"
 
 namespace wakedb {
 
-// Turns the serial page misses of one connection into parallel ones (journal/runahead.md). While a
-// statement waits for a page, a second fiber runs the rest of the program on a speculative
-// connection, prefetches the pages that it missed, and repeats that pass as they arrive. Its only
-// effect outside this class is Snapshot::PrefetchPages(), so it cannot change an answer.
+// Turns the serial page misses of one connection into parallel ones
+// (journal/checkpoint-runahead.md). While a statement waits for a page, a speculative pass
+// continues it from that read and finds the other pages that it will miss. Passes repeat as pages
+// arrive. The only lasting effect is Snapshot::PrefetchPages(), so runahead cannot change an
+// answer.
 class Runahead {
  public:
-  Runahead();
+  // The references must outlive this object.
+  Runahead(SqliteHost& host, ResourceGovernor& governor, StatementCache& statements);
   ~Runahead();
 
-  // The steps and the state of `program` must stay valid until FinishProgram().
-  void StartStatement(const RemainingProgram& program) {
-    program_ = program;
-    is_new_statement_ = true;
-  }
-
-  // Speculates while `wait_for_page` waits for a request that has already started. `snapshot` is
-  // the connection's pin: the same variable in every call. No governor may be active.
-  Result<PageRef> RunDuringMiss(PageNumber page_number, const SnapshotRef& snapshot,
-                                ReadContext& context,
-                                absl::FunctionRef<Result<PageRef>()> wait_for_page);
-
-  // Whether passes are finding the exact pages, so that the storage's read-ahead need not guess.
-  bool ReplacesReadAhead() const;
-
-  // Stops and joins the fiber, if the program had a miss. No governor may be active.
+  // `program` must stay valid, and current, until FinishProgram().
+  void StartProgram(const RemainingProgram& program) { program_ = &program; }
   void FinishProgram();
+  // Between these calls, misses belong to the statement with this `profile`.
+  void StartStatement(MissProfile& profile) { statement_ = {.profile = &profile}; }
+  void FinishStatement();
 
-  // These are for the time between programs.
-  void ReleaseMemory() { connection_.reset(); }
-  size_t GetMemoryBytes() const { return connection_ ? connection_->GetMemoryBytes() : 0; }
+  // Reads a page that `write_set`, which may be null, does not contain.
+  Result<PageRef> ReadPage(PageNumber page_number, const Snapshot& snapshot, WriteSet* write_set,
+                           ReadContext& context);
 
  private:
   class PassScheduler;
 
-  // `snapshot` must be pinned.
-  PassResult RunPass(const SnapshotRef& snapshot, int64_t cost_limit);
+  struct StatementProgress {
+    MissProfile* profile = nullptr;
+    size_t read_count = 0;
+    size_t miss_count = 0;
+    // Consecutive misses that no pass had predicted, and whose own pass found no page.
+    size_t serial_miss_count = 0;
+    // The earliest end of a LIMIT that a pass has predicted and the statement has not yet passed.
+    uint32_t limit_address = 0;
+    uint64_t limit_row_count = UINT64_MAX;
+    uint32_t refutation_count = 0;
+  };
 
-  RemainingProgram program_;
-  // Whether the running statement has had no miss.
-  bool is_new_statement_ = false;
-  // Misses of the running program that started no pass because the worker was saturated.
-  size_t skipped_miss_count_ = 0;
-  // Consecutive programs without a miss.
-  size_t warm_program_count_ = 0;
-  std::unique_ptr<SpeculativeConnection> connection_;
-  // Exists from a program's first miss to its end.
+  bool ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const;
+
+  SqliteHost& host_;
+  ResourceGovernor& governor_;
+  StatementCache& statements_;
+  const RemainingProgram* program_ = nullptr;
+  StatementProgress statement_;
+  // Exists from a program's first pass to its end.
   std::unique_ptr<PassScheduler> scheduler_;
 };
 

@@ -1,0 +1,136 @@
+#pragma once
+
+// The whole interface between the node (the host) and sandboxed SQLite (the guest). Both compile
+// this header, so its structures have the same layout with 32-bit and 64-bit pointers. An address
+// is an offset in the guest's linear memory. The host trusts no value that the guest can write.
+
+#include <stdint.h>  // NOLINT(modernize-deprecated-headers)
+
+// Calls of the host, with their arguments and results. A "code" is a SQLite result code.
+enum GuestCall : uint32_t {
+  kGuestInitialize,  // () -> address of the SharedState
+  kGuestConfigure,   // (page size, max page count) -> code
+  kGuestSetLimit,    // (SQLITE_LIMIT_*, value)
+  kGuestSetOption,   // (SQLITE_DBCONFIG_*, value) -> current value
+  kGuestAllocate,    // (size) -> address
+  kGuestFree,        // (address)
+  kGuestPrepare,     // (address of SQL) -> code; sets the fields of a compiled statement
+  kGuestFinalize,    // (statement)
+  kGuestBind,        // (statement, address of GuestValues, count) -> code
+  kGuestStep,        // (statement, whether to fill `row_address`) -> code
+  kGuestReset,       // (statement) -> code; aborts it if it has not finished
+  kGuestGetErrorCode,
+  kGuestGetErrorMessage,     // () -> address of text
+  kGuestGetColumnName,       // (statement, index) -> address of text
+  kGuestGetColumnType,       // (statement, index) -> address of text
+  kGuestGetParameterName,    // (statement, number) -> address of text
+  kGuestReleaseMemory,       // () -> bytes of static data and heap blocks
+  kGuestSpeculateStatement,  // (statement); only in speculation
+  kGuestSpeculateCommit,     // (); only in speculation
+  kGuestEnableFaults,        // (); defines the SQL functions of fault_functions.c
+};
+
+// Calls of the guest.
+enum HostCall : uint32_t {
+  kHostOpenScratchFile,  // () -> file, or kMainFile after an error
+  kHostCloseFile,        // (file)
+  kHostReadFile,         // (file, address, size, offset) -> code
+  kHostWriteFile,        // (file, address, size, offset) -> code
+  kHostTruncateFile,     // (file, 0, 0, size) -> code
+  kHostGetFileSize,      // (file) -> size
+  kHostLockFile,         // (file, SQLITE_LOCK_*) -> code
+  kHostCommitFile,       // (file)
+  kHostGetUnixMilliseconds,
+  kHostGenerateRandom,
+  kHostAuthorize,       // (action, addresses of two arguments and the schema name) -> code
+  kHostCheckProgress,   // (whether the statement can be interrupted) -> whether to interrupt it
+  kHostRecordEstimate,  // (outlined page, estimated child); only in speculation
+  kHostCallCount,
+};
+
+enum : uint32_t {
+  kMainFile = 0,
+  // Added to an action that a trigger or view takes.
+  kTriggerActionFlag = 0x100,
+  kInstructionsPerProgressCheck = 500,
+  // Looking up more changed pages costs about as much as filling SQLite's cache again.
+  kMaxChangedPageCount = 2048,
+  kInputBufferBytes = 1024,
+  // Added to each estimated child of an outline.
+  kEstimatedPageOffset = 0x80000000,
+  // An outline has this count of fragmented bytes, which no valid page has.
+  kOutlineMarker = 0xff,
+  kOutlineMarkerOffset = 7,
+};
+
+struct GuestValue {
+  // SQLITE_INTEGER, SQLITE_FLOAT, SQLITE_TEXT, SQLITE_BLOB or SQLITE_NULL.
+  uint32_t type;
+  uint32_t size_bytes;
+  // The bits of a number, or the address of the bytes.
+  uint64_t payload;
+};
+
+// The parameters and findings of one speculative pass. The checkpoint's restoration clears them.
+struct SpeculationState {
+  // Set by the host.
+  uint32_t is_active;
+  // Assumes that conditions on unknown values reject the row.
+  uint32_t rejects_unknown_rows;
+  // The LIMIT instruction whose end was predicted too early, and how often.
+  uint32_t refuted_limit_address;
+  uint32_t refutation_count;
+  // Whether a read that depends on an assumed condition would no longer be fetched.
+  uint32_t refuses_guesses;
+
+  // Set by the guest.
+  // Whether the current instruction runs only if an assumed condition holds.
+  uint32_t is_guessing;
+  // Whether the contents of the missing pages can lead to other pages.
+  uint32_t has_dependent_reads;
+  // The LIMIT instruction that assumed rows exhausted last, and `visited_row_count` at that time.
+  uint32_t exhausted_limit_address;
+  uint64_t exhausted_limit_row_count;
+};
+
+// Replaces calls for values that every statement needs.
+struct SharedState {
+  struct SpeculationState speculation;
+
+  // The session's counters. The host sets them before a statement, and kGuestReset updates them.
+  int64_t last_insert_rowid;
+  int64_t change_count;
+  int64_t total_change_count;
+  // Entries of tables and indexes that cursors have moved to. The host resets it.
+  uint64_t visited_row_count;
+
+  // As of the last call.
+  uint32_t is_in_transaction;
+  // As of the last read of the main file: the page size less the reserved bytes.
+  uint32_t usable_page_bytes;
+  // As of the last kGuestPrepare or kGuestStep.
+  uint32_t column_count;
+  uint32_t is_read_only;
+  // As of the last kGuestStep.
+  uint32_t compilation_count;
+  uint32_t row_address;
+  // As of the last kGuestPrepare.
+  uint32_t statement;
+  uint32_t statement_bytes;
+  uint32_t consumed_sql_bytes;
+  uint32_t parameter_count;
+  uint32_t is_explain;
+
+  // Whether the connection holds a write set. A page that it uses meanwhile may differ from the
+  // file afterwards, because SQLite does not write the pages that it has freed.
+  uint32_t is_writing;
+  // If set, the next request to clear the page cache resets it. That request then drops only page
+  // 1, `changed_pages`, those above `common_page_count` and those used while `is_writing` was set.
+  uint32_t has_changed_pages;
+  uint32_t common_page_count;
+  uint32_t changed_page_count;
+
+  // Holds small arguments, which then need no allocation.
+  uint64_t input_buffer[kInputBufferBytes / sizeof(uint64_t)];
+  uint32_t changed_pages[kMaxChangedPageCount];
+};

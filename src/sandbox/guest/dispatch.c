@@ -1,0 +1,138 @@
+// The guest's only export, and the configuration of its connection for untrusted SQL.
+
+#include "guest.h"
+
+enum { kPageCacheKiB = 2000 };
+
+struct SharedState shared_state;
+sqlite3* database;
+
+void DefineFunction(const char* name, int argument_count, SqlFunction* function) {
+  if (sqlite3_create_function(database, name, argument_count, SQLITE_UTF8 | SQLITE_INNOCUOUS, NULL,
+                              function, NULL, NULL) != SQLITE_OK) {
+    __builtin_trap();
+  }
+}
+
+static void RejectCall(sqlite3_context* context, int, sqlite3_value**) {
+  sqlite3_result_error(context, "load_extension() and fts3_tokenizer() are not allowed", -1);
+  sqlite3_result_error_code(context, SQLITE_AUTH);
+}
+
+static int AuthorizeAction(void*, int action, const char* first, const char* second,
+                           const char* schema, const char* trigger) {
+  if (trigger != NULL) action |= kTriggerActionFlag;
+  return (int)CallHost(kHostAuthorize, action, (uintptr_t)first, (uintptr_t)second,
+                       (uintptr_t)schema);
+}
+
+static int CheckProgress(void*) {
+  // SQLite also calls this after a statement has halted. An interrupt would then report a failure
+  // for a statement that took effect.
+  const bool is_interruptible =
+      running_statement == NULL || sqlite3_stmt_busy((sqlite3_stmt*)running_statement);
+  return (int)CallHost(kHostCheckProgress, is_interruptible, 0, 0, 0);
+}
+
+// Runs once per process. Every instance starts as a copy of the resulting memory.
+static void OpenDatabase(void) {
+  ConfigureAllocator();
+  ConfigurePageCache();
+  // These statements load the schema of the still empty file, and the last one unloads it.
+  if (sqlite3_open("main", &database) != SQLITE_OK ||
+      sqlite3_exec(database,
+                   "PRAGMA synchronous = OFF; PRAGMA foreign_keys = ON;"
+                   "PRAGMA cell_size_check = ON; PRAGMA writable_schema = RESET",
+                   NULL, NULL, NULL) != SQLITE_OK) {
+    __builtin_trap();
+  }
+  sqlite3_db_config(database, SQLITE_DBCONFIG_DEFENSIVE, 1, NULL);
+  // Unlike the authorizer, a replacement also covers calls in the schema of an imported file.
+  for (int argument_count = 1; argument_count <= 2; ++argument_count) {
+    DefineFunction("load_extension", argument_count, RejectCall);
+    DefineFunction("fts3_tokenizer", argument_count, RejectCall);
+  }
+  sqlite3_limit(database, SQLITE_LIMIT_EXPR_DEPTH, 1000);
+  sqlite3_limit(database, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 4096);
+  sqlite3_limit(database, SQLITE_LIMIT_VARIABLE_NUMBER, 32766);
+  sqlite3_limit(database, SQLITE_LIMIT_ATTACHED, 1);  // For VACUUM.
+  sqlite3_set_authorizer(database, AuthorizeAction, NULL);
+  sqlite3_progress_handler(database, kInstructionsPerProgressCheck, CheckProgress, NULL);
+}
+
+static int ConfigureInstance(int page_size, Pgno max_page_count) {
+  // The first call discards the generator's state, and the second seeds it.
+  char random_byte;
+  sqlite3_randomness(0, NULL);
+  sqlite3_randomness(1, &random_byte);
+  Btree* const tree = database->aDb[0].pBt;
+  const int code = sqlite3BtreeSetPageSize(tree, page_size, 0, 0);
+  sqlite3BtreeSetCacheSize(tree, -kPageCacheKiB);
+  sqlite3BtreeMaxPageCount(tree, max_page_count);
+  return code;
+}
+
+static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t second,
+                            uint32_t third) {
+  sqlite3_stmt* const statement = (sqlite3_stmt*)first;
+  int value = (int)second;
+  switch (call) {
+    case kGuestInitialize:
+      OpenDatabase();
+      return (uintptr_t)&shared_state;
+    case kGuestConfigure:
+      return ConfigureInstance((int)first, second);
+    case kGuestSetLimit:
+      return sqlite3_limit(database, (int)first, value);
+    case kGuestSetOption:
+      sqlite3_db_config(database, (int)first, value, &value);
+      return value;
+    case kGuestAllocate:
+      return (uintptr_t)sqlite3_malloc64(first);
+    case kGuestFree:
+      sqlite3_free((void*)first);
+      return 0;
+    case kGuestPrepare:
+      return PrepareStatement((const char*)first);
+    case kGuestFinalize:
+      ResetStatement(statement);
+      return sqlite3_finalize(statement);
+    case kGuestBind:
+      return BindArguments(statement, (const struct GuestValue*)second, third);
+    case kGuestStep:
+      return StepStatement(statement, second);
+    case kGuestReset:
+      return ResetStatement(statement);
+    case kGuestGetErrorCode:
+      return sqlite3_extended_errcode(database);
+    case kGuestGetErrorMessage:
+      return (uintptr_t)sqlite3_errmsg(database);
+    case kGuestGetColumnName:
+      return (uintptr_t)sqlite3_column_name(statement, value);
+    case kGuestGetColumnType:
+      return (uintptr_t)sqlite3_column_decltype(statement, value);
+    case kGuestGetParameterName:
+      return (uintptr_t)sqlite3_bind_parameter_name(statement, value);
+    case kGuestReleaseMemory:
+      sqlite3_db_release_memory(database);
+      return GetUsedBytes();
+    case kGuestSpeculateStatement:
+      SpeculateStatement(statement);
+      return 0;
+    case kGuestSpeculateCommit:
+      SpeculateCommit();
+      return 0;
+    case kGuestEnableFaults:
+      DefineFaultFunctions();
+      return 0;
+  }
+  __builtin_trap();
+}
+
+__attribute__((export_name("DispatchCall"))) uint32_t DispatchCall(enum GuestCall call,
+                                                                   uint32_t first, uint32_t second,
+                                                                   uint32_t third) {
+  const uint32_t result = ExecuteCall(call, first, second, third);
+  shared_state.is_in_transaction = !database->autoCommit;
+  return result;
+}

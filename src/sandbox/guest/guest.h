@@ -1,0 +1,38 @@
+#pragma once
+
+// What the source files of the guest share. An instance has one connection.
+
+#include "sqliteInt.h"
+
+// These need sqliteInt.h.
+#include "btreeInt.h"
+#include "vdbeInt.h"
+
+extern sqlite3* database;
+// The statement between its first step and its reset, or null. SQLite's own statements are nested.
+extern Vdbe* running_statement;
+
+// Imports. The native ones run without leaving the guest's stack.
+int64_t CallHost(enum HostCall call, uint32_t first, uint32_t second, uint32_t third,
+                 int64_t fourth);
+int NativeCompareMemory(const void* left, const void* right, size_t size_bytes);
+void NativePrefetchMemory(const void* address, size_t size_bytes);
+
+void ConfigureAllocator(void);
+size_t GetUsedBytes(void);
+void ConfigurePageCache(void);
+
+typedef void SqlFunction(sqlite3_context*, int argument_count, sqlite3_value** arguments);
+// Defines or replaces a non-deterministic scalar function.
+void DefineFunction(const char* name, int argument_count, SqlFunction* function);
+void DefineFaultFunctions(void);
+
+int PrepareStatement(const char* sql);
+int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count);
+int StepStatement(sqlite3_stmt* statement, bool describes_row);
+int ResetStatement(sqlite3_stmt* statement);
+
+// Call it after each read of the main file in speculation.
+void RecordSpeculativeRead(int64_t offset, int code);
+void SpeculateStatement(sqlite3_stmt* statement);
+void SpeculateCommit(void);

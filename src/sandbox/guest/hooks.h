@@ -1,0 +1,75 @@
+#pragma once
+
+// What hooks.sed inserts into SQLite. Every source file of the guest starts with this header.
+
+#include <stdbool.h>
+
+#include "abi.h"
+
+extern struct SharedState shared_state;
+
+struct BtCursor;
+struct MemPage;
+struct Vdbe;
+struct VdbeOp;
+
+static inline bool IsSpeculating(void) {
+  return __builtin_expect(shared_state.speculation.is_active, 0);
+}
+
+// These return the instruction to continue with, or null for SQLite's own behavior.
+struct VdbeOp* InterceptInstruction(struct Vdbe* machine, struct VdbeOp* instruction);
+struct VdbeOp* RecoverInstruction(struct Vdbe* machine, struct VdbeOp* instruction, int code);
+
+// Reads the pages that balancing a child of `parent` needs. Returns false if speculation lacks one.
+bool LoadSiblings(struct MemPage* parent, int child_index, int is_bulk_load);
+
+// For loops that free pages: speculation continues with the next page.
+static inline int IgnoreSpeculativeError(int code) { return IsSpeculating() ? 0 : code; }
+
+// Evaluates `move`, which moves `cursor`, and counts the entry unless the tree is a transient one.
+#define COUNT_VISIT(cursor, move)                                                     \
+  ({                                                                                  \
+    const int move_code = (move);                                                     \
+    shared_state.visited_row_count += move_code == SQLITE_OK &&                       \
+                                      (cursor)->eState == CURSOR_VALID &&             \
+                                      ((cursor)->pBt->openFlags & BTREE_SINGLE) == 0; \
+    move_code;                                                                        \
+  })
+
+// Ends an FTS5 segment at a missing leaf, so that speculation reaches the other segments. A doclist
+// or merge that has left its first leaf probably needs the following ones too.
+#define SKIP_MISSING_FULL_TEXT_LEAF(index, iterator)                                        \
+  if (IsSpeculating() && (index)->rc != SQLITE_OK) {                                        \
+    const Fts5StructureSegment* const segment = (iterator)->pSeg;                           \
+    const int leaf = (iterator)->iLeafPgno;                                                 \
+    const int term_leaf = (iterator)->iTermLeafPgno;                                        \
+    const int last_leaf =                                                                   \
+        MIN(segment->pgnoLast, leaf + (term_leaf == 0 ? 0 : 8 * (leaf - term_leaf)));       \
+    for (int next_leaf = leaf + 1; next_leaf <= last_leaf; ++next_leaf) {                   \
+      (index)->rc = SQLITE_OK;                                                              \
+      fts5DataRelease(fts5DataRead(index, FTS5_SEGMENT_ROWID(segment->iSegid, next_leaf))); \
+    }                                                                                       \
+    (index)->rc = SQLITE_OK;                                                                \
+  }
+
+// The host's C library computes these. An index on such an expression needs the same last bit as
+// the SQLite that built it.
+#define acos NativeAcos
+#define acosh NativeAcosh
+#define asin NativeAsin
+#define asinh NativeAsinh
+#define atan NativeAtan
+#define atan2 NativeAtan2
+#define atanh NativeAtanh
+#define cos NativeCos
+#define cosh NativeCosh
+#define exp NativeExp
+#define log NativeLog
+#define log10 NativeLog10
+#define log2 NativeLog2
+#define pow NativePow
+#define sin NativeSin
+#define sinh NativeSinh
+#define tan NativeTan
+#define tanh NativeTanh

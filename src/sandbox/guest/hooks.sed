@@ -1,0 +1,24 @@
+# Inserts the hooks of hooks.h into the amalgamation. insert-hooks checks that each one applied.
+
+/Begin file vdbeaux\.c/ i\
+#define sqlite3BtreeFirst(c, ...) COUNT_VISIT(c, sqlite3BtreeFirst(c, __VA_ARGS__))\
+#define sqlite3BtreeLast(c, ...) COUNT_VISIT(c, sqlite3BtreeLast(c, __VA_ARGS__))\
+#define sqlite3BtreeNext(c, ...) COUNT_VISIT(c, sqlite3BtreeNext(c, __VA_ARGS__))\
+#define sqlite3BtreePrevious(c, ...) COUNT_VISIT(c, sqlite3BtreePrevious(c, __VA_ARGS__))\
+#define sqlite3BtreeTableMoveto(c, ...) COUNT_VISIT(c, sqlite3BtreeTableMoveto(c, __VA_ARGS__))\
+#define sqlite3BtreeIndexMoveto(c, ...) COUNT_VISIT(c, sqlite3BtreeIndexMoveto(c, __VA_ARGS__))
+
+/^SQLITE_PRIVATE int sqlite3VdbeExec\($/,/End of vdbe\.c/ {
+  /^    switch\( pOp->opcode \)\{/ i\
+    if (IsSpeculating()) { Op* next = InterceptInstruction(p, pOp); if (next) { pOp = next - 1; goto check_for_interrupt; } }
+  /^abort_due_to_error:/ a\
+  if (IsSpeculating()) { Op* next = RecoverInstruction(p, pOp, rc); if (next) { rc = SQLITE_OK; pOp = next - 1; goto check_for_interrupt; } }
+  /rc = sqlite3BtreeCount\(db, pCrsr, &nEntry\);/ a\
+    shared_state.visited_row_count += nEntry;
+}
+
+s/rc = balance_nonroot\(pParent, iIdx,/if (LoadSiblings(pParent, iIdx, pCur->hints \& BTREE_BULKLOAD)) &/
+
+/^static .*int (clearDatabasePage|clearCellOverflow)\($/,/^}/ s/if\( rc \) return rc;/if (rc) return IgnoreSpeculativeError(rc);/
+
+/^static void fts5SegIterNextPage\($/,/^}/ s/^  pLeaf = pIter->pLeaf;/SKIP_MISSING_FULL_TEXT_LEAF(p, pIter) &/

@@ -1,0 +1,515 @@
+// Propagates unknown values through the instructions of SQLite's virtual machine. An instruction
+// that is not handled here treats them as NULL, which can only cost rounds or requests.
+
+#include "speculation.h"
+
+enum { kMaxUnknownAggregateCount = 16 };
+// Sorts after the rowids of a table, as a new one does.
+static const i64 kAssumedNewRowid = (i64)1 << 62;
+
+static const Mem* unknown_aggregates[kMaxUnknownAggregateCount];
+// The nested statement that has skipped a result row since it started.
+static const Vdbe* incomplete_statement;
+static i64 assumed_rowid_count;
+
+static void MarkDependentRead(void) { shared_state.speculation.has_dependent_reads = true; }
+
+static Op* SetUnknown(Vdbe* machine, Op* instruction, int register_index) {
+  Mem* const value = &machine->aMem[register_index];
+  sqlite3VdbeMemSetNull(value);
+  value->flags = kUnknownFlags;
+  value->n = value->u.nZero = 0;
+  return instruction + 1;
+}
+
+static bool HasUnknownRegister(const Vdbe* machine, int first_index, int count) {
+  for (int index = first_index; index < first_index + count; ++index) {
+    if (IsUnknown(&machine->aMem[index])) return true;
+  }
+  return false;
+}
+
+// Whether one of the first `count` fields is unknown.
+static bool HasUnknownField(const Mem* record, int count) {
+  if ((record->flags & MEM_Blob) == 0) return IsUnknown(record);
+  const u8* const bytes = (const u8*)record->z;
+  u32 header_size;
+  u32 serial_type;
+  for (u32 offset = getVarint32(bytes, header_size); offset < header_size && count > 0; --count) {
+    offset += getVarint32(bytes + offset, serial_type);
+    if (serial_type == kUnknownSerialType) return true;
+  }
+  return false;
+}
+
+static VdbeCursor* GetCursor(const Vdbe* machine, const Op* instruction) {
+  return machine->apCsr[instruction->p1];
+}
+
+static Op* GetTarget(const Vdbe* machine, const Op* instruction) {
+  return &machine->aOp[instruction->p2];
+}
+
+// SQLite's conditions jump to reject a row.
+static Op* PredictCondition(Vdbe* machine, Op* instruction, RowCertainty certainty) {
+  Op* const target = GetTarget(machine, instruction);
+  if (target <= instruction) return instruction + 1;
+  if (shared_state.speculation.rejects_unknown_rows) return target;
+  AssumeUntil(certainty, target);
+  return instruction + 1;
+}
+
+// Continues after a search whose cursor has no known row.
+static Op* PredictSearch(Vdbe* machine, Op* instruction) {
+  ++shared_state.visited_row_count;
+  Op* const target = GetTarget(machine, instruction);
+  switch (instruction->opcode) {
+    case OP_NoConflict:
+      return target;
+    case OP_NotExists:
+      // A jump over one instruction is the uniqueness check of an insert.
+      return target == instruction + 2 ? target : instruction + 1;
+    case OP_SeekRowid:
+    case OP_Found:
+    case OP_NotFound:
+      return PredictCondition(machine, instruction, kAssumedMatch);
+    default:
+      if (GetCursor(machine, instruction)->nullRow == kUnknownPosition)
+        return PredictCondition(machine, instruction, kAssumedMatch);
+      if (target > instruction) AssumeUntil(kAssumedMatch, target);
+      return instruction + 1;
+  }
+}
+
+static Op* SkipSearch(Vdbe* machine, Op* instruction) {
+  VdbeCursor* const cursor = GetCursor(machine, instruction);
+  ForgetPosition(cursor);
+  if (cursor->isEphemeral) return PredictCondition(machine, instruction, kAssumedCondition);
+  MarkDependentRead();
+  return PredictSearch(machine, instruction);
+}
+
+// Starts the iteration of a loop whose cursor has moved to an entry or a missing child.
+static Op* ContinueLoop(Vdbe* machine, Op* instruction) {
+  const VdbeCursor* const cursor = GetCursor(machine, instruction);
+  const struct SpeculationState* const state = &shared_state.speculation;
+  if (cursor->nullRow == kUnknownPosition || (state->is_guessing && state->refuses_guesses))
+    return instruction + 1;
+  ++shared_state.visited_row_count;
+  SetRowWeight(EstimateChildRowCount(cursor));
+  return GetTarget(machine, instruction);
+}
+
+static Op* InterceptStep(Vdbe* machine, Op* instruction) {
+  VdbeCursor* const cursor = GetCursor(machine, instruction);
+  if (cursor->nullRow != kUnknownPosition) SetRowWeight(1);
+  if (cursor->nullRow < kUnknownPosition) return NULL;
+  return SkipMissingChild(cursor, instruction->opcode == OP_Next)
+             ? ContinueLoop(machine, instruction)
+             : instruction + 1;
+}
+
+// The entry that a search for an equal key will find starts with that key.
+static Op* InterceptColumn(Vdbe* machine, Op* instruction) {
+  const VdbeCursor* const cursor = GetCursor(machine, instruction);
+  if (!HasUnknownRow(cursor)) return NULL;
+  if (cursor->nullRow == kMissingChild && cursor->seekHit && !cursor->isTable) {
+    const Op* const search = &machine->aOp[cursor->movetoTarget];
+    if (instruction->p2 < search->p4.i) {
+      const Mem* const key = &machine->aMem[search->p3 + instruction->p2];
+      if (key != &machine->aMem[instruction->p3])
+        sqlite3VdbeMemCopy(&machine->aMem[instruction->p3], key);
+      return instruction + 1;
+    }
+  }
+  return SetUnknown(machine, instruction, instruction->p3);
+}
+
+// The dividers around a missing leaf decide whether a range of rowids reaches it.
+static Op* InterceptRowid(Vdbe* machine, Op* instruction) {
+  VdbeCursor* const cursor = GetCursor(machine, instruction);
+  if (!HasUnknownRow(cursor)) return NULL;
+  if (cursor->nullRow == kMissingChild && cursor->seekHit) {
+    sqlite3VdbeMemSetInt64(&machine->aMem[instruction->p2], cursor->movetoTarget);
+    return instruction + 1;
+  }
+  const Op* const test = instruction + 1;
+  const bool tests_upper_end = test->opcode == OP_Gt || test->opcode == OP_Ge;
+  const bool tests_lower_end = test->opcode == OP_Lt || test->opcode == OP_Le;
+  if ((!tests_upper_end && !tests_lower_end) || test->p3 != instruction->p2)
+    return SetUnknown(machine, instruction, instruction->p2);
+  i64 rowid = tests_upper_end ? SMALLEST_INT64 : LARGEST_INT64;
+  FindRowidBound(cursor, /*is_lower=*/tests_upper_end, &rowid);
+  sqlite3VdbeMemSetInt64(&machine->aMem[instruction->p2], rowid);
+  const Mem* const end = &machine->aMem[test->p1];
+  if (IsUnknown(end)) MarkDependentRead();
+  if (IsUnknown(end) ||
+      ((end->flags & MEM_Int) && FindRowidBound(cursor, /*is_lower=*/tests_lower_end, &rowid) &&
+       (tests_upper_end ? rowid > end->u.i : rowid < end->u.i))) {
+    ForgetPosition(cursor);
+  }
+  return instruction + 1;
+}
+
+// In a recursive query, each unknown row of the queue would add another without reading a page.
+static bool IsEndlessRecursion(const Vdbe* machine, const Op* insertion) {
+  enum { kMaxRowsPerFailedRead = 4 };
+  static u32 failed_read_count;
+  static u32 row_count;
+  if (!GetCursor(machine, insertion)->isEphemeral ||
+      !HasUnknownField(&machine->aMem[insertion->p2], SQLITE_MAX_COLUMN)) {
+    return false;
+  }
+  row_count = failed_read_count == GetFailedReadCount() ? row_count + 1 : 1;
+  failed_read_count = GetFailedReadCount();
+  return row_count > kMaxRowsPerFailedRead;
+}
+
+static Op* InterceptIndexInsert(Vdbe* machine, Op* instruction) {
+  if (IsEndlessRecursion(machine, instruction)) return instruction + 1;
+  VdbeCursor* const cursor = GetCursor(machine, instruction);
+  const bool is_transient = cursor->isEphemeral || cursor->eCurType == CURTYPE_SORTER;
+  if (!HasUnknownField(&machine->aMem[instruction->p2],
+                       is_transient ? 1 : cursor->pKeyInfo->nKeyField)) {
+    return NULL;
+  }
+  // An index does not use this flag. Here it marks that entries are missing.
+  cursor->useRandomRowid = true;
+  if (instruction->opcode == OP_IdxInsert) MarkDependentRead();
+  return instruction + 1;
+}
+
+static const Mem** FindAggregate(const Mem* accumulator) {
+  for (int index = 0; index < kMaxUnknownAggregateCount; ++index) {
+    if (unknown_aggregates[index] == accumulator) return &unknown_aggregates[index];
+  }
+  return NULL;
+}
+
+static Op* InterceptAggregateStep(Vdbe* machine, Op* instruction) {
+  if (GetRowCertainty() == kCertainRow &&
+      !HasUnknownRegister(machine, instruction->p2, instruction->p5)) {
+    return NULL;
+  }
+  const Mem* const accumulator = &machine->aMem[instruction->p3];
+  const Mem** const entry = FindAggregate(accumulator) ?: FindAggregate(NULL);
+  if (entry != NULL) *entry = accumulator;
+  return instruction + 1;
+}
+
+static Op* InterceptAggregateResult(Vdbe* machine, Op* instruction) {
+  const Mem** const entry = FindAggregate(&machine->aMem[instruction->p1]);
+  if (entry == NULL) return NULL;
+  *entry = NULL;
+  return SetUnknown(machine, instruction, instruction->p1);
+}
+
+// A nested statement, such as one of a virtual table, fails instead of returning unknown values.
+static Op* InterceptHalt(Vdbe* machine, Op* instruction) {
+  // Unlike SQLITE_IOERR, this code does not roll the transaction back.
+  enum { kIncompleteCode = SQLITE_EMPTY };
+  const bool is_violation = instruction->p1 != SQLITE_OK && instruction->p1 != kIncompleteCode;
+  if (is_violation) return instruction + 1;
+  if (machine->pFrame != NULL) return NULL;
+  instruction->p1 = machine == incomplete_statement ? kIncompleteCode : SQLITE_OK;
+  instruction->p2 = OE_Fail;
+  if (machine == incomplete_statement) incomplete_statement = NULL;
+  return NULL;
+}
+
+// For the instructions whose registers SQLite's table of properties describes.
+static Op* InterceptOperator(Vdbe* machine, Op* instruction) {
+  const u8 flags = sqlite3OpcodeProperty[instruction->opcode];
+  const Mem* const registers = machine->aMem;
+  if (!((flags & OPFLG_IN1) && IsUnknown(&registers[instruction->p1])) &&
+      !((flags & OPFLG_IN2) && IsUnknown(&registers[instruction->p2])) &&
+      !((flags & OPFLG_IN3) && IsUnknown(&registers[instruction->p3]))) {
+    return NULL;
+  }
+  if (flags & OPFLG_OUT2) return SetUnknown(machine, instruction, instruction->p2);
+  if (flags & OPFLG_OUT3) return SetUnknown(machine, instruction, instruction->p3);
+  if (flags & OPFLG_JUMP) return PredictCondition(machine, instruction, kAssumedCondition);
+  return instruction + 1;
+}
+
+// Whether the instructions that a test for NULL skips compute a replacement, as in coalesce().
+static bool SkipsReplacement(const Vdbe* machine, const Op* instruction) {
+  const Op* const last = GetTarget(machine, instruction) - 1;
+  const u8 flags = sqlite3OpcodeProperty[last->opcode];
+  if ((flags & OPFLG_OUT2) || last->opcode == OP_Copy) return last->p2 == instruction->p1;
+  return ((flags & OPFLG_OUT3) || last->opcode == OP_Column || last->opcode == OP_Function) &&
+         last->p3 == instruction->p1;
+}
+
+// Whether a test for NULL only skips a search, whose key is rarely NULL.
+static bool GuardsSearch(const Op* test) {
+  enum { kMaxKeyInstructionCount = 6 };
+  for (const Op* next = test + 1; next <= test + kMaxKeyInstructionCount; ++next) {
+    if (next->opcode != OP_IsNull && (sqlite3OpcodeProperty[next->opcode] & OPFLG_JUMP))
+      return next->opcode >= OP_SeekLT && next->opcode <= OP_SeekGT;
+  }
+  return false;
+}
+
+Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
+  ExpireAssumptions(machine, instruction);
+  Op* const next = instruction + 1;
+  const int p1 = instruction->p1;
+  const int p2 = instruction->p2;
+  const int p3 = instruction->p3;
+  switch (instruction->opcode) {
+    case OP_Column:
+    case OP_VColumn:
+      return InterceptColumn(machine, instruction);
+    case OP_IdxRowid:
+    case OP_RowData:
+      return HasUnknownRow(machine->apCsr[p1]) ? SetUnknown(machine, instruction, p2) : NULL;
+    case OP_Rowid:
+      return InterceptRowid(machine, instruction);
+    case OP_DeferredSeek:
+      if (!HasUnknownRow(machine->apCsr[p1])) return NULL;
+      ForgetPosition(machine->apCsr[p3]);
+      MarkDependentRead();
+      return next;
+    case OP_IdxGE:
+    case OP_IdxGT:
+    case OP_IdxLE:
+    case OP_IdxLT:
+      if (machine->apCsr[p1]->nullRow >= kUnknownPosition) return next;
+      if (!HasUnknownRegister(machine, p3, instruction->p4.i)) return NULL;
+      MarkDependentRead();
+      return GetTarget(machine, instruction);
+    case OP_IfNullRow:
+    case OP_Delete:
+      return HasUnknownRow(machine->apCsr[p1]) ? next : NULL;
+    case OP_RowCell:
+      // The next instruction inserts the cell.
+      return HasUnknownRow(machine->apCsr[p2]) ? next + 1 : NULL;
+    case OP_Next:
+    case OP_Prev:
+      return InterceptStep(machine, instruction);
+    case OP_Sort:
+      // The first rows of an incomplete sort with a LIMIT are not the real ones.
+      return machine->apCsr[p1]->useRandomRowid ? GetTarget(machine, instruction) : NULL;
+
+    case OP_SeekRowid:
+    case OP_NotExists:
+      return HasUnknownRegister(machine, p3, 1) ? SkipSearch(machine, instruction) : NULL;
+    case OP_Found:
+    case OP_NotFound:
+    case OP_NoConflict:
+      if (instruction->p4.i == 0 && HasUnknownField(&machine->aMem[p3], SQLITE_MAX_COLUMN))
+        return SkipSearch(machine, instruction);
+      [[fallthrough]];
+    case OP_SeekGE:
+    case OP_SeekGT:
+    case OP_SeekLE:
+    case OP_SeekLT:
+      return HasUnknownRegister(machine, p3, MAX(1, instruction->p4.i))
+                 ? SkipSearch(machine, instruction)
+                 : NULL;
+    case OP_VFilter:
+      return HasUnknownRegister(machine, p3 + 2, (int)machine->aMem[p3 + 1].u.i)
+                 ? SkipSearch(machine, instruction)
+                 : NULL;
+
+    case OP_Insert:
+      if (instruction->p5 & OPFLAG_PREFORMAT) return NULL;
+      return HasUnknownRegister(machine, p2, 1) || HasUnknownRegister(machine, p3, 1) ||
+                     IsEndlessRecursion(machine, instruction)
+                 ? next
+                 : NULL;
+    case OP_IdxInsert:
+    case OP_SorterInsert:
+      if (instruction->p5 & OPFLAG_PREFORMAT) return NULL;
+      return InterceptIndexInsert(machine, instruction);
+    case OP_IdxDelete:
+      return HasUnknownRegister(machine, p2, p3) ? next : NULL;
+    case OP_VUpdate:
+      return HasUnknownRegister(machine, p3, MIN(p2, 2)) ? next : NULL;
+
+    case OP_Function:
+    case OP_PureFunc:
+      return HasUnknownRegister(machine, p2, instruction->p4.pCtx->argc)
+                 ? SetUnknown(machine, instruction, p3)
+                 : NULL;
+    case OP_IntCopy:
+      return HasUnknownRegister(machine, p1, 1) ? SetUnknown(machine, instruction, p2) : NULL;
+    case OP_AggStep:
+    case OP_AggStep1:
+    case OP_AggInverse:
+      return InterceptAggregateStep(machine, instruction);
+    case OP_AggFinal:
+      return InterceptAggregateResult(machine, instruction);
+    case OP_Filter:
+      return HasUnknownRegister(machine, p3, instruction->p4.i) ? next : NULL;
+    case OP_MustBeInt:
+      return HasUnknownRegister(machine, p1, 1) ? next : NULL;
+    case OP_IsNull:
+      if (HasUnknownRegister(machine, p1, 1) && GuardsSearch(instruction))
+        return PredictCondition(machine, instruction, kAssumedMatch);
+      return InterceptOperator(machine, instruction);
+    case OP_NotNull:
+      if (HasUnknownRegister(machine, p1, 1) && SkipsReplacement(machine, instruction))
+        return GetTarget(machine, instruction);
+      return InterceptOperator(machine, instruction);
+
+    case OP_DecrJumpZero:
+      return InterceptOperator(machine, instruction) ?: CountLimitRows(machine, instruction);
+    case OP_IfPos:
+      return InterceptOperator(machine, instruction) ?: CountOffsetRows(machine, instruction);
+    case OP_ResultRow:
+      if (machine == running_statement) return next;
+      if (!HasUnknownRegister(machine, p1, p2)) return NULL;
+      incomplete_statement = machine;
+      MarkDependentRead();
+      return next;
+    case OP_Halt:
+      return InterceptHalt(machine, instruction);
+    // Shortcuts that need a valid cursor, and the reporting of violated constraints.
+    case OP_IfNoHope:
+    case OP_SeekHit:
+    case OP_SeekScan:
+    case OP_FkCounter:
+    case OP_FkCheck:
+    case OP_HaltIfNull:
+      return next;
+    default:
+      return InterceptOperator(machine, instruction);
+  }
+}
+
+// Reading a column either completes a deferred search or follows an overflow chain.
+static void RecoverRowAccess(VdbeCursor* cursor, int code) {
+  if (cursor->deferredMoveto) {
+    RecordFailedMove(cursor, code);
+    cursor->seekHit = true;
+    ++shared_state.visited_row_count;
+  } else {
+    cursor->cacheStatus = CACHE_STALE;
+    GuessOverflowPages(cursor);
+    MarkDependentRead();
+  }
+}
+
+static Op* RecoverSearch(Vdbe* machine, Op* instruction, int code) {
+  VdbeCursor* const cursor = GetCursor(machine, instruction);
+  RecordFailedMove(cursor, code);
+  const u8 opcode = instruction->opcode;
+  if (opcode == OP_SeekRowid || opcode == OP_NotExists) {
+    cursor->seekHit = true;
+  } else if (opcode == OP_NotFound ||
+             ((opcode == OP_SeekGE || opcode == OP_SeekLE) &&
+              sqlite3BtreeCursorHasHint(cursor->uc.pCursor, BTREE_SEEK_EQ))) {
+    cursor->seekHit = true;
+    cursor->movetoTarget = instruction - machine->aOp;
+  }
+  return PredictSearch(machine, instruction);
+}
+
+Op* RecoverInstruction(Vdbe* machine, Op* instruction, int code) {
+  if (database->mallocFailed || code == SQLITE_INTERRUPT) return NULL;
+  Op* const next = instruction + 1;
+  switch (instruction->opcode) {
+    case OP_Column:
+      RecoverRowAccess(GetCursor(machine, instruction), code);
+      return SetUnknown(machine, instruction, instruction->p3);
+    case OP_FinishSeek:
+      RecoverRowAccess(GetCursor(machine, instruction), code);
+      return next;
+    case OP_SeekGE:
+    case OP_SeekGT:
+    case OP_SeekLE:
+    case OP_SeekLT:
+    case OP_SeekRowid:
+    case OP_NotExists:
+    case OP_Found:
+    case OP_NotFound:
+    case OP_NoConflict:
+    case OP_Rewind:
+    case OP_Last:
+    case OP_VFilter:
+      return RecoverSearch(machine, instruction, code);
+    case OP_Next:
+    case OP_Prev:
+      RecordFailedMove(GetCursor(machine, instruction), code);
+      return ContinueLoop(machine, instruction);
+    case OP_Count:
+      RecordFailedMove(GetCursor(machine, instruction), code);
+      VisitRemainingPages(GetCursor(machine, instruction));
+      return SetUnknown(machine, instruction, instruction->p2);
+    case OP_NewRowid:
+      sqlite3VdbeMemSetInt64(&machine->aMem[instruction->p2],
+                             kAssumedNewRowid + assumed_rowid_count++);
+      [[fallthrough]];
+    case OP_Insert:
+    case OP_IdxInsert:
+    case OP_IdxDelete: {
+      // A cursor that is still on its leaf may be driving the loop.
+      VdbeCursor* const cursor = GetCursor(machine, instruction);
+      const BtCursor* const tree = cursor->uc.pCursor;
+      if (tree->iPage < 0 || !tree->pPage->leaf) RecordFailedMove(cursor, code);
+      break;
+    }
+
+    case OP_VColumn:
+    case OP_Function:
+    case OP_PureFunc:
+      SetUnknown(machine, instruction, instruction->p3);
+      break;
+    case OP_Rowid:
+    case OP_IdxRowid:
+    case OP_RowData:
+      SetUnknown(machine, instruction, instruction->p2);
+      break;
+    case OP_DeferredSeek:
+      ForgetPosition(machine->apCsr[instruction->p3]);
+      break;
+    case OP_RowCell:
+      MarkDependentRead();
+      return next + 1;
+    case OP_SorterSort:
+    case OP_Sort:
+      return GetTarget(machine, instruction);
+    case OP_Delete:
+    case OP_IdxGE:
+    case OP_IdxGT:
+    case OP_IdxLE:
+    case OP_IdxLT:
+    case OP_IfEmpty:
+    case OP_IfNoHope:
+    case OP_IfSizeBetween:
+    case OP_SeekEnd:
+    case OP_SeekScan:
+    case OP_SorterNext:
+    case OP_TypeCheck:
+    case OP_Clear:
+    case OP_Destroy:
+    case OP_VNext:
+    case OP_VUpdate:
+      break;
+    default:
+      MarkDependentRead();
+      return NULL;
+  }
+  MarkDependentRead();
+  return next;
+}
+
+void SpeculateStatement(sqlite3_stmt* statement) {
+  ClearAssumptions();
+  while (StepStatement(statement, /*describes_row=*/false) == SQLITE_ROW) {
+  }
+  sqlite3_reset(statement);
+}
+
+void SpeculateCommit(void) {
+  ClearAssumptions();
+  if (sqlite3_txn_state(database, "main") != SQLITE_TXN_WRITE) return;
+  MarkDependentRead();
+  // FTS5 writes its index here.
+  Vdbe error_holder = {.db = database};
+  sqlite3VtabSync(database, &error_holder);
+  // Shows the host which pages the commit would write.
+  sqlite3_db_cacheflush(database);
+}

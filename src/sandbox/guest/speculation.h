@@ -1,0 +1,60 @@
+#pragma once
+
+// Speculative execution inside SQLite's virtual machine (journal/checkpoint-runahead.md). The host
+// saves the instance at a miss and answers reads of missing pages with an error. Whatever depends
+// on such a page becomes *unknown*, and execution continues to the reads that do not. The host
+// restores the instance afterwards, so this code may leak memory and leave any structure
+// inconsistent.
+
+#include "guest.h"
+
+// Values of VdbeCursor.nullRow beside SQLite's 0 and 1. Every successful move resets them.
+enum {
+  // The cursor's position is unknown.
+  kUnknownPosition = 2,
+  // Its row is below a missing child of the page that its B-tree cursor is on.
+  kMissingChild = 3,
+};
+
+// SQLite treats this as NULL, and preserves it in copies and, as serial type 10, in records.
+enum { kUnknownFlags = MEM_Null | MEM_Zero, kUnknownSerialType = 10 };
+
+static inline bool IsUnknown(const Mem* value) {
+  return (value->flags & kUnknownFlags) == kUnknownFlags;
+}
+
+// speculative_cursor.c
+
+u32 GetFailedReadCount(void);
+// Whether the columns of the cursor's row are unknown.
+bool HasUnknownRow(const VdbeCursor* cursor);
+// Also clears `seekHit`, which for a cursor without a row means that the key of its search is
+// known.
+void ForgetPosition(VdbeCursor* cursor);
+// Call it after a move failed with `code`.
+void RecordFailedMove(VdbeCursor* cursor, int code);
+// Moves a cursor without a known row to the next entry or missing child. Returns false at the end.
+bool SkipMissingChild(VdbeCursor* cursor, bool is_forward);
+// Call it after a read of the row's overflow chain failed.
+void GuessOverflowPages(const VdbeCursor* cursor);
+// Reads the rest of the tree.
+void VisitRemainingPages(VdbeCursor* cursor);
+// These are for a cursor at a missing child. The first returns false if the bound is unknown.
+bool FindRowidBound(const VdbeCursor* cursor, bool is_lower, i64* rowid);
+u32 EstimateChildRowCount(const VdbeCursor* cursor);
+
+// speculative_limit.c
+
+typedef enum { kCertainRow, kAssumedMatch, kAssumedCondition } RowCertainty;
+
+// Records that the instructions up to `end` run only if an assumption holds.
+void AssumeUntil(RowCertainty certainty, const Op* end);
+// Call it before each instruction.
+void ExpireAssumptions(const Vdbe* machine, const Op* instruction);
+void ClearAssumptions(void);
+RowCertainty GetRowCertainty(void);
+// Sets how many real rows the current iteration stands for.
+void SetRowWeight(u32 row_count);
+// These intercept the instructions that count rows.
+Op* CountLimitRows(Vdbe* machine, Op* instruction);
+Op* CountOffsetRows(Vdbe* machine, Op* instruction);

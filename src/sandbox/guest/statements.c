@@ -1,0 +1,134 @@
+// Runs statements in few calls, because each call switches stacks.
+
+#include "guest.h"
+
+enum { kMaxPrefetchedBytes = 2560 };
+
+Vdbe* running_statement;
+
+static struct GuestValue* row_values;
+static uint32_t row_capacity;
+
+static void PublishShape(sqlite3_stmt* statement) {
+  shared_state.column_count = sqlite3_column_count(statement);
+  shared_state.is_read_only = sqlite3_stmt_readonly(statement);
+}
+
+int PrepareStatement(const char* sql) {
+  sqlite3_stmt* statement = NULL;
+  const char* tail = sql;
+  const int code =
+      sqlite3_prepare_v3(database, sql, -1, SQLITE_PREPARE_PERSISTENT, &statement, &tail);
+  shared_state.statement = (uintptr_t)statement;
+  shared_state.consumed_sql_bytes = tail - sql;
+  if (statement == NULL) return code;
+  shared_state.statement_bytes = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_MEMUSED, 0);
+  shared_state.parameter_count = sqlite3_bind_parameter_count(statement);
+  shared_state.is_explain = sqlite3_stmt_isexplain(statement);
+  PublishShape(statement);
+  return code;
+}
+
+static int BindValue(sqlite3_stmt* statement, int number, struct GuestValue value) {
+  const char* const bytes = (const char*)(uintptr_t)value.payload;
+  double real;
+  switch (value.type) {
+    case SQLITE_INTEGER:
+      return sqlite3_bind_int64(statement, number, (int64_t)value.payload);
+    case SQLITE_FLOAT:
+      memcpy(&real, &value.payload, sizeof(real));
+      return sqlite3_bind_double(statement, number, real);
+    case SQLITE_TEXT:
+      return sqlite3_bind_text64(statement, number, bytes, value.size_bytes, SQLITE_STATIC,
+                                 SQLITE_UTF8);
+    case SQLITE_BLOB:
+      return sqlite3_bind_blob64(statement, number, bytes, value.size_bytes, SQLITE_STATIC);
+    default:
+      return sqlite3_bind_null(statement, number);
+  }
+}
+
+int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count) {
+  // With many awake databases, a statement has left the CPU's caches before it runs again.
+  const Vdbe* const machine = (Vdbe*)statement;
+  NativePrefetchMemory(database, sizeof(*database));
+  NativePrefetchMemory(machine->aOp, MIN(machine->nOp * sizeof(Op), kMaxPrefetchedBytes));
+  NativePrefetchMemory(machine->aMem, MIN(machine->nMem * sizeof(Mem), kMaxPrefetchedBytes));
+  int code = SQLITE_OK;
+  for (uint32_t index = 0; index < count && code == SQLITE_OK; ++index)
+    code = BindValue(statement, (int)index + 1, values[index]);
+  return code;
+}
+
+// Returns false if converting or expanding the value needs more memory than is allowed.
+static bool DescribeValue(sqlite3_value* value, struct GuestValue* output) {
+  *output = (struct GuestValue){.type = sqlite3_value_type(value)};
+  switch (output->type) {
+    case SQLITE_INTEGER:
+      output->payload = sqlite3_value_int64(value);
+      return true;
+    case SQLITE_FLOAT: {
+      const double real = sqlite3_value_double(value);
+      memcpy(&output->payload, &real, sizeof(real));
+      return true;
+    }
+    case SQLITE_TEXT:
+      output->payload = (uintptr_t)sqlite3_value_text(value);
+      output->size_bytes = sqlite3_value_bytes(value);
+      return output->payload != 0;
+    case SQLITE_BLOB:
+      output->size_bytes = sqlite3_value_bytes(value);
+      output->payload = (uintptr_t)sqlite3_value_blob(value);
+      return output->payload != 0 || output->size_bytes == 0;
+    default:
+      return true;
+  }
+}
+
+static bool DescribeRow(Vdbe* machine) {
+  const uint32_t column_count = machine->nResColumn;
+  if (column_count > row_capacity) {
+    void* const values = sqlite3_realloc64(row_values, column_count * sizeof(*row_values));
+    if (values == NULL) return false;
+    row_values = values;
+    row_capacity = column_count;
+  }
+  shared_state.row_address = (uintptr_t)row_values;
+  for (uint32_t index = 0; index < column_count; ++index) {
+    if (!DescribeValue(&machine->pResultRow[index], &row_values[index])) return false;
+  }
+  return true;
+}
+
+int StepStatement(sqlite3_stmt* statement, bool describes_row) {
+  Vdbe* const machine = (Vdbe*)statement;
+  if (running_statement != machine && !IsSpeculating()) {
+    database->lastRowid = shared_state.last_insert_rowid;
+    database->nChange = shared_state.change_count;
+    database->nTotalChange = shared_state.total_change_count;
+  }
+  running_statement = machine;
+  const int code = sqlite3_step(statement);
+  shared_state.compilation_count = machine->aCounter[SQLITE_STMTSTATUS_REPREPARE];
+  PublishShape(statement);
+  if (code != SQLITE_ROW || !describes_row || DescribeRow(machine)) return code;
+  sqlite3OomFault(database);
+  return sqlite3ApiExit(database, SQLITE_NOMEM);
+}
+
+int ResetStatement(sqlite3_stmt* statement) {
+  if (sqlite3_data_count(statement) > 0) {
+    // Resetting a statement between its RETURNING rows would commit it.
+    sqlite3_interrupt(database);
+    sqlite3_step(statement);
+  }
+  const int code = sqlite3_reset(statement);
+  sqlite3_clear_bindings(statement);
+  if (running_statement == (Vdbe*)statement) {
+    shared_state.last_insert_rowid = database->lastRowid;
+    shared_state.change_count = database->nChange;
+    shared_state.total_change_count = database->nTotalChange;
+    running_statement = NULL;
+  }
+  return code;
+}

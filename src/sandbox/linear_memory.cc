@@ -1,0 +1,103 @@
+#include "sandbox/linear_memory.h"
+
+#include <absl/base/thread_annotations.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <cstring>
+#include <mutex>
+#include <vector>
+
+namespace wakedb {
+namespace {
+
+// guest/translate-module checks that no constant offset exceeds the guard region.
+constexpr size_t kReservedBytes = 4 * kGiB + 16 * kMiB;
+// Each takes two of the 65,530 mappings that Linux allows a process by default.
+constexpr size_t kMaxMemoryCount = 24'000;
+constexpr size_t kMaxPooledCount = 64;
+// Enough for a full page cache, so that most instances never change their mapping.
+constexpr size_t kMinAccessibleBytes = 4 * kMiB;
+// What a short query touches. It stays resident in the pool.
+constexpr size_t kResidentStart = kGuestStackBytes - 64 * kKiB;
+constexpr size_t kResidentEnd = kGuestStackBytes + 448 * kKiB;
+
+std::atomic<size_t> memory_count = 0;
+
+struct MemoryPool {
+  std::mutex mutex;
+  std::vector<char*> memories ABSL_GUARDED_BY(mutex);
+};
+
+MemoryPool& GetPool() {
+  static auto* const pool = new MemoryPool;
+  return *pool;
+}
+
+size_t GetAccessibleBytes(size_t used_bytes) {
+  return std::max(kMinAccessibleBytes, std::bit_ceil(used_bytes));
+}
+
+void AllowAccess(char* data, size_t start, size_t end) {
+  WAKEDB_CHECK(mprotect(data + start, end - start, PROT_READ | PROT_WRITE) == 0);
+}
+
+void DiscardPages(char* data, size_t start, size_t end) {
+  WAKEDB_CHECK(madvise(data + start, end - start, MADV_DONTNEED) == 0);
+}
+
+char* MapMemory() {
+  void* const data =
+      mmap(nullptr, kReservedBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (data == MAP_FAILED) return nullptr;
+  if (mprotect(static_cast<char*>(data) + kNullGuardBytes, kMinAccessibleBytes - kNullGuardBytes,
+               PROT_READ | PROT_WRITE) == 0) {
+    return static_cast<char*>(data);
+  }
+  munmap(data, kReservedBytes);
+  return nullptr;
+}
+
+}  // namespace
+
+Result<LinearMemory> LinearMemory::CreateMemory() {
+  MemoryPool& pool = GetPool();
+  if (const std::lock_guard lock(pool.mutex); !pool.memories.empty()) {
+    char* const data = pool.memories.back();
+    pool.memories.pop_back();
+    return LinearMemory(data);
+  }
+  if (char* const data = ++memory_count <= kMaxMemoryCount ? MapMemory() : nullptr)
+    return LinearMemory(data);
+  return MakeError(ErrorCode::kOverloaded,
+                   "the node has no address space beyond {} SQL connections", --memory_count);
+}
+
+LinearMemory::~LinearMemory() {
+  if (data_ == nullptr) return;
+  if (used_bytes_ <= kMinAccessibleBytes) {
+    // A defective guest can have written any accessible byte.
+    const size_t resident_end = std::min(used_bytes_, kResidentEnd);
+    DiscardPages(data_, kNullGuardBytes, kResidentStart);
+    std::memset(data_ + kResidentStart, 0, resident_end - kResidentStart);
+    DiscardPages(data_, resident_end, kMinAccessibleBytes);
+    MemoryPool& pool = GetPool();
+    if (const std::lock_guard lock(pool.mutex); pool.memories.size() < kMaxPooledCount) {
+      pool.memories.push_back(data_);
+      return;
+    }
+  }
+  munmap(data_, kReservedBytes);
+  --memory_count;
+}
+
+void LinearMemory::GrowTo(size_t size_bytes) {
+  const size_t accessible_bytes = GetAccessibleBytes(used_bytes_);
+  used_bytes_ = std::max(used_bytes_, size_bytes);
+  if (size_bytes > accessible_bytes)
+    AllowAccess(data_, accessible_bytes, GetAccessibleBytes(size_bytes));
+}
+
+}  // namespace wakedb

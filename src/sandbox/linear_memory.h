@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace wakedb {
+
+// The guest's stack occupies this much at the start of its memory.
+inline constexpr size_t kGuestStackBytes = 1 * kMiB;
+// Unmapped, so that a null pointer or an overflow of that stack traps.
+inline constexpr size_t kNullGuardBytes = 64 * kKiB;
+
+// The address space of one instance: every 32-bit address plus a guard region. Only a prefix is
+// accessible, and it starts as zeros. Destroyed ones are cleared and reused, because mapping and
+// unmapping block the page faults of every thread.
+class LinearMemory {
+ public:
+  // Fails with kOverloaded if the process has too many.
+  static Result<LinearMemory> CreateMemory();
+
+  LinearMemory(LinearMemory&& other) noexcept
+      : data_(std::exchange(other.data_, nullptr)), used_bytes_(other.used_bytes_) {}
+  ~LinearMemory();
+
+  char* GetData() const { return data_; }
+  // The largest size that it has had.
+  size_t GetUsedBytes() const { return used_bytes_; }
+  void GrowTo(size_t size_bytes);
+
+ private:
+  explicit LinearMemory(char* data) : data_(data) {}
+
+  char* data_;
+  size_t used_bytes_ = kGuestStackBytes;
+};
+
+}  // namespace wakedb

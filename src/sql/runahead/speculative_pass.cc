@@ -1,0 +1,285 @@
+#include "sql/runahead/speculative_pass.h"
+
+#include <algorithm>
+
+#include "sql/snapshot_file.h"
+#include "sql/statement_values.h"
+#include "storage/btree_page.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxHeapGrowthBytes = 48 * kMiB;
+constexpr size_t kMaxStatementBytes = 1 * kMiB;
+constexpr size_t kMaxOutlineBytes = 1 * kMiB;
+constexpr size_t kCopiedBytesPerCostUnit = 64;
+constexpr PassCost kCostPerRequest = 30;
+constexpr PassCost kCostPerStatement = 100;
+constexpr PassCost kCostPerCompiledByte = 3;
+constexpr PassCost kCostPerOutline = 1000;
+constexpr PassCost kCostPerStalledTick = 4ms / kTimePerCostUnit;
+// Stands for every file that the pass opens.
+constexpr uint32_t kDiscardedFile = UINT32_MAX;
+
+// Stands in for the connection's host. Its only effect outside the instance is on `history`.
+class SpeculativeHost final : public GuestHost {
+ public:
+  SpeculativeHost(const PassConnection& connection, PageNumber awaited_page,
+                  const PassOptions& options, PassHistory& history)
+      : connection_(connection),
+        instance_(connection.host.GetInstance()),
+        state_(instance_.GetSharedState().speculation),
+        page_size_(connection.snapshot.GetPageSize()),
+        page_count_(connection.snapshot.GetCommit().page_count),
+        initial_memory_bytes_(instance_.GetHeapBytes()),
+        awaited_page_(awaited_page),
+        options_(options),
+        history_(history) {}
+
+  PassResult RunPass(const RemainingProgram& program) {
+    AddCost(initial_memory_bytes_ / kCopiedBytesPerCostUnit / 2);
+    if (!reservation_.GrowTo(initial_memory_bytes_)) return std::move(result_);
+    instance_.RunFromCheckpoint(*this, [&] {
+      state_ = options_.speculation;
+      state_.is_active = true;
+      idle_cost_ = 0;
+      instance_.ResumeCall();
+      RunLaterStatements(program);
+      instance_.CallGuest(kGuestSpeculateCommit);
+      result_.speculation = state_;
+    });
+    return std::move(result_);
+  }
+
+  uint64_t HandleRequest(const HostRequest& request) override {
+    is_stalled_ = false;
+    AddCost(request.call == kHostCheckProgress ? PassCost{kInstructionsPerProgressCheck}
+                                               : kCostPerRequest);
+    const uint64_t result = DispatchRequest(request);
+    EnforceLimits();
+    return result;
+  }
+
+  bool AdmitMemory(size_t size_bytes) override {
+    // It covers the checkpoint and the growth.
+    if (size_bytes > initial_memory_bytes_ + kMaxHeapGrowthBytes ||
+        !reservation_.GrowTo(size_bytes))
+      instance_.StopGuest();
+    return !instance_.IsStopped();
+  }
+
+  void HandleTimerTick() override {
+    if (!CanPreemptFibers()) return;
+    if (std::exchange(is_stalled_, true)) AddCost(kCostPerStalledTick);
+    EnforceLimits();
+  }
+
+  void HandleTrap(Error) override {}
+
+ private:
+  void AddCost(PassCost cost) {
+    result_.cost += cost;
+    idle_cost_ += cost;
+  }
+
+  void EnforceLimits() {
+    connection_.governor.YieldIfDue();
+    result_.has_reached_page_limit = missing_pages_.size() >= options_.max_page_count;
+    if (result_.has_reached_page_limit || idle_cost_ > options_.max_idle_cost ||
+        result_.cost > options_.max_cost + options_.cost_per_page * std::ssize(result_.new_pages) ||
+        !connection_.governor.GetFatalStatus()) {
+      instance_.StopGuest();
+    }
+  }
+
+  uint64_t DispatchRequest(const HostRequest& request) {
+    const bool is_main_file = request.first == kMainFile;
+    switch (request.call) {
+      case kHostGetUnixMilliseconds:
+        return connection_.host.HandleRequest(request);
+      case kHostOpenScratchFile:
+        return *changed_files_.insert(kDiscardedFile).first;
+      case kHostReadFile:
+        if (is_main_file)
+          return ReadMainFile(request.fourth, instance_.ViewBytes(request.second, request.third));
+        return changed_files_.contains(request.first) ? SQLITE_IOERR_READ
+                                                      : connection_.host.HandleRequest(request);
+      case kHostGetFileSize:
+        return changed_files_.contains(request.first) ? 0 : connection_.host.HandleRequest(request);
+      case kHostWriteFile:
+        // SQLite overwrites a free page without reading it, but the commit needs its old image.
+        if (is_main_file) RequirePage(request.fourth / page_size_ + 1);
+        [[fallthrough]];
+      case kHostTruncateFile:
+      case kHostCloseFile:
+        if (!is_main_file) changed_files_.insert(request.first);
+        return SQLITE_OK;
+      case kHostRecordEstimate:
+        RecordEstimate(request.first, request.second);
+        return SQLITE_OK;
+      default:
+        return SQLITE_OK;
+    }
+  }
+
+  bool IsInWriteSet(PageNumber page_number) const {
+    return connection_.write_set != nullptr && connection_.write_set->ContainsPage(page_number);
+  }
+
+  int ReadMainFile(uint64_t offset, std::span<char> buffer) {
+    if (buffer.size() != page_size_) {
+      // The file version, at the start of a transaction. It makes SQLite drop its page cache.
+      std::ranges::fill(buffer, '\xff');
+      return SQLITE_OK;
+    }
+    const PageNumber page_number = offset / page_size_ + 1;
+    PageRef image = FindImage(page_number);
+    if (!image) {
+      RecordMissingPage(page_number);
+      image = FindOutlineImage(page_number);
+    } else if (options_.skips_requested_leaves && history_.requested_pages.contains(page_number)) {
+      const auto page = BtreePage::ParseImage(page_number, {image.get(), page_size_});
+      if (page && page->IsLeaf()) image = nullptr;
+      idle_cost_ = 0;
+    }
+    if (!image) return SQLITE_IOERR_READ;
+    AddCost(page_size_ / kCopiedBytesPerCostUnit);
+    std::copy_n(image.get(), page_size_, buffer.data());
+    if (page_number == 1) ClearWalFormat(buffer);
+    return SQLITE_OK;
+  }
+
+  PageRef FindImage(PageNumber page_number) const {
+    if (page_number == awaited_page_) return nullptr;
+    if (!IsInWriteSet(page_number)) return connection_.snapshot.FindCachedPage(page_number);
+    ReadContext context{kNoDeadline};
+    return connection_.write_set->ReadPage(page_number, context).value_or(nullptr);
+  }
+
+  PageRef FindOutlineImage(PageNumber page_number) {
+    if (const auto entry = history_.outlines.find(page_number); entry != history_.outlines.end())
+      return entry->second.image;
+    if (page_number == 1 || page_count_ >= kEstimatedPageOffset) return nullptr;
+    const std::optional<PageOutline> outline = connection_.snapshot.FindPageOutline(page_number);
+    if (!outline) return nullptr;
+    AddCost(kCostPerOutline);
+    const auto image = std::make_shared<char[]>(page_size_);
+    RenderPageOutline(*outline, kEstimatedPageOffset, {image.get(), GetUsableSize()});
+    image[kOutlineMarkerOffset] = static_cast<char>(kOutlineMarker);
+    if (history_.outlines.size() * page_size_ >= kMaxOutlineBytes) history_.outlines.clear();
+    history_.outlines[page_number] = {image, outline->kind, outline->tolerance};
+    return image;
+  }
+
+  size_t GetUsableSize() const {
+    return std::clamp<size_t>(instance_.GetSharedState().usable_page_bytes, kMinUsablePageBytes,
+                              page_size_);
+  }
+
+  void RecordEstimate(PageNumber parent, PageNumber estimate) {
+    const auto entry = history_.outlines.find(parent);
+    if (entry == history_.outlines.end()) return;
+    const auto& [image, kind, tolerance] = entry->second;
+    std::vector<PageNumber> page_numbers = ListEstimatedPages(
+        kind, tolerance, {image.get(), GetUsableSize()}, estimate, kEstimatedPageOffset);
+    page_numbers.push_back(estimate);
+    for (const PageNumber page_number : page_numbers) RequirePage(page_number);
+  }
+
+  void RequirePage(PageNumber page_number) {
+    if (!missing_pages_.contains(page_number) && !IsInWriteSet(page_number) &&
+        !connection_.snapshot.FindCachedPage(page_number)) {
+      RecordMissingPage(page_number);
+    }
+  }
+
+  void RecordMissingPage(PageNumber page_number) {
+    if (page_number == 0 || page_number > page_count_) return;
+    if (state_.is_guessing != 0 && guess_count_ >= options_.max_guess_count) return;
+    if (!missing_pages_.insert(page_number).second) return;
+    idle_cost_ = 0;
+    guess_count_ += state_.is_guessing != 0;
+    state_.refuses_guesses = guess_count_ >= options_.max_guess_count;
+    if (history_.requested_pages.insert(page_number).second)
+      result_.new_pages.push_back(page_number);
+  }
+
+  // Assumes that every step succeeds.
+  void RunLaterStatements(const RemainingProgram& remaining) {
+    const std::vector<Step>& steps = remaining.program->steps;
+    std::vector<StepOutcome> outcomes(remaining.outcomes.begin(),
+                                      remaining.outcomes.begin() + remaining.step_index);
+    bool is_in_transaction = remaining.is_in_transaction;
+    while (outcomes.size() < steps.size() && !instance_.IsStopped()) {
+      const Step& step = steps[outcomes.size()];
+      const bool is_running = outcomes.size() == remaining.step_index;
+      const bool is_enabled =
+          is_running ||
+          EvaluateCondition(step.condition, outcomes, !is_in_transaction).value_or(false);
+      outcomes.push_back(is_enabled ? StepOutcome::kSucceeded : StepOutcome::kSkipped);
+      AddCost(std::ssize(step.condition));
+      if (!is_enabled || step.kind > Step::Kind::kSequence) continue;
+      std::string_view sql =
+          std::string_view(step.sql).substr(is_running ? remaining.sql_offset : 0);
+      while (!sql.empty() && !instance_.IsStopped()) {
+        const size_t size =
+            step.kind == Step::Kind::kExecute ? sql.size() : sql.size() - SkipStatement(sql).size();
+        const StatementKind kind = ClassifyStatement(sql);
+        if (IsBegin(kind) || kind == StatementKind::kEndTransaction) {
+          is_in_transaction = IsBegin(kind);
+        } else if ((kind == StatementKind::kQuery || IsWrite(kind)) && size <= kMaxStatementBytes) {
+          RunStatement(sql.substr(0, size), step);
+        }
+        AddCost(kCostPerStatement + size / 4);
+        EnforceLimits();
+        sql.remove_prefix(size);
+      }
+    }
+  }
+
+  void RunStatement(std::string_view sql, const Step& step) {
+    SqlResult<CompiledStatement> owner;
+    const PreparedStatement* const cached = connection_.statements.FindStatement(sql);
+    if (cached != nullptr) {
+      cached->compiled.CallGuest(kGuestReset);
+    } else {
+      AddCost(kCostPerCompiledByte * std::ssize(sql));
+      owner = CompileStatement(instance_, sql);
+      if (!owner || !*owner) return;
+    }
+    const CompiledStatement& statement = cached != nullptr ? cached->compiled : *owner;
+    SqlResult<GuestBuffer> arguments;
+    if (step.kind == Step::Kind::kExecute) arguments = BindArguments(statement, step);
+    if (arguments) statement.CallGuest(kGuestSpeculateStatement);
+  }
+
+  const PassConnection& connection_;
+  Instance& instance_;
+  SpeculationState& state_;
+  const uint32_t page_size_;
+  const PageNumber page_count_;
+  const size_t initial_memory_bytes_;
+  const PageNumber awaited_page_;
+  const PassOptions& options_;
+  PassHistory& history_;
+
+  PassResult result_;
+  MemoryReservation reservation_;
+  absl::flat_hash_set<PageNumber> missing_pages_;
+  // The scratch files whose real contents differ from what the guest expects.
+  absl::flat_hash_set<uint32_t> changed_files_;
+  size_t guess_count_ = 0;
+  PassCost idle_cost_ = 0;
+  // Whether the guest has made no request since the last timer tick.
+  bool is_stalled_ = false;
+};
+
+}  // namespace
+
+PassResult RunSpeculativePass(const PassConnection& connection, PageNumber page_number,
+                              const RemainingProgram& program, const PassOptions& options,
+                              PassHistory& history) {
+  return SpeculativeHost(connection, page_number, options, history).RunPass(program);
+}
+
+}  // namespace wakedb

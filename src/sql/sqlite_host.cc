@@ -1,0 +1,105 @@
+#include "sql/sqlite_host.h"
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+#include "sql/scratch_file.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxScratchFileCount = 256;
+constexpr uint64_t kMaxFileOffset = uint64_t{1} << 48;
+// Outside a program, the guest cannot yield and needs microseconds.
+constexpr uint32_t kMaxIdleTickCount = 50;
+
+}  // namespace
+
+uint64_t SqliteHost::HandleRequest(const HostRequest& request) {
+  if (governor_.IsRunningProgram()) stalled_tick_count_ = idle_tick_count_ = 0;
+  const uint64_t result = governor_.GetFatalStatus() ? DispatchRequest(request) : 0;
+  if (!governor_.GetFatalStatus()) instance_.StopGuest();
+  return result;
+}
+
+uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
+  switch (request.call) {
+    case kHostGetUnixMilliseconds:
+      return GetWallTime().time_since_epoch() / 1ms;
+    case kHostGenerateRandom:
+      return GenerateRandom();
+    case kHostAuthorize:
+      return authorizer_.AuthorizeAction(
+          request.first & ~kTriggerActionFlag, instance_.ViewText(request.second),
+          instance_.ViewText(request.third), instance_.ViewText(request.fourth),
+          (request.first & kTriggerActionFlag) != 0);
+    case kHostCheckProgress:
+      governor_.YieldIfDue();
+      return request.first != 0 && !governor_.CheckDeadline();
+    case kHostOpenScratchFile:
+      return OpenScratchFile();
+    default:
+      if (request.first == kMainFile) return AccessFile(main_file_, request);
+      if (request.first > scratch_files_.size() || !scratch_files_[request.first - 1])
+        return RejectRequest();
+      return AccessFile(*scratch_files_[request.first - 1], request);
+  }
+}
+
+uint64_t SqliteHost::OpenScratchFile() {
+  const size_t index = std::ranges::find(scratch_files_, nullptr, &std::unique_ptr<VfsFile>::get) -
+                       scratch_files_.begin();
+  if (index == kMaxScratchFileCount) return kMainFile;
+  if (index == scratch_files_.size()) scratch_files_.emplace_back();
+  scratch_files_[index] = std::make_unique<ScratchFile>(governor_);
+  return index + 1;
+}
+
+uint64_t SqliteHost::AccessFile(VfsFile& file, const HostRequest& request) {
+  if (!governor_.IsRunningProgram() || request.fourth > kMaxFileOffset) return RejectRequest();
+  switch (request.call) {
+    case kHostReadFile:
+    case kHostWriteFile: {
+      const std::span bytes = instance_.ViewBytes(request.second, request.third);
+      // Covers the loops in which SQLite does not check progress, such as count(*).
+      governor_.YieldIfDue();
+      if (!governor_.GetFatalStatus()) return SQLITE_IOERR;
+      return request.call == kHostReadFile
+                 ? file.ReadAt(request.fourth, bytes)
+                 : file.WriteAt(request.fourth, {bytes.data(), bytes.size()});
+    }
+    case kHostTruncateFile:
+      return file.TruncateTo(request.fourth);
+    case kHostGetFileSize:
+      return file.GetSizeBytes();
+    case kHostLockFile:
+      return file.AcquireLock(request.second);
+    case kHostCommitFile:
+      file.MarkCommitted();
+      return SQLITE_OK;
+    case kHostCloseFile:
+      if (request.first == kMainFile) return RejectRequest();
+      scratch_files_[request.first - 1].reset();
+      return SQLITE_OK;
+    default:
+      return RejectRequest();
+  }
+}
+
+uint64_t SqliteHost::RejectRequest() {
+  instance_.RejectGuest("invalid call of the host");
+  return 0;
+}
+
+void SqliteHost::HandleTimerTick() {
+  if (!CanPreemptFibers()) return;
+  if (!governor_.IsRunningProgram()) {
+    if (++idle_tick_count_ > kMaxIdleTickCount) instance_.RejectGuest("endless call");
+    return;
+  }
+  governor_.YieldIfDue();
+  governor_.EnforceDeadline(/*is_stalled=*/++stalled_tick_count_ > 2);
+  if (!governor_.GetFatalStatus()) instance_.StopGuest();
+}
+
+}  // namespace wakedb
