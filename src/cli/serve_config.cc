@@ -99,10 +99,12 @@ Status CheckRanges(const ServeConfig& config) {
       CheckCondition(node.membership.heartbeat_interval < node.membership.failure_timeout,
                      "heartbeat_interval must be less than failure_timeout"));
   for (const auto& quantiles :
-       {config.scheduler.get_hedge_quantiles, config.scheduler.put_hedge_quantiles}) {
+       {config.scheduler.get_hedge_quantiles, config.scheduler.steady_get_hedge_quantiles,
+        config.scheduler.put_hedge_quantiles}) {
     RETURN_IF_ERROR(CheckCondition(
         std::ranges::is_sorted(quantiles) && (quantiles.empty() || quantiles.back() < 1),
-        "get_hedge_quantiles and put_hedge_quantiles must be ascending and below 1"));
+        "get_hedge_quantiles, steady_get_hedge_quantiles and put_hedge_quantiles must be ascending "
+        "and below 1"));
   }
   return {};
 }

@@ -3,64 +3,27 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <deque>
 
-#include "base/metrics.h"
-#include "http/message_reader.h"
-#include "runtime/backoff.h"
+#include "http/connection_pool.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
 namespace {
 
-constexpr size_t kMaxResponseHeadBytes = 64 * kKiB;
+constexpr size_t kTypicalHeadSize = 768;
 constexpr size_t kStreamBufferSize = 256 * kKiB;
 // A body of up to this size fits the socket buffers, so writing it cannot delay an early response.
 constexpr size_t kMaxInlineBodySize = 32 * kKiB;
 // Each read of a body waits for the worker's other fibers, so a wake pack should need few.
 constexpr size_t kMaxReadSize = kMiB;
-constexpr Duration kMaxPoolPollInterval = 20ms;
 
-// Also the idle timeout while more than three quarters of the connection budget are in use.
-constexpr Duration kIdleCheckInterval = 500ms;
-
-// One unit of ConnectionBudget::open_count, until its destruction.
-using BudgetCharge = std::shared_ptr<void>;
-
-struct ClientConnection {
-  ClientConnection(BudgetCharge budget_charge, std::unique_ptr<Socket> connected_socket)
-      : charge(std::move(budget_charge)),
-        socket(std::move(connected_socket)),
-        reader(*socket, HTTP_RESPONSE, kMaxResponseHeadBytes) {}
-
-  BudgetCharge charge;
-  std::unique_ptr<Socket> socket;
-  MessageReader reader;
-  TimePoint last_use_time;
-};
-
-// The idle connections of one worker.
-struct IdleConnectionPool {
-  // Runs until the pool is empty.
-  void CloseExpiredConnections(Duration idle_timeout, const ConnectionBudget& budget) {
-    while (!connections.empty()) {
-      SleepFor(kIdleCheckInterval);
-      const bool is_near_limit = budget.open_count > budget.max_count / 4 * 3;
-      const TimePoint min_use_time =
-          GetTime() - (is_near_limit ? kIdleCheckInterval : idle_timeout);
-      while (!connections.empty() && connections.front()->last_use_time <= min_use_time) {
-        connections.pop_front();
-      }
-    }
-    has_expiry_fiber = false;
-  }
-
-  // Least recently used first.
-  std::deque<std::unique_ptr<ClientConnection>> connections;
-  bool has_expiry_fiber = false;
-};
-
-bool IsReadMethod(std::string_view method) { return method == "GET" || method == "HEAD"; }
+// After a 307, the host name may resolve to another address. MinIO closes the connection after a
+// 412 without sending "Connection: close".
+bool EndsConnection(const HttpResponse& response) {
+  return response.status == 307 ||
+         (response.status == 412 &&
+          FindHeader(response.headers, "Server").value_or("").starts_with("MinIO"));
+}
 
 // One attempt to send a request on one connection.
 class ClientExchange {
@@ -83,12 +46,9 @@ class ClientExchange {
       upload();
     }
     Result<HttpResponse> response = ReadResponse(max_response_bytes);
-    // MinIO closes the connection after a 412 without sending "Connection: close". After a 307,
-    // the host name must be resolved again.
-    is_reusable_ = response && response->status != 412 && response->status != 307 &&
-                   is_request_sent_ && reader_.GetHead().keep_alive &&
-                   reader_.GetBufferedBytes().empty();
-    if (!is_reusable_) socket_.Close();
+    is_reusable_ = response && !EndsConnection(*response) && is_request_sent_ &&
+                   reader_.GetHead().keep_alive && reader_.GetBufferedBytes().empty();
+    if (!is_reusable_) socket_.Abort();
     uploader.JoinAll();
     if (!response) RETURN_IF_ERROR(source_status_);
     return response;
@@ -181,18 +141,17 @@ class ClientExchange {
 
 class PooledClient final : public HttpClient {
  public:
-  PooledClient(HttpUrl origin, HttpClientOptions options)
-      : origin_(std::move(origin)),
-        options_(std::move(options)),
-        host_header_(FormatHostHeader(origin_)),
+  PooledClient(const HttpUrl& origin, const HttpClientOptions& options)
+      : max_response_bytes_(options.max_response_bytes),
+        host_header_(FormatHostHeader(origin)),
         pools_(GetRuntime().GetWorkerCount()) {
-    for (auto& pool : pools_) pool = std::make_shared<IdleConnectionPool>();
+    for (auto& pool : pools_) pool = std::make_shared<ConnectionPool>(origin, options);
   }
 
   // Only its own worker may destroy a socket while the runtime runs.
   ~PooledClient() override {
     for (size_t index = 0; index < pools_.size(); ++index) {
-      const auto close_connections = [pool = pools_[index]] { pool->connections.clear(); };
+      const auto close_connections = [pool = pools_[index]] { pool->Close(); };
       if (current_runtime == nullptr || index == GetRuntime().GetWorkerIndex()) {
         close_connections();
       } else {
@@ -209,49 +168,34 @@ class PooledClient final : public HttpClient {
     };
     if (GetTime() >= deadline) return make_error(ErrorCode::kUnavailable, "deadline exceeded");
 
-    std::unique_ptr<ClientConnection> connection = TakeIdleConnection();
-    BudgetCharge charge;
-    for (Backoff backoff(kMaxPoolPollInterval); !connection; connection = TakeIdleConnection()) {
-      if (request.stop_token.stop_requested())
-        return make_error(ErrorCode::kUnavailable, "cancelled");
-      charge = TryChargeConnect();
-      if (charge) break;
-      if (!backoff.WaitBeforeRetry(deadline)) {
-        return make_error(ErrorCode::kUnavailable,
-                          "the limit on connections or their rate is reached");
-      }
-    }
+    const std::shared_ptr<ConnectionPool>& pool = pools_[GetRuntime().GetWorkerIndex()];
     // The server can close a pooled connection while the request is in flight.
-    bool can_retry = connection && IsReadMethod(request.method) && !request.body_source;
-    ErrorCode error_code = ErrorCode::kUnavailable;
-    while (true) {
-      if (!connection) {
-        auto socket = ConnectToOrigin(deadline);
-        if (!socket) {
-          AdjustConnectCharge(-1);  // It occupies no port, and an outage must not delay recovery.
-          return make_error(error_code, socket.error().message);
-        }
-        connection =
-            std::make_unique<ClientConnection>(std::exchange(charge, nullptr), std::move(*socket));
-      }
+    bool can_retry = request.IsRead() && !request.body_source;
+    for (ErrorCode error_code = ErrorCode::kUnavailable;;) {
+      Result<ConnectionPool::Connection> connection = pool->AcquireConnection(request, deadline);
+      if (!connection) return make_error(error_code, connection.error().message);
       if (request.stop_token.stop_requested()) {
-        AddIdleConnection(std::move(connection));
+        pool->ReleaseConnection(std::move(*connection));
         return make_error(error_code, "cancelled");
       }
       error_code = ErrorCode::kOutcomeUnknown;
-      ClientExchange exchange(*connection, request, deadline);
-      Result<HttpResponse> response = exchange.RunExchange(head, options_.max_response_bytes);
-      if (response) {
-        if (exchange.IsConnectionReusable()) AddIdleConnection(std::move(connection));
-        return response;
+      ClientExchange exchange(**connection, request, deadline);
+      Result<HttpResponse> response = exchange.RunExchange(head, max_response_bytes_);
+      if (!exchange.IsConnectionReusable()) connection->reset();
+      pool->ReleaseConnection(std::move(*connection));
+      if (response) return response;
+      if (request.stop_token.stop_requested()) {
+        pool->RefundConnect();  // Cancellation must not take the rate from waiting requests.
+        return make_error(error_code, "cancelled");
       }
-      charge = std::exchange(connection, nullptr)->charge;
-      if (request.stop_token.stop_requested()) continue;  // A reset connection occupies no port.
       if (!std::exchange(can_retry, false) || exchange.HasResponseHead() || GetTime() >= deadline) {
         return make_error(error_code, response.error().message);
       }
-      AdjustConnectCharge(1);
     }
+  }
+
+  bool ProbeForIdleConnection() override {
+    return pools_[GetRuntime().GetWorkerIndex()]->ProbeForIdleConnection();
   }
 
  private:
@@ -262,86 +206,26 @@ class PooledClient final : public HttpClient {
                        "HTTP request target '{}' must start with '/' and be percent-encoded",
                        EncodePercent(request.target, "/?&=% "));
     }
-    std::string head = fmt::format("{} {} HTTP/1.1\r\n", request.method, request.target);
+    std::string head;
+    head.reserve(kTypicalHeadSize);
+    head.append(request.method).append(" ").append(request.target).append(" HTTP/1.1\r\n");
     if (!FindHeader(request.headers, "Host")) AppendHeader(head, "Host", host_header_);
     for (const auto& [name, value] : request.headers) AppendHeader(head, name, value);
     const std::optional<uint64_t> body_size =
         request.body_source ? request.body_source_size : request.body.size();
     if (!body_size) {
       AppendHeader(head, "Transfer-Encoding", "chunked");
-    } else if (*body_size > 0 || !IsReadMethod(request.method)) {
+    } else if (*body_size > 0 || !request.IsRead()) {
       AppendHeader(head, "Content-Length", std::to_string(*body_size));
     }
     head.append("\r\n");
     return head;
   }
 
-  // Returns null if no connection may be opened now.
-  BudgetCharge TryChargeConnect() {
-    const std::lock_guard lock(mutex_);
-    const TimePoint now = GetTime();
-    const TimePoint refill_time =
-        std::max(connect_refill_time_, now) + options_.min_connect_interval;
-    if (refill_time - now >
-        options_.min_connect_interval * static_cast<int64_t>(options_.max_connect_burst))
-      return nullptr;
-    const auto& budget = options_.connection_budget;
-    BudgetCharge charge(budget.get(), [budget](void*) { --budget->open_count; });
-    if (++budget->open_count > budget->max_count) return nullptr;
-    connect_refill_time_ = refill_time;
-    return charge;
-  }
-
-  void AdjustConnectCharge(int connect_count) {
-    const std::lock_guard lock(mutex_);
-    connect_refill_time_ += connect_count * options_.min_connect_interval;
-  }
-
-  Result<std::unique_ptr<Socket>> ConnectToOrigin(TimePoint deadline) const {
-    static auto& connect_count = RegisterCounter("wakedb_http_client_connects_total",
-                                                 "Attempts to open a connection to the store.");
-    connect_count.Increment();
-    ASSIGN_OR_RETURN(auto socket, GetRuntime().GetNetwork().Connect(origin_.address, deadline));
-    if (!origin_.uses_tls) return socket;
-    return options_.tls->HandshakeAsClient(std::move(socket), origin_.address.host, deadline);
-  }
-
-  std::unique_ptr<ClientConnection> TakeIdleConnection() {
-    auto& pool = pools_[GetRuntime().GetWorkerIndex()]->connections;
-    const TimePoint now = GetTime();
-    while (!pool.empty()) {
-      std::unique_ptr<ClientConnection> connection = std::move(pool.back());
-      pool.pop_back();
-      // An open idle connection has nothing to read: no data, end of stream or reset.
-      char byte = 0;
-      if (connection->socket->ReadSome({&byte, 1}, now).HasError(ErrorCode::kTimeout)) {
-        return connection;
-      }
-    }
-    return nullptr;
-  }
-
-  void AddIdleConnection(std::unique_ptr<ClientConnection> connection) {
-    const auto& pool = pools_[GetRuntime().GetWorkerIndex()];
-    connection->last_use_time = GetTime();
-    pool->connections.push_back(std::move(connection));
-    if (pool->connections.size() > options_.max_idle_connections_per_worker)
-      pool->connections.pop_front();
-    if (std::exchange(pool->has_expiry_fiber, true)) return;
-    SpawnFiber([pool, timeout = options_.idle_timeout, budget = options_.connection_budget] {
-      pool->CloseExpiredConnections(timeout, *budget);
-    });
-  }
-
-  const HttpUrl origin_;
-  const HttpClientOptions options_;
+  const size_t max_response_bytes_;
   const std::string host_header_;
   // Indexed by worker.
-  std::vector<std::shared_ptr<IdleConnectionPool>> pools_;
-
-  std::mutex mutex_;
-  // When the token bucket of new connections is full again.
-  TimePoint connect_refill_time_;
+  std::vector<std::shared_ptr<ConnectionPool>> pools_;
 };
 
 }  // namespace
@@ -351,7 +235,7 @@ Result<std::unique_ptr<HttpClient>> CreateHttpClient(const HttpUrl& origin,
   if (origin.uses_tls && !options.tls) {
     ASSIGN_OR_RETURN(options.tls, CreateTlsContext({}));
   }
-  return std::make_unique<PooledClient>(origin, std::move(options));
+  return std::make_unique<PooledClient>(origin, options);
 }
 
 }  // namespace wakedb

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "http/message.h"
+#include "http/request_progress.h"
 #include "http/url.h"
 #include "runtime/tls.h"
 
@@ -24,9 +25,15 @@ struct HttpRequest {
   std::optional<uint64_t> body_source_size;
   // If set, receives the body of a 2xx response instead of HttpResponse::body.
   ByteSink response_sink;
-  // A stop request, which must come from the sender's worker, resets the connection. The call fails
-  // after it has opened another one for the pool, so that no later request waits for a handshake.
+  // A stop request, which must come from the sender's worker, fails the call. If the request has
+  // been sent, it also resets the connection.
   std::stop_token stop_token;
+  // It waits for a connection behind other requests, and new ones are opened for it less often.
+  bool is_bulk = false;
+  // If set, it is updated during the call.
+  RequestProgress* progress = nullptr;
+
+  bool IsRead() const { return method == "GET" || method == "HEAD"; }
 };
 
 struct HttpResponse {
@@ -46,11 +53,14 @@ struct HttpClientOptions {
   // For an https origin. Null trusts the system's authorities.
   std::shared_ptr<TlsContext> tls;
   size_t max_idle_connections_per_worker = 512;
-  // Below the idle timeout of servers (S3: about 20 s), so a request rarely races with a close.
+  // Below the idle timeout of the server, so that a request rarely races with a close.
   Duration idle_timeout = 15s;
-  // After a burst of `max_connect_burst`, one connection is opened per `min_connect_interval`, and
-  // other requests wait for an idle one. A closed connection occupies its local port for 60 s, and
-  // the kernel's search for a free port is linear in the number of occupied ones.
+  // For one connect with its handshake. It is independent of the deadlines of requests.
+  Duration connect_timeout = 10s;
+  // Keeps as many connections open as requests have recently needed at once.
+  bool keeps_spare_connections = false;
+  // After a burst of `max_connect_burst`, each worker opens one connection per
+  // `min_connect_interval`, which bounds its CPU time for handshakes.
   size_t max_connect_burst = 4096;
   Duration min_connect_interval{};
   std::shared_ptr<ConnectionBudget> connection_budget = std::make_shared<ConnectionBudget>();
@@ -66,6 +76,9 @@ class HttpClient {
   // sent, and otherwise with kOutcomeUnknown. Only a GET or HEAD is ever sent a second time.
   // A response that arrives before the whole body is sent ends the upload.
   virtual Result<HttpResponse> SendRequest(const HttpRequest& request, TimePoint deadline) = 0;
+  // Whether a request of the caller's worker would be sent at once. If not, the pool grows,
+  // provided that it keeps spare connections.
+  virtual bool ProbeForIdleConnection() = 0;
 };
 
 Result<std::unique_ptr<HttpClient>> CreateHttpClient(const HttpUrl& origin,

@@ -20,7 +20,7 @@ Result<FollowedRecords> StreamFollower::ReadRecords(DatabaseId database_id, Epoc
   }
   const absl::Cleanup release_permit = [this] { access_.ReleasePermit(); };
   if (!sweep_time_ || *sweep_time_ < min_sweep_time) {
-    RETURN_IF_ERROR(SweepStream({deadline, StorePriority::kQuery}));
+    RETURN_IF_ERROR(SweepStream({.deadline = deadline, .is_bulk = true}));
   }
   start_slot = std::max(start_slot, mark_->first_retained_slot);
   ASSIGN_OR_RETURN(auto records,

@@ -71,6 +71,7 @@ class StreamSealer {
         index_(scanned_slots ? *scanned_slots : SlotIndex(stream_id)) {}
 
   Result<SlotIndex> ScanWithoutSealing() {
+    is_speculative_ = true;
     RETURN_IF_ERROR(RefreshTrimMark());
     RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
     return std::move(index_);
@@ -117,6 +118,7 @@ class StreamSealer {
     const SlotNumber lookahead = mark_.window + kScanLookahead;
     SlotNumber limit = FindEndSlot() + lookahead;
     StoreContext context = context_;
+    context.is_bulk = is_speculative_;
     if (!may_seal) context.min_hedge_interval = kScanHedgeInterval;
     Status status;
     size_t in_flight_count = 0;
@@ -227,6 +229,8 @@ class StreamSealer {
   SlotIndex index_;
   TrimMark mark_;
   SlotNumber far_seal_distance_ = 0;
+  // The writer is only suspected.
+  bool is_speculative_ = false;
 };
 
 }  // namespace

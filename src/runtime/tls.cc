@@ -6,13 +6,17 @@
 
 #include "base/bytes.h"
 #include "runtime/openssl_pointer.h"
+#include "runtime/runtime.h"
 
 namespace wakedb {
 namespace {
 
 using ContextPointer = OpenSslPointer<SSL_CTX, &SSL_CTX_free>;
 
-constexpr size_t kReadSize = 32 * kKiB;
+// The most that one system call receives. A connection holds the buffer only while it has input.
+constexpr size_t kReadSize = 64 * kKiB;
+// A fast sender must not keep the worker from its other fibers.
+constexpr size_t kMaxBytesPerYield = 256 * kKiB;
 constexpr size_t kWriteSize = 64 * kKiB;
 
 // OpenSSL's error queue belongs to the thread, so it is read before any suspension.
@@ -24,12 +28,20 @@ std::string TakeOpenSslError() {
   return reason != nullptr ? reason : "connection closed";
 }
 
+// ERR_clear_error() resets all 16 entries, even of an empty queue.
+void ClearOpenSslErrors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
 class TlsSocket final : public Socket {
  public:
   TlsSocket(SSL_CTX* context, std::unique_ptr<Socket> transport)
       : transport_(std::move(transport)), ssl_(SSL_new(context)) {
     WAKEDB_CHECK(ssl_ != nullptr);
-    SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    BIO* bio = BIO_new(GetBioMethod());
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    SSL_set_bio(ssl_.get(), bio, bio);
   }
   ~TlsSocket() override { Close(); }
 
@@ -42,6 +54,9 @@ class TlsSocket final : public Socket {
     if (host.empty() || !is_host_valid) {
       return MakeError(ErrorCode::kInvalidArgument, "host {:?} is not a TLS server name", host);
     }
+    // The default key share of OpenSSL 3.5, with ML-KEM, makes a handshake 1.8 times as costly.
+    std::array groups = {NID_X25519, NID_X9_62_prime256v1, NID_X448, NID_secp384r1, NID_secp521r1};
+    SSL_set1_groups(ssl_.get(), groups.data(), groups.size());
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
     return RunHandshake(&SSL_connect, deadline);
   }
@@ -53,25 +68,46 @@ class TlsSocket final : public Socket {
       if (code != SSL_ERROR_NONE && code != SSL_ERROR_WANT_READ) return MakeTlsError("handshake");
       RETURN_IF_ERROR(SendCiphertext(deadline));
       if (code == SSL_ERROR_NONE) return {};
-      RETURN_IF_ERROR(ReceiveCiphertext(deadline));
+      RETURN_IF_ERROR(read_status_);
+      if (bytes_since_yield_ >= kMaxBytesPerYield)
+        return MakeError(ErrorCode::kUnavailable, "TLS handshake exceeds {} bytes",
+                         kMaxBytesPerYield);
+      if (!transport_->WaitForInput(deadline)) return MakeTimeoutError("handshake");
     }
   }
 
   // Never writes to the transport: a reply to a key update leaves with the next write.
   Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override {
-    while (!closed_) {
-      ERR_clear_error();
+    while (true) {
+      if (bytes_since_yield_ >= kMaxBytesPerYield) {
+        bytes_since_yield_ = 0;
+        if (GetTime() < deadline) YieldFiber();
+      }
+      const bool is_ready = WaitForInput(deadline);
+      if (closed_)
+        return MakeError(ErrorCode::kUnavailable, "TLS read failed: the socket is closed");
+      forces_read_ = !is_ready;
+      ClearOpenSslErrors();
       size_t size = 0;
       const int code =
           SSL_get_error(ssl_.get(), SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size));
+      needs_ciphertext_ = code == SSL_ERROR_WANT_READ ||
+                          (code == SSL_ERROR_NONE && SSL_has_pending(ssl_.get()) == 0);
       if (code == SSL_ERROR_NONE || code == SSL_ERROR_ZERO_RETURN) return size;
       if (code != SSL_ERROR_WANT_READ) return MakeTlsError("read");
-      RETURN_IF_ERROR(ReceiveCiphertext(deadline));
+      RETURN_IF_ERROR(read_status_);
+      if (GetTime() >= deadline) return MakeTimeoutError("read");
     }
-    return MakeError(ErrorCode::kUnavailable, "TLS read failed: the socket is closed");
+  }
+
+  bool WaitForInput(TimePoint deadline) override {
+    return !needs_ciphertext_ || !read_status_ || transport_->WaitForInput(deadline);
   }
 
   Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override {
+    if (buffers.size() == 1 || (buffers.size() == 2 && buffers[1].empty())) {
+      if (buffers[0].size() <= kWriteSize) return SendPlaintext(buffers[0], deadline);
+    }
     std::string plaintext;  // Small buffers share one record.
     for (std::string_view bytes : buffers) {
       while (!bytes.empty()) {
@@ -83,7 +119,7 @@ class TlsSocket final : public Socket {
         plaintext.clear();
       }
     }
-    return plaintext.empty() ? Status() : SendPlaintext(plaintext, deadline);
+    return SendPlaintext(plaintext, deadline);
   }
 
   void Close() override {
@@ -106,6 +142,34 @@ class TlsSocket final : public Socket {
   std::stop_token GetDisconnectToken() override { return transport_->GetDisconnectToken(); }
 
  private:
+  // The callbacks never suspend, because a reading and a writing fiber share `ssl_`.
+  static const BIO_METHOD* GetBioMethod() {
+    static const BIO_METHOD* const bio_method = [] {
+      BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "socket");
+      BIO_meth_set_read(method, [](BIO* bio, char* data, int capacity) -> int {
+        BIO_clear_retry_flags(bio);
+        const size_t size = static_cast<TlsSocket*>(BIO_get_data(bio))
+                                ->ReceiveCiphertext(std::span(data, capacity));
+        if (size > 0) return size;
+        BIO_set_retry_read(bio);
+        return -1;
+      });
+      BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+        static_cast<TlsSocket*>(BIO_get_data(bio))->unsent_ciphertext_.append(data, size);
+        return size;
+      });
+      BIO_meth_set_ctrl(method, [](BIO*, int command, int64_t, void*) -> int64_t {
+        return command == BIO_CTRL_FLUSH;
+      });
+      return method;
+    }();
+    return bio_method;
+  }
+
+  static std::unexpected<Error> MakeTimeoutError(std::string_view operation) {
+    return MakeError(ErrorCode::kTimeout, "TLS {} failed: deadline exceeded", operation);
+  }
+
   std::unexpected<Error> MakeTlsError(std::string_view operation) {
     std::string reason = TakeOpenSslError();
     if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
@@ -115,7 +179,8 @@ class TlsSocket final : public Socket {
   }
 
   Status SendPlaintext(std::string_view plaintext, TimePoint deadline) {
-    ERR_clear_error();
+    if (plaintext.empty()) return {};
+    ClearOpenSslErrors();
     if (SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) <= 0) {
       return MakeTlsError("write");
     }
@@ -123,28 +188,40 @@ class TlsSocket final : public Socket {
   }
 
   Status SendCiphertext(TimePoint deadline) {
-    BIO* output = SSL_get_wbio(ssl_.get());
-    std::string ciphertext(BIO_ctrl_pending(output), '\0');
-    if (ciphertext.empty()) return {};
-    BIO_read(output, ciphertext.data(), ciphertext.size());
+    if (unsent_ciphertext_.empty()) return {};
+    const std::string ciphertext = std::exchange(unsent_ciphertext_, {});
     has_unfinished_write_ = true;
     RETURN_IF_ERROR(transport_->WriteBytes(ciphertext, deadline));
     has_unfinished_write_ = false;
     return {};
   }
 
-  Status ReceiveCiphertext(TimePoint deadline) {
-    std::array<char, kReadSize> ciphertext;
-    ASSIGN_OR_RETURN(const size_t size, transport_->ReadSome(ciphertext, deadline));
-    if (size == 0) {
-      return MakeError(ErrorCode::kUnavailable, "TLS connection closed without close_notify");
+  // Returns 0 if nothing can be read now.
+  size_t ReceiveCiphertext(std::span<char> buffer) {
+    if (!read_status_ || bytes_since_yield_ >= kMaxBytesPerYield) return 0;
+    if (!std::exchange(forces_read_, false) && !transport_->WaitForInput(TimePoint::min()))
+      return 0;
+    const Result<size_t> size = transport_->ReadSome(buffer, TimePoint::min());
+    if (size && *size == 0) {
+      read_status_ =
+          MakeError(ErrorCode::kUnavailable, "TLS connection closed without close_notify");
+    } else if (!size && !size.HasError(ErrorCode::kTimeout)) {
+      read_status_ = std::unexpected(size.error());
     }
-    BIO_write(SSL_get_rbio(ssl_.get()), ciphertext.data(), size);
-    return {};
+    bytes_since_yield_ += size.value_or(0);
+    return size.value_or(0);
   }
 
   const std::unique_ptr<Socket> transport_;
   const OpenSslPointer<SSL, &SSL_free> ssl_;
+  std::string unsent_ciphertext_;
+  // A failure of the transport, which is reported after the plaintext that preceded it.
+  Status read_status_;
+  // Makes the next ReceiveCiphertext() read even if the last poll found no input.
+  bool forces_read_ = false;
+  // Whether `ssl_` has consumed all complete records.
+  bool needs_ciphertext_ = false;
+  size_t bytes_since_yield_ = 0;
   bool has_unfinished_write_ = false;
   bool closed_ = false;
 };
@@ -187,6 +264,8 @@ Result<std::shared_ptr<TlsContext>> CreateTlsContext(const TlsOptions& options) 
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kReadSize);
   if (!options.allows_resumption) {
     SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
     SSL_CTX_set_num_tickets(context, 0);

@@ -35,6 +35,10 @@ class DelayedStore final : public ObjectStore {
     return CallBackend(&ObjectStore::ListObjects, context, prefix, start_after, max_count);
   }
 
+  bool ProbeForIdleConnection(StorePriority priority) override {
+    return backend_->ProbeForIdleConnection(priority);
+  }
+
  private:
   template <typename T, typename... Parameters>
   Result<T> CallBackend(Result<T> (ObjectStore::*method)(Parameters...), StoreContext context,

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kInitialDelay = 250ms;
 // Latency below this is mostly CPU time, which a hedge only adds to.
 constexpr Duration kMinDelay = 5ms;
-// The boundary of a size class.
-constexpr uint64_t kMinLargeBytes = 256 * kKiB;
 constexpr double kMinCongestedQuantile = 0.9;
 constexpr size_t kSamplesPerUpdate = 16;
 // The budget exceeds the expected hedge rate by this factor.
@@ -41,30 +39,33 @@ Duration EstimateQuantile(std::span<const HedgePolicy::Sample> sorted_samples, d
 
 }  // namespace
 
-HedgePolicy::HedgePolicy(std::vector<double> quantiles, uint64_t max_size_bytes,
-                         double min_large_quantile)
-    : quantiles_(std::move(quantiles)),
-      max_size_bytes_(max_size_bytes),
-      min_large_quantile_(min_large_quantile) {
+HedgePolicy::HedgePolicy(std::vector<double> early_quantiles, std::vector<double> late_quantiles,
+                         uint64_t max_size_bytes)
+    : quantiles_{std::move(early_quantiles), std::move(late_quantiles)},
+      max_size_bytes_(max_size_bytes) {
+  if (!quantiles_.front().empty())
+    quantiles_.back().push_back(std::max(quantiles_.front().front(), kMinCongestedQuantile));
   SizeClass initial_class;
-  for (const double quantile : quantiles_) {
-    WAKEDB_CHECK(quantile >= 0 && quantile < 1);
-    budget_per_request_ += kBudgetMargin * (1 - quantile);
-    initial_class.hedge_delays.emplace_back(kInitialDelay *
-                                            (initial_class.hedge_delays.size() + 1));
+  for (size_t index = 0; index < kHedgeScheduleCount; ++index) {
+    HedgeDelays& delays = initial_class.hedge_delays[index];
+    for (const double quantile : quantiles_[index]) {
+      WAKEDB_CHECK(quantile >= 0 && quantile < 1);
+      budget_per_request_[index] += kBudgetMargin * (1 - quantile);
+      delays.emplace_back(kInitialDelay * (delays.size() + 1));
+    }
   }
+  // Congestion lengthens the tail before the quantiles follow, and stalls must still be hedged.
+  budget_per_request_.back() = budget_per_request_.front();
   size_classes_.assign(GetSizeClassIndex(max_size_bytes) + 1, initial_class);
-  budget_ = kBudgetWindow * budget_per_request_;
+  budget_ = max_budget_ = kBudgetWindow * std::ranges::max(budget_per_request_);
 }
 
-std::vector<Duration> HedgePolicy::PlanHedges(std::optional<uint64_t> size_bytes,
-                                              bool is_congested) {
+HedgeDelays HedgePolicy::PlanHedges(std::optional<uint64_t> size_bytes, HedgeSchedule schedule) {
   const SizeClass* size_class = FindSizeClass(size_bytes);
-  if (size_class == nullptr || quantiles_.empty()) return {};
+  if (size_class == nullptr) return {};
   const std::lock_guard lock(mutex_);
-  budget_ = std::min(budget_ + budget_per_request_, kBudgetWindow * budget_per_request_);
-  if (!is_congested) return size_class->hedge_delays;
-  return {std::max(size_class->hedge_delays.front(), size_class->min_congested_delay)};
+  budget_ = std::min(budget_ + budget_per_request_[std::to_underlying(schedule)], max_budget_);
+  return size_class->hedge_delays[std::to_underlying(schedule)];
 }
 
 bool HedgePolicy::TryChargeHedge(const std::function<bool()>& acquire_permit) {
@@ -87,16 +88,16 @@ void HedgePolicy::RecordSample(std::optional<uint64_t> size_bytes, Sample sample
   const std::span sorted_samples(samples.data(), sample_count);
   std::ranges::sort(sorted_samples);
   const auto get_quantile = std::bind_front(EstimateQuantile, sorted_samples);
-  std::vector<Duration> delays;
-  for (double quantile : quantiles_) {
-    if (size_bytes >= kMinLargeBytes) quantile = std::lerp(min_large_quantile_, 1.0, quantile);
-    const bool is_immediate = quantile == 0 && get_quantile(0.5) > kMinDelay;
-    delays.push_back(is_immediate ? Duration() : std::max(get_quantile(quantile), kMinDelay));
+  std::array<HedgeDelays, kHedgeScheduleCount> delays;
+  for (size_t index = 0; index < kHedgeScheduleCount; ++index) {
+    for (const double quantile : quantiles_[index]) {
+      const bool is_immediate = quantile == 0 && get_quantile(0.5) > kMinDelay;
+      delays[index].push_back(is_immediate ? Duration()
+                                           : std::max(get_quantile(quantile), kMinDelay));
+    }
   }
-  const Duration min_congested_delay = get_quantile(kMinCongestedQuantile);
   lock.lock();
-  size_class->min_congested_delay = min_congested_delay;
-  size_class->hedge_delays.swap(delays);
+  size_class->hedge_delays = std::move(delays);
 }
 
 HedgePolicy::SizeClass* HedgePolicy::FindSizeClass(std::optional<uint64_t> size_bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -9,6 +10,15 @@
 #include "base/time.h"
 
 namespace wakedb {
+
+enum class HedgeSchedule : uint8_t {
+  kEarly,
+  kLate,
+  kCongested,  // At most one hedge, for the slowest tenth of the requests.
+};
+inline constexpr size_t kHedgeScheduleCount = 3;
+
+using HedgeDelays = boost::container::small_vector<Duration, 3>;
 
 // Decides when requests of one operation are hedged, from the recent latency of attempts of
 // similar size. A `size_bytes` of nullopt means unknown. Thread-safe.
@@ -23,13 +33,11 @@ class HedgePolicy {
   };
 
   // Requests above `max_size_bytes` are not hedged. The quantiles are as in StoreSchedulerOptions.
-  // For a request of 256 KiB or more, they are mapped to the range from `min_large_quantile` to 1.
-  HedgePolicy(std::vector<double> quantiles, uint64_t max_size_bytes,
-              double min_large_quantile = 0);
+  HedgePolicy(std::vector<double> early_quantiles, std::vector<double> late_quantiles,
+              uint64_t max_size_bytes);
 
   // Adds one request's share to the budget, and returns the ages at which to hedge that request.
-  // If `is_congested`, it plans at most one hedge, for the slowest tenth of the requests.
-  std::vector<Duration> PlanHedges(std::optional<uint64_t> size_bytes, bool is_congested);
+  HedgeDelays PlanHedges(std::optional<uint64_t> size_bytes, HedgeSchedule schedule);
   // Charges one hedge if the budget covers it and `acquire_permit` then succeeds. The budget stops
   // a sudden rise in latency from multiplying the load before the quantiles follow it.
   bool TryChargeHedge(const std::function<bool()>& acquire_permit);
@@ -41,17 +49,16 @@ class HedgePolicy {
     // A ring buffer.
     std::array<Sample, 256> samples{};
     size_t sample_count = 0;
-    std::vector<Duration> hedge_delays;
-    Duration min_congested_delay{};
+    std::array<HedgeDelays, kHedgeScheduleCount> hedge_delays;
   };
 
   // Returns null if requests of this size are not hedged.
   SizeClass* FindSizeClass(std::optional<uint64_t> size_bytes);
 
-  const std::vector<double> quantiles_;
+  std::array<std::vector<double>, kHedgeScheduleCount> quantiles_;
   const uint64_t max_size_bytes_;
-  const double min_large_quantile_;
-  double budget_per_request_ = 0;
+  std::array<double, kHedgeScheduleCount> budget_per_request_{};
+  double max_budget_ = 0;
 
   std::mutex mutex_;
   std::vector<SizeClass> size_classes_;

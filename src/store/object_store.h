@@ -143,6 +143,9 @@ class ObjectStore {
   // Whether so many requests wait for the link or the bucket that no wake should start. Refusing a
   // wake before its first request wastes nothing. Never suspends.
   virtual bool IsOverloaded() { return false; }
+  // Whether a request of the caller's worker would be sent at once. If not, the backend opens
+  // another connection. Never suspends.
+  virtual bool ProbeForIdleConnection(StorePriority /*priority*/) { return true; }
 };
 
 }  // namespace wakedb

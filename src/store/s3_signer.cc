@@ -22,10 +22,28 @@ std::string EncodeHex(const Sha256Digest& digest) {
 std::string ComputeSha256Hex(std::string_view bytes) { return EncodeHex(ComputeSha256(bytes)); }
 
 std::string HashPayload(std::string_view body) {
+  static const std::string empty_hash = ComputeSha256Hex("");
+  if (body.empty()) return empty_hash;
   if (body.size() <= kMaxInlineHashBytes) return ComputeSha256Hex(body);
   std::string hash;
   RunBlocking([&] { hash = ComputeSha256Hex(body); });
   return hash;
+}
+
+// The text is a function of the second alone, so simulated nodes can share the cache.
+std::string FormatTimestamp(WallTime time) {
+  thread_local constinit time_t cached_second = -1;
+  thread_local constinit std::array<char, sizeof("19700101T000000Z") - 1> text{};
+  const time_t second = std::chrono::system_clock::to_time_t(time);
+  if (std::exchange(cached_second, second) != second)
+    fmt::format_to_n(text.data(), text.size(), "{:%Y%m%dT%H%M%SZ}", fmt::gmtime(second));
+  return {text.data(), text.size()};
+}
+
+bool IsSignatureHeader(const HttpHeaders::value_type& header) {
+  constexpr std::string_view kNames[] = {"authorization", "x-amz-content-sha256", "x-amz-date",
+                                         "x-amz-security-token"};
+  return std::ranges::count(kNames, header.first) > 0;
 }
 
 }  // namespace
@@ -40,10 +58,10 @@ struct S3Signer::SigningKey {
 void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
   const auto credentials = credentials_->GetCredentials();
   if (credentials->access_key_id.empty()) return;
-  const std::string timestamp =
-      fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+  const std::string timestamp = FormatTimestamp(time);
   const std::string payload_hash = HashPayload(request.body);
   HttpHeaders& headers = request.headers;
+  std::erase_if(headers, IsSignatureHeader);
   headers.emplace_back("x-amz-content-sha256", payload_hash);
   headers.emplace_back("x-amz-date", timestamp);
   if (!credentials->session_token.empty()) {
@@ -53,6 +71,8 @@ void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
 
   std::string header_lines;
   std::string header_names;
+  header_lines.reserve(256);
+  header_names.reserve(80);
   for (const auto& [name, value] : headers) {
     header_lines.append(name).append(":").append(value).append("\n");
     header_names.append(header_names.empty() ? "" : ";").append(name);

@@ -17,7 +17,7 @@ class S3Signer {
   S3Signer(std::shared_ptr<RenewableCredentials> credentials, std::string region)
       : credentials_(std::move(credentials)), region_(std::move(region)) {}
 
-  // Adds the x-amz-* and authorization headers, signing the body and every header. Header names
+  // Sets the x-amz-* and authorization headers, signing the body and every header. Header names
   // must be lowercase and include host. The target must be canonical: percent-encoded, with its
   // query parameters sorted and each followed by '='. Does nothing without an access key.
   void SignRequest(HttpRequest& request, WallTime time);

@@ -16,9 +16,14 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxKeysPerPage = 1000;
+constexpr size_t kMaxGetHeaderCount = 6;
 constexpr size_t kMaxIdleConnectionsPerWorker = 1024;
-// Closed connections then occupy about half of Linux's 28,232 local ports at most.
-constexpr Duration kMinConnectInterval = 4ms;
+// S3 can close a connection after 5 idle seconds.
+constexpr Duration kIdleTimeout = 4s;
+constexpr Duration kConnectTimeout = 3s;
+// Handshakes then take about half of a worker's time at most (journal/store-connections.md).
+constexpr Duration kMinConnectInterval = 1ms;
+constexpr size_t kMaxConnectBurst = 64;
 
 // `range` is not empty.
 std::string FormatRange(ByteRange range) {
@@ -50,6 +55,7 @@ class S3Store final : public ObjectStore {
     }
     HttpRequest request{.target = location_.bucket_path + EncodeKey(key),
                         .stop_token = context.stop_token};
+    request.headers.reserve(kMaxGetHeaderCount);
     if (range) request.headers.emplace_back("range", FormatRange(*range));
     ASSIGN_OR_RETURN(HttpResponse response,
                      SendRequest(StoreOperation::kGet, key, request, context));
@@ -115,7 +121,15 @@ class S3Store final : public ObjectStore {
     return listing;
   }
 
+  bool ProbeForIdleConnection(StorePriority priority) override {
+    return SelectClient(priority).ProbeForIdleConnection();
+  }
+
  private:
+  HttpClient& SelectClient(StorePriority priority) const {
+    return priority == StorePriority::kCommit ? *commit_client_ : *client_;
+  }
+
   std::string EncodeKey(const std::string& key) const {
     return EncodePercent("/" + options_.prefix + key, "/");
   }
@@ -147,6 +161,8 @@ class S3Store final : public ObjectStore {
       return MakeStoreError(ErrorCode::kInvalidArgument, operation, key, "the key is empty");
     }
     request.headers.emplace_back("host", location_.host_header);
+    request.is_bulk = context.is_bulk || context.priority >= StorePriority::kFlush;
+    request.progress = context.progress;
     Result<HttpResponse> response = SignAndSendRequest(request, context);
     if (const auto server_time = response ? FindServerTimeAfterSkew(*response) : std::nullopt) {
       clock_offset_ = *server_time - GetWallTime();
@@ -162,10 +178,9 @@ class S3Store final : public ObjectStore {
     return MakeStoreError(code, operation, key, response.error().message);
   }
 
-  Result<HttpResponse> SignAndSendRequest(HttpRequest request, const StoreContext& context) {
+  Result<HttpResponse> SignAndSendRequest(HttpRequest& request, const StoreContext& context) {
     signer_.SignRequest(request, GetWallTime() + clock_offset_.load());
-    HttpClient& client = context.priority == StorePriority::kCommit ? *commit_client_ : *client_;
-    return client.SendRequest(request, context.deadline);
+    return SelectClient(context.priority).SendRequest(request, context.deadline);
   }
 
   const S3StoreOptions options_;
@@ -183,13 +198,17 @@ class S3Store final : public ObjectStore {
 Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options,
                                                    std::shared_ptr<ConnectionBudget> budget) {
   ASSIGN_OR_RETURN(S3Location location, ResolveS3Location(options));
-  HttpClientOptions client_options{.max_idle_connections_per_worker = kMaxIdleConnectionsPerWorker};
+  HttpClientOptions client_options{.max_idle_connections_per_worker = kMaxIdleConnectionsPerWorker,
+                                   .idle_timeout = kIdleTimeout,
+                                   .connect_timeout = kConnectTimeout,
+                                   .keeps_spare_connections = true,
+                                   .max_connect_burst = kMaxConnectBurst,
+                                   .min_connect_interval = kMinConnectInterval};
   if (location.origin.uses_tls) {
     ASSIGN_OR_RETURN(client_options.tls, CreateTlsContext({.ca_file = options.ca_file}));
   }
   ASSIGN_OR_RETURN(auto commit_client, CreateHttpClient(location.origin, client_options));
   client_options.connection_budget = std::move(budget);
-  client_options.min_connect_interval = kMinConnectInterval;
   ASSIGN_OR_RETURN(auto client, CreateHttpClient(location.origin, std::move(client_options)));
   return std::make_shared<S3Store>(options, std::move(location), std::move(client),
                                    std::move(commit_client));

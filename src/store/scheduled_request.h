@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "runtime/sync.h"
 #include "store/attempt_limiter.h"
@@ -19,15 +19,17 @@ struct StoreRequestPlan {
   StoreContext context;
   // The bytes that an attempt moves, if known.
   std::optional<uint64_t> size_bytes;
-  // Makes one attempt. Its captures keep `limiter` and `hedge_policy` alive.
+  // Makes one attempt. Its captures keep `limiter`, `hedge_policy` and `backend` alive.
   std::function<Result<T>(const std::string& key, const StoreContext&)> send_attempt;
   // For a conditional PUT: succeeds if the object holds this request's bytes.
   std::function<Result<T>(const std::string& key, const StoreContext&)> read_back;
   // Null if the operation must not be hedged.
   HedgePolicy* hedge_policy = nullptr;
+  HedgeSchedule hedge_schedule = HedgeSchedule::kEarly;
   // For a GET: a result of this size cancels the other attempts.
   size_t min_cancelled_bytes = SIZE_MAX;
   AttemptLimiter* limiter = nullptr;
+  ObjectStore* backend = nullptr;
 };
 
 // One call to the scheduled store: its attempts, hedges and retries. Attempts run on fibers of the
@@ -61,6 +63,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr Duration kBaseTimeout = 1s;
   static constexpr Duration kUnknownSizeTimeout = 5s;
   static constexpr double kMinBytesPerSecond = 5e6;
+  static constexpr Duration kMinHedgePostponement = 5ms;
 
   struct Completion {
     Result<T> result;
@@ -91,28 +94,44 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   // Sends one attempt and its hedges.
   Result<T> RunHedgedAttempts(const AttemptPermit& permit) {
     const TimePoint start_time = GetTime();
-    std::vector<Duration> hedge_delays;
+    HedgeDelays hedge_delays;
     if (plan_.hedge_policy) {
       const bool is_congested =
           !IsCommit() && plan_.limiter->WasRecentlyCongested(permit.partition_index,
                                                              plan_.context.is_in_wide_round);
-      hedge_delays = plan_.hedge_policy->PlanHedges(plan_.size_bytes, is_congested);
+      hedge_delays = plan_.hedge_policy->PlanHedges(
+          plan_.size_bytes, is_congested ? HedgeSchedule::kCongested : plan_.hedge_schedule);
     }
     Duration min_delay{};
     for (Duration& delay : hedge_delays)
       delay = std::max(delay, min_delay += plan_.context.min_hedge_interval);
     size_t hedge_index = 0;
+    TimePoint min_hedge_time = start_time;
     std::optional<Error> error;
     StartFirstAttempt(permit);
     while (pending_count_ > 0) {
-      const TimePoint hedge_time =
-          hedge_index < hedge_delays.size() ? start_time + hedge_delays[hedge_index] : kNoDeadline;
+      const auto get_hedge_time = [&] {
+        if (hedge_index >= hedge_delays.size()) return kNoDeadline;
+        return std::max(start_time + first_progress_.connection_wait + hedge_delays[hedge_index],
+                        min_hedge_time);
+      };
       std::optional<Completion> completion =
-          WaitForCompletion(std::min(hedge_time, plan_.context.deadline));
+          WaitForCompletion(std::min(get_hedge_time(), plan_.context.deadline));
       if (!completion) {
         if (GetTime() >= plan_.context.deadline) return MakeTimeoutError();
+        if (GetTime() < get_hedge_time()) continue;
+        // A hedge that waited for a connection would only delay first attempts.
+        if (first_progress_.is_waiting_for_connection ||
+            !plan_.backend->ProbeForIdleConnection(plan_.context.priority)) {
+          min_hedge_time =
+              GetTime() + std::max(kMinHedgePostponement, (GetTime() - start_time) / 4);
+          continue;
+        }
         ++hedge_index;
         TryStartHedge(permit);
+        // A postponed hedge postpones the next one too.
+        if (hedge_index < hedge_delays.size() && min_hedge_time > start_time)
+          min_hedge_time = GetTime() + hedge_delays[hedge_index] - hedge_delays[hedge_index - 1];
         continue;
       }
       Result<T>& result = completion->result;
@@ -142,21 +161,25 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     };
     if (!plan_.hedge_policy->TryChargeHedge(acquire_permit)) return;
     metrics_.hedges->Increment();
-    StartAttempt(*permit);
+    // It must take the idle connection before another hedge counts on it.
+    GetRuntime().PrioritizeFibers([&] { StartAttempt(*permit, /*is_first=*/false); });
   }
 
   // The attempt does not wait for the worker's other fibers. This one does, to measure their delay.
   void StartFirstAttempt(const AttemptPermit& permit) {
-    GetRuntime().PrioritizeFibers([&] { StartAttempt(permit); });
+    first_progress_ = {};
+    GetRuntime().PrioritizeFibers([&] { StartAttempt(permit, /*is_first=*/true); });
     const TimePoint yield_time = GetTime();
     YieldFiber();
     scheduling_delay_ = GetTime() - yield_time;
   }
 
-  void StartAttempt(const AttemptPermit& permit) {
+  void StartAttempt(const AttemptPermit& permit, bool is_first) {
     ++pending_count_;
-    SpawnFiber([self = this->shared_from_this(), permit] {
-      self->PostCompletion({self->SendAttempt(permit)});
+    SpawnFiber([self = this->shared_from_this(), permit, is_first] {
+      RequestProgress hedge_progress;
+      self->PostCompletion(
+          {self->SendAttempt(permit, is_first ? self->first_progress_ : hedge_progress)});
     });
   }
 
@@ -168,12 +191,13 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     });
   }
 
-  Result<T> SendAttempt(const AttemptPermit& permit) {
+  Result<T> SendAttempt(const AttemptPermit& permit, RequestProgress& progress) {
     const TimePoint start_time = GetTime();
     StoreContext context = plan_.context;
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
     // must keep its permit, and its connection stays reusable.
     context.deadline = start_time + attempt_timeout_;
+    context.progress = &progress;
     context.stop_token = stop_source_.get_token();
     Result<T> result = plan_.send_attempt(plan_.key, context);
     const bool is_cancelled = !result && stop_source_.stop_requested();
@@ -187,10 +211,13 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     // A write that times out fails with kOutcomeUnknown.
     const bool has_timed_out =
         outcome == StoreOutcome::kError && start_time + latency >= context.deadline;
-    plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome, latency,
-                                          size_bytes, scheduling_delay_});
+    // The wait for a connection says nothing about the store or the link.
+    const Duration store_latency =
+        has_timed_out ? latency : latency - std::min(latency, progress.connection_wait);
+    plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome,
+                                          store_latency, size_bytes, scheduling_delay_});
     if (plan_.hedge_policy && (IsDecided(outcome) || is_cancelled)) {
-      plan_.hedge_policy->RecordSample(plan_.size_bytes, {latency, is_cancelled});
+      plan_.hedge_policy->RecordSample(plan_.size_bytes, {store_latency, is_cancelled});
     }
     metrics_.attempts[std::to_underlying(outcome)]->Increment();
     metrics_.bytes->Increment(size_bytes);
@@ -207,7 +234,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     std::unique_lock lock(mutex_);
     if (!completed_.WaitUntil(lock, deadline, [&] { return !completions_.empty(); })) return {};
     Completion completion = std::move(completions_.front());
-    completions_.pop_front();
+    completions_.erase(completions_.begin());
     --pending_count_;
     return completion;
   }
@@ -236,12 +263,14 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   size_t pending_count_ = 0;
   bool has_undecided_attempt_ = false;
   Duration scheduling_delay_{};
+  // Of the latest attempt that was no hedge.
+  RequestProgress first_progress_;
   std::stop_source stop_source_;
   TimePoint stop_time_;
 
   std::mutex mutex_;
   ConditionVariable completed_;
-  std::deque<Completion> completions_;
+  std::vector<Completion> completions_;
 };
 
 }  // namespace wakedb

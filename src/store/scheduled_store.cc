@@ -8,7 +8,7 @@ namespace {
 // Above these sizes the transfer takes longer than the first byte, so a hedge gains little.
 constexpr uint64_t kMaxHedgedGetBytes = 4 * kMiB;
 constexpr uint64_t kMaxHedgedPutBytes = 2 * kMiB;
-constexpr double kMinLargeGetQuantile = 0.75;
+constexpr uint64_t kMinLargeGetBytes = 256 * kKiB;
 // Median latencies that are ordinary for S3 Standard, and so no evidence of congestion.
 constexpr Duration kMinReadTargetLatency = 40ms;
 constexpr Duration kMinWriteTargetLatency = 80ms;
@@ -21,15 +21,18 @@ class ScheduledStore final : public ObjectStore,
   ScheduledStore(std::shared_ptr<ObjectStore> backend, const StoreSchedulerOptions& options)
       : backend_(std::move(backend)),
         hedge_requests_(options.hedge_requests),
+        hedge_large_gets_early_(options.hedge_large_gets_early),
         min_cancelled_get_bytes_(options.min_cancelled_get_bytes),
         read_limiter_(options, "read", kMinReadTargetLatency, kReadGracePeriod),
         write_limiter_(options, "write", kMinWriteTargetLatency),
-        get_hedge_policy_(options.get_hedge_quantiles, kMaxHedgedGetBytes,
-                          options.hedge_large_gets_early ? 0 : kMinLargeGetQuantile),
-        put_hedge_policy_(options.put_hedge_quantiles, kMaxHedgedPutBytes) {}
+        get_hedge_policy_(options.get_hedge_quantiles, options.steady_get_hedge_quantiles,
+                          kMaxHedgedGetBytes),
+        put_hedge_policy_(options.put_hedge_quantiles, {}, kMaxHedgedPutBytes) {}
 
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
+    const bool is_late = context.is_steady_state || context.is_bulk ||
+                         (!hedge_large_gets_early_ && range && range->size >= kMinLargeGetBytes);
     return ExecutePlan<StoredObject>(
         {.operation = StoreOperation::kGet,
          .key = key,
@@ -37,6 +40,7 @@ class ScheduledStore final : public ObjectStore,
          .size_bytes = range ? std::optional(range->size) : std::nullopt,
          .send_attempt = BindBackend(&ObjectStore::GetObject, range),
          .hedge_policy = &get_hedge_policy_,
+         .hedge_schedule = is_late ? HedgeSchedule::kLate : HedgeSchedule::kEarly,
          .min_cancelled_bytes = min_cancelled_get_bytes_});
   }
 
@@ -89,6 +93,7 @@ class ScheduledStore final : public ObjectStore,
   template <typename T>
   Result<T> ExecutePlan(StoreRequestPlan<T> plan) {
     plan.limiter = IsWrite(plan.operation) ? &write_limiter_ : &read_limiter_;
+    plan.backend = backend_.get();
     if (!hedge_requests_ || plan.context.priority >= StorePriority::kFlush)
       plan.hedge_policy = nullptr;
     return std::make_shared<ScheduledRequest<T>>(std::move(plan))->ExecuteRequest();
@@ -103,6 +108,7 @@ class ScheduledStore final : public ObjectStore,
 
   const std::shared_ptr<ObjectStore> backend_;
   const bool hedge_requests_;
+  const bool hedge_large_gets_early_;
   const size_t min_cancelled_get_bytes_;
   // Stores limit reads and writes separately.
   AttemptLimiter read_limiter_;

@@ -16,12 +16,13 @@ struct StoreSchedulerOptions {
   bool hedge_requests = true;
   // Ascending. A request sends one more attempt each time its age passes one of these quantiles of
   // recent latency; 0 means immediately. A hedge at quantile q adds at most 1 - q attempts per
-  // request. The default sends 2.2 attempts per GET for the lowest wake latency, and falls back to
+  // request. The default sends 2.3 attempts per GET for the lowest wake latency, and falls back to
   // {0.9} under congestion or throttling. journal/hedging.md compares latency and cost.
   std::vector<double> get_hedge_quantiles = {0, 0.5};
-  // Otherwise the quantiles of a GET of 256 KiB or more, such as a wake pack, are mapped to the
-  // range from 0.75 to 1, which adds about 25 ms to a wake's p99, and saves a third of its bytes if
-  // no attempt is cancelled (journal/hedging.md).
+  // Replaces them for steady-state and bulk reads (StoreContext): 1.45 attempts per GET.
+  std::vector<double> steady_get_hedge_quantiles = {0.65, 0.9};
+  // Otherwise a GET of 256 KiB or more, such as a wake pack, uses `steady_get_hedge_quantiles`,
+  // which saves bytes and slows wakes (journal/hedging.md).
   bool hedge_large_gets_early = true;
   // When a GET returns at least this many bytes, its other attempts are cancelled. Each costs a new
   // connection in place of its body (journal/hedging.md).

@@ -1,4 +1,5 @@
 #include "tests/store/store_test_support.h"
+#include "tests/support/forwarding_store.h"
 
 namespace wakedb {
 namespace {
@@ -145,6 +146,34 @@ TEST(HedgingTest, LargeGetsAreHedgedEarlyOnlyIfEnabled) {
         },
         {.hedge_large_gets_early = is_early});
   }
+}
+
+TEST(HedgingTest, SteadyStateReadsSendAtMostOneAndAHalfGets) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    ASSERT_OK(PutText(store, "key", "value"));
+    bucket.SetProfile("s3");
+    for (uint64_t offset = 0; offset < 4000; ++offset)
+      ASSERT_OK(store.GetObject("key", ByteRange{offset, 1},
+                                {.deadline = GetTime() + 60s, .is_steady_state = true}));
+    EXPECT_GT(bucket.GetStatistics().get_count, 5000);
+    EXPECT_LE(bucket.GetStatistics().get_count, 6000);
+  });
+}
+
+TEST(HedgingTest, HedgeIsPostponedUntilAConnectionIsIdle) {
+  struct BusyStore final : ForwardingStore {
+    using ForwardingStore::ForwardingStore;
+    bool ProbeForIdleConnection(StorePriority) override { return GetTime() >= idle_time; }
+    const TimePoint idle_time = GetTime() + 600ms;
+  };
+  RunSimulation(1, [](Simulation&) {
+    const auto bucket = CreateMemoryStore();
+    const auto backend = std::make_shared<BusyStore>(bucket);
+    ScriptBehaviors(*bucket, {{2s}});
+    GetText(*CreateScheduledStore(backend), "key");
+    EXPECT_GE(GetTime(), backend->idle_time);
+    EXPECT_LT(GetTime(), backend->idle_time + 200ms);
+  });
 }
 
 TEST(HedgingTest, CancelsLosersOfLargeGetsWithoutChangingTheHedgeRate) {

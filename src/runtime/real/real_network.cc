@@ -3,10 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include "runtime/real/descriptor_limits.h"
+#include "runtime/real/host_resolver.h"
 #include "runtime/real/real_socket.h"
 #include "runtime/real/worker.h"
 #include "runtime/sync.h"
@@ -16,9 +15,10 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
-using boost::system::error_code;
 using Endpoints = std::vector<tcp::endpoint>;
 
+// For a connect to one address of a host, if another one remains.
+constexpr Duration kAddressTimeout = 750ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kPendingAcceptPollInterval = 1ms;
 constexpr size_t kMaxAcceptsPerPass = 256;
@@ -72,11 +72,20 @@ class RealNetwork final : public Network {
   }
 
   Result<std::unique_ptr<Socket>> Connect(const Address& address, TimePoint deadline) override {
-    ASSIGN_OR_RETURN(const Endpoints endpoints, ResolveAddress(address, deadline));
+    ASSIGN_OR_RETURN(Endpoints endpoints, ResolveAddress(address, deadline));
+    // Spreads the connections over the addresses of the preferred family.
+    const auto others = std::ranges::find_if(endpoints, [&](const tcp::endpoint& endpoint) {
+      return endpoint.protocol() != endpoints[0].protocol();
+    });
+    std::rotate(endpoints.begin(),
+                endpoints.begin() + GenerateRandom() % (others - endpoints.begin()), others);
     int error = 0;
     for (const tcp::endpoint& endpoint : endpoints) {
       auto socket = CreateSocket();
-      error = socket->ConnectTo(*endpoint.data(), endpoint.size(), deadline);
+      error = socket->ConnectTo(*endpoint.data(), endpoint.size(),
+                                &endpoint == &endpoints.back()
+                                    ? deadline
+                                    : std::min(deadline, GetTime() + kAddressTimeout));
       if (error == 0) return socket;
     }
     if (error == ECONNREFUSED) return MakeConnectionRefusedError(address);
@@ -107,24 +116,11 @@ class RealNetwork final : public Network {
   }
 
   Result<Endpoints> ResolveAddress(const Address& address, TimePoint deadline) {
-    error_code parse_error;
-    const asio::ip::address ip_address = asio::ip::make_address(address.host, parse_error);
-    if (!parse_error) return Endpoints{{ip_address, address.port}};
-
-    // getaddrinfo cannot be interrupted at the deadline.
-    const auto future = std::make_shared<Future<std::pair<error_code, Endpoints>>>();
-    asio::post(resolver_thread_, [this, future, address] {
-      error_code error;
-      const auto results = tcp::resolver(resolver_thread_)
-                               .resolve(address.host, std::to_string(address.port),
-                                        tcp::resolver::numeric_service, error);
-      future->SetValue({error, Endpoints(results.begin(), results.end())});
-    });
-    const auto* result = future->WaitForValue(deadline);
-    if (result != nullptr && !result->first) return result->second;
-    const std::string operation = fmt::format("resolving host {:?}", address.host);
-    if (result == nullptr) return MakeSocketError(operation, kDeadlineExceeded);
-    return MakeError(ErrorCode::kUnavailable, "{} failed: {}", operation, result->first.message());
+    ASSIGN_OR_RETURN(const IpAddresses addresses, resolver_.ResolveHost(address.host, deadline));
+    Endpoints endpoints;
+    for (const asio::ip::address& ip_address : addresses)
+      endpoints.emplace_back(ip_address, address.port);
+    return endpoints;
   }
 
   void AcceptConnections(RealSocket& listener, const std::shared_ptr<ListenerState>& state) {
@@ -160,7 +156,7 @@ class RealNetwork final : public Network {
   std::atomic<ptrdiff_t> linger_budget_ = descriptor_limits_.lingering_count;
   std::mutex listeners_mutex_;
   std::vector<std::weak_ptr<ListenerState>> listeners_;
-  asio::thread_pool resolver_thread_{1};
+  HostResolver resolver_;
 };
 
 }  // namespace

@@ -117,6 +117,11 @@ Result<size_t> RealSocket::ReadSome(std::span<char> buffer, TimePoint deadline) 
   }
 }
 
+bool RealSocket::WaitForInput(TimePoint deadline) {
+  if (deadline == TimePoint::min()) return descriptor_.input.is_ready;
+  return worker_->WaitUntilReady(descriptor_.input, deadline);
+}
+
 Status RealSocket::WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) {
   size_t offset = 0;
   while (IsOpen()) {

@@ -44,6 +44,7 @@ class RealSocket final : public Socket,
   void StopListening() const { shutdown(descriptor_.number, SHUT_RDWR); }
 
   Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override;
+  bool WaitForInput(TimePoint deadline) override;
   Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override;
   void Close() override;
   void Abort() override;

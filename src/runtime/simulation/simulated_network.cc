@@ -91,9 +91,14 @@ class SimulatedSocket final : public Socket {
   explicit SimulatedSocket(std::shared_ptr<Endpoint> endpoint) : endpoint_(std::move(endpoint)) {}
   ~SimulatedSocket() override { Close(); }
 
+  bool WaitForInput(TimePoint deadline) override {
+    Endpoint& self = *endpoint_;
+    return WaitUntil(self.reader, deadline, [&] { return !self.input.empty() || !self.IsOpen(); });
+  }
+
   Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override {
     Endpoint& self = *endpoint_;
-    if (!WaitUntil(self.reader, deadline, [&] { return !self.input.empty() || !self.IsOpen(); })) {
+    if (!WaitForInput(deadline)) {
       return MakeError(ErrorCode::kTimeout, "socket read failed: deadline exceeded");
     }
     if (self.closed || (self.input.empty() && self.peer_state == State::kReset)) {

@@ -1,0 +1,245 @@
+#include "http/connection_pool.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+// Also the idle timeout while the connection budget is scarce.
+constexpr Duration kMaintenanceInterval = 500ms;
+constexpr Duration kBudgetPollInterval = 20ms;
+constexpr Duration kDemandWindow = 15s;
+// Each is replaced once per idle timeout if no request uses it.
+constexpr size_t kMaxSpareCount = 128;
+// Connections for bulk requests and spare ones are opened this many times less often.
+constexpr int kBackgroundIntervalFactor = 5;
+// Bulk requests get at least one in this many of the connections that waiters receive.
+constexpr size_t kBulkShareDivisor = 8;
+// A connect that takes this many times the mean is presumed stalled, and another one is started.
+constexpr int kStallFactor = 3;
+constexpr Duration kMinStallDuration = 50ms;
+constexpr Duration kInitialStallDuration = 500ms;
+
+}  // namespace
+
+Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpRequest& request,
+                                                                     TimePoint deadline) {
+  if (!request.is_bulk) RecordDemand(acquired_count_ + urgent_waiters_.size() + 1);
+  // Only a read can be sent again if the server has just closed the connection.
+  if (Connection connection = TakeIdleConnection(/*must_probe=*/!request.IsRead())) {
+    ++acquired_count_;
+    GrowPool();
+    return connection;
+  }
+
+  static auto& wait_seconds =
+      RegisterLatencyHistogram("wakedb_http_client_connection_wait_seconds",
+                               "Waits of store requests that found no idle connection.");
+  const TimePoint start_time = GetTime();
+  auto& waiters = request.is_bulk ? bulk_waiters_ : urgent_waiters_;
+  Waiter waiter;
+  waiters.push_back(waiter);
+  GrowPool();
+  if (request.progress != nullptr) request.progress->is_waiting_for_connection = true;
+  const std::stop_callback resume_on_stop(request.stop_token, [&] { waiter.fiber->Resume(); });
+  while (!waiter.result && !request.stop_token.stop_requested() && GetTime() < deadline)
+    waiter.fiber->Suspend(deadline);
+  const Duration wait = GetTime() - start_time;
+  wait_seconds.Observe(ToSeconds(wait));
+  if (request.progress != nullptr) {
+    request.progress->is_waiting_for_connection = false;
+    request.progress->connection_wait += wait;
+  }
+  if (waiter.result) return std::move(*waiter.result);
+  waiters.erase(waiters.iterator_to(waiter));
+  return MakeError(ErrorCode::kUnavailable, "{}",
+                   request.stop_token.stop_requested() ? "cancelled"
+                   : connect_start_times_.empty()
+                       ? "the limit on connections or their rate is reached"
+                       : "deadline exceeded while connecting");
+}
+
+void ConnectionPool::ReleaseConnection(Connection connection) {
+  --acquired_count_;
+  if (connection) AddConnection(std::move(connection));
+  GrowPool();
+}
+
+bool ConnectionPool::ProbeForIdleConnection() {
+  if (!idle_connections_.empty()) return true;
+  RecordDemand(acquired_count_ + 1);
+  GrowPool();
+  return false;
+}
+
+void ConnectionPool::Close() {
+  is_closed_ = true;
+  idle_connections_.clear();
+}
+
+ConnectionPool::Connection ConnectionPool::TakeIdleConnection(bool must_probe) {
+  const TimePoint now = GetTime();
+  while (!idle_connections_.empty()) {
+    // The most recently used one is in the CPU's caches, but using a spare one before it expires
+    // saves its replacement.
+    const bool takes_oldest =
+        now - idle_connections_.front()->last_use_time > options_.idle_timeout / 2 &&
+        acquired_count_ + idle_connections_.size() <= GetTargetSize();
+    Connection connection =
+        std::move(takes_oldest ? idle_connections_.front() : idle_connections_.back());
+    takes_oldest ? idle_connections_.pop_front() : idle_connections_.pop_back();
+    // An open idle connection has nothing to read: no data, end of stream or reset.
+    Socket& socket = *connection->socket;
+    char byte = 0;
+    if ((!must_probe && !socket.WaitForInput(TimePoint::min())) ||
+        socket.ReadSome({&byte, 1}, now).HasError(ErrorCode::kTimeout)) {
+      return connection;
+    }
+  }
+  return nullptr;
+}
+
+void ConnectionPool::AddConnection(Connection connection) {
+  if (HasWaiter()) {
+    ++acquired_count_;
+    return CompleteFirstWaiter(std::move(connection));
+  }
+  if (is_closed_) return;
+  connection->last_use_time = GetTime();
+  idle_connections_.push_back(std::move(connection));
+  if (idle_connections_.size() > options_.max_idle_connections_per_worker)
+    idle_connections_.pop_front();
+}
+
+void ConnectionPool::CompleteFirstWaiter(Result<Connection> result) {
+  const bool prefers_bulk =
+      ++completed_waiter_count_ % kBulkShareDivisor == 0 && !bulk_waiters_.empty();
+  auto& waiters = prefers_bulk || urgent_waiters_.empty() ? bulk_waiters_ : urgent_waiters_;
+  Waiter& waiter = waiters.front();
+  waiters.pop_front();
+  waiter.result.emplace(std::move(result));
+  waiter.fiber->Resume();
+}
+
+void ConnectionPool::RecordDemand(size_t connection_count) {
+  peak_demands_[0] = std::max(peak_demands_[0], connection_count);
+}
+
+size_t ConnectionPool::GetTargetSize() const {
+  const size_t peak = std::ranges::max(peak_demands_);
+  if (!options_.keeps_spare_connections || peak == 0 || is_closed_ || IsBudgetScarce()) return 0;
+  return peak + peak / 8 + 1;
+}
+
+bool ConnectionPool::IsBudgetScarce() const {
+  const ConnectionBudget& budget = *options_.connection_budget;
+  return budget.open_count > budget.max_count / 4 * 3;
+}
+
+void ConnectionPool::GrowPool() {
+  const TimePoint next_time = StartConnects();
+  if (!std::exchange(is_maintenance_started_, true)) {
+    GetRuntime().SpawnFiber(GetRuntime().GetWorkerIndex(),
+                            [self = shared_from_this()] { self->RunMaintenance(); });
+  } else if (maintenance_fiber_ != nullptr && next_time < maintenance_time_) {
+    std::exchange(maintenance_fiber_, nullptr)->Resume();
+  }
+}
+
+TimePoint ConnectionPool::StartConnects() {
+  const size_t size = acquired_count_ + idle_connections_.size();
+  const size_t target_size = std::min(GetTargetSize(), acquired_count_ + kMaxSpareCount);
+  const size_t missing_count = std::max(urgent_waiters_.size() + bulk_waiters_.size(),
+                                        target_size - std::min(size, target_size));
+  if (missing_count == 0) return kNoDeadline;
+
+  const TimePoint now = GetTime();
+  const Duration interval = options_.min_connect_interval;
+  const Duration stall_duration =
+      mean_connect_duration_ == Duration::zero()
+          ? kInitialStallDuration
+          : std::max(kMinStallDuration, kStallFactor * mean_connect_duration_);
+  // Each stalled connect is duplicated at most once, so an unreachable origin gets few.
+  size_t stalled_count = 0;
+  auto first_active = connect_start_times_.begin();
+  for (; first_active != connect_start_times_.end() && now >= *first_active + stall_duration;
+       ++first_active)
+    ++stalled_count;
+  const auto is_covered = [&](size_t count) {
+    return connect_start_times_.size() >= count + std::min(count, stalled_count);
+  };
+  const TimePoint next_stall_time =
+      (first_active != connect_start_times_.end() ? *first_active : now) + stall_duration;
+
+  while (!is_covered(missing_count)) {
+    TimePoint start_time =
+        connect_refill_time_ - interval * (static_cast<int64_t>(options_.max_connect_burst) - 1);
+    if (is_covered(urgent_waiters_.size()))
+      start_time = std::max(start_time, next_background_connect_time_);
+    if (start_time > now) return std::min(start_time, next_stall_time);
+    ConnectionCharge charge(options_.connection_budget);
+    if (!charge.IsGranted()) return now + kBudgetPollInterval;
+    connect_refill_time_ = std::max(connect_refill_time_, now) + interval;
+    next_background_connect_time_ = now + kBackgroundIntervalFactor * interval;
+    GetRuntime().SpawnFiber(
+        GetRuntime().GetWorkerIndex(),
+        [self = shared_from_this(), charge = std::move(charge),
+         position = connect_start_times_.insert(connect_start_times_.end(), now)]() mutable {
+          self->RunConnect(std::move(charge), position);
+        });
+  }
+  return next_stall_time;
+}
+
+Result<std::unique_ptr<Socket>> ConnectionPool::ConnectToOrigin() const {
+  static auto& connect_count = RegisterCounter("wakedb_http_client_connects_total",
+                                               "Attempts to open a connection to the store.");
+  connect_count.Increment();
+  const TimePoint deadline = GetTime() + options_.connect_timeout;
+  ASSIGN_OR_RETURN(auto socket, GetRuntime().GetNetwork().Connect(origin_.address, deadline));
+  if (!origin_.uses_tls) return socket;
+  return options_.tls->HandshakeAsClient(std::move(socket), origin_.address.host, deadline);
+}
+
+void ConnectionPool::RunConnect(ConnectionCharge charge,
+                                std::list<TimePoint>::iterator start_time) {
+  Result<std::unique_ptr<Socket>> socket = ConnectToOrigin();
+  const Duration duration = GetTime() - *start_time;
+  connect_start_times_.erase(start_time);
+  if (socket) {
+    mean_connect_duration_ += mean_connect_duration_ == Duration::zero()
+                                  ? duration
+                                  : (duration - mean_connect_duration_) / 8;
+    AddConnection(std::make_unique<ClientConnection>(std::move(charge), std::move(*socket)));
+  } else {
+    RefundConnect();  // An outage must not delay the recovery.
+    // Only a new request starts another attempt.
+    if (idle_connections_.empty()) peak_demands_ = {};
+    next_background_connect_time_ = GetTime() + (HasWaiter() ? Duration() : kMaintenanceInterval);
+    if (HasWaiter()) CompleteFirstWaiter(std::unexpected(std::move(socket).error()));
+  }
+  GrowPool();
+}
+
+void ConnectionPool::RunMaintenance() {
+  do {
+    const TimePoint now = GetTime();
+    if (now >= demand_window_end_time_) {
+      peak_demands_ = {0, peak_demands_[0]};
+      demand_window_end_time_ = now + kDemandWindow;
+    }
+    const Duration idle_timeout = IsBudgetScarce() ? kMaintenanceInterval : options_.idle_timeout;
+    while (!idle_connections_.empty() &&
+           now >= idle_connections_.front()->last_use_time + idle_timeout)
+      idle_connections_.pop_front();
+    maintenance_time_ = std::min(StartConnects(), now + kMaintenanceInterval);
+    maintenance_fiber_ = &GetRuntime().GetCurrentFiber();
+    maintenance_fiber_->Suspend(maintenance_time_);
+    maintenance_fiber_ = nullptr;
+  } while (!idle_connections_.empty() || acquired_count_ > 0 || HasWaiter() || GetTargetSize() > 0);
+  is_maintenance_started_ = false;
+}
+
+}  // namespace wakedb
