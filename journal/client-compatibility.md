@@ -26,6 +26,9 @@ The server needed no change. The failures:
 The first group suggested a worse case: the *server* rolls a transaction back, because its primary died, and pipelined
 statements then autocommit. They do not, because the stream expires; `tests/e2e/durability.test.js` now checks that.
 
+On 530bebd, with the sandbox and [resumable streams](stream-resumption.md), every count was the same except for `VERSION=3`: 102 / 1 / 2 and
+100 / 1 / 4. Its test `getAutocommit()` expects true after a failed `INSERT OR ROLLBACK`, and an [aborted transaction](aborted-transactions.md) answered false.
+
 ## The TypeScript client
 
 These choices come from reading the driver, not from measurements.
