@@ -40,7 +40,8 @@ Result<Endpoint> Endpoint::CreateFromUrl(const std::string& url, const std::stri
 
 Result<HttpResponse> Endpoint::SendRequest(HttpRequest request, uint64_t& retry_count,
                                            Duration timeout) const {
-  if (!authorization_.empty()) request.headers.emplace_back("Authorization", authorization_);
+  if (!authorization_.empty() && !FindHeader(request.headers, "Authorization"))
+    request.headers.emplace_back("Authorization", authorization_);
   if (request.body.starts_with('{'))
     request.headers.emplace_back("Content-Type", "application/json");
   const TimePoint deadline = GetTime() + timeout;

@@ -144,6 +144,23 @@ std::string EncodePipeline(std::span<const Query> queries, QueryGrouping groupin
   return output;
 }
 
+std::string EncodeRequestFields(std::span<const Query> queries, const Freshness& freshness) {
+  std::string output = queries.size() > 1 ? R"("type":"batch",)" : R"("type":"execute",)";
+  if (queries.size() > 1) {
+    AppendTransaction(output, queries);
+    return output;
+  }
+  std::string hints;
+  if (freshness.min_token) hints = " min_token=" + freshness.min_token->ToString();
+  if (freshness.max_staleness && (freshness.min_token || *freshness.max_staleness > 0ms))
+    absl::StrAppend(&hints, " max_staleness_ms=", *freshness.max_staleness / 1ms);
+  const Query& query = queries[0];
+  AppendStatement(
+      output,
+      {hints.empty() ? query.sql : absl::StrCat("/*+", hints, " */ ", query.sql), query.arguments});
+  return output;
+}
+
 HttpRequest BuildPipelineRequest(std::string_view database, std::string_view body,
                                  const Freshness& freshness) {
   return {.method = "POST",

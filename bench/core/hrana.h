@@ -27,6 +27,10 @@ std::string EncodePipeline(std::span<const Query> queries,
                            QueryGrouping grouping = QueryGrouping::kTransaction,
                            const StreamControl& stream = {});
 
+// Returns the fields of one WebSocket request: a read with `freshness` in a comment, or a
+// transaction.
+std::string EncodeRequestFields(std::span<const Query> queries, const Freshness& freshness);
+
 // The request refers to `body`.
 HttpRequest BuildPipelineRequest(std::string_view database, std::string_view body,
                                  const Freshness& freshness);

@@ -7,17 +7,26 @@
 
 namespace wakedb::bench {
 
-// A Hrana WebSocket connection with the open stream 1. One fiber uses it.
+// `fields` are those of a Hrana request, without its braces and stream id.
+std::string FormatStreamRequest(int32_t request_id, int32_t stream_id, std::string_view fields);
+
+// A Hrana WebSocket connection. At most one fiber sends and one receives at a time.
 class WebSocketClient {
  public:
+  // Returns after the node has accepted `token`.
+  static Result<WebSocketClient> ConnectToDatabase(const Endpoint& node, std::string_view database,
+                                                   std::string_view token, TimePoint deadline);
+  // Also opens the stream 1, which SendRequest() uses.
   static Result<WebSocketClient> OpenStream(const Endpoint& node, std::string_view database);
 
-  // `fields` are those of a Hrana request, without its braces and stream id.
   Result<std::string> SendRequest(std::string_view fields);
 
+  Status SendMessages(std::initializer_list<std::string_view> texts, TimePoint deadline);
+  Result<std::string> ReceiveMessage(TimePoint deadline);
+  void Close() { socket_->Close(); }
+
  private:
-  Result<std::string> ExchangeMessage(std::string_view text);
-  Result<std::string> ReadBytes(size_t size);
+  Result<std::string> ReadBytes(size_t size, TimePoint deadline);
 
   std::unique_ptr<Socket> socket_;
   std::string input_;

@@ -33,8 +33,9 @@ AwakePeriod::AwakePeriod(PeakWorker& worker, const PeriodPlan& period)
     : worker_(worker),
       plan_(worker.plan),
       period_(period),
+      client_(worker.router, period.database),
       random_(period.seed),
-      reads_(plan_.GetOptions().key_count) {}
+      reads_(plan_.GetWorkingSetSize()) {}
 
 std::vector<PeriodWrite> AwakePeriod::RunClients(TimePoint wake_time) {
   burst_start_ = wake_time + kBurstDelay;
@@ -42,7 +43,7 @@ std::vector<PeriodWrite> AwakePeriod::RunClients(TimePoint wake_time) {
       std::min(worker_.end_time, burst_start_ + ToDuration(plan_.GetOptions().burst_seconds));
   TaskGroup clients;
   clients.SpawnTask([&] {
-    RunClient(period_.local_read_rate, 30ms,
+    RunClient(period_.local_read_rate, 30ms + ToDuration(0.3 * plan_.GetOptions().miss_share),
               [&](TimePoint time) { SendRead(period_.home_region, time); });
   });
   clients.SpawnTask([&] {
@@ -54,7 +55,9 @@ std::vector<PeriodWrite> AwakePeriod::RunClients(TimePoint wake_time) {
       RecordOutcome(PeakClass::kCommit, time, SendWrite(plan_.SelectWriteKey(random_()), time));
     });
   });
+  // The wake uses HTTP, whose Server-Timing header shows that the database was cold.
   SendWake(wake_time);
+  if (worker_.router.GetOptions().uses_websocket) client_.SwitchToWebSocket();
   MeasureFailover();
   clients.JoinAll();
   const auto writes = std::views::values(writes_);
@@ -78,7 +81,8 @@ void AwakePeriod::RunClient(double rate, Duration pool_latency,
 }
 
 void AwakePeriod::MeasureFailover() {
-  const RoutedNode* const node = worker_.router.SelectNode(period_.home_region, period_.database);
+  const RoutedNode* const node =
+      worker_.router.FindPlacement(period_.home_region, period_.database);
   if (node == nullptr) return;
   for (; node->is_healthy; SleepFor(kFailoverPollInterval)) {
     if (GetTime() >= burst_end_) return;
@@ -97,16 +101,15 @@ void AwakePeriod::SendWake(TimePoint scheduled_time) {
   const WakeVariant& variant = kWakeVariants[period_.wake_variant_index];
   Outcome outcome{.lateness = GetTime() - scheduled_time};
   if (variant.kind == OperationKind::kInsert) {
-    outcome = SendWrite(plan_.GetOptions().key_count, scheduled_time);
+    outcome = SendWrite(plan_.GetWorkingSetSize(), scheduled_time);
   } else {
     const std::vector<Query> queries =
         variant.kind
-            ? BuildWakeOperation(worker_.dataset, variant, period_.seed).queries
-            : std::vector{plan_.BuildReads(period_.seed, plan_.SelectPreviousKey(random_()))[0]};
+            ? BuildWakeOperation(*period_.dataset, variant, period_.seed).queries
+            : std::vector{plan_.BuildReads(period_, plan_.SelectPreviousKey(random_()))[0]};
     for (const Query& query : queries) {
-      worker_.router.SendPipeline(period_.home_region, period_.database,
-                                  {{query}, QueryGrouping::kIndependent}, {},
-                                  scheduled_time + NodeRouter::kOperationTimeout, outcome);
+      client_.SendPipeline(period_.home_region, {{query}, QueryGrouping::kIndependent}, {},
+                           scheduled_time + NodeRouter::kOperationTimeout, outcome);
       if (!outcome.status) break;
       if (!session_token_) session_token_ = outcome.token;
     }
@@ -114,20 +117,28 @@ void AwakePeriod::SendWake(TimePoint scheduled_time) {
   RecordOutcome(static_cast<PeakClass>(variant.class_index), scheduled_time, std::move(outcome));
 }
 
-const EncodedPipeline& AwakePeriod::SelectRead(Lsn required_lsn) {
-  const size_t key_index = plan_.SelectReadKey(random_());
+std::optional<size_t> AwakePeriod::TakeNewKey() {
+  while (next_new_key_index_ < reads_.size()) {
+    if (const size_t key_index = next_new_key_index_++; plan_.IsNewKey(key_index)) return key_index;
+  }
+  return std::nullopt;
+}
+
+const EncodedPipeline& AwakePeriod::SelectWarmRead(Lsn required_lsn) {
+  size_t key_index = plan_.SelectReadKey(random_());
+  if (plan_.IsNewKey(key_index) && !reads_[key_index]) --key_index;
   if (random_() % kRequestsPerReadBack == 0 && !writes_.empty() &&
       writes_.begin()->first <= required_lsn) {
     const auto& [lsn, write] = *std::prev(writes_.upper_bound(required_lsn));
     if (const auto cached = read_backs_.find(lsn); cached != read_backs_.end())
       return cached->second;
-    std::vector<Query> queries = plan_.BuildReads(period_.seed, key_index);
-    queries[0] = *plan_.BuildWrite(period_.seed, write.key_index, write.write_index).read_back;
+    std::vector<Query> queries = plan_.BuildReads(period_, key_index);
+    queries[0] = *plan_.BuildWrite(period_, write.key_index, write.write_index).read_back;
     return read_backs_.try_emplace(lsn, std::move(queries), QueryGrouping::kIndependent)
         .first->second;
   }
   std::optional<EncodedPipeline>& read = reads_[key_index];
-  if (!read) read.emplace(plan_.BuildReads(period_.seed, key_index), QueryGrouping::kIndependent);
+  if (!read) read.emplace(plan_.BuildReads(period_, key_index), QueryGrouping::kIndependent);
   return *read;
 }
 
@@ -139,19 +150,31 @@ void AwakePeriod::SendRead(size_t region_index, TimePoint scheduled_time) {
   if (level == FreshnessLevel::kToken && session_token_) freshness = {std::nullopt, session_token_};
 
   const TimePoint send_time = GetTime();
-  const EncodedPipeline& read = SelectRead(acknowledgements_.GetRequiredLsn(freshness, send_time));
+  std::optional<EncodedPipeline> cold_read;
+  std::optional<size_t> new_key_index;
+  if (std::bernoulli_distribution(plan_.GetOptions().miss_share)(random_)) {
+    new_key_index = TakeNewKey();
+    cold_read.emplace(new_key_index ? plan_.BuildReads(period_, *new_key_index)
+                                    : plan_.BuildColdReads(period_, random_()),
+                      QueryGrouping::kIndependent);
+  }
+  const EncodedPipeline& read =
+      cold_read ? *cold_read
+                : SelectWarmRead(acknowledgements_.GetRequiredLsn(freshness, send_time));
   Outcome outcome{.lateness = send_time - scheduled_time};
-  worker_.router.SendPipeline(region_index, period_.database, read,
-                              plan_.GetOptions().weakens_reads ? Freshness{1h} : freshness,
-                              scheduled_time + NodeRouter::kOperationTimeout, outcome);
+  client_.SendPipeline(region_index, read,
+                       plan_.GetOptions().weakens_reads ? Freshness{1h} : freshness,
+                       scheduled_time + NodeRouter::kOperationTimeout, outcome);
   if (outcome.status)
     outcome.status = acknowledgements_.CheckRead(freshness, send_time, outcome.token.lsn);
   if (outcome.status) worker_.GetWindow(scheduled_time).read_count += read.queries.size();
+  const PeakClass local_class = cold_read ? PeakClass::kColdRead : PeakClass::kLocalRead;
+  if (new_key_index) reads_[*new_key_index] = std::move(cold_read);
   const PeakClass remote_class = level == FreshnessLevel::kLinearizable
                                      ? PeakClass::kRemoteLinearizableRead
                                      : PeakClass::kRemoteRead;
-  RecordOutcome(region_index == period_.home_region ? PeakClass::kLocalRead : remote_class,
-                scheduled_time, std::move(outcome));
+  RecordOutcome(region_index == period_.home_region ? local_class : remote_class, scheduled_time,
+                std::move(outcome));
 }
 
 Outcome AwakePeriod::SendWrite(size_t key_index, TimePoint scheduled_time) {
@@ -159,10 +182,10 @@ Outcome AwakePeriod::SendWrite(size_t key_index, TimePoint scheduled_time) {
   const TimePoint send_time = GetTime();
   const Lsn previous_lsn = acknowledgements_.GetRequiredLsn({}, send_time);
   Outcome outcome{.lateness = send_time - scheduled_time};
-  worker_.router.SendPipeline(period_.home_region, period_.database,
-                              {plan_.BuildWrite(period_.seed, key_index, write.write_index).queries,
-                               QueryGrouping::kTransaction},
-                              {}, scheduled_time + NodeRouter::kOperationTimeout, outcome);
+  client_.SendPipeline(period_.home_region,
+                       {plan_.BuildWrite(period_, key_index, write.write_index).queries,
+                        QueryGrouping::kTransaction},
+                       {}, scheduled_time + NodeRouter::kOperationTimeout, outcome);
   if (!outcome.status) return outcome;
   const Lsn lsn = outcome.token.lsn;
   if (!writes_.emplace(lsn, write).second || lsn <= previous_lsn) {

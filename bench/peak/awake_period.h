@@ -3,7 +3,7 @@
 #include <map>
 #include <random>
 
-#include "bench/peak/node_router.h"
+#include "bench/peak/database_client.h"
 #include "bench/peak/peak_plan.h"
 #include "bench/peak/peak_result.h"
 #include "bench/scenarios/lsn_timeline.h"
@@ -13,7 +13,6 @@ namespace wakedb::bench {
 // What the awake periods of one worker share.
 struct PeakWorker {
   const PeakPlan& plan;
-  const Dataset& dataset;
   const NodeRouter& router;
   // The end of the ramp, and of all arrivals.
   TimePoint measurement_start;
@@ -50,17 +49,21 @@ class AwakePeriod {
   void SendWake(TimePoint scheduled_time);
   void SendRead(size_t region_index, TimePoint scheduled_time);
   Outcome SendWrite(size_t key_index, TimePoint scheduled_time);
-  const EncodedPipeline& SelectRead(Lsn required_lsn);
+  const EncodedPipeline& SelectWarmRead(Lsn required_lsn);
+  // Returns a key of the working set that no read has used yet, if one is left.
+  std::optional<size_t> TakeNewKey();
   void RecordOutcome(PeakClass peak_class, TimePoint scheduled_time, Outcome outcome);
 
   PeakWorker& worker_;
   const PeakPlan& plan_;
   const PeriodPlan& period_;
+  DatabaseClient client_;
   std::mt19937_64 random_;
   TimePoint burst_start_;
   TimePoint burst_end_;
-  // By key index, built on first use.
+  // By key index, built on first use. A new key's entry is set once a cold read has loaded it.
   std::vector<std::optional<EncodedPipeline>> reads_;
+  size_t next_new_key_index_ = 0;
   std::map<Lsn, EncodedPipeline> read_backs_;
   uint32_t write_count_ = 0;
   std::map<Lsn, PeriodWrite> writes_;

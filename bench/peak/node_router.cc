@@ -1,6 +1,5 @@
 #include "bench/peak/node_router.h"
 
-#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
@@ -14,23 +13,19 @@ namespace {
 
 constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kHealthCheckTimeout = 1s;
-constexpr Duration kReadAttemptTimeout = 3s;
-// Outlasts a pause of 30 s, so that the answers of a deposed primary are checked too.
-constexpr Duration kWriteAttemptTimeout = 40s;
-// The value of the nodes' Retry-After header.
-constexpr Duration kRefusalDelay = 1s;
-constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
 Result<std::unique_ptr<NodeRouter>> NodeRouter::DiscoverNodes(const Endpoint& any_node,
-                                                              const std::string& bearer_token) try {
+                                                              const std::string& bearer_token,
+                                                              ClientOptions options) try {
   ASSIGN_OR_RETURN(const Json listing, any_node.CallJson("GET", "/admin/v1/nodes"));
   std::map<std::string, std::vector<Json>> entries_by_region;
   for (const Json& entry : listing.at("nodes")) {
     if (entry.at("state") == "active") entries_by_region[entry.at("region")].push_back(entry);
   }
   auto router = std::make_unique<NodeRouter>();
+  router->options_ = std::move(options);
   for (const auto& [region, entries] : entries_by_region) {
     router->nodes_by_region_.emplace_back();
     for (const Json& entry : entries) {
@@ -51,13 +46,23 @@ Result<std::unique_ptr<NodeRouter>> NodeRouter::DiscoverNodes(const Endpoint& an
                    exception.what());
 }
 
-const RoutedNode* NodeRouter::SelectNode(size_t region_index, std::string_view database) const {
-  absl::InlinedVector<const RoutedNode*, 32> healthy_nodes;
+absl::InlinedVector<const RoutedNode*, 32> NodeRouter::ListHealthyNodes(size_t region_index) const {
+  absl::InlinedVector<const RoutedNode*, 32> nodes;
   for (const RoutedNode* node : nodes_by_region_[region_index]) {
-    if (node->is_healthy) healthy_nodes.push_back(node);
+    if (node->is_healthy) nodes.push_back(node);
   }
-  return healthy_nodes.empty() ? nullptr
-                               : *SelectPlacement(healthy_nodes, database, &RoutedNode::id);
+  return nodes;
+}
+
+const RoutedNode* NodeRouter::FindPlacement(size_t region_index, std::string_view database) const {
+  const auto nodes = ListHealthyNodes(region_index);
+  return nodes.empty() ? nullptr : *SelectPlacement(nodes, database, &RoutedNode::id);
+}
+
+const RoutedNode* NodeRouter::SelectNode(size_t region_index, std::string_view database) const {
+  if (!options_.uses_round_robin) return FindPlacement(region_index, database);
+  const auto nodes = ListHealthyNodes(region_index);
+  return nodes.empty() ? nullptr : nodes[request_count_++ % nodes.size()];
 }
 
 void NodeRouter::RunHealthChecks(const std::atomic<bool>& is_finished) {
@@ -73,34 +78,6 @@ void NodeRouter::RunHealthChecks(const std::atomic<bool>& is_finished) {
       }
     });
   }
-}
-
-void NodeRouter::SendPipeline(size_t region_index, const std::string& database,
-                              const EncodedPipeline& pipeline, const Freshness& freshness,
-                              TimePoint deadline, Outcome& outcome) const {
-  const bool is_write = pipeline.grouping == QueryGrouping::kTransaction;
-  std::string last_error;
-  for (; GetTime() < deadline; SleepFor(AddJitter(kRetryDelay)), ++outcome.retry_count) {
-    const RoutedNode* const node = SelectNode(region_index, database);
-    if (node == nullptr) continue;
-    const Result<HttpResponse> response = node->endpoint.SendRequest(
-        BuildPipelineRequest(database, pipeline.body, freshness), outcome.retry_count,
-        is_write ? kWriteAttemptTimeout : kReadAttemptTimeout);
-    if (response) {
-      ReadPipelineHeaders(response->headers, outcome);
-      outcome.status = CheckPipelineResponse(response->body, pipeline.queries, pipeline.grouping);
-      return;
-    }
-    const ErrorCode code = response.error().code;
-    if (!IsRetryable(code) && (is_write || code != ErrorCode::kOutcomeUnknown)) {
-      outcome.status = std::unexpected(response.error());
-      return;
-    }
-    last_error = response.error().message;
-    if (code == ErrorCode::kOverloaded) SleepFor(kRefusalDelay);
-  }
-  outcome.status = MakeError(ErrorCode::kTimeout, "no answer before the deadline; last error: {}",
-                             last_error.empty() ? "none" : last_error);
 }
 
 }  // namespace wakedb::bench

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <atomic>
 #include <deque>
 
 #include "bench/core/endpoint.h"
-#include "bench/core/hrana.h"
 
 namespace wakedb::bench {
 
@@ -17,17 +18,12 @@ struct RoutedNode {
   std::atomic<TimePoint> last_healthy_time;
 };
 
-// One request with its expected answers.
-struct EncodedPipeline {
-  EncodedPipeline(std::vector<Query> pipeline_queries, QueryGrouping query_grouping)
-      : queries(std::move(pipeline_queries)),
-        grouping(query_grouping),
-        body(EncodePipeline(queries, grouping)) {}
-
-  std::vector<Query> queries;
-  // Writes are kTransaction and reads are kIndependent.
-  QueryGrouping grouping;
-  std::string body;
+struct ClientOptions {
+  // Ignores the database's name when it selects a node.
+  bool uses_round_robin = false;
+  bool uses_websocket = false;
+  // If set, signs a token for each database. Otherwise all requests use the run's token.
+  std::string private_key_pem;
 };
 
 // The load balancers of all regions. Each checks its nodes' health, and hashes a database's name
@@ -39,23 +35,24 @@ class NodeRouter {
 
   // Uses the active nodes that `any_node` lists.
   static Result<std::unique_ptr<NodeRouter>> DiscoverNodes(const Endpoint& any_node,
-                                                           const std::string& bearer_token);
+                                                           const std::string& bearer_token,
+                                                           ClientOptions options);
 
+  const ClientOptions& GetOptions() const { return options_; }
   // Sorted.
   const std::vector<std::string>& GetRegions() const { return regions_; }
   const std::deque<RoutedNode>& GetNodes() const { return nodes_; }
-  // Returns null if the region has no healthy node.
+  // These return null if the region has no healthy node. They differ only with `uses_round_robin`.
+  const RoutedNode* FindPlacement(size_t region_index, std::string_view database) const;
   const RoutedNode* SelectNode(size_t region_index, std::string_view database) const;
 
   void RunHealthChecks(const std::atomic<bool>& is_finished);
 
-  // Checks the rows of the answer. Retries after a refusal, and a read after a timeout too. A write
-  // that may have been executed fails with kOutcomeUnknown.
-  void SendPipeline(size_t region_index, const std::string& database,
-                    const EncodedPipeline& pipeline, const Freshness& freshness, TimePoint deadline,
-                    Outcome& outcome) const;
-
  private:
+  absl::InlinedVector<const RoutedNode*, 32> ListHealthyNodes(size_t region_index) const;
+
+  ClientOptions options_;
+  mutable std::atomic<size_t> request_count_ = 0;
   std::vector<std::string> regions_;
   std::deque<RoutedNode> nodes_;
   std::vector<std::vector<const RoutedNode*>> nodes_by_region_;

@@ -55,15 +55,15 @@ Status VerifyWrites(const PeakCluster& cluster, const PeakPlan& plan,
                     const FinishedPeriod& period) {
   const auto& [period_plan, writes] = period;
   RETURN_IF_ERROR(cluster.regions[period_plan.home_region]->SleepDatabase(period_plan.database));
+  DatabaseClient client(*cluster.router, period_plan.database);
   Outcome outcome;
   std::vector<Query> queries;
   for (const PeriodWrite& write : writes) {
-    queries.push_back(
-        *plan.BuildWrite(period_plan.seed, write.key_index, write.write_index).read_back);
+    queries.push_back(*plan.BuildWrite(period_plan, write.key_index, write.write_index).read_back);
     if (queries.size() < kReadBacksPerRequest && &write != &writes.back()) continue;
-    cluster.router->SendPipeline(period_plan.home_region, period_plan.database,
-                                 {std::exchange(queries, {}), QueryGrouping::kIndependent}, {},
-                                 GetTime() + Endpoint::kRequestTimeout, outcome);
+    client.SendPipeline(period_plan.home_region,
+                        {std::exchange(queries, {}), QueryGrouping::kIndependent}, {},
+                        GetTime() + Endpoint::kRequestTimeout, outcome);
     RETURN_IF_ERROR(outcome.status);
   }
   return {};
@@ -105,11 +105,11 @@ void MonitorLoad(const PeakCluster& cluster, const PeakWorker& worker, PeakResul
 
 }  // namespace
 
-Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan,
-                               const Dataset& dataset, uint64_t seed, TimePoint start_time) {
+Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan, uint64_t seed,
+                               TimePoint start_time) {
   const PeakOptions& options = plan.GetOptions();
   const TimePoint measurement_start = start_time + ToDuration(options.ramp_seconds);
-  PeakWorker prototype{plan, dataset, *cluster.router, measurement_start,
+  PeakWorker prototype{plan, *cluster.router, measurement_start,
                        measurement_start + ToDuration(options.seconds)};
   prototype.result.windows.resize(std::lround(options.seconds / options.window_seconds));
   std::vector<PeakWorker> workers(GetRuntime().GetWorkerCount(), prototype);

@@ -16,7 +16,7 @@ struct PeakCluster {
 
 // Runs this generator's share of the load from `start_time`. Then puts each database that it wrote
 // to sleep, drops its caches and reads back every acknowledged write.
-Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan,
-                               const Dataset& dataset, uint64_t seed, TimePoint start_time);
+Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan, uint64_t seed,
+                               TimePoint start_time);
 
 }  // namespace wakedb::bench

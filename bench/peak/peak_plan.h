@@ -25,6 +25,10 @@ struct PeakOptions {
   double burst_seconds = 18;
   double database_skew = 0.5;
   size_t key_count = 64;
+  // The share of read requests whose keys are outside the working set.
+  double miss_share = 0.1;
+  // Lookups, lists and joins, inside and outside the working set alike.
+  std::vector<double> read_weights = {95, 4, 1};
   size_t reads_per_request = 1;
   double remote_read_share = 0.1;
   // Indexed by FreshnessLevel.
@@ -42,6 +46,7 @@ enum class FreshnessLevel : uint8_t { kLinearizable, kBounded, kToken };
 struct PeriodPlan {
   uint64_t seed = 0;
   std::string database;
+  const Dataset* dataset = nullptr;
   size_t home_region = 0;
   // Sends `remote_read_rate`.
   size_t remote_region = 0;
@@ -52,10 +57,11 @@ struct PeriodPlan {
   double write_rate = 0;
 };
 
-// Thread-safe. `dataset` must outlive it.
+// Thread-safe.
 class PeakPlan {
  public:
-  PeakPlan(PeakOptions options, const Dataset& dataset, size_t region_count, uint64_t seed);
+  PeakPlan(PeakOptions options, std::vector<std::shared_ptr<const Dataset>> datasets,
+           size_t region_count, uint64_t seed);
 
   const PeakOptions& GetOptions() const { return options_; }
   // The databases that this generator alone uses, so that it knows all their acknowledged writes.
@@ -63,6 +69,9 @@ class PeakPlan {
   size_t GetDatabaseIndex(size_t own_index) const;
   std::string GetDatabaseName(size_t database_index) const;
   size_t GetHomeRegion(size_t database_index) const { return database_index % region_count_; }
+  size_t GetDatasetIndex(size_t database_index) const {
+    return HashNumber(0, database_index) % datasets_.size();
+  }
 
   // Each `period_index` below GetOwnDatabaseCount() selects another database.
   PeriodPlan PlanPeriod(size_t period_index) const;
@@ -73,25 +82,34 @@ class PeakPlan {
     return static_cast<FreshnessLevel>(freshness_levels_.SelectIndex(random_bits));
   }
 
-  // Returns the point reads of one request.
-  std::vector<Query> BuildReads(uint64_t period_seed, size_t key_index) const;
-  // A `key_index` of `key_count` or more is outside the working set.
-  Operation BuildWrite(uint64_t period_seed, size_t key_index, uint64_t write_index) const;
+  // The keys of lookups, then those of lists, then those of joins.
+  size_t GetWorkingSetSize() const { return read_kinds_.size(); }
+  // Whether the key was not in the working set of the previous awake period. Key 0 always was.
+  bool IsNewKey(size_t key_index) const;
+
+  // Returns the reads of one request.
+  std::vector<Query> BuildReads(const PeriodPlan& period, size_t key_index) const;
+  // The same with uniformly random keys of the whole database.
+  std::vector<Query> BuildColdReads(const PeriodPlan& period, uint64_t random_bits) const;
+  // A `key_index` of GetWorkingSetSize() or more is outside the working set.
+  Operation BuildWrite(const PeriodPlan& period, size_t key_index, uint64_t write_index) const;
   // Returns a random key of the previous awake period.
   size_t SelectPreviousKey(uint64_t random_bits) const;
   // Returns the awake period that the sources have before they are forked.
-  std::vector<Operation> BuildSourcePeriod() const;
+  std::vector<Operation> BuildSourcePeriod(const Dataset& dataset) const;
 
  private:
   size_t GetWriteKeyCount() const { return (options_.key_count + 3) / 4; }
   uint64_t GetKey(uint64_t period_seed, size_t key_index) const;
 
   PeakOptions options_;
-  const Dataset& dataset_;
+  std::vector<std::shared_ptr<const Dataset>> datasets_;
   size_t region_count_;
   uint64_t seed_;
   Permutation database_order_;
   Distribution wake_variants_;
+  // By key index.
+  std::vector<OperationKind> read_kinds_;
   Distribution read_keys_;
   Distribution write_keys_;
   Distribution freshness_levels_;

@@ -45,6 +45,16 @@ Json ComputeStoreRates(const ClusterSample& start, const ClusterSample& end, dou
   return rates;
 }
 
+double ComputeStoreCores(const ClusterSample& start, const ClusterSample& end, double seconds) {
+  double cpu_seconds = 0;
+  for (size_t index = 0; index < start.store_statistics.size(); ++index) {
+    if (start.store_statistics[index].empty()) continue;
+    cpu_seconds += Json::parse(end.store_statistics[index]).value("cpu_seconds", 0.0) -
+                   Json::parse(start.store_statistics[index]).value("cpu_seconds", 0.0);
+  }
+  return cpu_seconds / seconds;
+}
+
 // Returns NaN if the node restarted or missed a sample.
 double ComputeCores(std::span<const ClusterSample> samples, size_t window_index, size_t node_index,
                     double window_seconds) {
@@ -73,6 +83,7 @@ Json DescribeWindow(const PeakResult& result, size_t index, double seconds) {
          {std::pair("p50", 0.5), std::pair("p99", 0.99), std::pair("p999", 0.999)})
       row[fmt::format("{}_{}", name, suffix)] = GetQuantileMs(measurements->latency, fraction);
   }
+  row["cold_p99"] = GetQuantileMs(window.GetClass(kColdRead).latency, 0.99);
   row["remote_p99"] = GetQuantileMs(window.GetClass(kRemoteRead).latency, 0.99);
   row["failover_p99"] = GetQuantileMs(window.GetClass(kFailover).latency, 0.99);
   row["failed"] = MergeClasses(window, window.classes.size()).failure_count;
@@ -137,7 +148,8 @@ Json BuildHeadline(const PeakWindow& total, double seconds, const Json& store_ra
     return total.GetClass(peak_class).GetSuccessCount();
   };
   const double remote_count = count_answers(kRemoteRead) + count_answers(kRemoteLinearizableRead);
-  const double read_request_count = count_answers(kLocalRead) + remote_count;
+  const double read_request_count =
+      count_answers(kLocalRead) + count_answers(kColdRead) + remote_count;
   const StoreCounters store{
       store_rates["get_count"],
       store_rates["put_count"].get<double>() + store_rates["copy_count"].get<double>(),
@@ -149,6 +161,7 @@ Json BuildHeadline(const PeakWindow& total, double seconds, const Json& store_ra
       {"remote_read_percent", 100 * remote_count / read_request_count},
       {"replica_served_percent", 100 * total.replica_read_count / count_answers(kRemoteRead)},
       {"cache_hit_percent", 100 * total.cache_hit_count / read_request_count},
+      {"gets_per_second", store.get_count},
       {"puts_per_second", store.put_count},
       {"dollars_per_hour", store.ComputeDollars() * 3600}};
 }
@@ -189,10 +202,13 @@ Result<Report> BuildPeakReport(const PeakResult& result, const PeakReportOptions
   AddChecks(result, options.allows_failures, report);
 
   Json headline = BuildHeadline(total, seconds, store_rates["all"]);
+  // WebSocket responses have no Server-Timing.
+  if (configuration.value("websocket", false)) headline.erase("cache_hit_percent");
   double node_cores = 0;
   for (const Json& node : report.sections["nodes"])
     node_cores += std::fmax(0, node["mean_cores"].get<double>());
   headline["node_cores"] = node_cores;
+  headline["store_cores"] = ComputeStoreCores(result.samples[first], result.samples[end], seconds);
   headline["generator_cores"] =
       std::reduce(result.generator_cores.begin(), result.generator_cores.end());
   report.sections["headline"] = headline;

@@ -13,6 +13,8 @@ namespace wakedb::bench {
 // The first five are the wake classes W1 to W5.
 enum class PeakClass : uint8_t {
   kLocalRead = 5,
+  // A local read outside the working set.
+  kColdRead,
   kRemoteRead,
   kRemoteLinearizableRead,
   kCommit,
@@ -20,13 +22,13 @@ enum class PeakClass : uint8_t {
 };
 
 inline constexpr auto kPeakClassNames =
-    std::to_array<const char*>({"W1", "W2", "W3", "W4", "W5", "local_read", "remote_read",
-                                "remote_linearizable_read", "commit", "failover"});
+    std::to_array<const char*>({"W1", "W2", "W3", "W4", "W5", "local_read", "cold_read",
+                                "remote_read", "remote_linearizable_read", "commit", "failover"});
 
 // The operations that were scheduled in one interval of the run.
 struct PeakWindow {
   std::vector<Measurements> classes{kPeakClassNames.size()};
-  // Answered point reads. A request can carry several.
+  // Answered reads. A request can carry several.
   uint64_t read_count = 0;
   // Answered read requests that made no store request, and that a replica served.
   uint64_t cache_hit_count = 0;
@@ -67,7 +69,7 @@ struct ClusterSample {
 
 // What one or more generators measured. Windows start after the ramp.
 struct PeakResult {
-  static constexpr ObjectFormat kFormat = {"WKPR", 1};
+  static constexpr ObjectFormat kFormat = {"WKPR", 2};
 
   // The options that all generators must share, as JSON.
   std::string configuration;

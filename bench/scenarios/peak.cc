@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+#include <ranges>
+
 #include "bench/core/arrivals.h"
 #include "bench/peak/peak_load.h"
 #include "bench/peak/peak_report.h"
 #include "bench/scenarios/scenarios.h"
 #include "runtime/sync.h"
+#include "server/jwt.h"
 
 namespace wakedb::bench {
 namespace {
@@ -16,7 +20,13 @@ constexpr size_t kForkConcurrency = 768;
 
 struct PeakCommandOptions {
   PeakOptions load;
+  ClientOptions client;
   PeakReportOptions report;
+  // Multiplies the rates of `load`.
+  double scale = 1;
+  std::string private_key_file;
+  // Files whose names without the extension name the sources. Only the step "import" reads them.
+  std::vector<std::string> dataset_files;
   std::vector<std::string> steps = {"import", "fork", "load"};
   int64_t start_unix_seconds = 0;
   std::string result_file;
@@ -40,6 +50,10 @@ Status ValidateOptions(const PeakCommandOptions& options) {
   RETURN_IF_ERROR(
       require(load.generator_count == 1 || options.steps.size() == 1,
               "with several --generators, run one of --steps at a time on all of them"));
+  RETURN_IF_ERROR(
+      require(std::ranges::max(load.read_weights) > 0, "--read-mix needs a positive weight"));
+  RETURN_IF_ERROR(require(!options.client.uses_websocket || load.reads_per_request == 1,
+                          "--websocket needs --reads-per-request 1"));
   if (!options.HasStep("load")) return {};
   RETURN_IF_ERROR(require(std::fmod(load.seconds, load.window_seconds) == 0,
                           "--seconds must be a multiple of --window-seconds"));
@@ -59,26 +73,28 @@ class PeakCommand {
 
   Status RunSteps(Cluster& entry) {
     RETURN_IF_ERROR(ValidateOptions(options_));
-    ASSIGN_OR_RETURN(source_, run_.GetSourceName());
+    RETURN_IF_ERROR(ListSources());
     RETURN_IF_ERROR(ConnectToRegions(entry));
     if (options_.HasStep("import") || options_.HasStep("fork"))
       RETURN_IF_ERROR(entry.SetStoreProfile("local"));
     if (options_.HasStep("import"))
-      RETURN_IF_ERROR(
-          RunOnAllWorkers(GetRegionCount(), std::bind_front(&PeakCommand::ImportSource, this)));
+      RETURN_IF_ERROR(RunOnAllWorkers(GetRegionCount() * sources_.size(),
+                                      std::bind_front(&PeakCommand::ImportSource, this)));
     if (!options_.HasStep("fork") && !options_.HasStep("load")) return {};
 
     const size_t region = load_.generator_index % GetRegionCount();
-    ASSIGN_OR_RETURN(const auto dataset,
-                     PrepareSource(*cluster_.regions[region], GetSourceName(region), ""));
-    const PeakPlan plan(load_, *dataset, GetRegionCount(), run_.seed);
+    std::vector<std::shared_ptr<const Dataset>> datasets(sources_.size());
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      ASSIGN_OR_RETURN(datasets[index],
+                       PrepareSource(*cluster_.regions[region], GetSourceName(index, region), ""));
+    }
+    const PeakPlan plan(load_, std::move(datasets), GetRegionCount(), run_.seed);
     if (options_.HasStep("fork")) RETURN_IF_ERROR(ForkDatabases(plan));
     if (!options_.HasStep("load")) return {};
 
     RETURN_IF_ERROR(entry.SetStoreProfile(run_.profile));
     ASSIGN_OR_RETURN(const TimePoint start_time, GetStartTime());
-    ASSIGN_OR_RETURN(PeakResult result,
-                     RunPeakLoad(cluster_, plan, *dataset, run_.seed, start_time));
+    ASSIGN_OR_RETURN(PeakResult result, RunPeakLoad(cluster_, plan, run_.seed, start_time));
     result.configuration = DescribeConfiguration().dump();
     if (!options_.result_file.empty()) RETURN_IF_ERROR(result.WriteFile(options_.result_file));
     if (load_.generator_count > 1) return {};
@@ -87,15 +103,37 @@ class PeakCommand {
   }
 
  private:
+  struct Source {
+    std::string name;
+    std::string file;
+  };
+
   size_t GetRegionCount() const { return cluster_.router->GetRegions().size(); }
 
-  std::string GetSourceName(size_t region) const {
-    return fmt::format("{}-{}", source_, cluster_.router->GetRegions()[region]);
+  Status ListSources() {
+    for (const std::string& file : options_.dataset_files) {
+      ASSIGN_OR_RETURN(std::string name, RunOptions{.dataset_file = file}.GetSourceName());
+      sources_.push_back({std::move(name), file});
+    }
+    if (!sources_.empty()) return {};
+    ASSIGN_OR_RETURN(std::string name, run_.GetSourceName());
+    sources_.push_back({std::move(name), run_.dataset_file});
+    return {};
+  }
+
+  std::string GetSourceName(size_t source_index, size_t region) const {
+    return fmt::format("{}-{}", sources_[source_index].name, cluster_.router->GetRegions()[region]);
   }
 
   Status ConnectToRegions(const Cluster& entry) {
-    ASSIGN_OR_RETURN(cluster_.router,
-                     NodeRouter::DiscoverNodes(entry.GetNode(0), run_.cluster.bearer_token));
+    ClientOptions client = options_.client;
+    if (!options_.private_key_file.empty()) {
+      std::getline(std::ifstream(options_.private_key_file), client.private_key_pem, '\0');
+      RETURN_IF_ERROR(SignJwt("{}", client.private_key_pem));
+    }
+    ASSIGN_OR_RETURN(
+        cluster_.router,
+        NodeRouter::DiscoverNodes(entry.GetNode(0), run_.cluster.bearer_token, std::move(client)));
     for (size_t region = 0; region < GetRegionCount(); ++region) {
       ClusterOptions options{.bearer_token = run_.cluster.bearer_token};
       for (const Endpoint& store : entry.GetStores()) options.store_urls.push_back(store.GetUrl());
@@ -108,13 +146,15 @@ class PeakCommand {
   }
 
   // The forks inherit the source's record of its last working set.
-  Status ImportSource(size_t region) {
+  Status ImportSource(size_t index) {
+    const size_t region = index / sources_.size();
+    const size_t source_index = index % sources_.size();
     if (region % load_.generator_count != load_.generator_index) return {};
     Cluster& cluster = *cluster_.regions[region];
-    const std::string name = GetSourceName(region);
-    ASSIGN_OR_RETURN(const auto dataset, PrepareSource(cluster, name, run_.dataset_file));
+    const std::string name = GetSourceName(source_index, region);
+    ASSIGN_OR_RETURN(const auto dataset, PrepareSource(cluster, name, sources_[source_index].file));
     for (const Operation& operation :
-         PeakPlan(load_, *dataset, GetRegionCount(), GenerateRandom()).BuildSourcePeriod())
+         PeakPlan(load_, {}, GetRegionCount(), GenerateRandom()).BuildSourcePeriod(*dataset))
       RETURN_IF_ERROR(cluster.ExecuteOperation(0, name, operation, GetTime()).status);
     return cluster.SleepDatabase(name);
   }
@@ -124,8 +164,8 @@ class PeakCommand {
     const auto fork_database = [&](size_t own_index) {
       const size_t index = plan.GetDatabaseIndex(own_index);
       const size_t region = plan.GetHomeRegion(index);
-      const Status status = cluster_.regions[region]->ForkDatabase(plan.GetDatabaseName(index),
-                                                                   GetSourceName(region));
+      const Status status = cluster_.regions[region]->ForkDatabase(
+          plan.GetDatabaseName(index), GetSourceName(plan.GetDatasetIndex(index), region));
       return status.HasError(ErrorCode::kAlreadyExists) ? Status() : status;
     };
     return RunOnAllWorkers(plan.GetOwnDatabaseCount(), fork_database, kForkConcurrency);
@@ -149,6 +189,14 @@ class PeakCommand {
             {"reads_per_second", load_.read_rate},
             {"writes_per_second", load_.write_rate},
             {"reads_per_request", load_.reads_per_request},
+            {"sources",
+             fmt::format("{}", fmt::join(sources_ | std::views::transform(&Source::name), ","))},
+            {"miss_share", load_.miss_share},
+            {"read_mix", fmt::format("{}", fmt::join(load_.read_weights, ","))},
+            {"websocket", options_.client.uses_websocket},
+            {"round_robin", options_.client.uses_round_robin},
+            {"tls", cluster_.router->GetNodes()[0].endpoint.GetUrl().starts_with("https:")},
+            {"database_tokens", !options_.private_key_file.empty()},
             {"remote_share", load_.remote_read_share},
             {"freshness_mix", fmt::format("{}", fmt::join(load_.freshness_weights, ","))},
             {"max_staleness_ms", load_.max_staleness_ms},
@@ -164,7 +212,7 @@ class PeakCommand {
   const PeakCommandOptions& options_;
   const PeakOptions& load_;
   const RunOptions& run_;
-  std::string source_;
+  std::vector<Source> sources_;
   PeakCluster cluster_;
 };
 
@@ -179,7 +227,7 @@ void AddReportOptions(CLI::App& command, PeakReportOptions& options) {
 void AddLoadOptions(CLI::App& command, PeakOptions& load) {
   AddNumberOption(command, "--databases", load.database_count, 1, "Databases of the fleet");
   AddNumberOption(command, "--wakes-per-minute", load.wakes_per_minute, 1, "Wakes of the fleet");
-  AddNumberOption(command, "--reads", load.read_rate, 0, "Point reads per second of the fleet");
+  AddNumberOption(command, "--reads", load.read_rate, 0, "Reads per second of the fleet");
   AddNumberOption(command, "--writes", load.write_rate, 0, "Transactions per second of the fleet");
   AddNumberOption(command, "--seconds", load.seconds, 1, "Duration after the ramp");
   AddNumberOption(command, "--ramp-seconds", load.ramp_seconds, 0,
@@ -190,9 +238,15 @@ void AddLoadOptions(CLI::App& command, PeakOptions& load) {
                   "Duration of a woken database's reads and writes");
   AddNumberOption(command, "--database-skew", load.database_skew, 0,
                   "Zipfian exponent of the load over the busy databases");
-  AddNumberOption(command, "--keys", load.key_count, 1, "Working set of each database");
+  AddNumberOption(command, "--keys", load.key_count, 1, "Lookups in each database's working set");
+  command.add_option("--miss-share", load.miss_share, "Share of reads outside the working set")
+      ->check(CLI::Range(0.0, 1.0));
+  command.add_option("--read-mix", load.read_weights, "Weights of lookups, lists and joins")
+      ->delimiter(',')
+      ->expected(3)
+      ->check(CLI::Range(0.0, 1e9).description(""));
   AddNumberOption(command, "--reads-per-request", load.reads_per_request, 1,
-                  "Point reads in one pipeline");
+                  "Reads in one pipeline");
   command
       .add_option("--remote-share", load.remote_read_share, "Share of reads from another region")
       ->check(CLI::Range(0.0, 0.5));
@@ -218,6 +272,21 @@ ClusterCommand ConfigurePeak(CLI::App& command) {
   auto options = std::make_shared<PeakCommandOptions>();
   command.description("Wakes, reads and writes of a whole fleet in all regions");
   AddLoadOptions(command, options->load);
+  AddNumberOption(command, "--scale", options->scale, 0.0001,
+                  "Factor on the rates of wakes, reads and writes; one region of 12 is 0.08333");
+  command
+      .add_option("--datasets", options->dataset_files,
+                  "Files that equal shares of the fleet are forks of, instead of --dataset")
+      ->delimiter(',')
+      ->take_all();
+  command.add_flag("--websocket", options->client.uses_websocket,
+                   "Use WebSocket after each database's first operation");
+  command.add_flag("--round-robin", options->client.uses_round_robin,
+                   "Send requests to a region's nodes in turn, whatever their database");
+  command
+      .add_option("--private-key-file", options->private_key_file,
+                  "Key that signs a token for each database")
+      ->check(CLI::ExistingFile);
   AddReportOptions(command, options->report);
   command.add_option("--steps", options->steps, "Steps to run")
       ->delimiter(',')
@@ -229,7 +298,11 @@ ClusterCommand ConfigurePeak(CLI::App& command) {
       ->check(CLI::Range(0.0, 4e9).description(""));
   command.add_option("--result", options->result_file, "Output file for peak-merge");
   return [options](const RunOptions& run, Cluster& cluster) {
-    return PeakCommand(*options, run).RunSteps(cluster);
+    PeakCommandOptions scaled = *options;
+    for (double* rate :
+         {&scaled.load.wakes_per_minute, &scaled.load.read_rate, &scaled.load.write_rate})
+      *rate *= scaled.scale;
+    return PeakCommand(scaled, run).RunSteps(cluster);
   };
 }
 

@@ -8,14 +8,14 @@ namespace wakedb::bench {
 namespace {
 
 TEST(PeakPlanTest, GeneratorsWakeEachDatabaseOnceAndAddUpToTheFleetRates) {
-  const auto dataset = CreateDataset({});
+  const std::shared_ptr<const Dataset> dataset = *CreateDataset({});
   PeakOptions options{.database_count = 100003, .reads_per_request = 5, .generator_count = 7};
   std::set<std::string> names;
   double local_request_rate = 0;
   double remote_request_rate = 0;
   double write_rate = 0;
   for (; options.generator_index < options.generator_count; ++options.generator_index) {
-    const PeakPlan plan(options, **dataset, 12, 1);
+    const PeakPlan plan(options, {dataset}, 12, 1);
     for (size_t index = 0; index < plan.GetOwnDatabaseCount(); ++index) {
       const PeriodPlan period = plan.PlanPeriod(index);
       ASSERT_TRUE(names.insert(period.database).second);
@@ -30,6 +30,26 @@ TEST(PeakPlanTest, GeneratorsWakeEachDatabaseOnceAndAddUpToTheFleetRates) {
   EXPECT_NEAR(local_request_rate * busy_share, 270000, 5000);
   EXPECT_NEAR(remote_request_rate * busy_share, 30000, 1000);
   EXPECT_NEAR(write_rate * busy_share, 40000, 800);
+}
+
+TEST(PeakPlanTest, ColdReadsHaveTheReadMixAndRarelyRepeatAKey) {
+  const PeakPlan plan({.read_weights = {70, 20, 10}}, {*CreateDataset({.scale = 100000})}, 1, 1);
+  const PeriodPlan period = plan.PlanPeriod(0);
+  for (const bool is_cold : {false, true}) {
+    std::set<Row> keys;
+    int list_count = 0;
+    int join_count = 0;
+    for (uint64_t index = 0; index < 2000; ++index) {
+      const uint64_t bits = HashNumber(1, index);
+      const Query query = (is_cold ? plan.BuildColdReads(period, bits)
+                                   : plan.BuildReads(period, plan.SelectReadKey(bits)))[0];
+      keys.insert(query.arguments);
+      if (query.expected_rows.size() > 1) ++(query.sql.contains("JOIN") ? join_count : list_count);
+    }
+    EXPECT_NEAR(list_count, 400, 60);
+    EXPECT_NEAR(join_count, 200, 45);
+    EXPECT_NEAR(keys.size(), is_cold ? 2000 : plan.GetWorkingSetSize(), 10);
+  }
 }
 
 PeakResult CreateResult(uint64_t generator_index) {
