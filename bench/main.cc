@@ -19,7 +19,7 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"commits", ConfigureCommits},        {"replicas", ConfigureReplicas},
     {"failover", ConfigureFailover},      {"noisy-neighbor", ConfigureNoisyNeighbor},
     {"idle-memory", ConfigureIdleMemory}, {"skew", ConfigureSkew},
-    {"misses", ConfigureMisses},
+    {"misses", ConfigureMisses},          {"regions", ConfigureRegions},
 };
 
 constexpr std::pair<const char*, ClusterCommand (*)(CLI::App&)> kClusterCommands[] = {

@@ -67,6 +67,8 @@ class Cluster {
   // Also drops the database's cached data on all nodes.
   Status SleepDatabase(std::string_view database);
   Status DeleteDatabase(std::string_view database);
+  // Changes the primary region, and waits until the data has followed.
+  Status MoveDatabase(std::string_view database, const std::string& region, TimePoint deadline);
   // Returns a numeric field of the database's status, without waking it.
   Result<double> FetchStatusField(std::string_view database, const char* field);
 

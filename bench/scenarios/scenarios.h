@@ -19,6 +19,7 @@ Scenario ConfigureCommits(CLI::App& command);
 Scenario ConfigureNoisyNeighbor(CLI::App& command);
 Scenario ConfigureIdleMemory(CLI::App& command);
 Scenario ConfigureReplicas(CLI::App& command);
+Scenario ConfigureRegions(CLI::App& command);
 Scenario ConfigureFailover(CLI::App& command);
 ClusterCommand ConfigureWarmSql(CLI::App& command);
 ClusterCommand ConfigureColdSql(CLI::App& command);

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kHeapTuningInterval = 200ms;
 constexpr Duration kCredentialsRenewalInterval = 5s;
+constexpr Duration kCatalogCheckTimeout = 3s;
 
 struct ServeCommand {
   ServeConfig config;
@@ -83,13 +84,23 @@ Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig&
   return stores;
 }
 
+// A node serves its own region's databases without the catalog, so only a bucket that answers
+// wrongly prevents the start.
+Status CheckCatalogStore(ObjectStore& store) {
+  const Status status = CheckConditionalWrites(store, GetTime() + kCatalogCheckTimeout);
+  if (status || !(IsRetryable(status.error().code) || status.HasError(ErrorCode::kOutcomeUnknown)))
+    return status;
+  spdlog::warn("catalog_unreachable error={:?}", status.error().message);
+  return {};
+}
+
 // Other regions' buckets are checked by their own nodes, so that an outage there blocks no start.
 Status CheckStores(const RegionalStores& stores, const NodeOptions& node) {
-  ObjectStore* const checked[] = {stores.default_store.get(), &stores.GetStore(node.region)};
-  const size_t count = checked[0] == checked[1] ? 1 : 2;
-  const TimePoint deadline = GetTime() + node.start_timeout;
+  ObjectStore& local_store = stores.GetStore(node.region);
+  const size_t count = &local_store == stores.default_store.get() ? 1 : 2;
   return RunConcurrently(count, count, [&](size_t index) {
-    return CheckConditionalWrites(*checked[index], deadline);
+    return index == 0 ? CheckConditionalWrites(local_store, GetTime() + node.start_timeout)
+                      : CheckCatalogStore(*stores.default_store);
   });
 }
 

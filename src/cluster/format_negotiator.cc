@@ -22,11 +22,26 @@ struct StoredFormatLevel {
   WAKEDB_FIELDS(level)
 };
 
+SharedBytes EncodeLevel(FormatLevel level) {
+  return ShareBytes(EncodeObject(StoredFormatLevel{std::to_underlying(level)}));
+}
+
+// The level follows from the heartbeats, so a damaged object counts as the lowest.
+FormatLevel DecodeLevel(const StoredObject& object) {
+  return FormatLevel{DecodeObject<StoredFormatLevel>(object.bytes, kFormatLevelKey)
+                         .value_or(StoredFormatLevel())
+                         .level};
+}
+
 }  // namespace
 
 Status FormatNegotiator::CheckLocalLevel(TimePoint deadline) {
   // A node must be able to start while the default bucket is unreachable.
-  std::ignore = ReadLevel(std::min(deadline, GetTime() + kStartTimeout));
+  if (!ReadLevel(std::min(deadline, GetTime() + kStartTimeout))) {
+    const auto copy = local_store_.GetObject(std::string(kFormatLevelKey), std::nullopt,
+                                             {std::min(deadline, GetTime() + kStartTimeout)});
+    if (copy) SetLevel(std::max(DecodeLevel(*copy), GetLevel()));
+  }
   if (level_ <= local_level_) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "the cluster already uses format level {}, but this node's release or "
@@ -35,8 +50,8 @@ Status FormatNegotiator::CheckLocalLevel(TimePoint deadline) {
 }
 
 void FormatNegotiator::StartNegotiation(TimePoint deadline) {
-  if (level_ >= local_level_) return;
-  std::ignore = RaiseLevel(std::min(deadline, GetTime() + kAttemptTimeout));
+  if (level_ < local_level_)
+    std::ignore = RaiseLevel(std::min(deadline, GetTime() + kAttemptTimeout));
   SpawnFiber([this] {
     std::string logged_reason;
     for (Duration interval = kMinRetryInterval; level_ < local_level_;
@@ -47,7 +62,15 @@ void FormatNegotiator::StartNegotiation(TimePoint deadline) {
       logged_reason = status.error().message;
       spdlog::info("format_level_held reason={:?}", logged_reason);
     }
+    StoreLocalCopy(GetTime() + kAttemptTimeout);
   });
+}
+
+// Every start repeats this, and a lower or missing copy is still a lower bound.
+void FormatNegotiator::StoreLocalCopy(TimePoint deadline) {
+  if (&local_store_ == stores_.default_store.get() || level_ == FormatLevel::kV1) return;
+  std::ignore =
+      local_store_.PutObject(std::string(kFormatLevelKey), EncodeLevel(level_), {}, {deadline});
 }
 
 Status FormatNegotiator::ReadLevel(TimePoint deadline) {
@@ -59,11 +82,7 @@ Status FormatNegotiator::ReadLevel(TimePoint deadline) {
   }
   RETURN_IF_ERROR(object);
   condition_ = PutCondition::RequireEtag(object->etag);
-  // The level follows from the heartbeats, so a damaged object is overwritten.
-  const FormatLevel level{DecodeObject<StoredFormatLevel>(object->bytes, kFormatLevelKey)
-                              .value_or(StoredFormatLevel())
-                              .level};
-  SetLevel(std::max(level, GetLevel()));
+  SetLevel(std::max(DecodeLevel(*object), GetLevel()));
   return {};
 }
 
@@ -75,9 +94,7 @@ Status FormatNegotiator::RaiseLevel(TimePoint deadline) {
     return CheckHeartbeats(*stores[index], deadline);
   }));
   const auto etag = stores_.default_store->PutObject(
-      std::string(kFormatLevelKey),
-      ShareBytes(EncodeObject(StoredFormatLevel{std::to_underlying(local_level_)})), condition_,
-      {deadline});
+      std::string(kFormatLevelKey), EncodeLevel(local_level_), condition_, {deadline});
   if (etag.HasError(ErrorCode::kPreconditionFailed)) return ReadLevel(deadline);
   RETURN_IF_ERROR(etag);
   SetLevel(local_level_);

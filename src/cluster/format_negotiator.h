@@ -11,11 +11,14 @@ inline constexpr std::string_view kFormatLevelKey = "cluster/format-level";
 
 // Tracks the cluster's format level, which is stored in the default bucket and only rises. It
 // raises the level to `local_level` when every heartbeat of the last hour, in every bucket, has at
-// least that level. It lives as long as the process. Only GetLevel() is thread-safe.
+// least that level. Each other bucket has a copy, for nodes that start during an outage of the
+// default one. It lives as long as the process. Only GetLevel() is thread-safe.
 class FormatNegotiator {
  public:
-  FormatNegotiator(RegionalStores stores, FormatLevel local_level)
-      : stores_(std::move(stores)), local_level_(local_level) {}
+  FormatNegotiator(RegionalStores stores, std::string_view region, FormatLevel local_level)
+      : stores_(std::move(stores)),
+        local_store_(stores_.GetStore(region)),
+        local_level_(local_level) {}
 
   // A lower bound of the stored level.
   FormatLevel GetLevel() const { return level_; }
@@ -29,11 +32,13 @@ class FormatNegotiator {
 
  private:
   Status ReadLevel(TimePoint deadline);
+  void StoreLocalCopy(TimePoint deadline);
   Status RaiseLevel(TimePoint deadline);
   Status CheckHeartbeats(ObjectStore& store, TimePoint deadline) const;
   void SetLevel(FormatLevel level);
 
   const RegionalStores stores_;
+  ObjectStore& local_store_;
   const FormatLevel local_level_;
   std::atomic<FormatLevel> level_ = FormatLevel::kV1;
   PutCondition condition_ = PutCondition::RequireAbsent();

@@ -64,7 +64,7 @@ class HeartbeatMembership final : public Membership {
                 std::bind_front(&HeartbeatMembership::HandleLocalWrite, this)),
         reader_(stores, options.failure_timeout,
                 std::bind_front(&HeartbeatMembership::HandleRead, this)),
-        formats_(stores, local_node_->GetFormatLevel()),
+        formats_(stores, local_node_->region, local_node_->GetFormatLevel()),
         detector_(local_node_, options) {}
 
   // Writes before it lists, so of two nodes that join together at least one sees the other.

@@ -21,7 +21,8 @@ enum class PeerMethod : uint8_t {
   kAssignDatabase,
   kSampleUsage,
   kRestoreDatabase,
-  kMaxValue = kRestoreDatabase,
+  kRelocateDatabase,
+  kMaxValue = kRelocateDatabase,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

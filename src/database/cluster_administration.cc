@@ -19,14 +19,19 @@ namespace {
 
 constexpr Duration kOperationTimeout = 30s;
 constexpr Duration kPurgeTimeout = 2min;
+constexpr Duration kHintRemovalTimeout = 1s;
 constexpr size_t kListConcurrency = 128;
 
 TimePoint MakeDeadline() { return GetTime() + kOperationTimeout; }
 
-DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) {
+DatabaseStatus DescribeManifest(const NodeContext& node, const std::string& name,
+                                const Manifest& manifest) {
   const StoredSnapshot& snapshot = manifest.snapshot;
   DatabaseStatus status{.name = name,
                         .primary_region = manifest.primary_region,
+                        .data_region = NeedsRelocation(node.stores, manifest)
+                                           ? manifest.home_region
+                                           : manifest.primary_region,
                         .epoch = manifest.epoch,
                         .token = {manifest.database_id, snapshot.commit.lsn},
                         .page_size = snapshot.page_size,
@@ -48,10 +53,12 @@ void ApplySettings(const DatabaseSettings& settings, Manifest& manifest) {
 class ClusterAdministration final : public Administration {
  public:
   ClusterAdministration(const NodeContext& node, Catalog& catalog, OwnerControl& control,
-                        UsageSampler& usage_sampler, RestoreService& restores)
+                        RelocationService& relocations, UsageSampler& usage_sampler,
+                        RestoreService& restores)
       : node_(node),
         catalog_(catalog),
         control_(control),
+        relocations_(relocations),
         usage_sampler_(usage_sampler),
         restores_(restores) {}
 
@@ -67,10 +74,17 @@ class ClusterAdministration final : public Administration {
   Result<DatabaseStatus> ForkDatabase(const std::string& name, const ForkSource& source,
                                       const DatabaseSettings& settings) override {
     RETURN_IF_ERROR(ValidateName("database", source.database_name));
-    ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
-    ASSIGN_OR_RETURN(const VersionedManifest parent,
-                     control_.FlushDatabase(source.database_name, MakeDeadline()));
-    return CreateFork(name, std::move(manifest), settings, source, parent.manifest);
+    for (const TimePoint deadline = MakeDeadline();;) {
+      ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+      ASSIGN_OR_RETURN(const VersionedManifest parent,
+                       control_.FlushDatabase(source.database_name, MakeDeadline()));
+      auto fork = CreateFork(name, std::move(manifest), settings, source, parent.manifest);
+      if (!fork.HasError(ErrorCode::kUnavailable) || GetTime() >= deadline) return fork;
+      // A relocation of the source invalidates the pin.
+      const auto current = FindManifest(source.database_name);
+      if (!current || current->manifest.GetStorageId() == parent.manifest.GetStorageId())
+        return fork;
+    }
   }
 
   Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
@@ -119,7 +133,7 @@ class ClusterAdministration final : public Administration {
     VerificationReport report;
     RETURN_IF_ERROR(
         ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) -> Status {
-          report.status = DescribeManifest(name, manifest);
+          report.status = DescribeManifest(node_, name, manifest);
           RETURN_IF_ERROR(
               VerifyDatabaseFile(store, manifest.snapshot, node_.storage.GetTransferLimits()));
           RETURN_IF_ERROR(VerifyStoredSchema(node_, manifest));
@@ -131,7 +145,7 @@ class ClusterAdministration final : public Administration {
 
   Result<DatabaseStatus> InspectDatabase(const std::string& name) override {
     ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
-    DatabaseStatus status = DescribeManifest(name, stored.manifest);
+    DatabaseStatus status = DescribeManifest(node_, name, stored.manifest);
     if (std::optional<OwnerStatus> owner = control_.InspectOwner(name, stored.manifest)) {
       status.token.lsn = owner->commit.lsn;
       status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
@@ -154,7 +168,7 @@ class ClusterAdministration final : public Administration {
           listing.databases[index].name = page.names[index];
           if (stored.HasError(ErrorCode::kCorrupt)) return {};
           RETURN_IF_ERROR(stored);
-          listing.databases[index] = DescribeManifest(page.names[index], stored->manifest);
+          listing.databases[index] = DescribeManifest(node_, page.names[index], stored->manifest);
           return {};
         }));
     std::erase_if(listing.databases,
@@ -172,7 +186,9 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(ValidateSettings(settings));
     ASSIGN_OR_RETURN(const auto released,
                      UpdateSettings(name, std::bind_front(ApplySettings, settings)));
-    return DescribeManifest(name, released.manifest);
+    catalog_.PublishLocation(name, released.manifest.GetLocation());
+    relocations_.RequestRelocation(name, released.manifest);
+    return DescribeManifest(node_, name, released.manifest);
   }
 
   Status SleepDatabase(const std::string& name, bool drop_cache) override {
@@ -199,7 +215,7 @@ class ClusterAdministration final : public Administration {
     if (!released.manifest.owner)
       control_.ReleaseClaimingPrimary(name, released.manifest, MakeDeadline());
     RETURN_IF_ERROR(DropCaches(name, released.manifest.database_id, MakeDeadline()));
-    return DescribeManifest(name, released.manifest);
+    return DescribeManifest(node_, name, released.manifest);
   }
 
   Status DeleteDatabase(const std::string& name) override {
@@ -208,7 +224,7 @@ class ClusterAdministration final : public Administration {
                                              ? DeletionMode::kRestorable
                                              : DeletionMode::kPermanent));
     // After a failure, garbage collection or the next operation on the name does this.
-    std::ignore = catalog_.FinishDeletion(name, {MakeDeadline()});
+    std::ignore = catalog_.FinishPendingChange(name, {MakeDeadline()});
     return {};
   }
 
@@ -217,7 +233,7 @@ class ClusterAdministration final : public Administration {
                                                       size_t max_count) override {
     if (!name.empty()) {
       RETURN_IF_ERROR(ValidateName("database", name));
-      RETURN_IF_ERROR(catalog_.FinishDeletion(name, {MakeDeadline()}));
+      RETURN_IF_ERROR(catalog_.FinishPendingChange(name, {MakeDeadline()}));
     }
     return ListRestorableDatabases(node_, name, start_after, max_count, {MakeDeadline()});
   }
@@ -227,7 +243,7 @@ class ClusterAdministration final : public Administration {
     const std::string name = request.new_name.value_or(deleted_name);
     RETURN_IF_ERROR(ValidateName("database", deleted_name));
     ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, {}));
-    RETURN_IF_ERROR(catalog_.FinishDeletion(deleted_name, {MakeDeadline()}));
+    RETURN_IF_ERROR(catalog_.FinishPendingChange(deleted_name, {MakeDeadline()}));
     ASSIGN_OR_RETURN(
         const Manifest deleted,
         FindRestorableManifest(node_, deleted_name, request.database_id, {MakeDeadline()}));
@@ -256,7 +272,7 @@ class ClusterAdministration final : public Administration {
 
     ObjectStore& store = node_.stores.GetStore(manifest.home_region);
     ASSIGN_OR_RETURN(const ForkPoint point, FindForkPoint(node_, parent, source, {MakeDeadline()}));
-    const DatabaseId source_id = parent.database_id;
+    const StorageId source_id = parent.GetStorageId();
     const uint64_t version = point.base.lineage.version;
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest,
@@ -273,6 +289,7 @@ class ClusterAdministration final : public Administration {
     // The packs under a deleted database's name can be those of a later database.
     if (!parent.is_tombstone)
       node_.storage.CreateWakePacks(name)->CopyPacks(store, source.database_name, {MakeDeadline()});
+    relocations_.RequestRelocation(name, manifest);
     return status;
   }
 
@@ -302,8 +319,10 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
     RETURN_IF_ERROR(
         control_.DeleteDatabase(name, stored.manifest.database_id, mode, MakeDeadline()));
-    // A node that this misses sees the tombstone itself.
+    // A node that these miss sees the tombstone itself.
+    const auto hint_removal = catalog_.PublishLocation(name, std::nullopt);
     std::ignore = control_.DropCaches(name, stored.manifest.database_id, MakeDeadline());
+    hint_removal->WaitForValue(GetTime() + kHintRemovalTimeout);
     return stored.manifest;
   }
 
@@ -314,7 +333,7 @@ class ClusterAdministration final : public Administration {
     const auto purge = [&]() -> Result<size_t> {
       if (just_deleted != nullptr)
         RETURN_IF_ERROR(PurgeDatabaseObjects(node_, name, *just_deleted, context));
-      RETURN_IF_ERROR(catalog_.FinishDeletion(name, context));
+      RETURN_IF_ERROR(catalog_.FinishPendingChange(name, context));
       return PurgeDeletedManifests(node_, name, database_id, context);
     };
     ASSIGN_OR_RETURN(const size_t purged_count,
@@ -390,12 +409,14 @@ class ClusterAdministration final : public Administration {
   Result<DatabaseStatus> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest) {
     ASSIGN_OR_RETURN(const auto stored,
                      catalog_.RegisterDatabase(record, manifest, {MakeDeadline()}));
-    return DescribeManifest(record.name, stored.manifest);
+    catalog_.PublishLocation(record.name, manifest.GetLocation());
+    return DescribeManifest(node_, record.name, stored.manifest);
   }
 
   const NodeContext& node_;
   Catalog& catalog_;
   OwnerControl& control_;
+  RelocationService& relocations_;
   UsageSampler& usage_sampler_;
   RestoreService& restores_;
 };
@@ -404,9 +425,11 @@ class ClusterAdministration final : public Administration {
 
 std::unique_ptr<Administration> CreateClusterAdministration(const NodeContext& node,
                                                             Catalog& catalog, OwnerControl& control,
+                                                            RelocationService& relocations,
                                                             UsageSampler& usage_sampler,
                                                             RestoreService& restores) {
-  return std::make_unique<ClusterAdministration>(node, catalog, control, usage_sampler, restores);
+  return std::make_unique<ClusterAdministration>(node, catalog, control, relocations, usage_sampler,
+                                                 restores);
 }
 
 }  // namespace wakedb

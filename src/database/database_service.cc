@@ -27,6 +27,13 @@ class NodeDatabaseService final : public DatabaseService {
 
   Status StartService(TimePoint deadline) {
     RETURN_IF_ERROR(streams_.OpenStream(deadline));
+    const auto request_relocation =
+        std::bind_front(&RelocationService::RequestRelocation, &relocations_);
+    resolver_.SetWakeHandler(request_relocation);
+    node_.peers.SetCallHandler(PeerMethod::kRelocateDatabase,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return relocations_.HandlePeerRequest(message);
+                               });
     node_.peers.SetCancellableCallHandler(PeerMethod::kExecuteProgram,
                                           std::bind_front(&QueryRouter::HandlePeerQuery, &router_));
     node_.peers.SetCallHandler(PeerMethod::kControlDatabase,
@@ -48,7 +55,7 @@ class NodeDatabaseService final : public DatabaseService {
         std::bind_front(&TakeoverPrefetcher::PrefetchStream, &takeovers_.GetPrefetcher()));
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
     memory_controller_.StartFibers();
-    StartGarbageCollection(node_, control_);
+    StartGarbageCollection(node_, catalog_, control_, request_relocation);
     StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader());
     return {};
   }
@@ -58,7 +65,9 @@ class NodeDatabaseService final : public DatabaseService {
   }
 
   Status CheckDatabaseExists(const std::string& name, TimePoint deadline) override {
-    if (!router_.HasRoute(name)) RETURN_IF_ERROR(catalog_.FindManifest(name, {deadline}));
+    const auto accept_hint = [](const LocationHint&) { return true; };
+    if (!router_.HasRoute(name))
+      RETURN_IF_ERROR(catalog_.FindManifestOrHint(name, accept_hint, {deadline}));
     return {};
   }
 
@@ -82,6 +91,7 @@ class NodeDatabaseService final : public DatabaseService {
       const bool trims_memory = round % kMaintenanceRoundsPerTrim == 0;
       primary_executor_.ExpireBindings();
       primaries_.RunMaintenance(trims_memory);
+      relocations_.RunMaintenance();
       takeovers_.EvictUnusedStreams();
       replicas_.RunMaintenance(trims_memory);
     }
@@ -98,12 +108,13 @@ class NodeDatabaseService final : public DatabaseService {
   ReplicaManager replicas_{node_, catalog_};
   MemoryController memory_controller_{node_, primaries_, replicas_};
   PrimaryExecutor primary_executor_{node_};
-  QueryRouter router_{node_, primaries_, resolver_, replicas_, primary_executor_};
+  QueryRouter router_{node_, catalog_, primaries_, resolver_, replicas_, primary_executor_};
   OwnerControl control_{node_, catalog_, primaries_, resolver_, replicas_, router_};
   RestoreService restores_{node_, catalog_, resolver_};
+  RelocationService relocations_{node_, catalog_, primaries_, resolver_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
-  const std::unique_ptr<Administration> administration_ =
-      CreateClusterAdministration(node_, catalog_, control_, usage_sampler_, restores_);
+  const std::unique_ptr<Administration> administration_ = CreateClusterAdministration(
+      node_, catalog_, control_, relocations_, usage_sampler_, restores_);
 };
 
 }  // namespace

@@ -134,6 +134,7 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
   return {{"name", status.name},
           {"state", status.owner_node_id ? "awake" : "sleeping"},
           {"primary_region", status.primary_region},
+          {"data_region", status.data_region},
           {"owner", ConvertToJson(status.owner_node_id)},
           {"epoch", status.epoch},
           {"token", status.token.ToString()},

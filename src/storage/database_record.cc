@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/layer_key.h"
+#include "storage/relocation_record.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -15,7 +16,7 @@ std::string MakeRetirementPath(DatabaseId database_id) {
 }
 
 DatabasePhase DeterminePhase(const DatabaseRecord& record, const Manifest& manifest) {
-  if (!manifest.is_tombstone && manifest.database_id == record.database_id) {
+  if (!manifest.is_tombstone && manifest.GetStorageId() == record.database_id) {
     return DatabasePhase::kLive;
   }
   return manifest.revision > record.tombstone_revision ? DatabasePhase::kDeleted
@@ -28,12 +29,12 @@ std::string MakeDatabaseRecordPath(DatabaseId database_id) {
   return fmt::format("{}{}", kDatabaseRecordPrefix, database_id.ToString());
 }
 
-Result<DatabaseState> ReadDatabaseState(ObjectStore& store, DatabaseId database_id,
+Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id,
                                         const StoreContext& context) {
-  const std::string key = MakePartitionedKey(MakeDatabaseRecordPath(database_id));
+  const std::string key = MakePartitionedKey(MakeDatabaseRecordPath(storage_id));
   const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
   if (object.HasError(ErrorCode::kNotFound)) {
-    ASSIGN_OR_RETURN(const bool is_retired, IsDatabaseRetired(store, database_id, context));
+    ASSIGN_OR_RETURN(const bool is_retired, IsDatabaseRetired(store, storage_id, context));
     return DatabaseState{is_retired ? DatabasePhase::kRetired : DatabasePhase::kUnknown};
   }
   RETURN_IF_ERROR(object);
@@ -45,6 +46,21 @@ Result<DatabaseState> ReadDatabaseState(ObjectStore& store, DatabaseId database_
   if (state.stored.etag.empty()) return MakeMissingManifestError(state.record.name);
   state.phase = DeterminePhase(state.record, state.stored.manifest);
   return state;
+}
+
+Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId database_id,
+                                            const StoreContext& context) {
+  ASSIGN_OR_RETURN(DatabaseState state, ReadDatabaseState(store, database_id, context));
+  if (state.phase == DatabasePhase::kLive && state.stored.manifest.IsLive()) return state;
+  // M5: after the state, because the record is stored before the database leaves.
+  ASSIGN_OR_RETURN(const auto record, ReadRelocationRecord(store, database_id, context));
+  if (!record) return state;
+  ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, record->name, context));
+  const bool is_live = !stored.manifest.is_tombstone && stored.manifest.database_id == database_id;
+  return DatabaseState{.phase = is_live ? DatabasePhase::kLive : DatabasePhase::kDeleted,
+                       .record = {database_id, record->name},
+                       .stored = std::move(stored),
+                       .has_relocation_record = true};
 }
 
 Result<bool> IsDatabaseRetired(ObjectStore& store, DatabaseId database_id,
@@ -60,12 +76,13 @@ Status MarkDatabaseRetired(ObjectStore& store, DatabaseId database_id,
 
 Status CheckLayerIsCurrent(ObjectStore& store, DatabaseId database_id, const LayerId& layer_id,
                            const StoreContext& context) {
-  ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, database_id, context));
+  ASSIGN_OR_RETURN(const DatabaseState state, ReadStateByDatabaseId(store, database_id, context));
   if (state.phase < DatabasePhase::kLive) return {};
   if (state.phase == DatabasePhase::kLive) {
     const StoredSnapshot& snapshot = state.stored.manifest.snapshot;
     if (std::ranges::count(snapshot.layers, layer_id, &LayerInfo::id) > 0 ||
-        (layer_id.database_id == database_id && layer_id.GetPosition() >= snapshot.lineage.floor)) {
+        (layer_id.database_id == snapshot.GetStorageId(database_id) &&
+         layer_id.GetPosition() >= snapshot.lineage.floor)) {
       return {};
     }
   }

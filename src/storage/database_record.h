@@ -1,7 +1,8 @@
 #pragma once
 
 // Layers, pins and log records carry a database's id, but its manifest is stored under its name,
-// which a later database can reuse. These objects tell what became of an id.
+// which a later database can reuse. These objects tell what became of an id. Each storage id
+// of a relocated database has its own record, and counts as deleted once the database has left it.
 
 #include "storage/manifest.h"
 
@@ -13,7 +14,7 @@ inline constexpr std::string_view kDatabaseRecordPrefix = "databases/";
 struct DatabaseRecord {
   static constexpr ObjectFormat kFormat = {"WKDR", 1};
 
-  DatabaseId database_id;
+  StorageId database_id;
   std::string name;
   // The database's first manifest may replace only this revision (G5).
   uint64_t tombstone_revision = 0;
@@ -37,12 +38,17 @@ struct DatabaseState {
   // Both are set from kCreating to kDeleted. Unless kLive, the manifest may be another database's.
   DatabaseRecord record;
   VersionedManifest stored;
+  // Set by ReadStateByDatabaseId(). Another bucket may then have the live manifest.
+  bool has_relocation_record = false;
 };
 
 std::string MakeDatabaseRecordPath(DatabaseId database_id);
 
-Result<DatabaseState> ReadDatabaseState(ObjectStore& store, DatabaseId database_id,
+Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id,
                                         const StoreContext& context);
+// Finds the database in `store` under any storage id. Its phase there need not only advance.
+Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId database_id,
+                                            const StoreContext& context);
 
 Result<bool> IsDatabaseRetired(ObjectStore& store, DatabaseId database_id,
                                const StoreContext& context);

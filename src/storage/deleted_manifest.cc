@@ -8,14 +8,12 @@ namespace {
 
 constexpr ObjectFormat kPurgeMarkerFormat = {"WKPG", 1};
 
-std::string MakePurgeMarkerPath(DatabaseId database_id) {
-  return "purged/" + database_id.ToString();
-}
+std::string MakePurgeMarkerPath(StorageId storage_id) { return "purged/" + storage_id.ToString(); }
 
 }  // namespace
 
-std::string MakeDeletedManifestPath(std::string_view name, DatabaseId database_id) {
-  return fmt::format("{}{}/{}", kDeletedManifestPrefix, name, database_id.ToString());
+std::string MakeDeletedManifestPath(std::string_view name, StorageId storage_id) {
+  return fmt::format("{}{}/{}", kDeletedManifestPrefix, name, storage_id.ToString());
 }
 
 Result<VersionedManifest> ArchiveTombstone(ObjectStore& store, const std::string& name,
@@ -23,10 +21,11 @@ Result<VersionedManifest> ArchiveTombstone(ObjectStore& store, const std::string
                                            const StoreContext& context) {
   Manifest& manifest = tombstone.manifest;
   if (!manifest.is_restorable) return tombstone;
-  RETURN_IF_ERROR(PutImmutableObject(store, MakeDeletedManifestPath(name, manifest.database_id),
+  RETURN_IF_ERROR(PutImmutableObject(store, MakeDeletedManifestPath(name, manifest.GetStorageId()),
                                      EncodeObject(manifest), context));
   manifest.is_restorable = false;
-  manifest.snapshot = {.lineage = {.drop_time = manifest.GetDeletionTime()}};
+  manifest.snapshot = {.lineage = {.drop_time = manifest.GetDeletionTime(),
+                                   .storage_id = manifest.snapshot.lineage.storage_id}};
   return SwapManifest(store, name, std::move(tombstone), context);
 }
 
@@ -40,14 +39,14 @@ Result<std::optional<Manifest>> ReadDeletedManifest(ObjectStore& store, std::str
   return manifest;
 }
 
-Status MarkDatabasePurged(ObjectStore& store, DatabaseId database_id, const StoreContext& context) {
-  return PutImmutableObject(store, MakePurgeMarkerPath(database_id),
+Status MarkDatabasePurged(ObjectStore& store, StorageId storage_id, const StoreContext& context) {
+  return PutImmutableObject(store, MakePurgeMarkerPath(storage_id),
                             EncodeEnvelope(kPurgeMarkerFormat, ""), context);
 }
 
-Result<bool> IsDatabasePurged(ObjectStore& store, DatabaseId database_id,
+Result<bool> IsDatabasePurged(ObjectStore& store, StorageId storage_id,
                               const StoreContext& context) {
-  return HasObject(store, MakePurgeMarkerPath(database_id), context);
+  return HasObject(store, MakePurgeMarkerPath(storage_id), context);
 }
 
 }  // namespace wakedb

@@ -9,8 +9,8 @@ namespace wakedb {
 
 inline constexpr std::string_view kDeletedManifestPrefix = "deleted/";
 
-// Returns "deleted/<name>/<id>".
-std::string MakeDeletedManifestPath(std::string_view name, DatabaseId database_id);
+// Returns "deleted/<name>/<storage id>".
+std::string MakeDeletedManifestPath(std::string_view name, StorageId storage_id);
 
 // D1: copies a restorable tombstone to its deleted manifest, and then removes the snapshot from the
 // tombstone. Returns a tombstone that a creator may replace. Has the outcomes of SwapManifest().
@@ -23,8 +23,8 @@ Result<std::optional<Manifest>> ReadDeletedManifest(ObjectStore& store, std::str
                                                     const StoreContext& context);
 
 // D2: the marker is never deleted, so a deleted manifest that lands late restores nothing.
-Status MarkDatabasePurged(ObjectStore& store, DatabaseId database_id, const StoreContext& context);
-Result<bool> IsDatabasePurged(ObjectStore& store, DatabaseId database_id,
+Status MarkDatabasePurged(ObjectStore& store, StorageId storage_id, const StoreContext& context);
+Result<bool> IsDatabasePurged(ObjectStore& store, StorageId storage_id,
                               const StoreContext& context);
 
 }  // namespace wakedb

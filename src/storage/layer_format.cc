@@ -32,6 +32,7 @@ size_t LayerIndex::GetMemoryBytes() const {
 }
 
 uint64_t ComputeLayerFingerprint(const LayerId& id) {
+  if (id.original_fingerprint != 0) return id.original_fingerprint;
   const uint64_t words[] = {id.database_id.high, id.database_id.low, id.epoch, id.nonce};
   return ComputeChecksum({reinterpret_cast<const char*>(words), sizeof(words)});
 }

@@ -202,7 +202,7 @@ class LayeredPageStore final : public PageStore {
   bool ShouldCompact(const StoredSnapshot& base) const {
     const uint32_t pages_per_range = GetPagesPerRange(resources_.options, base.page_size);
     return IsCompactionDue(base, pages_per_range) &&
-           !IsCompactionInherited(base, database_id_, pages_per_range);
+           !IsCompactionInherited(base, base.GetStorageId(database_id_), pages_per_range);
   }
 
   // Needs `update_mutex_`.
@@ -234,7 +234,7 @@ class LayeredPageStore final : public PageStore {
                                              const ReadContext& context,
                                              EncodedHistoryEntry* entry = nullptr) {
     LayerWriter writer(store_, *resources_.transfer_limits,
-                       {.database_id = database_id_,
+                       {.database_id = snapshot.GetStorageId(database_id_),
                         .epoch = epoch,
                         .lsn = snapshot.commit.lsn,
                         .page_size = snapshot.page_size,

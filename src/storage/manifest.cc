@@ -9,7 +9,8 @@ void ConvertToTombstone(Manifest& manifest, DeletionMode mode) {
   manifest.is_tombstone = true;
   manifest.owner.reset();
   manifest.is_restorable = mode == DeletionMode::kRestorable;
-  if (!manifest.is_restorable) manifest.snapshot = {};
+  if (!manifest.is_restorable)
+    manifest.snapshot = {.lineage = {.storage_id = manifest.snapshot.lineage.storage_id}};
   manifest.snapshot.lineage.RecordDrop(GetWallTime());
 }
 

@@ -23,6 +23,26 @@ struct Owner {
   WAKEDB_FIELDS(node_id, region, stream_id, start_slot)
 };
 
+// The destination of a frozen manifest (M2).
+struct Relocation {
+  std::string target_region;
+  StorageId storage_id;
+  // The manifest may replace only this revision in the bucket of `target_region` (G5).
+  uint64_t tombstone_revision = 0;
+
+  bool operator==(const Relocation&) const = default;
+  WAKEDB_FIELDS(target_region, storage_id, tombstone_revision)
+};
+
+// Where a name's database was last seen. It may be stale (N4).
+struct LocationHint {
+  std::string primary_region;
+  std::string home_region;
+
+  bool operator==(const LocationHint&) const = default;
+  WAKEDB_FIELDS(primary_region, home_region)
+};
+
 // The authority on one database's ownership and snapshot. It is written only by compare-and-swap
 // and never deleted (G3). While it has an owner, other nodes may change only the settings and
 // `min_retained_version`.
@@ -54,7 +74,15 @@ struct Manifest {
   bool is_restorable = false;
   // Since the creation. Only the owner changes it, or any node while there is none.
   Usage usage;
+  // If set, the manifest is frozen: the database may already be live in the target bucket.
+  std::optional<Relocation> relocation;
+  // Only in a tombstone.
+  std::optional<LocationHint> location_hint;
 
+  // Whether this manifest is the authority on its name.
+  bool IsLive() const { return !is_tombstone && !relocation; }
+  StorageId GetStorageId() const { return snapshot.GetStorageId(database_id); }
+  LocationHint GetLocation() const { return {primary_region, home_region}; }
   // For a tombstone. Zero if the name has had no database in this bucket.
   WallTime GetDeletionTime() const { return snapshot.lineage.drop_time; }
   // A deletion revokes tokens too.
@@ -64,7 +92,7 @@ struct Manifest {
 
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
-  WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage)
+  WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint)
 };
 
 struct VersionedManifest {

@@ -6,6 +6,7 @@
 #include "base/envelope.h"
 #include "storage/layer_key.h"
 #include "storage/page.h"
+#include "storage/relocation_record.h"
 
 namespace wakedb {
 namespace {
@@ -81,6 +82,7 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
     if (link == links.end()) break;
     cursor.link = *link;
     const uint64_t newer_version = cursor.snapshot.lineage.version;
+    const StorageId storage_id = cursor.snapshot.lineage.storage_id;
     ASSIGN_OR_RETURN(
         cursor.snapshot,
         ReadSection<StoredSnapshot>(store, link->object_id, {link->offset, link->base_size_bytes},
@@ -89,6 +91,9 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
       return MakeError(ErrorCode::kCorrupt, "history object {} does not precede version {}",
                        MakeLayerKey(cursor.link->object_id), newer_version);
     }
+    // M1: an entry from before a relocation still has the previous names.
+    if (cursor.snapshot.lineage.storage_id != storage_id)
+      RenameSnapshotObjects(storage_id, cursor.snapshot);
   }
   return {};
 }

@@ -14,20 +14,29 @@ namespace wakedb {
 // Orders the layers of one database by when they were written.
 using LayerPosition = std::pair<Epoch, Lsn>;
 
+// Names the objects of a database in one bucket. It is the database's id until the first
+// relocation, and each relocation assigns a new one (M1).
+using StorageId = UniqueId;
+
 // Names a layer object. Names are never reused (G4).
 struct LayerId {
-  // The database that wrote it. A fork also lists layers of its ancestors.
-  DatabaseId database_id;
+  // Of the database that wrote or copied it. A fork also lists layers of its ancestors.
+  StorageId database_id;
   // The epoch whose manifest first lists it.
   Epoch epoch = 0;
   uint64_t nonce = 0;
   // Equals LayerInfo::lsn. Garbage collection sees only the name.
   Lsn lsn = 0;
+  // For a relocated layer, the fingerprint that its checksums use. It is not part of the name.
+  uint64_t original_fingerprint = 0;
+
+  WAKEDB_FIELDS(database_id, epoch, nonce, lsn)
+  WAKEDB_FIELDS_V2(original_fingerprint)
 
   LayerPosition GetPosition() const { return {epoch, lsn}; }
 
-  auto operator<=>(const LayerId&) const = default;
-  WAKEDB_FIELDS(database_id, epoch, nonce, lsn)
+  auto operator<=>(const LayerId& other) const { return TieFields() <=> other.TieFields(); }
+  bool operator==(const LayerId& other) const { return TieFields() == other.TieFields(); }
 };
 
 // Describes an immutable sorted set of page images.
@@ -82,6 +91,8 @@ struct SnapshotLineage {
   WallTime drop_time;
   // Skip pointers, oldest first. The last one is the entry that produced this commit.
   std::vector<HistoryLink> history;
+  // Zero until the first relocation.
+  StorageId storage_id;
 
   void RecordDrop(WallTime time) {
     drop_version = version;
@@ -90,6 +101,7 @@ struct SnapshotLineage {
 
   bool operator==(const SnapshotLineage&) const = default;
   WAKEDB_FIELDS(version, floor, drop_version, drop_time, history)
+  WAKEDB_FIELDS_V2(storage_id)
 };
 
 // A whole database at one commit, made of layers alone.
@@ -101,6 +113,9 @@ struct StoredSnapshot {
   SnapshotLineage lineage;
 
   uint64_t GetSizeBytes() const { return uint64_t{commit.page_count} * page_size; }
+  StorageId GetStorageId(DatabaseId database_id) const {
+    return lineage.storage_id == StorageId() ? database_id : lineage.storage_id;
+  }
 
   bool operator==(const StoredSnapshot&) const = default;
   WAKEDB_FIELDS(page_size, commit, layers, lineage)
@@ -109,7 +124,8 @@ struct StoredSnapshot {
 // Page buffers and divisions depend on the page size, wherever a snapshot comes from.
 template <>
 inline void Codec<StoredSnapshot>::Read(ByteReader& reader, StoredSnapshot& value) {
-  std::apply([&](auto&... fields) { ReadFields(reader, fields...); }, value.TieFields());
+  std::apply([&](auto&... fields) { internal::ReadV1Fields(reader, fields...); },
+             value.TieFields());
   if (!IsValidPageSize(value.page_size)) {
     reader.MarkFailed();
   }

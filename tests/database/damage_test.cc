@@ -1,3 +1,4 @@
+#include "storage/manifest.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -128,6 +129,11 @@ TEST_P(DamageTest, CatalogEntry) {
   RunTest([&](TestCluster& cluster) {
     DamageObjects("catalog/db");
     EXPECT_EQ(cluster.ExecuteSql("us-0", {kCountItems}).value().GetInteger(), 1);
+    // Only a region without a location hint needs the entry.
+    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}).value().GetInteger(), 1);
+    cluster.KillNode("eu-0");
+    ASSERT_OK(cluster.GetBucket("eu").DeleteObject(MakeManifestKey("db"), {kNoDeadline}));
+    cluster.StartNode("eu-0");
     ExpectCorruption("eu-0", "catalog/db");
     EXPECT_ERROR(cluster.CallAdministration("eu-0", &Administration::CreateDatabase, "db",
                                             DatabaseSettings{}),

@@ -18,7 +18,7 @@ TEST(Simulator, SeedsProduceEveryKindOfEvent) {
   for (const char* event :
        {"fault", "acknowledged_write", "refused_write", "unknown_write", "primary_read",
         "replica_read", "streamed_chunk", "sleep", "move", "fork", "restore", "export", "delete",
-        "undelete", "revoke", "revoked_read", "restore_in_place"}) {
+        "undelete", "revoke", "revoked_read", "restore_in_place", "relocation"}) {
     EXPECT_GT(total_counts[event], 0) << event;
   }
 }

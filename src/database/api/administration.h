@@ -59,6 +59,8 @@ struct ReplicaStatus {
 struct DatabaseStatus {
   std::string name;
   std::string primary_region;
+  // Differs from `primary_region` until the database has been relocated to that region's bucket.
+  std::string data_region;
   // Absent while the database sleeps.
   std::optional<std::string> owner_node_id;
   Epoch epoch = 0;

@@ -4,27 +4,35 @@
 #include "database/collection/object_scan.h"
 #include "database/collection/pins.h"
 #include "database/collection/stream_collection.h"
+#include "database/common/frozen_manifest.h"
 #include "storage/deleted_manifest.h"
 #include "storage/pack/pack_format.h"
 
 namespace wakedb {
 namespace {
 
-// Orphans are rare and finding them takes one LIST per partition, so one visit in this many does.
-constexpr uint64_t kVisitsPerOrphanSearch = 16;
+// Orphans and wrong location hints are rare, and finding them takes one request per partition or
+// bucket, so one visit in this many does.
+constexpr uint64_t kVisitsPerFullVisit = 16;
 // In a pin's path.
 constexpr size_t kForkIdComponentIndex = 3;
 
 using Objects = std::span<const ObjectInfo>;
+
+struct CollectorServices {
+  const NodeContext& node;
+  Catalog& catalog;
+  OwnerControl& control;
+  ManifestHandler handle_live_database;
+};
 
 Result<UniqueId> ParseId(const std::string& component) {
   if (const auto id = UniqueId::ParseHex(component)) return *id;
   return MakeError(ErrorCode::kInvalidArgument, "path component {} is not an id", component);
 }
 
-Status VisitDatabase(const NodeContext& node, OwnerControl& control,
-                     const CollectionContext& context, const std::string& component,
-                     Objects records) {
+Status VisitDatabase(const CollectorServices& services, const CollectionContext& context,
+                     const std::string& component, Objects records) {
   ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
   ASSIGN_OR_RETURN(const auto state,
                    ReadDatabaseState(context.store, database_id, context.request));
@@ -35,18 +43,27 @@ Status VisitDatabase(const NodeContext& node, OwnerControl& control,
     RETURN_IF_ERROR(SwapManifest(context.store, state.record.name, state.stored, context.request));
   }
   if (state.phase != DatabasePhase::kLive) return {};
-  const std::optional<Owner>& owner = state.stored.manifest.owner;
+  const NodeContext& node = services.node;
+  const std::string& name = state.record.name;
+  const Manifest& manifest = state.stored.manifest;
+  if (manifest.relocation)
+    return FinishRelocation(node.stores, name, state.stored, context.request);
+  const bool is_full_visit = GenerateRandom() % kVisitsPerFullVisit == 0;
+  if (is_full_visit) services.catalog.PublishLocation(name, manifest.GetLocation());
+  const std::optional<Owner>& owner = manifest.owner;
   if (owner && node.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id,
                                                  GetTime() + node.options.request_timeout)) {
-    return RecoverDatabase(control, state);
+    return RecoverDatabase(services.control, state);
   }
-  return CollectLiveDatabase(context, state, GenerateRandom() % kVisitsPerOrphanSearch == 0);
+  services.handle_live_database(name, manifest);
+  return CollectLiveDatabase(context, state, is_full_visit);
 }
 
-Status VisitStream(const NodeContext& node, OwnerControl& control, const CollectionContext& context,
+Status VisitStream(const CollectorServices& services, const CollectionContext& context,
                    const std::string& component, Objects slots) {
   ASSIGN_OR_RETURN(const StreamId stream_id, ParseId(component));
-  return CollectStream(context, node, control, stream_id, slots);
+  return CollectStream(context, services.node, services.catalog, services.control, stream_id,
+                       slots);
 }
 
 // Deletes the layers, pins and deleted manifests that a paused writer stored after their database
@@ -72,10 +89,11 @@ Status VisitWakePack(const CollectionContext& context, const std::string& name, 
 
 }  // namespace
 
-void StartGarbageCollection(const NodeContext& node, OwnerControl& control) {
+void StartGarbageCollection(const NodeContext& node, Catalog& catalog, OwnerControl& control,
+                            const ManifestHandler& handle_live_database) {
   const CollectionOptions& options = node.options.collection;
   const auto bind_node = [&](auto visit) {
-    return std::bind_front(visit, std::cref(node), std::ref(control));
+    return std::bind_front(visit, CollectorServices{node, catalog, control, handle_live_database});
   };
   const std::vector<ObjectScan> scans = {
       {kDatabaseRecordPrefix, 1, options.pass_interval, bind_node(VisitDatabase)},

@@ -5,6 +5,8 @@
 namespace wakedb {
 
 // Starts this node's share of garbage collection (G1 to G5), which runs as long as the process.
-void StartGarbageCollection(const NodeContext& node, OwnerControl& control);
+// Each pass calls `handle_live_database` for the databases that it visits.
+void StartGarbageCollection(const NodeContext& node, Catalog& catalog, OwnerControl& control,
+                            const ManifestHandler& handle_live_database);
 
 }  // namespace wakedb

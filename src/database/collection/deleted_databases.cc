@@ -4,9 +4,11 @@
 #include <map>
 
 #include "database/collection/layer_collection.h"
+#include "database/common/frozen_manifest.h"
 #include "runtime/sync.h"
 #include "storage/deleted_manifest.h"
 #include "storage/pack/pack_format.h"
+#include "storage/relocation_record.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -85,6 +87,30 @@ Status VisitManifests(const NodeContext& node, const std::string& name,
   return {};
 }
 
+Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::string& name,
+                       std::span<const StorageId> storage_ids, const StoreContext& context) {
+  // A later database of that name may not have replaced them yet.
+  for (const PackKind kind : kPackKinds)
+    RETURN_IF_ERROR(store.DeleteObject(MakePackKey(kind, name), context));
+  for (const StorageId storage_id : storage_ids) {
+    ASSIGN_OR_RETURN(DatabaseState state, ReadDatabaseState(store, storage_id, context));
+    // The deletion has overtaken a relocation from or into this bucket.
+    if (state.phase == DatabasePhase::kLive && state.stored.manifest.relocation) {
+      RETURN_IF_ERROR(FinishRelocation(node.stores, name, state.stored, context));
+      ASSIGN_OR_RETURN(state, ReadDatabaseState(store, storage_id, context));
+    } else if (state.phase == DatabasePhase::kCreating) {
+      RETURN_IF_ERROR(SwapManifest(store, name, state.stored, context));  // G5
+      state.phase = DatabasePhase::kDeleted;
+    }
+    if (state.phase != DatabasePhase::kDeleted) continue;
+    Status purged = PurgeDeletedDatabase({node.options.collection, store, context}, state.record);
+    // A fork has just released its pin.
+    if (purged.HasError(ErrorCode::kNotFound)) purged.error().code = ErrorCode::kUnavailable;
+    RETURN_IF_ERROR(purged);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
@@ -158,17 +184,17 @@ Result<size_t> PurgeDeletedManifests(const NodeContext& node, const std::string&
 
 Status PurgeDatabaseObjects(const NodeContext& node, const std::string& name,
                             const Manifest& manifest, const StoreContext& context) {
-  ObjectStore& store = node.stores.GetStore(manifest.home_region);
-  // A later database of that name may not have replaced them yet.
-  for (const PackKind kind : kPackKinds)
-    RETURN_IF_ERROR(store.DeleteObject(MakePackKey(kind, name), context));
-  ASSIGN_OR_RETURN(const DatabaseState state,
-                   ReadDatabaseState(store, manifest.database_id, context));
-  if (state.phase != DatabasePhase::kDeleted) return {};
-  Status purged = PurgeDeletedDatabase({node.options.collection, store, context}, state.record);
-  // A fork has just released its pin.
-  if (purged.HasError(ErrorCode::kNotFound)) purged.error().code = ErrorCode::kUnavailable;
-  return purged;
+  const DatabaseId database_id = manifest.database_id;
+  ObjectStore& home = node.stores.GetStore(manifest.home_region);
+  ASSIGN_OR_RETURN(const auto home_record, ReadRelocationRecord(home, database_id, context));
+  if (!home_record) return PurgeStorageIds(node, home, name, std::array{database_id}, context);
+  for (ObjectStore* const store : node.stores.GetDistinctStores()) {
+    if (store == &home) continue;
+    ASSIGN_OR_RETURN(const auto record, ReadRelocationRecord(*store, database_id, context));
+    if (record) RETURN_IF_ERROR(PurgeStorageIds(node, *store, name, record->storage_ids, context));
+  }
+  // Last, so that a repeated request still finds the deleted manifest.
+  return PurgeStorageIds(node, home, name, home_record->storage_ids, context);
 }
 
 }  // namespace wakedb

@@ -20,31 +20,13 @@ constexpr uint64_t kBatchVersionCount = 32;
 constexpr uint64_t kBatchBytes = 64 * kMiB;
 constexpr int kIdlePeriodCount = 8;
 
-using LayerSizes = std::map<LayerId, uint64_t>;
-
-Result<LayerSizes> ListStoredLayers(const CollectionContext& context, DatabaseId database_id) {
-  const std::string prefix = fmt::format("{}{}/", kLayerPrefix, database_id.ToString());
-  LayerSizes layers;
-  std::string cursor;
-  while (true) {
-    ASSIGN_OR_RETURN(
-        const ObjectListing listing,
-        ListPartitionedPaths(context.store, prefix, cursor, kListPageSize, context.request));
-    for (const ObjectInfo& object : listing.objects) {
-      if (const auto layer_id = ParseLayerPath(object.key)) layers[*layer_id] = object.size;
-    }
-    if (!listing.is_truncated) return layers;
-    cursor = listing.objects.back().key;
-  }
-}
-
 Status RaiseMinRetainedVersion(const CollectionContext& context, const DatabaseRecord& record,
                                uint64_t version) {
   return RetryUntilDeadline(GetTime() + kSwapTimeout, ErrorCode::kUnavailable, [&]() -> Status {
     ASSIGN_OR_RETURN(auto stored, ReadManifest(context.store, record.name, context.request));
     Manifest& manifest = stored.manifest;
     // D3: a deleted database retains the versions that its last manifest retained.
-    if (manifest.is_tombstone || manifest.database_id != record.database_id)
+    if (manifest.is_tombstone || manifest.GetStorageId() != record.database_id)
       return MakeError(ErrorCode::kNotFound, "database {} was deleted", record.name);
     if (manifest.min_retained_version >= version) return {};
     manifest.min_retained_version = version;
@@ -71,6 +53,22 @@ Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const Datab
 }
 
 }  // namespace
+
+Result<LayerSizes> ListStoredLayers(ObjectStore& store, StorageId storage_id,
+                                    const StoreContext& context) {
+  const std::string prefix = fmt::format("{}{}/", kLayerPrefix, storage_id.ToString());
+  LayerSizes layers;
+  std::string cursor;
+  while (true) {
+    ASSIGN_OR_RETURN(const ObjectListing listing,
+                     ListPartitionedPaths(store, prefix, cursor, kListPageSize, context));
+    for (const ObjectInfo& object : listing.objects) {
+      if (const auto layer_id = ParseLayerPath(object.key)) layers[*layer_id] = object.size;
+    }
+    if (!listing.is_truncated) return layers;
+    cursor = listing.objects.back().key;
+  }
+}
 
 Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,
                            bool finds_orphans) {
@@ -100,14 +98,15 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
   }
 
   // A later snapshot has only layers of the oldest one, and objects from its floor upward.
-  ASSIGN_OR_RETURN(auto candidates, ListStoredLayers(context, manifest.database_id));
+  ASSIGN_OR_RETURN(auto candidates,
+                   ListStoredLayers(context.store, manifest.GetStorageId(), context.request));
   std::erase_if(candidates, [&](const auto& entry) {
     return entry.first.GetPosition() >= oldest.lineage.floor;
   });
   bool releases_pin = !state.record.pin_path.empty();
   for (const LayerInfo& layer : oldest.layers) {
     candidates.erase(layer.id);
-    if (layer.id.database_id != manifest.database_id) releases_pin = false;
+    if (layer.id.database_id != manifest.GetStorageId()) releases_pin = false;
   }
   if (releases_pin) {
     ASSIGN_OR_RETURN(releases_pin,
@@ -129,7 +128,7 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
     RETURN_IF_ERROR(ArchiveTombstone(context.store, record.name, state.stored, context.request));
   }
   const CollectionOptions& options = context.options;
-  if (manifest.database_id == record.database_id &&
+  if (manifest.GetStorageId() == record.database_id &&
       !context.HasElapsed(manifest.GetDeletionTime(), options.grace_period)) {
     return {};
   }
@@ -153,7 +152,8 @@ Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseReco
                    IsDatabasePurged(context.store, record.database_id, context.request));
   if (!is_purged)
     RETURN_IF_ERROR(MarkDatabasePurged(context.store, record.database_id, context.request));
-  ASSIGN_OR_RETURN(const auto candidates, ListStoredLayers(context, record.database_id));
+  ASSIGN_OR_RETURN(const auto candidates,
+                   ListStoredLayers(context.store, record.database_id, context.request));
   ASSIGN_OR_RETURN(const bool is_unpinned,
                    DeleteUnpinnedObjects(context, record, candidates, !record.pin_path.empty()));
   // After the layers, so that a repeated purge request still finds the database.

@@ -10,6 +10,12 @@ namespace wakedb {
 
 inline constexpr std::string_view kLayerPrefix = "layers/";
 
+using LayerSizes = std::map<LayerId, uint64_t>;
+
+// Includes orphans, and the objects that hold only a history entry.
+Result<LayerSizes> ListStoredLayers(ObjectStore& store, StorageId storage_id,
+                                    const StoreContext& context);
+
 // Without `finds_orphans`, it lists the layers only if the manifest shows that some were dropped.
 Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,
                            bool finds_orphans);

@@ -39,12 +39,12 @@ Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapsho
 Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const Manifest& source,
                               uint64_t version, const StoreContext& context) {
   if (source.is_tombstone) {
-    ASSIGN_OR_RETURN(const bool is_purged, IsDatabasePurged(store, source.database_id, context));
+    ASSIGN_OR_RETURN(const bool is_purged, IsDatabasePurged(store, source.GetStorageId(), context));
     if (!is_purged) return {};
   } else {
     ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store, name, context));
     const Manifest& manifest = stored.manifest;
-    if (!manifest.is_tombstone && manifest.database_id == source.database_id &&
+    if (!manifest.is_tombstone && manifest.GetStorageId() == source.GetStorageId() &&
         manifest.min_retained_version <= version) {
       return {};
     }

@@ -12,22 +12,30 @@ constexpr size_t kRecoveryConcurrency = 8;
 constexpr Duration kRecoveryTimeout = 30s;
 
 // A database whose primary region was changed has its home in another bucket than its log.
-Result<DatabaseState> FindDatabaseState(const NodeContext& node, DatabaseId database_id,
-                                        const StoreContext& context) {
+Result<DatabaseState> FindDatabaseState(const NodeContext& node, Catalog& catalog,
+                                        DatabaseId database_id, const StoreContext& context) {
   std::vector<ObjectStore*> stores = {&node.GetLocalStore(), node.stores.default_store.get()};
   for (const auto& [region, store] : node.stores.stores_by_region) stores.push_back(store.get());
   for (ObjectStore* const store : stores) {
-    ASSIGN_OR_RETURN(DatabaseState state, ReadDatabaseState(*store, database_id, context));
-    if (state.phase >= DatabasePhase::kLive) return state;
+    ASSIGN_OR_RETURN(DatabaseState state, ReadStateByDatabaseId(*store, database_id, context));
+    if (state.phase < DatabasePhase::kLive) continue;
+    if (!state.has_relocation_record) return state;
+    // M5: only the name's live manifest shows whether a relocated database still exists.
+    Result<VersionedManifest> stored = catalog.FindManifest(state.record.name, context);
+    if (stored.HasError(ErrorCode::kNotFound)) return DatabaseState{DatabasePhase::kDeleted};
+    RETURN_IF_ERROR(stored);
+    if (stored->manifest.database_id != database_id) return DatabaseState{DatabasePhase::kDeleted};
+    return DatabaseState{DatabasePhase::kLive, state.record, *std::move(stored)};
   }
   return MakeError(ErrorCode::kCorrupt, "object {} is missing",
                    MakeDatabaseRecordPath(database_id));
 }
 
 Status TrimAbandonedStream(const CollectionContext& context, const NodeContext& node,
-                           OwnerControl& control, StreamId stream_id) {
+                           Catalog& catalog, OwnerControl& control, StreamId stream_id) {
   const auto end_epoch = [&](const RecordRange& range) -> Status {
-    ASSIGN_OR_RETURN(const auto state, FindDatabaseState(node, range.database_id, context.request));
+    ASSIGN_OR_RETURN(const auto state,
+                     FindDatabaseState(node, catalog, range.database_id, context.request));
     const Manifest& manifest = state.stored.manifest;
     if (state.phase != DatabasePhase::kLive || !manifest.owner || manifest.epoch > range.epoch) {
       return {};
@@ -55,7 +63,7 @@ Status RecoverDatabase(OwnerControl& control, const DatabaseState& state) {
   return {};
 }
 
-Status CollectStream(const CollectionContext& context, const NodeContext& node,
+Status CollectStream(const CollectionContext& context, const NodeContext& node, Catalog& catalog,
                      OwnerControl& control, StreamId stream_id, std::span<const ObjectInfo> slots) {
   const StreamObjects objects(context.store, stream_id);
   ASSIGN_OR_RETURN(const TrimMark mark, objects.ReadTrimMark(context.request));
@@ -80,7 +88,7 @@ Status CollectStream(const CollectionContext& context, const NodeContext& node,
                                          GetTime() + kRecoveryTimeout)) {
     return {};
   }
-  return TrimAbandonedStream(context, node, control, stream_id);
+  return TrimAbandonedStream(context, node, catalog, control, stream_id);
 }
 
 }  // namespace wakedb

@@ -11,7 +11,7 @@ Status RecoverDatabase(OwnerControl& control, const DatabaseState& state);
 
 // `slots` are listed objects of one stream. Deletes those below the trim mark (G2). If the first
 // retained slot is among them and the stream is abandoned, recovers its databases and trims it.
-Status CollectStream(const CollectionContext& context, const NodeContext& node,
+Status CollectStream(const CollectionContext& context, const NodeContext& node, Catalog& catalog,
                      OwnerControl& control, StreamId stream_id, std::span<const ObjectInfo> slots);
 
 }  // namespace wakedb

@@ -1,49 +1,35 @@
 #include "database/common/catalog.h"
 
+#include "base/checksum.h"
+#include "database/common/catalog_entry.h"
+#include "database/common/frozen_manifest.h"
 #include "database/common/retry.h"
 #include "runtime/sync.h"
 #include "storage/deleted_manifest.h"
 #include "storage/pack/wake_packs.h"
+#include "storage/relocation_record.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
 namespace {
 
-constexpr std::string_view kCatalogPrefix = "catalog/";
 constexpr Duration kBucketSearchTimeout = 1s;
 
-struct CatalogEntry {
-  static constexpr ObjectFormat kFormat = {"WKCT", 1};
-
-  std::string home_region;
-  UniqueId nonce;
-
-  WAKEDB_FIELDS(home_region, nonce)
-};
-
-std::string MakeCatalogPath(std::string_view name) {
-  return fmt::format("{}{}", kCatalogPrefix, name);
-}
-
-struct StoredEntry {
-  // Null if the name has no entry.
-  ObjectStore* home = nullptr;
-  std::string etag;
-};
-
-Result<StoredEntry> ReadEntry(const RegionalStores& stores, const std::string& name,
-                              const StoreContext& context) {
-  const std::string key = MakePartitionedKey(MakeCatalogPath(name));
-  const auto object = stores.default_store->GetObject(key, std::nullopt, context);
-  if (object.HasError(ErrorCode::kNotFound)) return StoredEntry();
-  RETURN_IF_ERROR(object);
-  ASSIGN_OR_RETURN(const auto entry, DecodeObject<CatalogEntry>(object->bytes, key));
-  return StoredEntry{&stores.GetStore(entry.home_region), object->etag};
-}
-
-Result<VersionedManifest> ReadTombstone(ObjectStore& store, const std::string& name,
-                                        const StoreContext& context) {
+// Finishes the relocation of a frozen manifest, and then fails with kPreconditionFailed, because
+// the catalog entry may have changed.
+Result<VersionedManifest> ReadUnfrozenManifest(const RegionalStores& stores, ObjectStore& store,
+                                               const std::string& name,
+                                               const StoreContext& context) {
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
+  if (!stored.manifest.relocation) return stored;
+  const Status finished = FinishRelocation(stores, name, std::move(stored), context);
+  if (!finished.HasError(ErrorCode::kOutcomeUnknown)) RETURN_IF_ERROR(finished);
+  return MakeError(ErrorCode::kPreconditionFailed, "database {} is changing its bucket", name);
+}
+
+Result<VersionedManifest> ReadTombstone(const RegionalStores& stores, ObjectStore& store,
+                                        const std::string& name, const StoreContext& context) {
+  ASSIGN_OR_RETURN(VersionedManifest stored, ReadUnfrozenManifest(stores, store, name, context));
   if (!stored.manifest.is_tombstone) return MakeNameInUseError(name);
   return stored;
 }
@@ -69,8 +55,53 @@ Status CheckEntryWasNotLost(const RegionalStores& stores, ObjectStore& checked_s
   const std::string path = MakeCatalogPath(name);
   ASSIGN_OR_RETURN(const bool has_entry, HasObject(*stores.default_store, path, context));
   if (has_entry) return {};
-  return MakeError(ErrorCode::kCorrupt, "catalog entry {} is missing", MakePartitionedKey(path));
+  return MakeMissingEntryError(name);
 }
+
+// The serial store requests that find one name's live manifest.
+struct ManifestLookup {
+  const NodeContext& node;
+  const std::string& name;
+  const StoreContext& context;
+  RoundCounts* rounds;
+
+  void CountRound(const ObjectStore& store) const {
+    if (rounds != nullptr) *rounds += {1, &store != &node.GetLocalStore()};
+  }
+
+  std::unexpected<Error> MakeNotFoundError() const {
+    return MakeError(ErrorCode::kNotFound, "database {} does not exist", name);
+  }
+
+  // The database may have left `store`, so an outage there must not fail the lookup.
+  std::optional<VersionedManifest> ReadHintedBucket(ObjectStore& store) const {
+    CountRound(store);
+    StoreContext hint_context = context;
+    hint_context.deadline = std::min(context.deadline, GetTime() + kBucketSearchTimeout);
+    Result<VersionedManifest> stored = ReadManifest(store, name, hint_context);
+    if (!stored || !stored->manifest.IsLive()) return std::nullopt;
+    return *std::move(stored);
+  }
+
+  // N5: a tombstone proves absence only if the entry pointed to it before and after the read.
+  Result<VersionedManifest> FollowCatalogEntry() const {
+    for (std::string tombstone_entry_etag; GetTime() < context.deadline;) {
+      CountRound(*node.stores.default_store);
+      ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, name, context));
+      if (entry.home == nullptr)
+        RETURN_IF_ERROR(CheckEntryWasNotLost(node.stores, node.GetLocalStore(), name, context));
+      if (entry.home == nullptr || entry.etag == tombstone_entry_etag) return MakeNotFoundError();
+      CountRound(*entry.home);
+      auto stored = ReadUnfrozenManifest(node.stores, *entry.home, name, context);
+      if (stored.HasError(ErrorCode::kPreconditionFailed)) continue;
+      if (!stored || stored->manifest.IsLive()) return stored;
+      // A tombstone is stored before the entry, and no manifest is ever deleted (G3).
+      if (stored->etag.empty()) return MakeMissingManifestError(name);
+      tombstone_entry_etag = entry.etag;
+    }
+    return MakeError(ErrorCode::kUnavailable, "timed out locating database {}", name);
+  }
+};
 
 }  // namespace
 
@@ -90,29 +121,56 @@ std::shared_ptr<WakePacks> Catalog::PrefetchWakePacks(const std::string& name) {
 
 Result<VersionedManifest> Catalog::FindManifest(const std::string& name,
                                                 const StoreContext& context, RoundCounts* rounds) {
-  const auto count_round = [&](const ObjectStore* store) {
-    if (rounds != nullptr) *rounds += {1, store != &node_.GetLocalStore()};
-  };
-  ObjectStore* const likely_home = GetLikelyHome(name);
-  count_round(likely_home);
-  ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*likely_home, name, context));
-  if (!stored.manifest.is_tombstone) return stored;
+  ASSIGN_OR_RETURN(auto stored, FindManifestOrHint(name, nullptr, context, rounds));
+  return *std::move(stored);
+}
 
-  ASSIGN_OR_RETURN(const StoredEntry entry, ReadEntry(node_.stores, name, context));
-  count_round(node_.stores.default_store.get());
-  if (ObjectStore* const home = entry.home) {
-    if (home != likely_home) remote_homes_.StoreHint(name, home);
-    if (home != likely_home || stored.etag.empty()) {
-      count_round(home);
-      ASSIGN_OR_RETURN(stored, ReadManifestOrTombstone(*home, name, context));
-      // A tombstone is stored before the entry, and no manifest is ever deleted (G3).
-      if (stored.etag.empty()) return MakeMissingManifestError(name);
-      if (!stored.manifest.is_tombstone) return stored;
-    }
-  } else {
-    RETURN_IF_ERROR(CheckEntryWasNotLost(node_.stores, *likely_home, name, context));
+Result<std::optional<VersionedManifest>> Catalog::FindManifestOrHint(
+    const std::string& name, const std::function<bool(const LocationHint&)>& accept_hint,
+    const StoreContext& context, RoundCounts* rounds) {
+  const ManifestLookup lookup{node_, name, context, rounds};
+  if (const std::optional<ObjectStore*> home = remote_homes_.FindHint(name)) {
+    if (auto stored = lookup.ReadHintedBucket(**home)) return stored;
+    InvalidateLocation(name);
   }
-  return MakeError(ErrorCode::kNotFound, "database {} does not exist", name);
+  ObjectStore& local_store = node_.GetLocalStore();
+  lookup.CountRound(local_store);
+  ASSIGN_OR_RETURN(VersionedManifest local, ReadManifestOrTombstone(local_store, name, context));
+  if (local.manifest.IsLive()) return local;
+  if (!local.etag.empty() && node_.stores.GetDistinctStores().size() == 1)
+    return lookup.MakeNotFoundError();
+
+  // Returns the bucket of `location` if it is remote.
+  const auto cache_home = [&](const LocationHint& location) -> ObjectStore* {
+    ObjectStore* const home = &node_.stores.GetStore(location.home_region);
+    if (home == &local_store) return nullptr;
+    remote_homes_.StoreHint(name, home);
+    return home;
+  };
+  const std::optional<LocationHint>& hint = local.manifest.location_hint;
+  if (ObjectStore* const home = hint ? cache_home(*hint) : nullptr) {
+    if (accept_hint && accept_hint(*hint)) return std::nullopt;
+    if (auto stored = lookup.ReadHintedBucket(*home)) {
+      if (stored->manifest.GetLocation() != hint)
+        publisher_.PublishLocation(name, stored->manifest.GetLocation(), {&local_store});
+      return stored;
+    }
+    InvalidateLocation(name);
+  }
+  Result<VersionedManifest> stored = lookup.FollowCatalogEntry();
+  if (hint && stored.HasError(ErrorCode::kNotFound))
+    publisher_.PublishLocation(name, std::nullopt, {&local_store});
+  RETURN_IF_ERROR(stored);
+  if (const LocationHint location = stored->manifest.GetLocation(); cache_home(location))
+    publisher_.PublishLocation(name, location, {&local_store});
+  return *std::move(stored);
+}
+
+void Catalog::RefreshLocationHint(const std::string& name) {
+  publisher_.SpawnBoundedTask([this, name](const StoreContext& context) {
+    InvalidateLocation(name);
+    std::ignore = FindManifest(name, context);
+  });
 }
 
 // Points the catalog entry at `home_region`, and returns the tombstone there as it was before. A
@@ -122,24 +180,20 @@ Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
                                                const StoreContext& context) {
   const std::string& name = record.name;
   ObjectStore& home = node_.stores.GetStore(home_region);
-  ASSIGN_OR_RETURN(const StoredEntry stored_entry, ReadEntry(node_.stores, name, context));
-  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
+  ASSIGN_OR_RETURN(const CatalogEntry stored_entry, ReadCatalogEntry(node_.stores, name, context));
+  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(node_.stores, home, name, context));
   // A cancelled creator must not cancel the one that cancelled it.
   if (tombstone.manifest.revision != record.tombstone_revision) return tombstone;
   if (stored_entry.home != nullptr && stored_entry.home != &home) {
-    ASSIGN_OR_RETURN(VersionedManifest previous, ReadTombstone(*stored_entry.home, name, context));
+    ASSIGN_OR_RETURN(VersionedManifest previous,
+                     ReadTombstone(node_.stores, *stored_entry.home, name, context));
     if (previous.manifest.GetRevocationTime() > tombstone.manifest.GetRevocationTime()) {
       // R1: a database of this name was deleted during this creation, which cancels it.
       return SwapManifest(home, name, std::move(tombstone), context);
     }
     RETURN_IF_ERROR(SwapManifest(*stored_entry.home, name, std::move(previous), context));
   }
-  const CatalogEntry entry{home_region, GenerateUniqueId()};
-  RETURN_IF_ERROR(node_.stores.default_store->PutObject(
-      MakePartitionedKey(MakeCatalogPath(name)), ShareBytes(EncodeObject(entry)),
-      stored_entry.home != nullptr ? PutCondition::RequireEtag(stored_entry.etag)
-                                   : PutCondition::RequireAbsent(),
-      context));
+  RETURN_IF_ERROR(SwapCatalogEntry(node_.stores, name, stored_entry, home_region, context));
   return tombstone;
 }
 
@@ -148,18 +202,19 @@ Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
 // creation.
 Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std::string& name,
                                                     const StoreContext& context) {
-  ASSIGN_OR_RETURN(const StoredEntry entry, ReadEntry(node_.stores, name, context));
-  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(home, name, context));
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node_.stores, name, context));
+  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(node_.stores, home, name, context));
   ASSIGN_OR_RETURN(tombstone, ArchiveTombstone(home, name, std::move(tombstone), context));
   VersionedManifest previous = tombstone;
   if (entry.home != nullptr && entry.home != &home) {
-    ASSIGN_OR_RETURN(previous, ReadTombstone(*entry.home, name, context));
+    ASSIGN_OR_RETURN(previous, ReadTombstone(node_.stores, *entry.home, name, context));
     RETURN_IF_ERROR(ArchiveTombstone(*entry.home, name, previous, context));
   }
   // A tombstone in place of a lost manifest would let garbage collection delete its layers.
-  if (previous.etag.empty()) {
-    if (entry.home != nullptr) return MakeMissingManifestError(name);
+  if (entry.home == nullptr) {
     RETURN_IF_ERROR(CheckEntryWasNotLost(node_.stores, home, name, context));
+  } else if (previous.etag.empty()) {
+    return MakeMissingManifestError(name);
   }
   const WallTime revocation_time = previous.manifest.GetRevocationTime();
   if (std::max(revocation_time, tombstone.manifest.GetRevocationTime()) > WallTime())
@@ -172,11 +227,41 @@ Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std
   return SwapManifest(home, name, std::move(tombstone), context);
 }
 
-Status Catalog::FinishDeletion(const std::string& name, const StoreContext& context) {
+Result<Relocation> Catalog::BeginRelocation(const std::string& name, const Manifest& manifest,
+                                            const StoreContext& context) {
+  const RegionalStores& stores = node_.stores;
+  ObjectStore& source = stores.GetStore(manifest.home_region);
+  ObjectStore& target = stores.GetStore(manifest.primary_region);
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
+  if (entry.home == nullptr) return MakeMissingEntryError(name);
+  if (entry.home != &source) {
+    RETURN_IF_ERROR(ReadUnfrozenManifest(stores, *entry.home, name, context));
+    return MakeError(ErrorCode::kPreconditionFailed, "database {} has changed its bucket", name);
+  }
+  ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(stores, target, name, context));
+  ASSIGN_OR_RETURN(tombstone, tombstone.etag.empty()
+                                  ? SwapManifest(target, name, tombstone, context)
+                                  : ArchiveTombstone(target, name, tombstone, context));
+  // Only one manifest ever replaces this revision, so the id is never reused.
+  const uint64_t revision = tombstone.manifest.revision;
+  std::string inputs;
+  WriteFields(inputs, manifest.GetStorageId(), manifest.primary_region, revision);
+  const StorageId storage_id{ComputeChecksum(inputs, 1), ComputeChecksum(inputs, 2)};
+  RETURN_IF_ERROR(
+      ExtendRelocationRecord(source, manifest.database_id, name, manifest.GetStorageId(), context));
+  RETURN_IF_ERROR(ExtendRelocationRecord(target, manifest.database_id, name, storage_id, context));
+  RETURN_IF_ERROR(PutImmutableObject(target, MakeDatabaseRecordPath(storage_id),
+                                     EncodeObject(DatabaseRecord{storage_id, name, revision}),
+                                     context));
+  return Relocation{manifest.primary_region, storage_id, revision};
+}
+
+Status Catalog::FinishPendingChange(const std::string& name, const StoreContext& context) {
   return RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&]() -> Status {
-    ASSIGN_OR_RETURN(const StoredEntry entry, ReadEntry(node_.stores, name, context));
+    ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node_.stores, name, context));
     if (entry.home == nullptr) return {};
-    ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*entry.home, name, context));
+    ASSIGN_OR_RETURN(VersionedManifest stored,
+                     ReadUnfrozenManifest(node_.stores, *entry.home, name, context));
     RETURN_IF_ERROR(ArchiveTombstone(*entry.home, name, std::move(stored), context));
     return {};
   });

@@ -4,15 +4,15 @@
 #include <vector>
 
 #include "database/common/hint_cache.h"
+#include "database/common/location_publisher.h"
 #include "database/common/node_context.h"
 #include "database/common/round_counts.h"
 #include "storage/database_record.h"
 
 namespace wakedb {
 
-// Maps database names to buckets. Of all buckets, only the one that a name's catalog entry points
-// to can hold a live manifest for it, so a live manifest found without the catalog is
-// authoritative. Thread-safe.
+// Maps database names to buckets. At most one bucket holds a live manifest for a name, so a live
+// manifest found without the catalog is authoritative. Thread-safe.
 class Catalog {
  public:
   struct NamePage {
@@ -28,6 +28,19 @@ class Catalog {
   Result<VersionedManifest> FindManifest(const std::string& name, const StoreContext& context,
                                          RoundCounts* rounds = nullptr);
 
+  // The same, but returns nothing as soon as `accept_hint` accepts the local bucket's hint.
+  Result<std::optional<VersionedManifest>> FindManifestOrHint(
+      const std::string& name, const std::function<bool(const LocationHint&)>& accept_hint,
+      const StoreContext& context, RoundCounts* rounds = nullptr);
+
+  // Updates the hints in all buckets in the background. A deleted database has no `location`.
+  LocationPublisher::Completion PublishLocation(const std::string& name,
+                                                const std::optional<LocationHint>& location) {
+    return publisher_.PublishLocation(name, location, node_.stores.GetDistinctStores());
+  }
+  // Corrects the local bucket's hint in the background.
+  void RefreshLocationHint(const std::string& name);
+
   // Starts to fetch the wake packs from the bucket that FindManifest() tries first.
   std::shared_ptr<WakePacks> PrefetchWakePacks(const std::string& name);
 
@@ -39,8 +52,13 @@ class Catalog {
   Result<VersionedManifest> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest,
                                              const StoreContext& context);
 
-  // Archives the name's tombstone if it is restorable (D1).
-  Status FinishDeletion(const std::string& name, const StoreContext& context);
+  // M1: stores the records that must precede the copies in the bucket of the primary region.
+  // Concurrent and repeated calls return the same value until the relocation is cancelled.
+  Result<Relocation> BeginRelocation(const std::string& name, const Manifest& manifest,
+                                     const StoreContext& context);
+
+  // Finishes the name's relocation (M4), and archives its tombstone if that is restorable (D1).
+  Status FinishPendingChange(const std::string& name, const StoreContext& context);
 
   Result<NamePage> ListNames(const std::string& start_after, size_t max_count,
                              const StoreContext& context);
@@ -57,6 +75,7 @@ class Catalog {
 
   const NodeContext& node_;
   HintCache<ObjectStore*> remote_homes_;
+  LocationPublisher publisher_{node_};
 };
 
 std::unexpected<Error> MakeNameInUseError(std::string_view name);

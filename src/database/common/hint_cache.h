@@ -29,6 +29,7 @@ class HintCache {
   }
 
   void EraseHint(const std::string& name) {
+    if (!FindHint(name)) return;
     const std::lock_guard lock(mutex_);
     current_.erase(name);
     previous_.erase(name);

@@ -8,6 +8,7 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kResolutionTimeout = 30s;
+constexpr Duration kRunningResolutionWait = 500ms;
 // A storm keeps a few manifest reads in flight. Hundreds start together when clients move to this
 // node, and most of those databases have an owner, so their packs would be wasted.
 constexpr size_t kMaxResolutionsWithPackPrefetch = 32;
@@ -75,6 +76,7 @@ Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
     const Result<PrimaryLocation>* const location = resolution->WaitForValue(deadline);
     if (location == nullptr)
       return MakeError(ErrorCode::kUnavailable, "timed out waking database {}", name);
+    if (*location && (*location)->is_hint && requester != Requester::kUnroutedQuery) continue;
     // An attempt that started before this call may have missed the database's creation.
     const bool is_older = is_first_attempt && resolution != created;
     if (!is_older || !location->HasError(ErrorCode::kNotFound)) return *location;
@@ -84,15 +86,29 @@ Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
 Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
                                                        Requester requester) {
   static auto& manifest_seconds = RegisterWakePhase("manifest");
+  if (const auto suspension = suspensions_.FindEntry(name))
+    suspension->completion.WaitForValue(suspension->end_time);
   if (auto primary = primaries_.FindPrimary(name)) return PrimaryLocation{std::move(primary)};
+  // The local bucket has a hint, or else the database, which may have been relocated to it.
+  if (node_.GetFormatLevel() >= FormatLevel::kV2) catalog_.InvalidateLocation(name);
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester));
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
   RoundCounts rounds;
-  const Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline}, &rounds);
+  NodeRef hinted_node;
+  const auto accept_hint = [&](const LocationHint& hint) {
+    if (requester == Requester::kUnroutedQuery &&
+        hint.primary_region != node_.GetLocalNode().region)
+      hinted_node = node_.membership.GetPlacement(hint.primary_region, name);
+    return hinted_node != nullptr;
+  };
+  const auto found = catalog_.FindManifestOrHint(name, accept_hint, {deadline}, &rounds);
   // This also cancels a prefetch that still waits for admission.
   if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
-  RETURN_IF_ERROR(stored);
+  RETURN_IF_ERROR(found);
+  const std::optional<VersionedManifest>& stored = *found;
+  if (!stored)
+    return PrimaryLocation{.remote_node = hinted_node, .manifest_rounds = rounds, .is_hint = true};
   manifest_seconds.Observe(ToSeconds(GetTime() - read_time));
   if (stored->manifest.owner) wake->admission.reset();  // Releases the permit.
 
@@ -113,7 +129,7 @@ Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::Prepa
     const std::string& name, Requester requester) {
   auto wake = std::make_shared<WakePreparation>();
   wake->needs_admission =
-      requester == Requester::kQuery && !wake_assignments_.IsAssignedLocally(name);
+      requester != Requester::kAdministration && !wake_assignments_.IsAssignedLocally(name);
   // The packs of hundreds of takeovers would delay the seal that they all wait for.
   TakeoverPrefetcher& prefetcher = takeovers_.GetPrefetcher();
   if (prefetcher.IsFindingCandidates() || prefetcher.IsTakeoverCandidate(name) ||
@@ -195,12 +211,26 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(pages), std::move(stream),
                                            owner ? TimePoint::min() : read_time);
   primaries_.AddPrimary(primary);
+  if (wake_handler_) wake_handler_(name, manifest);
   SpawnFiber([primary, start_time = std::max(GetTime(), claim_time)] {
     SleepUntil(start_time);  // T4
     primary->ClaimOwnership();
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });
   return PrimaryLocation{.local_primary = std::move(primary), .wake_permit = std::move(permit)};
+}
+
+std::shared_ptr<void> PrimaryResolver::SuspendWakes(const std::string& name, TimePoint end_time) {
+  const auto suspension = std::make_shared<Suspension>();
+  suspension->end_time = end_time;
+  suspensions_.InsertEntry(name, suspension);
+  // An attempt that has not started yet waits for the suspension, so this wait must be short.
+  if (const auto resolution = resolutions_.FindEntry(name))
+    resolution->WaitForValue(std::min(end_time, GetTime() + kRunningResolutionWait));
+  return {this, [this, name, suspension](void*) {
+            suspensions_.EraseEntry(name, suspension);
+            suspension->completion.SetValue({});
+          }};
 }
 
 Result<bool> PrimaryResolver::FenceFailedOwner(const Owner& owner, TimePoint deadline) {

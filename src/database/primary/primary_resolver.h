@@ -19,13 +19,18 @@ struct PrimaryLocation {
   // The wake counts as running until its queries have destroyed their locations.
   std::shared_ptr<WakePacer::Permit> wake_permit;
   RoundCounts manifest_rounds;
+  // `remote_node` comes from a location hint, so the database may be elsewhere or deleted.
+  bool is_hint = false;
 };
+
+using ManifestHandler = std::function<void(const std::string& name, const Manifest& manifest)>;
 
 // Finds a database's primary from its manifest, and wakes or takes it over. Thread-safe.
 class PrimaryResolver {
  public:
-  // Only a query's wake is subject to admission control.
-  enum class Requester : uint8_t { kQuery, kAdministration };
+  // Only a query's wake is subject to admission control. kUnroutedQuery has not followed a hint
+  // yet, and accepts one.
+  enum class Requester : uint8_t { kQuery, kUnroutedQuery, kAdministration };
 
   PrimaryResolver(const NodeContext& node, Catalog& catalog, StreamManager& streams,
                   TakeoverCoordinator& takeovers, WakeAssignments& wake_assignments,
@@ -42,6 +47,13 @@ class PrimaryResolver {
   Result<PrimaryLocation> ResolvePrimary(const std::string& name, Requester requester,
                                          TimePoint deadline);
 
+  // New attempts for `name` on this node wait until the result is destroyed or `end_time`. Returns
+  // once the running attempt has ended.
+  std::shared_ptr<void> SuspendWakes(const std::string& name, TimePoint end_time);
+
+  // `handler` runs after each wake on this node, and must not suspend. Call it before the first.
+  void SetWakeHandler(ManifestHandler handler) { wake_handler_ = std::move(handler); }
+
   // Closes the owner's stream if policy allows it. Returns whether the stream is closed.
   Result<bool> FenceFailedOwner(const Owner& owner, TimePoint deadline);
 
@@ -51,6 +63,11 @@ class PrimaryResolver {
  private:
   using Resolution = Future<Result<PrimaryLocation>>;
   using Admission = Result<std::shared_ptr<WakePacer::Permit>>;
+
+  struct Suspension {
+    TimePoint end_time;
+    Future<std::monostate> completion;
+  };
 
   // What a resolution prepares in case the manifest shows that this node must wake the database.
   // Only fibers of one worker use it.
@@ -79,6 +96,8 @@ class PrimaryResolver {
   PrimaryManager& primaries_;
   WakePacer wake_pacer_{node_};
   NameTable<Resolution> resolutions_;
+  NameTable<Suspension> suspensions_;
+  ManifestHandler wake_handler_;
 };
 
 // A missing or damaged heartbeat is kUnavailable: it says nothing about the database.

@@ -23,9 +23,11 @@ struct SubscribeMessage {
   Lsn applied_lsn = 0;
   // The owner refuses a replica that does not know of the last revocation (R3).
   WallTime revocation_time;
+  // SnapshotLineage::storage_id. The owner refuses a replica that reads other layers (M6).
+  StorageId storage_id;
 
   WAKEDB_FIELDS(id, database_name, database_id, applied_lsn)
-  WAKEDB_FIELDS_V2(revocation_time)
+  WAKEDB_FIELDS_V2(revocation_time, storage_id)
 };
 
 // Either side can end a subscription. No later probe reply covers it.
@@ -55,7 +57,7 @@ struct ProbeReplyMessage {
 
 struct UpdateMessage {
   SubscriptionId id = 0;
-  // A zstd frame of an optional StoredSnapshot (the new base) followed by any number of LogRecords.
+  // A zstd frame of an optional StoredSnapshot (the new base) and, if it is absent, LogRecords.
   std::string changes;
 
   WAKEDB_FIELDS(id, changes)

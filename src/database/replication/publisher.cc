@@ -183,7 +183,8 @@ class Publisher {
   Status HandleMessage(const SubscribeMessage& request) {
     const std::shared_ptr<Primary> primary = primaries_.FindPrimary(request.database_name);
     if (!primary || primary->GetId() != request.database_id ||
-        primary->GetRevocationTime() > request.revocation_time)
+        primary->GetRevocationTime() > request.revocation_time ||
+        primary->GetPages().GetBase()->lineage.storage_id != request.storage_id)
       return SendMessage(EndMessage{request.id});
     const auto subscription =
         std::make_shared<Subscription>(node_, request, channel_.GetPeer(), primary, queue_);

@@ -64,9 +64,10 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   const NodeInfo& local_node = node_.GetLocalNode();
   const bool is_redundant = feed.is_hot ? manifest.owner && manifest.owner->node_id == local_node.id
                                         : manifest.primary_region == local_node.region;
-  // R3: a replica's revocation time is constant, so the next read starts a new replica.
+  // R3 and M6: a replica's revocation time and bucket are constant, so the next read starts a new
+  // replica.
   const bool is_outdated =
-      feed.replica && (feed.replica->GetId() != manifest.database_id ||
+      feed.replica && (feed.manifest.GetStorageId() != manifest.GetStorageId() ||
                        feed.replica->GetRevocationTime() != manifest.revocation_time);
   if (is_redundant || is_outdated) {
     return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);

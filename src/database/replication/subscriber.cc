@@ -23,8 +23,10 @@ constexpr Duration kUsageReportInterval = 1s;
 Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
   ASSIGN_OR_RETURN(const std::string changes, DecompressBytes(update.changes, kMaxUpdateBytes));
   ByteReader reader(changes);
+  bool has_base = false;
+  ReadFields(reader, has_base);
   std::optional<StoredSnapshot> base;
-  ReadFields(reader, base);
+  if (has_base) ReadFinalFields(reader, base.emplace());
   std::vector<RecordRef> records;
   while (!reader.IsAtEnd()) {
     auto record = std::make_shared<LogRecord>();
@@ -119,8 +121,8 @@ class Subscriber::Link {
         Replica& replica = *subscription->replica;
         replica.SetProbeRequester([this] { RequestProbe(); });
         messages.emplace_back(SubscribeMessage{++last_id_, replica.GetName(), replica.GetId(),
-                                               replica.GetAppliedLsn(),
-                                               replica.GetRevocationTime()});
+                                               replica.GetAppliedLsn(), replica.GetRevocationTime(),
+                                               replica.GetPages().GetBase()->lineage.storage_id});
         subscriptions_.emplace(last_id_, std::move(subscription));
       }
       if (sends_probe) {

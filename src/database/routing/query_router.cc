@@ -149,6 +149,9 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
   if (!outcome) {
     outcome.error().code = ErrorCode::kOutcomeUnknown;
+  } else if (const auto* redirect = std::get_if<QueryRedirect>(&*outcome)) {
+    if (target.region != node_.GetLocalNode().region && redirect->node.region != target.region)
+      catalog_.RefreshLocationHint(query.envelope.database_name);
   } else if (const auto* answer = std::get_if<QueryAnswer>(&*outcome); answer && answer->is_hot) {
     read_spreader_.StartServing(query.envelope.database_name);
   }
@@ -250,8 +253,9 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
   ASSIGN_OR_RETURN(WaiterLimit::Permit permit, waiters_.AcquirePermit(name));
   const TimePoint start_time = GetTime();
   InvalidateRoute(name);
-  Result<PrimaryLocation> location =
-      resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kQuery, query.deadline);
+  using enum PrimaryResolver::Requester;
+  Result<PrimaryLocation> location = resolver_.ResolvePrimary(
+      name, query.envelope.route.may_use_hint ? kUnroutedQuery : kQuery, query.deadline);
   if (location) query.routing_rounds += location->manifest_rounds;
   if (location && location->local_primary) {
     const Duration wake_time = GetTime() - start_time;

@@ -16,9 +16,11 @@ namespace wakedb {
 // Thread-safe.
 class QueryRouter {
  public:
-  QueryRouter(const NodeContext& node, PrimaryManager& primaries, PrimaryResolver& resolver,
-              ReplicaManager& replicas, PrimaryExecutor& primary_executor)
+  QueryRouter(const NodeContext& node, Catalog& catalog, PrimaryManager& primaries,
+              PrimaryResolver& resolver, ReplicaManager& replicas,
+              PrimaryExecutor& primary_executor)
       : node_(node),
+        catalog_(catalog),
         primaries_(primaries),
         resolver_(resolver),
         replicas_(replicas),
@@ -51,6 +53,7 @@ class QueryRouter {
   void SetLocalOrigin(QueryResponse& response) const;
 
   const NodeContext& node_;
+  Catalog& catalog_;
   PrimaryManager& primaries_;
   PrimaryResolver& resolver_;
   ReplicaManager& replicas_;

@@ -105,8 +105,9 @@ Status TakeoverPrefetcher::PrefetchManifest(DatabaseId database_id, StreamId str
                                             const std::vector<std::string>& successor_ids,
                                             TimePoint deadline) {
   // A database whose home is another bucket is not found, and is recovered on demand.
-  ASSIGN_OR_RETURN(DatabaseState state, ReadDatabaseState(node_.GetLocalStore(), database_id,
-                                                          {.deadline = deadline, .is_bulk = true}));
+  ASSIGN_OR_RETURN(DatabaseState state,
+                   ReadStateByDatabaseId(node_.GetLocalStore(), database_id,
+                                         {.deadline = deadline, .is_bulk = true}));
   const std::string& name = state.record.name;
   Manifest& manifest = state.stored.manifest;
   if (state.phase != DatabasePhase::kLive || !manifest.owner ||

@@ -185,4 +185,14 @@ Status RunFork(Workload& workload, const std::string& node_id, const std::string
   return CheckOutcome(workload, source.freshness.min_token ? "restore" : "fork", source, fork);
 }
 
+Status RunRelocationCheck(Workload& workload, const std::string& node_id,
+                          const std::string& database_name) {
+  const SentRequest request{database_name};
+  const auto report = workload.cluster.CallAdministration(node_id, &Administration::VerifyDatabase,
+                                                          database_name, /*includes_history=*/true);
+  RETURN_IF_ERROR(CheckOutcome(workload, "verify", request, report));
+  if (report->status.data_region == report->status.primary_region) return {};
+  return MakeError(ErrorCode::kUnavailable, "the data is still in {}", report->status.data_region);
+}
+
 }  // namespace wakedb

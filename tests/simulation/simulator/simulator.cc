@@ -72,6 +72,22 @@ void RunAdministrators(Workload& workload, const Schedule& schedule) {
   });
 }
 
+// Moves a database as soon as its data has arrived, so that relocations finish during the faults.
+void RunMoves(Workload& workload, const Schedule& schedule) {
+  std::map<DatabaseId, std::string> data_regions;
+  RunClients(workload, schedule, 100ms, [&](const std::string& node_id) {
+    const SentRequest request{DrawDatabaseName(workload)};
+    const auto status = workload.cluster.CallAdministration(
+        node_id, &Administration::InspectDatabase, request.database_name);
+    if (!status) return workload.checker.CheckError(request, status.error());
+    const std::string previous =
+        std::exchange(data_regions[status->token.database_id], status->data_region);
+    if (!previous.empty() && previous != status->data_region) ++workload.event_counts["relocation"];
+    if (status->data_region == status->primary_region && workload.cluster.IsRunning(node_id))
+      std::ignore = RunUpdate(workload, node_id, request.database_name);
+  });
+}
+
 // Retries `operation` through one node. Returns false if it fails or the database does not exist.
 bool RequireProgress(Workload& workload,
                      const std::function<std::remove_pointer_t<Operation>>& operation,
@@ -90,10 +106,14 @@ bool RequireProgress(Workload& workload,
 }
 
 void CheckFinalState(Workload& workload, const std::string& name) {
-  if (RequireProgress(workload, RunSingleWrite, name) &&
-      RequireProgress(workload, RunExport, name)) {
-    workload.checker.CheckFinalToken(workload.last_tokens[name].value());
-  }
+  if (!RequireProgress(workload, RunSingleWrite, name) ||
+      !RequireProgress(workload, RunExport, name))
+    return;
+  workload.checker.CheckFinalToken(workload.last_tokens[name].value());
+  // If a move was interrupted, the owner has only now seen it, and the next wake relocates.
+  SleepFor(1s);
+  if (RequireProgress(workload, RunSingleWrite, name))
+    RequireProgress(workload, RunRelocationCheck, name);
 }
 
 void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& schedule) {
@@ -112,6 +132,7 @@ void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& 
     });
   });
   tasks.SpawnTask([&] { RunAdministrators(workload, schedule); });
+  if (DrawOneIn(3)) tasks.SpawnTask([&] { RunMoves(workload, schedule); });
   workload.event_counts["fault"] = InjectFaults(targets, schedule);
   tasks.JoinAll();
   for (const auto* names : {&workload.permanent_names, &workload.transient_names}) {

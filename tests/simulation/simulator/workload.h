@@ -55,5 +55,8 @@ Status RunUndelete(Workload& workload, const std::string& node_id,
                    const std::string& database_name);
 // `database_name` is the source. The fork gets a transient name.
 Status RunFork(Workload& workload, const std::string& node_id, const std::string& database_name);
+// Fails until the database is in the bucket of its primary region, and then verifies its history.
+Status RunRelocationCheck(Workload& workload, const std::string& node_id,
+                          const std::string& database_name);
 
 }  // namespace wakedb

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "store/regional_stores.h"
+
+namespace wakedb {
+
+inline constexpr std::string_view kCatalogPrefix = "catalog/";
+
+struct CatalogEntry {
+  // Null if the name has no entry.
+  ObjectStore* home = nullptr;
+  std::string etag;
+};
+
+std::string MakeCatalogPath(std::string_view name);
+std::unexpected<Error> MakeMissingEntryError(std::string_view name);
+
+Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::string& name,
+                                      const StoreContext& context);
+
+// N3: replaces `previous`. Has the outcomes of ObjectStore::PutObject().
+Status SwapCatalogEntry(const RegionalStores& stores, const std::string& name,
+                        const CatalogEntry& previous, const std::string& home_region,
+                        const StoreContext& context);
+
+}  // namespace wakedb

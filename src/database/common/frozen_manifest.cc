@@ -1,0 +1,52 @@
+#include "database/common/frozen_manifest.h"
+
+#include "database/common/catalog_entry.h"
+#include "storage/relocation_record.h"
+
+namespace wakedb {
+
+Result<bool> CommitRelocation(const RegionalStores& stores, const std::string& name,
+                              const Manifest& frozen, const StoreContext& context) {
+  const Relocation& relocation = *frozen.relocation;
+  ObjectStore& target = stores.GetStore(relocation.target_region);
+  ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifestOrTombstone(target, name, context));
+  if (stored.etag.empty()) return MakeMissingManifestError(name);
+  if (stored.manifest.revision != relocation.tombstone_revision)
+    return stored.manifest.GetStorageId() == relocation.storage_id;
+
+  Manifest manifest = frozen;
+  manifest.relocation.reset();
+  manifest.revision = relocation.tombstone_revision;
+  manifest.home_region = relocation.target_region;
+  RenameSnapshotObjects(relocation.storage_id, manifest.snapshot);
+  RETURN_IF_ERROR(SwapManifest(target, name, {std::move(manifest), stored.etag}, context));
+  return true;
+}
+
+Status FinishRelocation(const RegionalStores& stores, const std::string& name,
+                        VersionedManifest frozen, const StoreContext& context) {
+  Manifest& manifest = frozen.manifest;
+  ASSIGN_OR_RETURN(const bool is_committed, CommitRelocation(stores, name, manifest, context));
+  const Relocation relocation = *std::exchange(manifest.relocation, std::nullopt);
+  ObjectStore& source = stores.GetStore(manifest.home_region);
+  // While the entry points to the source, nothing removes the storage id from the target.
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
+  if (entry.home == nullptr) return MakeMissingEntryError(name);
+  if (entry.home == &source) {
+    if (!is_committed) {
+      RETURN_IF_ERROR(SwapManifest(source, name, std::move(frozen), context));
+      return {};
+    }
+    // The entry may have returned to the source since `frozen` was read.
+    ASSIGN_OR_RETURN(const VersionedManifest current,
+                     ReadManifestOrTombstone(source, name, context));
+    if (current.manifest.relocation != relocation) return {};
+    RETURN_IF_ERROR(SwapCatalogEntry(stores, name, entry, relocation.target_region, context));
+  }
+  ConvertToTombstone(manifest, DeletionMode::kPermanent);
+  manifest.location_hint = {manifest.primary_region, relocation.target_region};
+  RETURN_IF_ERROR(SwapManifest(source, name, std::move(frozen), context));
+  return {};
+}
+
+}  // namespace wakedb

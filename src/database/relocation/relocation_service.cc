@@ -1,0 +1,215 @@
+#include "database/relocation/relocation_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "database/collection/pins.h"
+#include "database/common/frozen_manifest.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxRunningCount = 8;
+constexpr size_t kMaxPendingCount = 100'000;
+constexpr int kMaxFailureCount = 20;
+constexpr Duration kRetryDelayStep = 1s;
+// An attempt can copy the whole database before it finds the same damage.
+constexpr Duration kDelayAfterDamage = 1h;
+constexpr Duration kRequestTimeout = 30s;
+// Copying continues beside the writes until a round copies less than this.
+constexpr uint64_t kMaxFinalRoundBytes = 16 * kMiB;
+constexpr int kMaxRoundCount = 8;
+// How long new queries wait for the running ones to end, and for the whole switch.
+constexpr Duration kQuiesceTimeout = 1s;
+constexpr Duration kMaxSuspension = 5s;
+
+StoreContext MakeRequestContext() { return {GetTime() + kRequestTimeout, StorePriority::kFlush}; }
+
+void CountRelocation(const std::string& outcome) {
+  RegisterCounter("wakedb_relocations_total",
+                  "Attempts to move a database into the bucket of its primary region.",
+                  {{"outcome", outcome}})
+      .Increment();
+}
+
+std::unexpected<Error> MakeInUseError(const std::string& name) {
+  return MakeError(ErrorCode::kUnavailable, "the primary of database {} is in use", name);
+}
+
+}  // namespace
+
+void RelocationService::RequestRelocation(const std::string& name, const Manifest& manifest) {
+  if (!NeedsRelocation(node_.stores, manifest) || node_.GetFormatLevel() < FormatLevel::kV2) return;
+  if (manifest.primary_region == node_.GetLocalNode().region && primaries_.FindPrimary(name))
+    return EnqueueDatabase(name);
+  SpawnFiber([this, name, manifest] {
+    const TimePoint deadline = GetTime() + node_.options.request_timeout;
+    const bool has_local_owner =
+        manifest.owner && manifest.owner->region == manifest.primary_region;
+    const Result<NodeRef> peer = has_local_owner
+                                     ? FindPrimaryNode(node_, name, manifest, deadline)
+                                     : PlacePrimary(node_, manifest.primary_region, name);
+    if (!peer) return;
+    if ((*peer)->id == node_.GetLocalNode().id) return EnqueueDatabase(name);
+    std::ignore =
+        node_.peers.CallPeer(**peer, PeerMethod::kRelocateDatabase, name, deadline, nullptr);
+  });
+}
+
+Result<std::string> RelocationService::HandlePeerRequest(std::string_view name) {
+  RETURN_IF_ERROR(ValidateName("database", name));
+  EnqueueDatabase(std::string(name));
+  return std::string();
+}
+
+void RelocationService::EnqueueDatabase(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  if (pending_.size() >= kMaxPendingCount) return;
+  const auto [entry, is_new] = pending_.try_emplace(name);
+  entry->second.is_requested = true;
+  if (is_new) queue_.emplace(GetTime(), name);
+}
+
+void RelocationService::RunMaintenance() {
+  const std::lock_guard lock(mutex_);
+  while (running_count_ < kMaxRunningCount && !queue_.empty() &&
+         queue_.begin()->first <= GetTime()) {
+    std::string name = std::move(queue_.extract(queue_.begin()).mapped());
+    pending_[name].is_requested = false;
+    ++running_count_;
+    SpawnFiberOnAnyWorker(
+        [this, name = std::move(name)] { FinishAttempt(name, RelocateDatabase(name)); });
+  }
+}
+
+void RelocationService::FinishAttempt(const std::string& name, const Status& status) {
+  if (!status) {
+    CountRelocation("deferred");
+    spdlog::warn("relocation_deferred database={} error={:?}", name, status.error().message);
+  }
+  const std::lock_guard lock(mutex_);
+  --running_count_;
+  PendingDatabase& pending = pending_[name];
+  if (status ? !pending.is_requested : ++pending.failure_count == kMaxFailureCount) {
+    pending_.erase(name);
+    return;
+  }
+  const Duration delay = status.HasError(ErrorCode::kCorrupt)
+                             ? kDelayAfterDamage
+                             : kRetryDelayStep * pending.failure_count;
+  queue_.emplace(GetTime() + delay, name);
+}
+
+Status RelocationService::RelocateDatabase(const std::string& name) {
+  const Result<VersionedManifest> stored = catalog_.FindManifest(name, MakeRequestContext());
+  if (stored.HasError(ErrorCode::kNotFound)) return {};
+  RETURN_IF_ERROR(stored);
+  const Manifest& manifest = stored->manifest;
+  // An earlier attempt may have failed between M3 and M4.
+  if (!NeedsRelocation(node_.stores, manifest))
+    return catalog_.FinishPendingChange(name, MakeRequestContext());
+  // Another owner in this region has requested the relocation when it woke the database.
+  const NodeInfo& local_node = node_.GetLocalNode();
+  const std::optional<Owner>& owner = manifest.owner;
+  // During a takeover, the manifest still names the failed owner.
+  const bool has_other_owner = owner && owner->region == local_node.region &&
+                               owner->node_id != local_node.id && !primaries_.FindPrimary(name);
+  if (manifest.primary_region != local_node.region || has_other_owner) return {};
+  ASSIGN_OR_RETURN(const Relocation relocation,
+                   catalog_.BeginRelocation(name, manifest, MakeRequestContext()));
+  const Result<bool> is_needed = RunRelocation(name, manifest, relocation);
+  if (is_needed.HasError(ErrorCode::kCorrupt)) {
+    // A missing object is no damage if garbage collection has advanced in either bucket.
+    RETURN_IF_ERROR(CheckVersionIsRetained(node_.stores.GetStore(manifest.home_region), name,
+                                           manifest, manifest.min_retained_version,
+                                           MakeRequestContext()));
+    RETURN_IF_ERROR(CancelRelocation(name, relocation));
+  }
+  RETURN_IF_ERROR(is_needed);
+  if (!*is_needed) std::ignore = CancelRelocation(name, relocation);
+  // The next attempt sees whether it was cancelled, or the primary region has changed again.
+  EnqueueDatabase(name);
+  return {};
+}
+
+Result<bool> RelocationService::RunRelocation(const std::string& name, const Manifest& initial,
+                                              const Relocation& relocation) {
+  ObjectCopier copier(node_, initial, relocation, large_copies_);
+  std::optional stored = VersionedManifest{initial};
+  for (int round = 1; round <= kMaxRoundCount; ++round) {
+    ASSIGN_OR_RETURN(const uint64_t copied_bytes, copier.CopyLayers(stored->manifest));
+    ASSIGN_OR_RETURN(stored, ReadSourceManifest(name, initial));
+    if (!stored) return false;
+    if (copied_bytes < kMaxFinalRoundBytes) break;
+  }
+  RETURN_IF_ERROR(copier.CopyWakePacks(name));
+
+  // Without the suspension, a busy database would be claimed again before every freeze.
+  const TimePoint start_time = GetTime();
+  auto suspension = resolver_.SuspendWakes(name, start_time + kMaxSuspension);
+  RETURN_IF_ERROR(ReleaseLocalPrimary(name, start_time + kMaxSuspension));
+  ASSIGN_OR_RETURN(stored, ReadSourceManifest(name, initial));
+  if (!stored) return false;
+  Manifest& manifest = stored->manifest;
+  if (manifest.owner) return MakeInUseError(name);
+  RETURN_IF_ERROR(copier.CopyLayers(manifest));
+
+  // M2.
+  manifest.relocation = relocation;
+  manifest.min_retained_version =
+      std::max(manifest.min_retained_version, copier.GetOldestVersion());
+  // Inherited layers keep their ancestors' epochs, and can be collected only below a floor (G4).
+  manifest.epoch = std::max(manifest.epoch, copier.GetMaxLayerEpoch());
+  const StoreContext context{GetTime() + kRequestTimeout};
+  ASSIGN_OR_RETURN(
+      const VersionedManifest frozen,
+      SwapManifest(node_.stores.GetStore(initial.home_region), name, *stored, context));
+  ASSIGN_OR_RETURN(const bool is_committed,
+                   CommitRelocation(node_.stores, name, frozen.manifest, context));
+  catalog_.InvalidateLocation(name);
+  suspension.reset();
+  if (is_committed) {
+    CountRelocation("committed");
+    spdlog::info("database_relocated database={} from={} to={} suspension_seconds={:.3f}", name,
+                 initial.home_region, relocation.target_region, ToSeconds(GetTime() - start_time));
+    catalog_.PublishLocation(name, LocationHint{manifest.primary_region, relocation.target_region});
+  }
+  RETURN_IF_ERROR(FinishRelocation(node_.stores, name, frozen, context));
+  return true;
+}
+
+Result<std::optional<VersionedManifest>> RelocationService::ReadSourceManifest(
+    const std::string& name, const Manifest& initial) {
+  ASSIGN_OR_RETURN(
+      VersionedManifest stored,
+      ReadManifest(node_.stores.GetStore(initial.home_region), name, MakeRequestContext()));
+  const Manifest& manifest = stored.manifest;
+  if (manifest.relocation)
+    return MakeError(ErrorCode::kUnavailable, "another node is relocating database {}", name);
+  if (manifest.is_tombstone || manifest.GetStorageId() != initial.GetStorageId() ||
+      manifest.primary_region != initial.primary_region) {
+    return std::nullopt;
+  }
+  return stored;
+}
+
+// Interrupts no statement or transaction.
+Status RelocationService::ReleaseLocalPrimary(const std::string& name, TimePoint deadline) {
+  const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
+  if (!primary) return {};
+  RETURN_IF_ERROR(primary->WaitForState(Primary::State::kActive, deadline));
+  if (!primary->TryStartRelease(GetTime() + kQuiesceTimeout)) return MakeInUseError(name);
+  return primary->WaitForState(Primary::State::kClosed, deadline);
+}
+
+// G5: garbage collection then deletes the copies. Fails if the relocation has already ended.
+Status RelocationService::CancelRelocation(const std::string& name, const Relocation& relocation) {
+  ObjectStore& target = node_.stores.GetStore(relocation.target_region);
+  ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifest(target, name, MakeRequestContext()));
+  if (stored.manifest.revision != relocation.tombstone_revision)
+    return MakeError(ErrorCode::kUnavailable, "the relocation of database {} has ended", name);
+  RETURN_IF_ERROR(SwapManifest(target, name, std::move(stored), MakeRequestContext()));
+  return {};
+}
+
+}  // namespace wakedb

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+
+#include <map>
+
+#include "database/primary/primary_resolver.h"
+#include "database/relocation/object_copier.h"
+
+namespace wakedb {
+
+// Moves the manifest and objects of databases into the bucket of their primary region (M1 to M4),
+// on a node of that region. Safety does not depend on which nodes run it. Thread-safe.
+class RelocationService {
+ public:
+  RelocationService(const NodeContext& node, Catalog& catalog, PrimaryManager& primaries,
+                    PrimaryResolver& resolver)
+      : node_(node), catalog_(catalog), primaries_(primaries), resolver_(resolver) {}
+
+  // Does nothing if the database is in the right bucket. A lost request is repeated by the next
+  // wake or garbage collection pass. Never suspends.
+  void RequestRelocation(const std::string& name, const Manifest& manifest);
+
+  // The handler of PeerMethod::kRelocateDatabase, whose message is the database's name.
+  Result<std::string> HandlePeerRequest(std::string_view name);
+
+  // Starts the attempts that are due. Never suspends.
+  void RunMaintenance();
+
+ private:
+  struct PendingDatabase {
+    // Since the start of the current attempt.
+    bool is_requested = true;
+    int failure_count = 0;
+  };
+
+  void EnqueueDatabase(const std::string& name);
+  void FinishAttempt(const std::string& name, const Status& status);
+
+  // Succeeds if this node has nothing more to do for the database.
+  Status RelocateDatabase(const std::string& name);
+  // Returns false if the database no longer needs `relocation`.
+  Result<bool> RunRelocation(const std::string& name, const Manifest& initial,
+                             const Relocation& relocation);
+  // Returns nothing if the database was deleted or relocated, or its primary region has changed.
+  Result<std::optional<VersionedManifest>> ReadSourceManifest(const std::string& name,
+                                                              const Manifest& initial);
+  Status ReleaseLocalPrimary(const std::string& name, TimePoint deadline);
+  Status CancelRelocation(const std::string& name, const Relocation& relocation);
+
+  const NodeContext& node_;
+  Catalog& catalog_;
+  PrimaryManager& primaries_;
+  PrimaryResolver& resolver_;
+  Semaphore large_copies_{4};
+
+  std::mutex mutex_;
+  // Each is queued or running.
+  std::map<std::string, PendingDatabase> pending_ ABSL_GUARDED_BY(mutex_);
+  // By the earliest time of the next attempt.
+  std::multimap<TimePoint, std::string> queue_ ABSL_GUARDED_BY(mutex_);
+  size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+// Whether the database is outside the bucket of its primary region.
+inline bool NeedsRelocation(const RegionalStores& stores, const Manifest& manifest) {
+  return &stores.GetStore(manifest.home_region) != &stores.GetStore(manifest.primary_region);
+}
+
+}  // namespace wakedb

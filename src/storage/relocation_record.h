@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/manifest.h"
+
+namespace wakedb {
+
+// Stored in each bucket that a database may have left or entered, and never deleted (M5).
+struct RelocationRecord {
+  static constexpr ObjectFormat kFormat = {"WKRL", 1};
+
+  std::string name;
+  // Every id under which this bucket may have objects of the database, oldest first.
+  std::vector<StorageId> storage_ids;
+
+  WAKEDB_FIELDS(name, storage_ids)
+};
+
+Result<std::optional<RelocationRecord>> ReadRelocationRecord(ObjectStore& store,
+                                                             DatabaseId database_id,
+                                                             const StoreContext& context);
+
+// Adds `storage_id` to the record. Has the outcomes of ObjectStore::PutObject().
+Status ExtendRelocationRecord(ObjectStore& store, DatabaseId database_id, const std::string& name,
+                              StorageId storage_id, const StoreContext& context);
+
+// Returns the name of the layer's copy under `storage_id`.
+LayerId MakeRelocatedLayerId(LayerId id, StorageId storage_id);
+
+// Makes `snapshot` refer to the copies of its layers and history entries under `storage_id`.
+void RenameSnapshotObjects(StorageId storage_id, StoredSnapshot& snapshot);
+
+}  // namespace wakedb

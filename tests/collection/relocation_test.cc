@@ -1,0 +1,300 @@
+#include "store/partitioned_keys.h"
+#include "tests/collection/collection_fixture.h"
+
+namespace wakedb {
+namespace {
+
+TestClusterOptions MakeRegionOptions() {
+  TestClusterOptions options = MakeShortPeriodOptions();
+  options.regions = {"us", "eu", "ap"};
+  options.nodes_per_region = 1;
+  options.region_round_trip = 150ms;
+  options.database.collection.step_interval = 50ms;
+  return options;
+}
+
+Status MoveDatabase(CollectionFixture& fixture, const std::string& name,
+                    const std::string& region) {
+  RETURN_IF_ERROR(fixture.cluster.CallAdministration("us-0", &Administration::UpdateDatabase, name,
+                                                     DatabaseSettings{region}));
+  return {};
+}
+
+Status WaitForRelocation(CollectionFixture& fixture, const std::string& name) {
+  for (const TimePoint deadline = GetTime() + 30s; GetTime() < deadline; SleepFor(100ms)) {
+    ASSIGN_OR_RETURN(const auto status, fixture.cluster.CallAdministration(
+                                            "us-0", &Administration::InspectDatabase, name));
+    if (status.data_region == status.primary_region) return {};
+  }
+  return MakeError(ErrorCode::kTimeout, "database {} was not relocated", name);
+}
+
+Status RelocateDatabase(CollectionFixture& fixture, const std::string& name,
+                        const std::string& region) {
+  RETURN_IF_ERROR(MoveDatabase(fixture, name, region));
+  return WaitForRelocation(fixture, name);
+}
+
+// With retries.
+std::shared_ptr<ObjectStore> OpenBucket(CollectionFixture& fixture, const std::string& region) {
+  return CreateScheduledStore({std::shared_ptr<void>(), &fixture.cluster.GetBucket(region)});
+}
+
+size_t CountObjects(CollectionFixture& fixture, const std::string& region,
+                    const std::string& prefix) {
+  return ListPartitionedPaths(*OpenBucket(fixture, region), prefix, "", 10000, {kNoDeadline})
+      .value()
+      .objects.size();
+}
+
+Result<QueryTiming> MeasureFirstQuery(CollectionFixture& fixture, const std::string& node_id) {
+  SleepFor(2s);
+  RETURN_IF_ERROR(fixture.SleepDatabase("db"));
+  ASSIGN_OR_RETURN(const auto result, fixture.cluster.ExecuteSql(node_id, {kCountItems}));
+  EXPECT_EQ(result.GetInteger(), 40);
+  return result.response.timing;
+}
+
+void SetLocationHint(CollectionFixture& fixture, const std::string& region,
+                     std::optional<LocationHint> hint) {
+  SleepFor(2s);
+  const auto bucket = OpenBucket(fixture, region);
+  VersionedManifest stored = ReadManifest(*bucket, "db", {kNoDeadline}).value();
+  stored.manifest.location_hint = std::move(hint);
+  ASSERT_OK(SwapManifest(*bucket, "db", stored, {kNoDeadline}));
+}
+
+void RunWithRegions(const std::function<void(CollectionFixture&)>& test,
+                    const TestClusterOptions& options = MakeRegionOptions()) {
+  RunWithFixture(
+      [&](CollectionFixture& fixture) {
+        ASSERT_OK(fixture.CreateDatabase("db"));
+        test(fixture);
+      },
+      options);
+}
+
+// Garbage collection would repair hints and finish relocations.
+void RunWithoutCollection(const std::function<void(CollectionFixture&)>& test) {
+  TestClusterOptions options = MakeRegionOptions();
+  options.database.collection = {.pass_interval = 24h};
+  RunWithRegions(test, options);
+}
+
+TEST(LocationHint, FirstQueryCrossesRegionsOnce) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    EXPECT_EQ(MeasureFirstQuery(fixture, "eu-0").value().cross_region_round_count, 1);
+    ASSERT_OK(RelocateDatabase(fixture, "db", "ap"));
+    EXPECT_EQ(MeasureFirstQuery(fixture, "eu-0").value().cross_region_round_count, 1);
+    EXPECT_EQ(MeasureFirstQuery(fixture, "us-0").value().cross_region_round_count, 1);
+  });
+}
+
+TEST(LocationHint, MissingOrWrongHintIsRepaired) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    for (const char* region : {"", "ap", "eu", "unknown"}) {
+      SCOPED_TRACE(region);
+      SetLocationHint(fixture, "eu",
+                      *region ? std::optional<LocationHint>({region, region}) : std::nullopt);
+      EXPECT_GT(MeasureFirstQuery(fixture, "eu-0").value().cross_region_round_count, 1);
+      EXPECT_EQ(MeasureFirstQuery(fixture, "eu-0").value().cross_region_round_count, 1);
+    }
+    ASSERT_OK(fixture.DeleteDatabase("db"));
+    SetLocationHint(fixture, "eu", LocationHint{"us", "us"});
+    EXPECT_TRUE(fixture.cluster.ExecuteSql("eu-0", {kCountItems}).HasError(ErrorCode::kNotFound));
+  });
+}
+
+TEST(Relocation, WakeNeedsOnlyTheNewBucket) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    ASSERT_OK(MeasureFirstQuery(fixture, "us-0"));
+    const QueryTiming before = MeasureFirstQuery(fixture, "us-0").value();
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    const QueryTiming after = MeasureFirstQuery(fixture, "eu-0").value();
+    EXPECT_EQ(after.cross_region_round_count, 0);
+    EXPECT_EQ(after.store_round_count, before.store_round_count);
+
+    // That region has the catalog too.
+    cluster.KillNode("us-0");
+    fixture.bucket.SetOutage(true);
+    for (const char* node_id : {"eu-0", "ap-0"}) {
+      cluster.KillNode(node_id);
+      cluster.StartNode(node_id);
+    }
+    ASSERT_OK(cluster.ExecuteSql("eu-0", {kInsertItem}));
+    EXPECT_EQ(cluster.ExecuteSql("ap-0", {kCountItems}).value().GetInteger(), 41);
+    // It needs format level 2.
+    EXPECT_OK(cluster.CallAdministration("eu-0", &Administration::RevokeTokens, "db"));
+  });
+}
+
+TEST(Relocation, KeepsTokensAndHistoryThroughRepeatedMoves) {
+  TestClusterOptions options = MakeRegionOptions();
+  options.database.collection.retention_period = 24h;
+  const auto test = [](CollectionFixture& fixture) {
+    std::vector<std::pair<CommitToken, std::string>> states;
+    for (const char* region : {"eu", "us", "ap", "eu"}) {
+      ASSERT_OK(fixture.UpdateRow("db"));
+      auto& [token, file] = states.emplace_back();
+      file = fixture.ExportDatabase("db", &token).value();
+      ASSERT_OK(fixture.ReplaceAllLayers("db"));
+      ASSERT_OK(RelocateDatabase(fixture, "db", region));
+    }
+    SleepFor(1min);
+    fixture.ExpectNoDatabaseObjects();
+    EXPECT_EQ(CountObjects(fixture, "ap", "layers/"), 0);
+    for (const auto& [token, file] : states) {
+      const std::string name = fmt::format("restored-{}", token.lsn);
+      ASSERT_OK(fixture.ForkDatabase(name, {"db", token}));
+      EXPECT_TRUE(fixture.HasContent(name, file));
+    }
+    EXPECT_OK(fixture.cluster.CallAdministration("ap-0", &Administration::RestoreDatabase,
+                                                 ForkSource{"db", states[0].first}));
+  };
+  RunWithRegions(test, options);
+}
+
+TEST(Relocation, ForksAreIndependentOfTheirSourcesBucket) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    const std::string file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(fixture.ForkDatabase("local", {"db"}));
+    ASSERT_OK(fixture.cluster.CallAdministration("us-0", &Administration::ForkDatabase, "remote",
+                                                 ForkSource{"db"}, DatabaseSettings{"ap"}));
+    ASSERT_OK(WaitForRelocation(fixture, "remote"));
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    ASSERT_OK(fixture.ForkDatabase("later", {"db"}));
+    ASSERT_OK(fixture.DeleteDatabase("db"));
+    SleepFor(1min);
+    for (const char* name : {"local", "later", "remote"}) {
+      EXPECT_TRUE(fixture.HasContent(name, file));
+      ASSERT_OK(fixture.DeleteDatabase(name));
+      SleepFor(1min);
+      fixture.ExpectNoDatabaseObjects();
+    }
+    EXPECT_EQ(CountObjects(fixture, "eu", "layers/") + CountObjects(fixture, "ap", "layers/"), 0);
+  });
+}
+
+TEST(Relocation, CollectsCopiedLayersThatAreDropped) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    // The fork's epochs are then below those of its layers.
+    for (int epoch = 0; epoch < 5; ++epoch) {
+      ASSERT_OK(fixture.SleepDatabase("db"));
+      ASSERT_OK(fixture.UpdateRow("db"));
+    }
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
+    ASSERT_OK(RelocateDatabase(fixture, "fork", "us"));
+    ASSERT_OK(fixture.ReplaceAllLayers("fork"));
+    WaitForCollection();
+    EXPECT_EQ(fixture.ListPaths("layers/"), fixture.ListLivePaths({"fork"}));
+  });
+}
+
+TEST(Relocation, FailsNoRequestOfABusyDatabase) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    bool is_done = false;
+    int64_t row_count = 40;
+    TaskGroup clients;
+    for (const char* node_id : {"us-0", "eu-0", "eu-0", "ap-0"}) {
+      clients.SpawnTask([&, node_id] {
+        for (; !is_done; ++row_count) {
+          ASSERT_OK(cluster.ExecuteSql(node_id, {kInsertItem}));
+          ASSERT_OK(cluster.ExecuteSql(node_id, {kCountItems}, {1s}));
+        }
+      });
+    }
+    for (const char* region : {"eu", "ap", "us"})
+      EXPECT_OK(RelocateDatabase(fixture, "db", region));
+    is_done = true;
+    clients.JoinAll();
+    SleepFor(2s);
+    EXPECT_EQ(cluster.CountOnReplica({1s}), row_count);
+  });
+}
+
+TEST(Relocation, SurvivesACrashBeforeEachWrite) {
+  int put_count = 1;
+  for (int crash_index = 1; crash_index <= put_count; ++crash_index) {
+    SCOPED_TRACE(crash_index);
+    put_count = 0;
+    RunWithoutCollection([&](CollectionFixture& fixture) {
+      TestCluster& cluster = fixture.cluster;
+      ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+      for (const char* region : {"us", "eu"}) {
+        cluster.GetBucket(region).SetInterceptor([&](const InterceptedRequest& request, auto&) {
+          if (!IsPut(request, "") || request.priority == StorePriority::kCommit) return;
+          if (++put_count != crash_index) return;
+          cluster.KillNode("eu-0");
+          SleepFor(3s);
+        });
+      }
+      SleepFor(8s);
+      for (const char* region : {"us", "eu"}) cluster.GetBucket(region).SetInterceptor(nullptr);
+      if (!cluster.IsRunning("eu-0")) cluster.StartNode("eu-0");
+      ASSERT_OK(cluster.ExecuteSql("ap-0", {kInsertItem}));
+      ASSERT_OK(WaitForRelocation(fixture, "db"));
+      ASSERT_OK(RelocateDatabase(fixture, "db", "us"));
+      EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}).value().GetInteger(), 41);
+    });
+  }
+  // Three records, a layer, three manifests and the catalog entry.
+  EXPECT_GE(put_count, 8);
+}
+
+TEST(Relocation, LogOfARelocatedDatabaseIsNotTrimmedBeforeRecovery) {
+  TestClusterOptions options = MakeRegionOptions();
+  options.database.collection.pass_interval = 24h;
+  options.database.flush_interval = 1min;
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    ASSERT_OK(fixture.cluster.ExecuteSql("eu-0", {kInsertItem}));
+    fixture.cluster.KillNode("eu-0");
+    fixture.cluster.StartNode("eu-0");
+    SleepFor(1min);
+    EXPECT_FALSE(fixture.cluster.InspectDatabase("us-0").owner_node_id);
+    EXPECT_EQ(fixture.cluster.ExecuteSql("eu-0", {kCountItems}).value().GetInteger(), 41);
+  };
+  RunWithRegions(test, options);
+}
+
+TEST(Relocation, DeletionIsRestorableAndPurgeErasesEveryBucket) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    const std::string file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    ASSERT_OK(MoveDatabase(fixture, "db", "ap"));
+    while (CountObjects(fixture, "ap", "layers/") == 0) SleepFor(10ms);
+    cluster.KillNode("ap-0");
+    ASSERT_OK(fixture.DeleteDatabase("db"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UndeleteDatabase,
+                                         UndeleteRequest{{"db"}}));
+    EXPECT_TRUE(fixture.HasContent("db", file));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteAndPurgeDatabase, "db"));
+    for (const char* region : {"us", "eu", "ap"}) {
+      for (const char* prefix : {"layers/", "packs/", "tree-packs/", "deleted/"})
+        EXPECT_EQ(CountObjects(fixture, region, prefix), 0) << region << ' ' << prefix;
+    }
+  });
+}
+
+TEST(Relocation, DamagedCopyIsNotAdopted) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    const std::string file = fixture.ExportDatabase("db").value();
+    MemoryStore& target = fixture.cluster.GetBucket("eu");
+    target.SetInterceptor([&](const InterceptedRequest& request, RequestBehavior&) {
+      if (!IsPut(request, "layers/") || request.priority != StorePriority::kBackground) return;
+      std::string bytes = *request.bytes;
+      bytes[100] ^= 1;
+      std::ignore = target.PutObject(request.key, ShareBytes(bytes), {}, {kNoDeadline});
+    });
+    EXPECT_TRUE(RelocateDatabase(fixture, "db", "eu").HasError(ErrorCode::kTimeout));
+    EXPECT_TRUE(fixture.HasContent("db", file));
+    EXPECT_EQ(CountObjects(fixture, "eu", "layers/"), 0);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
