@@ -6,6 +6,7 @@
 #include "bench/dataset/random.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/scenarios/wake_plan.h"
+#include "runtime/runtime.h"
 
 namespace wakedb::bench {
 namespace {
