@@ -23,6 +23,18 @@ target_compile_definitions(sqlite PRIVATE ${SQLITE_FEATURES} SQLITE_USE_URI)
 target_compile_options(sqlite PRIVATE -w -O2 -fno-sanitize=all)
 set_target_properties(sqlite PROPERTIES C_COMPILER_LAUNCHER "${CMAKE_CXX_COMPILER_LAUNCHER}")
 
+# OpenSSL 3.5 needs a third of 3.0's CPU time (journal/store-connections.md) and has the same ABI.
+# The build directory and the tarball load it. The .deb uses the system's, which apt keeps updated.
+set(OPENSSL_LIBRARY_DIRECTORY ${PROJECT_SOURCE_DIR}/.deps/openssl/lib)
+if(OPENSSL_VERSION VERSION_LESS 3.5 AND EXISTS ${OPENSSL_LIBRARY_DIRECTORY}/libssl.so.3)
+  # Copies, because the prefix's other libraries must not shadow the system's.
+  foreach(library libssl.so.3 libcrypto.so.3)
+    configure_file(${OPENSSL_LIBRARY_DIRECTORY}/${library} openssl/${library} COPYONLY)
+    list(APPEND BUNDLED_OPENSSL_LIBRARIES ${PROJECT_BINARY_DIR}/openssl/${library})
+  endforeach()
+  list(APPEND CMAKE_BUILD_RPATH ${PROJECT_BINARY_DIR}/openssl)
+endif()
+
 # Debian ships llhttp as C source.
 add_library(llhttp STATIC /usr/share/llhttp/api.c /usr/share/llhttp/http.c /usr/share/llhttp/llhttp.c)
 target_include_directories(llhttp SYSTEM PUBLIC /usr/share/include/llhttp)

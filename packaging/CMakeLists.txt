@@ -1,4 +1,4 @@
-# Install rules and the .deb. build-tarball installs the components "runtime" and "bench".
+# Install rules and the .deb. build-tarball installs the components "runtime", "openssl" and "bench".
 foreach(target wakedb wakedb-bench)
   set_target_properties(${target} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/wakedb")
   # DT_RPATH, unlike DT_RUNPATH, also applies to the dependencies of the bundled libraries.
@@ -10,6 +10,11 @@ install(TARGETS wakedb DESTINATION bin)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/wakedb)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/wakedb)
 install(FILES wakedb.service wakedb.toml DESTINATION share/doc/wakedb/examples)
+if(BUNDLED_OPENSSL_LIBRARIES)
+  install(FILES ${BUNDLED_OPENSSL_LIBRARIES} DESTINATION lib/wakedb COMPONENT openssl EXCLUDE_FROM_ALL)
+  install(FILES /usr/share/common-licenses/Apache-2.0 DESTINATION share/doc/wakedb/licenses
+    RENAME openssl COMPONENT openssl EXCLUDE_FROM_ALL)
+endif()
 install(TARGETS wakedb-bench DESTINATION bin COMPONENT bench EXCLUDE_FROM_ALL)
 
 install(FILES wakedb.service DESTINATION /lib/systemd/system COMPONENT service)

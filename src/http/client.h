@@ -60,7 +60,8 @@ struct HttpClientOptions {
   // Keeps as many connections open as requests have recently needed at once.
   bool keeps_spare_connections = false;
   // After a burst of `max_connect_burst`, each worker opens one connection per
-  // `min_connect_interval`, which bounds its CPU time for handshakes.
+  // `min_connect_interval`; 0 means no limit. The rate and the burst shrink in proportion if
+  // handshakes would otherwise take over half of its time.
   size_t max_connect_burst = 4096;
   Duration min_connect_interval{};
   std::shared_ptr<ConnectionBudget> connection_budget = std::make_shared<ConnectionBudget>();

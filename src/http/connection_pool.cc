@@ -13,7 +13,7 @@ constexpr Duration kBudgetPollInterval = 20ms;
 constexpr Duration kDemandWindow = 15s;
 // Each is replaced once per idle timeout if no request uses it.
 constexpr size_t kMaxSpareCount = 128;
-// Connections for bulk requests and spare ones are opened this many times less often.
+// Connections for bulk requests and spare ones are opened up to this many times less often.
 constexpr int kBackgroundIntervalFactor = 5;
 // Bulk requests get at least one in this many of the connections that waiters receive.
 constexpr size_t kBulkShareDivisor = 8;
@@ -21,6 +21,10 @@ constexpr size_t kBulkShareDivisor = 8;
 constexpr int kStallFactor = 3;
 constexpr Duration kMinStallDuration = 50ms;
 constexpr Duration kInitialStallDuration = 500ms;
+
+void UpdateMovingMean(Duration& mean, Duration sample) {
+  mean += mean == Duration::zero() ? sample : (sample - mean) / 8;
+}
 
 }  // namespace
 
@@ -133,6 +137,12 @@ size_t ConnectionPool::GetTargetSize() const {
   return peak + peak / 8 + 1;
 }
 
+// A handshake takes 0.4 to 5 ms, depending on the library and on the system's TLS configuration.
+Duration ConnectionPool::GetConnectInterval() const {
+  if (options_.min_connect_interval == Duration::zero()) return {};
+  return std::max(options_.min_connect_interval, 2 * mean_connect_cpu_time_);
+}
+
 bool ConnectionPool::IsBudgetScarce() const {
   const ConnectionBudget& budget = *options_.connection_budget;
   return budget.open_count > budget.max_count / 4 * 3;
@@ -156,7 +166,8 @@ TimePoint ConnectionPool::StartConnects() {
   if (missing_count == 0) return kNoDeadline;
 
   const TimePoint now = GetTime();
-  const Duration interval = options_.min_connect_interval;
+  const Duration min_interval = options_.min_connect_interval;
+  const Duration interval = GetConnectInterval();
   const Duration stall_duration =
       mean_connect_duration_ == Duration::zero()
           ? kInitialStallDuration
@@ -174,15 +185,16 @@ TimePoint ConnectionPool::StartConnects() {
       (first_active != connect_start_times_.end() ? *first_active : now) + stall_duration;
 
   while (!is_covered(missing_count)) {
-    TimePoint start_time =
-        connect_refill_time_ - interval * (static_cast<int64_t>(options_.max_connect_burst) - 1);
+    TimePoint start_time = connect_refill_time_ -
+                           min_interval * (static_cast<int64_t>(options_.max_connect_burst) - 1);
     if (is_covered(urgent_waiters_.size()))
       start_time = std::max(start_time, next_background_connect_time_);
     if (start_time > now) return std::min(start_time, next_stall_time);
     ConnectionCharge charge(options_.connection_budget);
     if (!charge.IsGranted()) return now + kBudgetPollInterval;
     connect_refill_time_ = std::max(connect_refill_time_, now) + interval;
-    next_background_connect_time_ = now + kBackgroundIntervalFactor * interval;
+    next_background_connect_time_ =
+        now + std::max(kBackgroundIntervalFactor * min_interval, 2 * interval);
     GetRuntime().SpawnFiber(
         GetRuntime().GetWorkerIndex(),
         [self = shared_from_this(), charge = std::move(charge),
@@ -205,13 +217,13 @@ Result<std::unique_ptr<Socket>> ConnectionPool::ConnectToOrigin() const {
 
 void ConnectionPool::RunConnect(ConnectionCharge charge,
                                 std::list<TimePoint>::iterator start_time) {
+  const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
   Result<std::unique_ptr<Socket>> socket = ConnectToOrigin();
   const Duration duration = GetTime() - *start_time;
   connect_start_times_.erase(start_time);
   if (socket) {
-    mean_connect_duration_ += mean_connect_duration_ == Duration::zero()
-                                  ? duration
-                                  : (duration - mean_connect_duration_) / 8;
+    UpdateMovingMean(mean_connect_duration_, duration);
+    UpdateMovingMean(mean_connect_cpu_time_, GetRuntime().GetFiberCpuTime() - start_cpu_time);
     AddConnection(std::make_unique<ClientConnection>(std::move(charge), std::move(*socket)));
   } else {
     RefundConnect();  // An outage must not delay the recovery.

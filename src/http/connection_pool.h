@@ -60,7 +60,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   // `connection` is null if it cannot carry another request.
   void ReleaseConnection(Connection connection);
   // Lets one more connection be opened regardless of the rate limit.
-  void RefundConnect() { connect_refill_time_ -= options_.min_connect_interval; }
+  void RefundConnect() { connect_refill_time_ -= GetConnectInterval(); }
   // Without one, the call counts as demand, for which the pool grows.
   bool ProbeForIdleConnection();
   // Closes the idle connections, and the others when they are released.
@@ -79,6 +79,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   void CompleteFirstWaiter(Result<Connection> result);
   void RecordDemand(size_t connection_count);
   size_t GetTargetSize() const;
+  Duration GetConnectInterval() const;
   bool IsBudgetScarce() const;
   // Starts the connects that are due, and makes sure that the later ones are started.
   void GrowPool();
@@ -104,6 +105,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   std::list<TimePoint> connect_start_times_;
   // Zero until a connect has succeeded.
   Duration mean_connect_duration_{};
+  Duration mean_connect_cpu_time_{};
   // When the token bucket of new connections is full again.
   TimePoint connect_refill_time_;
   TimePoint next_background_connect_time_;

@@ -4,6 +4,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <cstdlib>
+
 #include "base/bytes.h"
 #include "runtime/openssl_pointer.h"
 #include "runtime/runtime.h"
@@ -18,6 +20,18 @@ constexpr size_t kReadSize = 64 * kKiB;
 // A fast sender must not keep the worker from its other fibers.
 constexpr size_t kMaxBytesPerYield = 256 * kKiB;
 constexpr size_t kWriteSize = 64 * kKiB;
+
+#ifdef WAKEDB_OPENSSL_MODULES
+// The bundled OpenSSL would look for its configuration and trusted authorities in the directory
+// where it was installed on the build machine. With Debian's paths, the system's TLS policy
+// applies.
+[[gnu::constructor]] void SetOpenSslDefaultPaths() {
+  setenv("OPENSSL_CONF", "/usr/lib/ssl/openssl.cnf", /*replace=*/0);
+  setenv("OPENSSL_MODULES", WAKEDB_OPENSSL_MODULES, /*replace=*/0);
+  setenv("SSL_CERT_DIR", "/usr/lib/ssl/certs", /*replace=*/0);
+  setenv("SSL_CERT_FILE", "/usr/lib/ssl/cert.pem", /*replace=*/0);
+}
+#endif
 
 // OpenSSL's error queue belongs to the thread, so it is read before any suspension.
 std::string TakeOpenSslError() {
@@ -54,9 +68,6 @@ class TlsSocket final : public Socket {
     if (host.empty() || !is_host_valid) {
       return MakeError(ErrorCode::kInvalidArgument, "host {:?} is not a TLS server name", host);
     }
-    // The default key share of OpenSSL 3.5, with ML-KEM, makes a handshake 1.8 times as costly.
-    std::array groups = {NID_X25519, NID_X9_62_prime256v1, NID_X448, NID_secp384r1, NID_secp521r1};
-    SSL_set1_groups(ssl_.get(), groups.data(), groups.size());
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
     return RunHandshake(&SSL_connect, deadline);
   }

@@ -21,9 +21,9 @@ constexpr size_t kMaxIdleConnectionsPerWorker = 1024;
 // S3 can close a connection after 5 idle seconds.
 constexpr Duration kIdleTimeout = 4s;
 constexpr Duration kConnectTimeout = 3s;
-// Handshakes then take about half of a worker's time at most (journal/store-connections.md).
+// A burst then takes at most 64 ms of a worker's time (journal/store-connections.md).
 constexpr Duration kMinConnectInterval = 1ms;
-constexpr size_t kMaxConnectBurst = 64;
+constexpr size_t kMaxConnectBurst = 128;
 
 // `range` is not empty.
 std::string FormatRange(ByteRange range) {

@@ -4,3 +4,6 @@ add_wakedb_test(store wakedb_store wakedb_localstore)
 add_executable(store_experiments experiments/main.cc fleet_workload.cc link_limited_store.cc)
 target_include_directories(store_experiments PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(store_experiments PRIVATE wakedb_store)
+
+add_executable(get_cost experiments/get_cost.cc)
+target_link_libraries(get_cost PRIVATE wakedb_store)
