@@ -10,9 +10,10 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kIdleStatementCacheBytes = 64 * kKiB;
-// An instance's memory never shrinks. One without session state is replaced after a program if it
-// is larger than the first size, and when idle if it has more than the second size unused.
+// An instance's memory never shrinks, so one without session state is replaced: after it has
+// exceeded the first size for that long, and when it is idle with more than the second size unused.
 constexpr size_t kMaxRetainedBytes = 8 * kMiB;
+constexpr Duration kMaxOversizeDuration = 2s;
 constexpr size_t kMaxIdleUnusedBytes = 256 * kKiB;
 constexpr size_t kTypicalStepResultBytes = 384;
 // A message can quote a value, and errors are exempt from the result size limit.
@@ -64,7 +65,10 @@ class SqliteConnection final : public Connection {
     RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(instance); }));
     context.state.pragmas = pragmas.GetValues();
-    if (GetMemoryBytes() > kMaxRetainedBytes && !IsBoundToSession()) state_ = std::nullopt;
+    if (GetMemoryBytes() > kMaxRetainedBytes && !IsBoundToSession()) {
+      state_->expiry_time = std::min(state_->expiry_time, GetTime() + kMaxOversizeDuration);
+      if (GetTime() >= state_->expiry_time) state_ = std::nullopt;
+    }
     return {};
   }
 
@@ -152,6 +156,12 @@ class SqliteConnection final : public Connection {
       const TimePoint end_time = GetTime();
       summary.duration = end_time - std::exchange(start_time, end_time);
       summary.is_autocommit = !IsInTransaction();
+      // A driver that appends get_autocommit to each statement must still send its ROLLBACK.
+      if (state_->transaction.IsAborted() && program.steps.size() == 1 &&
+          program.steps[0].kind == Step::Kind::kGetAutocommit) {
+        summary.is_autocommit = true;
+        state_->transaction.RecordDisclosure();
+      }
       outcomes[index] = status ? StepOutcome::kSucceeded : StepOutcome::kFailed;
       if (status) {
         writer.VisitStepEnd(summary);

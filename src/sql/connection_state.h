@@ -33,6 +33,8 @@ struct SqlConnectionState {
   bool is_transaction_read_only = false;
   // SQLite keeps the assigned mode for the next VACUUM, and it cannot be read or reset.
   bool has_assigned_auto_vacuum = false;
+  // When an oversized instance is replaced.
+  TimePoint expiry_time = kNoDeadline;
 
   bool IsInTransaction() const { return guest.is_in_transaction != 0; }
 };

@@ -56,6 +56,20 @@ SQL_TEST(AbortedTransactionTest, CommitFailsAndEndsIt) {
   }
 }
 
+SQL_TEST(AbortedTransactionTest, ExplicitGetAutocommitAllowsOnlyANewTransaction) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kSchema);
+  const Step get_autocommit{Step::Kind::kGetAutocommit};
+  EXPECT_FALSE(session.RunProgram({{{.sql = "BEGIN"}, {.sql = kAbortingSql}, get_autocommit}})
+                   .at(2)
+                   .summary.is_autocommit);
+  EXPECT_TRUE(session.RunStep(get_autocommit).summary.is_autocommit);
+  EXPECT_STEP_ERROR(session.RunSql("INSERT INTO t VALUES (1)"), "SQLITE_ABORT");
+  session.RunScript("BEGIN; INSERT INTO t VALUES (2); COMMIT");
+  EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2));
+}
+
 SQL_TEST(AbortedTransactionTest, EndsAtTheOutermostSavepoint) {
   TestDatabase database;
   TestSession session(database);
