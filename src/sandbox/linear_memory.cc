@@ -42,6 +42,8 @@ size_t GetAccessibleBytes(size_t used_bytes) {
 
 void AllowAccess(char* data, size_t start, size_t end) {
   WAKEDB_CHECK(mprotect(data + start, end - start, PROT_READ | PROT_WRITE) == 0);
+  // Page faults otherwise take most of the time of a statement with large values.
+  madvise(data + start, end - start, MADV_HUGEPAGE);
 }
 
 void DiscardPages(char* data, size_t start, size_t end) {

@@ -26,7 +26,7 @@ class SqliteHost final : public GuestHost {
   const Instance& GetInstance() const { return instance_; }
 
   uint64_t HandleRequest(const HostRequest& request) override;
-  bool AdmitMemory(size_t size_bytes) override { return governor_.AdmitHeapSize(size_bytes); }
+  bool AdmitMemory(size_t size_bytes) override;
   void HandleTimerTick() override;
   void HandleTrap(Error error) override { governor_.RecordFatalError(std::move(error)); }
 

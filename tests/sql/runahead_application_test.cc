@@ -195,7 +195,8 @@ constexpr Shape kShapes[] = {
      "WHERE issue = i.id AND padding > '')"},
     {"NotExists",
      "SELECT * FROM issues i WHERE project = {77} AND NOT EXISTS (SELECT 1 FROM comments WHERE "
-     "issue = i.id) LIMIT 5"},
+     "issue = i.id) LIMIT 5",
+     true},
     {"ExistsInTable", "SELECT EXISTS (SELECT 1 FROM issues WHERE votes > 5)"},
     {"InSubquery",
      "SELECT * FROM users WHERE id IN (SELECT author FROM issues WHERE project = {77})"},

@@ -3,7 +3,6 @@
 #include <numeric>
 #include <set>
 
-#include "base/metrics.h"
 #include "storage/btree_page.h"
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
@@ -96,11 +95,6 @@ struct PackedSession {
   TestDatabase database;
   TestSession session;
 };
-
-double GetPassCount() {
-  return RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program")
-      .Value();
-}
 
 struct QueryShape {
   std::string name;

@@ -57,7 +57,8 @@ SQL_TEST(ScratchFileTest, MatchesStringUnderRandomAccess) {
 
 SQL_TEST(ScratchFileTest, TemporaryBtreeTransfersAtMostTwoPagesPerOperation) {
   TestDatabase database;
-  TestSession session(database);
+  // Too little memory for the page cache to grow.
+  TestSession session(database, {.max_connection_memory_bytes = 12 * kMiB});
   session.RunScript(kCreateStringsSql);
   for (const auto& [script, query] : std::initializer_list<std::pair<const char*, const char*>>{
            {"", "SELECT count(DISTINCT v) FROM strings"},

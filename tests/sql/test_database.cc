@@ -1,5 +1,6 @@
 #include "tests/sql/test_database.h"
 
+#include "base/metrics.h"
 #include "storage/database_file.h"
 
 namespace wakedb {
@@ -132,6 +133,11 @@ Value TestSession::QueryValue(const std::string& sql) {
   const StepResult result = RunSql(sql);
   EXPECT_EQ(result.error_message, "") << sql.substr(0, 200);
   return result.rows.empty() ? Value() : result.rows[0].at(0);
+}
+
+double GetPassCount() {
+  return RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program")
+      .Value();
 }
 
 StorageOptions MakePageGranularOptions(size_t page_size) {

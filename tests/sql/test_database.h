@@ -82,6 +82,9 @@ struct TestSession {
   ByteSink result_sink;
 };
 
+// The speculative passes of this process.
+double GetPassCount();
+
 // Each page is one GET, so that rounds do not depend on the layout of the file.
 StorageOptions MakePageGranularOptions(size_t page_size);
 

@@ -77,9 +77,6 @@ struct SpeculationState {
   uint32_t is_active;
   // Assumes that conditions on unknown values reject the row.
   uint32_t rejects_unknown_rows;
-  // The LIMIT instruction whose end was predicted too early, and how often.
-  uint32_t refuted_limit_address;
-  uint32_t refutation_count;
   // Whether a read that depends on an assumed condition would no longer be fetched.
   uint32_t refuses_guesses;
 
@@ -88,14 +85,13 @@ struct SpeculationState {
   uint32_t is_guessing;
   // Whether the contents of the missing pages can lead to other pages.
   uint32_t has_dependent_reads;
-  // The LIMIT instruction that assumed rows exhausted last, and `visited_row_count` at that time.
-  uint32_t exhausted_limit_address;
-  uint64_t exhausted_limit_row_count;
 };
 
 // Replaces calls for values that every statement needs.
 struct SharedState {
   struct SpeculationState speculation;
+  // Whether the node has the memory for page caches to exceed their capacity in a transaction.
+  uint32_t may_extend_caches;
 
   // The session's counters. The host sets them before a statement, and kGuestReset updates them.
   int64_t last_insert_rowid;

@@ -6,6 +6,7 @@ enum { kPageCacheKiB = 2000 };
 
 struct SharedState shared_state;
 sqlite3* database;
+bool is_configured;
 
 void DefineFunction(const char* name, int argument_count, SqlFunction* function) {
   if (sqlite3_create_function(database, name, argument_count, SQLITE_UTF8 | SQLITE_INNOCUOUS, NULL,
@@ -69,6 +70,7 @@ static int ConfigureInstance(int page_size, Pgno max_page_count) {
   const int code = sqlite3BtreeSetPageSize(tree, page_size, 0, 0);
   sqlite3BtreeSetCacheSize(tree, -kPageCacheKiB);
   sqlite3BtreeMaxPageCount(tree, max_page_count);
+  is_configured = true;
   return code;
 }
 

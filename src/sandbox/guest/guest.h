@@ -9,6 +9,8 @@
 #include "vdbeInt.h"
 
 extern sqlite3* database;
+// Whether kGuestConfigure has run.
+extern bool is_configured;
 // The statement between its first step and its reset, or null. SQLite's own statements are nested.
 extern Vdbe* running_statement;
 

@@ -14,6 +14,8 @@ enum {
   // Later fetches of a transaction mostly repeat, as in a join, so they are not prefetched.
   kPrefetchedPageBytes = 4096,
   kPrefetchedPagesPerTransaction = 64,
+  // For all caches together. It spares temporary B-trees and changed pages most of their spills.
+  kMaxExtensionBytes = 16 << 20,
 };
 
 // One allocation holds this header, SQLite's extra bytes, the image and the padding.
@@ -37,6 +39,8 @@ typedef struct sqlite3_pcache {
   size_t page_count;
   size_t pinned_count;
   size_t capacity;
+  // The part of it that lasts only until no page is pinned.
+  size_t extension_count;
   size_t clock_hand;
   // No cached page has a higher number.
   Pgno max_page_number;
@@ -45,6 +49,10 @@ typedef struct sqlite3_pcache {
   size_t writer_page_count;
   Pgno writer_pages[kMaxTrackedPageCount];
 } PageCache;
+
+static size_t extension_bytes;
+// That of the main file, which SQLite creates first and replaces when the page size changes.
+static const PageCache* main_cache;
 
 static bool CanEvict(const PageCache* cache) {
   return cache->is_purgeable && cache->pinned_count < cache->page_count;
@@ -172,6 +180,25 @@ static CachedPage* CreatePage(PageCache* cache, Pgno page_number, bool is_requir
   return page;
 }
 
+static void ExtendIfFull(PageCache* cache) {
+  // An unchanged page of the main file is cheap to read again.
+  const size_t page_count = cache == main_cache ? cache->pinned_count : cache->page_count;
+  if (page_count + 1 < cache->capacity * 9 / 10 || !shared_state.may_extend_caches ||
+      extension_bytes >= kMaxExtensionBytes) {
+    return;
+  }
+  cache->capacity += 2;
+  cache->extension_count += 2;
+  extension_bytes += 2 * cache->page_size;
+}
+
+static void SetCapacity(PageCache* cache, int page_count) {
+  extension_bytes -= cache->extension_count * cache->page_size;
+  cache->extension_count = 0;
+  cache->capacity = page_count;
+  while (cache->page_count > cache->capacity && CanEvict(cache)) sqlite3_free(EvictPage(cache));
+}
+
 // `create_flag` is 0 for a lookup, 1 to create a missing page if that is cheap, and 2 to require
 // it.
 static sqlite3_pcache_page* FetchPage(PageCache* cache, unsigned page_number, int create_flag) {
@@ -179,6 +206,7 @@ static sqlite3_pcache_page* FetchPage(PageCache* cache, unsigned page_number, in
   if (page != NULL || create_flag == 0) return (sqlite3_pcache_page*)page;
   // Speculative writes are discarded, so changed pages must stay here.
   if (IsSpeculating()) cache->capacity = MAX(cache->capacity, 2 * cache->pinned_count);
+  ExtendIfFull(cache);
   return (sqlite3_pcache_page*)CreatePage(cache, page_number, /*is_required=*/create_flag == 2);
 }
 
@@ -194,6 +222,8 @@ static void UnpinPage(PageCache* cache, sqlite3_pcache_page* base, int should_di
     page->was_used_by_writer = true;
     cache->writer_pages[cache->writer_page_count++] = page->page_number;
   }
+  if (cache->pinned_count == 0 && cache->extension_count > 0)
+    SetCapacity(cache, (int)(cache->capacity - cache->extension_count));
 }
 
 static void RenumberPage(PageCache* cache, sqlite3_pcache_page* base, unsigned, unsigned number) {
@@ -228,11 +258,6 @@ static void TruncateFrom(PageCache* cache, unsigned first_page_number) {
 
 static void DropUnpinnedPages(PageCache* cache) { DropPagesFrom(cache, 1, /*keeps_pinned=*/true); }
 
-static void SetCapacity(PageCache* cache, int page_count) {
-  cache->capacity = page_count;
-  while (cache->page_count > cache->capacity && CanEvict(cache)) sqlite3_free(EvictPage(cache));
-}
-
 static int GetPageCount(PageCache* cache) { return (int)cache->page_count; }
 
 static PageCache* CreateCache(int page_size, int extra_bytes, int is_purgeable) {
@@ -241,6 +266,7 @@ static PageCache* CreateCache(int page_size, int extra_bytes, int is_purgeable) 
   cache->page_size = page_size;
   cache->image_offset = sizeof(CachedPage) + ROUND8(extra_bytes);
   cache->is_purgeable = is_purgeable;
+  if (!is_configured) main_cache = cache;
   return cache;
 }
 

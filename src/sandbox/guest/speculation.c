@@ -55,7 +55,7 @@ static Op* PredictCondition(Vdbe* machine, Op* instruction, RowCertainty certain
   Op* const target = GetTarget(machine, instruction);
   if (target <= instruction) return instruction + 1;
   if (shared_state.speculation.rejects_unknown_rows) return target;
-  AssumeUntil(certainty, target);
+  AssumeUntil(certainty, instruction, target);
   return instruction + 1;
 }
 
@@ -76,7 +76,7 @@ static Op* PredictSearch(Vdbe* machine, Op* instruction) {
     default:
       if (GetCursor(machine, instruction)->nullRow == kUnknownPosition)
         return PredictCondition(machine, instruction, kAssumedMatch);
-      if (target > instruction) AssumeUntil(kAssumedMatch, target);
+      if (target > instruction) AssumeUntil(kAssumedMatch, instruction + 1, target);
       return instruction + 1;
   }
 }
@@ -176,6 +176,21 @@ static Op* InterceptIndexInsert(Vdbe* machine, Op* instruction) {
   // An index does not use this flag. Here it marks that entries are missing.
   cursor->useRandomRowid = true;
   if (instruction->opcode == OP_IdxInsert) MarkDependentRead();
+  return instruction + 1;
+}
+
+// The cursor that drives a loop keeps its row, because it could not find its position again beside
+// missing pages. The loop reads the siblings that a deletion needs anyway.
+static Op* InterceptDelete(Vdbe* machine, Op* instruction) {
+  const VdbeCursor* const cursor = GetCursor(machine, instruction);
+  if (HasUnknownRow(cursor)) return instruction + 1;
+  if ((instruction->p5 & OPFLAG_SAVEPOSITION) == 0 || cursor->isEphemeral) return NULL;
+  BtCursor* const tree = cursor->uc.pCursor;
+  char last_byte;
+  if (tree->eState == CURSOR_VALID &&
+      sqlite3BtreePayload(tree, sqlite3BtreePayloadSize(tree) - 1, 1, &last_byte) != SQLITE_OK) {
+    GuessOverflowPages(cursor);
+  }
   return instruction + 1;
 }
 
@@ -279,8 +294,9 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
       if (!HasUnknownRegister(machine, p3, instruction->p4.i)) return NULL;
       MarkDependentRead();
       return GetTarget(machine, instruction);
-    case OP_IfNullRow:
     case OP_Delete:
+      return InterceptDelete(machine, instruction);
+    case OP_IfNullRow:
       return HasUnknownRow(machine->apCsr[p1]) ? next : NULL;
     case OP_RowCell:
       // The next instruction inserts the cell.
@@ -354,6 +370,14 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
         return GetTarget(machine, instruction);
       return InterceptOperator(machine, instruction);
 
+    case OP_Integer:
+      // The result of EXISTS.
+      if (next->opcode == OP_DecrJumpZero && GetRowCertainty() != kCertainRow)
+        return SetUnknown(machine, instruction, p2);
+      [[fallthrough]];
+    case OP_Variable:
+      RecordCounterStart(p2);
+      return NULL;
     case OP_DecrJumpZero:
       return InterceptOperator(machine, instruction) ?: CountLimitRows(machine, instruction);
     case OP_IfPos:

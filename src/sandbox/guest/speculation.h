@@ -47,14 +47,16 @@ u32 EstimateChildRowCount(const VdbeCursor* cursor);
 
 typedef enum { kCertainRow, kAssumedMatch, kAssumedCondition } RowCertainty;
 
-// Records that the instructions up to `end` run only if an assumption holds.
-void AssumeUntil(RowCertainty certainty, const Op* end);
+// Records that the instructions from `branch` to `end` run only if an assumption holds.
+void AssumeUntil(RowCertainty certainty, const Op* branch, const Op* end);
 // Call it before each instruction.
 void ExpireAssumptions(const Vdbe* machine, const Op* instruction);
 void ClearAssumptions(void);
 RowCertainty GetRowCertainty(void);
 // Sets how many real rows the current iteration stands for.
 void SetRowWeight(u32 row_count);
+// Call it before an instruction stores a constant, which may start a LIMIT.
+void RecordCounterStart(int register_index);
 // These intercept the instructions that count rows.
 Op* CountLimitRows(Vdbe* machine, Op* instruction);
 Op* CountOffsetRows(Vdbe* machine, Op* instruction);

@@ -2,42 +2,64 @@
 
 #include "speculation.h"
 
-// Fractions of a row are in these units.
-enum { kRowUnits = 3 << 21, kMaxRefutationCount = 7 };
+enum {
+  // A pass looks at most this many times as far ahead as its loop has come.
+  kMaxGrowthFactor = 8,
+  kCounterCount = 16,
+};
 
-// By RowCertainty: where the last assumption of that kind ends, or null.
-static const Op* assumption_ends[kAssumedCondition + 1];
+typedef struct {
+  const Op* branch;
+  // Null if the assumption has expired.
+  const Op* end;
+} Assumption;
+
+// The positions are values of `visited_row_count`.
+typedef struct {
+  int register_index;
+  u64 start_position;
+  // The estimated end of the loop, or 0 before its first assumed row.
+  u64 end_position;
+  // Thirds of a row that the counter has not been charged.
+  u64 remainder;
+} Counter;
+
+// By RowCertainty.
+static Assumption assumptions[kAssumedCondition + 1];
+// By register index, modulo the size.
+static Counter counters[kCounterCount];
 static u32 row_weight = 1;
-static u64 uncounted_units;
-static const Op* last_exhausted_limit;
 
-void AssumeUntil(RowCertainty certainty, const Op* end) {
-  if (end > assumption_ends[certainty]) assumption_ends[certainty] = end;
-  shared_state.speculation.is_guessing = assumption_ends[kAssumedCondition] != NULL;
+void AssumeUntil(RowCertainty certainty, const Op* branch, const Op* end) {
+  Assumption* const assumption = &assumptions[certainty];
+  if (assumption->end == NULL) assumption->branch = branch;
+  assumption->end = MAX(assumption->end, end);
 }
 
 void ExpireAssumptions(const Vdbe* machine, const Op* instruction) {
-  // A subroutine can lie beyond the end, but the end of an enclosing loop or program cannot.
   const u8 opcode = instruction->opcode;
-  const bool ends_loop =
-      opcode == OP_Next || opcode == OP_Prev || opcode == OP_VNext || opcode == OP_Halt;
+  const bool ends_iteration = opcode == OP_Next || opcode == OP_Prev || opcode == OP_VNext;
   for (int certainty = kAssumedMatch; certainty <= kAssumedCondition; ++certainty) {
-    const Op* const end = assumption_ends[certainty];
-    if (end == instruction || (ends_loop && end >= machine->aOp && end < instruction))
-      assumption_ends[certainty] = NULL;
+    Assumption* const assumption = &assumptions[certainty];
+    // A subroutine can lie beyond the end, so passing the end proves nothing.
+    if (assumption->end == instruction || (ends_iteration && assumption->branch < instruction &&
+                                           assumption->branch >= &machine->aOp[instruction->p2])) {
+      assumption->end = NULL;
+    }
   }
-  shared_state.speculation.is_guessing = assumption_ends[kAssumedCondition] != NULL;
+  shared_state.speculation.is_guessing = assumptions[kAssumedCondition].end != NULL;
 }
 
 void ClearAssumptions(void) {
-  assumption_ends[kAssumedMatch] = assumption_ends[kAssumedCondition] = NULL;
+  memset(assumptions, 0, sizeof(assumptions));
+  memset(counters, 0, sizeof(counters));
+  shared_state.visited_row_count = 0;
   row_weight = 1;
-  uncounted_units = 0;
 }
 
 RowCertainty GetRowCertainty(void) {
-  if (assumption_ends[kAssumedCondition] != NULL) return kAssumedCondition;
-  return assumption_ends[kAssumedMatch] != NULL || row_weight > 1 ? kAssumedMatch : kCertainRow;
+  if (assumptions[kAssumedCondition].end != NULL) return kAssumedCondition;
+  return assumptions[kAssumedMatch].end != NULL || row_weight > 1 ? kAssumedMatch : kCertainRow;
 }
 
 void SetRowWeight(u32 row_count) {
@@ -45,28 +67,49 @@ void SetRowWeight(u32 row_count) {
   shared_state.visited_row_count += row_count - 1;
 }
 
+void RecordCounterStart(int register_index) {
+  counters[register_index % kCounterCount] =
+      (Counter){register_index, shared_state.visited_row_count};
+}
+
+// Returns 0 unless the LIMIT is a literal or an argument.
+static i64 FindInitialCount(const Vdbe* machine, int register_index) {
+  for (const Op* store = machine->aOp; store < machine->aOp + machine->nOp; ++store) {
+    if (store->p2 != register_index) continue;
+    if (store->opcode == OP_Integer) return store->p1;
+    if (store->opcode == OP_Variable) return sqlite3VdbeIntValue(&machine->aVar[store->p1 - 1]);
+  }
+  return 0;
+}
+
+// Extrapolates from the entries that the loop has visited for its rows so far.
+static u64 EstimateEndPosition(const Vdbe* machine, const Counter* counter, bool has_filter) {
+  const double remaining_count = (double)machine->aMem[counter->register_index].u.i;
+  const double found_count =
+      MAX(0, FindInitialCount(machine, counter->register_index) - remaining_count);
+  const u64 position = shared_state.visited_row_count - (row_weight - 1);
+  const double factor = MIN(has_filter ? 2 * remaining_count / (found_count + 0.5)
+                                       : 0.9 * remaining_count / (found_count + 1),
+                            kMaxGrowthFactor);
+  return position + (u64)(factor * (double)(position - MIN(position, counter->start_position + 2)));
+}
+
 Op* CountLimitRows(Vdbe* machine, Op* instruction) {
-  struct SpeculationState* const state = &shared_state.speculation;
   i64* const remaining_count = &machine->aMem[instruction->p1].u.i;
   const RowCertainty certainty = GetRowCertainty();
   if (certainty == kCertainRow || *remaining_count <= 0) return NULL;
-  // A join usually matches, and a filter is taken to pass two of three rows. Each time that the
-  // real statement has run past the predicted end, the estimate falls to an eighth.
-  u64 units = certainty == kAssumedCondition ? kRowUnits / 3 * 2 : kRowUnits;
-  if (state->refuted_limit_address == (uintptr_t)instruction)
-    units >>= 3 * MIN(state->refutation_count, kMaxRefutationCount);
-  uncounted_units += units * row_weight;
-  *remaining_count -= (i64)(uncounted_units / kRowUnits);
-  uncounted_units %= kRowUnits;
+  Counter* const counter = &counters[instruction->p1 % kCounterCount];
+  if (counter->register_index != instruction->p1) *counter = (Counter){instruction->p1};
+  // A join usually matches. A filter is taken to pass at most two of three rows.
+  const bool has_filter = certainty == kAssumedCondition;
+  if (counter->end_position == 0)
+    counter->end_position = EstimateEndPosition(machine, counter, has_filter);
+  counter->remainder += (has_filter ? 2 : 3) * row_weight;
+  *remaining_count -= (i64)(counter->remainder / 3);
+  counter->remainder %= 3;
+  *remaining_count = MAX(*remaining_count, shared_state.visited_row_count < counter->end_position);
   if (*remaining_count > 0) return instruction + 1;
-
-  *remaining_count = 0;
-  uncounted_units = 0;
-  state->has_dependent_reads = true;
-  // One that is exhausted repeatedly belongs to a subquery, and does not predict the end.
-  state->exhausted_limit_address = instruction == last_exhausted_limit ? 0 : (uintptr_t)instruction;
-  state->exhausted_limit_row_count = shared_state.visited_row_count;
-  last_exhausted_limit = instruction;
+  shared_state.speculation.has_dependent_reads = true;
   return &machine->aOp[instruction->p2];
 }
 

@@ -116,14 +116,7 @@ class Runahead::PassScheduler {
 
   // Returns whether it found a new page.
   bool RunPass(PageNumber page_number, const PassConnection& connection, ReadContext& context) {
-    const uint64_t row_count = runahead_.host_.GetInstance().GetSharedState().visited_row_count;
-    if (row_count >= statement_.limit_row_count) {
-      ++statement_.refutation_count;
-      statement_.limit_row_count = UINT64_MAX;
-    }
     PassOptions options = MakeOptions(connection.snapshot);
-    options.speculation = {.refuted_limit_address = statement_.limit_address,
-                           .refutation_count = statement_.refutation_count};
     options.skips_requested_leaves = page_number == window_marker_ && !has_dependent_reads_;
     if (page_number == window_marker_) window_marker_ = 0;
     {
@@ -132,17 +125,11 @@ class Runahead::PassScheduler {
     }
     const PassResult result = RunPassAndPrefetch(page_number, connection, options, context);
 
-    const SpeculationState& findings = result.speculation;
-    if (findings.exhausted_limit_address != 0 &&
-        findings.exhausted_limit_row_count < statement_.limit_row_count) {
-      statement_.limit_address = findings.exhausted_limit_address;
-      statement_.limit_row_count = findings.exhausted_limit_row_count;
-    }
     if (result.has_reached_page_limit && !result.new_pages.empty()) {
       window_page_count_ = 2 * options.max_page_count;
       window_marker_ = result.new_pages.front();
     }
-    has_dependent_reads_ = findings.has_dependent_reads != 0;
+    has_dependent_reads_ = result.speculation.has_dependent_reads != 0;
     arrival_delay_ =
         std::max(kMinArrivalDelay, kArrivalDelayFactor * result.cost * kTimePerCostUnit);
     return !result.new_pages.empty();

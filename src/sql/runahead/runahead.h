@@ -37,10 +37,6 @@ class Runahead {
     size_t miss_count = 0;
     // Consecutive misses that no pass had predicted, and whose own pass found no page.
     size_t serial_miss_count = 0;
-    // The earliest end of a LIMIT that a pass has predicted and the statement has not yet passed.
-    uint32_t limit_address = 0;
-    uint64_t limit_row_count = UINT64_MAX;
-    uint32_t refutation_count = 0;
   };
 
   bool ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const;

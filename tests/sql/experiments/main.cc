@@ -1,12 +1,9 @@
 // Counts the serial store rounds and the GETs of each benchmark operation in virtual time.
 
 #include <CLI/CLI.hpp>
-#include <boost/interprocess/file_mapping.hpp>
-#include <boost/interprocess/mapped_region.hpp>
 #include <ctime>
 #include <random>
 
-#include "base/metrics.h"
 #include "tests/sql/experiments/operations.h"
 
 namespace wakedb {
@@ -15,11 +12,6 @@ namespace {
 constexpr int kKeyCount = 50;
 constexpr const char* kOperationNames[] = {"index lookup", "key lookup", "list",  "join",
                                            "range",        "page load",  "insert"};
-
-double GetPassCount() {
-  return RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program")
-      .Value();
-}
 
 // Reports latencies as multiples of `time_unit`.
 void MeasureOperation(TestDatabase& database, const bench::Dataset& dataset,
@@ -50,11 +42,8 @@ void MeasureOperation(TestDatabase& database, const bench::Dataset& dataset,
 }
 
 void MeasureDataset(const char* path, bool has_tree_pack) {
-  namespace interprocess = boost::interprocess;
-  const interprocess::mapped_region file(interprocess::file_mapping(path, interprocess::read_only),
-                                         interprocess::read_only);
-  TestDatabase database(
-      std::string_view(static_cast<const char*>(file.get_address()), file.get_size()));
+  const std::unique_ptr<TestDatabase> owner = ImportFile(path);
+  TestDatabase& database = *owner;
   const auto dataset = LoadDataset(database);
   if (has_tree_pack) database.StoreWakePacks();
   fmt::print(

@@ -1,6 +1,24 @@
 #include "tests/sql/experiments/operations.h"
 
+#include <boost/interprocess/file_mapping.hpp>
+#include <boost/interprocess/mapped_region.hpp>
+
 namespace wakedb {
+
+std::unique_ptr<TestDatabase> ImportFile(const std::string& path) {
+  namespace interprocess = boost::interprocess;
+  const interprocess::mapped_region file(
+      interprocess::file_mapping(path.c_str(), interprocess::read_only), interprocess::read_only);
+  return std::make_unique<TestDatabase>(
+      std::string_view(static_cast<const char*>(file.get_address()), file.get_size()));
+}
+
+Step MakeStep(const bench::Query& query) {
+  Step step{.sql = query.sql};
+  for (const bench::Value& argument : query.arguments)
+    std::visit([&](const auto& value) { step.positional_arguments.emplace_back(value); }, argument);
+  return step;
+}
 
 std::unique_ptr<bench::Dataset> LoadDataset(TestDatabase& database) {
   const Row spec = TestSession(database).RunSql(bench::kSelectSpecSql).rows.at(0);
@@ -13,11 +31,7 @@ std::unique_ptr<bench::Dataset> LoadDataset(TestDatabase& database) {
 void RunOperation(TestSession& session, const bench::Operation& operation) {
   Program transaction = MakeProgram({"BEGIN"});
   for (const bench::Query& query : operation.queries) {
-    Step& step = transaction.steps.emplace_back(Step{.sql = query.sql});
-    for (const bench::Value& argument : query.arguments) {
-      std::visit([&](const auto& value) { step.positional_arguments.emplace_back(value); },
-                 argument);
-    }
+    const Step& step = transaction.steps.emplace_back(MakeStep(query));
     WAKEDB_CHECK(operation.IsWrite() ||
                  session.RunStep(step).rows.size() == query.expected_rows.size());
   }

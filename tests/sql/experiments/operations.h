@@ -5,6 +5,10 @@
 
 namespace wakedb {
 
+std::unique_ptr<TestDatabase> ImportFile(const std::string& path);
+
+Step MakeStep(const bench::Query& query);
+
 // `database` holds a file of `wakedb-bench generate`.
 std::unique_ptr<bench::Dataset> LoadDataset(TestDatabase& database);
 
