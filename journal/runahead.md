@@ -1,5 +1,7 @@
 # Runahead
 
+This design is in ba81c77. [Runahead from a checkpoint](checkpoint-runahead.md) replaced it.
+
 ## Problem
 
 SQLite reads one page at a time, so a cold statement pays one store round trip per page. On the 2 GB `shop` file a 20-row list

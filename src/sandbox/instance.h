@@ -10,7 +10,7 @@
 #include "sandbox/host_request.h"
 #include "sandbox/linear_memory.h"
 
-struct w2c_guest;
+struct w2c_guest;  // NOLINT(readability-identifier-naming)
 
 namespace wakedb {
 

@@ -8,6 +8,8 @@
 #include "btreeInt.h"
 #include "vdbeInt.h"
 
+static_assert(SQLITE_VERSION_NUMBER >= 3053000, "the guest needs SQLite 3.53 or later");
+
 extern sqlite3* database;
 // Whether kGuestConfigure has run.
 extern bool is_configured;
