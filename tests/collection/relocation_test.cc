@@ -244,6 +244,26 @@ TEST(Relocation, SurvivesACrashBeforeEachWrite) {
   EXPECT_GE(put_count, 8);
 }
 
+TEST(Relocation, CancellationAfterTheFreezeReturnsToTheSource) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+    fixture.HoldRequests(StoreOperation::kPut, "manifests/db");
+    fixture.WaitForHeldRequest();
+    fixture.cluster.KillNode("eu-0");
+    const auto target = OpenBucket(fixture, "eu");
+    ASSERT_OK(SwapManifest(*target, "db", ReadManifest(*target, "db", {kNoDeadline}).value(),
+                           {kNoDeadline}));
+    fixture.ReleaseRequests();
+    SleepFor(1s);
+    ASSERT_TRUE(fixture.GetManifest("db").relocation);
+    EXPECT_EQ(fixture.cluster.InspectDatabase("ap-0").data_region, "us");
+    EXPECT_TRUE(fixture.GetManifest("db").IsLive());
+    fixture.cluster.StartNode("eu-0");
+    EXPECT_EQ(fixture.cluster.ExecuteSql("ap-0", {kCountItems}).value().GetInteger(), 40);
+    EXPECT_OK(WaitForRelocation(fixture, "db"));
+  });
+}
+
 TEST(Relocation, LogOfARelocatedDatabaseIsNotTrimmedBeforeRecovery) {
   TestClusterOptions options = MakeRegionOptions();
   options.database.collection.pass_interval = 24h;

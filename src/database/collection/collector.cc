@@ -31,6 +31,15 @@ Result<UniqueId> ParseId(const std::string& component) {
   return MakeError(ErrorCode::kInvalidArgument, "path component {} is not an id", component);
 }
 
+// A relocation may take longer than `creation_timeout`, and its next attempt reuses the copies.
+bool IsRelocationTarget(const CollectorServices& services, const CollectionContext& context,
+                        const std::string& name) {
+  const Result<VersionedManifest> stored = services.catalog.FindManifest(
+      name, {GetTime() + services.node.options.request_timeout, StorePriority::kBackground});
+  return stored &&
+         &services.node.stores.GetStore(stored->manifest.primary_region) == &context.store;
+}
+
 Status VisitDatabase(const CollectorServices& services, const CollectionContext& context,
                      const std::string& component, Objects records) {
   ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
@@ -38,7 +47,8 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
                    ReadDatabaseState(context.store, database_id, context.request));
   if (state.phase == DatabasePhase::kDeleted) return CollectDeletedDatabase(context, state);
   if (state.phase == DatabasePhase::kCreating &&
-      context.HasElapsed(records.front().modified_time, context.options.creation_timeout)) {
+      context.HasElapsed(records.front().modified_time, context.options.creation_timeout) &&
+      !IsRelocationTarget(services, context, state.record.name)) {
     // G5: a new revision of the tombstone fences the creator. The next pass deletes its objects.
     RETURN_IF_ERROR(SwapManifest(context.store, state.record.name, state.stored, context.request));
   }

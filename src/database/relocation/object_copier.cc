@@ -14,7 +14,9 @@ namespace {
 constexpr size_t kCopyConcurrency = 8;
 constexpr Duration kStepTimeout = 2min;
 
-StoreContext MakeStepContext() { return {GetTime() + kStepTimeout, StorePriority::kBackground}; }
+StoreContext MakeStepContext(StorePriority priority = StorePriority::kBackground) {
+  return {GetTime() + kStepTimeout, priority};
+}
 
 }  // namespace
 
@@ -26,18 +28,13 @@ ObjectCopier::ObjectCopier(const NodeContext& node, const Manifest& manifest,
       storage_id_(relocation.storage_id),
       large_copies_(large_copies) {}
 
-Result<uint64_t> ObjectCopier::CopyLayers(const Manifest& manifest) {
+Result<uint64_t> ObjectCopier::CopyLayers(const Manifest& manifest, StorePriority priority) {
+  if (copied_version_ == manifest.snapshot.lineage.version) return 0;
   if (!oldest_) {
     ASSIGN_OR_RETURN(copies_, ListStoredLayers(target_, storage_id_, MakeStepContext()));
     ASSIGN_OR_RETURN(oldest_, FindOldestSnapshot(manifest));
   }
-  // G4: a later snapshot has only layers of the oldest one, and objects from its floor upward.
-  ASSIGN_OR_RETURN(LayerSizes needed,
-                   ListStoredLayers(source_, manifest.GetStorageId(), MakeStepContext()));
-  std::erase_if(needed, [&](const auto& entry) {
-    return entry.first.GetPosition() < oldest_->lineage.floor;
-  });
-  for (const LayerInfo& layer : oldest_->layers) needed.emplace(layer.id, layer.size_bytes);
+  ASSIGN_OR_RETURN(LayerSizes needed, ListNeededObjects(manifest, priority));
   const auto is_copied = [&](const LayerId& layer_id) {
     return copies_.contains(MakeRelocatedLayerId(layer_id, storage_id_));
   };
@@ -47,7 +44,7 @@ Result<uint64_t> ObjectCopier::CopyLayers(const Manifest& manifest) {
   uint64_t copied_bytes = 0;
   RETURN_IF_ERROR(RunConcurrently(layers.size(), kCopyConcurrency, [&](size_t index) -> Status {
     const auto& [layer_id, size_bytes] = layers[index];
-    ASSIGN_OR_RETURN(const bool has_source, CopyLayer(layer_id, size_bytes));
+    ASSIGN_OR_RETURN(const bool has_source, CopyLayer(layer_id, size_bytes, priority));
     if (!has_source) return {};
     copies_.emplace(MakeRelocatedLayerId(layer_id, storage_id_), size_bytes);
     copied_bytes += size_bytes;
@@ -58,7 +55,23 @@ Result<uint64_t> ObjectCopier::CopyLayers(const Manifest& manifest) {
       return MakeError(ErrorCode::kCorrupt, "layer {} is missing", MakeLayerKey(layer.id));
   }
   RETURN_IF_ERROR(VerifyCopies(manifest.snapshot));
+  copied_version_ = manifest.snapshot.lineage.version;
   return copied_bytes;
+}
+
+// G4: a later snapshot has only layers of the oldest one, and objects from its floor upward.
+Result<LayerSizes> ObjectCopier::ListNeededObjects(const Manifest& manifest,
+                                                   StorePriority priority) {
+  LayerSizes needed;
+  for (const LayerInfo& layer : oldest_->layers) needed[layer.id] = layer.size_bytes;
+  ASSIGN_OR_RETURN(const LayerSizes stored,
+                   ListStoredLayers(source_, manifest.GetStorageId(), MakeStepContext(priority)));
+  // These sizes include the history entries, which an inherited layer does not need.
+  for (const auto& [layer_id, size_bytes] : stored) {
+    if (needed.contains(layer_id) || layer_id.GetPosition() >= oldest_->lineage.floor)
+      needed[layer_id] = size_bytes;
+  }
+  return needed;
 }
 
 Result<StoredSnapshot> ObjectCopier::FindOldestSnapshot(const Manifest& manifest) {
@@ -70,20 +83,22 @@ Result<StoredSnapshot> ObjectCopier::FindOldestSnapshot(const Manifest& manifest
   return std::move(cursor.snapshot);
 }
 
-Result<bool> ObjectCopier::CopyLayer(const LayerId& layer_id, uint64_t size_bytes) {
+Result<bool> ObjectCopier::CopyLayer(const LayerId& layer_id, uint64_t size_bytes,
+                                     StorePriority priority) {
   static auto& byte_count = RegisterCounter("wakedb_relocation_copied_bytes_total",
                                             "Bytes of layers copied from other regions' buckets.");
   ASSIGN_OR_RETURN(const TransferPermit permit,
                    AcquireTransferPermit(large_copies_, size_bytes, kNoDeadline));
   RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
-  Result<StoredObject> object =
-      source_.GetObject(MakeLayerKey(layer_id), std::nullopt, MakeStepContext());
+  // With a range, the timeout of each attempt follows from the size.
+  Result<StoredObject> object = source_.GetObject(MakeLayerKey(layer_id), ByteRange{0, size_bytes},
+                                                  MakeStepContext(priority));
   if (object.HasError(ErrorCode::kNotFound)) return false;
   RETURN_IF_ERROR(object);
   byte_count.Increment(static_cast<double>(object->bytes.size()));
   const std::string key = MakeLayerKey(MakeRelocatedLayerId(layer_id, storage_id_));
   const SharedBytes bytes = ShareBytes(std::move(object->bytes));
-  const StoreContext context = MakeStepContext();
+  const StoreContext context = MakeStepContext(priority);
   return RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&]() -> Result<bool> {
     // Another node may have verified its own copy, which this one must not replace.
     const auto etag = target_.PutObject(key, bytes, PutCondition::RequireAbsent(), context);

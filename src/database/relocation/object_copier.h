@@ -16,7 +16,7 @@ class ObjectCopier {
 
   // Copies every retained snapshot up to that of `manifest`, and verifies the copy of that one. A
   // snapshot that a later manifest does not retain can be incomplete. Returns the bytes copied.
-  Result<uint64_t> CopyLayers(const Manifest& manifest);
+  Result<uint64_t> CopyLayers(const Manifest& manifest, StorePriority priority);
   Status CopyWakePacks(const std::string& name);
 
   // Both need a successful CopyLayers().
@@ -25,8 +25,9 @@ class ObjectCopier {
 
  private:
   Result<StoredSnapshot> FindOldestSnapshot(const Manifest& manifest);
+  Result<LayerSizes> ListNeededObjects(const Manifest& manifest, StorePriority priority);
   // Returns false if the source does not exist.
-  Result<bool> CopyLayer(const LayerId& layer_id, uint64_t size_bytes);
+  Result<bool> CopyLayer(const LayerId& layer_id, uint64_t size_bytes, StorePriority priority);
   Status VerifyCopies(StoredSnapshot snapshot);
 
   const NodeContext& node_;
@@ -35,6 +36,7 @@ class ObjectCopier {
   const StorageId storage_id_;
   Semaphore& large_copies_;
   std::optional<StoredSnapshot> oldest_;
+  std::optional<uint64_t> copied_version_;
   // Both have the names in the target.
   LayerSizes copies_;
   std::set<LayerId> verified_ids_;

@@ -23,7 +23,7 @@ constexpr int kMaxRoundCount = 8;
 constexpr Duration kQuiesceTimeout = 1s;
 constexpr Duration kMaxSuspension = 5s;
 
-StoreContext MakeRequestContext() { return {GetTime() + kRequestTimeout, StorePriority::kFlush}; }
+StoreContext MakeRequestContext() { return {GetTime() + kRequestTimeout}; }
 
 void CountRelocation(const std::string& outcome) {
   RegisterCounter("wakedb_relocations_total",
@@ -127,7 +127,7 @@ Status RelocationService::RelocateDatabase(const std::string& name) {
   }
   RETURN_IF_ERROR(is_needed);
   if (!*is_needed) std::ignore = CancelRelocation(name, relocation);
-  // The next attempt sees whether it was cancelled, or the primary region has changed again.
+  // The next attempt sees whether the primary region has changed again.
   EnqueueDatabase(name);
   return {};
 }
@@ -137,7 +137,8 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
   ObjectCopier copier(node_, initial, relocation, large_copies_);
   std::optional stored = VersionedManifest{initial};
   for (int round = 1; round <= kMaxRoundCount; ++round) {
-    ASSIGN_OR_RETURN(const uint64_t copied_bytes, copier.CopyLayers(stored->manifest));
+    ASSIGN_OR_RETURN(const uint64_t copied_bytes,
+                     copier.CopyLayers(stored->manifest, StorePriority::kBackground));
     ASSIGN_OR_RETURN(stored, ReadSourceManifest(name, initial));
     if (!stored) return false;
     if (copied_bytes < kMaxFinalRoundBytes) break;
@@ -152,7 +153,7 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
   if (!stored) return false;
   Manifest& manifest = stored->manifest;
   if (manifest.owner) return MakeInUseError(name);
-  RETURN_IF_ERROR(copier.CopyLayers(manifest));
+  RETURN_IF_ERROR(copier.CopyLayers(manifest, StorePriority::kQuery));
 
   // M2.
   manifest.relocation = relocation;
@@ -160,7 +161,7 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
       std::max(manifest.min_retained_version, copier.GetOldestVersion());
   // Inherited layers keep their ancestors' epochs, and can be collected only below a floor (G4).
   manifest.epoch = std::max(manifest.epoch, copier.GetMaxLayerEpoch());
-  const StoreContext context{GetTime() + kRequestTimeout};
+  const StoreContext context = MakeRequestContext();
   ASSIGN_OR_RETURN(
       const VersionedManifest frozen,
       SwapManifest(node_.stores.GetStore(initial.home_region), name, *stored, context));
@@ -175,7 +176,8 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
     catalog_.PublishLocation(name, LocationHint{manifest.primary_region, relocation.target_region});
   }
   RETURN_IF_ERROR(FinishRelocation(node_.stores, name, frozen, context));
-  return true;
+  if (is_committed) return true;
+  return MakeError(ErrorCode::kUnavailable, "the relocation of database {} was cancelled", name);
 }
 
 Result<std::optional<VersionedManifest>> RelocationService::ReadSourceManifest(
