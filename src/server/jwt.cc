@@ -132,10 +132,13 @@ Result<TokenClaims> ParseClaims(const Json& payload) {
   const Json access = GetClaim(payload, "a");
   const auto level = kLevels.find(access.is_null() ? "rw" : access.get<std::string>());
   if (level == kLevels.end()) return MakeInvalidTokenError(R"(claim "a" must be "ro" or "rw")");
-  if (const Json name = GetClaim(payload, "id"); name.is_null()) {
-    claims.default_access = level->second;
-  } else {
+  if (const Json name = GetClaim(payload, "id"); !name.is_null()) {
     claims.access_by_database[name.get<std::string>()] = level->second;
+  } else if (payload.contains("id") || payload.contains("p")) {
+    // An issuer's failed lookup of a tenant's database must not grant every database.
+    return MakeInvalidTokenError(R"(claim "id" or "p" is null; omit both to grant every database)");
+  } else {
+    claims.default_access = level->second;
   }
   return claims;
 }

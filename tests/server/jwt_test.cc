@@ -24,7 +24,11 @@ TEST_F(JwtTest, InterpretsLibsqlClaims) {
   using enum AccessLevel;
   const std::tuple<std::string_view, AccessLevel, AccessLevel> cases[] = {
       {"{}", kReadWrite, kReadWrite},
-      {R"({"id":null,"a":"ro","p":null,"exp":null})", kReadOnly, kReadOnly},
+      {R"({"a":"ro","exp":null})", kReadOnly, kReadOnly},
+      {R"({"id":"shop","a":null,"p":null})", kReadWrite, kNone},
+      {R"({"id":null,"a":null,"p":{"ro":{"ns":["shop"]}}})", kReadOnly, kNone},
+      {R"({"id":""})", kNone, kNone},
+      {R"({"p":{"rw":{"ns":[]},"ro":null}})", kNone, kNone},
       {R"({"id":"shop"})", kReadWrite, kNone},
       {R"({"id":"shop","a":"ro"})", kReadOnly, kNone},
       {R"({"p":{}})", kNone, kNone},
@@ -44,6 +48,14 @@ TEST_F(JwtTest, InterpretsLibsqlClaims) {
 TEST_F(JwtTest, RejectsMistypedClaims) {
   for (const char* payload : {"", "null", "[]", R"({"id":7})", R"({"a":"all"})", R"({"p":[]})",
                               R"({"p":{"rw":{"ns":[1]}}})", R"({"exp":"never"})"}) {
+    EXPECT_ERROR(VerifyPayload(payload), ErrorCode::kUnauthenticated) << payload;
+  }
+}
+
+TEST_F(JwtTest, NullOrMalformedScopeDoesNotGrantEveryDatabase) {
+  for (const char* payload :
+       {R"({"id":null})", R"({"p":null})", R"({"id":null,"a":"ro","p":null})", R"({"id":[]})",
+        R"({"id":{}})", R"({"id":false})", R"({"p":""})", R"({"p":false})", R"({"a":""})"}) {
     EXPECT_ERROR(VerifyPayload(payload), ErrorCode::kUnauthenticated) << payload;
   }
 }
