@@ -14,6 +14,7 @@ byte seen_watermark;
 byte end_slot;
 bool has_started;
 bool has_passed_t4;
+bool may_erase;
 
 /* If a segment was lost: a later slot whose watermark reveals the loss. Otherwise 0. */
 byte revealing_slot;
@@ -151,6 +152,7 @@ scan: /* T1 and T2: GETs and seals take effect in any order. */
           trim_mark = MAX(trim_mark, end_slot + (NO_G1_END_SLOT && end_slot < SLOT_COUNT))
        :: else
        fi;
+       may_erase = may_erase || slot == 0 || NO_G2_ERASE_ENDED;
        slot = 0
      }
   :: d_step { /* The next taker starts without a cache. */
@@ -187,6 +189,14 @@ proctype LoseSegment() {
   }
 }
 
+/* G2: the segments above `e`, which is the first seal from the mark, become seals at any later time. */
+proctype EraseSegment(byte slot) {
+  d_step {
+    may_erase && slot > trim_mark && stored[trim_mark] == SEAL && stored[slot] == SEGMENT;
+    stored[slot] = SEAL
+  }
+}
+
 inline CheckDatabase(database) {
   committed_lsn = 0;
   FollowRecords(landed, database, committed_lsn);
@@ -199,7 +209,11 @@ inline CheckDatabase(database) {
 }
 
 init {
-  atomic { run TakeOver(); StartStream(); run ProbeLease(); run LoseSegment() };
+  byte erased_slot;
+  atomic {
+    run TakeOver(); StartStream(); run ProbeLease(); run LoseSegment();
+    for (erased_slot : 1 .. SLOT_COUNT - 1) { run EraseSegment(erased_slot) }
+  };
   do
   :: d_step { CheckDatabase(0); CheckDatabase(1) }
   od

@@ -75,6 +75,14 @@ Result<std::optional<SlotContent>> StreamObjects::CreateSlot(SlotNumber slot,
   return DecodeSlot(std::move(*other_bytes), stream_id_, slot);
 }
 
+Status StreamObjects::EraseSegment(SlotNumber slot, const StoreContext& context) const {
+  const SharedBytes seal = ShareBytes(EncodeSeal(stream_id_, slot));
+  RETURN_IF_ERROR(RetryTransientErrors(context.deadline, [&] {
+    return store_.PutObject(MakeSlotKey(stream_id_, slot), seal, PutCondition(), context);
+  }));
+  return {};
+}
+
 Status StreamObjects::DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline) const {
   return RunConcurrently(slots.size(), kDeleteConcurrency, [&](size_t index) {
     return RetryTransientErrors(deadline, [&] {

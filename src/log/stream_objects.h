@@ -37,6 +37,8 @@ class StreamObjects {
   // otherwise the content that it holds instead.
   Result<std::optional<SlotContent>> CreateSlot(SlotNumber slot, const SharedBytes& bytes,
                                                 const StoreContext& context) const;
+  // G2: replaces the segment in `slot`, which must be above `e` in a closed stream, with a seal.
+  Status EraseSegment(SlotNumber slot, const StoreContext& context) const;
   // G2: all of `slots` must be below the stored trim mark.
   Status DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline) const;
   // Uses LIST, so it is only for garbage collection.

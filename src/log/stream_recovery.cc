@@ -49,6 +49,11 @@ class IndexedClosedStream final : public ClosedStream {
     RETURN_IF_ERROR(objects.RaiseTrimMark(end_slot_, {deadline, StorePriority::kBackground}));
     // LIST also finds slots below the old mark: not yet deleted, or re-created by a late PUT.
     ASSIGN_OR_RETURN(std::vector<SlotNumber> slots, objects.ListSlots(deadline));
+    // In ascending order, because only its successor has the directory of a damaged slot.
+    for (SlotNumber slot = end_slot_; index_.FindSlot(slot) != nullptr; ++slot) {
+      if (index_.FindSlot(slot)->MayHoldSegment())
+        RETURN_IF_ERROR(objects.EraseSegment(slot, {deadline, StorePriority::kBackground}));
+    }
     std::erase_if(slots, [&](SlotNumber slot) { return slot >= end_slot_; });
     return objects.DeleteSlots(slots, deadline);
   }

@@ -28,9 +28,9 @@ class ClosedStream {
   // included. Fails with kCorrupt if the databases of a damaged or lost slot are unknown.
   virtual Result<std::vector<RecordRange>> ListRecordRanges() const = 0;
 
-  // Raises the trim mark to `e` and deletes the slots below it (G2). The caller must first check
-  // G1: for each of ListRecordRanges(), a manifest covers `last_lsn` or shows that the epoch has
-  // ended.
+  // Raises the trim mark to `e`, deletes the slots below it and replaces the segments above it with
+  // seals (G2). The caller must first check G1: for each of ListRecordRanges(), a manifest shows
+  // that the epoch has ended.
   virtual Status TrimSegments(ObjectStore& store, TimePoint deadline) const = 0;
 };
 

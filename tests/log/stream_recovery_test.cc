@@ -36,6 +36,24 @@ TEST(StreamRecoveryTest, T2SealsTheWholeWindow) {
   });
 }
 
+TEST(StreamRecoveryTest, G2ReplacesTheSegmentsBehindTheFirstSealWithSeals) {
+  RunLogTest([](LogHarness& log) {
+    log.AddDatabase().AppendSlots(1);
+    const auto unblocked = log.BlockRequests(
+        [&](const InterceptedRequest& request) { return request.key == log.GetKey(1); });
+    log.AddDatabase().AppendSlots(2);
+    log.store->SetInterceptor(nullptr);
+    const auto stream = log.TakeOverStream();
+    ASSERT_EQ(log.ReadSlotKind(2), SlotKind::kSegment);
+    ASSERT_OK(stream->TrimSegments(*log.store, MakeDeadline()));
+    unblocked->SetValue(true);
+    SleepFor(1s);
+    for (SlotNumber slot = 1; slot < 5; ++slot) EXPECT_EQ(log.ReadSlotKind(slot), SlotKind::kSeal);
+    EXPECT_TRUE(log.writer->IsStopped());
+    EXPECT_TRUE(log.TakeOverStream()->ListRecordRanges().value().empty());
+  });
+}
+
 TEST(StreamRecoveryTest, T3RestartsAfterSealingTrimmedSlots) {
   RunLogTest([](LogHarness& log) {
     LoggedDatabase& database = log.AddDatabase();

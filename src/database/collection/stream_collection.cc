@@ -69,9 +69,14 @@ Status CollectStream(const CollectionContext& context, const NodeContext& node, 
   ASSIGN_OR_RETURN(const TrimMark mark, objects.ReadTrimMark(context.request));
   std::vector<std::string> paths;
   bool has_first_retained_slot = false;
+  bool has_segment_in_first_window = false;
   for (const ObjectInfo& object : slots) {
     SlotNumber slot = 0;
     if (!absl::SimpleAtoi(object.key.substr(object.key.rfind('/') + 1), &slot)) continue;
+    // Segments can follow the first seal of a closed stream, and each is larger than a seal.
+    has_segment_in_first_window |= slot >= mark.first_retained_slot &&
+                                   slot < mark.first_retained_slot + mark.window &&
+                                   object.size != EncodeSeal(stream_id, slot).size();
     has_first_retained_slot |= slot == mark.first_retained_slot;
     // A live writer deletes its recent slots itself.
     if (slot < mark.first_retained_slot &&
@@ -80,10 +85,11 @@ Status CollectStream(const CollectionContext& context, const NodeContext& node, 
     }
   }
   RETURN_IF_ERROR(context.DeletePaths(paths));
-  if (!has_first_retained_slot) return {};
+  if (!has_segment_in_first_window) return {};
   ASSIGN_OR_RETURN(const SlotContent first,
                    objects.ReadSlot(mark.first_retained_slot, context.request));
-  if (!first.MayHoldSegment() ||
+  // Each key partition is scanned separately, and only one of them should read the whole stream.
+  if ((first.MayHoldSegment() && !has_first_retained_slot) ||
       !node.membership.IsStreamAbandoned(mark.writer_region, mark.writer_node_id, stream_id,
                                          GetTime() + kRecoveryTimeout)) {
     return {};
