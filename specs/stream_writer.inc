@@ -36,8 +36,8 @@ byte shown_lsn[2];
 /* Only for assertions: SEGMENT if the slot's segment has ever been in the store. */
 byte landed[SLOT_COUNT];
 
-/* Time is reduced to the order of events. T4 outlasts exactly the leases that began before T3. */
-bool has_passed_t3;
+/* Time is reduced to the order of events. T4 outlasts exactly the leases that began before its wait. */
+bool has_started_t4;
 bool has_late_lease;
 
 hidden byte cursor;
@@ -91,7 +91,7 @@ proctype WriteSlot(byte slot) {
        slot_records[slot] = slot_records[slot] | slot_records[slot] >> 1
     :: break
     od;
-    is_late = has_passed_t3;
+    is_late = has_started_t4;
     next_slot++
   };
   if

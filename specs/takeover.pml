@@ -12,6 +12,7 @@ byte seen[STORED_COUNT];
 byte seen_mark;
 byte seen_watermark;
 byte end_slot;
+byte timed_end_slot; /* From the start of T4 to the end of T3: the `e` of that time, plus 1. */
 bool has_started;
 bool has_passed_t4;
 bool may_erase;
@@ -96,6 +97,12 @@ scan: /* T1 and T2: GETs and seals take effect in any order. */
        :: slot < STORED_COUNT && seen[slot] != EMPTY -> slot++
        :: else -> break
        od;
+       if
+       :: !has_started_t4 && (slot >= end_slot + (NO_T2_FILL -> 1 : WINDOW) || NO_T4_AFTER_T2) ->
+          /* Only the wait of the attempt that succeeds matters, so the others are left out. */
+          has_started_t4 = true; timed_end_slot = end_slot + 1
+       :: true
+       fi;
        /* The scan finds every segment that is stored throughout it. */
        if
        :: slot >= end_slot + (NO_T2_FILL -> 1 : WINDOW) &&
@@ -125,7 +132,8 @@ scan: /* T1 and T2: GETs and seals take effect in any order. */
     :: seen_mark > end_slot && !NO_T3_TRIM_MARK -> d_step { FindEndSlot() }; goto scan_again
     :: else
     fi;
-    has_passed_t3 = true;
+    has_started_t4 && (timed_end_slot == 0 || timed_end_slot == end_slot + 1 || NO_T4_SAME_END);
+    timed_end_slot = 0;
     for (slot : seen_mark .. end_slot - 1) {
       if
       :: seen[slot] != SEGMENT && !IS_REPEATED(slot) -> assert(revealing_slot != 0); goto report_damage
@@ -169,11 +177,11 @@ report_damage:
   false
 }
 
-/* F1. A probe sent before T3 grants a lease that T4 outlasts, so only later ones are modelled. */
+/* F1. A probe sent before the wait starts grants a lease that T4 outlasts, so only later ones are modelled. */
 proctype ProbeLease() {
   byte slot;
   atomic {
-    has_passed_t3 && (next_slot < watermark + WINDOW || NO_F1_WINDOW);
+    has_started_t4 && (next_slot < watermark + WINDOW || NO_F1_WINDOW);
     slot = (NO_F1_UNATTEMPTED -> 0 : next_slot)
   };
   d_step { stored[slot] == EMPTY -> has_late_lease = true }

@@ -18,6 +18,10 @@ constexpr size_t kScanConcurrency = 256;
 constexpr SlotNumber kScanLookahead = 256;
 // A longer scan than the writer's retention limit explains suggests that the writer outruns it.
 constexpr SlotNumber kSlotsPerFarSeal = 4096;
+// The fan-out of the search for `e`.
+constexpr SlotNumber kProbeFanOut = 16;
+// How far a segment's watermark usually trails its slot, at most. A longer lag costs a round.
+constexpr SlotNumber kExpectedWatermarkLag = 16;
 // The read-only scan reads this many slots from the last one down, to skip those that it finds
 // repeated (A6). Longer groups save more bytes and take more serial requests.
 constexpr SlotNumber kScanGroupSize = 16;
@@ -69,11 +73,10 @@ class IndexedClosedStream final : public ClosedStream {
 class StreamSealer {
  public:
   StreamSealer(ObjectStore& store, StreamId stream_id, TimePoint deadline,
-               const SlotIndex* scanned_slots)
+               const SealOptions& options)
       : objects_(store, stream_id),
-        // After a scan few requests remain, and all writes to the stream's databases wait for them.
-        context_{deadline, scanned_slots ? StorePriority::kCommit : StorePriority::kQuery},
-        index_(scanned_slots ? *scanned_slots : SlotIndex(stream_id)) {}
+        context_{deadline, options.priority},
+        index_(options.scanned_slots ? *options.scanned_slots : SlotIndex(stream_id)) {}
 
   Result<SlotIndex> ScanWithoutSealing() {
     is_speculative_ = true;
@@ -82,24 +85,29 @@ class StreamSealer {
     return std::move(index_);
   }
 
-  Result<SealedStream> CloseStream(bool needs_scan) {
+  Result<SealedStream> CloseStream(const std::function<void()>& handle_sealed) {
     RETURN_IF_ERROR(RefreshTrimMark());
-    // The read-only scan moves a fraction of the bytes.
-    if (needs_scan) RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
+    RETURN_IF_ERROR(ProbeForEndSlot());
     while (true) {
-      RETURN_IF_ERROR(ScanSlots(/*may_seal=*/true));
       ASSIGN_OR_RETURN(const std::optional<SlotNumber> end_slot, SealWindow());
+      const TimePoint seal_time = GetTime();
       if (end_slot) {
+        if (handle_sealed) handle_sealed();
+        RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
+      }
+      // T4 counts from `seal_time` only if T3 confirms that these seals closed the stream.
+      if (end_slot == FindEndSlot()) {
         RETURN_IF_ERROR(ReadSkippedSlots(*end_slot));
         RETURN_IF_ERROR(RefreshTrimMark());  // T3
         if (mark_.first_retained_slot <= *end_slot) {
           return SealedStream{
               std::make_shared<const IndexedClosedStream>(objects_.GetId(), std::move(index_),
                                                           mark_.first_retained_slot, *end_slot),
-              GetTime() + mark_.lease_duration * (100 + kClockRateMarginPercent) / 100};
+              seal_time + mark_.lease_duration * (100 + kClockRateMarginPercent) / 100};
         }
       }
       RETURN_IF_ERROR(WriteFarSeal(FindEndSlot()));
+      RETURN_IF_ERROR(ScanSlots(/*may_seal=*/true));
     }
   }
 
@@ -118,12 +126,38 @@ class StreamSealer {
     return slot;
   }
 
+  // Reads `count` slots in one round, `stride` apart.
+  Status ProbeSlots(SlotNumber first_slot, size_t count, SlotNumber stride) {
+    return RunConcurrently(count, kScanConcurrency, [&](size_t index) -> Status {
+      const SlotNumber slot = first_slot + index * stride;
+      if (index_.FindSlot(slot) != nullptr) return {};
+      ASSIGN_OR_RETURN(SlotContent content, objects_.ReadSlot(slot, context_));
+      if (content.kind != SlotKind::kEmpty) index_.AddSlot(slot, std::move(content));
+      return {};
+    });
+  }
+
+  // T1: a k-ary search that follows the watermarks, so that the seals need not wait for the scan.
+  Status ProbeForEndSlot() {
+    if (index_.GetConfirmedWatermark() > 0) {
+      // An earlier scan has found the end, unless the writer continued.
+      const SlotNumber end_slot = FindEndSlot();
+      RETURN_IF_ERROR(ProbeSlots(end_slot, 1, 1));
+      if (FindEndSlot() == end_slot) return {};
+    }
+    for (SlotNumber stride = kSlotsPerFarSeal / kProbeFanOut; stride > 0; stride /= kProbeFanOut) {
+      const size_t count = kProbeFanOut + 1 + kExpectedWatermarkLag / stride;
+      RETURN_IF_ERROR(ProbeSlots(FindEndSlot(), count, stride));
+    }
+    return {};
+  }
+
   // T1. A sliding window of GETs, so that a slow one does not delay the others.
   Status ScanSlots(bool may_seal) {
     const SlotNumber lookahead = mark_.window + kScanLookahead;
-    SlotNumber limit = FindEndSlot() + lookahead;
-    StoreContext context = context_;
-    context.is_bulk = is_speculative_;
+    const SlotNumber known_end_slot = FindEndSlot();
+    SlotNumber limit = known_end_slot + lookahead;
+    StoreContext context{.deadline = context_.deadline, .is_bulk = is_speculative_};
     if (!may_seal) context.min_hedge_interval = kScanHedgeInterval;
     Status status;
     size_t in_flight_count = 0;
@@ -133,6 +167,8 @@ class StreamSealer {
     Semaphore permits(kScanConcurrency);
     // Returns the number of slots that `slot` repeats.
     const auto read_slot = [&](SlotNumber slot) -> Result<SlotNumber> {
+      if (const SlotContent* known = index_.FindSlot(slot)) return known->repeated_slot_count;
+      if (!index_.NeedsSlot(slot)) return 0;
       permits.AcquirePermit();
       Result<SlotContent> content = objects_.ReadSlot(slot, context);
       permits.ReleasePermit();
@@ -146,6 +182,7 @@ class StreamSealer {
       return repeated_slot_count;
     };
     const auto read_group = [&](SlotNumber first_slot, SlotNumber count) -> Status {
+      while (count > 0 && !index_.NeedsSlot(first_slot + count - 1)) --count;
       for (SlotNumber skipped_count = 1; count > 0 && skipped_count > 0;
            count -= std::min(count, skipped_count)) {
         ASSIGN_OR_RETURN(skipped_count, read_slot(first_slot + --count));
@@ -176,9 +213,8 @@ class StreamSealer {
         read_finished.NotifyAll();
       });
       started_count += group_size;
-      if (started_count % kSlotsPerFarSeal != 0) continue;
-      if (!may_seal) return {};
-      RETURN_IF_ERROR(WriteFarSeal(slot));
+      if (may_seal && started_count % kSlotsPerFarSeal == 0) RETURN_IF_ERROR(WriteFarSeal(slot));
+      if (!may_seal && slot >= known_end_slot + kSlotsPerFarSeal) return {};
     }
   }
 
@@ -230,7 +266,7 @@ class StreamSealer {
   }
 
   const StreamObjects objects_;
-  StoreContext context_;
+  const StoreContext context_;
   SlotIndex index_;
   TrimMark mark_;
   SlotNumber far_seal_distance_ = 0;
@@ -257,20 +293,22 @@ Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, Strea
 }
 
 Result<SlotIndex> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline) {
-  return StreamSealer(store, stream_id, deadline, nullptr).ScanWithoutSealing();
+  return StreamSealer(store, stream_id, deadline, {}).ScanWithoutSealing();
 }
 
 Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId stream_id,
-                                                TimePoint deadline,
-                                                const SlotIndex* scanned_slots) {
+                                                TimePoint deadline, const SealOptions& options) {
   static auto& seal_latency = RegisterLatencyHistogram(
       "wakedb_log_seal_seconds", "Time to seal and read a stream, excluding the lease wait.");
   const TimePoint start_time = GetTime();
-  ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id, deadline, scanned_slots)
-                                           .CloseStream(/*needs_scan=*/scanned_slots == nullptr));
+  ASSIGN_OR_RETURN(
+      auto closed_stream,
+      StreamSealer(store, stream_id, deadline, options).CloseStream(options.handle_sealed));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);
-  spdlog::info("stream_sealed stream={} seconds={:.3f}", stream_id.ToString(), elapsed_seconds);
+  spdlog::info("stream_sealed stream={} seconds={:.3f} remaining_lease_seconds={:.3f}",
+               stream_id.ToString(), elapsed_seconds,
+               ToSeconds(closed_stream.lease_expiry_time - GetTime()));
   return closed_stream;
 }
 

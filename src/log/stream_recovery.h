@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -45,12 +46,20 @@ struct SealedStream {
 // Reads the retained slots of a stream and writes nothing, so a live writer is not disturbed.
 Result<SlotIndex> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline);
 
-// T1 to T3, for a caller that has work to do during T4. `scanned_slots` is null or a result of
-// ScanStream() of any age. Those slots are not read again: at or above the trim mark they never
-// change (G2).
+struct SealOptions {
+  // Of all requests but those of the scan.
+  StorePriority priority = StorePriority::kQuery;
+  // Null or a result of ScanStream() of any age. Those slots are not read again: at or above the
+  // trim mark they do not change while a manifest needs them (G2).
+  const SlotIndex* scanned_slots = nullptr;
+  // If set, it is called after each T2, before the scan.
+  std::function<void()> handle_sealed;
+};
+
+// T1 to T3, for a caller that has work to do during T4.
 Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId stream_id,
                                                 TimePoint deadline,
-                                                const SlotIndex* scanned_slots = nullptr);
+                                                const SealOptions& options = {});
 
 // T1 to T4: seals the stream, reads its retained segments once for all its databases, and waits
 // for the writer's lease to expire. Any number of nodes may do so concurrently.

@@ -66,6 +66,7 @@ TEST(StreamRecoveryTest, T3RestartsAfterSealingTrimmedSlots) {
       unblocked->SetValue(true);
     });
     const auto stream = log.TakeOverStream();
+    EXPECT_FALSE(log.writer->HasLease());
     EXPECT_EQ(log.ReadSlotKind(0), SlotKind::kSeal);
     EXPECT_EQ(database.RecoverLsn(*stream), 401);
     EXPECT_TRUE(log.writer->IsStopped());
@@ -84,9 +85,9 @@ TEST(StreamRecoveryTest, ScanLeavesTheWriterRunningAndCanBeReusedAtAnyAge) {
       SleepFor(30s);
       database.AppendSlots(5);
       EXPECT_FALSE(log.writer->IsStopped());
-      ASSERT_OK_AND_ASSIGN(
-          const SealedStream sealed,
-          SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(), MakeDeadline(), &slots));
+      ASSERT_OK_AND_ASSIGN(const SealedStream sealed,
+                           SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(),
+                                                      MakeDeadline(), {.scanned_slots = &slots}));
       EXPECT_EQ(database.RecoverLsn(*sealed.stream), 15 + trimmed_slot_count);
       ASSERT_OK(sealed.WaitForLeaseExpiry(MakeDeadline()));
       EXPECT_FALSE(log.writer->HasLease());
@@ -130,6 +131,27 @@ TEST(StreamRecoveryTest, T4OutlastsALeaseRenewedDuringASlowScan) {
   });
 }
 
+TEST(StreamRecoveryTest, T4OverlapsTheScan) {
+  RunLogTest(
+      [](LogHarness& log) {
+        LoggedDatabase& database = log.AddDatabase();
+        database.AppendSlots(1000);
+        const uint64_t initial_get_count = log.store->GetStatistics().get_count;
+        const auto delay_scan = [&] {
+          EXPECT_LT(log.store->GetStatistics().get_count - initial_get_count, 100);
+          SleepFor(2s);
+        };
+        ASSERT_OK_AND_ASSIGN(
+            const SealedStream sealed,
+            SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(), MakeDeadline(),
+                                       {.handle_sealed = delay_scan}));
+        EXPECT_LT(sealed.lease_expiry_time, GetTime());
+        EXPECT_FALSE(log.writer->HasLease());
+        EXPECT_EQ(database.RecoverLsn(*sealed.stream), 1000);
+      },
+      {});
+}
+
 TEST(StreamRecoveryTest, T5CollectsPastSealsButNotPastAGapInLsns) {
   RunLogTest(
       [](LogHarness& log) {
@@ -163,10 +185,10 @@ TEST(StreamRecoveryTest, T3SkipsRepeatedSlotsAndStillReportsLostRecords) {
           const uint64_t initial_bytes = log.store->GetStatistics().get_bytes;
           const SlotIndex slots =
               ScanStream(*log.store, log.writer->GetId(), MakeDeadline()).value();
-          const auto stream =
-              SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(), MakeDeadline(), &slots)
-                  .value()
-                  .stream;
+          const auto stream = SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(),
+                                                         MakeDeadline(), {.scanned_slots = &slots})
+                                  .value()
+                                  .stream;
           EXPECT_LT(log.store->GetStatistics().get_bytes - initial_bytes,
                     0.4 * log.store->GetStatistics().put_bytes);
           EXPECT_EQ(other.RecoverLsn(*stream), 940);
