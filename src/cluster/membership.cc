@@ -73,6 +73,7 @@ class HeartbeatMembership final : public Membership {
     RETURN_IF_ERROR(writer_.WriteFirstHeartbeat(deadline));
     // From here on fibers refer to this object, so the join must not fail. An unreachable bucket
     // only delays the discovery of its nodes.
+    peers_.SetRefusalHandler(std::bind_front(&HeartbeatMembership::HandleRefusal, this));
     peers_.SetCallHandler(PeerMethod::kMembership,
                           [this](std::string_view request, const ByteSink&) -> Result<std::string> {
                             RETURN_IF_ERROR(HandleMessage(request, /*is_answer=*/false));
@@ -271,10 +272,27 @@ class HeartbeatMembership final : public Membership {
         GetTime() - member.advance_time > options_.failure_timeout - options_.heartbeat_interval) {
       announcement_count_ = 2;  // The write that was in flight may be the one that they last saw.
     }
+    // A verdict needs the report of every node of the region, so none waits for the next probe.
+    if (heartbeat.reachability.refusing_nodes.size() >
+        member.heartbeat.reachability.refusing_nodes.size()) {
+      announcement_count_ = std::max(announcement_count_, 1);
+    }
     detector_.RecordLocalWrite(heartbeat);
     if (announcement_count_ == 0) return;
     --announcement_count_;
     AnnounceToAll();
+  }
+
+  void HandleRefusal(const NodeInfo& node) {
+    std::unique_lock lock(mutex_);
+    Member* member = detector_.FindIncarnation(node);
+    // Only a later probe withdraws the report.
+    if (member == nullptr || !member->is_probed || member->refusal_sequence) return;
+    member->refusal_sequence = member->heartbeat.sequence;
+    RefreshView();
+    ReachabilityReport report = detector_.GetReachability();
+    lock.unlock();
+    writer_.SetReachability(std::move(report));
   }
 
   void HandleRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time) {

@@ -9,6 +9,8 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
+// The listener of an exiting process can outlast its connections, and reset the first attempt.
+constexpr Duration kFirstReconnectDelay = 5ms;
 // Reconnection stops when no call has asked for the peer for this long.
 constexpr Duration kReconnectTimeout = 5s;
 // Bounds the cost of the pings that precede idempotent calls (journal/read-retries.md).
@@ -152,9 +154,11 @@ class PeerClient::Link {
       : peer_(std::move(peer)), reachability_(std::move(reachability)) {}
 
   // Returns when the link is disconnected and no longer in use.
-  void MaintainConnection(const NodeInfo& local_node, const PeerNetworkOptions& options) {
+  void MaintainConnection(const NodeInfo& local_node, const PeerNetworkOptions& options,
+                          const PeerNetwork::RefusalHandler& handle_refusal) {
+    Duration delay = kReconnectDelay;
     do {
-      const TimePoint retry_time = GetTime() + AddJitter(kReconnectDelay);
+      const TimePoint retry_time = GetTime() + AddJitter(std::exchange(delay, kReconnectDelay));
       auto socket = ConnectToPeer(local_node, peer_, ConnectionKind::kCalls, options, kNoDeadline);
       const auto attempt = std::exchange(next_attempt_, std::make_shared<Future<Status>>());
       if (socket) {
@@ -163,9 +167,11 @@ class PeerClient::Link {
         attempt->SetValue({});
         const Error cause = calls_->ServeResponses();
         calls_.reset();
+        delay = kFirstReconnectDelay;
         if (cause.code == ErrorCode::kTimeout) MarkUnreachable(cause);
       } else {
         MarkUnreachable(socket.error());
+        if (IsConnectionRefused(socket.error())) handle_refusal(peer_);
         attempt->SetValue(std::unexpected(socket.error()));
         SleepUntil(retry_time);
       }
@@ -224,7 +230,7 @@ std::shared_ptr<PeerClient::Link> PeerClient::GetLink(const NodeInfo& node) {
   auto link = std::make_shared<Link>(node, GetReachability(key));
   links[key] = link;
   SpawnFiber([this, &links, key, link] {
-    link->MaintainConnection(local_node_, options_);
+    link->MaintainConnection(local_node_, options_, handle_refusal_);
     links.erase(key);
   });
   return link;

@@ -18,6 +18,9 @@ class PeerClient {
                                TimePoint deadline, const ByteSink* chunk_sink,
                                const CallOptions& options);
   void PrepareConnections(const NodeRef& node);
+  void SetRefusalHandler(PeerNetwork::RefusalHandler handler) {
+    handle_refusal_ = std::move(handler);
+  }
 
  private:
   class Link;
@@ -29,6 +32,7 @@ class PeerClient {
 
   const NodeInfo& local_node_;
   const PeerNetworkOptions& options_;
+  PeerNetwork::RefusalHandler handle_refusal_ = [](const NodeInfo&) {};
   std::vector<std::map<PeerKey, std::shared_ptr<Link>, std::less<>>> links_by_worker_;
   std::mutex mutex_;
   std::map<PeerKey, std::weak_ptr<Reachability>> reachability_by_peer_;

@@ -29,6 +29,10 @@ class TcpPeerNetwork final : public PeerNetwork {
     server_.SetChannelHandler(std::move(handler));
   }
 
+  void SetRefusalHandler(RefusalHandler handler) override {
+    client_.SetRefusalHandler(std::move(handler));
+  }
+
   Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method, std::string_view request,
                                TimePoint deadline, const ByteSink* chunk_sink,
                                const CallOptions& options) override {

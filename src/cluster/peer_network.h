@@ -73,6 +73,8 @@ class PeerNetwork {
       std::string_view request, const ByteSink& chunk_sink, const std::stop_token& stop_token)>;
   // Runs on its own fiber for each channel that a peer opens.
   using ChannelHandler = std::function<void(std::shared_ptr<PeerChannel>)>;
+  // Runs on any worker after each refused attempt to connect to `node`. It must not suspend.
+  using RefusalHandler = std::function<void(const NodeInfo& node)>;
 
   virtual ~PeerNetwork() = default;
 
@@ -87,6 +89,9 @@ class PeerNetwork {
         });
   }
   virtual void SetChannelHandler(ChannelHandler handler) = 0;
+  // A connection in use is opened again as soon as it closes, so `handler` learns of the end of a
+  // peer's process within a round trip. Set it before the first call.
+  virtual void SetRefusalHandler(RefusalHandler handler) = 0;
 
   // Returns the handler's response or error. A transport failure or timeout is kUnavailable if the
   // handler did not and will not run, and otherwise kOutcomeUnknown. Never sends a request twice.
