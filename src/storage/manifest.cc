@@ -8,6 +8,7 @@ namespace wakedb {
 void ConvertToTombstone(Manifest& manifest, DeletionMode mode) {
   manifest.is_tombstone = true;
   manifest.owner.reset();
+  manifest.inherited_tail.reset();
   manifest.is_restorable = mode == DeletionMode::kRestorable;
   if (!manifest.is_restorable)
     manifest.snapshot = {.lineage = {.storage_id = manifest.snapshot.lineage.storage_id}};

@@ -78,6 +78,8 @@ struct Manifest {
   std::optional<Relocation> relocation;
   // Only in a tombstone.
   std::optional<LocationHint> location_hint;
+  // The object with the commits from the snapshot to the start of the owner's epoch (T5).
+  std::optional<LayerId> inherited_tail;
 
   // Whether this manifest is the authority on its name.
   bool IsLive() const { return !is_tombstone && !relocation; }
@@ -92,7 +94,7 @@ struct Manifest {
 
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
-  WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint)
+  WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint, inherited_tail)
 };
 
 struct VersionedManifest {

@@ -1,5 +1,7 @@
 #include <set>
 
+#include "storage/layer_key.h"
+#include "storage/manifest.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -91,6 +93,131 @@ TEST(Takeover, FalseSuspicionDeposesNobodyAndItsOutdatedPrefetchLosesNothing) {
       EXPECT_EQ(cluster.ExecuteSql(other, {kInsertItem, kCountItems}).value().GetInteger(), 1003);
     });
   }
+}
+
+Manifest ReadStoredManifest(TestCluster& cluster) {
+  return ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value().manifest;
+}
+
+// Kills the owner and has another node take over with a read. Returns the new owner's id.
+std::string ReplaceOwner(TestCluster& cluster, int64_t expected_count) {
+  const std::string owner = ReadStoredManifest(cluster).owner.value().node_id;
+  cluster.KillNode(owner);
+  SleepFor(10ms);
+  const QueryResult read = cluster.ExecuteSql(cluster.GetOtherNodeId(owner), {kCountItems}).value();
+  EXPECT_EQ(read.GetInteger(), expected_count);
+  cluster.StartNode(owner);
+  return read.response.node_id;
+}
+
+// Leaves the only row in an inherited tail. Returns the owner's id.
+std::string CreateWithInheritedTail(TestCluster& cluster) {
+  EXPECT_OK(cluster.CreateItemsDatabase("us-0"));
+  EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+  EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+  return ReplaceOwner(cluster, 1);
+}
+
+TEST(Takeover, SealsSoonAfterAKillAndStillWaitsForTheLease) {
+  for (const size_t node_count : {2, 3}) {
+    RunWithCluster(
+        {.nodes_per_region = node_count, .store_profile = "local"}, [](TestCluster& cluster) {
+          ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+          SleepFor(3s);
+          TimePoint seal_time;
+          TimePoint claim_time;
+          cluster.GetBucket("us").SetInterceptor([&](const InterceptedRequest& request, auto&) {
+            if (IsPut(request, "/log/")) seal_time = GetTime();
+            if (IsPut(request, "manifests/")) claim_time = GetTime();
+          });
+          const TimePoint kill_time = GetTime();
+          ReplaceOwner(cluster, 0);
+          cluster.GetBucket("us").SetInterceptor(nullptr);
+          // Less than a tick of the failure detector.
+          EXPECT_LT(ToSeconds(seal_time - kill_time), 0.05);
+          EXPECT_GE(claim_time - seal_time, 1100ms);
+        });
+  }
+}
+
+TEST(InheritedTail, SurvivesFurtherTakeoversAndEndsWithTheFirstFlush) {
+  RunWithCluster({.store_profile = "local", .database = {.idle_timeout = 5min}},
+                 [](TestCluster& cluster) {
+                   CreateWithInheritedTail(cluster);
+                   const StoredSnapshot snapshot = ReadStoredManifest(cluster).snapshot;
+                   ASSERT_OK(cluster.ExecuteSql(ReplaceOwner(cluster, 1), {kInsertItem}));
+                   ReplaceOwner(cluster, 2);
+                   const Manifest manifest = ReadStoredManifest(cluster);
+                   EXPECT_EQ(manifest.snapshot, snapshot);
+                   // G4: a compaction raises the floor above the objects of earlier epochs.
+                   EXPECT_EQ(manifest.inherited_tail.value().GetPosition(),
+                             LayerPosition(manifest.epoch, snapshot.commit.lsn + 2));
+                   SleepFor(61s);
+                   EXPECT_FALSE(ReadStoredManifest(cluster).inherited_tail);
+                   ReplaceOwner(cluster, 2);
+                 });
+}
+
+TEST(InheritedTail, SurvivesAClaimWithAnUnknownOutcome) {
+  RunWithCluster({.nodes_per_region = 2, .store_profile = "local"}, [](TestCluster& cluster) {
+    const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    const std::string other = cluster.GetOtherNodeId(owner);
+    ASSERT_OK(cluster.ExecuteSql(owner, {kInsertItem}));
+    bool has_claimed = false;
+    cluster.GetBucket("us").SetInterceptor([&](const InterceptedRequest& request, auto& behavior) {
+      if (!request.key.contains("manifests/")) return;
+      if (has_claimed) {
+        behavior.fault = StoreFault::kSlowDown;
+      } else if (IsWrite(request.operation)) {
+        behavior.fault = StoreFault::kReplyLost;
+        has_claimed = true;
+      }
+    });
+    cluster.KillNode(owner);
+    SleepFor(10ms);
+    EXPECT_FALSE(cluster.ExecuteSql(other, {kCountItems}));
+    SleepFor(5s);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+    SleepFor(5s);
+    EXPECT_EQ(cluster.ExecuteSql(other, {kCountItems}).value().GetInteger(), 1);
+    EXPECT_EQ(ReadStoredManifest(cluster).epoch, 3);
+  });
+}
+
+TEST(InheritedTail, ReachesNewReplicas) {
+  for (const bool follows_store : {false, true}) {
+    RunWithCluster({.regions = {"us", "eu"},
+                    .store_profile = "local",
+                    .database = {.replicate_through_store = follows_store}},
+                   [](TestCluster& cluster) {
+                     const std::string owner = CreateWithInheritedTail(cluster);
+                     EXPECT_EQ(cluster.CountOnReplica({1s}), 1);
+                     ASSERT_OK(cluster.ExecuteSql(owner, {kInsertItem}));
+                     SleepFor(1s);
+                     EXPECT_EQ(cluster.CountOnReplica({1s}), 2);
+                   });
+  }
+}
+
+TEST(InheritedTail, IsReportedIfMissing) {
+  RunWithCluster({.store_profile = "local"}, [](TestCluster& cluster) {
+    const std::string owner = CreateWithInheritedTail(cluster);
+    const std::string key = MakeLayerKey(ReadStoredManifest(cluster).inherited_tail.value());
+    ASSERT_OK(cluster.GetBucket("us").DeleteObject(key, {kNoDeadline}));
+    cluster.KillNode(owner);
+    SleepFor(10ms);
+    EXPECT_ERROR(cluster.ExecuteSql(cluster.GetOtherNodeId(owner), {kCountItems}),
+                 ErrorCode::kCorrupt, key);
+  });
+}
+
+TEST(InheritedTail, IsNotWrittenAtFormatLevel1) {
+  TestClusterOptions options{.store_profile = "local"};
+  options.get_format_level = [](const std::string&) { return FormatLevel::kV1; };
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateWithInheritedTail(cluster);
+    EXPECT_FALSE(ReadStoredManifest(cluster).inherited_tail);
+  });
 }
 
 }  // namespace

@@ -17,14 +17,15 @@ CommitPipeline::CommitPipeline(PageStore& pages, StreamWriter& stream,
     : pages_(pages),
       stream_(stream),
       options_(options),
-      shown_lsn_(pages.GetBase()->commit.lsn),
+      shown_lsn_(pages.GetVisibleSnapshot()->GetCommit().lsn),
       confirmed_lsn_(shown_lsn_.load()),
       appended_lsn_(shown_lsn_),
-      released_lsn_(shown_lsn_) {}
+      released_lsn_(pages.GetBase()->commit.lsn) {}
 
 void CommitPipeline::AcceptCommits(std::shared_ptr<LogAppender> appender) {
   const std::lock_guard lock(mutex_);
   appender_ = std::move(appender);
+  if (appended_lsn_ > released_lsn_) RestartFlushTimerLocked();  // For an inherited tail.
 }
 
 Lsn CommitPipeline::RejectCommits() {
@@ -168,7 +169,8 @@ void CommitPipeline::ReleaseRecords(Lsn lsn) {
 
 bool CommitPipeline::IsBlockingTrim() {
   const std::lock_guard lock(mutex_);
-  if (confirmed_lsn_ <= released_lsn_ || !appender_->IsHoldingBackTrim()) return false;
+  if (confirmed_lsn_ <= released_lsn_ || !appender_ || !appender_->IsHoldingBackTrim())
+    return false;
   // Without a lease the stream's own bucket is failing, and another stream would not help.
   if (trim_deadline_ == kNoDeadline || !stream_.HasLease()) {
     trim_deadline_ = GetTime() + 2 * options_.flush_interval;
@@ -178,7 +180,7 @@ bool CommitPipeline::IsBlockingTrim() {
 
 bool CommitPipeline::NeedsFlush() {
   const std::lock_guard lock(mutex_);
-  return confirmed_lsn_ > released_lsn_ &&
+  return appender_ && confirmed_lsn_ > released_lsn_ &&
          (is_writer_stalled_ || pages_.GetTailBytes() >= options_.flush_tail_bytes ||
           GetTime() >= flush_deadline_ || appender_->IsHoldingBackTrim());
 }

@@ -33,8 +33,8 @@ Primary::Primary(const NodeContext& node, std::string name, const VersionedManif
       pipeline_(GetPages(), *stream_, node.options),
       snapshots_(node, *this, manifest, *stream_, pipeline_) {}
 
-void Primary::ClaimOwnership() {
-  if (const Status claimed = snapshots_.ClaimEpoch(); !claimed) {
+void Primary::ClaimOwnership(const std::optional<LayerId>& inherited_tail) {
+  if (const Status claimed = snapshots_.ClaimEpoch(inherited_tail); !claimed) {
     ReportFailure("claim", GetName(), claimed.error());
     AdvanceState(State::kClosed);
     return;

@@ -39,14 +39,15 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Each overrides those before it.
   enum class ReleaseMode : uint8_t { kSleep, kDeleteRestorably, kDeletePermanently };
 
-  // `pages` holds every commit of the epochs up to that of `manifest`, all in its base.
+  // `pages` holds every commit of the epochs up to that of `manifest`.
   // `fresh_as_of` is when the GET was sent if it showed no owner (F2), and otherwise the minimum.
   Primary(const NodeContext& node, std::string name, const VersionedManifest& manifest,
           std::shared_ptr<PageStore> pages, std::shared_ptr<StreamWriter> stream,
           TimePoint fresh_as_of);
 
-  // Advances to kActive, or to kClosed if the claim is not confirmed.
-  void ClaimOwnership();
+  // Advances to kActive, or to kClosed if the claim is not confirmed. `inherited_tail` must hold
+  // the commits that follow the base of the pages.
+  void ClaimOwnership(const std::optional<LayerId>& inherited_tail);
   // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
   void StartRelease(ReleaseMode mode);
   // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls

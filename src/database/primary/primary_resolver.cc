@@ -130,12 +130,8 @@ Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::Prepa
   auto wake = std::make_shared<WakePreparation>();
   wake->needs_admission =
       requester != Requester::kAdministration && !wake_assignments_.IsAssignedLocally(name);
-  // The packs of hundreds of takeovers would delay the seal that they all wait for.
-  TakeoverPrefetcher& prefetcher = takeovers_.GetPrefetcher();
-  if (prefetcher.IsFindingCandidates() || prefetcher.IsTakeoverCandidate(name) ||
-      wake_assignments_.MaySelectOtherNode(name)) {
-    return wake;
-  }
+  // Only the manifest tells a takeover, which needs no admission and fetches its packs later.
+  if (takeovers_.ExpectsTakeovers() || wake_assignments_.MaySelectOtherNode(name)) return wake;
   if (!wake->needs_admission) {
     wake->packs = catalog_.PrefetchWakePacks(name);
     return wake;
@@ -196,25 +192,18 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   }
   RETURN_IF_ERROR(primaries_.WaitForPrimaryCapacity());
 
-  std::shared_ptr<PageStore> pages;
-  TimePoint claim_time = TimePoint::min();
-  if (has_other_owner) {
-    ASSIGN_OR_RETURN(RecoveredPages recovered,
-                     takeovers_.RecoverPages(manifest, wake.packs, deadline));
-    pages = std::move(recovered.pages);
-    claim_time = recovered.lease_expiry_time;
-    takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
-  } else {
-    pages = OpenManifestPages(node_, manifest, wake.packs);
-  }
+  ASSIGN_OR_RETURN(RecoveredPages recovered,
+                   takeovers_.RecoverPages(manifest, has_other_owner, wake.packs, deadline));
+  if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
   ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(deadline));
-  auto primary = std::make_shared<Primary>(node_, name, stored, std::move(pages), std::move(stream),
-                                           owner ? TimePoint::min() : read_time);
+  auto primary = std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages),
+                                           std::move(stream), owner ? TimePoint::min() : read_time);
   primaries_.AddPrimary(primary);
   if (wake_handler_) wake_handler_(name, manifest);
-  SpawnFiber([primary, start_time = std::max(GetTime(), claim_time)] {
+  SpawnFiber([primary, start_time = std::max(GetTime(), recovered.lease_expiry_time),
+              inherited_tail = recovered.inherited_tail] {
     SleepUntil(start_time);  // T4
-    primary->ClaimOwnership();
+    primary->ClaimOwnership(inherited_tail);
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });
   return PrimaryLocation{.local_primary = std::move(primary), .wake_permit = std::move(permit)};

@@ -25,7 +25,7 @@ SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& data
       other_usage_(manifest.manifest.usage),
       stored_(std::move(manifest)) {}
 
-Status SnapshotWriter::ClaimEpoch() {
+Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail) {
   const std::lock_guard lock(mutex_);
   const NodeInfo& local_node = node_.GetLocalNode();
   VersionedManifest claim = stored_;
@@ -33,6 +33,7 @@ Status SnapshotWriter::ClaimEpoch() {
   claim.manifest.owner = {local_node.id, local_node.region, stream_.GetId(),
                           stream_.GetNextUnattemptedSlot()};
   claim.manifest.snapshot = *database_.GetPages().GetBase();
+  claim.manifest.inherited_tail = inherited_tail;
   UpdateUsage(claim.manifest);
   ASSIGN_OR_RETURN(stored_, SwapManifest(store_, database_.GetName(), std::move(claim),
                                          {GetTime() + node_.options.request_timeout}));
@@ -170,6 +171,8 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
     VersionedManifest next = stored_;
     UpdateUsage(next.manifest);
     update(next.manifest);
+    std::optional<LayerId>& tail = next.manifest.inherited_tail;
+    if (tail && tail->lsn <= next.manifest.snapshot.commit.lsn) tail.reset();
     auto current = SwapManifest(store_, database_.GetName(), std::move(next), make_context());
     is_updated = current.has_value();
     if (!is_updated) current = ReadManifest(store_, database_.GetName(), make_context());

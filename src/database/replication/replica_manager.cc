@@ -1,6 +1,7 @@
 #include "database/replication/replica_manager.h"
 
 #include "base/metrics.h"
+#include "database/takeover/inherited_tail.h"
 
 namespace wakedb {
 namespace {
@@ -114,6 +115,13 @@ Status ReplicaManager::SweepStream(const std::string& name, Feed& feed) {
   const Epoch epoch = feed.manifest.epoch;
   const Owner owner = *feed.manifest.owner;
   const std::optional<TimePoint> previous_sweep_time = std::exchange(feed.pending_sweep_time, {});
+  if (const auto& tail = feed.manifest.inherited_tail;
+      tail && replica.GetAppliedLsn() < tail->lsn) {
+    ASSIGN_OR_RETURN(const std::vector<RecordRef> records,
+                     ReadInheritedTail(node_.stores.GetStore(feed.manifest.home_region),
+                                       feed.manifest, {GetTime() + node_.options.request_timeout}));
+    RETURN_IF_ERROR(replica.ApplyRecords(records));
+  }
   const TimePoint now = GetTime();
   ASSIGN_OR_RETURN(
       const FollowedRecords swept,

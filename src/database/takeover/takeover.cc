@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "database/common/database_copy.h"
+#include "database/takeover/inherited_tail.h"
 
 namespace wakedb {
 namespace {
@@ -11,9 +12,28 @@ namespace {
 constexpr Duration kSealTimeout = 60s;
 constexpr Duration kClosedStreamRetention = 2min;
 constexpr size_t kMaxCachedTailPageCount = 1024;
+// Also the least time between two scans of the stream of a node that is suspected repeatedly.
+constexpr Duration kScanRetention = 30s;
+// The verdict on a killed node arrives within this time, and a scan would only delay its seals.
+constexpr Duration kScanDelay = 300ms;
+constexpr Duration kMaxScanWait = 100ms;
+// The upload of a tail overlaps T4, so only a stalled one is hedged.
+constexpr Duration kUploadHedgeInterval = 150ms;
+// From a suspicion or the start of sealing until the busy databases of a node have been claimed.
+constexpr Duration kBurstDuration = 3s;
 
-}  // namespace
+// The caller frees the returned entries after it has released its lock.
+template <typename Map>
+Map ExtractExpiredEntries(Map& entries) {
+  Map expired;
+  for (auto next = entries.begin(); next != entries.end();) {
+    const auto entry = next++;
+    if (entry->second.expiry_time <= GetTime()) expired.insert(entries.extract(entry));
+  }
+  return expired;
+}
 
+// The upload of a layer bypasses the cache, so the first transactions would fetch its pages again.
 Status CacheTailPages(PageStore& pages, ReadContext& context) {
   const SnapshotRef snapshot = pages.GetVisibleSnapshot();
   std::vector<PageNumber> page_numbers = pages.ListTailPages();
@@ -23,6 +43,8 @@ Status CacheTailPages(PageStore& pages, ReadContext& context) {
     RETURN_IF_ERROR(snapshot->ReadPage(page_number, context));
   return {};
 }
+
+}  // namespace
 
 Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& records) {
   Lsn head_lsn = pages.GetHeadSnapshot()->GetCommit().lsn;
@@ -48,30 +70,53 @@ bool TakeoverCoordinator::MayTakeOver(const Owner& owner, TimePoint deadline) {
          node_.membership.IsStreamAbandoned(owner.region, owner.node_id, owner.stream_id, deadline);
 }
 
-std::shared_ptr<TakeoverCoordinator::StreamFuture> TakeoverCoordinator::StartSealing(
+void TakeoverCoordinator::PrefetchStream(const NodeRef& suspect, StreamId stream_id) {
+  burst_end_time_ = GetTime() + kBurstDuration;
+  SleepFor(kScanDelay);
+  if (!node_.membership.IsSuspect(suspect->id)) return;
+  const auto scan = std::make_shared<Scan>();
+  {
+    const std::lock_guard lock(mutex_);
+    if (streams_.contains(stream_id) || scans_.contains(stream_id)) return;
+    scans_[stream_id] = {scan, GetTime() + kScanRetention};
+  }
+  // After a failure here, the takeover repeats the reads and reports the error.
+  Result<SlotIndex> slots =
+      ScanStream(node_.GetLocalStore(), stream_id, GetTime() + kBurstDuration);
+  scan->SetValue(slots ? std::make_shared<const SlotIndex>(*std::move(slots)) : nullptr);
+}
+
+std::shared_ptr<TakeoverCoordinator::Sealing> TakeoverCoordinator::StartSealing(
     const Owner& owner) {
   const std::lock_guard lock(mutex_);
-  CachedStream& cached = streams_[owner.stream_id];
-  cached.last_use_time = GetTime();
-  if (cached.future) return cached.future;
-  cached.future = std::make_shared<StreamFuture>();
-  SpawnFiber([this, owner, future = cached.future] {
+  CacheEntry<Sealing>& cached = streams_[owner.stream_id];
+  cached.expiry_time = GetTime() + kClosedStreamRetention;
+  if (cached.value) return cached.value;
+  cached.value = std::make_shared<Sealing>();
+  burst_end_time_ = GetTime() + kBurstDuration;
+  const auto entry = scans_.find(owner.stream_id);
+  SpawnFiber([this, owner, sealing = cached.value,
+              scan = entry == scans_.end() ? nullptr : entry->second.value] {
     spdlog::info("takeover_started node={} stream={}", owner.node_id, owner.stream_id.ToString());
-    const auto scanned_slots = prefetcher_.WaitForScan(owner.stream_id);
-    auto stream = SealStreamWithoutLeaseWait(node_.stores.GetStore(owner.region), owner.stream_id,
-                                             GetTime() + kSealTimeout, scanned_slots.get());
+    // The seals do not wait long for a slow scan: repeating it overlaps T4.
+    const auto* const slots = scan ? scan->WaitForValue(GetTime() + kMaxScanWait) : nullptr;
+    const auto handle_sealed = [&] { sealing->seals_written.SetValue({}); };
+    auto stream = SealStreamWithoutLeaseWait(
+        node_.stores.GetStore(owner.region), owner.stream_id, GetTime() + kSealTimeout,
+        {StorePriority::kCommit, slots ? slots->get() : nullptr, handle_sealed});
     if (!stream) {
       const std::lock_guard failure_lock(mutex_);
       streams_.erase(owner.stream_id);
     }
-    future->SetValue(std::move(stream));
+    sealing->result.SetValue(std::move(stream));
+    handle_sealed();
   });
-  return cached.future;
+  return cached.value;
 }
 
-Result<SealedStream> TakeoverCoordinator::WaitUntilSealed(const Owner& owner, TimePoint deadline) {
-  const std::shared_ptr<StreamFuture> future = StartSealing(owner);
-  const auto* const sealed = future->WaitForValue(deadline);
+Result<SealedStream> TakeoverCoordinator::WaitUntilSealed(Sealing& sealing, const Owner& owner,
+                                                          TimePoint deadline) {
+  const auto* const sealed = sealing.result.WaitForValue(deadline);
   if (sealed == nullptr) {
     return MakeError(ErrorCode::kUnavailable, "timed out closing the log stream of node {}",
                      owner.node_id);
@@ -81,41 +126,72 @@ Result<SealedStream> TakeoverCoordinator::WaitUntilSealed(const Owner& owner, Ti
 
 Result<std::shared_ptr<const ClosedStream>> TakeoverCoordinator::CloseOwnerStream(
     const Owner& owner, TimePoint deadline) {
-  ASSIGN_OR_RETURN(const SealedStream sealed, WaitUntilSealed(owner, deadline));
+  ASSIGN_OR_RETURN(const SealedStream sealed,
+                   WaitUntilSealed(*StartSealing(owner), owner, deadline));
   RETURN_IF_ERROR(sealed.WaitForLeaseExpiry(deadline));
   return sealed.stream;
 }
 
 Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifest,
+                                                         bool has_failed_owner,
                                                          std::shared_ptr<WakePacks> packs,
                                                          TimePoint deadline) {
-  const Owner& owner = *manifest.owner;
-  ASSIGN_OR_RETURN(const SealedStream sealed, WaitUntilSealed(owner, deadline));
-  if (!recovery_permits_.AcquirePermit(deadline)) {
-    return MakeError(ErrorCode::kUnavailable, "timed out behind the other databases of node {}",
-                     owner.node_id);
-  }
-  const absl::Cleanup release_permit = [&] { recovery_permits_.ReleasePermit(); };
+  // The packs of hundreds of databases would delay the seals that they all wait for.
+  const std::shared_ptr<Sealing> sealing =
+      has_failed_owner ? StartSealing(*manifest.owner) : nullptr;
+  if (sealing) sealing->seals_written.WaitForValue(deadline);
+  RecoveredPages recovered{OpenManifestPages(node_, manifest, std::move(packs))};
+  if (!manifest.owner) return recovered;
+
+  PageStore& pages = *recovered.pages;
   ASSIGN_OR_RETURN(
-      const std::vector<RecordRef> records,
-      sealed.stream->CollectCommittedRecords(manifest.database_id, manifest.epoch, owner.start_slot,
-                                             manifest.snapshot.commit.lsn));
-  std::shared_ptr<PageStore> pages = prefetcher_.TakePages(manifest);
-  if (!pages) pages = OpenManifestPages(node_, manifest, std::move(packs));
-  RETURN_IF_ERROR(ApplyMissingRecords(*pages, records));
+      std::vector<RecordRef> records,
+      ReadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, {deadline}));
+  RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
+  if (sealing) {
+    ASSIGN_OR_RETURN(const SealedStream sealed,
+                     WaitUntilSealed(*sealing, *manifest.owner, deadline));
+    recovered.lease_expiry_time = sealed.lease_expiry_time;
+    ASSIGN_OR_RETURN(records, sealed.stream->CollectCommittedRecords(
+                                  manifest.database_id, manifest.epoch, manifest.owner->start_slot,
+                                  pages.GetHeadSnapshot()->GetCommit().lsn));
+    RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
+  }
+  RETURN_IF_ERROR(StoreTail(manifest, recovered, deadline));
+  return recovered;
+}
+
+Status TakeoverCoordinator::StoreTail(const Manifest& manifest, RecoveredPages& recovered,
+                                      TimePoint deadline) {
+  PageStore& pages = *recovered.pages;
+  const std::vector<RecordRef> records =
+      pages.GetRecordsAfter(pages.GetBase()->commit.lsn, SIZE_MAX).value();
+  if (records.empty()) return {};
+  if (!upload_permits_.AcquirePermit(deadline)) {
+    return MakeError(ErrorCode::kUnavailable, "timed out behind the other databases of node {}",
+                     manifest.owner->node_id);
+  }
+  const absl::Cleanup release_permit = [&] { upload_permits_.ReleasePermit(); };
+  if (node_.GetFormatLevel() >= FormatLevel::kV2) {
+    ASSIGN_OR_RETURN(
+        recovered.inherited_tail,
+        UploadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, records,
+                            {.deadline = deadline, .min_hedge_interval = kUploadHedgeInterval}));
+    return {};
+  }
+  // A node of format level 1 would not find an inherited tail.
   ReadContext context{deadline};
-  RETURN_IF_ERROR(CacheTailPages(*pages, context));
-  ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages->UploadTail(manifest.epoch + 1, context));
-  pages->InstallBase(std::move(snapshot));
-  return RecoveredPages{std::move(pages), sealed.lease_expiry_time};
+  RETURN_IF_ERROR(CacheTailPages(pages, context));
+  ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages.UploadTail(manifest.epoch + 1, context));
+  pages.InstallBase(std::move(snapshot));
+  return {};
 }
 
 void TakeoverCoordinator::EvictUnusedStreams() {
-  prefetcher_.EvictExpiredEntries();
-  const TimePoint cutoff_time = GetTime() - kClosedStreamRetention;
-  const std::lock_guard lock(mutex_);
-  std::erase_if(streams_,
-                [&](const auto& entry) { return entry.second.last_use_time < cutoff_time; });
+  std::unique_lock lock(mutex_);
+  const auto expired_scans = ExtractExpiredEntries(scans_);
+  const auto expired_streams = ExtractExpiredEntries(streams_);
+  lock.unlock();
 }
 
 }  // namespace wakedb

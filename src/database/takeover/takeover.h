@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <map>
 #include <memory>
 
 #include "database/common/node_context.h"
-#include "database/takeover/takeover_prefetcher.h"
 #include "log/stream_recovery.h"
 #include "runtime/sync.h"
 #include "storage/manifest.h"
@@ -14,12 +15,11 @@ namespace wakedb {
 // Applies those of the committed `records` that follow the head of `pages`, and makes them visible.
 Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& records);
 
-// The upload of a tail bypasses the cache, so the first transactions would fetch its pages again.
-Status CacheTailPages(PageStore& pages, ReadContext& context);
-
 struct RecoveredPages {
-  // Its base holds every committed record.
+  // Holds every committed record.
   std::shared_ptr<PageStore> pages;
+  // The stored copy of the records after the base of `pages`, if there are any.
+  std::optional<LayerId> inherited_tail;
   // T4: the claim must not be sent earlier. All other work of a takeover overlaps this wait.
   TimePoint lease_expiry_time = TimePoint::min();
 };
@@ -36,35 +36,51 @@ class TakeoverCoordinator {
   Result<std::shared_ptr<const ClosedStream>> CloseOwnerStream(const Owner& owner,
                                                                TimePoint deadline);
 
-  // Closes the owner's stream and uploads the database's committed records as a layer of the next
-  // epoch.
-  Result<RecoveredPages> RecoverPages(const Manifest& manifest, std::shared_ptr<WakePacks> packs,
-                                      TimePoint deadline);
+  // Opens the pages of `manifest` for a claim of the next epoch. With `has_failed_owner`, it closes
+  // that owner's stream and adds the database's committed records.
+  Result<RecoveredPages> RecoverPages(const Manifest& manifest, bool has_failed_owner,
+                                      std::shared_ptr<WakePacks> packs, TimePoint deadline);
 
-  TakeoverPrefetcher& GetPrefetcher() { return prefetcher_; }
+  // Scans the stream while the failure detector is still deciding. It writes nothing, so a false
+  // suspicion costs only GETs.
+  void PrefetchStream(const NodeRef& suspect, StreamId stream_id);
 
-  // Frees the closed streams that no takeover has used recently.
+  // Whether a node is suspected or has just failed, so that most wakes are probably takeovers.
+  bool ExpectsTakeovers() const { return GetTime() < burst_end_time_.load(); }
+
+  // Frees old scans, and the closed streams that no takeover has used recently.
   void EvictUnusedStreams();
 
  private:
   // On a saturated link, a limit makes databases finish in sequence instead of all at the end.
-  static constexpr size_t kMaxConcurrentRecoveries = 128;
+  static constexpr size_t kMaxConcurrentUploads = 128;
 
-  using StreamFuture = Future<Result<SealedStream>>;
+  struct Sealing {
+    // Set after T2, or after a failure.
+    Future<std::monostate> seals_written;
+    Future<Result<SealedStream>> result;
+  };
+  // Null if the scan failed.
+  using Scan = Future<std::shared_ptr<const SlotIndex>>;
 
-  struct CachedStream {
-    std::shared_ptr<StreamFuture> future;
-    TimePoint last_use_time;
+  template <typename T>
+  struct CacheEntry {
+    std::shared_ptr<T> value;
+    TimePoint expiry_time;
   };
 
-  std::shared_ptr<StreamFuture> StartSealing(const Owner& owner);
-  Result<SealedStream> WaitUntilSealed(const Owner& owner, TimePoint deadline);
+  std::shared_ptr<Sealing> StartSealing(const Owner& owner);
+  static Result<SealedStream> WaitUntilSealed(Sealing& sealing, const Owner& owner,
+                                              TimePoint deadline);
+  // Makes the records after the base of `recovered.pages` independent of any stream.
+  Status StoreTail(const Manifest& manifest, RecoveredPages& recovered, TimePoint deadline);
 
   const NodeContext& node_;
-  TakeoverPrefetcher prefetcher_{node_};
-  Semaphore recovery_permits_{kMaxConcurrentRecoveries};
+  Semaphore upload_permits_{kMaxConcurrentUploads};
+  std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
   std::mutex mutex_;
-  std::map<StreamId, CachedStream> streams_;
+  std::map<StreamId, CacheEntry<Scan>> scans_ ABSL_GUARDED_BY(mutex_);
+  std::map<StreamId, CacheEntry<Sealing>> streams_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

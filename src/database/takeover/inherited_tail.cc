@@ -1,0 +1,60 @@
+#include "database/takeover/inherited_tail.h"
+
+#include "base/compression.h"
+#include "runtime/runtime.h"
+#include "storage/database_record.h"
+#include "storage/layer_key.h"
+#include "storage/page.h"
+
+namespace wakedb {
+namespace {
+
+constexpr ObjectFormat kTailFormat = {"WKIT", 1};
+constexpr size_t kMaxTailBytes = 4 * kGiB;
+
+Result<std::vector<LogRecord>> DecodeTail(std::string_view bytes, const std::string& key) {
+  ASSIGN_OR_RETURN(const std::string_view frame, DecodeEnvelope(kTailFormat, bytes, key));
+  ASSIGN_OR_RETURN(const std::string fields, DecompressBytes(frame, kMaxTailBytes));
+  return DeserializeValue<std::vector<LogRecord>>(fields, key);
+}
+
+}  // namespace
+
+Result<LayerId> UploadInheritedTail(ObjectStore& store, const Manifest& manifest,
+                                    const std::vector<RecordRef>& records,
+                                    const StoreContext& context) {
+  const LayerId id{manifest.database_id, manifest.epoch + 1, GenerateRandom(),
+                   records.back()->commit.lsn};
+  // The encoding of std::vector<LogRecord>, without copying the records.
+  std::string bytes = SerializeValue(records.size());
+  for (const RecordRef& record : records) WriteFields(bytes, *record);
+  RunCpuTask(bytes.size(), [&] { bytes = EncodeEnvelope(kTailFormat, CompressBytes(bytes)); });
+  RETURN_IF_ERROR(PutImmutableObject(store, MakeLayerPath(id), std::move(bytes), context));
+  return id;
+}
+
+Result<std::vector<RecordRef>> ReadInheritedTail(ObjectStore& store, const Manifest& manifest,
+                                                 const StoreContext& context) {
+  std::vector<RecordRef> shared_records;
+  if (!manifest.inherited_tail) return shared_records;
+  const std::string key = MakeLayerKey(*manifest.inherited_tail);
+  const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
+  if (object.HasError(ErrorCode::kNotFound))
+    return MakeError(ErrorCode::kCorrupt, "inherited tail {} is missing", key);
+  RETURN_IF_ERROR(object);
+  ASSIGN_OR_RETURN(std::vector<LogRecord> records, DecodeTail(object->bytes, key));
+  const Lsn first_lsn = manifest.snapshot.commit.lsn + 1;
+  const Lsn last_lsn = manifest.inherited_tail->lsn;
+  if (records.empty() || records.front().database_id != manifest.database_id ||
+      records.front().commit.lsn != first_lsn || records.back().commit.lsn != last_lsn) {
+    return MakeError(ErrorCode::kCorrupt,
+                     "inherited tail {} does not hold LSNs {} to {} of database {}", key, first_lsn,
+                     last_lsn, manifest.database_id.ToString());
+  }
+  shared_records.reserve(records.size());
+  for (LogRecord& record : records)
+    shared_records.push_back(std::make_shared<const LogRecord>(std::move(record)));
+  return shared_records;
+}
+
+}  // namespace wakedb
