@@ -229,6 +229,21 @@ TEST(Placement, CanBeSwitchedOff) {
                  });
 }
 
+TEST(Placement, ReturningNodeTakesItsDatabasesBackGradually) {
+  RunWithCluster({.nodes_per_region = 2}, [](TestCluster& cluster) {
+    cluster.StopNode("us-0", 5s);
+    SkewedLoad load(cluster, 20, 0.03);
+    load.RunClients(25s);
+    cluster.StartNode("us-0");
+    load.RunClients(3s);
+    EXPECT_LE(load.GetMoveCount(), 6);
+    load.RunClients(30s);
+    // Until the utilizations differ by 20 points or less.
+    EXPECT_GE(load.CountDatabases("us-0"), 7);
+    EXPECT_EQ(load.GetMoveCount(), load.CountDatabases("us-0"));
+  });
+}
+
 TEST(Placement, JoiningNodeTakesItsShare) {
   RunWithCluster({.nodes_per_region = 2}, [](TestCluster& cluster) {
     cluster.StopNode("us-1", 5s);

@@ -15,6 +15,10 @@ constexpr uint64_t kOverloadIntervalCount = 3;
 // A database stays on its node for at least this many intervals.
 constexpr int kResidenceIntervalCount = 20;
 constexpr size_t kMaxHandoffsPerRound = 64;
+// Limits per interval on the databases, and on this node's utilization, that go back to the nodes
+// that hashing selects. A node that has just started has no cache and few connections.
+constexpr size_t kMaxReturnsPerInterval = 16;
+constexpr double kMaxReturnedPercent = 5;
 // How long a hand-off delays new transactions while it waits for the open ones.
 constexpr Duration kQuiesceTimeout = 500ms;
 constexpr Duration kAssignTimeout = 1s;
@@ -32,6 +36,8 @@ struct DatabaseLoad {
   std::string name;
   RequestCounts counts;
 };
+
+using TargetSelector = std::function<NodeRef(const std::string& name, double database_percent)>;
 
 Duration ReadTotalBusyTime() {
   std::vector<Future<Duration>> busy_times(GetRuntime().GetSharedWorkerCount());
@@ -117,15 +123,37 @@ class LoadBalancer {
 
   void BalancePlacement(double percent) {
     const bool sheds_load = overloaded_interval_count_ >= kOverloadIntervalCount;
-    LoadProjection projection(
-        percent, sheds_load ? node_.membership.ListPeerLoads() : std::vector<PeerLoad>());
-    wake_assignments_.SetDefaultTargets(projection.ListTargets());
-    if (sheds_load && overloaded_interval_count_ % kOverloadIntervalCount == 0)
-      HandOffDatabases(projection, percent);
+    LoadProjection projection(percent, node_.membership.ListPeerLoads());
+    const std::vector<NodeRef> targets = projection.ListTargets();
+    wake_assignments_.SetDefaultTargets(sheds_load ? targets : std::vector<NodeRef>());
+    if (targets.empty()) return;
+    const size_t returned_count = ReturnDatabases(projection, percent);
+    if (sheds_load && returned_count == 0 &&
+        overloaded_interval_count_ % kOverloadIntervalCount == 0) {
+      HandOffDatabases(percent, kMaxHandoffsPerRound,
+                       [&](const std::string&, double database_percent) {
+                         return projection.PlanMove(database_percent);
+                       });
+    }
   }
 
-  // Takes the largest databases that fit, so that few of them pause.
-  void HandOffDatabases(LoadProjection& projection, double percent) {
+  // Hands a few databases to the nodes that hashing selects for them, which were absent or
+  // overloaded at their wake.
+  size_t ReturnDatabases(LoadProjection& projection, double percent) {
+    double returned_percent = 0;
+    const auto select_target = [&](const std::string& name, double database_percent) -> NodeRef {
+      if (returned_percent >= kMaxReturnedPercent) return nullptr;
+      NodeRef placement = node_.membership.GetPlacement(node_.GetLocalNode().region, name);
+      if (!placement || !projection.PlanMoveTo(*placement, database_percent)) return nullptr;
+      returned_percent += database_percent;
+      return placement;
+    };
+    return HandOffDatabases(percent, kMaxReturnsPerInterval, select_target);
+  }
+
+  // Takes the largest databases for which `select_target` returns a node, so that few of them
+  // pause. Returns their number.
+  size_t HandOffDatabases(double percent, size_t max_count, const TargetSelector& select_target) {
     const TimePoint settled_time = GetTime() - kResidenceIntervalCount * options_.interval;
     std::erase_if(attempt_times_, [&](const auto& entry) { return entry.second < settled_time; });
     std::ranges::stable_sort(loads_, std::greater(),
@@ -136,7 +164,8 @@ class LoadBalancer {
       const std::shared_ptr<Primary> primary = primaries_.FindPrimary(load.name);
       if (!primary || primary->GetWakeTime() > settled_time || attempt_times_.contains(load.name))
         continue;
-      const NodeRef target = projection.PlanMove(percent * load.counts.GetCost() / total_cost_);
+      const NodeRef target =
+          select_target(load.name, percent * load.counts.GetCost() / total_cost_);
       if (!target) continue;
       attempt_times_[load.name] = GetTime();
       handoffs.SpawnTask([this, primary, target] {
@@ -148,8 +177,9 @@ class LoadBalancer {
         spdlog::info("handoff database={} target={} outcome={:?}", primary->GetName(), target->id,
                      status ? "released" : status.error().message);
       });
-      if (++handoff_count == kMaxHandoffsPerRound) break;
+      if (++handoff_count == max_count) break;
     }
+    return handoff_count;
   }
 
   // The next request wakes the database on `target`.

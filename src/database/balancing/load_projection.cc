@@ -36,11 +36,17 @@ std::vector<NodeRef> LoadProjection::ListTargets() const {
 
 NodeRef LoadProjection::PlanMove(double percent) {
   const auto target = std::ranges::min_element(targets_, {}, &Target::percent);
-  if (target == targets_.end() || !CanMove(*target, percent)) return nullptr;
+  return target != targets_.end() && PlanMoveTo(*target->node, percent) ? target->node : nullptr;
+}
+
+bool LoadProjection::PlanMoveTo(const NodeInfo& node, double percent) {
+  const auto target = std::ranges::find_if(
+      targets_, [&](const Target& candidate) { return candidate.node->id == node.id; });
+  if (target == targets_.end() || !CanMove(*target, percent)) return false;
   local_percent_ -= percent;
   // The other overloaded nodes select the same target at the same time.
   target->percent += percent * overloaded_count_;
-  return target->node;
+  return true;
 }
 
 }  // namespace wakedb

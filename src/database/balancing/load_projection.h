@@ -9,7 +9,7 @@ namespace wakedb {
 // The utilization from which a node sheds load.
 inline constexpr double kOverloadPercent = 80;
 
-// The utilization of a region's nodes after the moves that an overloaded node has planned so far.
+// The utilization of a region's nodes after the moves that this node has planned so far.
 // Its margins ensure that no move gives a reason for the reverse move (journal/skew.md).
 class LoadProjection {
  public:
@@ -19,6 +19,8 @@ class LoadProjection {
   std::vector<NodeRef> ListTargets() const;
   // Returns the node that should take a database that causes `percent` of utilization, or null.
   NodeRef PlanMove(double percent);
+  // Returns whether `node` should take such a database.
+  bool PlanMoveTo(const NodeInfo& node, double percent);
 
  private:
   struct Target {
