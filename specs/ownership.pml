@@ -19,11 +19,13 @@
 #endif
 #define UNOWNED CLAIMANT_COUNT
 #define DELETION (1 << WRITE_COUNT) /* A deletion is the last write. */
+#define EARLIER_WRITE (2 << WRITE_COUNT) /* In the inherited tail of the initial manifest. */
 
 typedef Manifest {
   byte epoch;
   byte owner;
   byte snapshot;
+  byte tail; /* The writes in the inherited tail. */
   bit setting /* Stands for the settings, min_retained_version and usage. */
 }
 
@@ -54,18 +56,19 @@ bool is_fresh_by_f2[CLAIMANT_COUNT];
 
 hidden byte cursor;
 
-#define SetManifest(target, new_epoch, new_owner, new_snapshot, new_setting) \
+#define SetManifest(target, new_epoch, new_owner, new_snapshot, new_tail, new_setting) \
   target.epoch = new_epoch; \
   target.owner = new_owner; \
   target.snapshot = new_snapshot; \
+  target.tail = new_tail; \
   target.setting = new_setting
 
 #define CopyManifest(destination, source) \
-  SetManifest(destination, source.epoch, source.owner, source.snapshot, source.setting)
+  SetManifest(destination, source.epoch, source.owner, source.snapshot, source.tail, source.setting)
 
 inline ClearRequest(number) {
   can_land[number] = false;
-  SetManifest(request[number], 0, 0, 0, 0)
+  SetManifest(request[number], 0, 0, 0, 0, 0)
 }
 
 inline ChangeEtag() {
@@ -80,7 +83,7 @@ inline SendSwap(sent_owner) {
   if
   :: has_current_etag[node] ->
      can_land[node] = true;
-     SetManifest(request[node], own_epoch, sent_owner, confirmed, known_setting)
+     SetManifest(request[node], own_epoch, sent_owner, base, inherited, known_setting)
   :: else
   fi
 }
@@ -110,7 +113,7 @@ inline ClosePrimary() {
   :: else
   fi;
   phase = CLOSED; update = IDLE; is_fresh_by_f2[node] = false;
-  own_epoch = 0; head = 0; confirmed = 0; known_setting = 0
+  own_epoch = 0; head = 0; confirmed = 0; base = 0; inherited = 0; known_setting = 0
 }
 
 byte write_count;
@@ -118,16 +121,18 @@ byte write_count;
 proctype RunNode(byte node) {
   mtype phase = CLOSED;
   mtype update = IDLE; /* The progress of a flush or release. */
-  byte own_epoch, previous_owner, head, confirmed;
+  byte own_epoch, previous_owner, head, confirmed, base, inherited;
   bit known_setting;
   bool has_landed;
   do
-  /* Read the manifest. A node that finds its own stream recovers no tail (C4). */
+  /* Read the manifest. A node that finds its own stream reads no log (C4). */
   :: d_step {
        phase == CLOSED && manifest.epoch < MAX_EPOCH && !(manifest.snapshot & DELETION);
        has_current_etag[node] = true;
        own_epoch = manifest.epoch + 1;
-       head = manifest.snapshot; confirmed = head; known_setting = manifest.setting;
+       base = manifest.snapshot;
+       head = base | ((manifest.owner == node -> NO_C4_INHERITED : NO_T5_INHERITED) -> 0 : manifest.tail);
+       confirmed = head; known_setting = manifest.setting;
        is_fresh_by_f2[node] = (manifest.owner == UNOWNED || NO_F2_UNOWNED) &&
                               (read_phase == ARRIVED || NO_F2_ARRIVAL);
        if
@@ -144,7 +149,8 @@ proctype RunNode(byte node) {
      }
 
   /* Claim. */
-  :: d_step { phase == OPENED -> SendSwap(node); phase = CLAIMING }
+  :: d_step { phase == OPENED -> base = confirmed } /* Format level 1 writes a layer. */
+  :: d_step { phase == OPENED -> inherited = confirmed & ~base; SendSwap(node); phase = CLAIMING }
   :: d_step {
        phase == CLAIMING && (has_landed || (NO_C4_NONCE && manifest.epoch == own_epoch));
        has_landed = false; phase = ACTIVE
@@ -170,11 +176,12 @@ proctype RunNode(byte node) {
        confirmed = LOGGED(node, own_epoch); ShowState(confirmed)
      }
 
-  /* Flush or release. */
-  :: d_step { phase == ACTIVE && update == IDLE -> update = READY }
+  /* Flush, compact or release. */
+  :: d_step { phase == ACTIVE && update == IDLE -> base = confirmed; inherited = 0; update = READY }
+  :: d_step { phase == ACTIVE && update == IDLE -> inherited = (NO_C2_KEEP_TAIL -> 0 : inherited); update = READY }
   :: d_step {
        phase == ACTIVE && update == IDLE && (head == confirmed || NO_C3_CONFIRMED);
-       phase = RELEASING; update = READY
+       base = confirmed; inherited = 0; phase = RELEASING; update = READY
      }
   :: d_step { update == READY -> SendSwap((phase == RELEASING -> UNOWNED : node)); update = SENT }
   :: d_step {
@@ -223,7 +230,7 @@ proctype RunNode(byte node) {
 }
 
 #define COMMITTED \
-  (manifest.snapshot | (manifest.owner == UNOWNED -> 0 : LOGGED(manifest.owner, manifest.epoch)))
+  (manifest.snapshot | manifest.tail | (manifest.owner == UNOWNED -> 0 : LOGGED(manifest.owner, manifest.epoch)))
 
 /* A read followed by a successful CAS is one step. */
 proctype RunThirdParty() {
@@ -234,7 +241,7 @@ proctype RunThirdParty() {
      d_step { stale.setting = 1; CopyManifest(manifest, stale); ChangeEtag() }
   :: d_step {
        manifest.owner == UNOWNED || is_closed[manifest.owner] || NO_C6_CLOSED;
-       manifest.snapshot = COMMITTED | DELETION; manifest.owner = UNOWNED; ChangeEtag();
+       manifest.snapshot = COMMITTED | DELETION; manifest.tail = 0; manifest.owner = UNOWNED; ChangeEtag();
        ShowState(manifest.snapshot)
      }
   od
@@ -243,7 +250,10 @@ proctype RunThirdParty() {
 init {
   byte started_node;
   atomic {
-    manifest.owner = UNOWNED;
+    if
+    :: manifest.owner = UNOWNED
+    :: manifest.tail = EARLIER_WRITE; shown = EARLIER_WRITE /* Node 0 has abandoned its claim. */
+    fi;
     for (started_node : 0 .. CLAIMANT_COUNT - 1) { run RunNode(started_node) };
     run RunThirdParty()
   };

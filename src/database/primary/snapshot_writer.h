@@ -24,7 +24,7 @@ class SnapshotWriter {
   bool HasChangedSettings() const { return has_changed_settings_; }
 
   // Makes one attempt. If its outcome is unknown, a later wake finds and replaces the claim (C4).
-  Status ClaimEpoch();
+  Status ClaimEpoch(const std::optional<LayerId>& inherited_tail);
 
   // Puts every confirmed commit into the manifest's snapshot.
   Status FlushTail();

@@ -2,7 +2,6 @@
 
 #include "base/compression.h"
 #include "runtime/runtime.h"
-#include "storage/database_record.h"
 #include "storage/layer_key.h"
 #include "storage/page.h"
 
@@ -29,7 +28,9 @@ Result<LayerId> UploadInheritedTail(ObjectStore& store, const Manifest& manifest
   std::string bytes = SerializeValue(records.size());
   for (const RecordRef& record : records) WriteFields(bytes, *record);
   RunCpuTask(bytes.size(), [&] { bytes = EncodeEnvelope(kTailFormat, CompressBytes(bytes)); });
-  RETURN_IF_ERROR(PutImmutableObject(store, MakeLayerPath(id), std::move(bytes), context));
+  // Only a conditional PUT is hedged.
+  RETURN_IF_ERROR(store.PutObject(MakeLayerKey(id), ShareBytes(std::move(bytes)),
+                                  PutCondition::RequireAbsent(), context));
   return id;
 }
 
