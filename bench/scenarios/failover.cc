@@ -18,6 +18,10 @@ constexpr Duration kRecoveryTimeout = 60s;
 constexpr size_t kKeysPerDatabase = 4;
 // The load continues this long after the failed node is resumed or restarted.
 constexpr int kResumedSeconds = 8;
+// Wake packs are written in the background after a sleep.
+constexpr Duration kPackUploadTime = 2s;
+// Longer than the store keeps an idle connection.
+constexpr Duration kConnectionExpiryTime = 10s;
 
 struct FailoverOptions {
   std::string fault = "kill";
@@ -28,6 +32,7 @@ struct FailoverOptions {
   int fault_seconds = 30;
   int interactive_percent = 0;
   bool probes_with_reads = false;
+  bool measures_cost = false;
 };
 
 class FailoverRun {
@@ -48,7 +53,7 @@ class FailoverRun {
         RunOnAllWorkers(fleet_.GetSize(), std::bind_front(&FailoverRun::PrepareDatabase, this)));
     RETURN_IF_ERROR(cluster_.SetStoreProfile(context_.profile));
     for (NodeProcess& node : nodes_) node.endpoint.DisableRetries();
-    RETURN_IF_ERROR(RunLoadWithFault());
+    RETURN_IF_ERROR(options_.measures_cost ? CompareCostWithWakes() : RunLoadWithFault());
     RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
     context_.report.AddReadBack("all", VerifyWrites());
     ReportMeasurements();
@@ -111,6 +116,12 @@ class FailoverRun {
       SleepUntil(fault_time);
       status = options_.fault == "restart" ? RestartNodes(end_time) : FailLastNode();
     });
+    SendWrites(seconds, fault_time);
+    tasks.JoinAll();
+    return status;
+  }
+
+  void SendWrites(int seconds, TimePoint fault_time) {
     const auto databases = Distribution::CreateZipfian(fleet_.GetSize(), kDefaultSkew);
     RunArrivals({.rate = options_.rate_per_node * nodes_.size(),
                  .seconds = static_cast<double>(seconds),
@@ -125,8 +136,51 @@ class FailoverRun {
                   const Outcome outcome = SendWrite(SelectNode(), index, arrival.scheduled_time);
                   (GetTime() < fault_time ? writes_before_ : writes_during_).RecordOutcome(outcome);
                 });
-    tasks.JoinAll();
-    return status;
+  }
+
+  // Without other load, everything that the survivors spend is due to the affected databases.
+  Status CompareCostWithWakes() {
+    SendWrites(options_.warmup_seconds, kNoDeadline);
+    const auto sleep_database = [&](size_t index) {
+      return cluster_.SleepDatabase(fleet_.GetName(index));
+    };
+    RETURN_IF_ERROR(RunOnAllWorkers(fleet_.GetSize(), [&](size_t index) {
+      return std::ranges::count(affected_indexes_, index) > 0 ? Status() : sleep_database(index);
+    }));
+    SleepFor(kPackUploadTime);
+    RETURN_IF_ERROR(ReportFailedNode());
+    RETURN_IF_ERROR(nodes_.back().SendSignal(SIGKILL));
+    RETURN_IF_ERROR(MeasureProbeCost("takeover", recoveries_));
+    RETURN_IF_ERROR(nodes_.back().RestartAfterExit());
+    RETURN_IF_ERROR(fleet_.SleepDatabases());
+    RETURN_IF_ERROR(nodes_.back().SendSignal(SIGTERM));
+    SleepFor(kConnectionExpiryTime);
+    Recorder wakes;
+    RETURN_IF_ERROR(MeasureProbeCost("wake", wakes));
+    context_.report.AddMeasurements("wake", wakes.MergeWorkers());
+    return nodes_.back().RestartAfterExit();
+  }
+
+  Status MeasureProbeCost(const std::string& label, Recorder& recorder) {
+    const auto read_cpu_seconds = [&] {
+      double seconds = 0;
+      for (const NodeProcess& node : nodes_.first(nodes_.size() - 1))
+        seconds += node.ReadCpuSeconds();
+      return seconds;
+    };
+    ASSIGN_OR_RETURN(StoreCounters counters, cluster_.FetchStoreCounters());
+    const double start_cpu_seconds = read_cpu_seconds();
+    ProbeAffectedDatabases(GetTime(), recorder);
+    ASSIGN_OR_RETURN(counters, cluster_.FetchStoreCounters(counters));
+    const double count = affected_indexes_.size();
+    context_.report.sections["cost_per_database"][label] = {
+        {"cpu_ms", 1000 * (read_cpu_seconds() - start_cpu_seconds) / count},
+        {"gets", counters.get_count / count},
+        {"puts", counters.put_count / count},
+        {"get_kb", counters.get_bytes / 1000 / count},
+        {"put_kb", counters.put_bytes / 1000 / count},
+        {"handshakes", counters.handshake_count / count}};
+    return {};
   }
 
   Status RestartNodes(TimePoint end_time) {
@@ -145,24 +199,33 @@ class FailoverRun {
     return {};
   }
 
+  Status ReportFailedNode() {
+    for (const char* metric : {"wakedb_primaries", "wakedb_log_tail_bytes"}) {
+      ASSIGN_OR_RETURN(context_.report.sections["failed_node"][metric],
+                       nodes_.back().FetchMetric(metric));
+    }
+    return {};
+  }
+
   Status FailLastNode() {
     const bool is_pause = options_.fault == "pause";
     NodeProcess& node = nodes_.back();
-    for (const char* metric : {"wakedb_primaries", "wakedb_log_tail_bytes"}) {
-      ASSIGN_OR_RETURN(context_.report.sections["failed_node"][metric], node.FetchMetric(metric));
-    }
+    RETURN_IF_ERROR(ReportFailedNode());
     const TimePoint fault_time = GetTime();
     RETURN_IF_ERROR(node.SendSignal(is_pause ? SIGSTOP : SIGKILL));
+    TaskGroup probes;
+    probes.SpawnTask([&] { ProbeAffectedDatabases(fault_time, recoveries_); });
+    SleepUntil(fault_time + options_.fault_seconds * 1s);
+    return is_pause ? node.SendSignal(SIGCONT) : node.RestartAfterExit();
+  }
+
+  void ProbeAffectedDatabases(TimePoint start_time, Recorder& recorder) {
     // Signal delivery is asynchronous, and the node must not answer a probe.
     SleepFor(10ms);
     TaskGroup probes;
-    for (const size_t index : affected_indexes_) {
-      probes.SpawnTask([this, index, fault_time] {
-        recoveries_.RecordOutcome(ProbeUntilAnswered(index, fault_time));
-      });
-    }
-    SleepUntil(fault_time + options_.fault_seconds * 1s);
-    return is_pause ? node.SendSignal(SIGCONT) : node.RestartAfterExit();
+    for (const size_t index : affected_indexes_)
+      probes.SpawnTask(
+          [&, index] { recorder.RecordOutcome(ProbeUntilAnswered(index, start_time)); });
   }
 
   Outcome ProbeUntilAnswered(size_t index, TimePoint fault_time) {
@@ -248,6 +311,9 @@ Scenario ConfigureFailover(CLI::App& command) {
       ->check(CLI::Range(0, 100));
   command.add_flag("--probe-with-reads", options->probes_with_reads,
                    "Measure recovery with a lookup of a new key instead of a write");
+  command.add_flag(
+      "--measure-cost", options->measures_cost,
+      "Stop the load before a kill, and compare the takeover's cost with that of wakes");
   return [options](ScenarioContext& context) -> Status {
     const size_t node_count = context.cluster.GetNodeCount();
     if (node_count < 2 || context.cluster.GetProcesses().empty()) {
