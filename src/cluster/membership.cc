@@ -317,7 +317,7 @@ class HeartbeatMembership final : public Membership {
     const Member* known = detector_.FindIncarnation(message.heartbeat.node);
     const bool is_routine = known != nullptr && known->is_verified && !known->has_stopped &&
                             known->state == message.state && !message.stopped_heartbeat &&
-                            !suspicion_times_.contains(known->node->id);
+                            suspicion_times_.empty();
     if (Member* sender = detector_.RecordHeartbeat(message.heartbeat)) {
       sender->state = std::max(sender->state, message.state);
       sender->is_verified = true;

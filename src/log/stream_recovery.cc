@@ -167,8 +167,6 @@ class StreamSealer {
     Semaphore permits(kScanConcurrency);
     // Returns the number of slots that `slot` repeats.
     const auto read_slot = [&](SlotNumber slot) -> Result<SlotNumber> {
-      if (const SlotContent* known = index_.FindSlot(slot)) return known->repeated_slot_count;
-      if (!index_.NeedsSlot(slot)) return 0;
       permits.AcquirePermit();
       Result<SlotContent> content = objects_.ReadSlot(slot, context);
       permits.ReleasePermit();
@@ -182,13 +180,15 @@ class StreamSealer {
       return repeated_slot_count;
     };
     const auto read_group = [&](SlotNumber first_slot, SlotNumber count) -> Status {
-      while (count > 0 && !index_.NeedsSlot(first_slot + count - 1)) --count;
-      for (SlotNumber skipped_count = 1; count > 0 && skipped_count > 0;
-           count -= std::min(count, skipped_count)) {
-        ASSIGN_OR_RETURN(skipped_count, read_slot(first_slot + --count));
+      while (count > 0) {
+        const SlotNumber slot = first_slot + --count;
+        if (!index_.NeedsSlot(slot)) continue;
+        ASSIGN_OR_RETURN(const SlotNumber repeated_slot_count, read_slot(slot));
+        if (repeated_slot_count == 0) break;
+        count -= std::min(count, repeated_slot_count);
       }
       return RunConcurrently(count, count, [&](size_t index) -> Status {
-        RETURN_IF_ERROR(read_slot(first_slot + index));
+        if (index_.NeedsSlot(first_slot + index)) RETURN_IF_ERROR(read_slot(first_slot + index));
         return {};
       });
     };

@@ -133,7 +133,8 @@ class SkewedLoad {
     for (int index = 0; owners_.size() < database_count; ++index) {
       const std::string name = fmt::format("db-{}", index);
       if (*SelectPlacement(node_ids_, name) != "us-0") continue;
-      EXPECT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, name,
+      EXPECT_OK(cluster.CallAdministration(cluster.IsRunning("us-0") ? "us-0" : "us-1",
+                                           &Administration::CreateDatabase, name,
                                            DatabaseSettings{}));
       owners_[name] = ExecuteSql(name, "CREATE TABLE items(id INTEGER PRIMARY KEY, value)")
                           .value()
