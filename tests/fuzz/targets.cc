@@ -73,7 +73,7 @@ const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
          "WKPK"}}},
       {"cluster",
        {RunClusterTarget,
-        {"peer frame", "compressed", "WLOG", "WTRM", "WKMF", "WKHB", "WKPH", "WKPP"}}}};
+        {"peer frame", "compressed", "WLOG", "WTRM", "WKMF", "WKIT", "WKHB", "WKPH", "WKPP"}}}};
   return targets;
 }
 

@@ -22,7 +22,7 @@ Result<std::vector<LogRecord>> DecodeTail(std::string_view bytes, const std::str
 Result<LayerId> UploadInheritedTail(ObjectStore& store, const Manifest& manifest,
                                     const std::vector<RecordRef>& records,
                                     const StoreContext& context) {
-  const LayerId id{manifest.database_id, manifest.epoch + 1, GenerateRandom(),
+  const LayerId id{manifest.GetStorageId(), manifest.epoch + 1, GenerateRandom(),
                    records.back()->commit.lsn};
   // The encoding of std::vector<LogRecord>, without copying the records.
   std::string bytes = SerializeValue(records.size());
