@@ -85,7 +85,9 @@ TEST(Revocation, MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens) {
     EXPECT_ERROR(cluster.CallAdministration("us-1", &Administration::RevokeTokens, "db"),
                  ErrorCode::kUnavailable, "every node");
     ASSERT_OK(cluster.CallAdministration("us-1", &Administration::DeleteDatabase, "db"));
+    const TimePoint start_time = GetTime();
     EXPECT_ERROR(cluster.CreateItemsDatabase("us-1"), ErrorCode::kUnavailable, "every node");
+    EXPECT_LT(ToSeconds(GetTime() - start_time), 1);
     const Manifest tombstone =
         ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value().manifest;
     EXPECT_EQ(SerializeValue(tombstone), SerializeValue(tombstone, FormatLevel::kV1));

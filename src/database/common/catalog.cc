@@ -201,6 +201,7 @@ Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
 // (R1). The first object of a name is a tombstone, so a missing manifest is never an unfinished
 // creation.
 Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std::string& name,
+                                                    Status& level_status,
                                                     const StoreContext& context) {
   ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node_.stores, name, context));
   ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(node_.stores, home, name, context));
@@ -218,7 +219,9 @@ Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std
   }
   const WallTime revocation_time = previous.manifest.GetRevocationTime();
   if (std::max(revocation_time, tombstone.manifest.GetRevocationTime()) > WallTime())
-    RETURN_IF_ERROR(node_.RequireUpgradedCluster("reusing the name of a deleted database"));
+    level_status = node_.RequireUpgradedCluster("reusing the name of a deleted database");
+  // Ends the retries.
+  if (!level_status) return MakeNameInUseError(name);
   if (revocation_time > tombstone.manifest.GetRevocationTime()) {
     tombstone.manifest.revocation_time = revocation_time;
   } else if (!tombstone.etag.empty()) {
@@ -270,9 +273,12 @@ Status Catalog::FinishPendingChange(const std::string& name, const StoreContext&
 Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Manifest& manifest,
                                               std::string pin_path, const StoreContext& context) {
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);
-  ASSIGN_OR_RETURN(const VersionedManifest tombstone,
-                   RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable,
-                                      [&] { return PrepareTombstone(home, name, context); }));
+  Status level_status;
+  auto prepared = RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
+    return PrepareTombstone(home, name, level_status, context);
+  });
+  RETURN_IF_ERROR(level_status);
+  ASSIGN_OR_RETURN(const VersionedManifest tombstone, std::move(prepared));
   DatabaseRecord record{manifest.database_id, name, tombstone.manifest.revision,
                         std::move(pin_path)};
   RETURN_IF_ERROR(PutImmutableObject(home, MakeDatabaseRecordPath(record.database_id),

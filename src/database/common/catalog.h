@@ -68,7 +68,7 @@ class Catalog {
  private:
   ObjectStore* GetLikelyHome(const std::string& name);
   Result<VersionedManifest> PrepareTombstone(ObjectStore& home, const std::string& name,
-                                             const StoreContext& context);
+                                             Status& level_status, const StoreContext& context);
   Result<VersionedManifest> ReserveName(const DatabaseRecord& record,
                                         const std::string& home_region,
                                         const StoreContext& context);
