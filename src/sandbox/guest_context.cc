@@ -23,12 +23,18 @@ using enum GuestExit::Reason;
 
 // The kernel rounds it up to its own tick.
 constexpr timespec kTimerInterval = {.tv_nsec = 1'000'000};
+// For a context switch, and the frames of the signals that arrive during it.
+constexpr size_t kStackReserveBytes = 64 * kKiB;
 
 // Not null exactly while this thread runs on a guest's stack and may be suspended there.
 thread_local constinit GuestContext* volatile running_context = nullptr;
 
 uint64_t LeaveGuest(GuestExit exit) {
   GuestContext* const context = running_context;
+  // An overflow during the switch would end the process, so this causes it while it is a trap.
+  const char* const frame = static_cast<char*>(__builtin_frame_address(0));
+  if (static_cast<size_t>(frame - context->stack) < kStackReserveBytes) [[unlikely]]
+    *static_cast<volatile char*>(context->stack - 1) = 0;
   running_context = nullptr;
   __atomic_signal_fence(__ATOMIC_SEQ_CST);
   context->host = fcontext::jump_fcontext(context->host, &exit).fctx;

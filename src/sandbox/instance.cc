@@ -14,6 +14,8 @@ constexpr size_t kWasmPageBytes = 64 * kKiB;
 constexpr uint64_t kMaxWasmPageCount = 2 * kGiB / kWasmPageBytes;
 // A thread keeps a checkpoint buffer up to this size, so that the next one causes no page faults.
 constexpr size_t kMaxRetainedCheckpointBytes = 8 * kMiB;
+// Memory that speculation has added is no longer reserved afterwards, so only this much is kept.
+constexpr size_t kMaxRetainedGrowthBytes = 1 * kMiB;
 
 // The memory of the instance that becomes the image.
 char* image_memory = nullptr;
@@ -189,6 +191,8 @@ void Instance::RunFromCheckpoint(GuestHost& host, absl::FunctionRef<void()> spec
   buffer.copy(stack.data(), stack.size(), memory.size());
   *module_ = saved_module;
   context = saved_context;
+  if (memory_.GetUsedBytes() > module_->w2c_memory.size + kMaxRetainedGrowthBytes)
+    memory_.ShrinkTo(module_->w2c_memory.size + kMaxRetainedGrowthBytes);
   if (buffer.capacity() <= kMaxRetainedCheckpointBytes) retained_buffer = std::move(buffer);
 }
 

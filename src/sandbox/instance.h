@@ -59,7 +59,7 @@ class Instance {
   // Returns nothing for address 0.
   std::optional<std::string_view> ViewText(uint32_t address);
 
-  // An upper bound of the resident memory, except for a deep stack. It never falls.
+  // An upper bound of the resident memory, except for a deep stack or wild writes.
   size_t GetMemoryBytes() const { return memory_.GetUsedBytes() - kGuestStackBytes; }
   // What a checkpoint copies.
   size_t GetHeapBytes() const;

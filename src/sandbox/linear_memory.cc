@@ -102,4 +102,11 @@ void LinearMemory::GrowTo(size_t size_bytes) {
     AllowAccess(data_, accessible_bytes, GetAccessibleBytes(size_bytes));
 }
 
+void LinearMemory::ShrinkTo(size_t size_bytes) {
+  const size_t previous_end = GetAccessibleBytes(std::exchange(used_bytes_, size_bytes));
+  const size_t end = GetAccessibleBytes(size_bytes);
+  DiscardPages(data_, size_bytes, previous_end);
+  if (end < previous_end) WAKEDB_CHECK(mprotect(data_ + end, previous_end - end, PROT_NONE) == 0);
+}
+
 }  // namespace wakedb

@@ -26,9 +26,11 @@ class LinearMemory {
   ~LinearMemory();
 
   char* GetData() const { return data_; }
-  // The largest size that it has had.
   size_t GetUsedBytes() const { return used_bytes_; }
+  // Ignores a smaller size.
   void GrowTo(size_t size_bytes);
+  // Frees the pages above `size_bytes`.
+  void ShrinkTo(size_t size_bytes);
 
  private:
   explicit LinearMemory(char* data) : data_(data) {}

@@ -101,7 +101,8 @@ class ColumnAlteration {
                 "SELECT sql FROM {}.sqlite_master WHERE type = 'table' AND name = ? COLLATE NOCASE",
                 schema_),
             {table_}));
-    if (rows.size() != 1) return MakeSchemaError();
+    if (rows.size() != 1 || !absl::StartsWithIgnoreCase(rows[0][0], "CREATE"))
+      return MakeSchemaError();
     return rows[0][0];
   }
 

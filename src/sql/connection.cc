@@ -64,6 +64,10 @@ class SqliteConnection final : public Connection {
     state_->runahead.FinishProgram();
     RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(instance); }));
+    if (state_->file.IsPinned() && !state_->IsInTransaction()) {
+      instance.RejectGuest("transaction ended outside a statement");
+      return state_->governor.GetFatalStatus();
+    }
     context.state.pragmas = pragmas.GetValues();
     if (GetMemoryBytes() > kMaxRetainedBytes && !IsBoundToSession()) {
       state_->expiry_time = std::min(state_->expiry_time, GetTime() + kMaxOversizeDuration);

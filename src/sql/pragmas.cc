@@ -155,6 +155,7 @@ SqlStatus SessionPragmas::RecordValue(Instance& instance, const PragmaRule& rule
                                       std::string_view assigned_value) {
   const auto current_value = QueryText(instance, fmt::format("PRAGMA {}", rule.name));
   const std::string_view value = current_value && *current_value ? **current_value : assigned_value;
+  if (value.size() > kMaxValueBytes) instance.RejectGuest("oversized PRAGMA value");
   std::erase_if(values_, [&](const auto& entry) { return entry.first == rule.name; });
   if (value != rule.default_value || rule.name == kForeignKeys)
     values_.emplace_back(rule.name, value);

@@ -8,7 +8,7 @@
 namespace wakedb {
 namespace {
 
-// A write set and two scratch files. Beyond that they spill to disk.
+// A write set and its encoding. Beyond that it spills to disk.
 constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 // Results are copied when their buffer grows, and again when the server encodes them.
 constexpr size_t kResultCopyCount = 3;
@@ -35,10 +35,11 @@ void ResourceGovernor::FinishProgram() {
   reservation_.ReleaseAll();
 }
 
-bool ResourceGovernor::ReserveMemory() {
+bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {
   if (context_ == nullptr) return true;
   const size_t size_bytes = heap_bytes_ - std::min(heap_bytes_, initial_heap_bytes_) +
-                            buffered_bytes_ + kResultCopyCount * context_->results.size();
+                            buffered_bytes_ + scratch_buffer_bytes_ +
+                            kResultCopyCount * (context_->results.size() + added_result_bytes);
   const Status status = reservation_.GrowTo(size_bytes);
   if (!status) RecordFatalError(status.error());
   return status.has_value();
@@ -61,7 +62,7 @@ bool ResourceGovernor::AdmitHeapSize(size_t size_bytes) {
   return ReserveMemory();
 }
 
-bool ResourceGovernor::ChargeTemporaryStorage(int64_t delta_bytes) {
+bool ResourceGovernor::ChargeTemporaryStorage(int64_t delta_bytes, int64_t buffer_delta_bytes) {
   const uint64_t max_bytes = options_.max_temporary_bytes + 2 * database_bytes_;
   if (delta_bytes > 0 && temporary_bytes_ + delta_bytes > max_bytes) {
     limit_error_ = ReportLimit(
@@ -71,7 +72,8 @@ bool ResourceGovernor::ChargeTemporaryStorage(int64_t delta_bytes) {
     return false;
   }
   temporary_bytes_ += delta_bytes;
-  if (delta_bytes > 0) RecordBufferedBytes(delta_bytes);
+  scratch_buffer_bytes_ += buffer_delta_bytes;
+  if (buffer_delta_bytes > 0) ReserveMemory();
   return true;
 }
 

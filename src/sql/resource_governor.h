@@ -27,13 +27,14 @@ class ResourceGovernor {
   void FinishProgram();
   bool IsRunningProgram() const { return context_ != nullptr; }
   // Covers the heap, the buffers and the results. Returns false after a refusal.
-  bool ReserveMemory();
-  // Counts bytes written to the write set or a scratch file, which buffer them.
+  bool ReserveMemory(size_t added_result_bytes = 0);
+  // Counts bytes written to the write set, which buffers them.
   void RecordBufferedBytes(size_t size_bytes);
 
   // These return false if the growth would exceed a limit.
   bool AdmitHeapSize(size_t size_bytes);
-  bool ChargeTemporaryStorage(int64_t delta_bytes);
+  // `buffer_delta_bytes` is the part that can stay in memory.
+  bool ChargeTemporaryStorage(int64_t delta_bytes, int64_t buffer_delta_bytes);
   void SetDatabaseSize(uint64_t size_bytes) { database_bytes_ = size_bytes; }
 
   // Starts the time slice after which the fiber yields, and returns the current time.
@@ -66,6 +67,7 @@ class ResourceGovernor {
   size_t buffered_bytes_ = 0;
   uint64_t temporary_bytes_ = 0;
   uint64_t database_bytes_ = 0;
+  size_t scratch_buffer_bytes_ = 0;
   Duration timeout_{};
   TimePoint slice_start_;
   TimePoint last_check_time_;

@@ -10,6 +10,8 @@ namespace {
 
 // The text values or the error of one step.
 struct ProbeResult final : ResultVisitor {
+  static constexpr size_t kColumnCount = 2;
+
   void VisitStepBegin(uint32_t) override {}
   void VisitColumns(std::span<const ColumnView>) override {}
   void VisitRow(std::span<const ValueView> values) override {
@@ -18,6 +20,8 @@ struct ProbeResult final : ResultVisitor {
       const auto* text = std::get_if<std::string_view>(&value);
       row.emplace_back(text != nullptr ? *text : "");
     }
+    // The guest decides the column count.
+    row.resize(kColumnCount);
   }
   void VisitDescription(const StatementDescription&) override {}
   void VisitStepEnd(const StepSummary&) override {}

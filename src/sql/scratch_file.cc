@@ -86,7 +86,7 @@ Status ScratchFile::LoadReadWindow(uint64_t block_offset, uint64_t end_offset) {
 
 int ScratchFile::WriteAt(uint64_t offset, std::string_view bytes) {
   const uint64_t new_size = std::max(size_bytes_, offset + bytes.size());
-  if (!governor_.ChargeTemporaryStorage(new_size - size_bytes_)) return SQLITE_FULL;
+  if (new_size > charged_bytes_ && !SetChargedBytes(new_size)) return SQLITE_FULL;
   size_bytes_ = new_size;
   const Status status = WriteBlocks(offset, bytes);
   return status ? SQLITE_OK : governor_.RecordFatalError(status.error());
@@ -155,11 +155,24 @@ void ScratchFile::ClearWriteBuffer() {
   buffer_positions_.clear();
 }
 
+bool ScratchFile::SetChargedBytes(uint64_t size_bytes) {
+  const uint64_t max_buffer_bytes =
+      options_.block_bytes * (options_.max_buffered_block_count +
+                              options_.max_read_window_count * options_.max_read_ahead_block_count);
+  if (!governor_.ChargeTemporaryStorage(
+          size_bytes - charged_bytes_,
+          std::min(size_bytes, max_buffer_bytes) - std::min(charged_bytes_, max_buffer_bytes))) {
+    return false;
+  }
+  charged_bytes_ = size_bytes;
+  return true;
+}
+
 int ScratchFile::TruncateTo(uint64_t size_bytes) {
   if (size_bytes >= size_bytes_) return SQLITE_OK;
-  governor_.ChargeTemporaryStorage(-static_cast<int64_t>(size_bytes_ - size_bytes));
   size_bytes_ = size_bytes;
   if (size_bytes > 0) return SQLITE_OK;
+  SetChargedBytes(0);
   ClearWriteBuffer();
   read_windows_.clear();
   disk_file_.reset();

@@ -54,10 +54,14 @@ class ScratchFile final : public VfsFile {
   Result<size_t> BufferBlock(uint64_t block_offset, bool preserves_content);
   Status FlushWriteBuffer();
   void ClearWriteBuffer();
+  // Returns false if the governor refuses the growth.
+  bool SetChargedBytes(uint64_t size_bytes);
 
   ResourceGovernor& governor_;
   const ScratchFileOptions options_;
   uint64_t size_bytes_ = 0;
+  // The largest size since the file was last empty, because a partial truncation frees nothing.
+  uint64_t charged_bytes_ = 0;
   // Whole blocks, in the order of `buffered_offsets_`. They are newer than `disk_file_`.
   std::string write_buffer_;
   std::vector<uint64_t> buffered_offsets_;

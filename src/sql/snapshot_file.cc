@@ -145,7 +145,8 @@ int SnapshotFile::WriteAt(uint64_t offset, std::string_view bytes) {
   const uint32_t page_size = snapshot_->GetPageSize();
   if (bytes.size() != page_size || offset % page_size != 0) return SQLITE_CORRUPT;
   // SQLite enforces the size limit too, but the guest is not trusted.
-  if (offset > std::max(max_size_bytes_, GetSizeBytes())) return SQLITE_FULL;
+  if (offset >= std::max({max_size_bytes_, GetSizeBytes(), uint64_t{page_size}}))
+    return SQLITE_FULL;
   if (offset == 0) bytes.copy(file_version_.data(), file_version_.size(), kChangeCounterOffset);
   write_state_ = WriteState::kUncommitted;
   governor_.RecordBufferedBytes(bytes.size());

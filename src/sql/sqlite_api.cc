@@ -50,13 +50,18 @@ std::optional<std::string> FormatValue(const ValueView& value) {
 }
 
 SqlStatus VisitRows(const CompiledStatement& statement, RowVisitor visit_row) {
-  for (size_t remaining_bytes = kMaxQueryResultBytes;;) {
+  size_t total_bytes = 0;
+  const auto check_size = [&](size_t size_bytes) -> SqlStatus {
+    total_bytes += sizeof(TextRow) + size_bytes;
+    if (total_bytes <= kMaxQueryResultBytes) return {};
+    return MakeSqlError("SQLITE_NOMEM", "schema query exceeds the limit of {} bytes",
+                        kMaxQueryResultBytes);
+  };
+  while (true) {
     const uint32_t code = statement.CallGuest(kGuestStep, /*describes_row=*/true);
     if (code == SQLITE_DONE) return {};
     if (code != SQLITE_ROW) return GetLastSqlError(statement.GetInstance());
-    ASSIGN_OR_RETURN(const size_t size_bytes,
-                     VisitCurrentRow(statement.GetInstance(), remaining_bytes, visit_row));
-    remaining_bytes -= std::min(remaining_bytes, size_bytes + sizeof(TextRow));
+    RETURN_IF_ERROR(VisitCurrentRow(statement.GetInstance(), check_size, visit_row));
   }
 }
 

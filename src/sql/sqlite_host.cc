@@ -11,12 +11,17 @@ namespace {
 constexpr size_t kMaxScratchFileCount = 256;
 constexpr uint64_t kMaxFileOffset = uint64_t{1} << 48;
 // Outside a program, the guest cannot yield and needs microseconds.
-constexpr uint32_t kMaxIdleTickCount = 50;
+constexpr uint32_t kMaxIdleTickCount = 8;
+constexpr uint32_t kRequestsPerDeadlineCheck = 32;
+constexpr size_t kMinYieldingTextBytes = 64 * kKiB;
 
 }  // namespace
 
 uint64_t SqliteHost::HandleRequest(const HostRequest& request) {
-  if (governor_.IsRunningProgram()) stalled_tick_count_ = idle_tick_count_ = 0;
+  stalled_tick_count_ = 0;
+  // A timer tick has no effect while the host runs, and slow requests leave the guest almost none.
+  if (++request_count_ % kRequestsPerDeadlineCheck == 0 && governor_.IsRunningProgram())
+    HandleTimerTick();
   const uint64_t result = governor_.GetFatalStatus() ? DispatchRequest(request) : 0;
   if (!governor_.GetFatalStatus()) instance_.StopGuest();
   return result;
@@ -29,10 +34,7 @@ uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
     case kHostGenerateRandom:
       return GenerateRandom();
     case kHostAuthorize:
-      return authorizer_.AuthorizeAction(
-          request.first & ~kTriggerActionFlag, instance_.ViewText(request.second),
-          instance_.ViewText(request.third), instance_.ViewText(request.fourth),
-          (request.first & kTriggerActionFlag) != 0);
+      return AuthorizeAction(request);
     case kHostCheckProgress:
       governor_.YieldIfDue();
       return request.first != 0 && !governor_.CheckDeadline();
@@ -44,6 +46,17 @@ uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
         return RejectRequest();
       return AccessFile(*scratch_files_[request.first - 1], request);
   }
+}
+
+uint64_t SqliteHost::AuthorizeAction(const HostRequest& request) {
+  const auto view_text = [&](uint32_t address) {
+    const std::optional<std::string_view> text = instance_.ViewText(address);
+    if (text && text->size() > kMinYieldingTextBytes) governor_.YieldIfDue();
+    return text;
+  };
+  return authorizer_.AuthorizeAction(request.first & ~kTriggerActionFlag, view_text(request.second),
+                                     view_text(request.third), view_text(request.fourth),
+                                     (request.first & kTriggerActionFlag) != 0);
 }
 
 uint64_t SqliteHost::OpenScratchFile() {

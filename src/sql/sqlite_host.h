@@ -24,6 +24,8 @@ class SqliteHost final : public GuestHost {
 
   Instance& GetInstance() { return instance_; }
   const Instance& GetInstance() const { return instance_; }
+  // Renews the CPU time that the guest may use outside a program.
+  void ResetIdleTime() { idle_tick_count_ = 0; }
 
   uint64_t HandleRequest(const HostRequest& request) override;
   bool AdmitMemory(size_t size_bytes) override;
@@ -32,6 +34,7 @@ class SqliteHost final : public GuestHost {
 
  private:
   uint64_t DispatchRequest(const HostRequest& request);
+  uint64_t AuthorizeAction(const HostRequest& request);
   uint64_t OpenScratchFile();
   uint64_t AccessFile(VfsFile& file, const HostRequest& request);
   uint64_t RejectRequest();
@@ -45,6 +48,7 @@ class SqliteHost final : public GuestHost {
   // Timer ticks since the last request, and since the last program.
   uint32_t stalled_tick_count_ = 0;
   uint32_t idle_tick_count_ = 0;
+  uint32_t request_count_ = 0;
 };
 
 }  // namespace wakedb

@@ -43,6 +43,7 @@ StatementRunner::StatementRunner(SqlConnectionState& connection, const Program& 
       remaining_{&program, outcomes} {
   if (connection.IsInTransaction()) is_stateless_read_ = false;
   file_.SetContext(context);
+  connection.host.ResetIdleTime();
   connection.runahead.StartProgram(remaining_);
   governor_.StartTimeout(governor_.GetOptions().write_statement_timeout);
 }
@@ -307,9 +308,9 @@ SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
     }
     if (row_count > 0) governor_.YieldIfDue();
     if (writes_rows) {
-      RETURN_IF_ERROR(
-          VisitCurrentRow(instance_, governor_.GetOptions().max_connection_memory_bytes,
-                          [&](std::span<const ValueView> values) { writer_.VisitRow(values); }));
+      RETURN_IF_ERROR(VisitCurrentRow(
+          instance_, [&](size_t size_bytes) { return AdmitRow(size_bytes); },
+          [&](std::span<const ValueView> values) { writer_.VisitRow(values); }));
     }
     RETURN_IF_ERROR(DrainResults());
   }
@@ -318,27 +319,42 @@ SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
 SqlStatus StatementRunner::WriteCachedColumns(PreparedStatement& prepared) {
   const CompiledStatement& statement = prepared.compiled;
   const uint32_t version = connection_.guest.compilation_count;
-  if (version != prepared.columns_version) {
-    prepared.columns_event.clear();
-    ResultWriter writer(prepared.columns_event);
-    RETURN_IF_ERROR(WriteColumns(statement, writer));
+  if (version == prepared.columns_version) {
+    context_.results += prepared.columns_event;
+    return {};
+  }
+  const size_t offset = context_.results.size();
+  RETURN_IF_ERROR(WriteColumns(statement, writer_));
+  // The cache counts only the size that the guest has reported.
+  if (context_.results.size() - offset <= statement.size_bytes) {
+    prepared.columns_event.assign(context_.results, offset);
     prepared.columns_version = version;
   }
-  context_.results += prepared.columns_event;
   return {};
 }
 
-SqlStatus StatementRunner::DrainResults() {
-  std::string& results = context_.results;
-  if (context_.result_sink == nullptr) {
-    const size_t max_bytes = governor_.GetOptions().max_result_bytes;
-    if (results.size() <= max_bytes) {
-      return governor_.ReserveMemory() ? SqlStatus() : CheckFatalError(governor_.GetFatalStatus());
-    }
+SqlStatus StatementRunner::AdmitRow(size_t size_bytes) {
+  if (size_bytes < kResultChunkBytes) return {};
+  if (const size_t max_bytes = governor_.GetOptions().max_connection_memory_bytes;
+      size_bytes > max_bytes)
+    return MakeSqlError("SQLITE_NOMEM", "result row exceeds the limit of {} bytes", max_bytes);
+  return AdmitResults(size_bytes);
+}
+
+SqlStatus StatementRunner::AdmitResults(size_t added_bytes) {
+  const size_t max_bytes = governor_.GetOptions().max_result_bytes;
+  if (context_.result_sink == nullptr && context_.results.size() + added_bytes > max_bytes) {
     return MakeSqlError(kResponseTooLargeCode,
                         "results exceed the limit of {} bytes: select fewer rows or use a cursor",
                         max_bytes);
   }
+  return governor_.ReserveMemory(added_bytes) ? SqlStatus()
+                                              : CheckFatalError(governor_.GetFatalStatus());
+}
+
+SqlStatus StatementRunner::DrainResults() {
+  std::string& results = context_.results;
+  if (context_.result_sink == nullptr) return AdmitResults(0);
   if (results.size() < kResultChunkBytes) return {};
   const TimePoint start_time = GetTime();
   const Status status = (*context_.result_sink)(results);

@@ -47,6 +47,9 @@ class StatementRunner {
   SqlStatus ExecuteStatement(PreparedStatement& prepared, StatementKind kind, StepSummary& summary);
   SqlStatus StepToCompletion(PreparedStatement& prepared);
   SqlStatus WriteCachedColumns(PreparedStatement& prepared);
+  // These check the size limits and reserve memory, before the results grow by that much.
+  SqlStatus AdmitRow(size_t size_bytes);
+  SqlStatus AdmitResults(size_t added_bytes);
   // Streams the buffered results, or enforces their size limit.
   SqlStatus DrainResults();
 

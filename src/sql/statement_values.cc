@@ -19,9 +19,14 @@ uint32_t GetColumnCount(const Instance& instance) {
   return std::min(instance.GetSharedState().column_count, kMaxColumnCount);
 }
 
-std::optional<std::string_view> GetParameterName(const CompiledStatement& statement,
-                                                 size_t number) {
-  return statement.GetInstance().ViewText(statement.CallGuest(kGuestGetParameterName, number));
+// Adds the name's size to `total_bytes`, whose limit bounds the host's work for one statement.
+std::optional<std::string_view> GetParameterName(const CompiledStatement& statement, size_t number,
+                                                 size_t& total_bytes) {
+  Instance& instance = statement.GetInstance();
+  const auto name = instance.ViewText(statement.CallGuest(kGuestGetParameterName, number));
+  total_bytes += name.value_or("").size();
+  if (total_bytes > instance.GetHeapBytes()) instance.RejectGuest("overlapping parameter names");
+  return name;
 }
 
 // Hrana forbids an argument that matches no parameter.
@@ -30,8 +35,9 @@ SqlStatus MatchNamedArguments(const CompiledStatement& statement, const Step& st
   absl::flat_hash_map<std::string_view, const Value*> values;
   for (const auto& [name, value] : step.named_arguments) values[name] = &value;
   auto unmatched = values;
+  size_t name_bytes = 0;
   for (size_t index = 0; index < arguments.size(); ++index) {
-    const std::string_view name = GetParameterName(statement, index + 1).value_or("");
+    const std::string_view name = GetParameterName(statement, index + 1, name_bytes).value_or("");
     if (name.empty()) continue;
     for (const std::string_view key : {name.substr(1), name}) {
       if (const auto found = values.find(key); found != values.end())
@@ -60,8 +66,10 @@ SqlResult<Arguments> MatchArguments(const CompiledStatement& statement, const St
   if (!step.named_arguments.empty()) name_status = MatchNamedArguments(statement, step, arguments);
   if (const auto missing = std::ranges::find(arguments, nullptr); missing != arguments.end()) {
     const size_t number = missing - arguments.begin() + 1;
-    return MakeSqlError("ARGS_INVALID", "parameter {} has no argument",
-                        GetParameterName(statement, number).value_or(std::to_string(number)));
+    size_t name_bytes = 0;
+    return MakeSqlError(
+        "ARGS_INVALID", "parameter {} has no argument",
+        GetParameterName(statement, number, name_bytes).value_or(std::to_string(number)));
   }
   RETURN_IF_ERROR(name_status);
   return arguments;
@@ -133,35 +141,29 @@ SqlStatus WriteColumns(const CompiledStatement& statement, ResultWriter& writer)
   return {};
 }
 
-SqlResult<size_t> VisitCurrentRow(Instance& instance, size_t max_bytes, RowVisitor visit_row) {
+SqlStatus VisitCurrentRow(Instance& instance, RowSizeCheck check_size, RowVisitor visit_row) {
   const SharedState& state = instance.GetSharedState();
   const std::span row =
       instance.ViewBytes(state.row_address, GetColumnCount(instance) * sizeof(GuestValue));
   absl::InlinedVector<ValueView, kInlineValueCount> values;
-  size_t size_bytes = sizeof(GuestValue) + row.size();
+  size_t size_bytes = 0;
   for (size_t offset = 0; offset < row.size(); offset += sizeof(GuestValue)) {
     GuestValue value;
     std::memcpy(&value, &row[offset], sizeof(value));
     size_bytes += value.size_bytes;
     values.push_back(DecodeValue(instance, value));
   }
-  if (size_bytes > max_bytes)
-    return MakeSqlError("SQLITE_NOMEM", "result row exceeds the limit of {} bytes", max_bytes);
+  RETURN_IF_ERROR(check_size(size_bytes));
   visit_row({values.data(), values.size()});
-  return size_bytes;
+  return {};
 }
 
 StatementDescription DescribeStatement(const CompiledStatement& statement) {
   StatementDescription description{.is_explain = statement.is_explain,
                                    .is_read_only = statement.is_read_only};
-  Instance& instance = statement.GetInstance();
-  size_t size_bytes = 0;
-  for (size_t number = 1; number <= statement.parameter_count; ++number) {
-    const std::optional<std::string_view> name = GetParameterName(statement, number);
-    size_bytes += name.value_or("").size();
-    if (size_bytes > instance.GetHeapBytes()) instance.RejectGuest("overlapping parameter names");
-    description.parameter_names.emplace_back(name);
-  }
+  size_t name_bytes = 0;
+  for (size_t number = 1; number <= statement.parameter_count; ++number)
+    description.parameter_names.emplace_back(GetParameterName(statement, number, name_bytes));
   return description;
 }
 

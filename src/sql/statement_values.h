@@ -18,10 +18,12 @@ SqlStatus WriteColumns(const CompiledStatement& statement, ResultWriter& writer)
 
 // The values are views of the guest's memory.
 using RowVisitor = absl::FunctionRef<void(std::span<const ValueView>)>;
+// Receives the total size of a row's texts and blobs.
+using RowSizeCheck = absl::FunctionRef<SqlStatus(size_t size_bytes)>;
 
-// Visits the row of the last step, and returns its size. Its values can share their bytes, so the
-// guest's memory limit does not bound it.
-SqlResult<size_t> VisitCurrentRow(Instance& instance, size_t max_bytes, RowVisitor visit_row);
+// Visits the row of the last step, unless `check_size` fails. Its values can share their bytes, so
+// the guest's memory limit does not bound that size.
+SqlStatus VisitCurrentRow(Instance& instance, RowSizeCheck check_size, RowVisitor visit_row);
 
 StatementDescription DescribeStatement(const CompiledStatement& statement);
 

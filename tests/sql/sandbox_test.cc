@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sqlite3.h>
 
 #include "runtime/real/real_runtime.h"
 #include "sandbox/instance.h"
@@ -16,6 +17,27 @@ constexpr SqlOptions kFaultOptions{.read_statement_timeout = 200ms,
                                    .max_temporary_bytes = 8 * kMiB,
                                    .fault_functions = true};
 constexpr char kSlowSearch[] = "instr(zeroblob(4000000), zeroblob(2000000) || x'01')";
+constexpr char kSharedAddress[] = "fault_get_shared_address()";
+constexpr char kLongText[] = "fault_copy(hex(zeroblob(500000)))";
+
+Duration GetProcessCpuTime() { return std::clock() * (Duration(1s) / CLOCKS_PER_SEC); }
+
+// Each argument is a number or a SQL expression.
+std::string CallHost(HostCall call, auto first, auto second, auto third, auto fourth) {
+  return fmt::format("fault_call_host({}, {}, {}, {}, {})", uint32_t{call}, first, second, third,
+                     fourth);
+}
+
+std::string ReplaceResult(GuestCall call, std::string_view expression) {
+  return fmt::format("fault_replace_result({}, {})", uint32_t{call}, expression);
+}
+
+// Returns a query for the maximum of `expression`, with n from 0 to `count` - 1.
+std::string MakeSeriesQuery(size_t count, std::string_view expression) {
+  return fmt::format(
+      "WITH s(n) AS (VALUES (0) UNION ALL SELECT n + 1 FROM s LIMIT {}) SELECT max({}) FROM s",
+      count, expression);
+}
 
 SQL_TEST(SandboxTest, DefinesNoFaultFunctionByDefault) {
   TestDatabase database;
@@ -32,6 +54,7 @@ SQL_TEST(SandboxTest, TrapCommitsNothing) {
         {"fault_write(0x80000000, 1)", ErrorCode::kInternal, "invalid memory access"},
         {"fault_call_host(2, 0, 0xfffffff0, 4096, 0)", ErrorCode::kInternal, "address"},
         {"fault_call_host(99, 0, 0, 0, 0)", ErrorCode::kInternal, "invalid call"},
+        {"fault_recurse_through_host()", ErrorCode::kLimitExceeded, "overflowed the stack"},
         {"fault_recurse()", ErrorCode::kLimitExceeded, "overflowed the stack"}}) {
     // The large value has reached the write set, and the guest claims to have committed it.
     const std::string sql = fmt::format(
@@ -123,67 +146,161 @@ TEST(SandboxTest, PreemptedCallsKeepTheirRegisters) {
   });
 }
 
-std::string GenerateFault() {
-  const auto generate_value = []() -> std::string {
-    switch (GenerateRandom() % 4) {
-      case 0:
-        return std::to_string(GenerateRandom() % 3);
-      case 1:
-        return std::to_string(GenerateRandom() % 4 * 4096);
-      case 2:
-        return fmt::format("fault_get_shared_address() + {}",
-                           GenerateRandom() %
-                               (offsetof(SharedState, input_buffer) << GenerateRandom() % 2 * 10) /
-                               4 * 4);
-      default:
-        return std::to_string(static_cast<int64_t>(GenerateRandom()) >> GenerateRandom() % 64);
-    }
-  };
-  std::vector<std::string> values(GenerateRandom() % 2 == 0 ? 2 : 4);
-  std::ranges::generate(values, generate_value);
-  if (values.size() == 2) return fmt::format("fault_write({})", fmt::join(values, ", "));
-  return fmt::format("fault_call_host({}, {})", GenerateRandom() % (kHostCallCount + 1),
-                     fmt::join(values, ", "));
+SQL_TEST(SandboxTest, AppendsStopAtTheDatabaseSizeLimit) {
+  TestDatabase database;
+  TestSession session(database, kFaultOptions, kMiB);
+  session.RunScript("CREATE TABLE t(a); BEGIN IMMEDIATE");
+  session.RunScript(
+      MakeSeriesQuery(1000, CallHost(kHostWriteFile, 0, kSharedAddress, 4096, "n * 4096")));
+  EXPECT_EQ(session.QueryValue("SELECT " + CallHost(kHostGetFileSize, 0, 0, 0, 0)),
+            Value(int64_t{kMiB}));
 }
 
-// Any result is allowed for the hostile database. SANDBOX_FUZZ_COUNT makes it a longer campaign.
-TEST(SandboxTest, ArbitraryImportsAndWritesHarmNoOtherDatabase) {
-  const char* const count_text = std::getenv("SANDBOX_FUZZ_COUNT");
-  std::vector<Program> programs(count_text != nullptr ? std::stoi(count_text) : 2000);
-  RunSimulation(1, [&](Simulation&) {
-    for (Program& program : programs) {
-      for (const char* prefix :
-           {"INSERT INTO t SELECT ", "SELECT a, :name, ", "UPDATE t SET a = "}) {
-        std::vector<std::string> faults(1 + GenerateRandom() % 4);
-        std::ranges::generate(faults, GenerateFault);
-        program.steps.push_back(
-            {.sql = fmt::format("{}{} FROM (SELECT 1 a)", prefix, fmt::join(faults, " + "))});
-      }
-      program.steps[1].named_arguments = {{"name", "value"}};
-      program.steps.push_back({Step::Kind::kDescribe, program.steps[1].sql});
-    }
+SQL_TEST(SandboxTest, PartlyTruncatedScratchFileStaysCharged) {
+  TestDatabase database;
+  TestSession session(database, kFaultOptions);
+  const auto write_file = [&](int file) {
+    session.RunScript("SELECT " + CallHost(kHostOpenScratchFile, 0, 0, 0, 0));
+    return session.QueryValue(
+        MakeSeriesQuery(1500, CallHost(kHostWriteFile, file, kSharedAddress, 4096, "n * 4096")));
+  };
+  EXPECT_EQ(write_file(1), Value(SQLITE_OK));
+  session.RunScript("SELECT " + CallHost(kHostTruncateFile, 1, 0, 0, 1));
+  EXPECT_EQ(write_file(2), Value(SQLITE_FULL));
+}
+
+SQL_TEST(SandboxTest, BuffersOfAllScratchFilesAreReserved) {
+  TestDatabase database;
+  TestSession session(database, {.fault_functions = true});
+  session.RunScript(MakeSeriesQuery(64, CallHost(kHostOpenScratchFile, 0, 0, 0, 0)));
+  GetRuntime().GetMemoryBudget().SetLimit(64 * kMiB);
+  const std::string write =
+      CallHost(kHostWriteFile, "n % 64 + 1", kSharedAddress, 4096, "n / 64 * 4096");
+  EXPECT_ERROR(session.TryProgram(MakeProgram({MakeSeriesQuery(64 * 500, write)})),
+               ErrorCode::kOverloaded, "memory");
+}
+
+// The values of the row share one argument, so the guest's memory stays small.
+SQL_TEST(SandboxTest, RowLargerThanTheHeapIsReservedOrRefused) {
+  TestDatabase database;
+  TestSession session(database);
+  const Program program{
+      {{.sql = fmt::format("SELECT {}", fmt::join(std::vector<std::string>(1000, "?1"), ",")),
+        .positional_arguments = {Blob{std::string(100'000, 'a')}}}}};
+  ReadContext read_context;
+  std::string results;
+  ExecutionContext context{database, read_context, session.state, results};
+  EXPECT_OK(session.connection->ExecuteProgram(program, context));
+  EXPECT_STEP_ERROR(CollectResults(results)->at(0), "RESPONSE_TOO_LARGE");
+  EXPECT_LT(results.capacity(), kMiB);
+
+  GetRuntime().GetMemoryBudget().SetLimit(64 * kMiB);
+  session.result_sink = [](std::string_view) { return Status(); };
+  EXPECT_ERROR(session.TryProgram(program), ErrorCode::kOverloaded, "memory");
+}
+
+SQL_TEST(SandboxTest, RejectsOverlappingParameterNames) {
+  TestDatabase database;
+  TestSession session(database, kFaultOptions);
+  session.RunScript("SELECT " + ReplaceResult(kGuestGetParameterName, kLongText));
+  EXPECT_ERROR(session.TryProgram({{{.sql = "SELECT :a, ?1000", .named_arguments = {{"a", 1}}}}}),
+               ErrorCode::kInternal, "overlapping parameter names");
+}
+
+SQL_TEST(SandboxTest, CachesNoColumnNamesBeyondTheSizeOfTheStatement) {
+  TestDatabase database;
+  TestSession session(database, kFaultOptions);
+  const auto count_name_bytes = [&](std::string_view name_address) {
+    session.RunScript("SELECT " + ReplaceResult(kGuestGetColumnName, name_address));
+    return session.RunSql("SELECT 1").column_names.at(0).size();
+  };
+  EXPECT_EQ(count_name_bytes(kLongText), 1'000'000);
+  EXPECT_EQ(count_name_bytes("fault_copy('a')"), 1);
+}
+
+SQL_TEST(SandboxTest, RejectsLongPragmaValue) {
+  TestDatabase database;
+  TestSession session(database, kFaultOptions);
+  // Makes every later row one text of 1,000,000 bytes.
+  session.RunScript(fmt::format(
+      "WITH r(address) AS MATERIALIZED (SELECT fault_copy(zeroblob(16))) SELECT "
+      "fault_write(address, (1000000 << 32) + {}), fault_write(address + 8, {}), "
+      "fault_write_after({}, {} + {}, address) FROM r",
+      SQLITE_TEXT, kLongText, int{kGuestStep}, kSharedAddress, offsetof(SharedState, row_address)));
+  EXPECT_ERROR(session.TryProgram(MakeProgram({"PRAGMA analysis_limit = 1"})), ErrorCode::kInternal,
+               "PRAGMA value");
+}
+
+SQL_TEST(SandboxTest, UnboundConnectionNeverKeepsTheWriteLock) {
+  TestDatabase database;
+  TestSession session(database, kFaultOptions);
+  session.RunScript(fmt::format("SELECT fault_write_after({}, {} + {}, 0)", int{kGuestFree},
+                                kSharedAddress, offsetof(SharedState, is_in_transaction)));
+  EXPECT_ERROR(session.TryProgram(MakeProgram({"BEGIN IMMEDIATE"})), ErrorCode::kInternal,
+               "transaction ended outside a statement");
+}
+
+SQL_TEST(SandboxTest, AlterColumnRejectsShortTableDefinition) {
+  TestDatabase database;
+  TestSession session(database, {.fault_functions = true});
+  session.RunScript("CREATE TEMP TABLE t(a)");
+  // Replaces the record header and the text of the cached schema row by those of "(a)". The
+  // complement keeps the search from finding its own constant.
+  const auto encode = [](const char(&bytes)[9]) {
+    return ByteReader({bytes, 8}).ReadFixed<uint64_t>();
+  };
+  session.RunScript(MakeSeriesQuery(
+      1'000'000, fmt::format("iif(~fault_read({0} + n) = {1:#x}, fault_write({0} + n, {2}) + "
+                             "fault_write({0} + n + 16, {3}))",
+                             kGuestStackBytes, ~encode("\x1f\x01\x06\x17\x0f\x0f\x01\x2f"),
+                             encode("\x11\x01\x06\x17\x0f\x0f\x01\x13"), encode("(a)     "))));
+  EXPECT_STEP_ERROR(session.RunSql("ALTER TABLE t ALTER COLUMN a TO a"), "SQLITE_CORRUPT",
+                    "definition of table");
+}
+
+TEST(SandboxTest, EndlessSlowHostCallsEndAfterTheTimeout) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    TestDatabase database;
+    // Nearly every timer tick interrupts the host, while it copies the text.
+    const std::string sql =
+        fmt::format("SELECT fault_call_host_forever({}, {}, fault_copy(hex(zeroblob(4e6))), 0, 0)",
+                    int{kHostAuthorize}, SQLITE_PRAGMA);
+    const Duration start_cpu_time = GetProcessCpuTime();
+    EXPECT_ERROR(TestSession(database, kFaultOptions).TryProgram(MakeProgram({sql})),
+                 ErrorCode::kLimitExceeded, "timeout of 0.2 s");
+    EXPECT_LT(GetProcessCpuTime() - start_cpu_time, 2s);
   });
-  RunOnRealRuntime({.worker_count = 1}, [&] {
-    TestDatabase other_database;
-    TestSession other(other_database);
-    other.RunScript("CREATE TABLE counter AS SELECT 0 a");
-    size_t trap_count = 0;
-    TaskGroup cleanup;
-    for (int64_t count = 0; const Program& program : programs) {
-      auto database = std::make_unique<TestDatabase>();
-      {
-        TestSession session(*database, kFaultOptions, kMiB);
-        session.RunScript("CREATE TABLE t(a)");
-        trap_count += !session.TryProgram(program);
-        session.connection->ReleaseMemory();
-      }
-      cleanup.SpawnTask([database = std::move(database)]() mutable { database.reset(); });
-      ASSERT_EQ(other.QueryValue("UPDATE counter SET a = a + 1 RETURNING a"), Value(++count));
-      YieldFiber();
-    }
-    EXPECT_GT(trap_count, 0);
-    EXPECT_LT(trap_count, programs.size());
-    EXPECT_EQ(other.QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+// The subquery makes the first page miss, before `expression` is evaluated.
+std::string MakeColdQuery(TestDatabase& database, std::string_view expression) {
+  TestSession(database).RunScript("CREATE TABLE t AS SELECT 1 a; CREATE TABLE u AS SELECT 1 a");
+  database.DropCache();
+  return fmt::format("SELECT (SELECT count(*) FROM t), iif(fault_read({}) & 1, {})", kSharedAddress,
+                     expression);
+}
+
+SQL_TEST(SandboxTest, SpeculationReleasesItsMemory) {
+  TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+  const std::string sql = MakeColdQuery(database, "fault_copy(zeroblob(2500000))");
+  TestSession session(database, {.fault_functions = true});
+  EXPECT_EQ(session.QueryValue(sql), Value(1));
+  EXPECT_THAT(session.connection->GetMemoryBytes(),
+              testing::AllOf(testing::Gt(0), testing::Lt(2 * kMiB)));
+}
+
+TEST(SandboxTest, SlowSpeculationEndsWithinItsBudget) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+    // Each row takes a fraction of a timer tick, and makes a request that costs almost nothing.
+    const std::string sql = MakeColdQuery(
+        database,
+        fmt::format("({})",
+                    MakeSeriesQuery(1'000'000, "instr(zeroblob(500000 + n % 2), x'01') + " +
+                                                   CallHost(kHostGenerateRandom, 0, 0, 0, 0))));
+    const Duration start_cpu_time = GetProcessCpuTime();
+    EXPECT_EQ(TestSession(database, {.fault_functions = true}).QueryValue(sql), Value(1));
+    EXPECT_LT(GetProcessCpuTime() - start_cpu_time, 600ms);
   });
 }
 

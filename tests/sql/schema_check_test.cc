@@ -1,5 +1,6 @@
 #include "sql/schema_check.h"
 
+#include "sql/result_writer.h"
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
 
@@ -99,6 +100,15 @@ SQL_TEST(SchemaCheckTest, AcceptsBuiltInFeaturesAndReferencesToDroppedTables) {
       CREATE TRIGGER stale_trigger AFTER INSERT ON t BEGIN DELETE FROM dropped; END;
       ANALYZE)",
                               "", SchemaCheckScope::kAllObjects));
+}
+
+TEST(SchemaCheckTest, AcceptsRowsWithoutColumnsFromAHostileGuest) {
+  const auto execute = [](const Program&) -> Result<std::string> {
+    std::string results;
+    ResultWriter(results).VisitRow({});
+    return results;
+  };
+  EXPECT_OK(CheckSchemaIsSupported(execute, SchemaCheckScope::kAllObjects));
 }
 
 }  // namespace

@@ -11,6 +11,17 @@ constexpr size_t kHotReadCount = 2048;
 
 }  // namespace
 
+ConnectionPool& ConnectionPool::SelectPool(bool is_read_only) {
+  if (!is_read_only) return *this;
+  if (!has_read_only_pool_) {
+    const std::lock_guard lock(mutex_);
+    if (!read_only_pool_)
+      read_only_pool_ = std::make_unique<ConnectionPool>(page_size_, max_size_bytes_, options_);
+    has_read_only_pool_ = true;
+  }
+  return *read_only_pool_;
+}
+
 Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_writer) {
   if (!is_writer && uses_slots_) {
     WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
@@ -51,6 +62,7 @@ void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, b
 }
 
 void ConnectionPool::TrimConnections() {
+  if (has_read_only_pool_) read_only_pool_->TrimConnections();
   std::vector<std::unique_ptr<Connection>> unused;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
   if (!std::exchange(has_committed_since_trim_, false) && last_writer_) {
@@ -79,12 +91,12 @@ void ConnectionPool::TrimConnections() {
 }
 
 size_t ConnectionPool::CloseConnections() {
+  size_t size_bytes = has_read_only_pool_ ? read_only_pool_->CloseConnections() : 0;
   ConnectionList closed;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
   closed.swap(connections_);
   if (last_writer_) closed.push_back(std::move(last_writer_));
   unused_count_ = 0;
-  size_t size_bytes = 0;
   for (const auto& connection : closed) size_bytes += connection->GetMemoryBytes();
   return size_bytes;
 }

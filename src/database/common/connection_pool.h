@@ -21,6 +21,10 @@ class ConnectionPool {
   ConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options)
       : page_size_(page_size), max_size_bytes_(max_size_bytes), options_(options) {}
 
+  // Read-only access has a pool of its own. A SQLite instance that it has corrupted could otherwise
+  // answer, and write, for a request with full access.
+  ConnectionPool& SelectPool(bool is_read_only);
+
   // The connection that made the last commit is kept for the next writer: its caches are those of
   // the head, while readers use the older, confirmed state.
   Result<std::unique_ptr<Connection>> AcquireConnection(bool is_writer = false);
@@ -52,6 +56,9 @@ class ConnectionPool {
   std::vector<WorkerSlot> slots_{GetRuntime().GetWorkerCount()};
   // Lets the requests of most databases skip the slots. Written under `mutex_`.
   std::atomic<bool> uses_slots_ = false;
+  // Created once, under `mutex_`, before the flag is set.
+  std::unique_ptr<ConnectionPool> read_only_pool_;
+  std::atomic<bool> has_read_only_pool_ = false;
 
   alignas(64) std::mutex mutex_;
   // Most recently used last.

@@ -157,7 +157,7 @@ class PrimaryExecution final : public TransactionHost {
   }
 
   Status ExecuteOnConnection(ExecutionContext& context) {
-    ConnectionPool& pool = primary_.GetConnections();
+    ConnectionPool& pool = primary_.GetConnections().SelectPool(query_.request.is_read_only);
     std::unique_ptr<Connection>& connection = binding_.connection;
     if (!connection) {
       ASSIGN_OR_RETURN(connection, pool.AcquireConnection(!query_.envelope.is_stateless_read));
@@ -169,7 +169,7 @@ class PrimaryExecution final : public TransactionHost {
     // Neither the connection nor the write lock is held while the log confirms a commit.
     if (!connection->IsBoundToSession()) {
       pool.ReleaseConnection(std::exchange(connection, nullptr), has_committed_);
-    } else if (query_.request.closes_session) {
+    } else if (query_.request.closes_session || query_.envelope.is_stateless_read) {
       connection.reset();
     }
     return {};

@@ -88,10 +88,10 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snaps
       host,        read_context,        answer.session.portable, answer.response.results,
       result_sink, request.is_read_only};
   const auto execute = [&](ExecutionContext& metered) -> Status {
-    ASSIGN_OR_RETURN(auto connection, replica.GetConnections().AcquireConnection());
+    ConnectionPool& pool = replica.GetConnections().SelectPool(request.is_read_only);
+    ASSIGN_OR_RETURN(auto connection, pool.AcquireConnection());
     RETURN_IF_ERROR(connection->ExecuteProgram(request.program, metered));
-    if (!connection->IsBoundToSession())
-      replica.GetConnections().ReleaseConnection(std::move(connection));
+    if (!connection->IsBoundToSession()) pool.ReleaseConnection(std::move(connection));
     return {};
   };
   const Status executed = replica.GetIsolation().RunProgram(

@@ -136,5 +136,5 @@ __attribute__((export_name("DispatchCall"))) uint32_t DispatchCall(enum GuestCal
                                                                    uint32_t third) {
   const uint32_t result = ExecuteCall(call, first, second, third);
   shared_state.is_in_transaction = !database->autoCommit;
-  return result;
+  return ApplyCallFault(call, result);
 }

@@ -30,6 +30,8 @@ typedef void SqlFunction(sqlite3_context*, int argument_count, sqlite3_value** a
 // Defines or replaces a non-deterministic scalar function.
 void DefineFunction(const char* name, int argument_count, SqlFunction* function);
 void DefineFaultFunctions(void);
+// Returns `result` unless a fault function has replaced it.
+uint32_t ApplyCallFault(enum GuestCall call, uint32_t result);
 
 int PrepareStatement(const char* sql);
 int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count);

@@ -18,6 +18,7 @@ constexpr PassCost kCostPerStatement = 100;
 constexpr PassCost kCostPerCompiledByte = 3;
 constexpr PassCost kCostPerOutline = 1000;
 constexpr PassCost kCostPerStalledTick = 4ms / kTimePerCostUnit;
+constexpr PassCost kMinCostPerTick = kCostPerStalledTick / 16;
 // Stands for every file that the pass opens.
 constexpr uint32_t kDiscardedFile = UINT32_MAX;
 
@@ -71,6 +72,10 @@ class SpeculativeHost final : public GuestHost {
   void HandleTimerTick() override {
     if (!CanPreemptFibers()) return;
     if (std::exchange(is_stalled_, true)) AddCost(kCostPerStalledTick);
+    // Requests cost little, however long the guest computes between them.
+    if (last_tick_cost_)
+      AddCost(std::max<PassCost>(0, *last_tick_cost_ + kMinCostPerTick - result_.cost));
+    last_tick_cost_ = result_.cost;
     EnforceLimits();
   }
 
@@ -100,6 +105,7 @@ class SpeculativeHost final : public GuestHost {
       case kHostOpenScratchFile:
         return *changed_files_.insert(kDiscardedFile).first;
       case kHostReadFile:
+        if (request.third > page_size_) AddCost(request.third / kCopiedBytesPerCostUnit);
         if (is_main_file)
           return ReadMainFile(request.fourth, instance_.ViewBytes(request.second, request.third));
         return changed_files_.contains(request.first) ? SQLITE_IOERR_READ
@@ -272,6 +278,7 @@ class SpeculativeHost final : public GuestHost {
   PassCost idle_cost_ = 0;
   // Whether the guest has made no request since the last timer tick.
   bool is_stalled_ = false;
+  std::optional<PassCost> last_tick_cost_;
 };
 
 }  // namespace
