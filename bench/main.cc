@@ -1,12 +1,12 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <ranges>
 #include <thread>
 
 #include "bench/dataset/generator.h"
 #include "bench/scenarios/scenarios.h"
+#include "runtime/real/descriptor_limits.h"
 #include "runtime/real/real_runtime.h"
 #include "store/profile.h"
 
@@ -135,10 +135,7 @@ void AddGenerateOptions(CLI::App& command) {
 int main(int argc, char** argv) {
   using namespace wakedb::bench;
   // Each request in flight has its own connection.
-  rlimit file_limit{};
-  getrlimit(RLIMIT_NOFILE, &file_limit);
-  file_limit.rlim_cur = file_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &file_limit);
+  wakedb::ReserveDescriptors();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));
 
   CLI::App app("Open-loop load generator for wakedb that checks every answer.", "wakedb-bench");

@@ -1,16 +1,8 @@
-#include <sys/resource.h>
-
 #include "allocator/allocator.h"
 #include "cli/commands.h"
+#include "runtime/real/descriptor_limits.h"
 
 namespace {
-
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 wakedb::AllocatorHooks InitializeAllocator() {
 #ifdef WAKEDB_USE_MIMALLOC
@@ -24,7 +16,7 @@ wakedb::AllocatorHooks InitializeAllocator() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  RaiseOpenFileLimit();
+  wakedb::ReserveDescriptors();
 
   CLI::App app("SQLite databases that sleep in object storage and wake on demand.", "wakedb");
   app.set_version_flag("--version", "wakedb " WAKEDB_VERSION);

@@ -9,6 +9,7 @@
 #include <latch>
 
 #include "runtime/disk.h"
+#include "runtime/real/descriptor_limits.h"
 #include "runtime/real/signals.h"
 #include "tests/runtime/socket_pair.h"
 #include "tests/support/assertions.h"
@@ -17,6 +18,16 @@
 
 namespace wakedb {
 namespace {
+
+TEST(RealRuntime, ReservedDescriptorTableNeedsNoGrowth) {
+  ReserveDescriptors();
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "FDSize:";) {
+  }
+  size_t table_size = 0;
+  status >> table_size;
+  EXPECT_GE(table_size, std::min<size_t>(ReadDescriptorLimits().client_count, 100'000));
+}
 
 TEST(RealRuntime, PrioritizedFibersRunBeforeOtherReadyFibers) {
   std::string order;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cstddef>
 
 namespace wakedb {
@@ -18,6 +21,20 @@ struct DescriptorLimits {
   // Closed sockets that wait for the end of their input.
   size_t lingering_count;
 };
+
+// Raises the open file limit to its maximum, and grows the kernel's descriptor table to match. Call
+// it before any thread starts: later, each doubling of the table blocks a worker for 10 to 30 ms
+// (journal/read-stall.md).
+inline void ReserveDescriptors() {
+  constexpr rlim_t kMaxReservedCount = 1 << 17;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const int last_descriptor =
+      fcntl(STDERR_FILENO, F_DUPFD, std::min(limit.rlim_cur, kMaxReservedCount) - 1);
+  if (last_descriptor >= 0) close(last_descriptor);
+}
 
 inline DescriptorLimits ReadDescriptorLimits() {
   rlimit limit{};
