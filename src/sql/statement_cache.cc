@@ -2,7 +2,14 @@
 
 namespace wakedb {
 
+std::string_view StatementCache::RemoveHintComment(std::string_view sql) {
+  const size_t end = sql.starts_with("/*+") ? sql.find("*/") : std::string_view::npos;
+  if (end == std::string_view::npos) return sql;
+  return sql.substr(std::min(sql.find_first_not_of(" \n", end + 2), sql.size()));
+}
+
 PreparedStatement* StatementCache::FindStatement(std::string_view sql) {
+  sql = RemoveHintComment(sql);
   const auto found = entries_by_hash_.find(HashSql(sql));
   if (found == entries_by_hash_.end()) return nullptr;
   Entry& entry = *found->second;
@@ -16,6 +23,7 @@ PreparedStatement* StatementCache::FindStatement(std::string_view sql) {
 }
 
 PreparedStatement* StatementCache::AddStatement(std::string_view sql, PreparedStatement statement) {
+  sql = RemoveHintComment(sql);
   const size_t size_bytes = sizeof(Entry) + sql.size() + statement.compiled.size_bytes;
   entries_.push_front({std::string(sql), std::move(statement), size_bytes});
   entries_by_hash_[HashSql(sql)] = entries_.begin();

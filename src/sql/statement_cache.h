@@ -32,7 +32,9 @@ class StatementCache {
   // Returns null on a miss. The statement stays valid until the next TrimTo().
   PreparedStatement* FindStatement(std::string_view sql);
   // Starts loading the index into the CPU's caches, ahead of FindStatement(`sql`).
-  void PrefetchIndex(std::string_view sql) const { entries_by_hash_.prefetch(HashSql(sql)); }
+  void PrefetchIndex(std::string_view sql) const {
+    entries_by_hash_.prefetch(HashSql(RemoveHintComment(sql)));
+  }
   // `sql` must not be in the cache.
   PreparedStatement* AddStatement(std::string_view sql, PreparedStatement statement);
   void TrimTo(size_t max_bytes);
@@ -44,6 +46,8 @@ class StatementCache {
     size_t size_bytes = 0;
   };
 
+  // A leading comment with `min_token` changes with every commit, and never affects the statement.
+  static std::string_view RemoveHintComment(std::string_view sql);
   static uint64_t HashSql(std::string_view sql) { return ComputeChecksum(sql); }
 
   // Most recently used first.

@@ -18,6 +18,39 @@ SQL_TEST(StatementTest, CachedStatementReportsTheColumnsOfTheNewSchema) {
               testing::ElementsAre("TEXT", "REAL"));
 }
 
+SQL_TEST(StatementTest, HintCommentsShareOneCachedStatement) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunSql("SELECT 0");
+  const size_t initial_bytes = session.connection->GetMemoryBytes();
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_EQ(session.QueryValue(fmt::format("/*+ min_token={} */ SELECT {}", index, index % 3)),
+              Value(index % 3));
+  }
+  EXPECT_LE(session.connection->GetMemoryBytes(), initial_bytes + 64 * kKiB);
+  EXPECT_STEP_ERROR(session.RunSql("/*+ SELECT 0"), "SQL_NO_STATEMENT");
+}
+
+SQL_TEST(StatementTest, ArgumentsThatAffectThePlanMayRepeatOrChange) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(
+      "CREATE TABLE t(a TEXT COLLATE NOCASE, b); CREATE INDEX i ON t(a) WHERE b = 'x';"
+      "CREATE INDEX j ON t(a);"
+      "INSERT INTO t VALUES ('aa', 'x'), ('ab', 'x'), ('ac', 'y'), ('ba', 'x'), ('bb', 1)");
+  const Row patterns = {"a%", "b%", "%", "", "a" + std::string(100, '%'), {}};
+  const Row filters = {"x", "y", "1", 1, 1.0, Blob{"x"}};
+  const Row limits = {1, 2, -1, "1"};
+  Step step{.sql = "SELECT a FROM t WHERE a LIKE ? AND b = ? ORDER BY a LIMIT ?",
+            .positional_arguments = {"a%", "x", 1}};
+  for (int round = 0; round < 500; ++round) {
+    const size_t index = GenerateRandom() % 3;
+    const Row& values = *std::array{&patterns, &filters, &limits}[index];
+    step.positional_arguments[index] = values[GenerateRandom() % values.size()];
+    ASSERT_EQ(session.RunStep(step).rows, TestSession(database).RunStep(step).rows) << round;
+  }
+}
+
 SQL_TEST(StatementTest, ReturnsEveryValueType) {
   TestDatabase database;
   TestSession session(database);

@@ -2,7 +2,7 @@
 
 #include "guest.h"
 
-enum { kMaxPrefetchedBytes = 2560 };
+enum { kMaxPrefetchedBytes = 2560, kMaxRetainedTextBytes = 64 };
 
 Vdbe* running_statement;
 
@@ -29,8 +29,32 @@ int PrepareStatement(const char* sql) {
   return code;
 }
 
+// If so, SQLite compiles the statement again whenever that parameter is bound, as for `LIMIT ?`.
+static bool AffectsPlan(const Vdbe* machine, int number) {
+  return (machine->expmask >> MIN(number - 1, 31) & 1) != 0;
+}
+
+static bool IsSameValue(const Mem* bound, struct GuestValue value) {
+  switch (value.type) {
+    case SQLITE_NULL:
+      return (bound->flags & MEM_AffMask) == MEM_Null;
+    case SQLITE_INTEGER:
+      return (bound->flags & MEM_AffMask) == MEM_Int && bound->u.i == (int64_t)value.payload;
+    case SQLITE_TEXT:
+      return (bound->flags & (MEM_AffMask | MEM_Static)) == MEM_Str && bound->enc == SQLITE_UTF8 &&
+             bound->n == (int)value.size_bytes &&
+             memcmp(bound->z, (const char*)(uintptr_t)value.payload, value.size_bytes) == 0;
+    default:
+      return false;
+  }
+}
+
 static int BindValue(sqlite3_stmt* statement, int number, struct GuestValue value) {
   const char* const bytes = (const char*)(uintptr_t)value.payload;
+  const Vdbe* const machine = (Vdbe*)statement;
+  const bool is_retained =
+      AffectsPlan(machine, number) && value.size_bytes <= kMaxRetainedTextBytes;
+  if (is_retained && IsSameValue(&machine->aVar[number - 1], value)) return SQLITE_OK;
   double real;
   switch (value.type) {
     case SQLITE_INTEGER:
@@ -39,8 +63,8 @@ static int BindValue(sqlite3_stmt* statement, int number, struct GuestValue valu
       memcpy(&real, &value.payload, sizeof(real));
       return sqlite3_bind_double(statement, number, real);
     case SQLITE_TEXT:
-      return sqlite3_bind_text64(statement, number, bytes, value.size_bytes, SQLITE_STATIC,
-                                 SQLITE_UTF8);
+      return sqlite3_bind_text64(statement, number, bytes, value.size_bytes,
+                                 is_retained ? SQLITE_TRANSIENT : SQLITE_STATIC, SQLITE_UTF8);
     case SQLITE_BLOB:
       return sqlite3_bind_blob64(statement, number, bytes, value.size_bytes, SQLITE_STATIC);
     default:
@@ -123,7 +147,14 @@ int ResetStatement(sqlite3_stmt* statement) {
     sqlite3_step(statement);
   }
   const int code = sqlite3_reset(statement);
-  sqlite3_clear_bindings(statement);
+  // The host binds every parameter each time, so only references to its buffer and large copies are
+  // cleared.
+  const Vdbe* const machine = (Vdbe*)statement;
+  for (int index = 0; index < sqlite3_bind_parameter_count(statement); ++index) {
+    if (machine->aVar[index].flags & MEM_Static ||
+        machine->aVar[index].szMalloc > 4 * kMaxRetainedTextBytes)
+      sqlite3_bind_null(statement, index + 1);
+  }
   if (running_statement == (Vdbe*)statement) {
     shared_state.last_insert_rowid = database->lastRowid;
     shared_state.change_count = database->nChange;
