@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { REQUIRED_COUNTERS } from "./checker/coverage.js";
@@ -15,6 +16,7 @@ import { FaultDriver } from "./faults/driver.js";
 import { ENVIRONMENT_FAULTS, NODE_FAULTS } from "./faults/faults.js";
 import { spawnChild } from "./faults/server-process.js";
 import { parseCount, Random } from "./support.js";
+import { HostileWorkload } from "./workload/hostile-workload.js";
 
 const ALL_FAULTS = { ...NODE_FAULTS, ...ENVIRONMENT_FAULTS };
 const DATABASES = ["history-0", "history-1", "history-2", "history-3"];
@@ -29,14 +31,21 @@ const { values: flags, positionals: workloadFlags } = parseArgs({
     faults: { type: "string", default: Object.keys(ALL_FAULTS).join() },
     "skip-fault": { type: "string" },
     overlap: { type: "boolean", default: false },
+    "hostile-database-count": { type: "string", default: "0" },
     "expect-violation": { type: "string" },
   },
 });
 const durationMs = parseCount(flags, "duration-s") * 1000;
-const nodeFlags = SETTINGS[flags.settings];
-assert(nodeFlags, `unknown --settings ${flags.settings}`);
-const faultNames = flags.faults.split(",").filter((name) => name !== flags["skip-fault"]);
+const hostileDatabases = Array.from(
+  { length: parseCount(flags, "hostile-database-count") },
+  (_, index) => `hostile-${index}`,
+);
+const settings = SETTINGS[flags.settings];
+assert(settings, `unknown --settings ${flags.settings}`);
+const nodeFlags = hostileDatabases.length > 0 ? [...settings, "--fault-functions=true"] : settings;
+const faultNames = flags.faults.split(",").filter((name) => name && name !== flags["skip-fault"]);
 for (const name of faultNames) assert(name in ALL_FAULTS, `unknown fault ${name}`);
+const hasFaults = faultNames.length > 0;
 
 const directory = await mkdtemp(join(tmpdir(), "wakedb-history-"));
 const historyPath = join(directory, "history.jsonl");
@@ -44,6 +53,10 @@ console.log(`seed ${flags.seed}; a failed run leaves its history and logs in ${d
 const useFakeClock = faultNames.includes("clock-jump");
 const cluster = await startCluster({ binary: flags.binary, directory, nodeFlags, useFakeClock });
 for (const { name, url } of cluster.nodes) console.log(name, url);
+
+const urls = cluster.nodes.map(({ url }) => url);
+const hostileWorkload = new HostileWorkload(urls, hostileDatabases, new Random(flags.seed));
+await hostileWorkload.createDatabases();
 
 // The workload has its own process, so that its load does not delay the proxies.
 const workloadStart = performance.now();
@@ -55,14 +68,18 @@ const workload = spawnChild([
   "--duration-s=0",
   "--database-prefix=history",
   `--database-count=${DATABASES.length}`,
+  // A sleep or move can refuse requests too.
+  ...(hasFaults ? [] : ["--admin-interval-ms=0"]),
   ...workloadFlags,
-  ...cluster.nodes.map(({ url }) => url),
+  ...urls,
 ]);
 workload.stderr.pipe(process.stderr);
 const workloadExit = once(workload, "exit").then(([code]) => {
   assert.equal(code, 0, "the workload failed");
 });
 await once(workload.stdout, "data");
+const hostileClients = hostileWorkload.runClients(workloadExit);
+const minDuration = sleep(durationMs);
 
 function logEvent(message: string): void {
   console.log(`${Math.round(performance.now() - workloadStart)} ms: ${message}`);
@@ -83,21 +100,31 @@ const drivers = await Promise.all(
     return driver;
   }),
 );
+await minDuration;
 workload.kill("SIGTERM");
-await workloadExit;
+await Promise.all([workloadExit, hostileClients]);
 const servers = [...cluster.nodes, cluster.store];
 await Promise.all(servers.map((server) => server.stop("SIGKILL")));
 
 const expectedViolation = flags["expect-violation"];
-const features = expectedViolation ? [] : Object.keys(REQUIRED_COUNTERS);
-const { violations, isPassed } = await checkHistoryFile(historyPath, features);
+const features = hasFaults ? Object.keys(REQUIRED_COUNTERS) : ["sql", "replicas"];
+const { violations, counters, isPassed } = await checkHistoryFile(
+  historyPath,
+  expectedViolation ? [] : features,
+);
 const failures = servers.flatMap(({ crashes }) => crashes);
+if (hostileDatabases.length > 0) failures.push(...hostileWorkload.reportFailures());
+if (!expectedViolation && !isPassed) failures.push("the history has violations or lacks coverage");
 if (expectedViolation) {
   if (!violations.some(({ guarantee }) => guarantee === expectedViolation)) {
     failures.push(`expected a violation of ${expectedViolation}`);
   }
+} else if (!hasFaults) {
+  // The workload's own transactions conflict with each other.
+  for (const name of counters.keys())
+    if (name.startsWith("error ") && !name.endsWith("SQLITE_BUSY_SNAPSHOT"))
+      failures.push(`${name} in a run without faults`);
 } else {
-  if (!isPassed) failures.push("the history has violations or lacks coverage");
   if (drivers.every(({ takeoverCount }) => takeoverCount === 0))
     failures.push("no takeover happened");
   // With --overlap, the target of a partition can be down for all of it.

@@ -22,7 +22,10 @@ const allocatedPorts = new Set<number>();
 
 /** The port is outside the ephemeral range, so no connection takes it while its server restarts. */
 export async function allocatePort(): Promise<number> {
-  const ports = listNonEphemeralPorts(readFileSync(EPHEMERAL_RANGE_PATH, "utf8"));
+  const [firstPort = 0, lastPort = Infinity] = process.env.PORT_RANGE?.split("-").map(Number) ?? [];
+  const ports = listNonEphemeralPorts(readFileSync(EPHEMERAL_RANGE_PATH, "utf8")).filter(
+    (port) => port >= firstPort && port <= lastPort,
+  );
   const port = ports[randomInt(ports.length)]!;
   if (allocatedPorts.has(port)) return allocatePort();
   allocatedPorts.add(port);
