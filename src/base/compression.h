@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,10 @@ namespace wakedb {
 // Returns one zstd frame.
 std::string CompressBytes(std::string_view bytes, int level = 1);
 
+// Returns one zstd frame that is almost only Huffman coding. For bytes with few distinct values and
+// no real repetitions, it is shorter than one with matches and is decoded faster.
+std::string CompressWithoutMatches(std::string_view bytes);
+
 // Returns one zstd frame that refers to `prefix` where `bytes` repeat it.
 std::string CompressWithPrefix(std::string_view bytes, std::string_view prefix);
 
@@ -17,5 +22,8 @@ std::string CompressWithPrefix(std::string_view bytes, std::string_view prefix);
 // that of CompressWithPrefix().
 Result<std::string> DecompressBytes(std::string_view frame, size_t max_size,
                                     std::string_view prefix = {});
+
+// Returns false unless `frame` expands to exactly the size of `output`.
+bool DecompressExactly(std::string_view frame, std::span<char> output);
 
 }  // namespace wakedb

@@ -159,13 +159,15 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
   add_settings("Storage", {
     BindSetting("memory_cache_bytes", storage.memory_cache_bytes, "Cached pages, blocks and indexes of all databases. 0 selects half of memory_limit. Sleeping databases keep about 1 GiB of it at most.", kAllowZero),
     BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction spills to disk."),
-    BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the unit that a ranged GET reads. A layer of mostly index pages uses a quarter of it."),
+    BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the smallest unit that a ranged GET reads. A large database uses up to 4 times as much."),
+    BindEnumSetting("layer_order", storage.layer_order, {"page", "tree", "key"}, "Order of the pages in new layers: page (smallest indexes), tree (scans fetch only their B-tree) or key (ranges and overflow chains are contiguous too)."),
+    BindSetting("layer_index_bytes", storage.layer_index_bytes, "Target for the layer indexes of one database, which every wake transfers. It limits layer_order in a large database."),
     BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
     BindSetting("working_set_pack_bytes", storage.working_set_pack_bytes, "Size of the wake pack of recently used pages. 0 disables it.", kAllowZero),
     BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. Its last third is only for outlines. 0 disables it.", kAllowZero),
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
     BindSetting("disk_cache_bytes", storage.disk_cache_bytes, "Size of the block cache in data_dir. 0 disables it.", kAllowZero),
-    BindSetting("read_ahead", storage.read_ahead, "Prefetch after sequential cache misses."),
+    BindSetting("read_ahead", storage.read_ahead, "Prefetch a growing share of a B-tree after serial misses that runahead did not predict."),
     BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read blocks of a layer that are at most 64 KiB apart with one GET."),
   });
   // clang-format on

@@ -114,9 +114,10 @@ Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
   ++context.page_read_count;
   if (write_set_ && write_set_->ContainsPage(page_number))
     return write_set_->ReadPage(page_number, context);
-  return runahead_ != nullptr
-             ? runahead_->ReadPage(page_number, *snapshot_, write_set_.get(), context)
-             : snapshot_->ReadPage(page_number, context);
+  if (runahead_ != nullptr)
+    return runahead_->ReadPage(page_number, *snapshot_, write_set_.get(), context);
+  context.serial_miss_count = context.round_count;
+  return snapshot_->ReadPage(page_number, context);
 }
 
 int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {

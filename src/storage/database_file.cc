@@ -4,15 +4,15 @@
 
 #include "storage/compaction_policy.h"
 #include "storage/database_header.h"
-#include "storage/layer_set.h"
-#include "storage/layer_writer.h"
+#include "storage/layer/layer_set.h"
+#include "storage/layer/layer_writer.h"
 
 namespace wakedb {
 namespace {
 
 constexpr Duration kPermitTimeout = 60s;
 constexpr size_t kExportIndexCacheBytes = 8 * kMiB;
-constexpr size_t kVerifyConcurrency = 16;
+constexpr size_t kVerifyConcurrency = 3;
 constexpr std::string_view kPayloadFractions = "\x40\x20\x20";
 constexpr uint64_t kMaxPageCount = 0xfffffffe;
 
@@ -128,10 +128,43 @@ class FileReader {
   PageNumber page_count_ = 0;
 };
 
+// Shares no cache with the node.
+std::shared_ptr<FetchQueue> CreatePrivateQueue(ObjectStore& store, const StoredSnapshot& snapshot) {
+  // The writer of the newest layer is the tenant of the requests.
+  const DatabaseId tenant_id =
+      snapshot.layers.empty() ? DatabaseId() : snapshot.layers.back().id.database_id;
+  return std::make_shared<FetchQueue>(
+      store, tenant_id, std::make_shared<MemoryCache>(kExportIndexCacheBytes), StorageOptions());
+}
+
+// A page's parent can be anywhere in the file, so the trees of an early layer may be known only at
+// the end. The store holds such layers meanwhile, and their frames are copied without compression.
+Status RewriteProvisionalLayers(ObjectStore& store, LayerWriter& first_writer,
+                                LayerWriter& second_writer, StoredSnapshot& snapshot) {
+  const LayerSet layers(CreatePrivateQueue(store, snapshot), snapshot);
+  std::vector<PageSet> page_sets;
+  for (const LayerInfo& layer : first_writer.GetProvisionalLayers()) {
+    page_sets.push_back(MakePageRange(layer.first_page, layer.last_page));
+    std::erase(snapshot.layers, layer);
+  }
+  ReadContext context{kNoDeadline, StorePriority::kBackground};
+  RETURN_IF_ERROR(layers.StreamPages(page_sets, context, [&](PageBatch& batch) {
+    for (size_t i = 0; i < batch.page_numbers.size(); ++i) {
+      batch.tree_ids[i] = first_writer.GetLabeler().FindTree(batch.page_numbers[i]);
+    }
+    return second_writer.AppendBatch(batch);
+  }));
+  ASSIGN_OR_RETURN(const std::vector<LayerInfo> new_layers, second_writer.FinishLayers());
+  std::ranges::copy(new_layers, std::back_inserter(snapshot.layers));
+  std::ranges::sort(snapshot.layers, {}, &LayerInfo::first_page);
+  first_writer.DeleteProvisionalLayers();
+  return {};
+}
+
 Result<StoredSnapshot> ImportPages(FileReader& reader, LayerWriter& writer, uint32_t page_size,
-                                   const StorageOptions& options, TransferLimits& limits) {
+                                   const StorageOptions& options, TransferLimits& limits,
+                                   TransferPermit& permit) {
   StoredSnapshot snapshot{.page_size = page_size};
-  TransferPermit permit;
   while (true) {
     ASSIGN_OR_RETURN(const PageBatch batch, reader.ReadBatch(GetPagesPerRange(options, page_size)));
     if (batch.images.empty()) break;
@@ -146,38 +179,16 @@ Result<StoredSnapshot> ImportPages(FileReader& reader, LayerWriter& writer, uint
   }
   RETURN_IF_ERROR(reader.DiscardRemainder());
   ASSIGN_OR_RETURN(snapshot.layers, writer.FinishLayers());
-  LimitInlineIndexes(snapshot.layers);
-  snapshot.commit.commit_time = GetWallTime();
   return snapshot;
 }
 
-Status VerifyLayer(LayerFetcher& fetcher, LayerInfo layer, uint32_t page_size) {
+Status VerifyLayer(ObjectStore& store, LayerInfo layer, uint32_t page_size) {
   layer.inline_index.clear();
+  const StoredSnapshot snapshot{.page_size = page_size, .layers = {std::move(layer)}};
+  const LayerSet layers(CreatePrivateQueue(store, snapshot), snapshot);
   ReadContext context{kNoDeadline, StorePriority::kBackground};
-  const LayerInfo* const layers[] = {&layer};
-  ASSIGN_OR_RETURN(const auto indexes, fetcher.FetchIndexes(layers, page_size, context));
-  const LayerIndexRef& index = indexes.front();
-  const size_t block_count = index->block_offsets.size() - 1;
-  std::vector<BlockAddress> batch;
-  for (uint32_t block_number = 0; block_number < block_count; ++block_number) {
-    batch.push_back({layer.id, index, block_number});
-    if (batch.size() * index->GetBlockBytes() >= kPageBatchBytes ||
-        block_number + 1 == block_count) {
-      RETURN_IF_ERROR(fetcher.FetchBlocks(batch, CachePolicy::kBypass, context));
-      batch.clear();
-    }
-  }
-  return {};
-}
-
-// Shares no cache with the node.
-std::shared_ptr<LayerFetcher> CreateExportFetcher(ObjectStore& store,
-                                                  const StoredSnapshot& snapshot) {
-  // The writer of the newest layer is the tenant of the requests.
-  const DatabaseId tenant_id =
-      snapshot.layers.empty() ? DatabaseId() : snapshot.layers.back().id.database_id;
-  return std::make_shared<LayerFetcher>(
-      store, tenant_id, std::make_shared<MemoryCache>(kExportIndexCacheBytes), StorageOptions());
+  ASSIGN_OR_RETURN(const std::vector<PageSet> page_sets, layers.ReadPageSets(context));
+  return layers.StreamPages(page_sets, context, [](const PageBatch&) { return Status(); });
 }
 
 }  // namespace
@@ -190,12 +201,28 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
   TransferLimits& limits = node_limits ? *node_limits : own_limits;
   FileReader reader(source, max_size_bytes);
   ASSIGN_OR_RETURN(const FileHeader header, reader.ReadHeader());
-  LayerWriter writer(store, limits,
-                     {.database_id = database_id,
-                      .page_size = header.page_size,
-                      .block_bytes = options.block_bytes});
-  Result<StoredSnapshot> snapshot = ImportPages(reader, writer, header.page_size, options, limits);
-  if (!snapshot) writer.DeleteLayers();
+  const LayerWriter::Parameters parameters{.database_id = database_id,
+                                           .page_size = header.page_size,
+                                           .database_page_count = header.page_count,
+                                           .is_whole_database = true};
+  TransferPermit permit;
+  LayerWriter first_writer(store, limits, options, parameters);
+  LayerWriter::Parameters second_parameters = parameters;
+  second_parameters.is_whole_database = false;
+  LayerWriter second_writer(store, limits, options, second_parameters);
+  const auto write_layers = [&]() -> Result<StoredSnapshot> {
+    ASSIGN_OR_RETURN(StoredSnapshot snapshot,
+                     ImportPages(reader, first_writer, header.page_size, options, limits, permit));
+    RETURN_IF_ERROR(RewriteProvisionalLayers(store, first_writer, second_writer, snapshot));
+    LimitInlineIndexes(snapshot.layers);
+    snapshot.commit.commit_time = GetWallTime();
+    return snapshot;
+  };
+  Result<StoredSnapshot> snapshot = write_layers();
+  if (!snapshot) {
+    first_writer.DeleteLayers();
+    second_writer.DeleteLayers();
+  }
   return snapshot;
 }
 
@@ -206,12 +233,9 @@ Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, co
     ASSIGN_OR_RETURN(permit, AcquireTransferPermit(node_limits->exports, snapshot.GetSizeBytes(),
                                                    GetTime() + kPermitTimeout));
   }
-  const LayerSet layers(CreateExportFetcher(store, snapshot), snapshot);
+  const LayerSet layers(CreatePrivateQueue(store, snapshot), snapshot);
   // Each request has its own timeout.
   ReadContext context{kNoDeadline, StorePriority::kBackground};
-  const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
-    return layers.ReadPages(page_numbers, CachePolicy::kBypass, context);
-  };
 
   uint64_t checksum = 0;
   std::string bytes;
@@ -229,13 +253,12 @@ Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, co
     return sink(bytes);
   };
   const PageSet pages = MakePageRange(1, snapshot.commit.page_count);
-  return StreamPages({&pages, 1}, snapshot.page_size, read_pages, write_batch);
+  return layers.StreamPages({&pages, 1}, context, write_batch);
 }
 
 Status VerifyLayers(ObjectStore& store, const StoredSnapshot& snapshot) {
-  const auto fetcher = CreateExportFetcher(store, snapshot);
   return RunConcurrently(snapshot.layers.size(), kVerifyConcurrency, [&](size_t index) {
-    return VerifyLayer(*fetcher, snapshot.layers[index], snapshot.page_size);
+    return VerifyLayer(store, snapshot.layers[index], snapshot.page_size);
   });
 }
 

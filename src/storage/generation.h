@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/layer_set.h"
+#include "storage/layer/layer_set.h"
 #include "storage/page_delta.h"
 
 namespace wakedb {

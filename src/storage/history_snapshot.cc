@@ -1,6 +1,18 @@
 #include "storage/history_snapshot.h"
 
+#include "storage/pack/wake_packs.h"
+
 namespace wakedb {
+
+std::optional<PageOutline> HistorySnapshot::FindPageOutline(PageNumber page_number) const {
+  WakePacks* const packs = generation_->GetLayers().GetPacks();
+  return packs ? packs->FindOutline(page_number, page_size_) : std::nullopt;
+}
+
+bool HistorySnapshot::SubscribeToWakePacks(std::function<void()> handle_arrival) const {
+  WakePacks* const packs = generation_->GetLayers().GetPacks();
+  return packs && packs->SubscribeToArrival(0, std::move(handle_arrival));
+}
 
 Status HistorySnapshot::ValidatePageNumber(PageNumber page_number) const {
   if (HasPage(page_number)) return {};
@@ -14,20 +26,8 @@ Result<PageRef> HistorySnapshot::ReadPage(PageNumber page_number, ReadContext& c
 
   const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
   PageReconstruction plan = history_->PlanReconstruction(*generation, page_number, commit_.lsn);
-  // Packed pages, such as the consecutive ones of a schema, are no evidence of a scan.
-  if (!plan.start_image) plan.start_image = generation->GetLayers().ReadPackedPage(page_number);
-  if (!plan.start_image && context.allows_read_ahead) {
-    ReadContext prefetch_context{context.deadline,
-                                 std::max(context.priority, StorePriority::kPrefetch)};
-    PrefetchPages(history_->GetReadAheadDetector().RecordMiss(page_number, commit_.page_count),
-                  prefetch_context);
-    context.request_count += prefetch_context.request_count;
-  }
   if (!plan.start_image) {
-    ASSIGN_OR_RETURN(
-        std::vector<PageRef> images,
-        generation->GetLayers().ReadPages({&page_number, 1}, CachePolicy::kFill, context));
-    plan.start_image = std::move(images.front());
+    ASSIGN_OR_RETURN(plan.start_image, generation->GetLayers().ReadPage(page_number, context));
   }
   ASSIGN_OR_RETURN(PageRef image, history_->ReconstructPage(plan));
   history_->MaterializePage(page_number, commit_.lsn, image);
@@ -85,7 +85,7 @@ void HistorySnapshot::PrefetchPages(std::span<const PageNumber> page_numbers,
       missing_pages.push_back(page_number);
     }
   }
-  generation->GetLayers().PrefetchPages(std::move(missing_pages), context);
+  generation->GetLayers().PrefetchPages(missing_pages, context);
 }
 
 }  // namespace wakedb

@@ -19,12 +19,8 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   const CommitInfo& GetCommit() const override { return commit_; }
   Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const override;
   PageRef FindCachedPage(PageNumber page_number) const override;
-  std::optional<PageOutline> FindPageOutline(PageNumber page_number) const override {
-    return generation_->GetLayers().FindPageOutline(page_number);
-  }
-  bool AwaitsWakePack() const override {
-    return generation_->GetLayers().GetPendingPackCount() > 0;
-  }
+  std::optional<PageOutline> FindPageOutline(PageNumber page_number) const override;
+  bool SubscribeToWakePacks(std::function<void()> handle_arrival) const override;
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   std::optional<SnapshotDifference> FindDifference(Lsn other_lsn,

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "base/checksum.h"
+#include "base/metrics.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -23,6 +25,19 @@ std::optional<LayerId> ParseLayerPath(std::string_view path) {
   std::from_chars(path.begin() + (path.rfind('-') + 1), path.end(), id.nonce, 16);
   if (MakeLayerPath(id) != path) return std::nullopt;
   return id;
+}
+
+uint64_t ComputeLayerFingerprint(const LayerId& id) {
+  if (id.original_fingerprint != 0) return id.original_fingerprint;
+  const uint64_t words[] = {id.database_id.high, id.database_id.low, id.epoch, id.nonce};
+  return ComputeChecksum({reinterpret_cast<const char*>(words), sizeof(words)});
+}
+
+std::unexpected<Error> MakeLayerError(const LayerId& id, std::string_view cause) {
+  static auto& error_count =
+      RegisterCounter("wakedb_layer_errors_total", "Reads that found a layer damaged or missing.");
+  error_count.Increment();
+  return MakeError(ErrorCode::kCorrupt, "layer {}: {}", MakeLayerKey(id), cause);
 }
 
 }  // namespace wakedb

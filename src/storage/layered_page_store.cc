@@ -3,13 +3,38 @@
 #include "base/metrics.h"
 #include "runtime/read_mostly_mutex.h"
 #include "storage/compaction_policy.h"
-#include "storage/layer_writer.h"
+#include "storage/layer/layer_writer.h"
 #include "storage/pack/pack_writer.h"
 #include "storage/restore_history.h"
 #include "storage/spilling_write_set.h"
 
 namespace wakedb {
 namespace {
+
+// The indexes that name the previous trees of changed pages are nearly always in memory.
+constexpr Duration kTreeLookupTimeout = 1s;
+
+using PageSource = std::function<Status(std::span<const PageSet>, const PageBatchConsumer&)>;
+
+// Returns the pages of `reader`, which replace those of `base`. The arguments outlive the result.
+PageSource StreamChanges(const LayerSet& base, const PageReader& reader,
+                         const ReadContext& context) {
+  return [&](std::span<const PageSet> page_sets, const PageBatchConsumer& consumer) {
+    const StoredSnapshot& snapshot = *base.GetSnapshot();
+    Result<std::vector<TreeId>> tree_ids;
+    return StreamPages(page_sets, snapshot.page_size, reader, [&](PageBatch& batch) {
+      const std::span replaced_pages(
+          batch.page_numbers.begin(),
+          std::ranges::upper_bound(batch.page_numbers, snapshot.commit.page_count));
+      ReadContext lookup_context{std::min(context.deadline, GetTime() + kTreeLookupTimeout),
+                                 context.priority};
+      // They only affect the layout, so the upload continues without them after an error.
+      if (tree_ids) tree_ids = base.FindTrees(replaced_pages, lookup_context);
+      if (tree_ids) batch.previous_tree_ids = *tree_ids;
+      return consumer(batch);
+    });
+  };
+}
 
 class LayeredPageStore final : public PageStore {
  public:
@@ -18,10 +43,10 @@ class LayeredPageStore final : public PageStore {
       : resources_(resources),
         store_(store),
         database_id_(database_id),
-        fetcher_(std::make_shared<LayerFetcher>(store, database_id, resources.cache,
-                                                resources.options, std::move(packs),
-                                                resources.disk_cache)) {
-    RefreshSnapshots(CreateHistory(LayerSet(fetcher_, std::move(base))));
+        fetch_queue_(std::make_shared<FetchQueue>(store, database_id, resources.cache,
+                                                  resources.options, std::move(packs),
+                                                  resources.disk_cache)) {
+    RefreshSnapshots(CreateHistory(LayerSet(fetch_queue_, std::move(base))));
   }
 
   std::shared_ptr<const StoredSnapshot> GetBase() override { return GetLayers().GetSnapshot(); }
@@ -31,7 +56,7 @@ class LayeredPageStore final : public PageStore {
   }
   SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
   uint64_t GetTailBytes() override { return GetHistory()->GetState().tail_bytes; }
-  Usage GetStoreUsage() const override { return fetcher_->GetUsage(); }
+  Usage GetStoreUsage() const override { return fetch_queue_->GetReader().GetUsage(); }
 
   std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) override {
     // A3: the history's visible LSN rises before readers get the snapshot.
@@ -89,7 +114,8 @@ class LayeredPageStore final : public PageStore {
     Compaction replacement;
     EncodedHistoryEntry entry = EncodeHistoryEntry(*layers.GetSnapshot(), {});
     ASSIGN_OR_RETURN(replacement.outputs,
-                     UploadPages(snapshot, pages, read_pages, epoch, context, &entry));
+                     UploadPages(snapshot, pages, StreamChanges(layers, read_pages, context), epoch,
+                                 context, &entry));
     AppendHistoryLink(entry.link, snapshot);
     RunBlocking([&] { replacement.inputs = FindSupersededLayers(snapshot, page_sets, pages); });
     ApplyCompaction(replacement, snapshot);
@@ -132,8 +158,11 @@ class LayeredPageStore final : public PageStore {
     };
     Compaction extension;
     EncodedHistoryEntry entry = EncodeHistoryEntry(visible->GetGeneration().GetBase(), *records);
-    ASSIGN_OR_RETURN(extension.outputs,
-                     UploadPages(snapshot, pages, read_pages, epoch, context, &entry));
+    ASSIGN_OR_RETURN(
+        extension.outputs,
+        UploadPages(snapshot, pages,
+                    StreamChanges(visible->GetGeneration().GetLayers(), read_pages, context), epoch,
+                    context, &entry));
     AppendHistoryLink(entry.link, snapshot);
     ApplyCompaction(extension, snapshot);
     return snapshot;
@@ -145,7 +174,7 @@ class LayeredPageStore final : public PageStore {
     const std::lock_guard lock(update_mutex_);
     previous_head = head_;
     if (base.commit.lsn < previous_head->GetGeneration().GetBaseLsn()) return;
-    const LayerSet layers(fetcher_, std::move(base));
+    const LayerSet layers(fetch_queue_, std::move(base));
     const std::shared_ptr<PageHistory>& history = previous_head->GetHistory();
     RefreshSnapshots(history->AdvanceBase(layers) ? history : CreateHistory(layers));
   }
@@ -168,16 +197,16 @@ class LayeredPageStore final : public PageStore {
     ASSIGN_OR_RETURN(const TransferPermit permit,
                      AcquireTransferPermit(resources_.transfer_limits->compactions,
                                            pages.cardinality() * base.page_size, context.deadline));
-    const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
-      return layers.ReadPages(page_numbers, CachePolicy::kBypass, context);
+    const auto stream_pages = [&](auto output_sets, const PageBatchConsumer& consumer) {
+      return layers.StreamPages(output_sets, context, consumer);
     };
-    ASSIGN_OR_RETURN(compaction.outputs, UploadPages(base, pages, read_pages, epoch, context));
+    ASSIGN_OR_RETURN(compaction.outputs, UploadPages(base, pages, stream_pages, epoch, context));
     for (const LayerInfo& output : compaction.outputs) byte_count.Increment(output.size_bytes);
     return compaction;
   }
 
   Status UpdateWakePacks(ReadContext& context) override {
-    WakePacks* const packs = fetcher_->GetPacks();
+    WakePacks* const packs = fetch_queue_->GetReader().GetPacks();
     if (!packs) return {};
     const std::shared_ptr<PageHistory> history = GetHistory();
     const std::shared_ptr<Generation> generation = history->GetState().generation;
@@ -196,7 +225,7 @@ class LayeredPageStore final : public PageStore {
   LayerSet GetLayers() { return LoadSnapshot(head_)->GetGeneration().GetLayers(); }
 
   std::shared_ptr<PageHistory> CreateHistory(const LayerSet& base) const {
-    return std::make_shared<PageHistory>(database_id_, base, resources_.cache, resources_.options);
+    return std::make_shared<PageHistory>(database_id_, base, resources_.cache);
   }
 
   bool ShouldCompact(const StoredSnapshot& base) const {
@@ -230,26 +259,26 @@ class LayeredPageStore final : public PageStore {
   // Writes `pages` as layers at the commit of `snapshot`. Stores `entry` with them and completes
   // its link.
   Result<std::vector<LayerInfo>> UploadPages(const StoredSnapshot& snapshot, const PageSet& pages,
-                                             const PageReader& reader, Epoch epoch,
+                                             const PageSource& stream_pages, Epoch epoch,
                                              const ReadContext& context,
                                              EncodedHistoryEntry* entry = nullptr) {
-    LayerWriter writer(store_, *resources_.transfer_limits,
+    LayerWriter writer(store_, *resources_.transfer_limits, resources_.options,
                        {.database_id = snapshot.GetStorageId(database_id_),
                         .epoch = epoch,
                         .lsn = snapshot.commit.lsn,
                         .page_size = snapshot.page_size,
-                        .block_bytes = resources_.options.block_bytes,
+                        .database_page_count = snapshot.commit.page_count,
                         .deadline = context.deadline,
                         .priority = context.priority,
-                        .fetcher = fetcher_.get(),
+                        .cache = &fetch_queue_->GetReader().GetCache(),
                         .trailer = entry ? std::move(entry->bytes) : std::string()});
     std::vector<PageSet> page_sets;
     RunCpuTask(pages.cardinality() * sizeof(PageNumber), [&] {
       page_sets = SplitIntoLayers(pages, snapshot.commit.page_count,
                                   GetPagesPerRange(resources_.options, snapshot.page_size));
     });
-    RETURN_IF_ERROR(StreamPages(page_sets, snapshot.page_size, reader,
-                                [&](const PageBatch& batch) { return writer.AppendBatch(batch); }));
+    RETURN_IF_ERROR(
+        stream_pages(page_sets, [&](const PageBatch& batch) { return writer.AppendBatch(batch); }));
     Result<std::vector<LayerInfo>> layers = writer.FinishLayers();
     if (entry) {
       entry->link.object_id = writer.GetTrailerObjectId();
@@ -261,7 +290,7 @@ class LayeredPageStore final : public PageStore {
   const StorageResources resources_;
   ObjectStore& store_;
   const DatabaseId database_id_;
-  const std::shared_ptr<LayerFetcher> fetcher_;
+  const std::shared_ptr<FetchQueue> fetch_queue_;
 
   // Computed once for each base, because maintenance polls it for every awake database.
   std::atomic<bool> needs_compaction_ = false;

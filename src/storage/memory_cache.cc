@@ -67,7 +67,7 @@ class alignas(64) MemoryCache::Shard {
     if (!tenant) tenant = std::make_unique<Tenant>();
     entry = std::make_unique<Entry>();
     entry->key = key;
-    if (key.kind == CacheKind::kDecodedBlock) entry->segment = kDecoded;
+    if (key.kind == CacheKind::kDecodedPage) entry->segment = kDecoded;
     entry->value = std::move(value);
     entry->size_bytes = size_bytes + kEntryOverheadBytes;
     entry->tenant = tenant.get();
@@ -195,14 +195,14 @@ class alignas(64) MemoryCache::Shard {
     entries_.erase(entries_.find(entry.key));
   }
 
-  bool HasExcessDecodedBlocks() const {
+  bool HasExcessDecodedPages() const {
     return queues_[kDecoded].size_bytes > std::min(kMaxDecodedBytesPerShard, capacity_bytes_ / 8);
   }
 
   // Frees only as much as was inserted, so that the allocator reuses the memory and does not return
   // it to the operating system.
   void EvictBeforeGrowing(size_t previous_size_bytes) {
-    while (HasExcessDecodedBlocks()) DestroyEntry(queues_[kDecoded].entries.front());
+    while (HasExcessDecodedPages()) DestroyEntry(queues_[kDecoded].entries.front());
     while (closed_bytes_ > kMaxClosedBytesPerShard && GetSizeBytes() > previous_size_bytes) {
       auto* const queue =
           std::ranges::find_if(closed_tenants_.front().queues, &Queue<TenantHook>::size_bytes);
@@ -211,7 +211,7 @@ class alignas(64) MemoryCache::Shard {
   }
 
   Entry& SelectEvictionCandidate() {
-    if (HasExcessDecodedBlocks()) return queues_[kDecoded].entries.front();
+    if (HasExcessDecodedPages()) return queues_[kDecoded].entries.front();
     if (queues_[kProtected].size_bytes > capacity_bytes_ / 4 * 3) {
       return queues_[kProtected].entries.front();
     }

@@ -10,8 +10,9 @@
 
 namespace wakedb {
 
-// A kBlock is compressed, as in its layer.
-enum class CacheKind : uint8_t { kPage, kBlock, kDecodedBlock, kIndex, kPack };
+// A kBlock is compressed, as in its layer. A kDecodedPage is a page of a layer that no query has
+// read yet.
+enum class CacheKind : uint8_t { kPage, kBlock, kDecodedPage, kIndex, kPack };
 
 struct CacheKey {
   // The database that reads the entry, so forks share nothing.
@@ -44,7 +45,7 @@ struct CacheValue {
 // loses its own entries first, so its scan evicts neither the hot nor the new entries of others.
 //
 // The first use of memory costs more than decoding a block, so two kinds of entries are evicted
-// before the cache is full (journal/page-cache.md): decoded blocks beyond 256 MiB or an eighth of
+// before the cache is full (journal/page-cache.md): decoded pages beyond 256 MiB or an eighth of
 // the capacity, and the entries of closed databases beyond 1 GiB.
 class MemoryCache {
  public:

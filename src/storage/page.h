@@ -15,6 +15,17 @@ namespace wakedb {
 
 using PageSet = Roaring;
 
+// Names the B-tree of a page by its root page. It is a hint, which only affects where the page is
+// stored. The values from kFirstShape on stand for all trees with one shape of records.
+enum class TreeId : uint32_t {
+  kUnknown = 0,
+  kSchema = 1,
+  kFirstShape = 1U << 31,
+  kMaxValue = UINT32_MAX,
+};
+
+constexpr bool IsRootPage(TreeId id) { return id != TreeId::kUnknown && id < TreeId::kFirstShape; }
+
 // Both bounds are inclusive. The set is empty if `first_page` is above `last_page`.
 inline PageSet MakePageRange(uint64_t first_page, uint64_t last_page) {
   PageSet pages;

@@ -29,14 +29,12 @@ PageReconstruction PlanRedo(PageNumber page_number, PageRef previous_image,
 
 }  // namespace
 
-PageHistory::PageHistory(DatabaseId database_id, LayerSet base, std::shared_ptr<MemoryCache> cache,
-                         const StorageOptions& options)
+PageHistory::PageHistory(DatabaseId database_id, LayerSet base, std::shared_ptr<MemoryCache> cache)
     : database_id_(database_id),
       page_size_(base.GetSnapshot()->page_size),
       cache_(std::move(cache)),
       visible_lsn_(base.GetSnapshot()->commit.lsn),
-      generation_(std::make_shared<Generation>(std::move(base))),
-      read_ahead_detector_(options, page_size_) {}
+      generation_(std::make_shared<Generation>(std::move(base))) {}
 
 PageHistory::~PageHistory() { cache_->ReleasePages(database_id_, id_); }
 

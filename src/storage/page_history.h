@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "storage/generation.h"
-#include "storage/read_ahead.h"
 
 namespace wakedb {
 
@@ -38,12 +37,10 @@ class PageHistory {
     uint64_t tail_bytes = 0;
   };
 
-  PageHistory(DatabaseId database_id, LayerSet base, std::shared_ptr<MemoryCache> cache,
-              const StorageOptions& options);
+  PageHistory(DatabaseId database_id, LayerSet base, std::shared_ptr<MemoryCache> cache);
   ~PageHistory();
 
   uint32_t GetPageSize() const { return page_size_; }
-  ReadAheadDetector& GetReadAheadDetector() { return read_ahead_detector_; }
   State GetState();
 
   // Like PageStore::GetRecordsAfter(), up to `last_lsn`, which is at most the visible LSN.
@@ -99,7 +96,6 @@ class PageHistory {
   // The earlier generations that snapshots may still hold, oldest first, each with the base LSN of
   // its successor.
   std::vector<std::pair<std::weak_ptr<Generation>, Lsn>> retired_generations_;
-  ReadAheadDetector read_ahead_detector_;
 };
 
 }  // namespace wakedb

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "storage/layer_format.h"
+#include "storage/layer/layer_index.h"
 
 namespace wakedb {
 

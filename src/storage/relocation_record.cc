@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/layer_format.h"
 #include "storage/layer_key.h"
 #include "store/partitioned_keys.h"
 

@@ -13,13 +13,13 @@
 
 namespace wakedb {
 
-struct RetainedBlocks;
-
 // An immutable page image of the database's page size.
 using PageRef = std::shared_ptr<const char[]>;
 
 // How long work that a wake pack in flight would make unnecessary is postponed.
 inline constexpr Duration kMaxWakePackWait = 50ms;
+
+inline constexpr uint32_t kReadAheadMissCount = 8;
 
 // Store access on behalf of one request.
 struct ReadContext {
@@ -31,12 +31,11 @@ struct ReadContext {
   uint32_t request_count = 0;
   Duration wait_time{};
 
-  // False while the caller prefetches the exact pages itself.
-  bool allows_read_ahead = true;
+  // The caller's consecutive misses that no prefetch covered. From kReadAheadMissCount on, each
+  // miss also fetches a growing share of its B-tree.
+  uint32_t serial_miss_count = 0;
   // If set, each request that PrefetchPages() starts calls it when it ends, on any worker.
   std::function<void()> handle_completion;
-  // The last blocks read. If the cache evicts them at once, each page would otherwise cost a GET.
-  std::shared_ptr<RetainedBlocks> retained_blocks;
 
   // A SQL connection adds the CPU time of each program, and the pages that it loads into SQLite.
   Duration cpu_time{};
@@ -68,8 +67,11 @@ class Snapshot {
 
   // Returns a hint for prefetches, which may describe another version of the page. Never suspends.
   virtual std::optional<PageOutline> FindPageOutline(PageNumber) const { return std::nullopt; }
-  // Whether a wake pack is in flight, which will add cached pages and outlines.
-  virtual bool AwaitsWakePack() const { return false; }
+  // Returns whether a wake pack is in flight, which will add cached pages and outlines. If so, the
+  // function is called when the last one has arrived, on any worker. It must not suspend.
+  virtual bool SubscribeToWakePacks(std::function<void()> /*handle_arrival*/) const {
+    return false;
+  }
 
   // Brings the pages into memory with parallel requests, and waits for all of them.
   virtual Status FetchPages(std::span<const PageNumber> page_numbers,

@@ -12,20 +12,34 @@ namespace wakedb {
 
 class WakePacks;
 
+// The order of the pages in a new layer. Each includes the previous one's benefits, as far as
+// `layer_index_bytes` allows (journal/layer-layout.md).
+enum class LayerOrder : uint8_t {
+  kPage,
+  // A scan fetches only its own B-tree.
+  kTree,
+  // Also a key range, or a leaf with its overflow pages, is one GET in each layer.
+  kKey,
+};
+
 struct StorageOptions {
   // Bounds the cached pages, blocks and layer indexes of all databases together.
   size_t memory_cache_bytes = 1 * kGiB;
   // A write set with more page bytes than this spills to disk and commits as layers.
   size_t max_write_set_memory_bytes = 8 * kMiB;
-  // Uncompressed size of the unit that a ranged GET reads from a layer.
-  size_t block_bytes = 64 * kKiB;
+  // Uncompressed size of the smallest unit that a ranged GET reads from a layer. It is up to 4
+  // times as much where `layer_index_bytes` requires that.
+  size_t block_bytes = 16 * kKiB;
+  LayerOrder layer_order = LayerOrder::kKey;
+  // The target for the indexes of one database's layers together. Every wake transfers them.
+  size_t layer_index_bytes = 768 * kKiB;
   // How a log record stores a changed page. Every node reads all encodings.
   PageEncoding page_encoding = PageEncoding::kXor;
   // Uncompressed size of the page range that one base layer covers.
   size_t base_layer_bytes = 64 * kMiB;
   // Reads adjacent blocks of a layer with one GET.
   bool merge_adjacent_blocks = true;
-  // Prefetches a growing window after sequential cache misses.
+  // Prefetches a growing share of a B-tree after serial misses that runahead did not predict.
   bool read_ahead = true;
   // Bound the encoded pages of the two wake packs. 0 disables a pack (journal/wake-pack.md).
   size_t working_set_pack_bytes = 1536 * kKiB;

@@ -1,6 +1,6 @@
 add_wakedb_test(sql wakedb_test_support wakedb_bench)
 
-# These print the tables of journal/checkpoint-runahead.md and journal/page-outlines.md.
+# These print the tables of journal/checkpoint-runahead.md and journal/page-outlines.md and journal/layer-layout.md.
 add_library(sql_experiments STATIC experiments/operations.cc test_database.cc)
 target_link_libraries(sql_experiments PUBLIC wakedb_test_support wakedb_bench GTest::gmock)
 add_executable(runahead_experiments experiments/main.cc)

@@ -6,7 +6,8 @@ namespace {
 
 // A database of one layer with two blocks, whose index is read from the store.
 struct DamagedDatabase : ModeledPageStore {
-  DamagedDatabase() {
+  DamagedDatabase()
+      : ModeledPageStore({.block_bytes = 4 * kPageSize, .layer_order = LayerOrder::kPage}) {
     LoadPages(1, 8);
     StoredSnapshot base = *pages->GetBase();
     base.layers[0].inline_index.clear();

@@ -1,4 +1,3 @@
-#include "storage/layer_format.h"
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
@@ -81,30 +80,6 @@ SIMULATED_TEST(DatabaseFileTest, LargeImportNeedsAPermitButNoBackgroundUpload) {
   limits.imports.ReleasePermit();
   EXPECT_TRUE(GetValueOrAbort(ExportToString(store, GetValueOrAbort(import_file()))) == file);
   EXPECT_TRUE(limits.imports.AcquirePermit(GetTime()));
-}
-
-SIMULATED_TEST(DatabaseFileTest, OnlyLayersOfIndexPagesHaveSmallBlocks) {
-  ModeledPageStore database;
-  const std::string file = BuildSqliteFile(R"(PRAGMA page_size = 512;
-      CREATE TABLE keys(key PRIMARY KEY) WITHOUT ROWID; CREATE TABLE copies(key);
-      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 20000)
-      INSERT INTO keys SELECT id FROM ids; INSERT INTO copies SELECT key FROM keys)");
-  ASSERT_OK_AND_ASSIGN(const StoredSnapshot snapshot,
-                       ImportDatabaseFile(database.store, database.id, MakeByteSource(file), kGiB,
-                                          MakeSmallOptions()));
-  const auto get_pages_per_block = [&](PageNumber page_number) {
-    const LayerInfo& layer =
-        *std::ranges::lower_bound(snapshot.layers, page_number, {}, &LayerInfo::last_page);
-    return DecodeLayerIndex(layer, kPageSize, layer.inline_index).value().pages_per_block;
-  };
-  EXPECT_EQ(get_pages_per_block(100), 1);
-  EXPECT_EQ(get_pages_per_block(500), 4);
-  std::string exported;
-  ASSERT_OK(ExportDatabaseFile(database.store, snapshot, [&](std::string_view bytes) {
-    exported += bytes;
-    return Status();
-  }));
-  EXPECT_TRUE(exported == file);
 }
 
 }  // namespace

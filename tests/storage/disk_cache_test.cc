@@ -1,7 +1,8 @@
 #include "storage/disk_cache.h"
 
 #include "runtime/simulation/simulation.h"
-#include "storage/layer_set.h"
+#include "storage/layer/layer_set.h"
+#include "storage/layer_key.h"
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
@@ -9,12 +10,11 @@ namespace {
 
 // Reads page 1 with an empty memory cache, and returns the number of GETs.
 size_t CountGets(ModeledPageStore& database, const std::shared_ptr<DiskCache>& cache) {
-  const LayerSet layers(std::make_shared<LayerFetcher>(database.store, database.id,
-                                                       std::make_shared<MemoryCache>(kMiB),
-                                                       MakeSmallOptions(), nullptr, cache),
-                        *database.pages->GetBase());
+  const LayerSet layers(
+      std::make_shared<FetchQueue>(database.store, database.id, std::make_shared<MemoryCache>(kMiB),
+                                   MakeSmallOptions(), nullptr, cache),
+      *database.pages->GetBase());
   database.store.get_count = 0;
-  database.context = {kNoDeadline};  // A reader retains its last blocks.
   const auto images =
       GetValueOrAbort(layers.ReadPages(std::array{1U}, CachePolicy::kFill, database.context));
   EXPECT_EQ(std::string_view(images[0].get(), kPageSize), database.model[0]);

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "storage/layer_format.h"
+#include "storage/layer/block_format.h"
 #include "storage/layer_key.h"
 #include "storage/page_delta.h"
 #include "tests/storage/storage_fixture.h"
@@ -48,7 +48,7 @@ TEST(FormatTest, StoredSnapshotIsPinned) {
 }
 
 // Compressed bytes may differ between zstd versions, so this pins the decoder.
-TEST(FormatTest, DecodesPinnedLayer) {
+TEST(FormatTest, DecodesPinnedLayerOfVersion1) {
   std::string block =
       absl::HexStringToBytes("2c65364197e21b141728b52ffd6000036d0000186161620200fc4015fb2ac002");
   block.resize(256);
@@ -59,14 +59,19 @@ TEST(FormatTest, DecodesPinnedLayer) {
                   .last_page = 9,
                   .size_bytes = block.size() + index_bytes.size(),
                   .page_count = 2};
-  ASSERT_OK_AND_ASSIGN(const LayerIndex index, DecodeLayerIndex(layer, kPageSize, index_bytes));
-  EXPECT_EQ(index.pages.BuildPageSet().toString(), "{2,9}");
-  EXPECT_EQ(GetValueOrAbort(DecodeBlock(kLayerId, index, 0, block)),
-            std::string(kPageSize, 'a') + std::string(kPageSize, 'b'));
+  ASSERT_OK_AND_ASSIGN(const LayerIndex index,
+                       LayerIndex::DecodeIndex(layer, kPageSize, index_bytes));
+  EXPECT_EQ(index.GetPages().BuildPageSet().toString(), "{2,9}");
+  EXPECT_TRUE(HasValidChecksum(index.GetFingerprint(), 0, block));
+  BlockReader reader(kLayerId, index, block);
+  for (const auto& [page_number, byte] : {std::pair(2, 'a'), std::pair(9, 'b')}) {
+    ASSERT_OK_AND_ASSIGN(const PageRef image, reader.DecodePage(page_number));
+    EXPECT_EQ(std::string_view(image.get(), kPageSize), std::string(kPageSize, byte));
+  }
 
-  EXPECT_ERROR(DecodeLayerIndex(layer, 2 * kPageSize, index_bytes), ErrorCode::kCorrupt);
+  EXPECT_ERROR(LayerIndex::DecodeIndex(layer, 2 * kPageSize, index_bytes), ErrorCode::kCorrupt);
   --layer.last_page;
-  EXPECT_ERROR(DecodeLayerIndex(layer, kPageSize, index_bytes), ErrorCode::kCorrupt);
+  EXPECT_ERROR(LayerIndex::DecodeIndex(layer, kPageSize, index_bytes), ErrorCode::kCorrupt);
 }
 
 TEST(FormatTest, KeepsTheSmallestInlineIndexes) {

@@ -29,7 +29,6 @@ SIMULATED_TEST(LayerSetTest, RepeatedLookupSkipsTheIndexesOfNewerLayers) {
   OpenWithSparseLayer(database);
   for (const size_t expected_get_count : {2, 1}) {
     database.store.get_count = 0;
-    database.context.retained_blocks.reset();
     ASSERT_OK(database.ReadPage(20));
     EXPECT_EQ(database.store.get_count, expected_get_count);
     database.engine->DropCachedData(database.id);

@@ -48,7 +48,7 @@ TEST_F(MemoryCacheTest, LimitsDecodedBlocksToAnEighthOfTheCapacity) {
   InsertPages(1, 500);
   const size_t page_bytes = cache_.GetSizeBytes();
   const auto make_key = [](uint32_t position) {
-    return CacheKey{.database_id = {0, 1}, .position = position, .kind = CacheKind::kDecodedBlock};
+    return CacheKey{.database_id = {0, 1}, .position = position, .kind = CacheKind::kDecodedPage};
   };
   for (uint32_t position = 0; position <= kCapacityEntries; ++position) {
     cache_.InsertEntry(make_key(position), {std::make_shared<int>()}, kEntryBytes);

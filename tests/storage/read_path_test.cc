@@ -54,7 +54,7 @@ SIMULATED_TEST(ReadPathTest, MergesNearbyBlocks) {
     ASSERT_OK(
         snapshot->FetchPages(std::vector<PageNumber>{9, 1, 40, 5, 6, 1, 250}, database.context));
     EXPECT_EQ(database.store.get_count, merge_adjacent_blocks ? 2 : 5);
-    EXPECT_EQ(snapshot->FindCachedPage(20), nullptr);
+    EXPECT_EQ(snapshot->FindCachedPage(20) != nullptr, merge_adjacent_blocks);
     EXPECT_EQ(database.context.round_count, 1);
     EXPECT_NE(snapshot->FindCachedPage(9), nullptr);
   }
@@ -108,29 +108,23 @@ SIMULATED_TEST(ReadPathTest, OnlyABurstPostponesItsHedges) {
   EXPECT_EQ(postponed_count, 100);
 }
 
-SIMULATED_TEST(ReadPathTest, ReadAheadHidesTheLatencyOfAScan) {
-  const auto time_scan = [](bool read_ahead) {
+SIMULATED_TEST(ReadPathTest, ReadAheadBoundsTheSerialMissesOfAnyOrder) {
+  constexpr PageNumber kPageCount = 4001;
+  const auto count_rounds = [&](bool read_ahead, PageNumber stride) {
     StorageOptions options = MakeSmallOptions();
     options.read_ahead = read_ahead;
     ModeledPageStore database(options);
-    database.LoadPages(1, 4000);
-    database.store.latency = 25ms;
-    const TimePoint start_time = GetTime();
-    EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
-    return GetTime() - start_time;
+    database.LoadPages(1, kPageCount);
+    for (PageNumber i = 0; i < kPageCount; ++i) {
+      database.context.serial_miss_count = database.context.round_count;
+      EXPECT_OK(database.ReadPage(1 + i * stride % kPageCount));
+    }
+    return database.context.round_count;
   };
-  EXPECT_GE(time_scan(false), 1000 * 25ms);
-  EXPECT_LE(time_scan(true), 15 * 25ms);
-}
-
-SIMULATED_TEST(ReadPathTest, ReadAheadHidesTheLatencyOfADescendingScan) {
-  ModeledPageStore database(MakeSmallOptions());
-  database.LoadPages(1, 4000);
-  database.store.latency = 25ms;
-  const TimePoint start_time = GetTime();
-  for (PageNumber page_number = 4000; page_number > 0; --page_number)
-    ASSERT_OK(database.ReadPage(page_number));
-  EXPECT_LE(GetTime() - start_time, 15 * 25ms);
+  EXPECT_GE(count_rounds(false, 1), kPageCount / 4);
+  for (const PageNumber stride : {1U, kPageCount - 1, 1237U}) {
+    EXPECT_LE(count_rounds(true, stride), kReadAheadMissCount + 16) << stride;
+  }
 }
 
 SIMULATED_TEST(ReadPathTest, QueryRetriesAfterJoiningAShedPrefetch) {
@@ -212,7 +206,7 @@ SIMULATED_TEST(ReadPathTest, WorkingSetExcludesPagesReadByFlushesAndPrefetches) 
   EXPECT_THAT(database.pages->ListWorkingSet(), testing::ElementsAre(30, 50));
 }
 
-SIMULATED_TEST(ReadPathTest, ReaderFetchesABlockOnceEvenIfTheCacheEvictsIt) {
+SIMULATED_TEST(ReadPathTest, ReadSucceedsEvenIfTheCacheEvictsItsBlock) {
   StorageOptions options = MakeSmallOptions();
   options.memory_cache_bytes = options.block_bytes;
   options.read_ahead = false;
@@ -221,9 +215,8 @@ SIMULATED_TEST(ReadPathTest, ReaderFetchesABlockOnceEvenIfTheCacheEvictsIt) {
   database.CommitPages({2, 4, 6, 8});
   database.FlushTail();
   database.ReopenWithoutCache();
-  for (PageNumber page_number = 1; page_number <= 8; ++page_number)
-    ASSERT_OK(database.ReadPage(page_number));
-  EXPECT_EQ(database.store.get_count, 3);
+  EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+  EXPECT_EQ(database.store.get_count, 8);
 }
 
 }  // namespace

@@ -105,6 +105,8 @@ std::unique_ptr<WriteSet> ModeledPageStore::WriteRandomPages(
   for (const PageNumber page_number : page_numbers) {
     if (model.size() < page_number) model.resize(page_number, std::string(kPageSize, '\0'));
     model[page_number - 1] = GenerateRandomBytes(kPageSize);
+    // Without B-tree pages, layers are in page order.
+    model[page_number - 1][page_number == 1 ? kDatabaseHeaderBytes : 0] = 0;
     EXPECT_OK(write_set->WritePage(page_number, model[page_number - 1]));
   }
   return write_set;

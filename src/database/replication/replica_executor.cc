@@ -32,7 +32,9 @@ class CachedSnapshot final : public Snapshot {
   std::optional<PageOutline> FindPageOutline(PageNumber page_number) const override {
     return snapshot_->FindPageOutline(page_number);
   }
-  bool AwaitsWakePack() const override { return snapshot_->AwaitsWakePack(); }
+  bool SubscribeToWakePacks(std::function<void()> handle_arrival) const override {
+    return snapshot_->SubscribeToWakePacks(std::move(handle_arrival));
+  }
 
   Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const override {
     if (may_fetch_) return snapshot_->ReadPage(page_number, context);

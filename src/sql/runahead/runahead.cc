@@ -14,13 +14,11 @@ constexpr Duration kStartDelay = 200us;
 // pass's CPU time, so that one pass serves several arrivals. The last arrival has no delay.
 constexpr Duration kMinArrivalDelay = 3ms;
 constexpr int kArrivalDelayFactor = 16;
-constexpr Duration kPackPollInterval = 1ms;
 // More misses than a lookup has always start a pass.
 constexpr size_t kMaxSkippedMissCount = 2;
 // After this many serial misses, a second pass assumes that filters reject their rows. After more,
 // the storage reads ahead by itself.
 constexpr size_t kRejectingPassMissCount = 4;
-constexpr size_t kReadAheadMissCount = 8;
 
 // The missing pages of one pass. Each pass that reaches the limit doubles it.
 constexpr size_t kInitialWindowPageCount = 4096;
@@ -78,9 +76,9 @@ class Runahead::PassScheduler {
                                       : GetArrivalPassTime();
       if (now < pass_time) {
         pending_->changed.WaitForNotification(lock, pass_time);
-      } else if (now < pack_deadline_ && connection.snapshot.AwaitsWakePack()) {
+      } else if (now < pack_deadline_ && SubscribeToWakePacks(connection.snapshot)) {
         // A pass would request pages that the pack holds, and would lack its outlines.
-        pending_->changed.WaitForNotification(lock, now + kPackPollInterval);
+        pending_->changed.WaitForNotification(lock, pack_deadline_);
       } else {
         lock.unlock();
         const bool has_found_pages = RunPass(page_number, connection, context);
@@ -99,6 +97,13 @@ class Runahead::PassScheduler {
   }
 
  private:
+  bool SubscribeToWakePacks(const Snapshot& snapshot) const {
+    return snapshot.SubscribeToWakePacks([pending = pending_] {
+      const std::lock_guard lock(pending->mutex);
+      pending->changed.NotifyOne();
+    });
+  }
+
   // Needs the mutex of `pending_`.
   TimePoint GetArrivalPassTime() const {
     if (!has_dependent_reads_ || !pending_->arrival_time) return kNoDeadline;
@@ -216,9 +221,7 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   ++statement_.read_count;
   // With an expired deadline a hit needs no second lookup, and a miss starts its request.
   ReadContext probe_context{TimePoint(), context.priority};
-  probe_context.retained_blocks = context.retained_blocks;
-  probe_context.allows_read_ahead = context.allows_read_ahead =
-      statement_.serial_miss_count >= kReadAheadMissCount;
+  probe_context.serial_miss_count = context.serial_miss_count = statement_.serial_miss_count;
   Result<PageRef> page = snapshot.ReadPage(page_number, probe_context);
   context.request_count += probe_context.request_count;
   if (!page.HasError(ErrorCode::kTimeout)) {

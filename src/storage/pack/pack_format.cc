@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/envelope.h"
-#include "storage/layer_format.h"
+#include "storage/layer_key.h"
 #include "storage/pack/page_codec.h"
 #include "store/partitioned_keys.h"
 
@@ -41,9 +41,8 @@ std::string MakePackKey(PackKind kind, std::string_view database_name) {
   return MakePartitionedKey(fmt::format("{}{}", GetPackPrefix(kind), database_name));
 }
 
-const PackedLayer* PackDirectory::FindLayer(const LayerId& id) const {
-  const auto layer =
-      std::ranges::find(layers, ComputeLayerFingerprint(id), &PackedLayer::fingerprint);
+const PackedLayer* PackDirectory::FindLayer(uint64_t fingerprint) const {
+  const auto layer = std::ranges::find(layers, fingerprint, &PackedLayer::fingerprint);
   return layer == layers.end() ? nullptr : &*layer;
 }
 

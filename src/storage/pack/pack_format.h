@@ -25,6 +25,12 @@ inline constexpr size_t kMaxPackedIndexBytes = 2 * kMiB;
 std::string_view GetPackPrefix(PackKind kind);
 std::string MakePackKey(PackKind kind, std::string_view database_name);
 
+// A part of a pack's data, which `data` keeps alive.
+struct PackedBytes {
+  SharedBytes data;
+  std::string_view bytes;
+};
+
 struct PackedLayer {
   uint64_t fingerprint = 0;
   // 0 if the pack does not hold the layer's index.
@@ -65,7 +71,7 @@ struct PackDirectory {
   bool is_partial = false;
 
   // Both return null if there is no such entry.
-  const PackedLayer* FindLayer(const LayerId& id) const;
+  const PackedLayer* FindLayer(uint64_t fingerprint) const;
   const PackedPage* FindPage(PageNumber page_number) const;
 
   WAKEDB_FIELDS(page_count, layers, pages, outline_groups, is_partial)

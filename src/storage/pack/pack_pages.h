@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "storage/layer_set.h"
+#include "storage/layer/layer_set.h"
 #include "storage/pack/pack_format.h"
 
 namespace wakedb {

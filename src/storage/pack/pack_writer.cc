@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/layer_key.h"
 #include "storage/pack/pack_pages.h"
 #include "storage/pack/tree_pack_builder.h"
 
@@ -30,7 +31,7 @@ bool IsTreePackDue(const LayerSet& layers, const PackDirectory* directory) {
   if (base.commit.page_count < kMinTreePackPageCount) return false;
   if (!directory || directory->is_partial) return true;
   const auto needs_index = [&](const LayerInfo& layer) {
-    return layer.inline_index.empty() && !directory->FindLayer(layer.id);
+    return layer.inline_index.empty() && !directory->FindLayer(ComputeLayerFingerprint(layer.id));
   };
   if (std::ranges::any_of(base.layers, needs_index) ||
       base.commit.page_count > directory->page_count + directory->page_count / kTreeChangeDivisor) {

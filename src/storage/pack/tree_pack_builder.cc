@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <deque>
+#include <numeric>
 
 #include "storage/btree_page.h"
+#include "storage/layer_key.h"
 #include "storage/pack/outline_codec.h"
 #include "storage/pack/pack_pages.h"
 #include "storage/pack/tree_survey.h"
@@ -69,25 +71,21 @@ class TreePackBuilder {
 
   Status AddIndexes() {
     const std::vector<LayerInfo>& layers = layers_.GetSnapshot()->layers;
-    std::vector<const LayerInfo*> selected;
-    selected.reserve(layers.size());
-    for (const LayerInfo& layer : layers) selected.push_back(&layer);
+    std::vector<size_t> selected(layers.size());
+    std::iota(selected.begin(), selected.end(), 0);
     // The share of lookups that need an index is proportional to its layer's page span.
-    std::ranges::stable_sort(selected, {}, [](const LayerInfo* layer) {
-      return static_cast<double>(layer->index_size_bytes) / layer->GetPageSpan();
+    std::ranges::stable_sort(selected, {}, [&](size_t i) {
+      return static_cast<double>(layers[i].index_size_bytes) / layers[i].GetPageSpan();
     });
     size_t total_bytes = 0;
-    std::erase_if(selected, [&](const LayerInfo* layer) {
-      total_bytes += layer->index_size_bytes;
+    std::erase_if(selected, [&](size_t i) {
+      total_bytes += layers[i].index_size_bytes;
       return total_bytes > kMaxPackedIndexBytes;
     });
     ASSIGN_OR_RETURN(const auto indexes, layers_.ReadIndexes(selected, context_));
-    RunBlocking([&] {
-      for (size_t i = 0; i < selected.size(); ++i) {
-        builder_.AddIndex(selected[i] - layers.data(),
-                          EncodeLayerIndex(selected[i]->id, *indexes[i]));
-      }
-    });
+    for (size_t i = 0; i < selected.size(); ++i) {
+      builder_.AddIndex(selected[i], indexes[i]->GetEncodedBytes());
+    }
     return {};
   }
 
@@ -121,8 +119,8 @@ class TreePackBuilder {
     ASSIGN_OR_RETURN(const std::vector<size_t> layer_indexes,
                      layers_.FindSourceLayers(page_numbers, context_));
     for (size_t i = 0; i < batch.size(); ++i) {
-      if (batch[i].IsExact() ||
-          !previous->FindLayer(layers_.GetSnapshot()->layers[layer_indexes[i]].id)) {
+      if (batch[i].IsExact() || !previous->FindLayer(ComputeLayerFingerprint(
+                                    layers_.GetSnapshot()->layers[layer_indexes[i]].id))) {
         continue;
       }
       batch[i].outline = packs_.FindStoredOutline(*previous, page_numbers[i]);

@@ -44,22 +44,27 @@ void WakePacks::StartFetches(ObjectStore& store) {
     SpawnFiber([this, self = shared_from_this(), kind] {
       // Without the pack, reads use the layers.
       std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
-      const std::lock_guard completion_lock(mutex_);
-      --pending_count_;
-      changed_.NotifyAll();
+      FinishFetch();
     });
   }
 }
 
-size_t WakePacks::GetPendingFetchCount() {
-  const std::lock_guard lock(mutex_);
-  return pending_count_;
+void WakePacks::FinishFetch() {
+  std::unique_lock lock(mutex_);
+  const size_t pending_count = --pending_count_;
+  changed_.NotifyAll();
+  while (auto entry = arrival_handlers_.extract(pending_count)) {
+    lock.unlock();
+    entry.mapped()();
+    lock.lock();
+  }
 }
 
-size_t WakePacks::WaitForFetch(size_t pending_count, const bool& is_done) {
-  std::unique_lock lock(mutex_);
-  changed_.WaitUntil(lock, kNoDeadline, [&] { return pending_count_ < pending_count || is_done; });
-  return pending_count_;
+bool WakePacks::SubscribeToArrival(size_t pending_count, std::function<void()> handle_arrival) {
+  const std::lock_guard lock(mutex_);
+  if (pending_count_ <= pending_count) return false;
+  arrival_handlers_.emplace(pending_count, std::move(handle_arrival));
+  return true;
 }
 
 bool WakePacks::WaitForAnyPack(TimePoint deadline) {
@@ -75,11 +80,6 @@ void WakePacks::WaitForTreePack(TimePoint deadline) {
                      [&] { return pending_count_ == 0 || slots_[kTreePack].directory; });
 }
 
-void WakePacks::NotifyWaiters() {
-  const std::lock_guard lock(mutex_);
-  changed_.NotifyAll();
-}
-
 std::shared_ptr<const PackDirectory> WakePacks::GetDirectory(PackKind kind) {
   const std::lock_guard lock(mutex_);
   return slots_[kind].directory;
@@ -93,11 +93,12 @@ SharedBytes WakePacks::FindData(PackKind kind, const PackDirectory& directory) {
   return std::static_pointer_cast<const std::string>(cache_->PeekEntry(slot.data_key).data);
 }
 
-std::string WakePacks::FindIndex(const LayerId& id) {
+PackedBytes WakePacks::FindIndex(uint64_t fingerprint) {
   const auto directory = GetDirectory(kTreePack);
-  const PackedLayer* layer = directory ? directory->FindLayer(id) : nullptr;
+  const PackedLayer* layer = directory ? directory->FindLayer(fingerprint) : nullptr;
   const SharedBytes data = layer ? FindData(kTreePack, *directory) : nullptr;
-  return data ? data->substr(layer->index_offset, layer->index_size) : std::string();
+  if (!data) return {};
+  return {data, std::string_view(*data).substr(layer->index_offset, layer->index_size)};
 }
 
 std::optional<PageOutline> WakePacks::FindStoredOutline(const PackDirectory& directory,

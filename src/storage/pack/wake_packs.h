@@ -26,11 +26,10 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // Fetches the packs in the background, unless the previous call named the same store. Never
   // suspends.
   void StartFetches(ObjectStore& store);
-  size_t GetPendingFetchCount();
-  // Waits until `is_done` is true or fewer than `pending_count` fetches are pending. Returns how
-  // many are. Whoever sets `is_done` runs on the same worker and calls NotifyWaiters().
-  size_t WaitForFetch(size_t pending_count, const bool& is_done);
-  void NotifyWaiters();
+  size_t GetPendingFetchCount() const { return pending_count_; }
+  // Returns false if at most `pending_count` fetches are pending. Otherwise `handle_arrival` is
+  // called once that is so, on any worker. It must not suspend.
+  bool SubscribeToArrival(size_t pending_count, std::function<void()> handle_arrival);
   // Waits until a pack is loaded or no fetch is pending. Returns false at the deadline.
   bool WaitForAnyPack(TimePoint deadline);
   // Waits until the tree pack is loaded or no fetch is pending.
@@ -40,8 +39,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   std::shared_ptr<const PackDirectory> GetDirectory(PackKind kind);
   // Null if the data was evicted, or if `directory` has been replaced.
   SharedBytes FindData(PackKind kind, const PackDirectory& directory);
-  // Returns the encoded index of the layer, or an empty string.
-  std::string FindIndex(const LayerId& id);
+  // Returns the encoded index of the layer, or no bytes.
+  PackedBytes FindIndex(uint64_t fingerprint);
   // `directory` is that of the tree pack.
   std::optional<PageOutline> FindStoredOutline(const PackDirectory& directory,
                                                PageNumber page_number);
@@ -61,6 +60,7 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
     CacheKey data_key;
   };
 
+  void FinishFetch();
   void LoadPack(PackKind kind, std::string bytes);
 
   const std::string database_name_;
@@ -71,7 +71,10 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
 
   std::mutex mutex_;
   ConditionVariable changed_;
-  size_t pending_count_ = 0;
+  // Written under `mutex_`.
+  std::atomic<size_t> pending_count_ = 0;
+  // By the `pending_count` that they wait for.
+  std::multimap<size_t, std::function<void()>> arrival_handlers_;
   std::array<Slot, kPackKinds.size()> slots_;
 };
 

@@ -28,14 +28,14 @@ std::unique_ptr<bench::Dataset> LoadDataset(TestDatabase& database) {
       .value();
 }
 
-void RunOperation(TestSession& session, const bench::Operation& operation) {
+void RunOperation(TestSession& session, const bench::Operation& operation, const char* end_sql) {
   Program transaction = MakeProgram({"BEGIN"});
   for (const bench::Query& query : operation.queries) {
     const Step& step = transaction.steps.emplace_back(MakeStep(query));
     WAKEDB_CHECK(operation.IsWrite() ||
                  session.RunStep(step).rows.size() == query.expected_rows.size());
   }
-  transaction.steps.push_back({.sql = "ROLLBACK"});
+  transaction.steps.push_back({.sql = end_sql});
   if (operation.IsWrite()) session.RunProgram(transaction);
 }
 

@@ -12,7 +12,8 @@ Step MakeStep(const bench::Query& query);
 // `database` holds a file of `wakedb-bench generate`.
 std::unique_ptr<bench::Dataset> LoadDataset(TestDatabase& database);
 
-// Checks the number of rows of a read, and rolls back a write.
-void RunOperation(TestSession& session, const bench::Operation& operation);
+// Checks the number of rows of a read, and ends a write with `end_sql`.
+void RunOperation(TestSession& session, const bench::Operation& operation,
+                  const char* end_sql = "ROLLBACK");
 
 }  // namespace wakedb

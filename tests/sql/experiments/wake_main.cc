@@ -13,6 +13,7 @@
 #include "storage/manifest.h"
 #include "storage/pack/pack_format.h"
 #include "store/scheduled_store.h"
+#include "tests/sql/experiments/layout.h"
 #include "tests/sql/experiments/operations.h"
 
 namespace wakedb {
@@ -22,17 +23,18 @@ constexpr char kManifestKey[] = "0/manifest";
 constexpr size_t kWakesPerPreviousPeriod = 100;
 
 struct Configuration {
-  StorageOptions storage{.memory_cache_bytes = 256 * kMiB};
+  StorageOptions storage;
+  std::string profile = "s3";
   SqlOptions sql{.read_statement_timeout = 1h};
   StoreSchedulerOptions scheduler;
   size_t wake_count = 3000;
   std::vector<double> class_weights = {30, 30, 20, 10, 10};
 };
 
-Configuration ParseConfiguration(const std::string& line, size_t block_bytes) {
-  Configuration configuration;
-  configuration.storage.block_bytes = block_bytes;
+Configuration ParseConfiguration(const std::string& line, const StorageOptions& storage) {
+  Configuration configuration{.storage = storage};
   CLI::App parser;
+  parser.add_option("--profile", configuration.profile);
   parser.add_option("--count", configuration.wake_count);
   parser.add_option("--mix", configuration.class_weights)
       ->delimiter(',')
@@ -81,10 +83,15 @@ class WakeExperiment {
     }
     const double count = configuration_.wake_count;
     bucket_.SetProfile("local");
-    const auto pack =
-        bucket_.GetObject(MakePackKey(kTreePack, TestDatabase::kName), {}, {kNoDeadline});
-    fmt::print(" {:.1f} | {:.2f} | {} |\n", get_count_ / count, get_bytes_ / count / 1e6,
-               pack ? pack->bytes.size() / 1000 : 0);
+    fmt::print(" {:.1f} | {:.1f} | {:.2f} | {:.2f} |", layer_usage_.store_request_count / count,
+               get_count_ / count, layer_usage_.store_read_bytes / count / 1e6,
+               get_bytes_ / count / 1e6);
+    for (const PackKind kind : kPackKinds) {
+      const auto pack =
+          bucket_.GetObject(MakePackKey(kind, TestDatabase::kName), {}, {kNoDeadline});
+      fmt::print(" {} |", pack ? pack->bytes.size() / 1000 : 0);
+    }
+    fmt::print("\n");
     std::fflush(stdout);
   }
 
@@ -104,7 +111,7 @@ class WakeExperiment {
   }
 
   void MeasureWake(const bench::WakeVariant& variant, const bench::Operation& operation) {
-    bucket_.SetProfile("standard");
+    bucket_.SetProfile(configuration_.profile);
     const StoreStatistics start = bucket_.GetStatistics();
     const TimePoint start_time = GetTime();
     database_.ReopenWithPacks(*store_, base_, configuration_.storage);
@@ -113,6 +120,7 @@ class WakeExperiment {
     RunOperation(session, operation);
     latencies_[variant.class_index].RecordValue((GetTime() - start_time).count());
     SleepFor(3s);  // Longer than a stalled request.
+    layer_usage_ += database_.GetPages().GetStoreUsage();
     get_count_ += bucket_.GetStatistics().get_count - start.get_count;
     get_bytes_ += bucket_.GetStatistics().get_bytes - start.get_bytes;
   }
@@ -124,6 +132,7 @@ class WakeExperiment {
   const StoredSnapshot base_;
   const std::shared_ptr<ObjectStore> store_;
   std::array<bench::Histogram, bench::kWakeClassCount> latencies_;
+  Usage layer_usage_;
   uint64_t get_count_ = 0;
   uint64_t get_bytes_ = 0;
 };
@@ -152,13 +161,17 @@ void LoadStoredDatabase(const std::filesystem::path& bucket_directory, std::stri
   database.ReopenWithPacks(bucket, stored->manifest.snapshot, {});
 }
 
-void RunExperiments(TestDatabase& database, size_t block_bytes) {
+void RunExperiments(TestDatabase& database, const StorageOptions& storage, size_t write_count) {
   const auto dataset = LoadDataset(database);
+  if (write_count > 0) WriteHistory(database, *dataset, write_count);
+  PrintLayout(database, storage);
   const SharedBytes manifest = ShareBytes(SerializeValue(*database.GetPages().GetBase()));
   WAKEDB_CHECK(database.GetBucket()->PutObject(kManifestKey, manifest, {}, {kNoDeadline}));
-  fmt::print("| Options | W1 | W2 | W3 | W4 | W5 before its commit | GETs | MB | Tree pack KB |\n");
+  fmt::print(
+      "| Options | W1 | W2 | W3 | W4 | W5 before its commit | Layer GETs | All GETs | Layer MB | "
+      "All MB | Working set KB | Tree pack KB |\n");
   for (std::string line; std::getline(std::cin, line);) {
-    WakeExperiment(database, *dataset, ParseConfiguration(line, block_bytes)).PrintRow(line);
+    WakeExperiment(database, *dataset, ParseConfiguration(line, storage)).PrintRow(line);
   }
 }
 
@@ -168,24 +181,31 @@ void RunExperiments(TestDatabase& database, size_t block_bytes) {
 int main(int argument_count, char** arguments) {
   CLI::App parser("Measures each line of standard input, such as `--runahead=false --count 1000`.");
   std::string path;
-  size_t block_bytes = wakedb::StorageOptions().block_bytes;
+  wakedb::StorageOptions storage{.memory_cache_bytes = 4 * wakedb::kGiB};
+  auto format_level = wakedb::FormatLevel::kNewest;
+  storage.get_format_level = [&] { return format_level; };
+  size_t write_count = 0;
   std::string database_name;
   parser.add_option("source", path, "A dataset file, or with --database a copy of a bucket")
       ->required()
       ->check(CLI::ExistingPath);
   parser.add_option("--database", database_name, "Measure this database with its stored layers");
-  parser.add_option("--block-bytes", block_bytes);
+  parser.add_option("--history-writes", write_count, "Random write transactions before the wakes");
+  parser.add_option("--format-level", format_level);
+  parser.add_option("--block-bytes", storage.block_bytes);
+  parser.add_option("--layer-order", storage.layer_order, "0 by page, 1 by tree, 2 by key");
+  parser.add_option("--layer-index-bytes", storage.layer_index_bytes);
   CLI11_PARSE(parser, argument_count, arguments);
   wakedb::RunSimulation(1, [&](wakedb::Simulation&) {
     if (database_name.empty()) {
       wakedb::VisitFileBytes(path, [&](std::string_view bytes) {
-        wakedb::TestDatabase database(bytes, 0, {.block_bytes = block_bytes});
-        wakedb::RunExperiments(database, block_bytes);
+        wakedb::TestDatabase database(bytes, 0, storage);
+        wakedb::RunExperiments(database, storage, write_count);
       });
     } else {
       wakedb::TestDatabase database;
       wakedb::LoadStoredDatabase(path, database_name, database);
-      wakedb::RunExperiments(database, block_bytes);
+      wakedb::RunExperiments(database, storage, write_count);
     }
   });
 }

@@ -24,6 +24,8 @@ class PageRuns {
   std::optional<uint32_t> FindOrdinal(PageNumber page_number) const;
   uint32_t GetPageCount() const { return end_.ordinal; }
   PageNumber GetLastPage() const { return end_.previous_page; }
+  // Returns up to `max_count` pages, from the one with `first_ordinal` pages below it.
+  std::vector<PageNumber> ListPages(uint32_t first_ordinal, size_t max_count) const;
   PageSet BuildPageSet() const;
   size_t GetMemoryBytes() const;
 

@@ -1,4 +1,4 @@
-#include "storage/page_runs.h"
+#include "storage/layer/page_runs.h"
 
 #include <algorithm>
 
@@ -109,6 +109,21 @@ std::optional<uint32_t> PageRuns::FindOrdinal(PageNumber page_number) const {
     return false;
   });
   return result;
+}
+
+std::vector<PageNumber> PageRuns::ListPages(uint32_t first_ordinal, size_t max_count) const {
+  std::vector<PageNumber> page_numbers;
+  const auto next = std::ranges::upper_bound(checkpoints_, first_ordinal, {}, &Cursor::ordinal);
+  if (next == checkpoints_.begin()) return page_numbers;
+  uint32_t skipped_count = first_ordinal - std::prev(next)->ordinal;
+  VisitRuns(*std::prev(next), [&](uint64_t first_page, uint32_t length) {
+    for (uint32_t i = skipped_count; i < length && page_numbers.size() < max_count; ++i) {
+      page_numbers.push_back(first_page + i);
+    }
+    skipped_count -= std::min(skipped_count, length);
+    return page_numbers.size() < max_count;
+  });
+  return page_numbers;
 }
 
 PageSet PageRuns::BuildPageSet() const {

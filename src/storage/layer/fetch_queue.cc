@@ -1,0 +1,384 @@
+#include "storage/layer/fetch_queue.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "storage/pack/wake_packs.h"
+
+namespace wakedb {
+namespace {
+
+constexpr uint32_t kIndexPosition = UINT32_MAX - 1;
+
+// A request continues after its reader's deadline, so that the reader's retry finds the result.
+constexpr Duration kMinFetchTimeout = 5s;
+constexpr Duration kMaxFetchTimeout = 60s;
+// Covers the first requests of an application, which are hedged early (journal/hedging.md).
+constexpr Duration kWakeDuration = 2s;
+
+// The budget of a lane. 1 GB/s for 50 ms is in flight.
+constexpr size_t kMaxRunningBytes = 48 * kMiB;
+constexpr size_t kMaxRunningCount = 4096;
+// Beyond this, prefetches are dropped.
+constexpr size_t kMaxQueuedCount = 32768;
+
+// Receiving this much costs less than another request.
+constexpr size_t kMaxGapBytes = 32 * kKiB;
+// The size of a fetch grows between these bounds so that a range takes about this many.
+constexpr size_t kMinFetchLimitBytes = 256 * kKiB;
+constexpr size_t kMaxFetchLimitBytes = 1 * kMiB;
+constexpr size_t kFetchesPerRange = 32;
+// A layer of this size is fetched whole.
+constexpr size_t kMaxWholeLayerBytes = 48 * kKiB;
+// Bound the overflow pages that are fetched with a leaf, and with an earlier page of their chain.
+constexpr size_t kMaxLeafOverflowBytes = 64 * kKiB;
+constexpr size_t kMaxChainBytes = 8 * kMiB;
+// A longer list is a scan, which often reads no overflow page.
+constexpr size_t kMaxLookupRequestCount = 256;
+
+constexpr size_t kWideRoundRequestCount = 16;
+// More requests than this are a burst, which is limited by its worker's CPU. It postpones its
+// hedges by its CPU time (journal/wake-storm.md).
+constexpr size_t kBurstRequestCount = 64;
+constexpr Duration kCpuTimePerRequest = 250us;
+constexpr Duration kMaxHedgePostponement = 50ms;
+
+}  // namespace
+
+// Turns one list of blocks into fetches. It needs the queue's mutex.
+class FetchQueue::Coalescer {
+ public:
+  Coalescer(FetchQueue& queue, std::span<BlockRequest> requests, CachePolicy policy,
+            ReadContext& context)
+      : queue_(queue),
+        requests_(requests),
+        policy_(policy),
+        context_(context),
+        max_fetch_bytes_(
+            std::clamp(requests.size() * requests.front().layer->page_size / 2 / kFetchesPerRange,
+                       kMinFetchLimitBytes, kMaxFetchLimitBytes)) {}
+
+  // `order` has the indexes of the requests, by layer and block. Queues the new fetches in the
+  // order of their first request.
+  void QueueFetches(std::span<const uint32_t> order) {
+    for (const BlockRequest* previous = nullptr; const uint32_t index : order) {
+      BlockRequest& request = requests_[index];
+      request_index_ = index;
+      if (previous && previous->layer == request.layer &&
+          previous->block_number == request.block_number) {
+        request.block = previous->block;
+        request.fetch = previous->fetch;
+      } else {
+        ResolveRequest(request);
+      }
+      previous = &request;
+      if (IsInLastFetch(*request.layer, request.block_number)) AttachToLastFetch(request);
+    }
+    std::ranges::stable_sort(new_fetches_, {}, &NewFetch::first_request_index);
+    for (NewFetch& entry : new_fetches_) {
+      queue_.GetLane(policy_).queue.push_back(std::move(entry.fetch));
+    }
+  }
+
+ private:
+  struct NewFetch {
+    FetchRef fetch;
+    uint32_t first_request_index = 0;
+  };
+
+  bool IsInLastFetch(const LayerHandle& layer, uint32_t block_number) const {
+    if (new_fetches_.empty()) return false;
+    const Fetch& fetch = *new_fetches_.back().fetch;
+    return fetch.layer.fingerprint == layer.fingerprint && fetch.first_block <= block_number &&
+           block_number < fetch.end_block;
+  }
+
+  void AttachToLastFetch(const BlockRequest& request) {
+    NewFetch& last = new_fetches_.back();
+    last.first_request_index = std::min(last.first_request_index, request_index_);
+    if (policy_ == CachePolicy::kFill && request.page_number != 0 && requests_.size() > 1) {
+      last.fetch->predecoded_pages.push_back({request.page_number, request.block_number});
+    }
+  }
+
+  // A fetch fills the cache before it is unregistered, so a block is found in one of the two.
+  bool FindBlock(BlockRequest& request) const {
+    const uint64_t fingerprint = request.layer->fingerprint;
+    if (IsInLastFetch(*request.layer, request.block_number)) {
+      request.fetch = new_fetches_.back().fetch;
+      return true;
+    }
+    request.block = queue_.reader_.GetCache().FindBlock(fingerprint, request.block_number);
+    request.fetch = request.block
+                        ? nullptr
+                        : queue_.JoinFetch({fingerprint, request.block_number}, context_.priority);
+    return request.block || request.fetch;
+  }
+
+  bool IsMissing(const LayerHandle& layer, uint32_t block_number) const {
+    BlockRequest request{&layer, block_number};
+    return !FindBlock(request);
+  }
+
+  void ResolveRequest(BlockRequest& request) {
+    if (FindBlock(request)) return;
+    const LayerHandle& layer = *request.layer;
+    const auto [first_block, end_block] = SelectRelatedBlocks(layer, request.block_number);
+    for (uint32_t number = first_block; number < end_block; ++number) {
+      if (number == request.block_number) {
+        request.fetch = AddBlock(layer, number);
+      } else if (IsMissing(layer, number)) {
+        AddBlock(layer, number);
+      }
+    }
+  }
+
+  // Returns the blocks that a reader of this one is likely to need next, including itself.
+  std::pair<uint32_t, uint32_t> SelectRelatedBlocks(const LayerHandle& layer,
+                                                    uint32_t block_number) const {
+    const LayerIndex& index = *layer.index;
+    uint32_t end_block = block_number + 1;
+    if (!queue_.merges_blocks_ || policy_ == CachePolicy::kBypass) return {block_number, end_block};
+    if (queue_.allows_read_ahead_ && layer.info->size_bytes <= kMaxWholeLayerBytes &&
+        index.GetGroups().size() > 1) {
+      return {0, index.GetBlockCount()};
+    }
+    const bool is_leaf = block_number == 0 || index.GetLink(block_number - 1) == BlockLink::kNone;
+    const size_t max_bytes = index.GetLink(block_number) == BlockLink::kRestOfChain ? kMaxChainBytes
+                             : is_leaf && requests_.size() > kMaxLookupRequestCount
+                                 ? 0
+                                 : kMaxLeafOverflowBytes;
+    while (index.GetLink(end_block - 1) != BlockLink::kNone &&
+           index.GetByteRange(block_number, end_block).size < max_bytes) {
+      ++end_block;
+    }
+    return {block_number, end_block};
+  }
+
+  bool CanExtendLastFetch(const LayerHandle& layer, uint32_t block_number) const {
+    if (!queue_.merges_blocks_ || new_fetches_.empty()) return false;
+    const Fetch& fetch = *new_fetches_.back().fetch;
+    if (fetch.layer.fingerprint != layer.fingerprint || block_number < fetch.end_block ||
+        fetch.range.size >= max_fetch_bytes_) {
+      return false;
+    }
+    if (block_number == fetch.end_block) return true;
+    if (layer.index->GetByteRange(fetch.end_block, block_number).size > kMaxGapBytes) return false;
+    for (uint32_t number = fetch.end_block; number < block_number; ++number) {
+      if (!IsMissing(layer, number)) return false;
+    }
+    return true;
+  }
+
+  const FetchRef& AddBlock(const LayerHandle& layer, uint32_t block_number) {
+    if (!CanExtendLastFetch(layer, block_number)) {
+      FetchRef fetch = queue_.CreateFetch(layer, policy_, context_);
+      fetch->first_block = fetch->end_block = block_number;
+      new_fetches_.push_back({std::move(fetch), request_index_});
+    }
+    const FetchRef& fetch = new_fetches_.back().fetch;
+    for (; fetch->end_block <= block_number; ++fetch->end_block) {
+      if (policy_ == CachePolicy::kFill) {
+        queue_.fetches_[{layer.fingerprint, fetch->end_block}] = fetch;
+      }
+    }
+    fetch->range = layer.index->GetByteRange(fetch->first_block, fetch->end_block);
+    return fetch;
+  }
+
+  FetchQueue& queue_;
+  const std::span<BlockRequest> requests_;
+  const CachePolicy policy_;
+  ReadContext& context_;
+  const size_t max_fetch_bytes_;
+  uint32_t request_index_ = 0;
+  absl::InlinedVector<NewFetch, 1> new_fetches_;
+};
+
+FetchQueue::FetchQueue(ObjectStore& store, DatabaseId database_id,
+                       std::shared_ptr<MemoryCache> cache, const StorageOptions& options,
+                       std::shared_ptr<WakePacks> packs, std::shared_ptr<DiskCache> disk_cache)
+    : reader_(store, database_id, std::move(cache), std::move(packs), std::move(disk_cache)),
+      merges_blocks_(options.merge_adjacent_blocks),
+      allows_read_ahead_(options.read_ahead),
+      // With the pages decoded from them, that is one database's share of the probation queue.
+      max_unclaimed_bytes_(std::max(options.memory_cache_bytes / 16, kMaxFetchLimitBytes)) {}
+
+FetchRef FetchQueue::CreateFetch(const LayerHandle& layer, CachePolicy policy,
+                                 ReadContext& context) const {
+  auto fetch = std::make_shared<Fetch>();
+  fetch->layer = layer;
+  fetch->policy = policy;
+  fetch->store_context = {.deadline = context.deadline,
+                          .priority = context.priority,
+                          .tenant = reader_.GetDatabaseId().low};
+  if (context.handle_completion) fetch->completion_handlers.push_back(context.handle_completion);
+  ++context.request_count;
+  return fetch;
+}
+
+FetchRef FetchQueue::JoinFetch(const FetchKey& key, StorePriority priority) {
+  const auto entry = fetches_.find(key);
+  if (entry == fetches_.end()) return nullptr;
+  Fetch& fetch = *entry->second;
+  if (fetch.store_context.priority > priority) {
+    // It is not hedged and may be shed, so a new fetch replaces it. Either completes the new one.
+    if (fetch.is_started) return nullptr;
+    fetch.store_context.priority = priority;
+  }
+  return entry->second;
+}
+
+FetchRef FetchQueue::RequestIndex(const LayerHandle& layer, ReadContext& context) {
+  const std::lock_guard lock(mutex_);
+  if (auto fetch = JoinFetch({layer.fingerprint, kIndexPosition}, context.priority)) return fetch;
+  FetchRef fetch = CreateFetch(layer, CachePolicy::kFill, context);
+  // A pack in flight normally has the index, and then no request is sent.
+  if (reader_.GetPacks() && reader_.GetPacks()->GetPendingFetchCount() > 0) --context.request_count;
+  fetch->first_block = kIndexPosition;
+  fetch->end_block = kIndexPosition + 1;
+  fetch->range = {layer.info->size_bytes - layer.info->index_size_bytes,
+                  layer.info->index_size_bytes};
+  fetches_[{layer.fingerprint, kIndexPosition}] = fetch;
+  StartFetch(fetch);
+  return fetch;
+}
+
+void FetchQueue::RequestBlocks(std::span<BlockRequest> requests, CachePolicy policy,
+                               ReadContext& context) {
+  absl::InlinedVector<uint32_t, 4> order;
+  for (uint32_t index = 0; index < requests.size(); ++index) {
+    if (!requests[index].block) order.push_back(index);
+  }
+  if (order.empty()) return;
+  std::ranges::sort(order, {}, [&](uint32_t index) {
+    return std::tuple(requests[index].layer->fingerprint, requests[index].block_number, index);
+  });
+  const std::lock_guard lock(mutex_);
+  Coalescer(*this, requests, policy, context).QueueFetches(order);
+  Lane& lane = GetLane(policy);
+  if (requests.size() > 1 || lane.queue.size() == 1) lane.unclaimed_bytes = 0;
+  StartQueuedFetches(lane);
+}
+
+bool FetchQueue::IsFull() {
+  const std::lock_guard lock(mutex_);
+  return GetLane(CachePolicy::kFill).queue.size() >= kMaxQueuedCount;
+}
+
+void FetchQueue::StartQueuedFetches(Lane& lane) {
+  const size_t max_unclaimed_bytes =
+      &lane == &GetLane(CachePolicy::kFill) ? max_unclaimed_bytes_ : SIZE_MAX;
+  for (; !lane.queue.empty(); lane.queue.pop_front()) {
+    if (lane.queue.front()->is_started) continue;
+    if (lane.running_count >= kMaxRunningCount || lane.running_bytes >= kMaxRunningBytes ||
+        lane.unclaimed_bytes >= max_unclaimed_bytes) {
+      break;
+    }
+    StartFetch(lane.queue.front());
+  }
+}
+
+void FetchQueue::StartFetch(const FetchRef& fetch) {
+  Lane& lane = GetLane(fetch->policy);
+  StoreContext& context = fetch->store_context;
+  const TimePoint now = GetTime();
+  const Duration max_timeout =
+      context.priority == StorePriority::kPrefetch ? kMinFetchTimeout : kMaxFetchTimeout;
+  context.deadline = std::clamp(context.deadline, now + kMinFetchTimeout, now + max_timeout);
+  context.is_steady_state = now - creation_time_ > kWakeDuration;
+  const size_t pending_count = lane.running_count + lane.queue.size();
+  context.is_in_wide_round = pending_count > kWideRoundRequestCount;
+  if (pending_count > kBurstRequestCount) {
+    context.min_hedge_interval =
+        std::min<Duration>(pending_count * kCpuTimePerRequest, kMaxHedgePostponement);
+  }
+  fetch->is_started = true;
+  ++lane.running_count;
+  lane.running_bytes += fetch->range.size;
+  lane.unclaimed_bytes += fetch->range.size;
+  const auto spawn_fiber = [&] {
+    SpawnFiber([self = shared_from_this(), fetch] { self->RunFetch(fetch); });
+  };
+  if (context.is_in_wide_round) return spawn_fiber();
+  GetRuntime().PrioritizeFibers(spawn_fiber);
+}
+
+void FetchQueue::RunFetch(const FetchRef& fetch) {
+  Fetch::Outcome outcome = reader_.ExecuteFetch(*fetch);
+  std::vector<FetchRef> replacements;
+  {
+    const std::lock_guard lock(mutex_);
+    if (fetch->policy == CachePolicy::kFill) UnregisterFetch(*fetch, replacements);
+    Lane& lane = GetLane(fetch->policy);
+    --lane.running_count;
+    lane.running_bytes -= fetch->range.size;
+    StartQueuedFetches(lane);
+  }
+  for (const FetchRef& replacement : replacements) {
+    if (!outcome.status) break;
+    Fetch::Outcome part{.index = outcome.index};
+    for (uint32_t number = replacement->first_block;
+         !outcome.index && number < replacement->end_block; ++number) {
+      part.blocks.push_back(outcome.blocks[number - fetch->first_block]);
+    }
+    CompleteFetch(*replacement, std::move(part));
+  }
+  CompleteFetch(*fetch, std::move(outcome));
+  reader_.PredecodePages(*fetch);
+}
+
+// Adds the fetches that have replaced a part of `fetch`, and need nothing else.
+void FetchQueue::UnregisterFetch(const Fetch& fetch, std::vector<FetchRef>& replacements) {
+  for (uint32_t number = fetch.first_block; number < fetch.end_block; ++number) {
+    const auto entry = fetches_.find({fetch.layer.fingerprint, number});
+    if (entry == fetches_.end()) continue;
+    const Fetch& registered = *entry->second;
+    if (&registered == &fetch) {
+      fetches_.erase(entry);
+    } else if (registered.first_block == number && registered.end_block <= fetch.end_block) {
+      replacements.push_back(entry->second);
+    }
+  }
+  // An idle database keeps no large table.
+  if (fetches_.empty() && fetches_.capacity() > kWideRoundRequestCount) fetches_.rehash(0);
+}
+
+void FetchQueue::CompleteFetch(Fetch& fetch, Fetch::Outcome outcome) {
+  std::unique_lock lock(mutex_);
+  if (fetch.is_complete) return;
+  fetch.outcome = std::move(outcome);
+  fetch.is_complete = true;
+  const auto handlers = std::move(fetch.completion_handlers);
+  lock.unlock();
+  GetRuntime().PrioritizeFibers([&] {
+    for (const auto& handle_completion : handlers) handle_completion();
+  });
+}
+
+bool FetchQueue::WaitForFetch(const FetchRef& fetch, TimePoint deadline,
+                              size_t pending_pack_count) {
+  if (fetch->is_complete) return true;
+  std::unique_lock lock(mutex_);
+  if (fetch->is_complete) return true;
+  if (!fetch->is_started) {
+    Lane& lane = GetLane(fetch->policy);
+    StartFetch(fetch);
+    // Only a reader that has reached the queue's front has consumed what was fetched before.
+    if (lane.queue.front() == fetch) lane.unclaimed_bytes = 0;
+    if (lane.queue.back() == fetch) lane.queue.pop_back();
+    StartQueuedFetches(lane);
+  }
+  if (deadline <= GetTime()) return false;
+  const auto event = std::make_shared<Future<bool>>();
+  const auto signal_event = [event] { event->SetValue(true); };
+  fetch->completion_handlers.emplace_back(signal_event);
+  lock.unlock();
+  if (pending_pack_count > 0 &&
+      !reader_.GetPacks()->SubscribeToArrival(pending_pack_count - 1, signal_event)) {
+    return true;
+  }
+  return event->WaitForValue(deadline) != nullptr;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <list>
+#include <mutex>
+#include <span>
+
+#include "storage/layer/layer_reader.h"
+#include "storage/storage_engine.h"
+
+namespace wakedb {
+
+struct BlockRequest {
+  TreeId GetTree() const { return layer->index->GetGroupOfBlock(block_number).tree_id; }
+
+  // Its index is loaded.
+  const LayerHandle* layer = nullptr;
+  uint32_t block_number = 0;
+  // The page that will be read from the block, or 0.
+  PageNumber page_number = 0;
+
+  // RequestBlocks() sets one of the two, unless `block` is set already.
+  SharedBytes block;
+  FetchRef fetch;
+};
+
+// Every GET of one database's layers passes through its queue, which merges adjacent blocks, lets
+// concurrent readers share a fetch, and starts fetches in order within a budget. A fetch runs on a
+// detached fiber and outlives its readers. Thread-safe. Only WaitForFetch() suspends.
+class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
+ public:
+  FetchQueue(ObjectStore& store, DatabaseId database_id, std::shared_ptr<MemoryCache> cache,
+             const StorageOptions& options, std::shared_ptr<WakePacks> packs = nullptr,
+             std::shared_ptr<DiskCache> disk_cache = nullptr);
+
+  const LayerReader& GetReader() const { return reader_; }
+  bool AllowsReadAhead() const { return allows_read_ahead_; }
+
+  // Both add each new fetch to `context.request_count`, and give it `context.handle_completion`.
+  FetchRef RequestIndex(const LayerHandle& layer, ReadContext& context);
+  // `requests` are in the order in which they will be read, and may repeat a block.
+  void RequestBlocks(std::span<BlockRequest> requests, CachePolicy policy, ReadContext& context);
+  // Whether so many fetches are queued that prefetches must be dropped.
+  bool IsFull();
+
+  // Starts `fetch` even if the budget is spent. Returns false at `deadline`, and true if the fetch
+  // is complete or fewer than `pending_pack_count` wake packs are in flight.
+  bool WaitForFetch(const FetchRef& fetch, TimePoint deadline, size_t pending_pack_count = 0);
+
+ private:
+  class Coalescer;
+  // A layer's fingerprint, and a block number or kIndexPosition.
+  using FetchKey = std::pair<uint64_t, uint32_t>;
+
+  // One for each CachePolicy, so that a query never queues behind a transfer.
+  struct Lane {
+    // May hold fetches that a reader has started out of order.
+    std::list<FetchRef> queue;
+    size_t running_count = 0;
+    size_t running_bytes = 0;
+    // Bytes started since a reader last asked for one, which the cache must hold until it does.
+    size_t unclaimed_bytes = 0;
+  };
+
+  FetchRef CreateFetch(const LayerHandle& layer, CachePolicy policy, ReadContext& context) const;
+  Lane& GetLane(CachePolicy policy) { return lanes_[std::to_underlying(policy)]; }
+
+  // These need `mutex_`.
+  FetchRef JoinFetch(const FetchKey& key, StorePriority priority);
+  void StartQueuedFetches(Lane& lane);
+  void StartFetch(const FetchRef& fetch);
+  void UnregisterFetch(const Fetch& fetch, std::vector<FetchRef>& replacements);
+
+  void RunFetch(const FetchRef& fetch);
+  void CompleteFetch(Fetch& fetch, Fetch::Outcome outcome);
+
+  LayerReader reader_;
+  const bool merges_blocks_;
+  const bool allows_read_ahead_;
+  const size_t max_unclaimed_bytes_;
+  const TimePoint creation_time_ = GetTime();
+
+  std::mutex mutex_;
+  // The incomplete fetches that readers may join.
+  absl::flat_hash_map<FetchKey, FetchRef> fetches_ ABSL_GUARDED_BY(mutex_);
+  std::array<Lane, 2> lanes_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace wakedb

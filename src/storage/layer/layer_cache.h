@@ -1,0 +1,57 @@
+#pragma once
+
+#include "storage/disk_cache.h"
+#include "storage/layer/layer_index.h"
+#include "storage/memory_cache.h"
+
+namespace wakedb {
+
+// One database's view of the node's memory cache: the indexes, blocks and decoded pages of layers,
+// each named by the layer's fingerprint. Thread-safe, and usable outside the runtime.
+class LayerCache {
+ public:
+  LayerCache(std::shared_ptr<MemoryCache> cache, DatabaseId database_id)
+      : cache_(std::move(cache)), database_id_(database_id) {
+    cache_->OpenDatabase(database_id_);
+  }
+  LayerCache(const LayerCache&) = delete;
+  LayerCache& operator=(const LayerCache&) = delete;
+  ~LayerCache() { cache_->CloseDatabase(database_id_); }
+
+  LayerIndexRef FindIndex(uint64_t fingerprint) const {
+    return std::static_pointer_cast<const LayerIndex>(
+        cache_->FindEntry({database_id_, fingerprint, 0, CacheKind::kIndex}).data);
+  }
+  void InsertIndex(const LayerIndexRef& index) const {
+    cache_->InsertEntry({database_id_, index->GetFingerprint(), 0, CacheKind::kIndex}, {index},
+                        index->GetMemoryBytes());
+  }
+
+  CacheKey MakeBlockKey(uint64_t fingerprint, uint32_t block_number) const {
+    return {database_id_, fingerprint, block_number, CacheKind::kBlock};
+  }
+  // A scan reads each block once per page, so a hit is no evidence of reuse.
+  SharedBytes FindBlock(uint64_t fingerprint, uint32_t block_number) const {
+    return std::static_pointer_cast<const std::string>(
+        cache_->PeekEntry(MakeBlockKey(fingerprint, block_number)).data);
+  }
+  void InsertBlock(uint64_t fingerprint, uint32_t block_number, const SharedBytes& bytes) const {
+    cache_->InsertEntry(MakeBlockKey(fingerprint, block_number), {bytes}, bytes->size());
+  }
+
+  PageRef FindDecodedPage(uint64_t fingerprint, PageNumber page_number) const {
+    return std::static_pointer_cast<const char[]>(
+        cache_->PeekEntry({database_id_, fingerprint, page_number, CacheKind::kDecodedPage}).data);
+  }
+  void InsertDecodedPage(uint64_t fingerprint, PageNumber page_number, PageRef image,
+                         uint32_t page_size) const {
+    cache_->InsertEntry({database_id_, fingerprint, page_number, CacheKind::kDecodedPage},
+                        {std::move(image)}, page_size);
+  }
+
+ private:
+  const std::shared_ptr<MemoryCache> cache_;
+  const DatabaseId database_id_;
+};
+
+}  // namespace wakedb

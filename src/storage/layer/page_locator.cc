@@ -1,0 +1,139 @@
+#include "storage/layer/page_locator.h"
+
+#include "runtime/time_slicer.h"
+#include "storage/layer_key.h"
+
+namespace wakedb {
+namespace {
+
+std::unexpected<Error> MakeTimeoutError(const FetchQueue& queue) {
+  return MakeError(ErrorCode::kTimeout, "timed out reading a layer of database {}",
+                   queue.GetReader().GetDatabaseId().ToString());
+}
+
+// Adds the duration of its scope to `context.wait_time`.
+class WaitTimer {
+ public:
+  explicit WaitTimer(ReadContext& context) : context_(context) {}
+  ~WaitTimer() { context_.wait_time += GetTime() - start_time_; }
+
+ private:
+  ReadContext& context_;
+  const TimePoint start_time_ = GetTime();
+};
+
+}  // namespace
+
+OpenSnapshot::OpenSnapshot(std::shared_ptr<FetchQueue> fetch_queue, StoredSnapshot stored_snapshot)
+    : queue(std::move(fetch_queue)),
+      snapshot(std::make_shared<const StoredSnapshot>(std::move(stored_snapshot))),
+      fingerprints(snapshot->layers.size()) {
+  std::ranges::transform(snapshot->layers, fingerprints.begin(), ComputeLayerFingerprint,
+                         &LayerInfo::id);
+}
+
+const LayerHandle& PageLocator::GetLayer(size_t layer_index) {
+  const bool is_first = !first_layer_.info || GetLayerIndex(first_layer_) == layer_index;
+  LayerHandle& layer = is_first ? first_layer_ : other_layers_[layer_index];
+  if (layer.info) return layer;
+  layer = {{snapshot_.snapshot, &snapshot_.snapshot->layers[layer_index]},
+           snapshot_.fingerprints[layer_index],
+           snapshot_.snapshot->page_size,
+           snapshot_.FindIndex(layer_index)};
+  if (!layer.index) unloaded_layers_.push_back(&layer);
+  return layer;
+}
+
+std::optional<BlockRequest> PageLocator::FindPage(PageNumber page_number) {
+  const std::vector<LayerInfo>& layers = snapshot_.snapshot->layers;
+  const std::optional<size_t> cached_index = snapshot_.source_layers.FindLayerIndex(page_number);
+  bool lacks_index = false;
+  for (size_t layer_index = cached_index ? *cached_index + 1 : layers.size(); layer_index-- > 0;) {
+    const LayerInfo& info = layers[layer_index];
+    if (page_number < info.first_page || page_number > info.last_page) continue;
+    const LayerHandle& layer = GetLayer(layer_index);
+    if (!layer.index) {
+      lacks_index = true;
+    } else if (const std::optional<uint32_t> block_number = layer.index->FindBlock(page_number)) {
+      if (lacks_index) break;
+      if (!cached_index) snapshot_.source_layers.InsertLayerIndex(page_number, layer_index);
+      return BlockRequest{&layer, *block_number, page_number};
+    }
+    if (info.IsDense()) break;
+  }
+  return std::nullopt;
+}
+
+Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& context,
+                                       size_t pending_pack_count) {
+  if (unloaded_layers_.empty()) {
+    return MakeError(ErrorCode::kCorrupt, "no layer of the snapshot at LSN {} holds page {}",
+                     snapshot_.snapshot->commit.lsn, page_number);
+  }
+  FetchQueue& queue = *snapshot_.queue;
+  const WaitTimer timer(context);
+  std::vector<FetchRef> fetches;
+  fetches.reserve(unloaded_layers_.size());
+  for (const LayerHandle* layer : unloaded_layers_) {
+    fetches.push_back(queue.RequestIndex(*layer, context));
+  }
+  bool has_used_store = false;
+  for (size_t i = 0; i < fetches.size(); ++i) {
+    LayerHandle& layer = *unloaded_layers_[i];
+    if (!queue.WaitForFetch(fetches[i], context.deadline, pending_pack_count)) {
+      return MakeTimeoutError(queue);
+    }
+    if (!fetches[i]->is_complete) {
+      layer.index = snapshot_.FindIndex(GetLayerIndex(layer));
+      continue;
+    }
+    RETURN_IF_ERROR(fetches[i]->outcome.status);
+    layer.index = fetches[i]->outcome.index;
+    has_used_store |= !fetches[i]->outcome.is_from_pack;
+  }
+  // A wait for a pack is the end of the manifest's round, not another round.
+  context.round_count += has_used_store;
+  std::erase_if(unloaded_layers_, [](const LayerHandle* layer) { return layer->index != nullptr; });
+  return {};
+}
+
+Result<std::vector<BlockRequest>> PageLocator::LocatePages(std::span<const PageNumber> page_numbers,
+                                                           ReadContext& context) {
+  std::vector<BlockRequest> requests(page_numbers.size());
+  TimeSlicer slicer;
+  while (true) {
+    std::optional<PageNumber> unresolved_page;
+    for (size_t i = 0; i < requests.size(); ++i) {
+      if (requests[i].layer) continue;
+      if (i % 64 == 63) slicer.YieldIfDue();
+      requests[i] = FindPage(page_numbers[i]).value_or(BlockRequest());
+      if (!requests[i].layer) unresolved_page = page_numbers[i];
+    }
+    if (!unresolved_page) return requests;
+    RETURN_IF_ERROR(LoadMissingIndexes(*unresolved_page, context));
+  }
+}
+
+Status WaitForBlocks(FetchQueue& queue, std::span<BlockRequest> requests, CachePolicy policy,
+                     ReadContext& context, size_t pending_pack_count) {
+  const auto has_block = [](const BlockRequest& request) { return request.block != nullptr; };
+  for (bool may_repeat = true; !std::ranges::all_of(requests, has_block); may_repeat = false) {
+    const WaitTimer timer(context);
+    for (BlockRequest& request : requests) {
+      if (request.block) continue;
+      const FetchRef fetch = std::move(request.fetch);
+      if (!queue.WaitForFetch(fetch, context.deadline, pending_pack_count)) {
+        return MakeTimeoutError(queue);
+      }
+      if (!fetch->is_complete) return {};
+      request.block = fetch->GetBlock(request.block_number);
+      const Status& status = fetch->outcome.status;
+      if (!request.block && (!may_repeat || status.HasError(ErrorCode::kCorrupt))) return status;
+    }
+    ++context.round_count;
+    queue.RequestBlocks(requests, policy, context);
+  }
+  return {};
+}
+
+}  // namespace wakedb
