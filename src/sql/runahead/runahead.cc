@@ -92,6 +92,9 @@ class Runahead::PassScheduler {
       }
     }
     reader.JoinAll();
+    // The program may not miss again, but its commit needs the free pages that it overwrites.
+    if (connection.write_set != nullptr && has_dependent_reads_ && budget_ > 0 && *page)
+      RunPass(/*page_number=*/0, connection, context);
     budget_ += (GetTime() - start_time) / kWaitPerCostUnit;
     return *std::move(page);
   }
