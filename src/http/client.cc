@@ -172,12 +172,15 @@ class PooledClient final : public HttpClient {
     // The server can close a pooled connection while the request is in flight.
     bool can_retry = request.IsRead() && !request.body_source;
     for (ErrorCode error_code = ErrorCode::kUnavailable;;) {
+      const TimePoint wait_start_time = GetTime();
       Result<ConnectionPool::Connection> connection = pool->AcquireConnection(request, deadline);
       if (!connection) return make_error(error_code, connection.error().message);
       if (request.stop_token.stop_requested()) {
         pool->ReleaseConnection(std::move(*connection));
         return make_error(error_code, "cancelled");
       }
+      if (request.extends_deadline_by_wait && deadline != kNoDeadline)
+        deadline += GetTime() - wait_start_time;
       error_code = ErrorCode::kOutcomeUnknown;
       ClientExchange exchange(**connection, request, deadline);
       Result<HttpResponse> response = exchange.RunExchange(head, max_response_bytes_);

@@ -30,6 +30,9 @@ struct HttpRequest {
   std::stop_token stop_token;
   // It waits for a connection behind other requests, and new ones are opened for it less often.
   bool is_bulk = false;
+  // The wait for a connection extends the deadline. Otherwise each request of a long queue is sent
+  // just before its deadline, and its timeout closes another connection.
+  bool extends_deadline_by_wait = false;
   // If set, it is updated during the call.
   RequestProgress* progress = nullptr;
 

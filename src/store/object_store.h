@@ -56,7 +56,8 @@ struct StoreContext {
   // One of many requests that a timer or a suspicion starts. It waits behind others for a
   // connection, and few are opened for it. Priorities from kFlush down always behave so.
   bool is_bulk = false;
-  // If set, the backend reports the progress of the attempt here.
+  // If set, the backend reports the progress of the attempt here, and extends `deadline` by its
+  // wait for a connection.
   RequestProgress* progress = nullptr;
   // With it, the scheduled store makes a GET of its backend fail early, on the same worker.
   std::stop_token stop_token;

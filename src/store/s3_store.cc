@@ -162,6 +162,7 @@ class S3Store final : public ObjectStore {
     }
     request.headers.emplace_back("host", location_.host_header);
     request.is_bulk = context.is_bulk || context.priority >= StorePriority::kFlush;
+    request.extends_deadline_by_wait = context.progress != nullptr;
     request.progress = context.progress;
     Result<HttpResponse> response = SignAndSendRequest(request, context);
     if (const auto server_time = response ? FindServerTimeAfterSkew(*response) : std::nullopt) {

@@ -107,6 +107,20 @@ TEST_F(ConnectionPoolTest, BulkRequestsOpenFewConnectionsAndAreOvertaken) {
   });
 }
 
+TEST_F(ConnectionPoolTest, LongQueueClosesNoConnection) {
+  options_.connection_budget->max_count = 1;
+  RunWithClient([&] {
+    TaskGroup tasks;
+    for (int index = 0; index < 300; ++index, SleepFor(10ms)) {
+      tasks.SpawnTask([&] {
+        std::ignore =
+            client_->SendRequest({.target = "/", .extends_deadline_by_wait = true}, GetTime() + 1s);
+      });
+    }
+    EXPECT_EQ(tls_->handshake_count, 1);
+  });
+}
+
 TEST_F(ConnectionPoolTest, StalledConnectIsDuplicated) {
   options_.keeps_spare_connections = false;
   RunWithClient([&] {
