@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kInitialDelay = 250ms;
 // Latency below this is mostly CPU time, which a hedge only adds to.
 constexpr Duration kMinDelay = 5ms;
+constexpr double kMinDeferredQuantile = 0.75;
 constexpr double kMinCongestedQuantile = 0.9;
 constexpr size_t kSamplesPerUpdate = 16;
 // The budget exceeds the expected hedge rate by this factor.
@@ -41,8 +42,12 @@ Duration EstimateQuantile(std::span<const HedgePolicy::Sample> sorted_samples, d
 
 HedgePolicy::HedgePolicy(std::vector<double> early_quantiles, std::vector<double> late_quantiles,
                          uint64_t max_size_bytes)
-    : quantiles_{std::move(early_quantiles), std::move(late_quantiles)},
+    : quantiles_{std::move(early_quantiles), {}, std::move(late_quantiles)},
       max_size_bytes_(max_size_bytes) {
+  for (const double quantile : quantiles_.front()) {
+    quantiles_[std::to_underlying(HedgeSchedule::kDeferred)].push_back(
+        std::lerp(kMinDeferredQuantile, 1.0, quantile));
+  }
   if (!quantiles_.front().empty())
     quantiles_.back().push_back(std::max(quantiles_.front().front(), kMinCongestedQuantile));
   SizeClass initial_class;

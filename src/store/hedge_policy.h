@@ -13,10 +13,11 @@ namespace wakedb {
 
 enum class HedgeSchedule : uint8_t {
   kEarly,
+  kDeferred,  // As many hedges as kEarly, but only for the slowest 25% of the requests.
   kLate,
   kCongested,  // At most one hedge, for the slowest tenth of the requests.
 };
-inline constexpr size_t kHedgeScheduleCount = 3;
+inline constexpr size_t kHedgeScheduleCount = 4;
 
 using HedgeDelays = boost::container::small_vector<Duration, 3>;
 

@@ -31,8 +31,6 @@ class ScheduledStore final : public ObjectStore,
 
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
-    const bool is_late = context.is_steady_state || context.is_bulk ||
-                         (!hedge_large_gets_early_ && range && range->size >= kMinLargeGetBytes);
     return ExecutePlan<StoredObject>(
         {.operation = StoreOperation::kGet,
          .key = key,
@@ -40,7 +38,7 @@ class ScheduledStore final : public ObjectStore,
          .size_bytes = range ? std::optional(range->size) : std::nullopt,
          .send_attempt = BindBackend(&ObjectStore::GetObject, range),
          .hedge_policy = &get_hedge_policy_,
-         .hedge_schedule = is_late ? HedgeSchedule::kLate : HedgeSchedule::kEarly,
+         .hedge_schedule = SelectHedgeSchedule(range, context),
          .min_cancelled_bytes = min_cancelled_get_bytes_});
   }
 
@@ -80,6 +78,13 @@ class ScheduledStore final : public ObjectStore,
   }
 
  private:
+  HedgeSchedule SelectHedgeSchedule(std::optional<ByteRange> range,
+                                    const StoreContext& context) const {
+    if (context.is_steady_state || context.is_bulk) return HedgeSchedule::kLate;
+    const bool is_large = range && range->size >= kMinLargeGetBytes;
+    return is_large && !hedge_large_gets_early_ ? HedgeSchedule::kDeferred : HedgeSchedule::kEarly;
+  }
+
   // Copies `arguments`, because an attempt can outlive the call.
   template <typename T, typename... Parameters, typename... Arguments>
   std::function<Result<T>(const std::string&, const StoreContext&)> BindBackend(

@@ -19,9 +19,9 @@ struct StoreSchedulerOptions {
   // request. The default sends 2.3 attempts per GET for the lowest wake latency, and falls back to
   // {0.9} under congestion or throttling. journal/hedging.md compares latency and cost.
   std::vector<double> get_hedge_quantiles = {0, 0.5};
-  // Replaces them for steady-state and bulk reads (StoreContext): 1.45 attempts per GET.
-  std::vector<double> steady_get_hedge_quantiles = {0.65, 0.9};
-  // Otherwise a GET of 256 KiB or more, such as a wake pack, uses `steady_get_hedge_quantiles`,
+  // Replaces them for steady-state and bulk reads (StoreContext): 1.1 attempts per GET.
+  std::vector<double> steady_get_hedge_quantiles = {0.9, 0.99};
+  // Otherwise a GET of 256 KiB or more, such as a wake pack, is hedged only from quantile 0.75 on,
   // which saves bytes and slows wakes (journal/hedging.md).
   bool hedge_large_gets_early = true;
   // When a GET returns at least this many bytes, its other attempts are cancelled. Each costs a new

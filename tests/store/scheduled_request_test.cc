@@ -155,7 +155,7 @@ TEST(HedgingTest, SteadyStateReadsSendAtMostOneAndAHalfGets) {
     for (uint64_t offset = 0; offset < 4000; ++offset)
       ASSERT_OK(store.GetObject("key", ByteRange{offset, 1},
                                 {.deadline = GetTime() + 60s, .is_steady_state = true}));
-    EXPECT_GT(bucket.GetStatistics().get_count, 5000);
+    EXPECT_GT(bucket.GetStatistics().get_count, 4200);
     EXPECT_LE(bucket.GetStatistics().get_count, 6000);
   });
 }
