@@ -176,6 +176,19 @@ TEST(Relocation, ForksAreIndependentOfTheirSourcesBucket) {
   });
 }
 
+TEST(Relocation, ForkBetweenFlushesOfARelocatedSourceOwnsItsReplayedLayer) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.UpdateRow("db"));
+    ASSERT_OK(fixture.UpdateRow("db"));
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db", token}));
+    const std::string file = fixture.ExportDatabase("fork").value();
+    ASSERT_OK(fixture.ReplaceAllLayers("db"));
+    WaitForCollection();
+    EXPECT_TRUE(fixture.HasContent("fork", file));
+  });
+}
+
 TEST(Relocation, CollectsCopiedLayersThatAreDropped) {
   RunWithRegions([](CollectionFixture& fixture) {
     // The fork's epochs are then below those of its layers.

@@ -80,7 +80,10 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
 
 Result<std::shared_ptr<PageStore>> OpenForkPoint(StorageEngine& storage, ObjectStore& store,
                                                  DatabaseId database_id, const ForkPoint& point) {
-  std::shared_ptr<PageStore> pages = storage.OpenPageStore(store, database_id, point.base);
+  // A layer that is named with the source's storage id would be collected as the source's garbage.
+  StoredSnapshot base = point.base;
+  base.lineage.storage_id = {};
+  std::shared_ptr<PageStore> pages = storage.OpenPageStore(store, database_id, std::move(base));
   for (const LogRecord& record : point.records) {
     RETURN_IF_ERROR(ApplyMissingRecords(*pages, {std::make_shared<const LogRecord>(record)}));
   }
