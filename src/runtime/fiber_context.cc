@@ -20,6 +20,8 @@
 #ifdef __SANITIZE_THREAD__
 #include <sanitizer/tsan_interface.h>
 #define IF_TSAN(...) __VA_ARGS__
+// OpenSSL synchronizes with atomics that are not instrumented.
+extern "C" const char* __tsan_default_suppressions() { return "race:libcrypto.so\n"; }
 #else
 #define IF_TSAN(...)
 #endif

@@ -1,6 +1,5 @@
 #include "sandbox/guest_context.h"
 
-#include <ucontext.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -11,8 +10,6 @@
 // NOLINTBEGIN(bugprone-reserved-identifier)
 // ThreadSanitizer's sigaction() defers handlers and expects them to return.
 extern "C" int __sigaction(int, const struct sigaction*, struct sigaction*);
-extern "C" [[gnu::weak]] void __tsan_init();
-extern "C" char __executable_start, etext;
 // NOLINTEND(bugprone-reserved-identifier)
 
 namespace wakedb {
@@ -65,21 +62,10 @@ void HandleMemoryFault(int signal_number, siginfo_t* info, void*) {
   if (was_sent_by_process) raise(signal_number);
 }
 
-// ThreadSanitizer's memmove() and memcmp() take locks.
-bool IsInSanitizer([[maybe_unused]] const ucontext_t& registers) {
-#ifdef __x86_64__
-  const uintptr_t address = registers.uc_mcontext.gregs[REG_RIP];
-  return __tsan_init != nullptr && (address < reinterpret_cast<uintptr_t>(&__executable_start) ||
-                                    address >= reinterpret_cast<uintptr_t>(&etext));
-#else
-  return __tsan_init != nullptr;
-#endif
-}
-
 // Runs on the interrupted stack, so the guest's registers stay there until the handler returns.
 void HandleTimerTick(int, siginfo_t*, void* registers) {
   const GuestContext* const context = running_context;
-  if (context == nullptr || IsInSanitizer(*static_cast<ucontext_t*>(registers))) return;
+  if (context == nullptr) return;
   // All guests share the signal stack, so an interrupted HandleMemoryFault() must not be suspended.
   if (static_cast<size_t>(static_cast<char*>(registers) - context->stack) < kFiberStackBytes)
     LeaveGuest({kTimerTick});

@@ -48,6 +48,9 @@ set(module_flags -g1 -w -fPIE -fno-plt -fno-omit-frame-pointer -fno-strict-alias
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   list(APPEND module_flags -DWASM_RT_ALLOW_SEGUE=1 -mfsgsbase)
 endif()
+if(WAKEDB_SANITIZE STREQUAL thread)
+  list(APPEND module_flags -DAVOID_INTERCEPTORS)
+endif()
 foreach(part ${parts})
   add_custom_command(OUTPUT ${part}.o COMMAND ${compile} ${module_flags} -c ${part} -o ${part}.o
     DEPENDS ${binary_directory}/${part} native_imports.h)

@@ -7,6 +7,26 @@
 
 #include "module.h"
 
+#ifdef AVOID_INTERCEPTORS
+// ThreadSanitizer's versions of these functions take locks and expect to return.
+#include <dlfcn.h>
+
+static typeof(memcmp)* libc_memcmp;
+static typeof(memmove)* libc_memmove;
+static typeof(memset)* libc_memset;
+
+__attribute__((constructor)) static void ResolveLibcFunctions(void) {
+  void* const libc = dlopen("libc.so.6", RTLD_NOW);
+  libc_memcmp = dlsym(libc, "memcmp");
+  libc_memmove = dlsym(libc, "memmove");
+  libc_memset = dlsym(libc, "memset");
+}
+
+#define memcmp libc_memcmp
+#define memmove libc_memmove
+#define memset libc_memset
+#endif
+
 // Weak, because each part of the module has a copy.
 #define DEFINE_IMPORT __attribute__((weak, always_inline))
 
