@@ -20,6 +20,7 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"failover", ConfigureFailover},      {"noisy-neighbor", ConfigureNoisyNeighbor},
     {"idle-memory", ConfigureIdleMemory}, {"skew", ConfigureSkew},
     {"misses", ConfigureMisses},          {"regions", ConfigureRegions},
+    {"overload", ConfigureOverload},
 };
 
 constexpr std::pair<const char*, ClusterCommand (*)(CLI::App&)> kClusterCommands[] = {
@@ -31,9 +32,8 @@ constexpr std::pair<const char*, ClusterCommand (*)(CLI::App&)> kClusterCommands
 // Adds what each node of the first region has done against overload since its start.
 void ReportNodes(Cluster& cluster, Report& report) {
   constexpr std::pair<const char*, const char*> kCounters[] = {
-      {"memory_refusals", "wakedb_memory_refusals_total"},
+      {"refusals", "wakedb_refusals_total"},
       {"early_sleeps", "wakedb_early_sleeps_total"},
-      {"shed_wakes", "wakedb_wakes_shed_total"},
       {"isolated_requests", "wakedb_isolated_programs_total"},
       {"fenced_streams", "wakedb_log_fenced_streams_total"}};
   for (const NodeProcess& process :

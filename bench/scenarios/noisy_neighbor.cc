@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "bench/core/hrana.h"
 #include "bench/core/workload.h"
 #include "bench/dataset/random.h"
 #include "bench/scenarios/scenarios.h"
@@ -11,8 +12,11 @@
 namespace wakedb::bench {
 namespace {
 
-const std::vector<std::string> kNoiseKinds = {"scan", "write",  "function",
-                                              "heap", "result", "body"};
+const std::vector<std::string> kNoiseKinds = {"scan",     "write", "function", "heap",
+                                              "result",   "body",  "skipped",  "cte",
+                                              "sessions", "disk",  "cold"};
+constexpr char kSlowFunctionSql[] =
+    "SELECT instr(hex(zeroblob(1000000)), hex(zeroblob(50000)) || 'x')";
 
 struct NoisyNeighborOptions {
   std::vector<std::string> noise_kinds = {"scan", "write"};
@@ -41,8 +45,39 @@ Query BuildNoiseQuery(std::string_view kind, const Table& table, uint64_t seed) 
     return {FormatSeries(1 + DrawInteger(seed, 0, 16000)) +
             "REPLACE INTO noise SELECT i, randomblob(1000) FROM n"};
   }
-  if (kind == "function") {  // One call that cannot yield.
-    return {"SELECT instr(hex(zeroblob(200000)), hex(zeroblob(50000)) || 'x')", {}, {{int64_t{0}}}};
+  if (kind == "function") return {kSlowFunctionSql, {}, {{int64_t{0}}}};
+  const int64_t row_id = 1 + DrawInteger(seed, 0, table.row_count - 1);
+  if (kind == "skipped")
+    return {fmt::format("SELECT * FROM {} WHERE rowid = {}", table.name, row_id)};
+  if (kind == "cte") {  // Ten dependent misses, and then 14 MB.
+    return {
+        fmt::format("WITH RECURSIVE parent(id, depth) AS (SELECT ?, 0 UNION ALL SELECT 1 + t.rowid "
+                    "* 7919 % {1}, depth + 1 FROM parent JOIN {0} t ON t.rowid = parent.id WHERE "
+                    "depth < 10), large AS MATERIALIZED (SELECT hex(zeroblob(depth * 700000)) AS "
+                    "text FROM parent WHERE depth = 10) SELECT length(text) FROM large",
+                    table.name, table.row_count - 1),
+        {row_id},
+        {{int64_t{14000000}}}};
+  }
+  if (kind == "sessions" || kind == "disk") {  // 300 KB or 200 MB.
+    return {"CREATE TEMP TABLE scratch AS " + FormatSeries(kind == "disk" ? 66000 : 100) +
+            "SELECT zeroblob(3000) FROM n"};
+  }
+  if (kind == "cold") {  // Scattered rows or a range.
+    if (DrawInteger(seed, 1, 2) == 0) {
+      return {FormatSeries(5000) +
+                  fmt::format(
+                      "SELECT count(*) FROM n CROSS JOIN {} t ON t.rowid = 1 + (? + i * 7919) % {}",
+                      table.name, table.row_count - 1),
+              {row_id},
+              {{int64_t{5000}}}};
+    }
+    const int64_t row_count = table.row_count / 10;
+    return {
+        fmt::format("SELECT count(*) FROM (SELECT * FROM {} NOT INDEXED WHERE rowid > ? LIMIT ?)",
+                    table.name),
+        {row_id / 2, row_count},
+        {{row_count}}};
   }
   if (kind == "heap") {
     return {FormatSeries(50000) + "SELECT length(group_concat(hex(randomblob(500)), '')) FROM n",
@@ -56,6 +91,32 @@ Query BuildNoiseQuery(std::string_view kind, const Table& table, uint64_t seed) 
   }
   constexpr int64_t kBodyBytes = 20000000;
   return {"SELECT length(?)", {std::string(kBodyBytes, 'x')}, {{kBodyBytes}}};
+}
+
+// Gives up at `deadline`. Only a wrong answer is kCorrupt.
+Outcome SendNoise(const Endpoint& node, std::string_view database, std::string_view kind,
+                  const Query& query, TimePoint deadline) {
+  const bool closes_stream = kind != "sessions" && kind != "disk";
+  const std::string body =
+      kind != "skipped"
+          ? EncodePipeline({&query, 1}, QueryGrouping::kIndependent,
+                           {.closes_stream = closes_stream})
+          : fmt::format(R"({{"requests":[{{"type":"batch","batch":{{"steps":[)"
+                        R"({{"stmt":{{"sql":"{}"}}}},{{"condition":{{"type":"error","step":0}},)"
+                        R"("stmt":{{"sql":"{}"}}}}]}}}},{{"type":"close"}}]}})",
+                        query.sql, kSlowFunctionSql);
+  const TimePoint start_time = GetTime();
+  Outcome outcome;
+  const auto response = node.SendRequest(BuildPipelineRequest(database, body, {}),
+                                         outcome.retry_count, deadline - start_time);
+  outcome.latency = GetTime() - start_time;
+  if (!response) {
+    outcome.status = std::unexpected(response.error());
+    SleepUntil(std::min(deadline, GetTime() + 1s));
+  } else if (kind != "skipped") {
+    outcome.status = CheckPipelineResponse(response->body, {&query, 1});
+  }
+  return outcome;
 }
 
 class NoisyNeighbor {
@@ -87,8 +148,13 @@ class NoisyNeighbor {
 
     Report& report = context_.report;
     report.AddReadBack("commits", commits_->VerifyWrites());
-    for (const auto& [name, measurements] : measurements_)
+    for (const auto& [name, measurements] : measurements_) {
+      const size_t violation_count = report.violations.size();
       report.AddMeasurements(name, measurements);
+      // A noisy tenant may be refused, and disconnects at the end of its phase.
+      if (name.starts_with("noise_") && measurements.wrong_answer_count == 0)
+        report.violations.resize(violation_count);
+    }
     for (const std::string name : {"reads", "commits", "wakes"}) {
       report.sections["headline"][name + "_p99_ratio"] =
           GetQuantileMs(measurements_[name + "_beside"].latency, 0.99) /
@@ -106,10 +172,11 @@ class NoisyNeighbor {
       noise.SpawnTask([&] {
         const ArrivalOptions arrivals{.concurrency = options_.connection_count,
                                       .seconds = options_.seconds + ToSeconds(kRampUpDuration)};
+        const TimePoint deadline = GetTime() + ToDuration(arrivals.seconds);
         MeasureArrivals("noise_" + kind, arrivals, [&](const Arrival& arrival, uint64_t seed) {
-          return cluster_.ExecuteOperation(
-              arrival.index, noisy_fleet_->GetName(seed % noisy_fleet_->GetSize()),
-              {{BuildNoiseQuery(kind, table, seed)}}, arrival.scheduled_time);
+          return SendNoise(cluster_.GetNode(arrival.index),
+                           noisy_fleet_->GetName(arrival.index % noisy_fleet_->GetSize()), kind,
+                           BuildNoiseQuery(kind, table, seed), deadline);
         });
       });
     }

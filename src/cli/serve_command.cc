@@ -149,6 +149,7 @@ Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {
       .worker_count = config.thread_count,
       .low_priority_worker_count = config.thread_count,
       .low_priority_niceness = static_cast<int>(config.isolated_niceness),
+      .has_system_worker = true,
       .trim_heap = allocator.trim_heap};
   if (!config.data_directory.empty()) {
     runtime_options.scratch_directory = config.data_directory;

@@ -66,6 +66,8 @@ void FillDerivedDefaults(ServeConfig& config) {
   http.max_connection_count =
       std::min<size_t>({http.max_connection_count, limits.client_count,
                         database.memory_limit_bytes / kMemoryBytesPerConnection});
+  database.max_waiting_queries =
+      std::min(database.max_waiting_queries, http.max_connection_count / 2 + 1);
   http.max_refused_connection_count =
       std::min(http.max_refused_connection_count, limits.refused_client_count);
   config.store_max_connections = std::min(config.store_max_connections, limits.store_count);

@@ -84,7 +84,7 @@ Status HeartbeatReader::ReadSharedHeartbeat(std::string_view region, std::string
                                             TimePoint deadline) {
   std::unique_lock lock(mutex_);
   const auto [entry, is_new] = queued_reads_.try_emplace(NodeKey(region, node_id));
-  if (is_new) SpawnFiber([this, key = entry->first] { RunQueuedReads(key); });
+  if (is_new) SpawnSystemFiber([this, key = entry->first] { RunQueuedReads(key); });
   if (!entry->second) entry->second = std::make_shared<Future<Status>>();
   const auto read = entry->second;
   lock.unlock();

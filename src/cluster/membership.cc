@@ -214,7 +214,7 @@ class HeartbeatMembership final : public Membership {
     for (auto& [id, member] : detector_.GetMembers()) {
       if (member.is_probed || !detector_.NeedsProbes(member)) continue;
       member.is_probed = true;
-      SpawnFiberOnAnyWorker([this, node = member.node] { RunProbes(node); });
+      SpawnSystemFiber([this, node = member.node] { RunProbes(node); });
     }
     RefreshSuspects();
     std::vector<NodeStatus> view = detector_.ListNodes();
@@ -348,7 +348,7 @@ class HeartbeatMembership final : public Membership {
   // Never suspends. The future is set when every node has answered or failed.
   std::shared_ptr<Future<bool>> AnnounceToAll(std::optional<Heartbeat> stopped_heartbeat = {}) {
     auto finished = std::make_shared<Future<bool>>();
-    SpawnFiber([this, finished, stopped_heartbeat = std::move(stopped_heartbeat)] {
+    SpawnSystemFiber([this, finished, stopped_heartbeat = std::move(stopped_heartbeat)] {
       const std::string request = EncodeMessage(stopped_heartbeat);
       TaskGroup calls;
       std::unique_lock lock(mutex_);
@@ -479,7 +479,9 @@ Result<std::unique_ptr<Membership>> JoinCluster(const RegionalStores& stores, Pe
                      ToMilliseconds(options.failure_timeout));
   }
   auto membership = std::make_unique<HeartbeatMembership>(stores, peers, options);
-  RETURN_IF_ERROR(membership->Join(deadline));
+  // The fibers that it starts stay on that worker.
+  RETURN_IF_ERROR(RunOnWorker(GetRuntime().GetSystemWorkerIndex(), {},
+                              [&] { return membership->Join(deadline); }));
   return membership;
 }
 

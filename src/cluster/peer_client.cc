@@ -156,10 +156,14 @@ class PeerClient::Link {
   // Returns when the link is disconnected and no longer in use.
   void MaintainConnection(const NodeInfo& local_node, const PeerNetworkOptions& options,
                           const PeerNetwork::RefusalHandler& handle_refusal) {
+    const bool is_system_worker =
+        GetRuntime().GetWorkerIndex() == GetRuntime().GetSystemWorkerIndex();
+    const ConnectionKind kind =
+        is_system_worker ? ConnectionKind::kSystemCalls : ConnectionKind::kCalls;
     Duration delay = kReconnectDelay;
     do {
       const TimePoint retry_time = GetTime() + AddJitter(std::exchange(delay, kReconnectDelay));
-      auto socket = ConnectToPeer(local_node, peer_, ConnectionKind::kCalls, options, kNoDeadline);
+      auto socket = ConnectToPeer(local_node, peer_, kind, options, kNoDeadline);
       const auto attempt = std::exchange(next_attempt_, std::make_shared<Future<Status>>());
       if (socket) {
         calls_ = std::make_shared<OutboundCalls>(std::move(*socket), options.liveness_timeout);
@@ -216,7 +220,7 @@ Result<std::string> PeerClient::CallPeer(const NodeInfo& node, PeerMethod method
 }
 
 void PeerClient::PrepareConnections(const NodeRef& node) {
-  for (size_t index = 0; index < links_by_worker_.size(); ++index) {
+  for (size_t index = 0; index < GetRuntime().GetSharedWorkerCount(); ++index) {
     GetRuntime().SpawnFiber(index, [this, node] { GetLink(*node); });
   }
 }
@@ -229,10 +233,12 @@ std::shared_ptr<PeerClient::Link> PeerClient::GetLink(const NodeInfo& node) {
   const PeerKey key(node.incarnation, node.id);
   auto link = std::make_shared<Link>(node, GetReachability(key));
   links[key] = link;
-  SpawnFiber([this, &links, key, link] {
-    link->MaintainConnection(local_node_, options_, handle_refusal_);
-    links.erase(key);
-  });
+  SpawnFiber(
+      [this, &links, key, link] {
+        link->MaintainConnection(local_node_, options_, handle_refusal_);
+        links.erase(key);
+      },
+      WorkTag());
   return link;
 }
 

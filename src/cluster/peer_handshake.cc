@@ -77,7 +77,7 @@ Result<Message> ReadMessage(Socket& socket, TimePoint deadline) {
   return DecodeObject<Message>(envelope, "peer handshake");
 }
 
-Result<AuthenticatedSocket> RunClientHandshake(const Hello& client_hello, const NodeInfo& peer,
+Result<AuthenticatedSocket> RunClientHandshake(Hello client_hello, const NodeInfo& peer,
                                                const PeerNetworkOptions& options,
                                                TimePoint deadline) {
   const auto entry = options.simulated_round_trips.find(peer.region);
@@ -96,6 +96,11 @@ Result<AuthenticatedSocket> RunClientHandshake(const Hello& client_hello, const 
   if (server_hello.node.id != peer.id) {
     return MakeError(ErrorCode::kUnavailable, "address {} belongs to node {:?}",
                      peer.peer_address.ToString(), server_hello.node.id);
+  }
+
+  if (client_hello.kind == ConnectionKind::kSystemCalls &&
+      server_hello.node.GetFormatLevel() < FormatLevel::kV2) {
+    client_hello.kind = ConnectionKind::kCalls;
   }
 
   const std::string& secret = options.cluster_secret;

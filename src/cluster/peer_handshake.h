@@ -14,7 +14,13 @@
 
 namespace wakedb {
 
-enum class ConnectionKind : uint8_t { kCalls, kChannel, kMaxValue = kChannel };
+enum class ConnectionKind : uint8_t {
+  kCalls,
+  kChannel,
+  // Calls between two system workers. A peer below FormatLevel::kV2 gets kCalls instead.
+  kSystemCalls,
+  kMaxValue = kSystemCalls,
+};
 
 struct AuthenticatedSocket {
   std::unique_ptr<Socket> socket;

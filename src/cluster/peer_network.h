@@ -103,7 +103,8 @@ class PeerNetwork {
                                        const ByteSink* chunk_sink,
                                        const CallOptions& options = {}) = 0;
 
-  // Connects every worker to `node` in the background, so that no call waits for a handshake.
+  // Connects every shared worker to `node` in the background, so that no call waits for a
+  // handshake.
   virtual void PrepareConnections(const NodeRef& node) = 0;
 
   virtual Result<std::shared_ptr<PeerChannel>> OpenChannel(const NodeInfo& node,

@@ -65,7 +65,7 @@ void PeerServer::ServeSocket(const NodeInfo& local_node, std::unique_ptr<Socket>
   bool is_counted = false;
   auto accepted = AcceptPeer(local_node, std::move(socket), options_, [&](ConnectionKind kind) {
     Status status = AdmitConnection(kind);
-    is_counted = status && kind == ConnectionKind::kCalls;
+    is_counted = status && kind != ConnectionKind::kChannel;
     return status;
   });
   --handshake_count;
@@ -74,6 +74,13 @@ void PeerServer::ServeSocket(const NodeInfo& local_node, std::unique_ptr<Socket>
     ReportHandshakeFailure(accepted.error());
   } else if (accepted->kind == ConnectionKind::kChannel) {
     GetChannelHandler()(StartPeerChannel(std::move(*accepted), options_.liveness_timeout));
+  } else if (accepted->kind == ConnectionKind::kSystemCalls &&
+             accepted->socket->DetachFromWorker()) {
+    RunOnWorker(GetRuntime().GetSystemWorkerIndex(), {}, [&] {
+      accepted->socket->AttachToWorker();
+      ServeCalls(std::move(*accepted));
+      return true;
+    });
   } else {
     ServeCalls(std::move(*accepted));
   }
@@ -84,7 +91,7 @@ void PeerServer::ServeSocket(const NodeInfo& local_node, std::unique_ptr<Socket>
 Status PeerServer::AdmitConnection(ConnectionKind kind) {
   const std::lock_guard lock(mutex_);
   if (draining_) return MakeError(ErrorCode::kUnavailable, "the node is shutting down");
-  if (kind == ConnectionKind::kCalls) {
+  if (kind != ConnectionKind::kChannel) {
     ++call_connection_count_;
   } else if (!channel_handler_) {
     return MakeError(ErrorCode::kUnavailable, "the node has no channel handler yet");

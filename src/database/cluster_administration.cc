@@ -97,6 +97,7 @@ class ClusterAdministration final : public Administration {
     }
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
+    const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
     auto snapshot = ImportDatabaseFile(node_.stores.GetStore(manifest.home_region),
                                        manifest.database_id, file, manifest.max_size_bytes,
                                        node_.options.storage, &node_.storage.GetTransferLimits());
@@ -115,6 +116,7 @@ class ClusterAdministration final : public Administration {
 
   Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
                         const ByteSink& sink) override {
+    const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
     return ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) -> Status {
       const StoredSnapshot& snapshot = manifest.snapshot;
       const CommitToken token{manifest.database_id, snapshot.commit.lsn};
@@ -130,6 +132,7 @@ class ClusterAdministration final : public Administration {
 
   Result<VerificationReport> VerifyDatabase(const std::string& name,
                                             bool includes_history) override {
+    const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
     VerificationReport report;
     RETURN_IF_ERROR(
         ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) -> Status {

@@ -106,8 +106,8 @@ class NodeDatabaseService final : public DatabaseService {
   PrimaryManager primaries_{node_, streams_};
   PrimaryResolver resolver_{node_, catalog_, streams_, takeovers_, wake_assignments_, primaries_};
   ReplicaManager replicas_{node_, catalog_};
-  MemoryController memory_controller_{node_, primaries_, replicas_};
   PrimaryExecutor primary_executor_{node_};
+  MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};
   QueryRouter router_{node_, catalog_, primaries_, resolver_, replicas_, primary_executor_};
   OwnerControl control_{node_, catalog_, primaries_, resolver_, replicas_, router_};
   RestoreService restores_{node_, catalog_, resolver_};

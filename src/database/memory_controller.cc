@@ -1,8 +1,11 @@
 #include "database/memory_controller.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "runtime/disk.h"
 #include "runtime/time_slicer.h"
 
 namespace wakedb {
@@ -14,8 +17,13 @@ constexpr Duration kAdjustmentInterval = 200ms;
 constexpr Duration kMinIdleDuration = 1s;
 // Bounds the burst of PUTs.
 constexpr size_t kMaxConcurrentEvictions = 256;
-// What a database without connections holds outside the cache, about.
-constexpr size_t kIdleDatabaseBytes = 256 * kKiB;
+// A database that holds this fraction of memory_limit, and at least the minimum, is a large holder.
+constexpr size_t kLargeHolderDivisor = 128;
+constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
+// Below the limit of sandbox/linear_memory.cc, which also counts pooled memories.
+constexpr size_t kMaxSqlConnectionCount = 23'000;
+constexpr size_t kTargetSqlConnectionCount = kMaxSqlConnectionCount * 3 / 4;
+constexpr Duration kDiskSampleInterval = 1s;
 
 }  // namespace
 
@@ -23,8 +31,14 @@ void MemoryController::StartFibers() {
   const size_t limit_bytes = node_.options.memory_limit_bytes;
   RegisterGauge("wakedb_memory_limit_bytes", "The setting memory_limit.").Set(limit_bytes);
   budget_.SetLimit(limit_bytes);
+  ledger_.SetCapacity(Resource::kSqlConnections, kMaxSqlConnectionCount);
+  ledger_.SetCapacity(Resource::kSessions, node_.options.max_bound_sessions);
+  ledger_.SetCapacity(Resource::kWaitingQueries, node_.options.max_waiting_queries);
+  SpawnFiberOnAnyWorker([this] {
+    for (;; SleepFor(kDiskSampleInterval)) SampleDiskCapacity();
+  });
   if (limit_bytes > 0) {
-    SpawnFiberOnAnyWorker([this] {
+    SpawnSystemFiber([this] {
       for (;; SleepFor(kSampleInterval)) SampleResidentBytes();
     });
   }
@@ -33,6 +47,7 @@ void MemoryController::StartFibers() {
     const size_t target_count = max_count - (max_count + 9) / 10;
     for (;; SleepFor(kAdjustmentInterval)) {
       if (limit_bytes > 0) AdjustMemoryUse();
+      LimitConnectionCount();
       if (const size_t count = primaries_.GetPrimaryCount(); count > target_count)
         SleepIdleCopies(count - target_count, /*includes_replicas=*/false);
     }
@@ -68,9 +83,11 @@ void MemoryController::AdjustMemoryUse() {
   ResizeCache(cache_bytes - released_bytes);
   // Reserved memory is brief and, once resident, counts twice. It puts no database to sleep.
   excess_bytes -= std::min(excess_bytes, released_bytes + 2 * budget_.GetReservedBytes());
+  if (excess_bytes > 0)
+    excess_bytes = ReclaimFromLargeHolders(excess_bytes, cache_capacity_bytes_ == min_cache_bytes);
   if (excess_bytes > 0) excess_bytes = CloseIdleConnections(excess_bytes);
   if (excess_bytes > 0 && cache_capacity_bytes_ == min_cache_bytes)
-    SleepIdleCopies(excess_bytes / kIdleDatabaseBytes + 1, /*includes_replicas=*/true);
+    SleepIdleCopies(excess_bytes / DatabaseCopy::kIdleBytes + 1, /*includes_replicas=*/true);
   GetRuntime().ReleaseFreeMemory();
 }
 
@@ -80,6 +97,43 @@ void MemoryController::ResizeCache(size_t capacity_bytes) {
   capacity.Set(capacity_bytes);
   if (std::exchange(cache_capacity_bytes_, capacity_bytes) != capacity_bytes)
     node_.storage.GetCache().SetCapacity(capacity_bytes);
+}
+
+void MemoryController::SampleDiskCapacity() {
+  const uint64_t held_bytes = ledger_.GetTotal(Resource::kTemporaryDisk);
+  if (const Result<uint64_t> free_bytes = GetRuntime().GetDisk().ReadFreeBytes())
+    ledger_.SetCapacity(Resource::kTemporaryDisk, held_bytes + *free_bytes);
+}
+
+void MemoryController::LimitConnectionCount() {
+  const auto has_excess = [&] {
+    return ledger_.GetTotal(Resource::kSqlConnections) > kTargetSqlConnectionCount;
+  };
+  if (!has_excess()) return;
+  TimeSlicer slicer;
+  for (const auto& copy : ListIdleCopies(/*includes_replicas=*/true)) {
+    if (copy->GetConnections().CloseConnections() > 0 && !has_excess()) return;
+    slicer.YieldIfDue();
+  }
+}
+
+size_t MemoryController::ReclaimFromLargeHolders(size_t size_bytes, bool evicts_sessions) {
+  const size_t large_bytes =
+      std::max(kMinLargeHolderBytes, node_.options.memory_limit_bytes / kLargeHolderDivisor);
+  for (const auto& holder : ledger_.ListLargeHolders(Resource::kMemory, large_bytes)) {
+    std::shared_ptr<DatabaseCopy> copy = primaries_.FindPrimary(holder.database_name);
+    if (!copy) copy = replicas_.FindReplica(holder.database_name);
+    if (copy) size_bytes -= std::min(size_bytes, copy->GetConnections().CloseConnections());
+    if (size_bytes == 0) break;
+    if (!evicts_sessions) continue;
+    const size_t released_bytes = executor_.EvictBindings(
+        holder.database_name, std::min(size_bytes, holder.amount - large_bytes));
+    if (released_bytes == 0) continue;
+    spdlog::warn("sessions_evicted database={:?} held_bytes={} released_bytes={}",
+                 holder.database_name, holder.amount, released_bytes);
+    size_bytes -= std::min(size_bytes, released_bytes);
+  }
+  return size_bytes;
 }
 
 size_t MemoryController::CloseIdleConnections(size_t size_bytes) {

@@ -1,17 +1,19 @@
 #pragma once
 
+#include "database/primary/primary_executor.h"
 #include "database/primary/primary_manager.h"
 #include "database/replication/replica_manager.h"
 
 namespace wakedb {
 
 // Keeps a node below memory_limit and max_open_databases, so that it rarely has to refuse work. It
-// first shrinks the cache, and then puts the least recently used idle databases to sleep
-// (journal/admission-control.md).
+// first shrinks the cache, then takes memory from the largest holders, and then puts the least
+// recently used idle databases to sleep (journal/resource-ledger.md).
 class MemoryController {
  public:
-  MemoryController(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas)
-      : node_(node), primaries_(primaries), replicas_(replicas) {}
+  MemoryController(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas,
+                   PrimaryExecutor& executor)
+      : node_(node), primaries_(primaries), replicas_(replicas), executor_(executor) {}
 
   // Starts fibers that run as long as the process.
   void StartFibers();
@@ -20,6 +22,11 @@ class MemoryController {
   void SampleResidentBytes();
   void AdjustMemoryUse();
   void ResizeCache(size_t capacity_bytes);
+  void SampleDiskCapacity();
+  void LimitConnectionCount();
+  // Closes their idle connections, and their idle sessions too once the cache can shrink no
+  // further, until about `size_bytes` are free. Returns the rest.
+  size_t ReclaimFromLargeHolders(size_t size_bytes, bool evicts_sessions);
   // Closes the connections of idle databases until about `size_bytes` are free. Returns the rest.
   size_t CloseIdleConnections(size_t size_bytes);
   // Least recently used first.
@@ -29,6 +36,8 @@ class MemoryController {
   const NodeContext& node_;
   PrimaryManager& primaries_;
   ReplicaManager& replicas_;
+  PrimaryExecutor& executor_;
+  ResourceLedger& ledger_ = *GetRuntime().GetLedger();
   MemoryBudget& budget_ = GetRuntime().GetMemoryBudget();
   size_t cache_capacity_bytes_ = node_.options.storage.memory_cache_bytes;
   // Those that were put to sleep and still hold their memory.

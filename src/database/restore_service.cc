@@ -69,7 +69,6 @@ Result<std::string> RestoreService::HandlePeerRequest(std::string_view message) 
   ASSIGN_OR_RETURN(PrimaryLocation location,
                    resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kAdministration,
                                             GetTime() + node_.options.request_timeout));
-  location.wake_permit.reset();
   if (!location.local_primary) return SerializeValue(Reply(*location.remote_node));
   Primary& primary = *location.local_primary;
   RETURN_IF_ERROR(primary.WaitForLease(GetTime() + node_.options.request_timeout));

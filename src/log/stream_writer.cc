@@ -62,8 +62,8 @@ SharedBytes EncodeBatch(SegmentBatch batch) {
   return ShareBytes(AssembleSegment(std::move(batch.header), parts));
 }
 
-// All its fibers run on one worker and confirmation handlers do not suspend, so handler calls are
-// serial and ordered without a lock.
+// All its fibers run on the system worker and confirmation handlers do not suspend, so handler
+// calls are serial and ordered without a lock.
 class PipelinedWriter final : public StreamWriter,
                               public std::enable_shared_from_this<PipelinedWriter> {
  public:
@@ -71,10 +71,10 @@ class PipelinedWriter final : public StreamWriter,
       : objects_(objects), options_(options), pipeline_(objects.GetId(), options) {}
 
   void StartFibers() {
-    SpawnFiber([self = shared_from_this()] { self->RunBatchLoop(); });
-    SpawnFiber([self = shared_from_this()] { self->RunProbeLoop(); });
-    SpawnFiber([self = shared_from_this()] { self->RunTrimLoop(); });
-    SpawnFiber([self = shared_from_this()] { self->RunDeleteLoop(); });
+    SpawnSystemFiber([self = shared_from_this()] { self->RunBatchLoop(); });
+    SpawnSystemFiber([self = shared_from_this()] { self->RunProbeLoop(); });
+    SpawnSystemFiber([self = shared_from_this()] { self->RunTrimLoop(); });
+    SpawnSystemFiber([self = shared_from_this()] { self->RunDeleteLoop(); });
   }
 
   StreamId GetId() const override { return objects_.GetId(); }

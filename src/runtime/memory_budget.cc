@@ -1,36 +1,34 @@
 #include "runtime/memory_budget.h"
 
-#include "base/metrics.h"
+#include "runtime/refusal.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
 
-Status MemoryBudget::RecordRefusal(Threshold threshold) {
-  has_refused_ = true;
-  const char* const work = threshold == kQuery  ? "query"
-                           : threshold == kWake ? "wake"
-                                                : "allocation";
-  RegisterCounter("wakedb_memory_refusals_total", "Work refused near memory_limit.",
-                  {{"work", work}})
-      .Increment();
-  return MakeError(ErrorCode::kOverloaded,
-                   "{} refused: the node's memory use would exceed {}% of memory_limit, {} bytes",
-                   work, int{threshold}, limit_bytes_.load());
+void MemoryBudget::SetLimit(size_t limit_bytes) {
+  limit_bytes_ = limit_bytes;
+  GetRuntime().GetLedger()->SetCapacity(Resource::kMemory,
+                                        limit_bytes == 0 ? UINT64_MAX : GetThresholdBytes(kQuery));
+}
+
+Status MemoryBudget::RefuseRequest(Threshold threshold, std::string_view database_name) {
+  static RefusalReporter reporter("memory");
+  return reporter.RefuseRequest(
+      database_name, fmt::format("the node uses more than {}% of memory_limit", int{threshold}));
 }
 
 Status MemoryReservation::ReserveBytes(size_t size_bytes) {
   constexpr size_t kStepBytes = 256 * kKiB;
   budget_ = &GetRuntime().GetMemoryBudget();
-  const size_t added_bytes = size_bytes - kExemptBytes - reserved_bytes_ + kStepBytes;
-  // Adding before the check keeps two workers from taking the same free bytes. The first check
-  // keeps a refused size from raising the usage that other work sees.
-  RETURN_IF_ERROR(budget_->CheckUsage(MemoryBudget::kLargeRequest, added_bytes));
-  budget_->reserved_bytes_ += added_bytes;
-  if (Status status = budget_->CheckUsage(MemoryBudget::kLargeRequest); !status) {
-    budget_->reserved_bytes_ -= added_bytes;
+  const size_t previous_bytes = charge_.GetAmount();
+  // Keeps two workers from taking the same free bytes.
+  const std::lock_guard lock(budget_->reservation_mutex_);
+  if (Status status = charge_.GrowTo(size_bytes - kExemptBytes + kStepBytes); !status) {
+    // Many concurrent requests can take turns instead of displacing the cache of all databases.
+    if (4 * size_bytes >= budget_->reserved_bytes_) budget_->has_refused_ = true;
     return status;
   }
-  reserved_bytes_ += added_bytes;
+  budget_->reserved_bytes_ += charge_.GetAmount() - previous_bytes;
   return {};
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "runtime/resource_ledger.h"
 
 namespace wakedb {
 
@@ -14,45 +15,48 @@ namespace wakedb {
 // Thread-safe; never suspends.
 class MemoryBudget {
  public:
-  // Percentages of the limit. The cheapest work is refused last.
+  // Percentages of the limit. The cheapest work is refused last. ResourceLedger refuses large
+  // holders from about 85%.
   enum Threshold : uint8_t {
     kCacheGrowth = 65,
     kReclaim = 70,
-    kLargeRequest = 85,
     kWake = 90,
     kQuery = 95,
   };
 
   // A `limit_bytes` of 0, the initial value, admits everything.
-  void SetLimit(size_t limit_bytes) { limit_bytes_ = limit_bytes; }
+  void SetLimit(size_t limit_bytes);
   void SetResidentBytes(size_t size_bytes) { resident_bytes_ = size_bytes; }
 
   size_t GetReservedBytes() const { return reserved_bytes_; }
   size_t GetUsedBytes() const { return resident_bytes_ + reserved_bytes_; }
   size_t GetThresholdBytes(Threshold threshold) const { return limit_bytes_ / 100 * threshold; }
 
-  // Fails with kOverloaded if the usage plus `extra_bytes` is above `threshold`.
-  Status CheckUsage(Threshold threshold, size_t extra_bytes = 0) {
-    if (limit_bytes_ == 0 || GetUsedBytes() + extra_bytes <= GetThresholdBytes(threshold))
-      return {};
-    return RecordRefusal(threshold);
+  bool IsAbove(Threshold threshold) const {
+    return limit_bytes_ != 0 && GetUsedBytes() > GetThresholdBytes(threshold);
+  }
+  // Refuses a request with kOverloaded if IsAbove(). `database_name` is for the log.
+  Status CheckUsage(Threshold threshold, std::string_view database_name = {}) const {
+    return IsAbove(threshold) ? RefuseRequest(threshold, database_name) : Status();
   }
 
-  // Returns whether anything was refused since the previous call.
+  // Returns whether, since the previous call, a reservation failed that a smaller cache could help.
   bool TakeRefusalFlag() { return has_refused_.exchange(false); }
 
  private:
   friend class MemoryReservation;
 
-  Status RecordRefusal(Threshold threshold);
+  static Status RefuseRequest(Threshold threshold, std::string_view database_name);
 
+  std::mutex reservation_mutex_;
   std::atomic<size_t> limit_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;
   std::atomic<size_t> reserved_bytes_ = 0;
   std::atomic<bool> has_refused_ = false;
 };
 
-// The memory of one request, counted in the budget of the process until destruction.
+// The memory of one request. Until destruction it counts in the budget of the process, and against
+// the database of the current fiber.
 class MemoryReservation {
  public:
   // A request up to this size is never refused and touches no shared state.
@@ -66,17 +70,21 @@ class MemoryReservation {
   Status GrowTo(size_t size_bytes) {
     return CoversSize(size_bytes) ? Status() : ReserveBytes(size_bytes);
   }
-  bool CoversSize(size_t size_bytes) const { return size_bytes <= kExemptBytes + reserved_bytes_; }
+  bool CoversSize(size_t size_bytes) const {
+    return size_bytes <= kExemptBytes + charge_.GetAmount();
+  }
 
   void ReleaseAll() {
-    if (reserved_bytes_ > 0) budget_->reserved_bytes_ -= std::exchange(reserved_bytes_, 0);
+    if (charge_.GetAmount() == 0) return;
+    budget_->reserved_bytes_ -= charge_.GetAmount();
+    charge_.SetAmount(0);
   }
 
  private:
   Status ReserveBytes(size_t size_bytes);
 
   MemoryBudget* budget_ = nullptr;
-  size_t reserved_bytes_ = 0;
+  ResourceCharge charge_{Resource::kMemory};
 };
 
 }  // namespace wakedb

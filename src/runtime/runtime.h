@@ -21,6 +21,7 @@
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "runtime/memory_budget.h"
+#include "runtime/work_tag.h"
 
 namespace wakedb {
 
@@ -42,9 +43,9 @@ class Fiber {
   ~Fiber() = default;
 };
 
-// The arguments of Runtime::WaitForAdmission().
+// The arguments of Runtime::SpawnFiberAfterAdmission().
 struct AdmissionRequest {
-  std::string_view tenant;
+  WorkTag tag;
   TimePoint deadline;
 };
 
@@ -60,31 +61,31 @@ class Runtime {
   // Cryptographically secure in production, seeded in the simulation.
   virtual uint64_t GenerateRandom() = 0;
 
+  // The workers are, in index order: the shared ones, which accept connections; those with a low
+  // scheduling priority; and at most one system worker. Each group has its own RunBlocking() pool.
   virtual size_t GetWorkerCount() = 0;
-  // The workers from this index on accept no connection and have a low scheduling priority, as do
-  // their RunBlocking() tasks.
   virtual size_t GetSharedWorkerCount() = 0;
+  virtual size_t GetLowPriorityWorkerCount() { return 0; }
+  // The worker for heartbeats, leases and the log writer, which runs no tenant's code. If the
+  // runtime has none, worker 0 stands in for it.
+  virtual size_t GetSystemWorkerIndex() { return 0; }
   virtual size_t GetWorkerIndex() = 0;
   virtual Fiber& GetCurrentFiber() = 0;
   // A clock that advances while the current fiber uses a CPU. It stands still in the simulation.
   virtual Duration GetFiberCpuTime() = 0;
   // Queues `task` on a new fiber. Never suspends the caller or runs `task` inline.
-  virtual void SpawnFiber(size_t worker_index, Task task) = 0;
+  virtual void SpawnFiber(size_t worker_index, Task task, WorkTag tag = {}) = 0;
   // Lets the worker poll the network and run its other fibers.
   virtual void YieldFiber() = 0;
   // Calls `function`, which must not suspend. The fibers of this worker that it spawns or resumes
   // may run as soon as the caller suspends, before other ready fibers.
   virtual void PrioritizeFibers(absl::FunctionRef<void()> function) { function(); }
-  // Call it before starting new work. While the worker is saturated it queues the caller, so that
-  // started work keeps its latency, and serves tenants round-robin. Returns false at `deadline` or
-  // if the queue is full (journal/admission-control.md).
-  virtual bool WaitForAdmission(std::string_view tenant, TimePoint deadline) = 0;
+  // Call it before starting a request. A busy worker queues the caller under its WorkTag. Returns
+  // false if RunQueue refuses it, which happens at `deadline` at the latest.
+  virtual bool WaitForAdmission(TimePoint deadline) = 0;
   // Queues `task` on a new fiber of the caller's worker, which waits for admission before it starts
   // and so holds no stack meanwhile. Its first WaitForAdmission() returns the outcome at once.
   virtual void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) = 0;
-  // Whether many callers wait for admission on this worker, so that optional work should be
-  // skipped.
-  virtual bool IsWorkerSaturated() = 0;
   // While the caller's worker has a backlog, returns the index of an idle shared worker that should
   // take one of its connections, at a limited rate (journal/worker-balance.md).
   virtual std::optional<size_t> SelectMigrationTarget() { return std::nullopt; }
@@ -99,9 +100,11 @@ class Runtime {
   // Makes each worker return its unused memory to the operating system. Never suspends.
   virtual void ReleaseFreeMemory() = 0;
   MemoryBudget& GetMemoryBudget() { return memory_budget_; }
+  const std::shared_ptr<ResourceLedger>& GetLedger() const { return ledger_; }
 
  private:
   MemoryBudget memory_budget_;
+  const std::shared_ptr<ResourceLedger> ledger_ = std::make_shared<ResourceLedger>();
 };
 
 // Set by a runtime before it switches to one of its fibers.
@@ -115,21 +118,27 @@ inline UniqueId GenerateUniqueId() { return {GenerateRandom(), GenerateRandom()}
 inline void YieldFiber() { GetRuntime().YieldFiber(); }
 inline void RunBlocking(Task task) { GetRuntime().RunBlocking(std::move(task)); }
 
-// Starts a detached fiber on the caller's worker.
-inline void SpawnFiber(Task task) {
-  GetRuntime().SpawnFiber(GetRuntime().GetWorkerIndex(), std::move(task));
+// Starts a detached fiber on the caller's worker. By default it is part of the caller's work.
+inline void SpawnFiber(Task task, WorkTag tag = current_work_tag) {
+  GetRuntime().SpawnFiber(GetRuntime().GetWorkerIndex(), std::move(task), tag);
 }
 
 // Starts a detached fiber on a random shared worker, to spread background work.
-inline void SpawnFiberOnAnyWorker(Task task) {
-  GetRuntime().SpawnFiber(GenerateRandom() % GetRuntime().GetSharedWorkerCount(), std::move(task));
+inline void SpawnFiberOnAnyWorker(Task task, WorkTag tag = {}) {
+  const size_t worker_index = GenerateRandom() % GetRuntime().GetSharedWorkerCount();
+  GetRuntime().SpawnFiber(worker_index, std::move(task), tag);
+}
+
+// Starts a detached fiber where no tenant can delay it. It must never run for long.
+inline void SpawnSystemFiber(Task task) {
+  GetRuntime().SpawnFiber(GetRuntime().GetSystemWorkerIndex(), std::move(task));
 }
 
 // Returns the index of a random low-priority worker, or the caller's if there is none.
 inline size_t SelectLowPriorityWorker() {
-  const size_t first_index = GetRuntime().GetSharedWorkerCount();
-  const size_t count = GetRuntime().GetWorkerCount() - first_index;
-  return count == 0 ? GetRuntime().GetWorkerIndex() : first_index + GenerateRandom() % count;
+  const size_t count = GetRuntime().GetLowPriorityWorkerCount();
+  return count == 0 ? GetRuntime().GetWorkerIndex()
+                    : GetRuntime().GetSharedWorkerCount() + GenerateRandom() % count;
 }
 
 inline void SleepUntil(TimePoint deadline) {

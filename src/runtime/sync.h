@@ -79,6 +79,14 @@ class Future {
   std::optional<T> value_;
 };
 
+// Calls `function` on a new fiber of worker `worker_index`, and returns its result.
+template <typename Function>
+auto RunOnWorker(size_t worker_index, WorkTag tag, Function function) {
+  Future<decltype(function())> result;
+  GetRuntime().SpawnFiber(worker_index, [&] { result.SetValue(function()); }, tag);
+  return std::move(*result.WaitForValue());
+}
+
 // Counting semaphore that serves its waiters in arrival order.
 class Semaphore {
  public:

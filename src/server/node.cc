@@ -1,5 +1,6 @@
 #include "server/node.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "server/api_router.h"
@@ -14,6 +15,19 @@ constexpr Duration kPublishDownTimeout = 2s;
 
 bool IsWildcardHost(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
 
+// A request waits for admission before it is decoded. A wrong guess affects only its scheduling.
+WorkClass GuessWorkClass(std::string_view body) {
+  constexpr std::string_view kKey = "ql\"";  // Ends "sql", and starts with a rare character.
+  for (size_t offset = body.find(kKey); offset != body.npos; offset = body.find(kKey, offset)) {
+    offset = std::min(body.size(), body.find_first_not_of(": \"\\nt", offset + kKey.size()));
+    const absl::string_view text(body.data() + offset, body.size() - offset);
+    for (const char* prefix : {"insert", "update", "delete", "replace", "begin immediate"}) {
+      if (absl::StartsWithIgnoreCase(text, prefix)) return WorkClass::kCommit;
+    }
+  }
+  return WorkClass::kRead;
+}
+
 class NodeImpl final : public Node {
  public:
   NodeImpl(NodeOptions options, RegionalStores stores)
@@ -21,6 +35,8 @@ class NodeImpl final : public Node {
 
   Status StartServices() {
     const TimePoint deadline = GetTime() + options_.start_timeout;
+    GetRuntime().GetLedger()->SetCapacity(Resource::kStoredSql,
+                                          options_.hrana.max_stored_sql_bytes);
     HttpServerOptions http_options = options_.http;
     http_options.monitoring_paths.assign(kMonitoringPaths.begin(), kMonitoringPaths.end());
     http_options.request_admission = std::bind_front(&NodeImpl::RequestAdmission, this);
@@ -90,7 +106,8 @@ class NodeImpl final : public Node {
     if (!is_started_ || timeout == Duration::zero()) return std::nullopt;
     const auto database_name = router_->FindDatabaseOfNewStream(head, body);
     if (!database_name) return std::nullopt;
-    return AdmissionRequest{*database_name, head.arrival_time + timeout};
+    return AdmissionRequest{{GuessWorkClass(body), MakeTenantId(*database_name)},
+                            head.arrival_time + timeout};
   }
 
   void HandleRequest(HttpExchange& exchange) {

@@ -13,7 +13,6 @@ struct HranaOptions {
   Duration stream_idle_timeout = 60s;
   // Limits on open HTTP streams.
   size_t max_streams = 100000;
-  size_t max_streams_per_database = 10000;
   // Limit on the stored SQL of all streams and WebSocket connections together.
   size_t max_stored_sql_bytes = 256 * kMiB;
 

@@ -51,6 +51,7 @@ class SqliteConnection final : public Connection {
       RETURN_IF_ERROR(
           TransferPragmas([&] { return pragmas.ReplaceValues(instance, context.state.pragmas); }));
     }
+    RETURN_IF_ERROR(state_->governor.AdmitConnection());
     state_->governor.StartProgram(context);
     const bool was_in_transaction = IsInTransaction();
     const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
@@ -60,7 +61,7 @@ class SqliteConnection final : public Connection {
         IsStatelessRead(program)) {
       state_->transaction.ClearFailedCommit();
     }
-    state_->governor.FinishProgram();
+    state_->governor.FinishProgram(status && IsInTransaction());
     state_->runahead.FinishProgram();
     RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(TransferPragmas([&] { return pragmas.RefreshValues(instance); }));

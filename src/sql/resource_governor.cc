@@ -24,15 +24,26 @@ SqlError ReportLimit(const char* limit, std::string_view code, std::string messa
 
 }  // namespace
 
+Status ResourceGovernor::AdmitConnection() {
+  RETURN_IF_ERROR(connection_charge_.GrowTo(1));
+  return memory_charge_.GrowTo(MemoryReservation::kExemptBytes);
+}
+
 void ResourceGovernor::StartProgram(ExecutionContext& context) {
   context_ = &context;
   initial_heap_bytes_ = heap_bytes_;
   buffered_bytes_ = 0;
 }
 
-void ResourceGovernor::FinishProgram() {
+void ResourceGovernor::FinishProgram(bool is_in_transaction) {
+  uncommitted_bytes_ = is_in_transaction ? uncommitted_bytes_ + buffered_bytes_ : 0;
   context_ = nullptr;
   reservation_.ReleaseAll();
+  // Rounding up keeps most programs away from the ledger's lock.
+  constexpr size_t kUnitBytes = MemoryReservation::kExemptBytes;
+  const size_t held_bytes =
+      heap_bytes_ + scratch_buffer_bytes_ + std::min(uncommitted_bytes_, kMaxBufferedBytes);
+  memory_charge_.SetAmount((held_bytes / kUnitBytes + 1) * kUnitBytes);
 }
 
 bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {

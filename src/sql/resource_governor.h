@@ -21,10 +21,13 @@ class ResourceGovernor {
 
   const SqlOptions& GetOptions() const { return options_; }
 
+  // Charges the connection to the database of the current fiber, or fails with kOverloaded.
+  Status AdmitConnection();
+
   // Between these calls, the program's memory is reserved in the budget of the process. A refusal
   // is a fatal error.
   void StartProgram(ExecutionContext& context);
-  void FinishProgram();
+  void FinishProgram(bool is_in_transaction);
   bool IsRunningProgram() const { return context_ != nullptr; }
   // Covers the heap, the buffers and the results. Returns false after a refusal.
   bool ReserveMemory(size_t added_result_bytes = 0);
@@ -62,9 +65,14 @@ class ResourceGovernor {
   size_t heap_bytes_ = 0;
   // Null outside a program.
   ExecutionContext* context_ = nullptr;
+  ResourceCharge connection_charge_{Resource::kSqlConnections};
+  // What the connection holds between programs.
+  ResourceCharge memory_charge_{Resource::kMemory};
   MemoryReservation reservation_;
   size_t initial_heap_bytes_ = 0;
   size_t buffered_bytes_ = 0;
+  // What earlier programs of the open transaction have buffered.
+  size_t uncommitted_bytes_ = 0;
   uint64_t temporary_bytes_ = 0;
   uint64_t database_bytes_ = 0;
   size_t scratch_buffer_bytes_ = 0;

@@ -42,7 +42,7 @@ Status SpillingWriteSet::WritePage(PageNumber page_number, std::string_view imag
 
 Status SpillingWriteSet::SpillPages() {
   if (!spill_file_) {
-    ASSIGN_OR_RETURN(auto file, GetRuntime().GetDisk().CreateTemporaryFile());
+    ASSIGN_OR_RETURN(auto file, GetRuntime().GetDisk().CreateChargedFile());
     spill_file_.emplace(std::move(file), page_size_);
   }
   PageBatch batch;

@@ -35,10 +35,11 @@ enum class StorePriority : uint8_t {
   kCommit,      // Log slots, leases, heartbeats.
   kQuery,       // A client is waiting for it.
   kPrefetch,    // Speculation: refused with kOverloaded first under throttling.
+  kLongQuery,   // The scheduled store gives it to parallel GETs of WorkClass::kBackground.
   kFlush,       // Has a guaranteed share, so that log tails stay bounded.
   kBackground,  // Compaction, garbage collection, import, export.
 };
-inline constexpr size_t kStorePriorityCount = 5;
+inline constexpr size_t kStorePriorityCount = 6;
 
 struct StoreContext {
   // Covers queueing and all retries.

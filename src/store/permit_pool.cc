@@ -72,6 +72,10 @@ bool PermitPool::HasCapacity(StorePriority priority) const {
   if (priority == kCommit) return in_flight_count < max_concurrency_;
   // Long transfers must not hold every permit when a query arrives.
   if (priority >= kFlush && in_flight_count >= max_concurrency_ / 4) return false;
+  if (priority == kLongQuery && (in_flight_count >= limit_.GetLimit() / 2 ||
+                                 GetState(priority).attempts.size_bytes >= window_bytes_ / 2)) {
+    return false;
+  }
   return limited_attempts_.count < limit_.GetLimit() &&
          limited_attempts_.size_bytes < window_bytes_;
 }
@@ -86,7 +90,8 @@ bool PermitPool::ShouldShed(const StoreContext& context) const {
 
 void PermitPool::GrantPermits() {
   for (const auto can_start : {&PermitPool::IsBelowFloor, &PermitPool::HasCapacity}) {
-    for (const StorePriority priority : {kCommit, kQuery, kPrefetch, kFlush, kBackground}) {
+    for (const StorePriority priority :
+         {kCommit, kQuery, kPrefetch, kLongQuery, kFlush, kBackground}) {
       auto& queue = GetState(priority).queue;
       while (queue.GetLength() > 0 && (this->*can_start)(priority)) {
         Waiter* waiter = queue.PopValue();

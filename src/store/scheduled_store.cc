@@ -15,6 +15,12 @@ constexpr Duration kMinWriteTargetLatency = 80ms;
 // Until the early hedges in flight have been answered. Writes have too few hedges for it to help.
 constexpr Duration kReadGracePeriod = 150ms;
 
+bool IsPartOfLongQuery(const StoreContext& context) {
+  return current_work_tag.work_class == WorkClass::kBackground &&
+         (context.priority == StorePriority::kPrefetch ||
+          (context.priority == StorePriority::kQuery && context.is_in_wide_round));
+}
+
 class ScheduledStore final : public ObjectStore,
                              public std::enable_shared_from_this<ScheduledStore> {
  public:
@@ -99,6 +105,8 @@ class ScheduledStore final : public ObjectStore,
   Result<T> ExecutePlan(StoreRequestPlan<T> plan) {
     plan.limiter = IsWrite(plan.operation) ? &write_limiter_ : &read_limiter_;
     plan.backend = backend_.get();
+    if (plan.operation == StoreOperation::kGet && IsPartOfLongQuery(plan.context))
+      plan.context.priority = StorePriority::kLongQuery;
     if (!hedge_requests_ || plan.context.priority >= StorePriority::kFlush)
       plan.hedge_policy = nullptr;
     return std::make_shared<ScheduledRequest<T>>(std::move(plan))->ExecuteRequest();

@@ -6,7 +6,8 @@ namespace wakedb {
 namespace {
 
 StoreMetrics RegisterStoreMetrics(StoreOperation operation, StorePriority priority) {
-  constexpr std::array kPriorityNames = {"commit", "query", "prefetch", "flush", "background"};
+  constexpr std::array kPriorityNames = {"commit",     "query", "prefetch",
+                                         "long_query", "flush", "background"};
   constexpr std::array kOutcomeNames = {"ok",      "not_found", "refused",  "overloaded",
                                         "timeout", "error",     "cancelled"};
   prometheus::Labels labels = {{"operation", std::string(GetOperationName(operation))},

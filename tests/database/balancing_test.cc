@@ -1,6 +1,7 @@
 #include "cluster/placement.h"
 #include "database/common/request_counter.h"
 #include "tests/database/test_cluster.h"
+#include "tests/support/saturation.h"
 
 namespace wakedb {
 namespace {
@@ -70,19 +71,6 @@ TEST(ReadSpreading, LinearizableReadSeesEachWriteWithoutWaitingForThePeriodicPro
       EXPECT_EQ(read.response.node_id, other);
       EXPECT_LT(GetTime() - start_time, 5ms);
     }
-  });
-}
-
-TEST(ReadSpreading, ZeroAdmissionTimeoutDisablesTheWaitOfALinearizableRead) {
-  TestClusterOptions options;
-  options.database.admission_timeout = {};
-  RunWithCluster(options, [](TestCluster& cluster) {
-    const std::string other = cluster.GetOtherNodeId(CreateOnOverloadedNode(cluster));
-    ReadRepeatedly(cluster, other, 3s);
-    cluster.GetProcess(other).SetAdmissionDelay(1s);
-    const TimePoint start_time = GetTime();
-    EXPECT_EQ(cluster.ExecuteSql(other, {kCountItems}).value().response.node_id, other);
-    EXPECT_LT(GetTime() - start_time, 5ms);
   });
 }
 
@@ -264,7 +252,7 @@ TEST(Placement, HandOffToTheHashedNodeNeedsNoAdmission) {
     cluster.StopNode("us-0", 5s);
     load.RunClients(25s);
     cluster.StartNode("us-0");
-    cluster.GetProcess("us-0").SetAdmissionDelay(300ms);  // Refuses wakes, but not queries.
+    SaturateWorkClass(cluster.GetProcess("us-0"), WorkClass::kWake, 1min);
     load.RunClients(10s);
     EXPECT_GE(load.CountDatabases("us-0"), 3);
   });
@@ -304,7 +292,8 @@ TEST(Placement, WakeThatItsAssigneeDoesNotClaimNeedsAdmission) {
     const std::string placement = *SelectPlacement(node_ids, "db");
     cluster.GetProcess(placement).SetCpuUtilization(1);
     cluster.GetProcess(placement).SetResidentBytes(92 * kMiB);
-    cluster.GetProcess(cluster.GetOtherNodeId(placement)).SetAdmissionDelay(5s);
+    SaturateWorkClass(cluster.GetProcess(cluster.GetOtherNodeId(placement)), WorkClass::kRead,
+                      1min);
     SleepFor(5s);
     EXPECT_ERROR(cluster.ExecuteSql(placement, {"SELECT 1"}), ErrorCode::kOverloaded, "CPU time");
     SleepFor(2s);

@@ -1,5 +1,6 @@
 #include "base/metrics.h"
 #include "tests/database/test_cluster.h"
+#include "tests/support/saturation.h"
 
 namespace wakedb {
 namespace {
@@ -61,7 +62,6 @@ TEST(StoreOverload, RefusesNoWakeWhileANeighborDrains) {
   TestClusterOptions options = MakeOptions();
   options.nodes_per_region = 2;
   options.store_scheduler.max_concurrency = 4;
-  options.database.wake_pacing_delay = {};
   RunWithCluster(options, [&](TestCluster& cluster) {
     CreateDatabases(cluster, kDatabaseCount);
     ASSERT_FALSE(cluster.CallService("us-1", [](DatabaseService& service) {
@@ -78,7 +78,6 @@ TEST(StoreOverload, RefusesNewWakesAndFinishesAdmittedOnes) {
   constexpr size_t kDatabaseCount = 60;
   TestClusterOptions options = MakeOptions();
   options.store_scheduler.max_concurrency = 4;
-  options.database.wake_pacing_delay = {};
   RunWithCluster(options, [&](TestCluster& cluster) {
     CreateDatabases(cluster, kDatabaseCount);
     std::vector<std::string> refused_names;
@@ -98,9 +97,9 @@ TEST(StoreOverload, RefusesNewWakesAndFinishesAdmittedOnes) {
   });
 }
 
-TEST(WaiterLimit, RefusesExcessQueriesButNotTheFirstOfADatabase) {
+TEST(WaiterLimit, RefusesTheDatabaseWithTheMostWaitingQueries) {
   TestClusterOptions options = MakeOptions();
-  options.database.max_waiting_queries = 3;
+  options.database.max_waiting_queries = 6;  // 3 for one database.
   RunWithCluster(options, [](TestCluster& cluster) {
     CreateDatabases(cluster, 3);
     const auto count_refusals = [&](const std::vector<std::string>& names) {
@@ -110,7 +109,7 @@ TEST(WaiterLimit, RefusesExcessQueriesButNotTheFirstOfADatabase) {
         queries.SpawnTask([&] {
           const Result<QueryResult> result = ExecuteOn(cluster, name);
           if (result) return;
-          EXPECT_ERROR(result, ErrorCode::kOverloaded, "queries already wait on this node");
+          EXPECT_ERROR(result, ErrorCode::kOverloaded, "max_waiting_queries");
           ++refusal_counts[name];
         });
         SleepFor(10us);
@@ -119,7 +118,7 @@ TEST(WaiterLimit, RefusesExcessQueriesButNotTheFirstOfADatabase) {
       return refusal_counts;
     };
     using Counts = std::map<std::string, int>;
-    EXPECT_EQ(count_refusals({"0", "0", "0", "0", "0", "1", "1"}), (Counts{{"0", 2}, {"1", 1}}));
+    EXPECT_EQ(count_refusals({"0", "0", "0", "0", "0", "1", "1"}), (Counts{{"0", 2}}));
     // The permits were released, and an awake database needs none.
     EXPECT_EQ(count_refusals({"2", "2", "2", "0", "0"}), Counts());
   });
@@ -133,7 +132,7 @@ size_t CountRefusedQueries(TestCluster& cluster, const std::string& node_id,
     const auto result =
         TestCluster::Client(cluster, node_id, names[index]).ExecuteSql({"SELECT 1"});
     if (result) return {};
-    EXPECT_ERROR(result, ErrorCode::kOverloaded, "queries already wait on this node");
+    EXPECT_ERROR(result, ErrorCode::kOverloaded, "max_waiting_queries");
     ++refusal_count;
     return {};
   }));
@@ -142,7 +141,7 @@ size_t CountRefusedQueries(TestCluster& cluster, const std::string& node_id,
 
 TEST(WaiterLimit, DoesNotCountQueriesThatOutlastTheirWake) {
   TestClusterOptions options = MakeOptions();
-  options.database.max_waiting_queries = 3;
+  options.database.max_waiting_queries = 6;  // 3 for one database.
   RunWithCluster(options, [](TestCluster& cluster) {
     CreateDatabases(cluster, 2);
     const ResultSink slow_sink{[](std::string_view) {
@@ -168,7 +167,7 @@ TEST(WaiterLimit, DoesNotCountQueriesThatOutlastTheirWake) {
 
 TEST(WaiterLimit, CountsQueriesThatArriveDuringTheLeaseWaitOfATakeover) {
   TestClusterOptions options{.nodes_per_region = 2};
-  options.database.max_waiting_queries = 3;
+  options.database.max_waiting_queries = 6;  // 3 for one database.
   options.database.stream.lease_duration = 5s;
   RunWithCluster(options, [](TestCluster& cluster) {
     const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
@@ -184,7 +183,7 @@ TEST(WaiterLimit, CountsQueriesThatArriveDuringTheLeaseWaitOfATakeover) {
 
 TEST(WaiterLimit, KeepsNothingForQueriesThatEndDuringAClaim) {
   TestClusterOptions options = MakeOptions();
-  options.database.max_waiting_queries = 3;
+  options.database.max_waiting_queries = 6;  // 3 for one database.
   RunWithCluster(options, [](TestCluster& cluster) {
     CreateDatabases(cluster, 1);
     cluster.GetBucket("us").SetInterceptor(
@@ -208,7 +207,6 @@ TEST(WaiterLimit, KeepsNothingForQueriesThatEndDuringAClaim) {
 TEST(PackPrefetch, OverlapsTheManifestReadExceptInABurstOfResolutions) {
   for (const size_t database_count : {4, 40}) {
     TestClusterOptions options = MakeOptions();
-    options.database.wake_pacing_delay = {};
     options.store_scheduler.hedge_requests = false;
     RunWithCluster(options, [&](TestCluster& cluster) {
       CreateDatabases(cluster, database_count);
@@ -259,7 +257,7 @@ TEST(MemoryLimit, RefusesLargeRequestsThenWakesThenQueriesAndRecovers) {
 TEST(MemoryLimit, RefusedResultsAndWritesHaveNoEffectAndReleaseTheirReservations) {
   RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    SetMemoryUse(cluster, 80);
+    SetMemoryUse(cluster, 78);  // Leaves one database 5 MiB.
     for (const char* prefix : {"", "INSERT INTO items(value) "}) {
       const std::string sql = std::string(prefix) + "SELECT zeroblob(4000) FROM n";
       EXPECT_TRUE(
@@ -357,24 +355,21 @@ TEST(Admission, WakeOutlivesTheRequestThatStartedIt) {
 
 TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
   for (const bool is_starved : {false, true}) {
-    TestClusterOptions options = MakeOptions();
-    // A simulated yield takes at least 10 us.
-    if (is_starved) options.database.wake_pacing_delay = 1us;
-    RunWithCluster(options, [&](TestCluster& cluster) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
       CreateDatabases(cluster, 300);
-      // An empty database needs no store request after its manifest, so it would hold no permit.
       ASSERT_OK(RunConcurrently(300, 8, [&](size_t index) -> Status {
         const std::string name = std::to_string(index);
         RETURN_IF_ERROR(ExecuteOn(cluster, name, "CREATE TABLE items(value)"));
         return cluster.CallAdministration("us-0", &Administration::SleepDatabase, name, true);
       }));
+      if (is_starved) cluster.GetProcess("us-0").SetTimeSliceCost(100us);
       size_t refusal_count = 0;
       ASSERT_OK(RunConcurrently(300, 300, [&](size_t index) {
         SleepFor(index * 1ms);
         const TimePoint start_time = GetTime();
         const auto result = ExecuteOn(cluster, std::to_string(index), kCountItems);
         EXPECT_TRUE(result ||
-                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 510ms));
+                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 1300ms));
         refusal_count += !result;
         return Status();
       }));
@@ -390,7 +385,8 @@ TEST(Admission, ZeroTimeoutDisablesTheWaitsOfQueriesAndWakes) {
     options.database.admission_timeout = timeout;
     RunWithCluster(options, [&](TestCluster& cluster) {
       CreateDatabases(cluster, 300);
-      cluster.GetProcess("us-0").SetAdmissionDelay(5s);
+      SaturateWorkClass(cluster.GetProcess("us-0"), WorkClass::kRead, 5s);
+      cluster.GetProcess("us-0").SetTimeSliceCost(20us);
       const Status status = RunConcurrently(300, 300, [&](size_t index) -> Status {
         SleepFor(index * 1ms);
         RETURN_IF_ERROR(ExecuteOn(cluster, std::to_string(index)));

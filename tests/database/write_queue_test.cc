@@ -10,7 +10,8 @@ namespace {
 
 TEST(WriteQueueTest, RunsInArrivalOrderAndNeverRunsARefusedFunction) {
   RunSimulation(1, [](Simulation&) {
-    const auto queue = std::make_shared<WriteQueue>(3);
+    GetRuntime().GetLedger()->SetCapacity(Resource::kWaitingQueries, 6);  // 3 for one database.
+    const auto queue = std::make_shared<WriteQueue>();
     std::string executed;
     std::string refused;
     TaskGroup group;
@@ -40,7 +41,7 @@ TEST(WriteQueueTest, ExcludesFunctionsOfDifferentThreads) {
   constexpr size_t kFiberCount = 16;
   constexpr size_t kCallCount = 500;
   RunOnRealRuntime({.worker_count = 4}, [&] {
-    const auto queue = std::make_shared<WriteQueue>(kFiberCount);
+    const auto queue = std::make_shared<WriteQueue>();
     size_t counter = 0;
     std::atomic<size_t> prefetch_count = 0;
     Semaphore finished(0);

@@ -269,7 +269,7 @@ TEST(HttpServer, RequestsAdmissionForEachPipelinedRequest) {
   std::vector<std::string> bodies;
   const auto request_admission = [&](const HttpRequestHead&, std::string_view body) {
     bodies.emplace_back(body);
-    return AdmissionRequest{"tenant", kNoDeadline};
+    return AdmissionRequest{{WorkClass::kRead, MakeTenantId("tenant")}, kNoDeadline};
   };
   RunWithServer(
       [](HttpServer&) {

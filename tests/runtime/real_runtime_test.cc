@@ -75,43 +75,36 @@ TEST(RealRuntime, SemaphoreExcludesAcrossWorkersWhileWaitersTimeOut) {
   EXPECT_EQ(total, kFiberCount * kIncrementCount);
 }
 
-// Each request exceeds the admission slice, so the order does not depend on the machine's speed.
-TEST(RealRuntime, AdmitsTenantsRoundRobinBetweenStartedWork) {
-  std::string order;
-  RunOnRealRuntime({.worker_count = 1}, [&] {
-    TaskGroup requests;
-    requests.SpawnTask(ExceedAdmissionSlice);
-    for (const char* tenant : {"a", "a", "a", "b"}) {
-      requests.SpawnTask([&, tenant] {
-        ASSERT_TRUE(GetRuntime().WaitForAdmission(tenant, kNoDeadline));
-        order += tenant;
-        ExceedAdmissionSlice();
-      });
-    }
-    requests.SpawnTask([] { EXPECT_FALSE(GetRuntime().WaitForAdmission("a", GetTime())); });
-    for (; order.size() < 7; YieldFiber()) {
-      if (!order.empty() && order.back() != '.') order += '.';
-    }
-  });
-  EXPECT_EQ(order, "a.b.a.a");
-}
-
 TEST(RealRuntime, StartsAFiberOnceItsAdmissionIsDecided) {
   std::string events;
   RunOnRealRuntime({.worker_count = 1}, [&] {
     const auto spawn_request = [&](const char* tenant, TimePoint deadline) {
-      GetRuntime().SpawnFiberAfterAdmission({tenant, deadline}, [&, tenant] {
+      const WorkTag tag{WorkClass::kRead, MakeTenantId(tenant)};
+      GetRuntime().SpawnFiberAfterAdmission({tag, deadline}, [&, tenant] {
         events += tenant;
-        events += GetRuntime().WaitForAdmission(tenant, kNoDeadline) ? '+' : '-';
-        ExceedAdmissionSlice();
+        events += GetRuntime().WaitForAdmission(kNoDeadline) ? '+' : '-';
       });
     };
-    SpawnFiber(ExceedAdmissionSlice);
+    spawn_request("c", TimePoint());
     for (const char* tenant : {"a", "a", "b"}) spawn_request(tenant, kNoDeadline);
-    spawn_request("c", GetTime());
     while (events.size() < 8) YieldFiber();
   });
-  EXPECT_EQ(events, "a+c-b+a+");
+  for (const char* event : {"a+", "b+", "c-"}) EXPECT_TRUE(events.contains(event)) << events;
+}
+
+TEST(RealRuntime, FiberKeepsItsTagAndPassesItToItsChildren) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    TaskGroup parents;
+    for (const TenantId tenant : {TenantId{1}, TenantId{2}}) {
+      parents.SpawnTask([tenant] {
+        const WorkScope scope({WorkClass::kWake, tenant});
+        YieldFiber();
+        TaskGroup().SpawnTask([&] { EXPECT_EQ(current_work_tag.tenant, tenant); });
+      });
+    }
+    parents.JoinAll();
+    EXPECT_EQ(current_work_tag.tenant, TenantId::kNone);
+  });
 }
 
 // Before Linux 6.13 a stack takes two of the 65,530 mappings that a process may have.

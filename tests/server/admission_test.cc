@@ -1,4 +1,4 @@
-// A simulated worker is never saturated, so these tests run a node on the real runtime.
+// These tests run a node on the real runtime.
 
 #include "runtime/real/real_runtime.h"
 #include "runtime/sync.h"
@@ -10,14 +10,14 @@
 namespace wakedb {
 namespace {
 
-// Runs `function` while other tenants are always ahead in the worker's admission queue.
+// Runs `function` while other tenants always have started work waiting.
 void RunWhileSaturated(const std::function<void()>& function) {
   bool is_finished = false;
   TaskGroup tenants;
-  for (const char* tenant : {"a", "b", "c", "d"}) {
-    tenants.SpawnTask([&, tenant] {
-      while (!is_finished && GetRuntime().WaitForAdmission(tenant, kNoDeadline))
-        ExceedAdmissionSlice();
+  for (uint64_t tenant = 1; tenant <= 8; ++tenant) {
+    const WorkScope scope({WorkClass::kCommit, TenantId{tenant}});
+    tenants.SpawnTask([&] {
+      for (; !is_finished; YieldFiber()) ExceedAdmissionSlice();
     });
   }
   YieldFiber();
@@ -42,7 +42,7 @@ auto StartInsecureNode(Duration admission_timeout) {
 
 TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
   RunOnRealRuntime({.worker_count = 1}, [] {
-    const auto node = StartInsecureNode(/*admission_timeout=*/1ns);
+    const auto node = StartInsecureNode(/*admission_timeout=*/50ms);
     ASSERT_OK(node);
     const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
     const auto send_request = [&](const HttpRequest& request) {
@@ -52,7 +52,7 @@ TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
       return send_request(
           {"POST", "/db/shop/v2/pipeline", {}, MakePipeline({MakeExecute(sql)}, baton).dump()});
     };
-    // With this timeout, the node's background work can cause a refusal too.
+    // With this timeout, a busy machine can cause a refusal too.
     const auto execute_with_retries = [&](std::string_view sql) {
       HttpResponse response = execute_sql(sql);
       while (response.status == 429) response = execute_sql(sql);
@@ -83,13 +83,15 @@ HttpResponse PostPipeline(HttpClient& client, std::string_view body) {
 }
 
 // Sends `body` while 1,000 queries of the same database wait for admission.
-void ExpectResponseAheadOfQueue(HttpClient& client, std::string_view body, int expected_status) {
+void ExpectResponseAheadOfQueue(HttpClient& client, std::string_view body, WorkClass work_class,
+                                int expected_status) {
   size_t queued_count = 0;
   bool is_finished = false;
   TaskGroup queries;
   for (; queued_count < 1000; ++queued_count) {
     queries.SpawnTask([&] {
-      GetRuntime().WaitForAdmission("shop", kNoDeadline);
+      const WorkScope scope({work_class, MakeTenantId("shop")});
+      GetRuntime().WaitForAdmission(kNoDeadline);
       --queued_count;
       if (!is_finished) ExceedAdmissionSlice();
     });
@@ -110,7 +112,7 @@ TEST(Admission, UnauthorizedRequestDoesNotEnterTheQueueOfItsDatabase) {
     const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
 
     const std::string body = MakePipeline({MakeExecute("SELECT 1")}).dump();
-    ExpectResponseAheadOfQueue(*client, body, /*expected_status=*/401);
+    ExpectResponseAheadOfQueue(*client, body, WorkClass::kRead, /*expected_status=*/401);
   });
 }
 
@@ -123,7 +125,7 @@ TEST(Admission, OpenTransactionDoesNotEnterTheQueueOfItsDatabase) {
     const Json baton =
         GetBodyField(PostPipeline(*client, MakePipeline({MakeExecute("BEGIN")}).dump()), "/baton");
     const std::string body = MakePipeline({MakeExecute("COMMIT")}, baton).dump();
-    ExpectResponseAheadOfQueue(*client, body, /*expected_status=*/200);
+    ExpectResponseAheadOfQueue(*client, body, WorkClass::kCommit, /*expected_status=*/200);
   });
 }
 

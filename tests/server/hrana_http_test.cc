@@ -184,14 +184,13 @@ TEST_F(HranaHttpTest, StreamWithStoredSqlExpiresWithItsNode) {
 }
 
 TEST_F(HranaHttpTest, RefusedRequestHasNoEffect) {
-  options.hrana = {
-      .max_request_bytes = 4000, .max_streams_per_database = 2, .max_stored_sql_bytes = 3000};
+  options.hrana = {.max_request_bytes = 4000, .max_streams = 4, .max_stored_sql_bytes = 3000};
   RunWithNodes([&] {
     const std::string long_sql(2000, ' ');
     const Json first_baton = OpenStream({MakeStoreSql(1, long_sql)});
     const Json second_baton = OpenStream();
     const HttpResponse refused = SendPipeline({MakeExecute("INSERT INTO t VALUES (1)")});
-    EXPECT_TRUE(IsHttpError(refused, 429, "max_streams_per_database"));
+    EXPECT_TRUE(IsHttpError(refused, 429, "max_streams"));
     EXPECT_EQ(GetHeader(refused, "Retry-After"), "1");
     const std::vector<Json> requests = {MakeStoreSql(1, "INSERT INTO t VALUES (2)"),
                                         MakeExecuteStored(1), MakeStoreSql(2, long_sql)};

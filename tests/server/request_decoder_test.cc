@@ -160,7 +160,7 @@ RC_GTEST_PROP(RequestDecoderTest, MutatedInputFailsOrIsConsistent, ()) {
 
 Result<Pipeline> ResolveRequests(SqlStore& store, const std::vector<Json>& requests) {
   ASSIGN_OR_RETURN(Pipeline pipeline, DecodeRequests(requests));
-  RETURN_IF_ERROR(store.ResolveSqlTexts(pipeline, nullptr));
+  RETURN_IF_ERROR(store.ResolveSqlTexts(pipeline, /*database_name=*/""));
   return pipeline;
 }
 

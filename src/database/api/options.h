@@ -86,10 +86,8 @@ struct DatabaseOptions {
   // Limit on the resident set size of the process. 0 means none.
   size_t memory_limit_bytes = 0;
   // A query that a saturated worker cannot start within this time gets kOverloaded. 0 starts every
-  // query at once, which lets them delay commits, heartbeats and health checks.
+  // query at once, so that overload delays all of them.
   Duration admission_timeout = 1s;
-  // Wakes are paced while a worker's ready fibers wait for longer than this. 0 means never.
-  Duration wake_pacing_delay = 5ms;
   // Runs the requests of a database that is over its CPU share on the low-priority workers.
   bool isolate_tenants = true;
   // Concurrent reads of one such database.
@@ -98,11 +96,8 @@ struct DatabaseOptions {
   // Limits per node. Excess requests get kOverloaded, or are forwarded instead of replicated.
   size_t max_open_databases = 20000;
   size_t max_replicas = 5000;
-  size_t max_concurrent_wakes = 2048;
-  size_t max_waiting_queries = 2048;
+  size_t max_waiting_queries = 8000;
   size_t max_bound_sessions = 10000;
-  // Limit per database.
-  size_t max_waiting_writers = 4096;
 };
 
 }  // namespace wakedb

@@ -115,7 +115,7 @@ void StartGarbageCollection(const NodeContext& node, Catalog& catalog, OwnerCont
       {GetPackPrefix(kTreePack), 1, options.pass_interval, VisitWakePack},
   };
   for (const ObjectScan& scan : scans) {
-    SpawnFiberOnAnyWorker([&node, scan] { RunObjectScan(node, scan); });
+    SpawnFiberOnAnyWorker([&node, scan] { RunObjectScan(node, scan); }, {WorkClass::kBackground});
   }
 }
 

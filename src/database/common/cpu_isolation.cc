@@ -7,19 +7,16 @@ namespace {
 
 // The start of each program is free, so no rate of point reads or small commits causes isolation.
 constexpr Duration kFreeCpuTime = 2ms;
+constexpr uint32_t kFreeRequestCount = 64;
+// What other fibers spend on one store request of a program.
+constexpr Duration kRequestCpuTime = 100us;
+// A program that has been charged this much continues in WorkClass::kBackground. Many databases
+// that each stay within their own burst could otherwise delay all others.
+constexpr Duration kLongProgramCpuTime = 8ms;
 // A token bucket: a database may use a tenth of a core, in bursts of kBurstCpuTime.
 constexpr int kRepaymentFactor = 10;
 constexpr Duration kBurstCpuTime = 50ms;
 constexpr Duration kMaxIsolationDuration = 10s;
-// A single operation that blocks its worker for this long isolates the database for longer.
-constexpr Duration kStallCpuTime = 100ms;
-constexpr Duration kStallIsolationDuration = 10min;
-
-Status RunOnWorker(size_t worker_index, absl::FunctionRef<Status()> function) {
-  Future<Status> result;
-  GetRuntime().SpawnFiber(worker_index, [&] { result.SetValue(function()); });
-  return std::move(*result.WaitForValue());
-}
 
 prometheus::Counter& RegisterProgramCounter(const std::string& event) {
   return RegisterCounter("wakedb_isolated_programs_total",
@@ -29,7 +26,8 @@ prometheus::Counter& RegisterProgramCounter(const std::string& event) {
 
 }  // namespace
 
-// Charges the CPU time of the current fiber during one call of the program.
+// Charges the CPU time of the current fiber, and of its store requests, during one call of the
+// program.
 class CpuIsolation::MeteredHost final : public TransactionHost {
  public:
   enum class Placement : uint8_t { kRestartable, kPinned, kInterrupted, kIsolated };
@@ -46,6 +44,7 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
                              context_.results,
                              context_.result_sink ? &result_sink : nullptr,
                              context_.is_read_only};
+    const WorkScope scope(current_work_tag);  // Restores the class of a long program.
     Status status = function(context);
     ChargeElapsedTime();
     return status;
@@ -81,9 +80,16 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
 
  private:
   void ChargeElapsedTime() {
+    const uint32_t request_count =
+        std::max(charged_request_count_, context_.read_context.request_count);
+    charged_cpu_time_ -=
+        kRequestCpuTime * (request_count - std::exchange(charged_request_count_, request_count));
     const Duration cpu_time = GetRuntime().GetFiberCpuTime();
     if (cpu_time <= charged_cpu_time_) return;
-    isolation_.ChargeCpuTime(cpu_time - std::exchange(charged_cpu_time_, cpu_time));
+    const Duration charge = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
+    isolation_.ChargeCpuTime(charge);
+    total_charge_ += charge;
+    if (total_charge_ >= kLongProgramCpuTime) current_work_tag.work_class = WorkClass::kBackground;
   }
 
   CpuIsolation& isolation_;
@@ -92,6 +98,8 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
   Placement placement_;
   // The reading of the fiber's CPU clock up to which nothing is owed.
   Duration charged_cpu_time_ = GetRuntime().GetFiberCpuTime() + kFreeCpuTime;
+  uint32_t charged_request_count_ = context_.read_context.request_count + kFreeRequestCount;
+  Duration total_charge_{};
 };
 
 Status CpuIsolation::RunProgram(ProgramKind kind, ExecutionContext& context,
@@ -117,27 +125,32 @@ Status CpuIsolation::RunProgram(ProgramKind kind, ExecutionContext& context,
 Status CpuIsolation::RunIsolated(ProgramKind kind, ExecutionContext& context,
                                  const std::stop_token& stop_token, ProgramFunction function) {
   static auto& run_count = RegisterProgramCounter("run");
-  static auto& refusal_count = RegisterProgramCounter("refused");
   // Other programs may hold the write lock or its queue, so they must not wait behind reads.
   const bool needs_permit = kind == ProgramKind::kStatelessRead;
-  if (needs_permit &&
-      !read_permits_.AcquirePermit(GetTime() + options_.request_timeout, stop_token)) {
-    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
-    refusal_count.Increment();
-    return MakeError(ErrorCode::kOverloaded,
-                     "the database is over its CPU share and already runs {} reads",
-                     options_.max_isolated_reads);
-  }
+  if (needs_permit) RETURN_IF_ERROR(AcquireReadPermit(stop_token));
   run_count.Increment();
+  const WorkTag tag{WorkClass::kBackground, current_work_tag.tenant};
   const size_t caller_index = GetRuntime().GetWorkerIndex();
-  Status status = RunOnWorker(SelectLowPriorityWorker(), [&] {
+  Status status = RunOnWorker(SelectLowPriorityWorker(), tag, [&] {
     MeteredHost host(*this, context, stop_token, MeteredHost::Placement::kIsolated);
     return host.RunProgram(function, [&](std::string_view events) {
-      return RunOnWorker(caller_index, [&] { return (*context.result_sink)(events); });
+      return RunOnWorker(caller_index, tag, [&] { return (*context.result_sink)(events); });
     });
   });
   if (needs_permit) read_permits_.ReleasePermit();
   return status;
+}
+
+Status CpuIsolation::AcquireReadPermit(const std::stop_token& stop_token) {
+  ResourceCharge charge(Resource::kWaitingQueries);
+  RETURN_IF_ERROR(charge.GrowTo(1));
+  if (read_permits_.AcquirePermit(GetTime() + options_.request_timeout, stop_token)) return {};
+  RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+  static auto& refusal_count = RegisterProgramCounter("refused");
+  refusal_count.Increment();
+  return MakeError(ErrorCode::kOverloaded,
+                   "the database is over its CPU share and already runs {} reads",
+                   options_.max_isolated_reads);
 }
 
 void CpuIsolation::ChargeCpuTime(Duration cpu_time) {
@@ -147,9 +160,7 @@ void CpuIsolation::ChargeCpuTime(Duration cpu_time) {
   const TimePoint previous = isolation_end_time_;
   const TimePoint repaid_time =
       std::max(previous, now - kBurstCpuTime * kRepaymentFactor) + cpu_time * kRepaymentFactor;
-  isolation_end_time_ = std::max(
-      previous, cpu_time >= kStallCpuTime ? now + kStallIsolationDuration
-                                          : std::min(repaid_time, now + kMaxIsolationDuration));
+  isolation_end_time_ = std::max(previous, std::min(repaid_time, now + kMaxIsolationDuration));
 }
 
 void CpuIsolation::WaitForTimeSlice() {

@@ -41,7 +41,7 @@ class CpuIsolation {
 
   Status RunIsolated(ProgramKind kind, ExecutionContext& context, const std::stop_token& stop_token,
                      ProgramFunction function);
-  // `cpu_time` passed without a yield.
+  Status AcquireReadPermit(const std::stop_token& stop_token);
   void ChargeCpuTime(Duration cpu_time);
   // Gives the programs that cannot leave the shared workers one time slice at a time.
   void WaitForTimeSlice();

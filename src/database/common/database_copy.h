@@ -18,6 +18,9 @@ namespace wakedb {
 // The alignment keeps its fields off the cache line of its reference count.
 class alignas(64) DatabaseCopy {
  public:
+  // What a database without connections holds outside the cache, about.
+  static constexpr size_t kIdleBytes = 256 * kKiB;
+
   const std::string& GetName() const { return name_; }
   DatabaseId GetId() const { return id_; }
   PageStore& GetPages() const { return *pages_; }
@@ -63,10 +66,13 @@ class alignas(64) DatabaseCopy {
         revocation_time_(manifest.revocation_time),
         has_remote_home_(&node.stores.GetStore(manifest.home_region) != &node.GetLocalStore()),
         pages_(std::move(pages)),
-        connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql) {}
+        connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql) {
+    memory_charge_.SetAmount(kIdleBytes, name_);
+  }
   ~DatabaseCopy() = default;
 
   const NodeContext& GetNode() const { return node_; }
+  WorkTag GetBackgroundTag() const { return {WorkClass::kBackground, MakeTenantId(name_)}; }
   bool IsIdle() const { return GetTime() - last_use_time_.load() >= node_.options.idle_timeout; }
 
  private:
@@ -77,6 +83,8 @@ class alignas(64) DatabaseCopy {
   const bool has_remote_home_;
   const std::shared_ptr<PageStore> pages_;
   UsageMeter usage_meter_;
+  // It also tells the ledger the name of the database.
+  ResourceCharge memory_charge_{Resource::kMemory};
   ConnectionPool connections_;
   CpuIsolation isolation_{node_.options};
   std::atomic<TimePoint> last_use_time_ = GetTime();

@@ -18,12 +18,6 @@ struct NodeContext {
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }
   FormatLevel GetFormatLevel() const { return membership.GetFormatLevel(); }
 
-  // Runtime::WaitForAdmission(), unless an `admission_timeout` of zero disables the queue.
-  bool WaitForAdmission(std::string_view tenant, TimePoint deadline) const {
-    return options.admission_timeout == Duration::zero() ||
-           GetRuntime().WaitForAdmission(tenant, deadline);
-  }
-
   // Fails with a retryable error while a node of the previous release may be running.
   Status RequireUpgradedCluster(std::string_view operation) const {
     if (GetFormatLevel() >= FormatLevel::kV2) return {};

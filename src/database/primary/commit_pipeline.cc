@@ -48,10 +48,8 @@ void CommitPipeline::AbandonCommits() {
 }
 
 Status CommitPipeline::AcquireWriteLock(TimePoint deadline, const std::stop_token& stop_token) {
-  if (write_lock_.GetWaiterCount() >= options_.max_waiting_writers) {
-    return MakeError(ErrorCode::kOverloaded, "{} transactions already wait for the write lock",
-                     options_.max_waiting_writers);
-  }
+  ResourceCharge charge(Resource::kWaitingQueries);
+  if (write_lock_.GetWaiterCount() > 0) RETURN_IF_ERROR(charge.GrowTo(1));
   if (!write_lock_.AcquirePermit(deadline, stop_token)) {
     RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     return MakeError(ErrorCode::kOverloaded, "timed out waiting for the database's write lock");

@@ -54,16 +54,18 @@ void Primary::ClaimOwnership(const std::optional<LayerId>& inherited_tail) {
 void Primary::StartRelease(ReleaseMode mode) {
   if (const std::lock_guard lock(mutex_); mode > release_mode_) release_mode_ = mode;
   if (is_release_started_.exchange(true)) return;
-  SpawnFiberOnAnyWorker([self = shared_from_this()] {
-    const bool is_released = self->RunRelease();
-    // First, so that the next wake does not wait for the packs.
-    self->AdvanceState(State::kClosed);
-    if (is_released && self->release_mode_ == ReleaseMode::kSleep) {
-      const Status updated = self->snapshots_.UpdateWakePacks();
-      if (!updated) ReportFailure("pack_update", self->GetName(), updated.error());
-    }
-    self->release_completion_.SetValue({});
-  });
+  SpawnFiberOnAnyWorker(
+      [self = shared_from_this()] {
+        const bool is_released = self->RunRelease();
+        // First, so that the next wake does not wait for the packs.
+        self->AdvanceState(State::kClosed);
+        if (is_released && self->release_mode_ == ReleaseMode::kSleep) {
+          const Status updated = self->snapshots_.UpdateWakePacks();
+          if (!updated) ReportFailure("pack_update", self->GetName(), updated.error());
+        }
+        self->release_completion_.SetValue({});
+      },
+      GetBackgroundTag());
 }
 
 bool Primary::TryStartRelease(TimePoint deadline) {
@@ -147,16 +149,18 @@ void Primary::FlushIfDue() {
 void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view operation,
                                 Status (SnapshotWriter::*function)()) {
   if (is_running.exchange(true)) return;
-  SpawnFiberOnAnyWorker([this, self = shared_from_this(), &is_running, operation, function] {
-    if (const Status status = (snapshots_.*function)(); !status) {
-      if (status.HasError(ErrorCode::kFenced)) AdvanceState(State::kClosed);
-      ReportFailure(operation, GetName(), status.error());
-      SleepFor(AddJitter(1s));
-    }
-    is_running = false;
-    NotifyObservers();
-    FlushIfDue();
-  });
+  SpawnFiberOnAnyWorker(
+      [this, self = shared_from_this(), &is_running, operation, function] {
+        if (const Status status = (snapshots_.*function)(); !status) {
+          if (status.HasError(ErrorCode::kFenced)) AdvanceState(State::kClosed);
+          ReportFailure(operation, GetName(), status.error());
+          SleepFor(AddJitter(1s));
+        }
+        is_running = false;
+        NotifyObservers();
+        FlushIfDue();
+      },
+      GetBackgroundTag());
 }
 
 Status Primary::FlushTail() {

@@ -118,8 +118,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   const std::shared_ptr<StreamWriter> stream_;
   const TimePoint fresh_as_of_;
   const TimePoint wake_time_ = GetTime();
-  const std::shared_ptr<WriteQueue> write_queue_ =
-      std::make_shared<WriteQueue>(GetNode().options.max_waiting_writers);
+  const std::shared_ptr<WriteQueue> write_queue_ = std::make_shared<WriteQueue>();
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
   std::atomic<bool> is_flushing_ = false;

@@ -1,6 +1,7 @@
 #include "database/primary/primary_executor.h"
 
 #include "database/primary/write_prefetch.h"
+#include "runtime/time_slicer.h"
 
 namespace wakedb {
 namespace {
@@ -244,6 +245,11 @@ class PrimaryExecution final : public TransactionHost {
   Duration commit_wait_time_{};
 };
 
+// Thousands of one client's sessions can end together, and each unmaps its memory.
+void CloseBindings(std::vector<SessionBinding> bindings) {
+  for (TimeSlicer slicer; !bindings.empty(); slicer.YieldIfDue()) bindings.pop_back();
+}
+
 }  // namespace
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> primary,
@@ -251,14 +257,7 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> prima
   SessionBinding binding{std::move(primary)};
   bool is_admitted = binding.primary->GetState() <= Primary::State::kQuiescing;
   if (!query.envelope.is_stateless_read) {
-    if (!query.request.closes_session) {
-      const std::lock_guard lock(mutex_);
-      if (bindings_.size() >= node_.options.max_bound_sessions) {
-        return MakeError(ErrorCode::kOverloaded,
-                         "node {} already holds {} open transactions and sessions",
-                         node_.GetLocalNode().id, bindings_.size());
-      }
-    }
+    if (!query.request.closes_session) RETURN_IF_ERROR(binding.session_charge.GrowTo(1));
     binding.activity = binding.primary->BeginActivity();
     is_admitted = binding.activity != nullptr;
   }
@@ -277,7 +276,7 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteBoundQuery(const ActiveQuery& query)
     return MakeError(
         ErrorCode::kStreamExpired,
         "the stream's transaction was rolled back after {} s idle, its temporary objects were "
-        "dropped after {} s idle, or the primary moved",
+        "dropped after {} s idle, its database held too much memory, or the primary moved",
         ToSeconds(node_.options.idle_transaction_timeout),
         ToSeconds(node_.options.idle_session_timeout));
   }
@@ -310,7 +309,7 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
 void PrimaryExecutor::ExpireBindings() {
   const TimePoint now = GetTime();
   std::vector<SessionBinding> expired;  // Rolled back after the lock is released.
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (auto entry = bindings_.begin(); entry != bindings_.end();) {
     if (entry->second.expiry_time > now &&
         entry->second.primary->GetState() != Primary::State::kClosed) {
@@ -320,6 +319,28 @@ void PrimaryExecutor::ExpireBindings() {
     expired.push_back(std::move(entry->second));
     entry = bindings_.erase(entry);
   }
+  lock.unlock();
+  CloseBindings(std::move(expired));
+}
+
+size_t PrimaryExecutor::EvictBindings(std::string_view database_name, size_t size_bytes) {
+  std::vector<SessionBinding> evicted;  // Rolled back after the lock is released.
+  std::vector<std::pair<size_t, UniqueId>> sizes;
+  std::unique_lock lock(mutex_);
+  for (const auto& [id, binding] : bindings_) {
+    if (binding.primary->GetName() == database_name)
+      sizes.emplace_back(binding.connection->GetMemoryBytes(), id);
+  }
+  std::ranges::sort(sizes, std::greater());
+  size_t released_bytes = 0;
+  for (const auto& [binding_bytes, id] : sizes) {
+    if (released_bytes >= size_bytes) break;
+    released_bytes += binding_bytes;
+    evicted.push_back(std::move(bindings_.extract(id).mapped()));
+  }
+  lock.unlock();
+  CloseBindings(std::move(evicted));
+  return released_bytes;
 }
 
 }  // namespace wakedb

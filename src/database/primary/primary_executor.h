@@ -19,6 +19,7 @@ struct SessionBinding {
   // Expired unless the connection holds the write lock.
   std::weak_ptr<WriteSet> write_set;
   TimePoint expiry_time;
+  ResourceCharge session_charge{Resource::kSessions};
 };
 
 // Runs queries on this node's primaries, and keeps the connections of sessions that have an open
@@ -33,6 +34,9 @@ class PrimaryExecutor {
 
   // Rolls back the sessions that have timed out or lost their primary. Called periodically.
   void ExpireBindings();
+  // Rolls back idle sessions of the database, largest first, until they have released `size_bytes`.
+  // Returns what they released.
+  size_t EvictBindings(std::string_view database_name, size_t size_bytes);
 
  private:
   Result<QueryAnswer> ExecuteOnBinding(SessionBinding binding, const ActiveQuery& query);

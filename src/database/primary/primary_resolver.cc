@@ -9,22 +9,11 @@ namespace {
 
 constexpr Duration kResolutionTimeout = 30s;
 constexpr Duration kRunningResolutionWait = 500ms;
+// For this long after a refused wake, further refusals are likely.
+constexpr Duration kOverloadDuration = 1s;
 // A storm keeps a few manifest reads in flight. Hundreds start together when clients move to this
 // node, and most of those databases have an owner, so their packs would be wasted.
 constexpr size_t kMaxResolutionsWithPackPrefetch = 32;
-
-bool HasDrainingNeighbor(const NodeContext& node) {
-  return std::ranges::any_of(node.membership.ListNodes(), [&](const NodeStatus& status) {
-    return status.state == NodeState::kDraining &&
-           status.node->region == node.GetLocalNode().region;
-  });
-}
-
-Status CheckStoreLoad(const NodeContext& node) {
-  // A drain causes a burst of wakes that ends by itself, and must show clients no error.
-  if (!node.GetLocalStore().IsOverloaded() || HasDrainingNeighbor(node)) return {};
-  return MakeError(ErrorCode::kOverloaded, "the object store or the link to it is overloaded");
-}
 
 prometheus::Histogram& RegisterWakePhase(const std::string& phase) {
   return RegisterLatencyHistogram("wakedb_wake_phase_seconds", "Duration of each phase of a wake.",
@@ -58,11 +47,6 @@ Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name
 
 Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
                                                         Requester requester, TimePoint deadline) {
-  if (resolutions_.GetSize() >= node_.options.max_concurrent_wakes &&
-      !resolutions_.FindEntry(name)) {
-    return MakeError(ErrorCode::kOverloaded, "node {} is already waking {} databases",
-                     node_.GetLocalNode().id, node_.options.max_concurrent_wakes);
-  }
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto created = std::make_shared<Resolution>();
     const std::shared_ptr<Resolution> resolution = resolutions_.InsertEntry(name, created);
@@ -110,7 +94,7 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
   if (!stored)
     return PrimaryLocation{.remote_node = hinted_node, .manifest_rounds = rounds, .is_hint = true};
   manifest_seconds.Observe(ToSeconds(GetTime() - read_time));
-  if (stored->manifest.owner) wake->admission.reset();  // Releases the permit.
+  if (stored->manifest.owner) wake->admission.reset();
 
   Result<PrimaryLocation> location = LocatePrimary(name, *stored, *wake, read_time, deadline);
   if (location) location->manifest_rounds = rounds;
@@ -137,20 +121,27 @@ Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::Prepa
     return wake;
   }
   // The manifest reads of refused wakes would keep the store overloaded.
-  RETURN_IF_ERROR(CheckStoreLoad(node_));
-  wake->admission = std::make_shared<Future<Admission>>();
-  SpawnFiber([this, name, wake, future = wake->admission] {
-    Admission admission = AdmitWake(name);
-    if (admission && !wake->packs && resolutions_.GetSize() <= kMaxResolutionsWithPackPrefetch)
-      wake->packs = catalog_.PrefetchWakePacks(name);
-    future->SetValue(std::move(admission));
-  });
+  RETURN_IF_ERROR(admission_.CheckStoreLoad(name));
+  wake->admission = std::make_shared<Future<Status>>();
+  SpawnFiber(
+      [this, name, wake, future = wake->admission] {
+        Status admission = admission_.AdmitWake(name);
+        if (admission && !wake->packs && resolutions_.GetSize() <= kMaxResolutionsWithPackPrefetch)
+          wake->packs = catalog_.PrefetchWakePacks(name);
+        future->SetValue(std::move(admission));
+      },
+      {WorkClass::kWake, MakeTenantId(name)});
+  // Likewise for the CPU. A lack of memory must not refuse a takeover, so it waits for the
+  // manifest.
+  if (GetTime() - kOverloadDuration < last_refusal_time_.load() && admission_.AllowsOptionalWork())
+    RETURN_IF_ERROR(WaitForAdmission(*wake));
   return wake;
 }
 
-PrimaryResolver::Admission PrimaryResolver::AdmitWake(const std::string& name) {
-  RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
-  return wake_pacer_.AcquirePermit(name);
+Status PrimaryResolver::WaitForAdmission(WakePreparation& wake) {
+  const Status& admission = *wake.admission->WaitForValue();
+  if (!admission) last_refusal_time_ = GetTime();
+  return admission;
 }
 
 Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
@@ -182,13 +173,14 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
+  // The manifest read stays in the class of its query, so that refused wakes delay no admitted one.
+  const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
   // Only the wake of a sleeping database needs admission. Takeovers have their own limit.
-  std::shared_ptr<WakePacer::Permit> permit;
   if (wake.admission) {
-    ASSIGN_OR_RETURN(permit, std::move(*wake.admission->WaitForValue()));
+    RETURN_IF_ERROR(WaitForAdmission(wake));
   } else if (!owner && wake.needs_admission) {
-    RETURN_IF_ERROR(CheckStoreLoad(node_));
-    ASSIGN_OR_RETURN(permit, AdmitWake(name));
+    RETURN_IF_ERROR(admission_.CheckStoreLoad(name));
+    RETURN_IF_ERROR(admission_.AdmitWake(name));
   }
   RETURN_IF_ERROR(primaries_.WaitForPrimaryCapacity());
 
@@ -206,7 +198,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     primary->ClaimOwnership(inherited_tail);
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });
-  return PrimaryLocation{.local_primary = std::move(primary), .wake_permit = std::move(permit)};
+  return PrimaryLocation{.local_primary = std::move(primary)};
 }
 
 std::shared_ptr<void> PrimaryResolver::SuspendWakes(const std::string& name, TimePoint end_time) {

@@ -3,10 +3,10 @@
 #include <memory>
 #include <string>
 
+#include "database/common/admission_controller.h"
 #include "database/common/catalog.h"
 #include "database/primary/primary_manager.h"
 #include "database/primary/wake_assignments.h"
-#include "database/primary/wake_pacer.h"
 #include "database/takeover/takeover.h"
 
 namespace wakedb {
@@ -16,8 +16,6 @@ struct PrimaryLocation {
   // Exactly one of these two is set.
   std::shared_ptr<Primary> local_primary;
   NodeRef remote_node;
-  // The wake counts as running until its queries have destroyed their locations.
-  std::shared_ptr<WakePacer::Permit> wake_permit;
   RoundCounts manifest_rounds;
   // `remote_node` comes from a location hint, so the database may be elsewhere or deleted.
   bool is_hint = false;
@@ -62,7 +60,6 @@ class PrimaryResolver {
 
  private:
   using Resolution = Future<Result<PrimaryLocation>>;
-  using Admission = Result<std::shared_ptr<WakePacer::Permit>>;
 
   struct Suspension {
     TimePoint end_time;
@@ -75,15 +72,15 @@ class PrimaryResolver {
     bool needs_admission = false;
     std::shared_ptr<WakePacks> packs;
     // Null unless admission was requested before the manifest was read.
-    std::shared_ptr<Future<Admission>> admission;
+    std::shared_ptr<Future<Status>> admission;
   };
 
   Result<PrimaryLocation> RunResolution(const std::string& name, Requester requester);
   // If a local wake is likely, requests its admission and then its packs in the background, so that
-  // both overlap the manifest read. Never suspends.
+  // both overlap the manifest read. Under overload it waits for the admission.
   Result<std::shared_ptr<WakePreparation>> PrepareWake(const std::string& name,
                                                        Requester requester);
-  Admission AdmitWake(const std::string& name);
+  Status WaitForAdmission(WakePreparation& wake);
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
                                         WakePreparation& wake, TimePoint read_time,
                                         TimePoint deadline);
@@ -94,7 +91,8 @@ class PrimaryResolver {
   TakeoverCoordinator& takeovers_;
   WakeAssignments& wake_assignments_;
   PrimaryManager& primaries_;
-  WakePacer wake_pacer_{node_};
+  const AdmissionController admission_{node_};
+  std::atomic<TimePoint> last_refusal_time_ = TimePoint::min();
   NameTable<Resolution> resolutions_;
   NameTable<Suspension> suspensions_;
   ManifestHandler wake_handler_;

@@ -38,7 +38,7 @@ bool PrefetchWritePages(DatabaseCopy& database, const Program& program, Portable
       RegisterCounter("wakedb_write_prefetches_total",
                       "Queued write transactions that ran once to fetch their pages.");
   if (database.GetIsolation().IsIsolated() ||
-      !GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake)) {
+      GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kWake)) {
     return false;
   }
   prefetch_count.Increment();

@@ -21,13 +21,13 @@ Status WriteQueue::RunInOrder(TimePoint deadline, absl::FunctionRef<Status()> fu
     Status status = function();
     lock.lock();
     is_running_ = !waiters_.empty();
-    if (is_running_) SpawnFiber([self = shared_from_this()] { self->RunWaiters(); });
+    if (is_running_)
+      SpawnFiber([self = shared_from_this()] { self->RunWaiters(); },
+                 {WorkClass::kCommit, current_work_tag.tenant});
     return status;
   }
-  if (waiters_.size() >= max_waiter_count_) {
-    return MakeError(ErrorCode::kOverloaded, "{} transactions already wait for the write lock",
-                     max_waiter_count_);
-  }
+  ResourceCharge charge(Resource::kWaitingQueries);
+  RETURN_IF_ERROR(charge.GrowTo(1));
   Waiter waiter{{}, function};
   waiters_.push_back(waiter);
   if (next_prefetcher_ == waiters_.end()) --next_prefetcher_;

@@ -15,10 +15,8 @@ namespace wakedb {
 // another worker to be scheduled (journal/commit-path.md). Thread-safe.
 class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
  public:
-  explicit WriteQueue(size_t max_waiter_count) : max_waiter_count_(max_waiter_count) {}
-
   // Returns the result of `function`, which may suspend and may run on any worker. Fails with
-  // kOverloaded, without calling it, if the queue is full or `deadline` passes before its turn.
+  // kOverloaded, without calling it, if too many queries wait or `deadline` passes before its turn.
   // A stop request also removes it from the queue.
   // After RequestPrefetches() the waiting caller may run `prefetch`, even beside `function`.
   Status RunInOrder(
@@ -40,7 +38,6 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
   void RunWaiters();
   void ResumeFinishedWaiters();
 
-  const size_t max_waiter_count_;
   std::mutex mutex_;
   bool is_running_ = false;
   boost::intrusive::list<Waiter> waiters_;

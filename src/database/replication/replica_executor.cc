@@ -119,10 +119,6 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     stale_count.Increment();
     return std::nullopt;
   }
-  // One probe reply resumes many reads, which would all run before any response or further probe.
-  if (query.IsLinearizable() && !node_.WaitForAdmission(replica->GetName(), query.deadline)) {
-    return std::nullopt;
-  }
   const auto snapshot = std::make_shared<CachedSnapshot>(replica->GetPages().GetVisibleSnapshot());
   if (query.IsLinearizable() && snapshot->GetCommit().lsn > replica->GetConfirmedLsn()) {
     static auto& ahead_count = RegisterForwardCounter("ahead");

@@ -1,6 +1,7 @@
 #include "database/replication/replica_manager.h"
 
 #include "base/metrics.h"
+#include "database/common/admission_controller.h"
 #include "database/takeover/inherited_tail.h"
 
 namespace wakedb {
@@ -15,8 +16,7 @@ constexpr Duration kMaxRefreshInterval = 5s;
 
 void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
   if (feeds_.GetSize() >= node_.options.max_replicas || feeds_.FindEntry(name)) return;
-  if (!GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake)) return;
-  if (node_.GetLocalStore().IsOverloaded()) return;
+  if (!AdmissionController(node_).AllowsOptionalWork()) return;
   const auto feed = std::make_shared<Feed>();
   feed->is_hot = is_hot;
   if (feeds_.InsertEntry(name, feed) != feed) return;

@@ -10,17 +10,17 @@ namespace {
 // More redirects than this mean that the nodes' views disagree for the moment.
 constexpr int kMaxRedirectCount = 6;
 
-Status AdmitQuery(const NodeContext& node, std::string_view database_name,
-                  const std::stop_token& stop_token) {
-  if (!node.WaitForAdmission(database_name, GetTime() + node.options.admission_timeout)) {
-    static auto& refusal_count = RegisterCounter(
-        "wakedb_queries_shed_total", "Queries refused because their thread was saturated.");
-    refusal_count.Increment();
-    return MakeError(ErrorCode::kOverloaded, "node {} has no CPU time for the query",
-                     node.GetLocalNode().id);
-  }
-  RETURN_IF_ERROR(CheckNotCancelled(stop_token));
-  return GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kQuery);
+WorkTag ClassifyQuery(const QueryEnvelope& envelope) {
+  return {envelope.is_stateless_read ? WorkClass::kRead : WorkClass::kCommit,
+          MakeTenantId(envelope.database_name)};
+}
+
+// Each waiting query holds a connection, so the clients of a failed node would otherwise use up
+// those of its successor (journal/takeover.md).
+Result<std::shared_ptr<void>> ChargeWaitingQuery(std::string_view database_name) {
+  ASSIGN_OR_RETURN(auto charge,
+                   ResourceCharge::AcquireAmount(Resource::kWaitingQueries, database_name));
+  return std::make_shared<ResourceCharge>(std::move(charge));
 }
 
 // Starts the chunk that holds a result head; no event starts with it. A node of format level 1
@@ -57,6 +57,7 @@ Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const Query
 Result<QueryAnswer> QueryRouter::RouteWithRetries(QueryEnvelope& envelope,
                                                   const QueryRequest& request,
                                                   const ResultSink* result_sink, TimePoint now) {
+  const WorkScope scope(ClassifyQuery(envelope));
   bool has_streamed = false;
   std::optional<ResultSink> tracking_sink;
   if (result_sink != nullptr) {
@@ -122,7 +123,7 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   if (target.id == node_.GetLocalNode().id) return DispatchQuery(query);
   // A write that is sent to a paused node ends with an unknown outcome. An unsent one is retried.
   if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding) {
-    ASSIGN_OR_RETURN(const auto permit, waiters_.AcquirePermit(query.envelope.database_name));
+    ASSIGN_OR_RETURN(const auto permit, ChargeWaitingQuery(query.envelope.database_name));
     if (node_.membership.WaitWhileSuspect(target.id, query.deadline))
       return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
   }
@@ -169,6 +170,7 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   RETURN_IF_ERROR(forwarded);
   auto& [envelope, request, timeout] = *forwarded;
   request.stop_token = stop_token;
+  const WorkScope scope(ClassifyQuery(envelope));
   std::optional<ResultSink> sink;
   if (envelope.streams_results) {
     sink = {chunk_sink, [&](QueryResponse head) -> Status {
@@ -177,13 +179,13 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
             }};
   }
   const TimePoint now = GetTime();
+  const TimePoint deadline =
+      now + std::clamp(timeout, Duration::zero(), node_.options.request_timeout);
   if (!envelope.session.binding)
-    RETURN_IF_ERROR(AdmitQuery(node_, envelope.database_name, stop_token));
+    RETURN_IF_ERROR(admission_.AdmitQuery(envelope.database_name, deadline, stop_token));
   // With the wait for admission, even the cheapest reads would seem worth spreading.
   const TimePoint start_time = GetTime();
-  const ActiveQuery query{
-      envelope, request, sink ? &*sink : nullptr, now,
-      now + std::clamp(timeout, Duration::zero(), node_.options.request_timeout)};
+  const ActiveQuery query{envelope, request, sink ? &*sink : nullptr, now, deadline};
   ASSIGN_OR_RETURN(QueryOutcome outcome, DispatchAdmittedQuery(query));
   if (auto* const redirect = std::get_if<QueryRedirect>(&outcome)) {
     redirect->routing_rounds = query.routing_rounds;
@@ -200,7 +202,8 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
 
 Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
   if (!query.envelope.session.binding)
-    RETURN_IF_ERROR(AdmitQuery(node_, query.envelope.database_name, query.request.stop_token));
+    RETURN_IF_ERROR(admission_.AdmitQuery(query.envelope.database_name, query.deadline,
+                                          query.request.stop_token));
   return DispatchAdmittedQuery(query);
 }
 
@@ -209,9 +212,9 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
   const std::string& name = envelope.database_name;
   if (envelope.session.binding) return MakeLocalOutcome(primary_executor_.ExecuteBoundQuery(query));
   if (auto primary = primaries_.FindPrimary(name)) {
-    WaiterLimit::Permit permit;
+    std::shared_ptr<void> permit;
     if (primary->GetState() == Primary::State::kClaiming) {
-      ASSIGN_OR_RETURN(permit, waiters_.AcquirePermit(name));
+      ASSIGN_OR_RETURN(permit, ChargeWaitingQuery(name));
       permit = primary->HoldDuringClaim(std::move(permit));
     }
     return MakeLocalOutcome(primary_executor_.ExecuteQuery(std::move(primary), query));
@@ -250,7 +253,7 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
 Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
                                                      bool may_use_replica) {
   const std::string& name = query.envelope.database_name;
-  ASSIGN_OR_RETURN(WaiterLimit::Permit permit, waiters_.AcquirePermit(name));
+  ASSIGN_OR_RETURN(std::shared_ptr<void> permit, ChargeWaitingQuery(name));
   const TimePoint start_time = GetTime();
   InvalidateRoute(name);
   using enum PrimaryResolver::Requester;
@@ -258,6 +261,7 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
       name, query.envelope.route.may_use_hint ? kUnroutedQuery : kQuery, query.deadline);
   if (location) query.routing_rounds += location->manifest_rounds;
   if (location && location->local_primary) {
+    const WorkScope scope(WorkClass::kWake);
     const Duration wake_time = GetTime() - start_time;
     // The claim of a takeover includes the lease wait (T4), and a query can run long after it.
     permit = location->local_primary->HoldDuringClaim(std::move(permit));

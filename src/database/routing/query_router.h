@@ -2,12 +2,12 @@
 
 #include "base/log_rate_limiter.h"
 #include "database/balancing/read_spreader.h"
+#include "database/common/admission_controller.h"
 #include "database/common/hint_cache.h"
 #include "database/primary/primary_executor.h"
 #include "database/primary/primary_resolver.h"
 #include "database/replication/replica_executor.h"
 #include "database/replication/replica_manager.h"
-#include "database/routing/waiter_limit.h"
 
 namespace wakedb {
 
@@ -60,7 +60,7 @@ class QueryRouter {
   PrimaryExecutor& primary_executor_;
   ReplicaExecutor replica_executor_{node_};
   ReadSpreader read_spreader_{node_, replicas_};
-  WaiterLimit waiters_{node_.options.max_waiting_queries};
+  const AdmissionController admission_{node_};
   // Primaries that placement in this region does not find.
   HintCache<NodeRef> remote_primaries_;
   LogRateLimiter slow_query_limiter_;

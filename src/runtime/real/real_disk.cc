@@ -3,6 +3,7 @@
 #include <absl/base/thread_annotations.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -135,6 +136,13 @@ Result<std::unique_ptr<TemporaryFile>> RealDisk::CreateTemporaryFile() {
                      return open(directory_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
                    }));
   return std::make_unique<RealFile>(descriptor);
+}
+
+Result<uint64_t> RealDisk::ReadFreeBytes() {
+  struct statvfs statistics{};
+  RETURN_IF_ERROR(RunSystemCall("reading the free space of " + directory_.string(),
+                                [&] { return statvfs(directory_.c_str(), &statistics); }));
+  return statistics.f_bavail * statistics.f_frsize;
 }
 
 }  // namespace wakedb

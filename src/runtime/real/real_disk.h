@@ -12,6 +12,7 @@ class RealDisk final : public Disk {
   explicit RealDisk(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   Result<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override;
+  Result<uint64_t> ReadFreeBytes() override;
 
  private:
   const std::filesystem::path directory_;

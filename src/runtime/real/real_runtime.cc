@@ -18,6 +18,7 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMinBlockingThreads = 8;
+constexpr size_t kSystemBlockingThreadCount = 4;
 
 class RealRuntime final : public Runtime {
  public:
@@ -25,10 +26,11 @@ class RealRuntime final : public Runtime {
       : options_(options),
         disk_(options.scratch_directory),
         blocking_pool_(GetBlockingThreadCount()),
-        low_priority_pool_(options.low_priority_worker_count) {
-    for (size_t index = 0; index < options.worker_count + options.low_priority_worker_count;
-         ++index)
-      workers_.emplace_back(index);
+        low_priority_pool_(options.low_priority_worker_count),
+        system_pool_(options.has_system_worker ? kSystemBlockingThreadCount : 0) {
+    const size_t count = options.worker_count + options.low_priority_worker_count +
+                         (options.has_system_worker ? 1 : 0);
+    for (size_t index = 0; index < count; ++index) workers_.emplace_back(index);
     network_ = CreateRealNetwork(workers_, options.worker_count);
   }
 
@@ -40,7 +42,7 @@ class RealRuntime final : public Runtime {
     std::vector<std::jthread> threads;
     for (size_t index = 1; index < workers_.size(); ++index) {
       threads.emplace_back([this, index] {
-        if (index >= options_.worker_count) LowerThreadPriority();
+        if (IsLowPriority(index)) LowerThreadPriority();
         workers_[index].RunEventLoop(*this);
       });
     }
@@ -72,6 +74,10 @@ class RealRuntime final : public Runtime {
 
   size_t GetWorkerCount() override { return workers_.size(); }
   size_t GetSharedWorkerCount() override { return options_.worker_count; }
+  size_t GetLowPriorityWorkerCount() override { return options_.low_priority_worker_count; }
+  size_t GetSystemWorkerIndex() override {
+    return options_.has_system_worker ? workers_.size() - 1 : 0;
+  }
   size_t GetWorkerIndex() override { return current_worker->GetIndex(); }
   Fiber& GetCurrentFiber() override { return current_worker->GetCurrentFiber(); }
   Duration GetFiberCpuTime() override { return current_worker->GetFiberCpuTime(); }
@@ -80,11 +86,9 @@ class RealRuntime final : public Runtime {
     current_worker->PrioritizeFibers(function);
   }
 
-  bool WaitForAdmission(std::string_view tenant, TimePoint deadline) override {
-    return current_worker->WaitForAdmission({tenant, deadline});
+  bool WaitForAdmission(TimePoint deadline) override {
+    return current_worker->WaitForAdmission(deadline);
   }
-
-  bool IsWorkerSaturated() override { return current_worker->IsSaturated(); }
 
   std::optional<size_t> SelectMigrationTarget() override {
     if (!current_worker->TryBeginMigration()) return std::nullopt;
@@ -97,14 +101,17 @@ class RealRuntime final : public Runtime {
     current_worker->SpawnFiberAfterAdmission(request, std::move(task));
   }
 
-  void SpawnFiber(size_t worker_index, Task task) override {
-    workers_[worker_index].SpawnFiber(std::move(task));
+  void SpawnFiber(size_t worker_index, Task task, WorkTag tag) override {
+    workers_[worker_index].SpawnFiber(std::move(task), tag);
   }
 
   void RunBlocking(Task task) override {
     Future<bool> finished;
-    const bool is_low_priority = GetWorkerIndex() >= options_.worker_count;
-    boost::asio::post(is_low_priority ? low_priority_pool_ : blocking_pool_, [&] {
+    const bool is_low_priority = IsLowPriority(GetWorkerIndex());
+    auto& pool = is_low_priority                            ? low_priority_pool_
+                 : GetWorkerIndex() < options_.worker_count ? blocking_pool_
+                                                            : system_pool_;
+    boost::asio::post(pool, [&] {
       if (is_low_priority) LowerThreadPriority();
       task();
       finished.SetValue(true);
@@ -130,6 +137,11 @@ class RealRuntime final : public Runtime {
   }
 
  private:
+  bool IsLowPriority(size_t worker_index) const {
+    return worker_index >= options_.worker_count &&
+           worker_index < options_.worker_count + options_.low_priority_worker_count;
+  }
+
   size_t GetBlockingThreadCount() const {
     return std::max(kMinBlockingThreads, 2 * options_.worker_count);
   }
@@ -159,6 +171,7 @@ class RealRuntime final : public Runtime {
   // Destroyed first, because their running tasks use the fibers' stacks.
   boost::asio::thread_pool blocking_pool_;
   boost::asio::thread_pool low_priority_pool_;
+  boost::asio::thread_pool system_pool_;
 };
 
 }  // namespace

@@ -7,12 +7,9 @@
 namespace wakedb {
 namespace {
 
-// For how long a worker starts new work between two polls of the network.
-constexpr Duration kAdmissionSlice = 2ms;
-// For how long ready fibers can postpone the next slice.
-constexpr Duration kMaxAdmissionPause = 1ms;
-// Fibers that resume each other within this time after a poll run without another one.
+// A busy worker polls at the first interval after a fiber has yielded, and otherwise at the second.
 constexpr Duration kMinPollInterval = 200us;
+constexpr Duration kMaxPollInterval = 1ms;
 // After this long with queued work, a worker offers one connection per kMigrationInterval.
 constexpr Duration kMinBacklogDuration = 4ms;
 constexpr Duration kMigrationInterval = 500us;
@@ -41,14 +38,8 @@ void WorkerFiber::Resume() {
     worker_.inbox_.resumed_fibers.push_back(this);
     worker_.NotifyWorker(lock);
   } else if (MarkResumed()) {
-    worker_.ready_fibers_.push_back(this);
+    worker_.ScheduleFiber(*this);
   }
-}
-
-void WorkerFiber::RequestAdmission(const AdmissionRequest& request) {
-  admission_ = Admission::kRequested;
-  admission_position_.tenant = std::hash<std::string_view>()(request.tenant);
-  deadline_ = request.deadline;
 }
 
 bool WorkerFiber::MarkResumed() {
@@ -65,9 +56,7 @@ void Worker::RunEventLoop(Runtime& runtime) {
     StartTimeSlice();
     if (poll_deadline != TimePoint::min())
       next_migration_time_ = slice_start_time_ + kMinBacklogDuration;
-    RunBatch();
     ResumeExpiredFibers();
-    RunAdmissionSlice();
     RunReadyFibers();
   }
   current_worker = nullptr;
@@ -79,38 +68,39 @@ void Worker::Stop() {
   poller_.InterruptPoll();
 }
 
-void Worker::SpawnFiber(Task task) {
+void Worker::SpawnFiber(Task task, WorkTag tag) {
   if (current_worker != this) {
     std::unique_lock lock(inbox_.mutex);
-    inbox_.tasks.emplace_back(std::move(task));
+    inbox_.tasks.emplace_back(AbandonableTask(std::move(task)), tag);
     return NotifyWorker(lock);
   }
-  AddReadyFiber(std::move(task));
+  ScheduleFiber(CreateFiber(std::move(task), tag));
 }
 
-WorkerFiber& Worker::AddReadyFiber(Task task) {
+WorkerFiber& Worker::CreateFiber(Task task, WorkTag tag) {
   if (free_fibers_.empty()) free_fibers_.push_back(&fibers_.emplace_back(*this));
   WorkerFiber& fiber = *free_fibers_.back();
   free_fibers_.pop_back();
   fiber.resume_pending_ = false;
-  fiber.admission_ = WorkerFiber::Admission::kNone;
+  fiber.tag = tag;
+  fiber.admission = RunQueue::Admission::kUndecided;
   fiber.context_.AssignTask(std::move(task));
-  ready_fibers_.push_back(&fiber);
   return fiber;
 }
 
+void Worker::ScheduleFiber(WorkerFiber& fiber) {
+  is_prioritizing_ ? prioritized_fibers_.push_back(&fiber) : run_queue_.PushReady(fiber);
+}
+
 void Worker::YieldFiber() {
-  has_yielded_ = true;
-  ready_fibers_.push_back(current_fiber_);
+  yielded_fibers_.push_back(current_fiber_);
   current_fiber_->context_.SwitchOut();
 }
 
 void Worker::PrioritizeFibers(absl::FunctionRef<void()> function) {
-  const size_t ready_count = ready_fibers_.size();
+  const bool was_prioritizing = std::exchange(is_prioritizing_, true);
   function();
-  prioritized_fibers_.insert(prioritized_fibers_.end(), ready_fibers_.begin() + ready_count,
-                             ready_fibers_.end());
-  ready_fibers_.resize(ready_count);
+  is_prioritizing_ = was_prioritizing;
 }
 
 bool Worker::WaitUntilReady(PolledDescriptor::Direction& direction, TimePoint deadline) {
@@ -122,20 +112,13 @@ bool Worker::WaitUntilReady(PolledDescriptor::Direction& direction, TimePoint de
   return direction.is_ready;
 }
 
-bool Worker::WaitForAdmission(const AdmissionRequest& request) {
-  using enum WorkerFiber::Admission;
+bool Worker::WaitForAdmission(TimePoint deadline) {
+  using enum RunQueue::Admission;
   WorkerFiber& fiber = *current_fiber_;
-  if (fiber.admission_ == kNone) {
-    fiber.RequestAdmission(request);
-    if (!ResolveAdmission(fiber, ReadBootTime())) fiber.context_.SwitchOut();
-  }
-  return std::exchange(fiber.admission_, kNone) == kGranted;
-}
-
-bool Worker::IsSaturated() const {
-  // A single long time slice can queue fewer.
-  constexpr size_t kMinQueueLength = 16;
-  return admission_queue_.GetLength() >= kMinQueueLength;
+  if (fiber.admission == kUndecided &&
+      run_queue_.QueueRunningFiber(fiber, ReadBootTime(), deadline))
+    fiber.context_.SwitchOut();
+  return std::exchange(fiber.admission, kUndecided) == kGranted;
 }
 
 bool Worker::IsIdle() {
@@ -149,31 +132,6 @@ bool Worker::TryBeginMigration() {
   return true;
 }
 
-bool Worker::ResolveAdmission(WorkerFiber& fiber, TimePoint now) {
-  using enum WorkerFiber::Admission;
-  constexpr size_t kMaxQueueLength = 16384;
-  constexpr size_t kMaxTenantLength = 4096;
-  if (fiber.admission_ == kRequested) {
-    const uint64_t tenant = fiber.admission_position_.tenant;
-    if (admission_queue_.GetLength() == 0 && now < admission_end_time_) {
-      fiber.admission_ = kGranted;
-    } else if (admission_queue_.GetLength() >= kMaxQueueLength ||
-               admission_queue_.GetTenantLength(tenant) >= kMaxTenantLength) {
-      fiber.admission_ = kRefused;
-    } else {
-      fiber.admission_ = kQueued;
-      fiber.admission_position_ = admission_queue_.PushValue(tenant, &fiber);
-    }
-  } else if (fiber.admission_ == kQueued && now >= fiber.deadline_) {
-    fiber.admission_ = kRefused;
-    admission_queue_.EraseValue(fiber.admission_position_);
-  }
-  if (fiber.admission_ != kQueued) return true;
-  ScheduleTimer(fiber);
-  fiber.suspended_ = true;
-  return false;
-}
-
 void Worker::NotifyWorker(std::unique_lock<std::mutex>& lock) {
   const bool is_blocked = std::exchange(inbox_.is_worker_blocked, false);
   lock.unlock();
@@ -181,26 +139,31 @@ void Worker::NotifyWorker(std::unique_lock<std::mutex>& lock) {
 }
 
 TimePoint Worker::PrepareToPoll() {
-  if (!ready_fibers_.empty() || admission_queue_.GetLength() > 0) return TimePoint::min();
+  const TimePoint run_time = run_queue_.GetNextRunTime(slice_start_time_);
+  if (run_time == TimePoint::min() || !yielded_fibers_.empty()) return TimePoint::min();
   const std::lock_guard lock(inbox_.mutex);
   if (!inbox_.resumed_fibers.empty() || !inbox_.tasks.empty()) return TimePoint::min();
   inbox_.is_worker_blocked = true;
-  return timers_.empty() ? kNoDeadline : timers_.begin()->timer_time_;
+  return timers_.empty() ? run_time : std::min(run_time, timers_.begin()->timer_time_);
 }
 
 void Worker::PollEvents(TimePoint deadline) {
-  poller_.PollEvents(deadline, running_batch_);
-  has_yielded_ = false;
+  poller_.PollEvents(deadline, polled_fibers_);
   std::unique_lock lock(inbox_.mutex);
   inbox_.is_worker_blocked = false;
-  running_batch_.insert(running_batch_.end(), inbox_.resumed_fibers.begin(),
+  polled_fibers_.insert(polled_fibers_.end(), inbox_.resumed_fibers.begin(),
                         inbox_.resumed_fibers.end());
   inbox_.resumed_fibers.clear();
-  std::vector<AbandonableTask> tasks = std::exchange(inbox_.tasks, {});
+  auto tasks = std::exchange(inbox_.tasks, {});
   lock.unlock();
-  for (const WorkerFiber* fiber : running_batch_) PrefetchMemory(fiber, sizeof(*fiber));
-  std::erase_if(running_batch_, [](WorkerFiber* fiber) { return !fiber->MarkResumed(); });
-  for (AbandonableTask& task : tasks) SpawnFiber(std::exchange(task.function, nullptr));
+  for (const WorkerFiber* fiber : polled_fibers_) PrefetchMemory(fiber, sizeof(*fiber));
+  for (WorkerFiber* fiber : polled_fibers_) {
+    if (fiber->MarkResumed()) ScheduleFiber(*fiber);
+  }
+  polled_fibers_.clear();
+  for (auto& [task, tag] : tasks) SpawnFiber(std::exchange(task.function, nullptr), tag);
+  for (WorkerFiber* fiber : yielded_fibers_) ScheduleFiber(*fiber);
+  yielded_fibers_.clear();
 }
 
 // It also moves outdated entries from the front of the tree, so that they do not end a poll.
@@ -219,58 +182,31 @@ void Worker::ResumeExpiredFibers() {
   }
 }
 
-// Fibers that become ready during a batch go into the next one.
 void Worker::RunReadyFibers() {
-  const TimePoint poll_time = slice_start_time_ + kMinPollInterval;
-  do {
-    running_batch_.swap(ready_fibers_);
-    admission_end_time_ = slice_start_time_ + kAdmissionSlice;
-    RunBatch();
-  } while (!ready_fibers_.empty() && !has_yielded_ && slice_start_time_ < poll_time);
-  admission_end_time_ = kNoDeadline;
-}
-
-// A message passes through several fibers, and would otherwise wait for one slice at each.
-void Worker::RunAdmissionSlice() {
-  const Duration pause = slice_start_time_ - last_admission_time_;
-  if (!ready_fibers_.empty() && pause < kMaxAdmissionPause) return;
-  // A query that misses the cache does most of its work later, so the slice shrinks as that grows.
-  constexpr Duration kTargetPause = 10ms;
-  const auto divisor = 1 + pause / kTargetPause;
-  const TimePoint end_time =
-      slice_start_time_ + std::max<Duration>(1ns, kAdmissionSlice / divisor / divisor);
-  while (admission_queue_.GetLength() > 0 && !stopped_ && slice_start_time_ < end_time) {
-    WorkerFiber& fiber = *admission_queue_.PopValue();
-    fiber.admission_ = WorkerFiber::Admission::kGranted;
-    fiber.context_.PrefetchStack();
-    if (fiber.MarkResumed()) RunFiber(fiber);
+  const TimePoint poll_time = slice_start_time_;
+  while (!stopped_ && slice_start_time_ - poll_time <
+                          (yielded_fibers_.empty() ? kMaxPollInterval : kMinPollInterval)) {
+    const TimePoint start_time = slice_start_time_;
+    auto* const fiber = static_cast<WorkerFiber*>(run_queue_.PopEntry(start_time));
+    if (fiber == nullptr) return;
+    // With thousands of connections a stack is cold, so it is loaded while another fiber runs.
+    if (const auto* next = static_cast<const WorkerFiber*>(run_queue_.PredictNextEntry()))
+      next->context_.PrefetchStack();
+    SwitchToFiber(*fiber);
+    size_t index = 0;
+    while (index < prioritized_fibers_.size() && !stopped_)
+      SwitchToFiber(*prioritized_fibers_[index++]);
+    prioritized_fibers_.clear();
+    run_queue_.ChargeTimeSlice(slice_start_time_ - start_time);
   }
-  last_admission_time_ = slice_start_time_;
-}
-
-// With thousands of connections a fiber's stack is cold, so it is loaded while another fiber runs.
-void Worker::RunBatch() {
-  if (!running_batch_.empty()) running_batch_.front()->context_.PrefetchStack();
-  for (size_t index = 0; index < running_batch_.size() && !stopped_; ++index) {
-    if (index + 1 < running_batch_.size()) running_batch_[index + 1]->context_.PrefetchStack();
-    RunFiber(*running_batch_[index]);
-  }
-  running_batch_.clear();
-}
-
-void Worker::RunFiber(WorkerFiber& fiber) {
-  SwitchToFiber(fiber);
-  size_t index = 0;
-  while (index < prioritized_fibers_.size() && !stopped_)
-    SwitchToFiber(*prioritized_fibers_[index++]);
-  prioritized_fibers_.clear();
 }
 
 void Worker::SwitchToFiber(WorkerFiber& fiber) {
-  if (!ResolveAdmission(fiber, slice_start_time_)) return;
   current_fiber_ = &fiber;
+  current_work_tag = fiber.tag;
   const Duration initial_cpu_time = slice_start_cpu_time_;
   if (fiber.context_.SwitchIn()) free_fibers_.push_back(&fiber);
+  fiber.tag = std::exchange(current_work_tag, {});
   current_fiber_ = nullptr;
   StartTimeSlice();
   fiber.cpu_time_ += slice_start_cpu_time_ - initial_cpu_time;

@@ -8,9 +8,9 @@
 #include <mutex>
 #include <vector>
 
-#include "base/fair_queue.h"
 #include "runtime/fiber_context.h"
 #include "runtime/real/poller.h"
+#include "runtime/run_queue.h"
 
 namespace wakedb {
 
@@ -22,30 +22,27 @@ TimePoint ReadBootTime();
 
 // A worker reuses its fibers and never frees one, so a Resume() from another thread that arrives
 // after the task has finished is at worst a spurious wake-up.
-class WorkerFiber final : public Fiber, public boost::intrusive::set_base_hook<> {
+class WorkerFiber final : public Fiber,
+                          public RunQueue::Entry,
+                          public boost::intrusive::set_base_hook<> {
  public:
   explicit WorkerFiber(Worker& worker) : worker_(worker) {}
 
   void Suspend(TimePoint deadline) override;
   void Resume() override;
+  using boost::intrusive::set_base_hook<>::is_linked;
 
   bool operator<(const WorkerFiber& other) const { return timer_time_ < other.timer_time_; }
 
  private:
   friend class Worker;
 
-  // The worker does not switch to a fiber in state kRequested or kQueued.
-  enum class Admission : uint8_t { kNone, kRequested, kQueued, kGranted, kRefused };
-
-  void RequestAdmission(const AdmissionRequest& request);
   // Returns whether the fiber was suspended, so that the caller must now schedule it.
   bool MarkResumed();
 
   Worker& worker_;
   bool suspended_ = false;
   bool resume_pending_ = false;
-  Admission admission_ = Admission::kNone;
-  FairQueue<WorkerFiber*>::Position admission_position_{};
   TimePoint deadline_;
   // Its key in the worker's timer tree, which is never after `deadline_` while it is suspended. It
   // stays linked when it resumes, so a connection does not rebalance the tree for each request.
@@ -63,16 +60,16 @@ class Worker {
   // Runs on the calling thread until Stop().
   void RunEventLoop(Runtime& runtime);
   void Stop();
-  void SpawnFiber(Task task);
+  void SpawnFiber(Task task, WorkTag tag = {});
   void YieldFiber();
   void PrioritizeFibers(absl::FunctionRef<void()> function);
-  bool WaitForAdmission(const AdmissionRequest& request);
-  bool IsSaturated() const;
+  bool WaitForAdmission(TimePoint deadline);
   bool IsIdle();
   // Returns true at most once per interval, and only while the worker has a backlog.
   bool TryBeginMigration();
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
-    AddReadyFiber(std::move(task)).RequestAdmission(request);
+    run_queue_.PushRequest(CreateFiber(std::move(task), request.tag), slice_start_time_,
+                           request.deadline);
   }
   // Suspends the current fiber until `direction.is_ready`. Returns false at `deadline`.
   bool WaitUntilReady(PolledDescriptor::Direction& direction, TimePoint deadline);
@@ -92,27 +89,21 @@ class Worker {
     std::mutex mutex;
     std::vector<WorkerFiber*> resumed_fibers;
     // Like any abandoned task, one that never reaches the worker must not be destroyed.
-    std::vector<AbandonableTask> tasks;
+    std::vector<std::pair<AbandonableTask, WorkTag>> tasks;
     bool is_worker_blocked = false;
   };
 
-  WorkerFiber& AddReadyFiber(Task task);
-  // Advances the admission state of `fiber`. Returns false, and marks it suspended, if it must
-  // wait.
-  bool ResolveAdmission(WorkerFiber& fiber, TimePoint now);
+  WorkerFiber& CreateFiber(Task task, WorkTag tag);
+  void ScheduleFiber(WorkerFiber& fiber);
   // Releases `lock`, which holds the inbox's mutex.
   void NotifyWorker(std::unique_lock<std::mutex>& lock);
   // Returns until when the next poll may block.
   TimePoint PrepareToPoll();
-  // Fills `running_batch_` with the fibers that the network or another thread has resumed.
+  // Schedules the fibers that have yielded, or that the network or another thread has resumed.
   void PollEvents(TimePoint deadline);
   void ResumeExpiredFibers();
+  // Returns when the next poll is due.
   void RunReadyFibers();
-  void RunAdmissionSlice();
-  void RunBatch();
-  // Needs a call of StartTimeSlice() since the last poll.
-  // Also runs the fibers that it prioritizes.
-  void RunFiber(WorkerFiber& fiber);
   void SwitchToFiber(WorkerFiber& fiber);
   void StartTimeSlice();
   void ScheduleTimer(WorkerFiber& fiber);
@@ -124,15 +115,13 @@ class Worker {
   Poller poller_;
   boost::intrusive::multiset<WorkerFiber> timers_;
   std::vector<WorkerFiber*> free_fibers_;
-  std::vector<WorkerFiber*> ready_fibers_;
+  RunQueue run_queue_;
+  // These bypass the run queue, and their time is charged like that of the fiber before them.
   std::vector<WorkerFiber*> prioritized_fibers_;
-  std::vector<WorkerFiber*> running_batch_;
+  bool is_prioritizing_ = false;
+  std::vector<WorkerFiber*> yielded_fibers_;
+  std::vector<WorkerFiber*> polled_fibers_;
   WorkerFiber* current_fiber_ = nullptr;
-  FairQueue<WorkerFiber*> admission_queue_;
-  // After this time the running batch admits no new work.
-  TimePoint admission_end_time_ = kNoDeadline;
-  // When the last admission slice ended.
-  TimePoint last_admission_time_;
   // Postponed by each poll that starts with nothing to run.
   TimePoint next_migration_time_;
   // When the last poll or fiber returned.
@@ -141,8 +130,6 @@ class Worker {
   Duration slice_start_cpu_time_{};
   Duration cpu_sample_{};
   TimePoint cpu_sample_time_;
-  // Whether a fiber has yielded since the last poll.
-  bool has_yielded_ = false;
   std::atomic<bool> stopped_ = false;
 };
 

@@ -47,24 +47,44 @@ void SimulatedFiber::Resume() {
 }
 
 void Scheduler::RunUntilStopped() {
-  while (!stopped_) ready_fibers_.empty() ? AdvanceTime() : RunRandomFiber();
+  while (!stopped_) ready_fibers_.empty() ? AdvanceTime() : DispatchRandomFiber();
 }
 
-void Scheduler::SpawnFiber(ProcessState& process, Task task) {
+SimulatedFiber& Scheduler::CreateFiber(ProcessState& process, Task task, WorkTag tag) {
   if (free_fibers_.empty()) free_fibers_.push_back(&fibers_.emplace_back(*this));
   SimulatedFiber& fiber = *free_fibers_.back();
   free_fibers_.pop_back();
   fiber.process_ = &process;
   fiber.id_ = ++spawn_count_;
   fiber.resume_pending_ = false;
+  fiber.tag = tag;
+  fiber.admission = RunQueue::Admission::kUndecided;
   fiber.context_.AssignTask(std::move(task));
-  ready_fibers_.push_back(&fiber);
+  return fiber;
+}
+
+void Scheduler::SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
+  ProcessState& process = *current_fiber_->process_;
+  process.run_queue.PushRequest(CreateFiber(process, std::move(task), request.tag),
+                                process.ToLocalTime(now_), request.deadline);
+}
+
+bool Scheduler::WaitForAdmission(TimePoint deadline) {
+  using enum RunQueue::Admission;
+  SimulatedFiber& fiber = *current_fiber_;
+  ProcessState& process = *fiber.process_;
+  if (fiber.admission == kUndecided &&
+      process.run_queue.QueueRunningFiber(fiber, process.ToLocalTime(now_), deadline)) {
+    fiber.context_.SwitchOut();
+  }
+  return std::exchange(fiber.admission, kUndecided) == kGranted;
 }
 
 void Scheduler::SetPaused(ProcessState& process, bool paused) {
   process.paused = paused;
   if (paused) return;
   std::ranges::copy(std::exchange(process.paused_fibers, {}), std::back_inserter(ready_fibers_));
+  ScheduleDispatch(process, now_);
 }
 
 void Scheduler::SetClockRate(ProcessState& process, double rate) {
@@ -78,18 +98,54 @@ void Scheduler::SetClockRate(ProcessState& process, double rate) {
   }
 }
 
-void Scheduler::RunRandomFiber() {
+void Scheduler::DispatchRandomFiber() {
   std::swap(ready_fibers_[random_() % ready_fibers_.size()], ready_fibers_.back());
   SimulatedFiber& fiber = *ready_fibers_.back();
   ready_fibers_.pop_back();
   if (fiber.process_->killed) return;
   if (fiber.process_->paused) return fiber.process_->paused_fibers.push_back(&fiber);
+  fiber.process_->run_queue.PushReady(fiber);
+  RunQueuedFibers(*fiber.process_);
+}
 
+void Scheduler::RunQueuedFibers(ProcessState& process) {
+  while (!stopped_ && !process.killed && !process.paused) {
+    if (now_ < process.busy_end_time) return ScheduleDispatch(process, process.busy_end_time);
+    const TimePoint now = process.ToLocalTime(now_);
+    auto* const fiber = static_cast<SimulatedFiber*>(process.run_queue.PopEntry(now));
+    if (fiber == nullptr) {
+      const TimePoint run_time = process.run_queue.GetNextRunTime(now);
+      if (run_time != kNoDeadline) ScheduleDispatch(process, process.ToSimulatedTime(run_time));
+      return;
+    }
+    const bool has_cost = fiber->tag.work_class != WorkClass::kNode &&
+                          fiber->admission != RunQueue::Admission::kRefused;
+    const Duration cost = has_cost ? process.time_slice_cost : Duration::zero();
+    RunFiber(*fiber);
+    process.run_queue.ChargeTimeSlice(cost);
+    process.busy_end_time = now_ + cost;
+  }
+}
+
+void Scheduler::ScheduleDispatch(ProcessState& process, Duration time) {
+  time = std::max(time, now_ + 1ns);
+  if (time >= process.dispatch_time) return;
+  process.dispatch_time = time;
+  events_.emplace(time, [this, &process, time] {
+    if (process.dispatch_time != time) return;
+    process.dispatch_time = Duration::max();
+    RunQueuedFibers(process);
+  });
+}
+
+void Scheduler::RunFiber(SimulatedFiber& fiber) {
   boost::hash_combine(trace_hash_, fiber.id_);
   boost::hash_combine(trace_hash_, now_.count());
   current_fiber_ = &fiber;
   current_runtime = fiber.process_->runtime;
+  current_work_tag = fiber.tag;
   if (fiber.context_.SwitchIn()) free_fibers_.push_back(&fiber);
+  fiber.tag = std::exchange(current_work_tag, {});
   current_runtime = nullptr;
   current_fiber_ = nullptr;
 }

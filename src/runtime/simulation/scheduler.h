@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/fiber_context.h"
+#include "runtime/run_queue.h"
 
 namespace wakedb::simulation {
 
@@ -26,18 +27,28 @@ struct ProcessState {
   bool paused = false;
   // Ready to run when the pause ends.
   std::vector<SimulatedFiber*> paused_fibers;
+  RunQueue run_queue;
+  // As in SimulatedProcess::SetTimeSliceCost().
+  Duration time_slice_cost{};
+  // Until then its last time slice occupies the process.
+  Duration busy_end_time{};
+  // When an event next continues with `run_queue`.
+  Duration dispatch_time = Duration::max();
   // The clock showed `clock_origin` at `clock_origin_simulated_time`.
   TimePoint clock_origin;
   Duration clock_origin_simulated_time{};
   double clock_rate = 1;
 };
 
-class SimulatedFiber final : public Fiber, public boost::intrusive::set_base_hook<> {
+class SimulatedFiber final : public Fiber,
+                             public RunQueue::Entry,
+                             public boost::intrusive::set_base_hook<> {
  public:
   explicit SimulatedFiber(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void Suspend(TimePoint deadline) override;
   void Resume() override;
+  using boost::intrusive::set_base_hook<>::is_linked;
 
   bool operator<(const SimulatedFiber& other) const { return wake_time_ < other.wake_time_; }
 
@@ -62,7 +73,12 @@ class Scheduler {
   void RunUntilStopped();
   void Stop() { stopped_ = true; }
 
-  void SpawnFiber(ProcessState& process, Task task);
+  void SpawnFiber(ProcessState& process, Task task, WorkTag tag = {}) {
+    ready_fibers_.push_back(&CreateFiber(process, std::move(task), tag));
+  }
+  // These two are as in Runtime, for the process of the current fiber.
+  void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task);
+  bool WaitForAdmission(TimePoint deadline);
   // Runs `event` outside any fiber after `delay`.
   void ScheduleEvent(Duration delay, Task event) {
     events_.emplace(now_ + delay, std::move(event));
@@ -80,7 +96,12 @@ class Scheduler {
   }
 
  private:
-  void RunRandomFiber();
+  SimulatedFiber& CreateFiber(ProcessState& process, Task task, WorkTag tag);
+  // Passes it through the run queue of its process, where it waits only if time slices have a cost.
+  void DispatchRandomFiber();
+  void RunQueuedFibers(ProcessState& process);
+  void ScheduleDispatch(ProcessState& process, Duration time);
+  void RunFiber(SimulatedFiber& fiber);
   void AdvanceTime();
   [[noreturn]] void AbortOnDeadlock() const;
 

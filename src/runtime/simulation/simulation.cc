@@ -87,7 +87,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   void ShiftWallClock(Duration offset) override { wall_clock_offset_ += offset; }
   void SetDiskFull(bool full) override { disk_full_ = full; }
   void SetResidentBytes(size_t size_bytes) override { resident_bytes_ = size_bytes; }
-  void SetAdmissionDelay(Duration delay) override { admission_delay_ = delay; }
+  void SetTimeSliceCost(Duration cost) override { state_.time_slice_cost = cost; }
 
   TimePoint GetTime() override { return state_.ToLocalTime(scheduler_.GetSimulatedTime()); }
   WallTime GetWallTime() override {
@@ -100,21 +100,16 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Duration GetFiberCpuTime() override { return {}; }
   size_t GetWorkerIndex() override { return 0; }
   Fiber& GetCurrentFiber() override { return scheduler_.GetCurrentFiber(); }
-  void SpawnFiber(size_t worker_index, Task task) override {
+  void SpawnFiber(size_t worker_index, Task task, WorkTag tag) override {
     WAKEDB_CHECK(worker_index == 0);
-    scheduler_.SpawnFiber(state_, std::move(task));
+    scheduler_.SpawnFiber(state_, std::move(task), tag);
   }
   void YieldFiber() override { SleepFor(scheduler_.GenerateDelay(10us, 100us)); }
-  // Computation takes no virtual time, so only SetAdmissionDelay() saturates a worker.
-  bool WaitForAdmission(std::string_view /*tenant*/, TimePoint deadline) override {
-    if (admission_delay_ == Duration::zero()) return true;
-    const TimePoint admission_time = GetTime() + admission_delay_;
-    SleepUntil(std::min(admission_time, deadline));
-    return admission_time <= deadline;
+  bool WaitForAdmission(TimePoint deadline) override {
+    return scheduler_.WaitForAdmission(deadline);
   }
-  bool IsWorkerSaturated() override { return admission_delay_ != Duration::zero(); }
-  void SpawnFiberAfterAdmission(const AdmissionRequest& /*request*/, Task task) override {
-    SpawnFiber(0, std::move(task));
+  void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) override {
+    scheduler_.SpawnFiberAfterAdmission(request, std::move(task));
   }
   void RunBlocking(Task task) override {
     YieldFiber();
@@ -127,6 +122,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   size_t ReadResidentBytes() override { return resident_bytes_; }
   void ReleaseFreeMemory() override {}
 
+  Result<uint64_t> ReadFreeBytes() override { return 1024 * kGiB; }
   Result<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override {
     return std::make_unique<SimulatedFile>(disk_full_);
   }
@@ -142,7 +138,6 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Duration wall_clock_offset_{};
   bool disk_full_ = false;
   size_t resident_bytes_ = 0;
-  Duration admission_delay_{};
 };
 
 class Simulator final : public Simulation {
@@ -159,7 +154,7 @@ class Simulator final : public Simulation {
 
   SimulatedProcess& StartProcess(const std::string& host, Task main_task) override {
     Process& process = processes_.emplace_back(topology_, host);
-    process.SpawnFiber(0, std::move(main_task));
+    process.SpawnFiber(0, std::move(main_task), {});
     return process;
   }
 

@@ -23,8 +23,9 @@ class SimulatedProcess {
   virtual void SetDiskFull(bool full) = 0;
   // Sets what Runtime::ReadResidentBytes() returns, initially 0.
   virtual void SetResidentBytes(size_t size_bytes) = 0;
-  // Sets how long Runtime::WaitForAdmission() queues each caller, initially 0.
-  virtual void SetAdmissionDelay(Duration delay) = 0;
+  // From now on each time slice outside WorkClass::kNode occupies the process for `cost`, so that
+  // load can saturate it. Initially computation takes no time.
+  virtual void SetTimeSliceCost(Duration cost) = 0;
 
  protected:
   ~SimulatedProcess() = default;

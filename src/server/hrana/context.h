@@ -14,7 +14,6 @@ struct HranaContext {
   DatabaseService& databases;
   Authenticator& authenticator;
   RequestMetrics& metrics;
-  StoredSqlBudget sql_budget{options.max_stored_sql_bytes};
 };
 
 }  // namespace wakedb

@@ -69,6 +69,7 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   Request request{.database_name = database_name, .is_cursor = head.path.ends_with("cursor")};
   ASSIGN_OR_RETURN(request.access, context_.authenticator.AuthorizeDatabase(
                                        FindBearerToken(head.headers), database_name));
+  const WorkScope scope({current_work_tag.work_class, MakeTenantId(database_name)});
   ASSIGN_OR_RETURN(const std::string_view body,
                    exchange.ReadBody(context_.options.max_request_bytes));
   ASSIGN_OR_RETURN(request.hints, ParseFreshnessHeaders(head.headers));
@@ -167,7 +168,7 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   Pipeline& pipeline = request.pipeline;
   QueryRequest query{.closes_session = pipeline.EndsWithClose()};
   RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
-      pipeline, query.closes_session ? nullptr : &context_.sql_budget));
+      pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
   request.access.RestrictQuery(query);

@@ -1,26 +1,26 @@
 #include "server/hrana/sql_store.h"
 
-namespace wakedb {
+#include "runtime/resource_ledger.h"
 
-Result<SharedBytes> StoredSqlBudget::AllocateText(std::string sql) {
+namespace wakedb {
+namespace {
+
+Result<SharedBytes> AllocateChargedText(std::string sql, std::string_view database_name) {
   constexpr size_t kOverheadBytes = 128;
-  const size_t size = sql.size() + kOverheadBytes;
-  if (used_bytes_.fetch_add(size) + size > max_bytes_) {
-    used_bytes_ -= size;
-    return MakeError(ErrorCode::kOverloaded,
-                     "stored SQL on this node exceeds max_stored_sql_bytes={}", max_bytes_);
-  }
-  return SharedBytes(new std::string(std::move(sql)), [this, size](const std::string* text) {
-    used_bytes_ -= size;
-    delete text;
-  });
+  ASSIGN_OR_RETURN(auto charge, ResourceCharge::AcquireAmount(Resource::kStoredSql, database_name,
+                                                              sql.size() + kOverheadBytes));
+  const auto owner =
+      std::make_shared<std::pair<std::string, ResourceCharge>>(std::move(sql), std::move(charge));
+  return SharedBytes(owner, &owner->first);
 }
 
-Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, StoredSqlBudget* budget) {
+}  // namespace
+
+Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name) {
   size_t expanded_bytes = 0;
   for (HranaRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) {
-      RETURN_IF_ERROR(AddText(*request.sql_id, std::move(*request.sql), budget));
+      RETURN_IF_ERROR(AddText(*request.sql_id, std::move(*request.sql), database_name));
     } else if (request.type == RequestType::kCloseSql) {
       if (const auto entry = texts_.extract(*request.sql_id)) byte_count_ -= entry.mapped()->size();
     }
@@ -41,7 +41,7 @@ Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, StoredSqlBudget* bu
   return expanded_bytes;
 }
 
-Status SqlStore::AddText(int32_t sql_id, std::string sql, StoredSqlBudget* budget) {
+Status SqlStore::AddText(int32_t sql_id, std::string sql, std::string_view database_name) {
   if (texts_.contains(sql_id)) {
     return MakeError(ErrorCode::kInvalidArgument, "sql_id {} is already in use", sql_id);
   }
@@ -49,8 +49,9 @@ Status SqlStore::AddText(int32_t sql_id, std::string sql, StoredSqlBudget* budge
     return MakeError(ErrorCode::kLimitExceeded, "stored SQL is limited to {} texts and {} bytes",
                      kMaxTextCount, kMaxBytes);
   }
-  ASSIGN_OR_RETURN(SharedBytes text,
-                   budget ? budget->AllocateText(std::move(sql)) : ShareBytes(std::move(sql)));
+  ASSIGN_OR_RETURN(SharedBytes text, database_name.empty()
+                                         ? ShareBytes(std::move(sql))
+                                         : AllocateChargedText(std::move(sql), database_name));
   byte_count_ += text->size();
   texts_.emplace(sql_id, std::move(text));
   return {};

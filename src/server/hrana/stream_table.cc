@@ -18,20 +18,9 @@ Result<HttpStream*> StreamTable::OpenStream(std::string_view database_name) {
 }
 
 Result<HttpStream*> StreamTable::AddEntry(uint64_t stream_number, std::string_view database_name) {
-  if (entries_by_number_.size() >= options_.max_streams) {
-    return MakeError(ErrorCode::kOverloaded, "this node has max_streams={} open streams",
-                     options_.max_streams);
-  }
-  size_t& count = counts_by_database_[std::string(database_name)];
-  if (count >= options_.max_streams_per_database) {
-    return MakeError(ErrorCode::kOverloaded,
-                     "database \"{}\" has max_streams_per_database={} open streams on this node: "
-                     "end each stream with a \"close\" request",
-                     database_name, count);
-  }
-  ++count;
+  ASSIGN_OR_RETURN(auto charge, ResourceCharge::AcquireAmount(Resource::kStreams, database_name));
   const auto entry = acquired_entries_.emplace(acquired_entries_.end());
-  entry->database_name = database_name;
+  entry->charge = std::move(charge);
   entry->stream.stream_number = stream_number;
   entries_by_number_.emplace(entry->stream.stream_number, entry);
   GetStreamGauge().Increment();
@@ -104,8 +93,6 @@ void StreamTable::CloseExpiredStreams() {
 }
 
 void StreamTable::RemoveEntry(EntryList::iterator entry, EntryList& removed) {
-  const auto count = counts_by_database_.find(entry->database_name);
-  if (--count->second == 0) counts_by_database_.erase(count);
   entries_by_number_.erase(entry->stream.stream_number);
   removed.splice(removed.end(), entry->is_acquired ? acquired_entries_ : idle_entries_, entry);
   GetStreamGauge().Decrement();

@@ -32,7 +32,9 @@ struct HttpStream {
 // which must pass it to ReleaseStream() or CloseStream(). Thread-safe.
 class StreamTable {
  public:
-  explicit StreamTable(const HranaOptions& options) : options_(options) {}
+  explicit StreamTable(const HranaOptions& options) : options_(options) {
+    GetRuntime().GetLedger()->SetCapacity(Resource::kStreams, options.max_streams);
+  }
 
   // Returns an acquired stream without a session, or kOverloaded.
   Result<HttpStream*> OpenStream(std::string_view database_name);
@@ -51,7 +53,7 @@ class StreamTable {
  private:
   struct Entry {
     HttpStream stream;
-    std::string database_name;
+    ResourceCharge charge{Resource::kStreams};
     bool is_acquired = true;
     TimePoint expiry_time;
   };
@@ -69,7 +71,6 @@ class StreamTable {
   // In order of expiry.
   EntryList idle_entries_;
   absl::flat_hash_map<uint64_t, EntryList::iterator> entries_by_number_;
-  absl::flat_hash_map<std::string, size_t> counts_by_database_;
   // Recently closed streams, whose used batons must not open them again, with their expiry times.
   std::deque<std::pair<TimePoint, uint64_t>> tombstones_;
   absl::flat_hash_set<uint64_t> closed_stream_numbers_;

@@ -149,7 +149,10 @@ class HranaConnection {
     absl::StripAsciiWhitespace(&token);
     token_ = std::move(token);
     const Result<DatabaseAccess> access = AuthorizeToken();
-    if (access) return websocket_.SendMessage(R"({"type":"hello_ok"})");
+    if (access) {
+      current_work_tag.tenant = MakeTenantId(database_name_);  // For the memory of later messages.
+      return websocket_.SendMessage(R"({"type":"hello_ok"})");
+    }
     LogAccessDenial(database_name_, *token_, access.error());
     std::string message = R"({"type":"hello_error","error":)";
     AppendJsonError(message, access.error());
@@ -163,7 +166,7 @@ class HranaConnection {
   Status PrepareRequest(PendingRequest& pending) {
     ASSIGN_OR_RETURN(pending.access, AuthorizeToken());
     ASSIGN_OR_RETURN(const size_t sql_bytes,
-                     sql_store_.ResolveSqlTexts(pending.pipeline, &context_.sql_budget));
+                     sql_store_.ResolveSqlTexts(pending.pipeline, database_name_));
     pending.size_bytes += sql_bytes;
     return {};
   }

@@ -35,6 +35,7 @@ class FaultInjector {
         {"slow_log", &FaultInjector::DelayLogRequests},
         {"clock_drift", &FaultInjector::ChangeClockRate},
         {"wall_clock_jump", &FaultInjector::ShiftWallClock},
+        {"slow_cpu", &FaultInjector::SlowCpu},
         {"full_disk", &FaultInjector::FillDisk},
         {"store_outage", &FaultInjector::StopBucket},
         {"slow_requests", &FaultInjector::DelayRequests},
@@ -206,6 +207,12 @@ class FaultInjector {
         targets_.node_faults[node_id].underestimates_peer_load = DrawOneIn(2);
       }
     } while (schedule_.WaitForNextEvent(1500ms));
+  }
+
+  void SlowCpu(const std::string& node_id) {
+    cluster_.GetProcess(node_id).SetTimeSliceCost(DrawValue<Duration>({200us, 5ms, 40ms}));
+    WaitForFaultEnd();
+    cluster_.GetProcess(node_id).SetTimeSliceCost({});
   }
 
   void FillDisk(const std::string& node_id) {

@@ -68,9 +68,8 @@ void VaryDatabase(DatabaseOptions& database) {
   VarySetting(database.balancing.spread_hot_reads, {false}, 6);
   VarySetting(database.balancing.balance_placement, {false}, 3);
   VarySetting(database.max_replicas, {1}, 10);
-  VarySetting(database.max_concurrent_wakes, {1}, 10);
+  VarySetting(database.max_waiting_queries, {1, 4}, 10);
   VarySetting(database.max_bound_sessions, {1}, 10);
-  VarySetting(database.max_waiting_writers, {1}, 10);
 }
 
 }  // namespace

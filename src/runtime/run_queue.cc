@@ -1,0 +1,225 @@
+#include "runtime/run_queue.h"
+
+#include <algorithm>
+
+namespace wakedb {
+namespace {
+
+struct ClassPolicy {
+  int weight;
+  // A class keeps the worker for this long, so that its code stays in the CPU's caches.
+  Duration turn_duration = 1ms;
+  // The longest wait for admission, and the same after a request has recently exceeded it. The
+  // first absorbs a burst. The second keeps a standing queue from delaying every admitted request.
+  Duration max_wait = Duration::max();
+  Duration max_overload_wait = Duration::max();
+  // The least mean interval between admissions.
+  Duration admission_interval{};
+};
+
+// By WorkClass. A read waits until its deadline: refusing it costs half as much as serving it,
+// whereas waiting costs nothing and keeps its connection from sending more. Wakes are paced because
+// their work arrives a store round trip after their admission.
+constexpr std::array<ClassPolicy, kWorkClassCount> kPolicies{{
+    {.weight = 32},
+    {.weight = 4, .max_wait = 250ms, .max_overload_wait = 40ms},
+    {.weight = 8},
+    {.weight = 4, .max_wait = 250ms, .max_overload_wait = 60ms, .admission_interval = 2ms},
+    {.weight = 2, .turn_duration = 0ms},
+}};
+
+constexpr int kAdmissionBurstCount = 64;
+// With ready work of this many tenants, a class admits nothing. A few busy tenants cannot block it.
+constexpr size_t kMaxReadyTenantCount = 4;
+constexpr size_t kMaxRequestCount = 16384;
+constexpr Duration kOverloadDuration = 250ms;
+// What a lane may use in each round.
+constexpr Duration kLaneQuantum = 50us;
+// The kernel or a pause of the process can cause a longer time slice.
+constexpr Duration kMaxCharge = 10ms;
+// For how long after being idle a worker lets running fibers start requests.
+constexpr Duration kDirectAdmissionDuration = 2ms;
+constexpr Duration kSweepInterval = 2s;
+
+const ClassPolicy& GetPolicy(WorkClass work_class) {
+  return kPolicies[std::to_underlying(work_class)];
+}
+
+}  // namespace
+
+void RunQueue::PushReady(Entry& entry) {
+  AssignFlow(entry);
+  Lane& lane = entry.flow_->ready;
+  if (lane.entries.empty()) GetState(entry.tag.work_class).ready_lanes.push_back(lane);
+  lane.entries.push_back(entry);
+}
+
+void RunQueue::PushRequest(Entry& entry, TimePoint now, TimePoint deadline) {
+  const bool is_new_tenant = AssignFlow(entry);
+  ClassState& state = GetState(entry.tag.work_class);
+  Lane& lane = entry.flow_->requests;
+  // A tenant may hold as many entries as remain free, so it cannot fill the queue alone.
+  if (state.requests.size() + lane.entries.size() >= kMaxRequestCount) return RefuseRequest(entry);
+  if (lane.entries.empty()) {
+    // The first request of a sleeping database must not wait for a round of all awake ones.
+    is_new_tenant ? state.request_lanes.push_front(lane) : state.request_lanes.push_back(lane);
+  }
+  entry.queue_time_ = now;
+  entry.admission_deadline_ = deadline;
+  lane.entries.push_back(entry);
+  state.requests.push_back(entry);
+  ++request_count_;
+}
+
+bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline) {
+  entry.tag = current_work_tag;
+  const ClassState& state = GetState(entry.tag.work_class);
+  if (request_count_ > 0 || !state.ready_lanes.empty() || now < state.next_admission_time ||
+      now - kDirectAdmissionDuration >= busy_start_time_) {
+    PushRequest(entry, now, deadline);
+    return true;
+  }
+  RecordAdmission(entry.tag.work_class, now);
+  entry.admission = Admission::kGranted;
+  return false;
+}
+
+RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
+  if ((now >= turn_end_time_ || !GetState(running_class_).CanRun(now)) && !StartTurn(now))
+    return nullptr;
+  ClassState& state = GetState(running_class_);
+  const bool has_just_admitted = std::exchange(state.has_just_admitted, false);
+  if (state.CanAdmit(now) &&
+      state.ready_lanes.size() < (has_just_admitted ? 1 : kMaxReadyTenantCount)) {
+    Entry& request = SelectLane(state.request_lanes).entries.front();
+    if (request.flow_->ready.entries.empty()) {
+      UnlinkRequest(request);
+      RecordAdmission(running_class_, now);
+      request.admission =
+          now < request.admission_deadline_ ? Admission::kGranted : Admission::kRefused;
+      state.has_just_admitted = true;
+      running_flow_ = request.flow_;
+      return &request;
+    }
+  }
+  Lane& lane = SelectLane(state.ready_lanes);
+  Entry& entry = lane.entries.front();
+  lane.entries.pop_front();
+  if (lane.entries.empty()) state.ready_lanes.pop_front();
+  running_flow_ = entry.flow_;
+  return &entry;
+}
+
+void RunQueue::ChargeTimeSlice(Duration duration) {
+  duration = std::min(duration, kMaxCharge);
+  GetState(running_class_).virtual_time += duration / GetPolicy(running_class_).weight;
+  for (Lane* lane : {&running_flow_->ready, &running_flow_->requests})
+    lane->debt = std::min(lane->debt + duration, kMaxCharge);
+  // Time slices that started requests are repaid in the rotation of requests alone.
+  if (GetState(running_class_).has_just_admitted) running_flow_->ready.debt = {};
+}
+
+TimePoint RunQueue::GetNextRunTime(TimePoint now) const {
+  TimePoint time = kNoDeadline;
+  for (const ClassState& state : classes_) {
+    if (state.CanRun(now)) return TimePoint::min();
+    if (!state.requests.empty()) time = std::min(time, state.next_admission_time);
+  }
+  return time;
+}
+
+// Rotates `lanes` until the first one has time left in its round.
+RunQueue::Lane& RunQueue::SelectLane(List<Lane>& lanes) {
+  if (lanes.size() == 1) lanes.front().debt = {};
+  while (lanes.front().debt >= kLaneQuantum) {
+    lanes.front().debt -= kLaneQuantum;
+    lanes.splice(lanes.end(), lanes, lanes.begin());
+  }
+  return lanes.front();
+}
+
+bool RunQueue::AssignFlow(Entry& entry) {
+  ClassState& state = GetState(entry.tag.work_class);
+  state.virtual_time = std::max(state.virtual_time, virtual_time_);
+  if (entry.tag.tenant == TenantId::kNone) {
+    entry.flow_ = &state.untagged_flow;
+    return false;
+  }
+  const auto [position, is_new] = state.flows.try_emplace(entry.tag.tenant);
+  entry.flow_ = &position->second;
+  entry.flow_->is_recently_used = true;
+  return is_new;
+}
+
+void RunQueue::UnlinkRequest(Entry& entry) {
+  ClassState& state = GetState(entry.tag.work_class);
+  Lane& lane = entry.flow_->requests;
+  lane.entries.erase(lane.entries.iterator_to(entry));
+  if (lane.entries.empty()) state.request_lanes.erase(state.request_lanes.iterator_to(lane));
+  state.requests.erase(state.requests.iterator_to(entry));
+  --request_count_;
+}
+
+// The response must not wait behind the work that caused the refusal.
+void RunQueue::RefuseRequest(Entry& entry) {
+  entry.admission = Admission::kRefused;
+  const WorkTag tag = std::exchange(entry.tag, {});
+  PushReady(entry);
+  entry.tag = tag;
+}
+
+void RunQueue::RecordAdmission(WorkClass work_class, TimePoint now) {
+  const Duration interval = GetPolicy(work_class).admission_interval;
+  if (interval == Duration::zero()) return;
+  TimePoint& next_time = GetState(work_class).next_admission_time;
+  next_time = std::max(next_time, now - (kAdmissionBurstCount - 1) * interval) + interval;
+}
+
+bool RunQueue::StartTurn(TimePoint now) {
+  if (now >= next_sweep_time_) {
+    next_sweep_time_ = now + kSweepInterval;
+    EraseUnusedFlows();
+  }
+  for (size_t index = 0; index < kWorkClassCount && request_count_ > 0; ++index)
+    RefuseExpiredRequests(static_cast<WorkClass>(index), now);
+  const ClassState* selected = nullptr;
+  for (const ClassState& state : classes_) {
+    if (state.CanRun(now) && (!selected || state.virtual_time < selected->virtual_time))
+      selected = &state;
+  }
+  busy_start_time_ = selected ? std::min(busy_start_time_, now) : kNoDeadline;
+  if (!selected) return false;
+  running_class_ = static_cast<WorkClass>(selected - classes_.data());
+  virtual_time_ = std::max(virtual_time_, selected->virtual_time);
+  turn_end_time_ = now + GetPolicy(running_class_).turn_duration;
+  return true;
+}
+
+void RunQueue::RefuseExpiredRequests(WorkClass work_class, TimePoint now) {
+  ClassState& state = GetState(work_class);
+  const ClassPolicy& policy = GetPolicy(work_class);
+  while (!state.requests.empty()) {
+    Entry& oldest = state.requests.front();
+    const Duration max_wait =
+        now < state.overload_end_time ? policy.max_overload_wait : policy.max_wait;
+    if (now - oldest.queue_time_ >= max_wait) {
+      state.overload_end_time = now + kOverloadDuration;
+    } else if (now < oldest.admission_deadline_) {
+      return;
+    }
+    UnlinkRequest(oldest);
+    RefuseRequest(oldest);
+  }
+}
+
+void RunQueue::EraseUnusedFlows() {
+  for (ClassState& state : classes_) {
+    absl::erase_if(state.flows, [](auto& entry) {
+      Flow& flow = entry.second;
+      return !std::exchange(flow.is_recently_used, false) && flow.ready.entries.empty() &&
+             flow.requests.entries.empty();
+    });
+  }
+}
+
+}  // namespace wakedb

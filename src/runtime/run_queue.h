@@ -1,0 +1,123 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+
+#include "base/time.h"
+#include "runtime/work_tag.h"
+
+namespace wakedb {
+
+// Decides which of one worker's fibers runs next, and which new requests start or are refused
+// (journal/scheduler.md). The real and the simulated runtime both use it. Not thread-safe.
+//
+// Classes get time by weight, and the tenants of a class get equal time. A class starts a request
+// only while few of its tenants have started work waiting. Overload therefore queues up in front of
+// admission, where refusing wastes nothing.
+class RunQueue {
+  template <int kIndex>
+  using Hook =
+      boost::intrusive::list_base_hook<boost::intrusive::tag<std::integral_constant<int, kIndex>>,
+                                       boost::intrusive::link_mode<boost::intrusive::normal_link>>;
+  template <typename T, int kIndex = 0>
+  using List = boost::intrusive::list<T, boost::intrusive::base_hook<Hook<kIndex>>>;
+  struct Flow;
+
+ public:
+  enum class Admission : uint8_t { kUndecided, kGranted, kRefused };
+
+  // The base class of a fiber.
+  class Entry : public Hook<0>, public Hook<1> {
+   public:
+    WorkTag tag;
+    // Set when an entry of PushRequest() is popped.
+    Admission admission = Admission::kUndecided;
+
+   private:
+    friend class RunQueue;
+
+    Flow* flow_ = nullptr;
+    TimePoint queue_time_;
+    TimePoint admission_deadline_;
+  };
+
+  // Queues started work.
+  void PushReady(Entry& entry);
+  // Queues a request that has not started. It is refused at `deadline`, or earlier under overload.
+  void PushRequest(Entry& entry, TimePoint now, TimePoint deadline);
+  // For the running fiber. Grants admission at once if no work is ahead of it. Otherwise it calls
+  // PushRequest() and returns true, and the fiber must switch out.
+  bool QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline);
+
+  // Returns null if nothing can run before GetNextRunTime().
+  Entry* PopEntry(TimePoint now);
+  // The started entry that is likely to follow the last popped one, or null.
+  const Entry* PredictNextEntry() const {
+    return running_flow_->ready.entries.empty() ? nullptr : &running_flow_->ready.entries.front();
+  }
+  // Charges the time slice of the last popped entry to its class and tenant.
+  void ChargeTimeSlice(Duration duration);
+
+  // TimePoint::min() if an entry can run now, and kNoDeadline if there is none.
+  TimePoint GetNextRunTime(TimePoint now) const;
+
+ private:
+  // A FIFO queue in a deficit round-robin. It is in its class's rotation while it has entries.
+  struct Lane : Hook<0> {
+    List<Entry> entries;
+    // The time that it has used beyond its turns.
+    Duration debt{};
+  };
+
+  // One tenant's entries in one class.
+  struct Flow {
+    Lane ready;
+    Lane requests;
+    bool is_recently_used = true;
+  };
+
+  struct ClassState {
+    absl::node_hash_map<TenantId, Flow> flows;
+    Flow untagged_flow;
+    List<Lane> ready_lanes;
+    List<Lane> request_lanes;
+    // The entries of `request_lanes`, oldest first.
+    List<Entry, 1> requests;
+    // Its used time, divided by its weight.
+    Duration virtual_time{};
+    TimePoint overload_end_time = TimePoint::min();
+    TimePoint next_admission_time = TimePoint::min();
+    bool has_just_admitted = false;
+
+    bool CanAdmit(TimePoint now) const { return !requests.empty() && now >= next_admission_time; }
+    bool CanRun(TimePoint now) const { return !ready_lanes.empty() || CanAdmit(now); }
+  };
+
+  static Lane& SelectLane(List<Lane>& lanes);
+
+  ClassState& GetState(WorkClass work_class) { return classes_[std::to_underlying(work_class)]; }
+  // Sets the entry's flow. Returns whether its tenant had no recent work in the class.
+  bool AssignFlow(Entry& entry);
+  void UnlinkRequest(Entry& entry);
+  void RefuseRequest(Entry& entry);
+  void RecordAdmission(WorkClass work_class, TimePoint now);
+  // Selects the class that runs next. Returns false if none can.
+  bool StartTurn(TimePoint now);
+  void RefuseExpiredRequests(WorkClass work_class, TimePoint now);
+  void EraseUnusedFlows();
+
+  std::array<ClassState, kWorkClassCount> classes_;
+  size_t request_count_ = 0;
+  WorkClass running_class_ = WorkClass::kNode;
+  Flow* running_flow_ = nullptr;
+  TimePoint turn_end_time_ = TimePoint::min();
+  // That of the running class when its turn began. An idle class saves no time for later.
+  Duration virtual_time_{};
+  // When the present run of entries began, or kNoDeadline while the worker has nothing to run.
+  TimePoint busy_start_time_ = kNoDeadline;
+  TimePoint next_sweep_time_ = TimePoint::min();
+};
+
+}  // namespace wakedb

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace wakedb {
+
+// A worker divides its time between these classes by weight (runtime/run_queue.cc). What a request
+// causes, such as the fetch of a missing page, stays in the class of that request.
+enum class WorkClass : uint8_t {
+  kNode,        // Connections, timers and other work for no particular request.
+  kCommit,      // Requests that may write, and those of open transactions.
+  kRead,        // Stateless reads of awake databases.
+  kWake,        // Wakes and takeovers, with their first queries.
+  kBackground,  // Long programs, flushes, compactions, sleeps and bulk transfers.
+};
+inline constexpr size_t kWorkClassCount = 5;
+
+// Identifies the database that work and resources are charged to.
+enum class TenantId : uint64_t { kNone = 0 };
+
+inline TenantId MakeTenantId(std::string_view database_name) {
+  return TenantId{ComputeChecksum(database_name)};
+}
+
+struct WorkTag {
+  WorkClass work_class = WorkClass::kNode;
+  TenantId tenant = TenantId::kNone;
+};
+
+// The tag of the running fiber. A runtime saves and restores it at each switch.
+inline thread_local constinit WorkTag current_work_tag;
+
+// Sets the tag of the current fiber, from its next time slice, and of the fibers that it spawns.
+class WorkScope {
+ public:
+  explicit WorkScope(WorkTag tag) : previous_tag_(std::exchange(current_work_tag, tag)) {}
+  explicit WorkScope(WorkClass work_class) : WorkScope({work_class, current_work_tag.tenant}) {}
+  WorkScope(const WorkScope&) = delete;
+  ~WorkScope() { current_work_tag = previous_tag_; }
+
+ private:
+  const WorkTag previous_tag_;
+};
+
+}  // namespace wakedb

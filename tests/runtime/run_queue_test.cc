@@ -1,0 +1,137 @@
+#include "runtime/run_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <random>
+
+namespace wakedb {
+namespace {
+
+using enum WorkClass;
+using enum RunQueue::Admission;
+
+class RunQueueTest : public testing::Test {
+ protected:
+  RunQueue::Entry& CreateEntry(WorkClass work_class, uint64_t tenant) {
+    entries_.emplace_back().tag = {work_class, TenantId{tenant}};
+    return entries_.back();
+  }
+  void AddReady(WorkClass work_class, uint64_t tenant) {
+    queue_.PushReady(CreateEntry(work_class, tenant));
+  }
+  RunQueue::Entry& AddRequest(WorkClass work_class, uint64_t tenant, Duration timeout = 1s) {
+    queue_.PushRequest(CreateEntry(work_class, tenant), now_, now_ + timeout);
+    return entries_.back();
+  }
+
+  // Started work never ends, and a request ends after one time slice.
+  void RunFor(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      RunQueue::Entry* const entry = queue_.PopEntry(now_);
+      if (entry == nullptr) {
+        ASSERT_GT(queue_.GetNextRunTime(now_), now_);
+        now_ = std::min(end_time, queue_.GetNextRunTime(now_));
+        continue;
+      }
+      const uint64_t tenant = std::to_underlying(entry->tag.tenant);
+      const Duration cost = slice_costs_.try_emplace(tenant, 20us).first->second;
+      queue_.ChargeTimeSlice(cost);
+      now_ += cost;
+      used_seconds_[tenant] += ToSeconds(cost);
+      ++pop_counts_[entry->admission];
+      if (entry->admission == kUndecided) queue_.PushReady(*entry);
+    }
+  }
+
+  std::deque<RunQueue::Entry> entries_;
+  RunQueue queue_;
+  TimePoint now_{1h};
+  // By tenant.
+  std::map<uint64_t, Duration> slice_costs_;
+  std::map<uint64_t, double> used_seconds_;
+  std::map<RunQueue::Admission, size_t> pop_counts_;
+};
+
+TEST_F(RunQueueTest, ClassesShareTimeByWeightAndSaveNoneWhileIdle) {
+  AddReady(kRead, 1);
+  RunFor(1s);
+  used_seconds_.clear();
+  for (int index = 0; index < 100; ++index) AddReady(kBackground, 2);
+  RunFor(1s);
+  EXPECT_NEAR(used_seconds_[1] / used_seconds_[2], 4, 0.1);
+}
+
+TEST_F(RunQueueTest, TenantsGetEqualTimeWhateverTheirCostAndConcurrency) {
+  slice_costs_[2] = 1ms;
+  for (const uint64_t tenant : {1, 1, 2, 2, 2, 2, 2, 2}) AddReady(kRead, tenant);
+  RunFor(1s);
+  EXPECT_NEAR(used_seconds_[1], 0.5, 0.02);
+}
+
+TEST_F(RunQueueTest, TenantsWithExpensiveRequestsStartFewerOfThem) {
+  slice_costs_[2] = 200us;
+  for (int index = 0; index < 8000; ++index) AddRequest(kRead, 1 + index % 2);
+  RunFor(100ms);
+  EXPECT_NEAR(used_seconds_[1], 0.05, 0.002);
+}
+
+TEST_F(RunQueueTest, BusyTenantDelaysOnlyItsOwnRequests) {
+  for (int index = 0; index < 1000; ++index) AddReady(kRead, 1);
+  const auto& other = AddRequest(kRead, 2);
+  const auto& own = AddRequest(kRead, 1);
+  RunFor(1ms);
+  EXPECT_EQ(other.admission, kGranted);
+  RunFor(990ms);
+  EXPECT_EQ(own.admission, kUndecided);
+  RunFor(20ms);
+  EXPECT_EQ(own.admission, kRefused);
+}
+
+TEST_F(RunQueueTest, OverloadedClassShortensItsWaitAndSparesTheOthers) {
+  for (uint64_t tenant = 1; tenant <= 10; ++tenant) AddReady(kCommit, tenant);
+  const auto& first = AddRequest(kCommit, 20);
+  const auto& read = AddRequest(kRead, 20);
+  RunFor(200ms);
+  EXPECT_EQ(read.admission, kGranted);
+  EXPECT_EQ(first.admission, kUndecided);
+  RunFor(60ms);
+  EXPECT_EQ(first.admission, kRefused);
+  const auto& second = AddRequest(kCommit, 20);
+  RunFor(100ms);
+  EXPECT_EQ(second.admission, kRefused);
+}
+
+TEST_F(RunQueueTest, PacesWakesAfterABurst) {
+  for (uint64_t tenant = 1; tenant <= 150; ++tenant) AddRequest(kWake, tenant);
+  RunFor(20ms);
+  EXPECT_GE(pop_counts_[kGranted], 64);
+  EXPECT_LE(pop_counts_[kGranted], 80);
+  RunFor(200ms);
+  EXPECT_EQ(pop_counts_[kGranted], 150);
+}
+
+TEST_F(RunQueueTest, OneTenantCannotFillTheQueue) {
+  for (int index = 0; index < 20000; ++index) AddRequest(kRead, 1);
+  const auto& other = AddRequest(kRead, 2);
+  RunFor(1s);
+  EXPECT_EQ(other.admission, kGranted);
+  EXPECT_EQ(pop_counts_[kGranted], 8192 + 1);
+}
+
+TEST_F(RunQueueTest, DecidesEveryRequestOnce) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 500; ++round) {
+    for (size_t count = random() % 300; count > 0; --count)
+      AddRequest(WorkClass(random() % kWorkClassCount), random() % 50, random() % 20 * 1ms);
+    RunFor(random() % 20 == 0 ? 3s : random() % 5 * 1ms);
+  }
+  RunFor(1s);
+  EXPECT_GT(pop_counts_[kRefused], 0);
+  EXPECT_EQ(pop_counts_[kGranted] + pop_counts_[kRefused], entries_.size());
+  EXPECT_EQ(queue_.GetNextRunTime(now_), kNoDeadline);
+}
+
+}  // namespace
+}  // namespace wakedb
