@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/metrics.h"
+#include "base/prefetch.h"
 #include "runtime/fiber_context.h"
 #include "sandbox/guest_context.h"
 
@@ -37,6 +38,7 @@ struct Instance::Image {
   // What follows the stack.
   std::string memory;
   uint32_t shared_state_address;
+  std::array<GuestRange, kHotRangeCount> hot_ranges;
 };
 
 Instance::Image Instance::CreateImage() {
@@ -44,15 +46,22 @@ Instance::Image Instance::CreateImage() {
   Instance instance(host, LinearMemory::CreateMemory().value(), nullptr);
   const uint32_t shared_state_address = instance.CallGuest(kGuestInitialize);
   std::string_view memory(instance.memory_.GetData() + kGuestStackBytes, instance.GetMemoryBytes());
+  std::array<GuestRange, kHotRangeCount> hot_ranges;
+  std::memcpy(
+      hot_ranges.data(),
+      instance.memory_.GetData() + shared_state_address + offsetof(SharedState, input_buffer),
+      sizeof(hot_ranges));
   return {*instance.module_, std::string(memory.substr(0, memory.find_last_not_of('\0') + 1)),
-          shared_state_address};
+          shared_state_address, hot_ranges};
+}
+
+const Instance::Image& Instance::GetImage() {
+  static const Image* const image = new Image(CreateImage());
+  return *image;
 }
 
 Instance::Instance(GuestHost& host, LinearMemory memory)
-    : Instance(host, std::move(memory), [] {
-        static const Image* const image = new Image(CreateImage());
-        return image;
-      }()) {}
+    : Instance(host, std::move(memory), &GetImage()) {}
 
 Instance::Instance(GuestHost& host, LinearMemory memory, const Image* image)
     : host_(&host), memory_(std::move(memory)), module_(std::make_unique<w2c_guest>()) {
@@ -72,6 +81,13 @@ Instance::Instance(GuestHost& host, LinearMemory memory, const Image* image)
 }
 
 Instance::~Instance() = default;
+
+void Instance::PrefetchHotRanges() const {
+  PrefetchMemory(shared_state_, offsetof(SharedState, input_buffer) + kCacheLineBytes);
+  PrefetchMemory(module_.get(), sizeof(*module_));
+  for (const auto& [address, size_bytes] : GetImage().hot_ranges)
+    PrefetchMemory(memory_.GetData() + address, size_bytes);
+}
 
 uint32_t Instance::CallGuest(GuestCall call, uint32_t first, uint32_t second, uint32_t third) {
   GuestContext context{module_.get(), AcquireFiberStack(), {call, first, second, third}};

@@ -41,6 +41,8 @@ class Instance {
   Instance(GuestHost& host, LinearMemory memory);
   ~Instance();
 
+  // Starts loading what every statement uses into the CPU's caches.
+  void PrefetchHotRanges() const;
   // Returns 0 if the instance has stopped.
   uint32_t CallGuest(GuestCall call, uint32_t first = 0, uint32_t second = 0, uint32_t third = 0);
 
@@ -75,6 +77,7 @@ class Instance {
 
   Instance(GuestHost& host, LinearMemory memory, const Image* image);
   static Image CreateImage();
+  static const Image& GetImage();
 
   // `result` answers the guest's last exit.
   uint32_t RunUntilReturn(GuestContext& context, uint64_t result);

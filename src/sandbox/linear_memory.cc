@@ -97,6 +97,10 @@ LinearMemory::~LinearMemory() {
 
 void LinearMemory::GrowTo(size_t size_bytes) {
   const size_t accessible_bytes = GetAccessibleBytes(used_bytes_);
+  // Otherwise a checkpoint would map the untouched end to the zero page, and restoring it would
+  // interrupt every other CPU once per page.
+  if (size_bytes > used_bytes_ && size_bytes <= kMinAccessibleBytes)
+    madvise(data_ + used_bytes_, size_bytes - used_bytes_, MADV_POPULATE_WRITE);
   used_bytes_ = std::max(used_bytes_, size_bytes);
   if (size_bytes > accessible_bytes)
     AllowAccess(data_, accessible_bytes, GetAccessibleBytes(size_bytes));

@@ -38,7 +38,7 @@ class SqliteConnection final : public Connection {
     // With many awake databases, a connection has left the CPU's caches before its next program.
     PrefetchMemory(this, sizeof(*this));
     if (!state_) RETURN_IF_ERROR(CreateInstance());
-    PrefetchMemory(&state_->guest, offsetof(SharedState, input_buffer) + kCacheLineBytes);
+    state_->host.GetInstance().PrefetchHotRanges();
     if (!program.steps.empty()) state_->statements.PrefetchIndex(program.steps.front().sql);
     RETURN_IF_ERROR(state_->governor.GetFatalStatus());
     // Rejects a malformed condition before any step takes effect.

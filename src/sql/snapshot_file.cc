@@ -14,6 +14,9 @@ namespace {
 // early, because it protects the pages that were read only once.
 constexpr Duration kInitialPageCacheAge = 5s;
 constexpr Duration kMaxPageCacheAge = 60s;
+// A connection that often waits for the store keeps a small page cache: its database has several
+// such connections, and each checkpoint copies the cache (journal/instance-size.md).
+constexpr uint64_t kMinHitCountForGrowth = 256;
 
 }  // namespace
 
@@ -131,7 +134,14 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   }
   const uint32_t page_size = snapshot_->GetPageSize();
   if (offset % page_size + buffer.size() > page_size) return SQLITE_CORRUPT;
+  const Duration initial_wait_time = context_->read_context.wait_time;
   const Result<PageRef> page = LoadPage(offset / page_size + 1);
+  if (context_->read_context.wait_time != initial_wait_time) {
+    hit_count_until_growth_ = kMinHitCountForGrowth;
+  } else if (hit_count_until_growth_ > 0) {
+    --hit_count_until_growth_;
+  }
+  guest_->may_grow_page_cache = hit_count_until_growth_ == 0;
   if (!page) return governor_.RecordFatalError(page.error());
   std::copy_n(page->get() + offset % page_size, buffer.size(), buffer.data());
   if (offset == 0 && buffer.size() == page_size) {

@@ -72,6 +72,8 @@ class SnapshotFile final : public VfsFile {
   std::optional<Lsn> page_cache_lsn_;
   std::optional<Lsn> schema_lsn_;
   TimePoint page_cache_expiry_time_;
+  // Page reads that must not wait for the store before SQLite's page cache may grow again.
+  uint64_t hit_count_until_growth_ = 0;
   // The file version in the image of page 1 that SQLite last read or wrote.
   std::array<char, 16> file_version_{};
 };

@@ -30,6 +30,28 @@ SQL_TEST(SqlitePageCacheTest, KeepsUnchangedPagesAfterAnotherConnectionCommits) 
   EXPECT_GT(database.get_count, 4) << "an old cache must be filled again";
 }
 
+SQL_TEST(SqlitePageCacheTest, GrowsOnlyWhileReadsDoNotWaitForTheStore) {
+  TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+  TestSession(database).RunScript(
+      "CREATE TABLE t AS WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1200) "
+      "SELECT randomblob(3000) a FROM n");
+  database.DropCache();
+  TestSession session(database);
+  const auto read_rows = [&] {
+    for (int index = 0; index < 300; ++index) {
+      EXPECT_EQ(session
+                    .RunStep({.sql = "SELECT a FROM t WHERE rowid = ?",
+                              .positional_arguments = {1 + index * 457 % 1200}})
+                    .rows.size(),
+                1);
+    }
+    return session.connection->GetMemoryBytes();
+  };
+  EXPECT_LT(read_rows(), 512 * kKiB);
+  read_rows();
+  EXPECT_GT(read_rows(), 1200 * kKiB);
+}
+
 // SQLite does not write the overflow pages that it has changed and then freed. The second insertion
 // stores the bytes that the file still has, so its record does not list those pages.
 SQL_TEST(SqlitePageCacheTest, DropsFreedPagesThatDifferFromTheFile) {

@@ -8,7 +8,7 @@
 
 // Calls of the host, with their arguments and results. A "code" is a SQLite result code.
 enum GuestCall : uint32_t {
-  kGuestInitialize,  // () -> address of the SharedState
+  kGuestInitialize,  // () -> address of the SharedState; fills `input_buffer` with the hot ranges
   kGuestConfigure,   // (page size, max page count) -> code
   kGuestSetLimit,    // (SQLITE_LIMIT_*, value)
   kGuestSetOption,   // (SQLITE_DBCONFIG_*, value) -> current value
@@ -56,11 +56,18 @@ enum : uint32_t {
   // Looking up more changed pages costs about as much as filling SQLite's cache again.
   kMaxChangedPageCount = 2048,
   kInputBufferBytes = 1024,
+  // The parts of the memory that every statement uses, at the same addresses in all instances.
+  kHotRangeCount = 13,
   // Added to each estimated child of an outline.
   kEstimatedPageOffset = 0x80000000,
   // An outline has this count of fragmented bytes, which no valid page has.
   kOutlineMarker = 0xff,
   kOutlineMarkerOffset = 7,
+};
+
+struct GuestRange {
+  uint32_t address;
+  uint32_t size_bytes;
 };
 
 struct GuestValue {
@@ -117,6 +124,8 @@ struct SharedState {
   uint32_t parameter_count;
   uint32_t is_explain;
 
+  // Whether the main file's page cache may grow towards its capacity, rather than evict a page.
+  uint32_t may_grow_page_cache;
   // Whether the connection holds a write set. A page that it uses meanwhile may differ from the
   // file afterwards, because SQLite does not write the pages that it has freed.
   uint32_t is_writing;

@@ -61,6 +61,30 @@ static void OpenDatabase(void) {
   sqlite3_progress_handler(database, kInstructionsPerProgressCheck, CheckProgress, NULL);
 }
 
+static void PublishHotRanges(void) {
+  enum { kHotStackBytes = 768, kAllocatorStateBytes = 576 };
+  // The C library is linked last, so the state of malloc() precedes this address.
+  extern char __data_end;  // NOLINT(bugprone-reserved-identifier)
+  Btree* const tree = database->aDb[0].pBt;
+  Pager* const pager = tree->pBt->pPager;
+#define RANGE_OF(object) {(uintptr_t)&(object), sizeof(object)}
+  const struct GuestRange ranges[kHotRangeCount] = {
+      {(uintptr_t)__builtin_frame_address(0) - kHotStackBytes, kHotStackBytes + 256},
+      {(uintptr_t)&__data_end - kAllocatorStateBytes, kAllocatorStateBytes},
+      RANGE_OF(database),
+      RANGE_OF(*database),
+      RANGE_OF(running_statement),
+      RANGE_OF(*database->aDb[0].pSchema),
+      RANGE_OF(*database->pVfs),
+      RANGE_OF(*tree),
+      RANGE_OF(*tree->pBt),
+      {(uintptr_t)pager, sqlite3_msize(pager)},
+      RANGE_OF(*sqlite3PagerFile(pager)->pMethods),
+      RANGE_OF(sqlite3Config),
+      GetMainCacheRange()};
+  memcpy(shared_state.input_buffer, ranges, sizeof(ranges));
+}
+
 static int ConfigureInstance(int page_size, Pgno max_page_count) {
   // The first call discards the generator's state, and the second seeds it.
   char random_byte;
@@ -81,6 +105,7 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
   switch (call) {
     case kGuestInitialize:
       OpenDatabase();
+      PublishHotRanges();
       return (uintptr_t)&shared_state;
     case kGuestConfigure:
       return ConfigureInstance((int)first, second);

@@ -25,6 +25,7 @@ void NativePrefetchMemory(const void* address, size_t size_bytes);
 void ConfigureAllocator(void);
 size_t GetUsedBytes(void);
 void ConfigurePageCache(void);
+struct GuestRange GetMainCacheRange(void);
 
 typedef void SqlFunction(sqlite3_context*, int argument_count, sqlite3_value** arguments);
 // Defines or replaces a non-deterministic scalar function.

@@ -37,6 +37,15 @@ static inline int IgnoreSpeculativeError(int code) { return IsSpeculating() ? 0 
     move_code;                                                                        \
   })
 
+// SQLite marks a page as initialized even if `check` fails, so it would report the corruption only
+// when the page enters its cache.
+#define RECORD_PAGE_CHECK(page, check)        \
+  ({                                          \
+    const int check_code = (check);           \
+    (page)->isInit = check_code == SQLITE_OK; \
+    check_code;                               \
+  })
+
 // Ends an FTS5 segment at a missing leaf, so that speculation reaches the other segments. A doclist
 // or merge that has left its first leaf probably needs the following ones too.
 #define SKIP_MISSING_FULL_TEXT_LEAF(index, iterator)                                        \

@@ -17,6 +17,8 @@
     shared_state.visited_row_count += nEntry;
 }
 
+s/^    return btreeCellSizeCheck\(pPage\);/    return RECORD_PAGE_CHECK(pPage, btreeCellSizeCheck(pPage));/
+
 s/rc = balance_nonroot\(pParent, iIdx,/if (LoadSiblings(pParent, iIdx, pCur->hints \& BTREE_BULKLOAD)) &/
 
 /^static .*int (clearDatabasePage|clearCellOverflow)\($/,/^}/ s/if\( rc \) return rc;/if (rc) return IgnoreSpeculativeError(rc);/

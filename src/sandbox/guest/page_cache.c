@@ -6,6 +6,7 @@
 
 enum {
   kMinBucketCount = 64,
+  kInitialGrowthLimitBytes = 192 << 10,
   // A connection that has used more pages in write transactions loses its whole cache.
   kMaxTrackedPageCount = 128,
   // SQLite may read past the end of a corrupt page, and relies on its own cache's trailer for that.
@@ -41,6 +42,8 @@ typedef struct sqlite3_pcache {
   size_t capacity;
   // The part of it that lasts only until no page is pinned.
   size_t extension_count;
+  // With this many more unpinned than pinned pages, the main cache evicts even below `capacity`.
+  size_t growth_limit;
   size_t clock_hand;
   // No cached page has a higher number.
   Pgno max_page_number;
@@ -165,13 +168,21 @@ static CachedPage* FindPage(PageCache* cache, Pgno page_number) {
   return NULL;
 }
 
+static bool AdmitGrowth(PageCache* cache) {
+  if (cache->page_count >= cache->capacity) return false;
+  if (cache != main_cache || cache->page_count < cache->growth_limit + 2 * cache->pinned_count)
+    return true;
+  if (!shared_state.may_grow_page_cache || IsSpeculating()) return false;
+  ++cache->growth_limit;
+  return true;
+}
+
 // Unless `is_required`, it returns null if most pages are pinned, which makes SQLite write some.
 static CachedPage* CreatePage(PageCache* cache, Pgno page_number, bool is_required) {
   if (!is_required && cache->pinned_count >= cache->capacity * 9 / 10) return NULL;
   if (2 * cache->page_count >= cache->bucket_count && !GrowBuckets(cache)) return NULL;
-  CachedPage* const page = cache->page_count >= cache->capacity && CanEvict(cache)
-                               ? EvictPage(cache)
-                               : AllocatePage(cache);
+  CachedPage* const page =
+      CanEvict(cache) && !AdmitGrowth(cache) ? EvictPage(cache) : AllocatePage(cache);
   if (page == NULL) return NULL;
   *page = (CachedPage){.base = {(char*)page + cache->image_offset, page + 1}, .is_pinned = true};
   // This marks the extra bytes as uninitialized.
@@ -267,6 +278,7 @@ static PageCache* CreateCache(int page_size, int extra_bytes, int is_purgeable) 
   cache->image_offset = sizeof(CachedPage) + ROUND8(extra_bytes);
   cache->is_purgeable = is_purgeable;
   if (!is_configured) main_cache = cache;
+  cache->growth_limit = kInitialGrowthLimitBytes / page_size;
   return cache;
 }
 
@@ -277,6 +289,10 @@ static void DestroyCache(PageCache* cache) {
 }
 
 static int InitializeModule(void*) { return SQLITE_OK; }
+
+struct GuestRange GetMainCacheRange(void) {
+  return (struct GuestRange){(uintptr_t)main_cache, offsetof(PageCache, writer_pages)};
+}
 
 void ConfigurePageCache(void) {
   static const sqlite3_pcache_methods2 kMethods = {
