@@ -87,7 +87,7 @@ Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig&
 // A node serves its own region's databases without the catalog, so only a bucket that answers
 // wrongly prevents the start.
 Status CheckCatalogStore(ObjectStore& store) {
-  const Status status = CheckConditionalWrites(store, GetTime() + kCatalogCheckTimeout);
+  Status status = CheckConditionalWrites(store, GetTime() + kCatalogCheckTimeout);
   if (status || !(IsRetryable(status.error().code) || status.HasError(ErrorCode::kOutcomeUnknown)))
     return status;
   spdlog::warn("catalog_unreachable error={:?}", status.error().message);

@@ -175,7 +175,9 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
                  initial.home_region, relocation.target_region, ToSeconds(GetTime() - start_time));
     catalog_.PublishLocation(name, LocationHint{manifest.primary_region, relocation.target_region});
   }
-  RETURN_IF_ERROR(FinishRelocation(node_.stores, name, frozen, context));
+  // A conflict means that a reader of the frozen manifest is finishing it too.
+  const Status finished = FinishRelocation(node_.stores, name, frozen, context);
+  if (!finished.HasError(ErrorCode::kPreconditionFailed)) RETURN_IF_ERROR(finished);
   if (is_committed) return true;
   return MakeError(ErrorCode::kUnavailable, "the relocation of database {} was cancelled", name);
 }

@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include "database/collection/pins.h"
+#include "storage/layer_key.h"
 #include "tests/simulation/simulator/random_choice.h"
 #include "tests/simulation/simulator/schema.h"
 #include "tests/simulation/simulator/workload.h"
@@ -26,6 +28,28 @@ Status CheckOutcome(Workload& workload, const std::string& operation, const Sent
 
 DatabaseSettings DrawSettings(const Workload& workload) {
   return {DrawElement(workload.options.regions)};
+}
+
+// G4: garbage collection may take long to delete a layer that is neither owned nor pinned.
+Status CheckLayersArePinned(Workload& workload, const DatabaseStatus& status) {
+  const auto store = CreateScheduledStore(
+      {std::shared_ptr<void>(), &workload.cluster.GetBucket(status.data_region)});
+  const StoreContext context{GetTime() + 5s};
+  ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(*store, status.name, context));
+  std::set<LayerId> pinned_ids;
+  for (const LayerInfo& layer : stored.manifest.snapshot.layers) {
+    if (layer.id.database_id == stored.manifest.GetStorageId() || pinned_ids.contains(layer.id))
+      continue;
+    ASSIGN_OR_RETURN(pinned_ids, ListPinnedLayers(*store, layer.id.database_id, context));
+    if (pinned_ids.contains(layer.id)) continue;
+    ASSIGN_OR_RETURN(const VersionedManifest current, ReadManifest(*store, status.name, context));
+    if (current.etag == stored.etag && stored.manifest.IsLive()) {
+      workload.checker.ReportViolation(
+          fmt::format("unpinned layer: {} lists {}", status.name, MakeLayerKey(layer.id)));
+    }
+    break;
+  }
+  return {};
 }
 
 }  // namespace
@@ -181,6 +205,7 @@ Status RunFork(Workload& workload, const std::string& node_id, const std::string
   if (fork) {
     workload.checker.RecordCreation(creation, fork->token.database_id);
     workload.checker.RecordFork(source, fork->token);
+    std::ignore = CheckLayersArePinned(workload, *fork);
   }
   return CheckOutcome(workload, source.freshness.min_token ? "restore" : "fork", source, fork);
 }
