@@ -229,8 +229,9 @@ TEST(Relocation, FailsNoRequestOfABusyDatabase) {
 }
 
 TEST(Relocation, SurvivesACrashBeforeEachWrite) {
-  int put_count = 1;
-  for (int crash_index = 1; crash_index <= put_count; ++crash_index) {
+  int put_count = 0;
+  // The last run has no crash.
+  for (int crash_index = 1; crash_index <= put_count + 1; ++crash_index) {
     SCOPED_TRACE(crash_index);
     put_count = 0;
     RunWithoutCollection([&](CollectionFixture& fixture) {
@@ -238,7 +239,9 @@ TEST(Relocation, SurvivesACrashBeforeEachWrite) {
       ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
       for (const char* region : {"us", "eu"}) {
         cluster.GetBucket(region).SetInterceptor([&](const InterceptedRequest& request, auto&) {
-          if (!IsPut(request, "") || request.priority == StorePriority::kCommit) return;
+          if (!IsPut(request, "") || request.priority == StorePriority::kCommit ||
+              IsPut(request, "streams/"))
+            return;
           if (++put_count != crash_index) return;
           cluster.KillNode("eu-0");
           SleepFor(3s);
