@@ -77,7 +77,7 @@ test("an invalid dump creates nothing", async (context) => {
     [`${create}-- comment\nINSERT INTO absent VALUES (1);`, /line 3: no such table: absent/],
     [`${create}ATTACH 'other' || '.db' AS other;`, /line 2: .* other files/],
     [`${create}VACUUM INTO 'other.db';`, /line 2: .* other files/],
-    [`${create}SELECT load_extension('./other');`, /line 2: not authorized/],
+    [`${create}SELECT load_extension('./other');`, /line 2: no such function: load_extension/],
     [`${create}.output other.txt\nSELECT 1;`, /line 2: .* syntax error/],
     [Buffer.from(`${create}INSERT INTO t VALUES ('é');`, "latin1"), /line 2: .* not UTF-8/],
     [Buffer.from(create, "utf16le"), /UTF-16/],
