@@ -11,7 +11,11 @@ namespace {
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kBudgetPollInterval = 20ms;
 constexpr Duration kDemandWindow = 15s;
-// Each is replaced once per idle timeout if no request uses it.
+// Replacing connections that expire unused takes about 1% of a worker's time.
+constexpr int kReplacementTimeDivisor = 100;
+constexpr Duration kMinConnectCpuTime = 1ms;
+// The pool exceeds the peak demand by this fraction of it.
+constexpr size_t kMarginDivisor = 8;
 constexpr size_t kMaxSpareCount = 128;
 // Connections for bulk requests and spare ones are opened up to this many times less often.
 constexpr int kBackgroundIntervalFactor = 5;
@@ -134,7 +138,7 @@ void ConnectionPool::RecordDemand(size_t connection_count) {
 size_t ConnectionPool::GetTargetSize() const {
   const size_t peak = std::ranges::max(peak_demands_);
   if (!options_.keeps_spare_connections || peak == 0 || is_closed_ || IsBudgetScarce()) return 0;
-  return peak + peak / 8 + 1;
+  return peak + peak / kMarginDivisor + 1;
 }
 
 // A handshake takes 0.4 to 5 ms, depending on the library and on the system's TLS configuration.
@@ -235,6 +239,22 @@ void ConnectionPool::RunConnect(ConnectionCharge charge,
   GrowPool();
 }
 
+void ConnectionPool::CloseExpiredConnections(TimePoint now) {
+  const Duration idle_timeout = IsBudgetScarce() ? kMaintenanceInterval : options_.idle_timeout;
+  const size_t initial_count = idle_connections_.size();
+  while (!idle_connections_.empty() &&
+         now >= idle_connections_.front()->last_use_time + idle_timeout)
+    idle_connections_.pop_front();
+  if (idle_connections_.size() == initial_count) return;
+  // Requests no longer keep the pool open, so it keeps only what is cheap to replace.
+  const size_t replaceable_count = options_.idle_timeout / kReplacementTimeDivisor /
+                                   std::max(mean_connect_cpu_time_, kMinConnectCpuTime);
+  const size_t open_count = acquired_count_ + idle_connections_.size();
+  const size_t max_demand =
+      std::max(replaceable_count, open_count - open_count / (kMarginDivisor + 1));
+  for (size_t& demand : peak_demands_) demand = std::min(demand, max_demand);
+}
+
 void ConnectionPool::RunMaintenance() {
   do {
     const TimePoint now = GetTime();
@@ -242,10 +262,7 @@ void ConnectionPool::RunMaintenance() {
       peak_demands_ = {0, peak_demands_[0]};
       demand_window_end_time_ = now + kDemandWindow;
     }
-    const Duration idle_timeout = IsBudgetScarce() ? kMaintenanceInterval : options_.idle_timeout;
-    while (!idle_connections_.empty() &&
-           now >= idle_connections_.front()->last_use_time + idle_timeout)
-      idle_connections_.pop_front();
+    CloseExpiredConnections(now);
     maintenance_time_ = std::min(StartConnects(), now + kMaintenanceInterval);
     maintenance_fiber_ = &GetRuntime().GetCurrentFiber();
     maintenance_fiber_->Suspend(maintenance_time_);

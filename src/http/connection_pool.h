@@ -87,6 +87,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   TimePoint StartConnects();
   Result<std::unique_ptr<Socket>> ConnectToOrigin() const;
   void RunConnect(ConnectionCharge charge, std::list<TimePoint>::iterator start_time);
+  void CloseExpiredConnections(TimePoint now);
   // Runs while the pool has connections or needs some.
   void RunMaintenance();
 

@@ -88,6 +88,15 @@ TEST_F(ConnectionPoolTest, KeepsConnectionsForARecentBurstAndNoneWhenIdle) {
   });
 }
 
+TEST_F(ConnectionPoolTest, ReplacesFewConnectionsAfterALargeBurst) {
+  RunWithClient([&] {
+    SendRequests(1000);
+    const size_t initial_count = tls_->handshake_count;
+    SleepFor(6s);
+    EXPECT_LE(tls_->handshake_count - initial_count, 50);
+  });
+}
+
 TEST_F(ConnectionPoolTest, LightTrafficKeepsSpareConnectionsFromExpiring) {
   RunWithClient([&] {
     SendRequests(40);

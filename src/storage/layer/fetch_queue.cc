@@ -298,7 +298,12 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   lane.running_bytes += fetch->range.size;
   lane.unclaimed_bytes += fetch->range.size;
   const auto spawn_fiber = [&] {
-    SpawnFiber([self = shared_from_this(), fetch] { self->RunFetch(fetch); });
+    Task task = [self = shared_from_this(), fetch] { self->RunFetch(fetch); };
+    // A burst uses the CPU time and the idle connections of all workers.
+    const bool is_isolated = GetRuntime().GetWorkerIndex() >= GetRuntime().GetSharedWorkerCount();
+    if (pending_count > kBurstRequestCount && !is_isolated)
+      return SpawnFiberOnAnyWorker(std::move(task));
+    SpawnFiber(std::move(task));
   };
   if (context.is_in_wide_round) return spawn_fiber();
   GetRuntime().PrioritizeFibers(spawn_fiber);
