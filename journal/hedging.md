@@ -101,6 +101,46 @@ The local store counts a body of up to 256 KiB as sent even after a reset, so th
 
 An attempt that is cancelled before it is sent keeps its connection (`d10f984`). One pair of 800 wakes opened 4,294 connections with that and 4,968 without. CPU time showed no gain: 9.0 ms against 8.3.
 
+## Correlated latency, with CPU time counted
+
+On [`s3`](s3-profile.md) an attempt shares half its variance with its hedges, and [costs about 90 µs](store-connections.md). This is a Monte Carlo model of 40,000 wakes per cell, without transfer or CPU time.
+Columns are GETs per round, and cells are p50 / p99 in ms.
+
+| Quantiles | 1 | 3 | 3+1+20 | 3+1+20+20+20 | Attempts per GET |
+|---|---|---|---|---|---|
+| Roofline: one GET per round | 27 / 113 | 27 / 113 | 92 / 225 | 156 / 321 | 1 |
+| **0.9** | 27 / 105 | 45 / 124 | 162 / 284 | 333 / 479 | 1.10 |
+| 0.75, 0.95 | 27 / 96 | 45 / 115 | 156 / 260 | 316 / 443 | 1.29 |
+| 0.65, 0.9 | 27 / 92 | 45 / 108 | 153 / 252 | 307 / 428 | 1.44 |
+| 0.25, 0.75 | 27 / 83 | 41 / 98 | 140 / 229 | 278 / 391 | 1.96 |
+| 0, 0.9 | 21 / 78 | 33 / 94 | 120 / 214 | 245 / 363 | 2.03 |
+| **0, 0.5** | 21 / 73 | 34 / 88 | 118 / 202 | 238 / 347 | 2.33 |
+| 0, 0 | 19 / 65 | 29 / 81 | 103 / 182 | 209 / 311 | 3.00 |
+| 0, 0.5 at correlation 0 | 19 / 53 | 29 / 60 | 96 / 145 | 187 / 246 | 2.25 |
+| 0, 0.5 at correlation 1 | 27 / 114 | 45 / 142 | 166 / 322 | 345 / 551 | 2.50 |
+
+- No single policy keeps both a wake within 1.15 times its roofline and a miss within 1.5 GETs.
+- Wrong guess: that wide rounds should be hedged least. The roofline counts one GET per round, so they are the ones that need an immediate hedge.
+
+**Chosen: `0, 0.5` for the first 2 s after a database is opened, then `0.9, 0.99`.** Scans of log streams always use the second. On `misses` with 4 KiB blocks, at 4,000 reads/s on 2 cores, one run each:
+
+| Build and quantiles | GETs per miss | CPU µs per miss | p50 / p99 |
+|---|---|---|---|
+| `ba81c77`: 0, 0.5, partly suppressed as congested | 1.63 | 347 | 38 / 547 |
+| 0.65, 0.9 | 1.35 | 319 | 31 / 101 |
+| **0.9, 0.99** | 1.09 | 245 | 28 / 108 |
+
+The last build also has the SQLite sandbox. For wake packs over TLS, on `shop` with 4 cores, one run each:
+
+| Large GETs | MB per wake | Handshakes per wake | CPU ms at 100/s | All wakes' p99 at 100, 150 and 208/s |
+|---|---|---|---|---|
+| **Early, cancelled from 1 MiB** | 2.6 to 2.7 | 0.3 | 12.9 | 309, 346, 390 |
+| Early, cancelled from 128 KiB | 2.0 | 2.6 | 16.7 | 305 |
+| Late (`hedge_large_gets_early = false`) | 1.7 to 1.8 | 0.3 | 12.6 | 312, 377, 446 |
+
+Receiving a losing pack costs less CPU time than the handshake that cancelling it needs, even with X25519, which the runs at 100/s used. Cancelling at the winner's first byte would save more bytes for the same
+handshakes, and was not built. Late hedges save a third of the bytes for up to 14% of the p99, so they remain the choice for a slow link.
+
 ## Conditional PUTs at 2,000/s
 
 These exclude the log's batching delay of about 6 ms, and the bodies are tiny.
