@@ -302,7 +302,7 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
     // A burst uses the CPU time and the idle connections of all workers.
     const bool is_isolated = GetRuntime().GetWorkerIndex() >= GetRuntime().GetSharedWorkerCount();
     if (pending_count > kBurstRequestCount && !is_isolated)
-      return SpawnFiberOnAnyWorker(std::move(task));
+      return SpawnFiberOnAnyWorker(std::move(task), current_work_tag);
     SpawnFiber(std::move(task));
   };
   if (context.is_in_wide_round) return spawn_fiber();
