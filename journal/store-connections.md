@@ -90,10 +90,20 @@ A query that starts over 64 fetches spreads them over all workers, so that their
 
 The last one gained nothing, and its CPU time rose from 1.8 to 2.7 s. We did not find out why.
 
-## What a miss still costs
+## What a miss and a wake still cost
 
 With layer format 2, `misses` at 5,000 reads/s on 4 cores takes 378 µs, 1.09 GETs and 8 KB per miss, with a p99 of 110 ms. A cached read takes 117 µs at that rate, because each one wakes an idle core.
 The GETs are about 110 µs of the miss. The rest is spread over new cache memory, decompression, runahead and SQLite, with no user function above 2%.
+
+Wakes on the same build and cores, with an idle timeout of 4 s, one run each:
+
+| Schema, wakes/s | p99 ms | W1 to W5 over their rooflines | CPU ms | MB |
+|---|---|---|---|---|
+| `shop`, 208 | 667 | 1.7 to 2.5 | 14.2 | 2.5 |
+| `helpdesk`, 100 | 487 | 1.2 to 1.6 | 23.3 | 3.8 |
+| `uuid`, 100 | 3,557, saturated | | 39.3 | 5.0 |
+
+Before layer format 2, `shop` at 150/s had a p99 of 346 ms, and 446 ms at correlation 1.
 
 ## DNS
 
