@@ -272,6 +272,17 @@ TEST(SandboxTest, EndlessSlowHostCallsEndAfterTheTimeout) {
   });
 }
 
+TEST(SandboxTest, EndlessCallOutsideAProgramDiscardsTheInstance) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    TestDatabase database;
+    TestSession session(database, kFaultOptions);
+    session.RunScript(fmt::format("SELECT fault_loop_after({})", int{kGuestReleaseMemory}));
+    session.connection->ReleaseMemory();
+    EXPECT_EQ(session.connection->GetMemoryBytes(), 0);
+    EXPECT_EQ(session.QueryValue("SELECT 1"), Value(1));
+  });
+}
+
 // The subquery makes the first page miss, before `expression` is evaluated.
 std::string MakeColdQuery(TestDatabase& database, std::string_view expression) {
   TestSession(database).RunScript("CREATE TABLE t AS SELECT 1 a; CREATE TABLE u AS SELECT 1 a");
