@@ -58,7 +58,7 @@ SqlStatus VisitRows(const CompiledStatement& statement, RowVisitor visit_row) {
                         kMaxQueryResultBytes);
   };
   while (true) {
-    const uint32_t code = statement.CallGuest(kGuestStep, /*describes_row=*/true);
+    const uint32_t code = statement.CallGuest(kGuestStep, /*second=*/true);
     if (code == SQLITE_DONE) return {};
     if (code != SQLITE_ROW) return GetLastSqlError(statement.GetInstance());
     RETURN_IF_ERROR(VisitCurrentRow(statement.GetInstance(), check_size, visit_row));
