@@ -37,6 +37,17 @@ With changes 2 to 4, R1 costs 12 to 15% more than the sandbox's parent in three 
 Change 2 made `GivesTheSameResultsOnACorruptFile` fail, because runahead now changes what is cached. SQLite marks a page as initialized before it
 checks the cell sizes, so it reports such a page only when it enters the cache. A hook now clears the mark, so every access fails alike.
 
+## Fewer passes
+
+With layer format 2, passes were 26% of the mixed profile: two for each query that missed, at about 370 µs each. A list or join runs one every
+3 ms while its pages arrive. These changes apply to reads on a connection that has finished 8 programs, so not to a wake.
+
+| Change | Mixed | Cold reads' p50 / p99 in ms, without and with | Kept |
+|---|---|---|---|
+| **5. At least 15 ms between an arrival and its pass, except for the last arrival** | -10% | 49 / 224, 47 / 214 | Yes |
+| A lookup never runs a pass, even with an outline | -4%, -2% | 51 / 212, 55 / 233; 51 / 226, 53 / 226 | No |
+| Both | -9%, -12% | 51 / 237, 55 / 243; 54 / 241, 55 / 247 | |
+
 ## Statements that were compiled again
 
 `sqlite3Reprepare` was 3.4% of the mixed profile. SQLite expires a statement whenever a parameter that affects its plan is bound or cleared, such as

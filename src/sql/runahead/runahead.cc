@@ -14,6 +14,10 @@ constexpr Duration kStartDelay = 200us;
 // pass's CPU time, so that one pass serves several arrivals. The last arrival has no delay.
 constexpr Duration kMinArrivalDelay = 3ms;
 constexpr int kArrivalDelayFactor = 16;
+// After this many programs the wake is over, and reads use the longer minimum delay. Passes would
+// otherwise take a quarter of a busy node's CPU (journal/instance-size.md).
+constexpr uint64_t kSteadyStateProgramCount = 8;
+constexpr Duration kSteadyStateArrivalDelay = 15ms;
 // More misses than a lookup has always start a pass.
 constexpr size_t kMaxSkippedMissCount = 2;
 // After this many serial misses, a second pass assumes that filters reject their rows. After more,
@@ -138,8 +142,11 @@ class Runahead::PassScheduler {
       window_marker_ = result.new_pages.front();
     }
     has_dependent_reads_ = result.speculation.has_dependent_reads != 0;
-    arrival_delay_ =
-        std::max(kMinArrivalDelay, kArrivalDelayFactor * result.cost * kTimePerCostUnit);
+    const bool is_steady_state_read =
+        runahead_.finished_program_count_ >= kSteadyStateProgramCount &&
+        connection.write_set == nullptr;
+    arrival_delay_ = std::max(is_steady_state_read ? kSteadyStateArrivalDelay : kMinArrivalDelay,
+                              kArrivalDelayFactor * result.cost * kTimePerCostUnit);
     return !result.new_pages.empty();
   }
 
@@ -199,6 +206,7 @@ Runahead::Runahead(SqliteHost& host, ResourceGovernor& governor, StatementCache&
 Runahead::~Runahead() = default;
 
 void Runahead::FinishProgram() {
+  ++finished_program_count_;
   scheduler_.reset();
   statement_ = {};
 }

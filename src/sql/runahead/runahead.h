@@ -45,6 +45,7 @@ class Runahead {
   ResourceGovernor& governor_;
   StatementCache& statements_;
   const RemainingProgram* program_ = nullptr;
+  uint64_t finished_program_count_ = 0;
   StatementProgress statement_;
   // Exists from a program's first pass to its end.
   std::unique_ptr<PassScheduler> scheduler_;
