@@ -160,6 +160,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("layer_index_bytes", storage.layer_index_bytes, "Target for the layer indexes of one database, which every wake transfers. It limits layer_order in a large database."),
     BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
     BindSetting("working_set_pack_bytes", storage.working_set_pack_bytes, "Size of the wake pack of recently used pages. 0 disables it.", kAllowZero),
+    BindSetting("wake_pack_growth_bytes", storage.wake_pack_growth_bytes, "Bytes per second by which wake packs may grow the heap. Beyond that, new packs evict unused ones, which are fetched again on demand."),
     BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. Its last third is only for outlines. 0 disables it.", kAllowZero),
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
     BindSetting("disk_cache_bytes", storage.disk_cache_bytes, "Size of the block cache in data_dir. 0 disables it.", kAllowZero),

@@ -27,7 +27,9 @@ Result<PageRef> HistorySnapshot::ReadPage(PageNumber page_number, ReadContext& c
   const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
   PageReconstruction plan = history_->PlanReconstruction(*generation, page_number, commit_.lsn);
   if (!plan.start_image) {
-    ASSIGN_OR_RETURN(plan.start_image, generation->GetLayers().ReadPage(page_number, context));
+    ASSIGN_OR_RETURN(DecodedPage page, generation->GetLayers().ReadPage(page_number, context));
+    if (page.is_scanned && plan.deltas.empty()) return std::move(page.image);
+    plan.start_image = std::move(page.image);
   }
   ASSIGN_OR_RETURN(PageRef image, history_->ReconstructPage(plan));
   history_->MaterializePage(page_number, commit_.lsn, image);

@@ -21,10 +21,10 @@ constexpr size_t kMinShardBytes = 16 * kMiB;
 constexpr size_t kEntryOverheadBytes = 256;
 // Bounds the time that closing a database takes, because a destructor cannot yield.
 constexpr size_t kMaxReleasedEntriesPerShard = 128;
-constexpr size_t kMaxDecodedBytesPerShard = 4 * kMiB;
+constexpr size_t kMaxTransientBytesPerShard = 4 * kMiB;
 constexpr size_t kMaxClosedBytesPerShard = 16 * kMiB;
 
-enum Segment : uint8_t { kProbation, kProtected, kDecoded, kSegmentCount };
+enum Segment : uint8_t { kProbation, kProtected, kTransient, kSegmentCount };
 
 using ShardHook = intrusive::list_base_hook<intrusive::tag<struct ShardTag>>;
 using TenantHook = intrusive::list_base_hook<intrusive::tag<struct TenantTag>>;
@@ -56,7 +56,8 @@ class alignas(64) MemoryCache::Shard {
     return entry.value;
   }
 
-  void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes) {
+  void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
+                   CacheRetention retention) {
     const std::lock_guard lock(mutex_);
     std::unique_ptr<Entry>& entry = entries_[key];
     if (entry) {
@@ -67,7 +68,7 @@ class alignas(64) MemoryCache::Shard {
     if (!tenant) tenant = std::make_unique<Tenant>();
     entry = std::make_unique<Entry>();
     entry->key = key;
-    if (key.kind == CacheKind::kDecodedPage) entry->segment = kDecoded;
+    if (retention == CacheRetention::kTransient) entry->segment = kTransient;
     entry->value = std::move(value);
     entry->size_bytes = size_bytes + kEntryOverheadBytes;
     entry->tenant = tenant.get();
@@ -81,9 +82,13 @@ class alignas(64) MemoryCache::Shard {
     }
   }
 
-  void EraseEntry(const CacheKey& key) {
+  CacheValue EraseEntry(const CacheKey& key) {
     const std::lock_guard lock(mutex_);
-    if (const auto slot = entries_.find(key); slot != entries_.end()) DestroyEntry(*slot->second);
+    const auto slot = entries_.find(key);
+    if (slot == entries_.end()) return {};
+    CacheValue value = std::move(slot->second->value);
+    DestroyEntry(*slot->second);
+    return value;
   }
 
   void SetDatabaseClosed(DatabaseId database_id, bool is_closed) {
@@ -119,7 +124,7 @@ class alignas(64) MemoryCache::Shard {
     std::vector<CacheKey> keys;
     const auto slot = tenants_.find(database_id);
     if (slot == tenants_.end()) return keys;
-    for (const Segment segment : {kProtected, kProbation, kDecoded}) {
+    for (const Segment segment : {kProtected, kProbation, kTransient}) {
       for (const Entry& entry : slot->second->queues[segment].entries) {
         if (keys.size() == max_count) return keys;
         keys.push_back(entry.key);
@@ -164,7 +169,7 @@ class alignas(64) MemoryCache::Shard {
 
   static size_t SumQueueBytes(const auto& queues) {
     return queues[kProbation].size_bytes + queues[kProtected].size_bytes +
-           queues[kDecoded].size_bytes;
+           queues[kTransient].size_bytes;
   }
 
   static size_t GetProbationBytes(const Tenant* tenant) {
@@ -195,14 +200,15 @@ class alignas(64) MemoryCache::Shard {
     entries_.erase(entries_.find(entry.key));
   }
 
-  bool HasExcessDecodedPages() const {
-    return queues_[kDecoded].size_bytes > std::min(kMaxDecodedBytesPerShard, capacity_bytes_ / 8);
+  bool HasExcessTransientEntries() const {
+    return queues_[kTransient].size_bytes >
+           std::min(kMaxTransientBytesPerShard, capacity_bytes_ / 8);
   }
 
   // Frees only as much as was inserted, so that the allocator reuses the memory and does not return
   // it to the operating system.
   void EvictBeforeGrowing(size_t previous_size_bytes) {
-    while (HasExcessDecodedPages()) DestroyEntry(queues_[kDecoded].entries.front());
+    while (HasExcessTransientEntries()) DestroyEntry(queues_[kTransient].entries.front());
     while (closed_bytes_ > kMaxClosedBytesPerShard && GetSizeBytes() > previous_size_bytes) {
       auto* const queue =
           std::ranges::find_if(closed_tenants_.front().queues, &Queue<TenantHook>::size_bytes);
@@ -211,7 +217,7 @@ class alignas(64) MemoryCache::Shard {
   }
 
   Entry& SelectEvictionCandidate() {
-    if (HasExcessDecodedPages()) return queues_[kDecoded].entries.front();
+    if (HasExcessTransientEntries()) return queues_[kTransient].entries.front();
     if (queues_[kProtected].size_bytes > capacity_bytes_ / 4 * 3) {
       return queues_[kProtected].entries.front();
     }
@@ -289,11 +295,12 @@ CacheValue MemoryCache::PeekEntry(const CacheKey& key) {
   return GetShard(key).FindEntry(key, /*mark_referenced=*/false);
 }
 
-void MemoryCache::InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes) {
-  GetShard(key).InsertEntry(key, std::move(value), size_bytes);
+void MemoryCache::InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
+                              CacheRetention retention) {
+  GetShard(key).InsertEntry(key, std::move(value), size_bytes, retention);
 }
 
-void MemoryCache::EraseEntry(const CacheKey& key) { GetShard(key).EraseEntry(key); }
+CacheValue MemoryCache::EraseEntry(const CacheKey& key) { return GetShard(key).EraseEntry(key); }
 
 void MemoryCache::OpenDatabase(DatabaseId database_id) {
   const std::lock_guard lock(open_counts_mutex_);

@@ -31,10 +31,12 @@ struct CacheKey {
   }
 };
 
+enum class CacheRetention : uint8_t { kNormal, kTransient };
+
 struct CacheValue {
   // Null on a miss.
   std::shared_ptr<const void> data;
-  // For a page: an LSN from which the image is valid.
+  // For a page: an LSN from which the image is valid. For a decoded page: DecodedPage::is_scanned.
   Lsn lsn = 0;
 };
 
@@ -45,7 +47,7 @@ struct CacheValue {
 // loses its own entries first, so its scan evicts neither the hot nor the new entries of others.
 //
 // The first use of memory costs more than decoding a block, so two kinds of entries are evicted
-// before the cache is full (journal/page-cache.md): decoded pages beyond 256 MiB or an eighth of
+// before the cache is full (journal/page-cache.md): transient ones beyond 256 MiB or an eighth of
 // the capacity, and the entries of closed databases beyond 1 GiB.
 class MemoryCache {
  public:
@@ -60,8 +62,10 @@ class MemoryCache {
   // Like FindEntry(), but has no effect on eviction.
   CacheValue PeekEntry(const CacheKey& key);
   // Replaces the value of an existing key, whose size must be the same.
-  void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes);
-  void EraseEntry(const CacheKey& key);
+  void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
+                   CacheRetention retention = CacheRetention::kNormal);
+  // Returns the value that the key had.
+  CacheValue EraseEntry(const CacheKey& key);
 
   // A database is closed when it has had as many calls of the second as of the first.
   void OpenDatabase(DatabaseId database_id);

@@ -13,10 +13,11 @@ class LayeredStorageEngine final : public StorageEngine {
                    std::make_shared<TransferLimits>(),
                    options.disk_cache_bytes > 0
                        ? std::make_shared<DiskCache>(options.disk_cache_bytes)
-                       : nullptr} {}
+                       : nullptr},
+        pack_recycler_(std::make_shared<PackRecycler>(options.wake_pack_growth_bytes)) {}
 
   std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) override {
-    return std::make_shared<WakePacks>(std::move(database_name), resources_.cache,
+    return std::make_shared<WakePacks>(std::move(database_name), resources_.cache, pack_recycler_,
                                        resources_.options);
   }
 
@@ -38,6 +39,7 @@ class LayeredStorageEngine final : public StorageEngine {
 
  private:
   const StorageResources resources_;
+  const std::shared_ptr<PackRecycler> pack_recycler_;
 };
 
 }  // namespace

@@ -44,6 +44,9 @@ struct StorageOptions {
   // Bound the encoded pages of the two wake packs. 0 disables a pack (journal/wake-pack.md).
   size_t working_set_pack_bytes = 1536 * kKiB;
   size_t tree_pack_bytes = 1536 * kKiB;
+  // Bytes per second by which wake packs may grow the heap. Beyond that, new packs take the memory
+  // of unused ones, whose databases then need one more round for their next cache miss.
+  size_t wake_pack_growth_bytes = 64 * kMiB;
   // Lets the tree pack hold lossy copies of the interior pages that do not fit in it, which
   // runahead uses to fetch a page and its child in one round (journal/page-outlines.md).
   bool page_outlines = true;

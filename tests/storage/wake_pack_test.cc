@@ -150,6 +150,53 @@ SIMULATED_TEST(WakePackTest, TreePackHoldsTheOverflowPagesOfTheSchema) {
   EXPECT_EQ(database.store.get_count, 0);
 }
 
+SIMULATED_TEST(WakePackTest, TreePackHoldsTheStatisticsTables) {
+  ModeledPageStore database;
+  const std::string file = BuildSqliteFile(R"(PRAGMA page_size = 512; ANALYZE sqlite_schema;
+      PRAGMA writable_schema = ON;
+      CREATE TABLE IF NOT EXISTS sqlite_stat4(tbl, idx, neq, nlt, ndlt, sample);
+      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 200)
+      INSERT INTO sqlite_stat1 SELECT 'statistics', id, id FROM ids;
+      INSERT INTO sqlite_stat4(tbl, idx, neq) SELECT * FROM sqlite_stat1)");
+  ImportFile(database, file);
+  UpdatePacksAndReopen(database);
+  size_t page_count = 0;
+  for (size_t offset = 0; offset < file.size(); offset += kPageSize) {
+    if (!file.substr(offset, kPageSize).contains("statistics")) continue;
+    ++page_count;
+    EXPECT_OK(database.ReadPage(offset / kPageSize + 1));
+  }
+  EXPECT_GE(page_count, 18);
+  EXPECT_EQ(database.store.get_count, 0);
+}
+
+SIMULATED_TEST(WakePackTest, OnlyFastGrowthEvictsAnUnusedPackAndOnlyOnce) {
+  StorageOptions options = MakeSmallOptions();
+  options.read_ahead = false;
+  options.wake_pack_growth_bytes = 32 * kKiB;
+  ModeledPageStore database(options);
+  PackFirstPages(database);
+  OpenWithPacks(database, *database.pages->GetBase());
+  std::vector<std::shared_ptr<WakePacks>> other_packs;
+  const auto count_gets_after_wakes = [&](PageNumber page_number, bool stay_awake) {
+    SleepFor(10s);
+    for (int i = 0; i < 20; ++i) {
+      other_packs.emplace_back(database.engine->CreateWakePacks("db"))
+          ->StartFetches(database.store);
+      SleepFor(1ms);
+      if (!stay_awake) other_packs.clear();
+    }
+    database.store.get_count = 0;
+    EXPECT_OK(database.ReadPage(page_number));
+    SleepFor(1ms);
+    EXPECT_OK(database.ReadPage(page_number + 5));
+    return database.store.get_count.load();
+  };
+  EXPECT_EQ(count_gets_after_wakes(10, false), 0);
+  EXPECT_EQ(count_gets_after_wakes(20, true), 2);  // The first page, and the pack.
+  EXPECT_EQ(count_gets_after_wakes(30, true), 0);
+}
+
 SIMULATED_TEST(WakePackTest, SlowTreePackBuildResumesFromAPartialPack) {
   StorageOptions options = MakeSmallOptions();
   options.tree_pack_bytes = 64 * kKiB;

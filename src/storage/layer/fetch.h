@@ -49,6 +49,7 @@ struct Fetch {
   StoreContext store_context;
   // The pages to decode on the thread pool before a reader asks for them.
   std::vector<Page> predecoded_pages;
+  bool is_part_of_scan = false;
 
   // Guarded by the mutex of the queue.
   bool is_started = false;

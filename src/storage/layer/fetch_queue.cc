@@ -24,6 +24,9 @@ constexpr size_t kMaxQueuedCount = 32768;
 
 // Receiving this much costs less than another request.
 constexpr size_t kMaxGapBytes = 32 * kKiB;
+// In a wide round a request also needs a new connection, so gaps within a group may be larger.
+constexpr size_t kGapBytesPerRequest = 256;
+constexpr size_t kMaxWideGapBytes = 128 * kKiB;
 // The size of a fetch grows between these bounds so that a range takes about this many.
 constexpr size_t kMinFetchLimitBytes = 256 * kKiB;
 constexpr size_t kMaxFetchLimitBytes = 1 * kMiB;
@@ -34,7 +37,7 @@ constexpr size_t kMaxWholeLayerBytes = 48 * kKiB;
 constexpr size_t kMaxLeafOverflowBytes = 64 * kKiB;
 constexpr size_t kMaxChainBytes = 8 * kMiB;
 // A longer list is a scan, which often reads no overflow page.
-constexpr size_t kMaxLookupRequestCount = 256;
+constexpr size_t kMaxLookupRequestCount = 1024;
 
 constexpr size_t kWideRoundRequestCount = 16;
 // More requests than this are a burst, which is limited by its worker's CPU. It postpones its
@@ -163,7 +166,11 @@ class FetchQueue::Coalescer {
       return false;
     }
     if (block_number == fetch.end_block) return true;
-    if (layer.index->GetByteRange(fetch.end_block, block_number).size > kMaxGapBytes) return false;
+    const bool is_same_group =
+        layer.index->GetGroupOfBlock(block_number).first_block < fetch.end_block;
+    const size_t max_gap_bytes = std::clamp(requests_.size() * kGapBytesPerRequest, kMaxGapBytes,
+                                            is_same_group ? kMaxWideGapBytes : kMaxGapBytes);
+    if (layer.index->GetByteRange(fetch.end_block, block_number).size > max_gap_bytes) return false;
     for (uint32_t number = fetch.end_block; number < block_number; ++number) {
       if (!IsMissing(layer, number)) return false;
     }
@@ -174,6 +181,7 @@ class FetchQueue::Coalescer {
     if (!CanExtendLastFetch(layer, block_number)) {
       FetchRef fetch = queue_.CreateFetch(layer, policy_, context_);
       fetch->first_block = fetch->end_block = block_number;
+      fetch->is_part_of_scan = requests_.size() > kMaxLookupRequestCount;
       new_fetches_.push_back({std::move(fetch), request_index_});
     }
     const FetchRef& fetch = new_fetches_.back().fetch;
@@ -286,7 +294,7 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   const Duration max_timeout =
       context.priority == StorePriority::kPrefetch ? kMinFetchTimeout : kMaxFetchTimeout;
   context.deadline = std::clamp(context.deadline, now + kMinFetchTimeout, now + max_timeout);
-  context.is_steady_state = now - creation_time_ > kWakeDuration;
+  context.is_steady_state = fetch->is_part_of_scan || now - creation_time_ > kWakeDuration;
   const size_t pending_count = lane.running_count + lane.queue.size();
   context.is_in_wide_round = pending_count > kWideRoundRequestCount;
   if (pending_count > kBurstRequestCount) {

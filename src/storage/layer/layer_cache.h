@@ -1,10 +1,16 @@
 #pragma once
 
-#include "storage/disk_cache.h"
 #include "storage/layer/layer_index.h"
 #include "storage/memory_cache.h"
 
 namespace wakedb {
+
+struct DecodedPage {
+  PageRef image;
+  // Whether a large scan fetched it. Only its block then stays in the cache, unless it is read
+  // again.
+  bool is_scanned = false;
+};
 
 // One database's view of the node's memory cache: the indexes, blocks and decoded pages of layers,
 // each named by the layer's fingerprint. Thread-safe, and usable outside the runtime.
@@ -35,18 +41,26 @@ class LayerCache {
     return std::static_pointer_cast<const std::string>(
         cache_->PeekEntry(MakeBlockKey(fingerprint, block_number)).data);
   }
-  void InsertBlock(uint64_t fingerprint, uint32_t block_number, const SharedBytes& bytes) const {
-    cache_->InsertEntry(MakeBlockKey(fingerprint, block_number), {bytes}, bytes->size());
+  void InsertBlock(uint64_t fingerprint, uint32_t block_number, const SharedBytes& bytes,
+                   CacheRetention retention) const {
+    cache_->InsertEntry(MakeBlockKey(fingerprint, block_number), {bytes}, bytes->size(), retention);
   }
 
   PageRef FindDecodedPage(uint64_t fingerprint, PageNumber page_number) const {
     return std::static_pointer_cast<const char[]>(
         cache_->PeekEntry({database_id_, fingerprint, page_number, CacheKind::kDecodedPage}).data);
   }
-  void InsertDecodedPage(uint64_t fingerprint, PageNumber page_number, PageRef image,
+  // Also erases it, so that the next page reuses its memory.
+  DecodedPage TakeDecodedPage(uint64_t fingerprint, PageNumber page_number) const {
+    CacheValue value =
+        cache_->EraseEntry({database_id_, fingerprint, page_number, CacheKind::kDecodedPage});
+    return {std::static_pointer_cast<const char[]>(std::move(value.data)), value.lsn != 0};
+  }
+  void InsertDecodedPage(uint64_t fingerprint, PageNumber page_number, DecodedPage page,
                          uint32_t page_size) const {
     cache_->InsertEntry({database_id_, fingerprint, page_number, CacheKind::kDecodedPage},
-                        {std::move(image)}, page_size);
+                        {std::move(page.image), page.is_scanned}, page_size,
+                        CacheRetention::kTransient);
   }
 
  private:

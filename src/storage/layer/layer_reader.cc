@@ -9,6 +9,11 @@
 namespace wakedb {
 namespace {
 
+// In a large database, the pages beside one that a lookup misses are rarely read.
+constexpr size_t kMinLargeLayerBytes = 8 * kMiB;
+// The reader decodes a few pages sooner than a thread of the pool wakes up.
+constexpr size_t kMinPredecodedBytes = 64 * kKiB;
+
 // Each block gets its own buffer, so that the cache can evict it by itself.
 Fetch::Outcome SplitIntoBlocks(const Fetch& fetch, std::string bytes) {
   Fetch::Outcome outcome;
@@ -60,9 +65,15 @@ Result<LayerIndexRef> LayerReader::LoadIndex(const LayerInfo& layer, uint32_t pa
 Fetch::Outcome LayerReader::ExecuteFetch(const Fetch& fetch) {
   if (!fetch.layer.index) return ReadIndex(fetch);
   Fetch::Outcome outcome = ReadBlocks(fetch);
+  const bool is_point_read = outcome.blocks.size() == 1 && fetch.predecoded_pages.empty();
+  const CacheRetention retention =
+      is_point_read && fetch.layer.info->size_bytes > kMinLargeLayerBytes
+          ? CacheRetention::kTransient
+          : CacheRetention::kNormal;
   for (size_t i = 0; fetch.policy == CachePolicy::kFill && i < outcome.blocks.size(); ++i) {
     if (!outcome.blocks[i]) continue;
-    cache_.InsertBlock(fetch.layer.fingerprint, fetch.first_block + i, outcome.blocks[i]);
+    cache_.InsertBlock(fetch.layer.fingerprint, fetch.first_block + i, outcome.blocks[i],
+                       retention);
   }
   return outcome;
 }
@@ -135,8 +146,6 @@ Result<std::string> LayerReader::ReadFromStore(const Fetch& fetch) {
 
 void LayerReader::PredecodePages(const Fetch& fetch) const {
   const LayerHandle& layer = fetch.layer;
-  // The reader decodes a few pages sooner than a thread of the pool wakes up.
-  constexpr size_t kMinPredecodedBytes = 64 * kKiB;
   if (fetch.predecoded_pages.size() * layer.page_size < kMinPredecodedBytes ||
       !fetch.outcome.status) {
     return;
@@ -148,8 +157,8 @@ void LayerReader::PredecodePages(const Fetch& fetch) const {
         reader.emplace(layer.info->id, *layer.index, *fetch.GetBlock(page.block_number));
       }
       if (Result<PageRef> image = reader->DecodePage(page.page_number)) {
-        cache_.InsertDecodedPage(layer.fingerprint, page.page_number, *std::move(image),
-                                 layer.page_size);
+        cache_.InsertDecodedPage(layer.fingerprint, page.page_number,
+                                 {*std::move(image), fetch.is_part_of_scan}, layer.page_size);
       }
     }
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/disk_cache.h"
 #include "storage/layer/fetch.h"
 #include "storage/layer/layer_cache.h"
 #include "storage/usage.h"

@@ -54,7 +54,7 @@ PageRef LayerSet::ReadPackedPage(PageNumber page_number, CachePolicy policy) con
   if (PageRef image = cache.FindDecodedPage(packed.fingerprint, page_number)) return image;
   PageRef image = DecodePackedPage(packed.bytes, GetSnapshot()->page_size);
   if (image && policy == CachePolicy::kFill) {
-    cache.InsertDecodedPage(packed.fingerprint, page_number, image, GetSnapshot()->page_size);
+    cache.InsertDecodedPage(packed.fingerprint, page_number, {image}, GetSnapshot()->page_size);
   }
   return image;
 }
@@ -64,7 +64,7 @@ Result<PageRef> LayerSet::DecodePage(const BlockRequest& request, CachePolicy po
   BlockReader reader(layer.info->id, *layer.index, *request.block);
   const auto decode_and_cache = [&](PageNumber page_number) -> Result<PageRef> {
     ASSIGN_OR_RETURN(PageRef image, reader.DecodePage(page_number));
-    state_->GetCache().InsertDecodedPage(layer.fingerprint, page_number, image, layer.page_size);
+    state_->GetCache().InsertDecodedPage(layer.fingerprint, page_number, {image}, layer.page_size);
     return image;
   };
   if (layer.index->HasBlockFrames()) {
@@ -90,8 +90,9 @@ PageRef LayerSet::FindCachedPage(PageNumber page_number) const {
   return request->block ? DecodePage(*request, CachePolicy::kFill).value_or(nullptr) : nullptr;
 }
 
-Result<PageRef> LayerSet::ReadPage(PageNumber page_number, ReadContext& context) const {
+Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& context) const {
   WakePacks* const packs = GetPacks();
+  if (packs) packs->RecordRead(page_number);
   if (page_number == 1 && packs) RETURN_IF_ERROR(WaitForFirstPack(context));
   FetchQueue& queue = *state_->queue;
   PageLocator locator(*state_);
@@ -99,19 +100,23 @@ Result<PageRef> LayerSet::ReadPage(PageNumber page_number, ReadContext& context)
   while (true) {
     // Loaded first, so that a pack that arrives after the search ends the wait at once.
     const size_t pack_count = packs ? packs->GetPendingFetchCount() : 0;
-    if (PageRef image = ReadPackedPage(page_number, CachePolicy::kBypass)) return image;
+    if (PageRef image = ReadPackedPage(page_number, CachePolicy::kBypass))
+      return DecodedPage{image};
     std::optional<BlockRequest> request = locator.FindPage(page_number);
     if (!request) {
       RETURN_IF_ERROR(locator.LoadMissingIndexes(page_number, context, pack_count));
       continue;
     }
     const uint64_t fingerprint = request->layer->fingerprint;
-    if (PageRef image = state_->GetCache().FindDecodedPage(fingerprint, page_number)) return image;
+    if (DecodedPage page = state_->GetCache().TakeDecodedPage(fingerprint, page_number); page.image)
+      return page;
     const uint32_t request_count = context.request_count;
     queue.RequestBlocks({&*request, 1}, CachePolicy::kFill, context);
     if (context.request_count > request_count) ReadAhead(locator, *request, context);
     RETURN_IF_ERROR(WaitForBlocks(queue, {&*request, 1}, CachePolicy::kFill, context, pack_count));
-    if (request->block) return DecodePage(*request, CachePolicy::kBypass);
+    if (!request->block) continue;
+    ASSIGN_OR_RETURN(PageRef image, DecodePage(*request, CachePolicy::kBypass));
+    return DecodedPage{std::move(image)};
   }
 }
 

@@ -22,7 +22,7 @@ class LayerSet {
   WakePacks* GetPacks() const { return state_->queue->GetReader().GetPacks(); }
 
   // These are as in Snapshot.
-  Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const;
+  Result<DecodedPage> ReadPage(PageNumber page_number, ReadContext& context) const;
   PageRef FindCachedPage(PageNumber page_number) const;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const;
 

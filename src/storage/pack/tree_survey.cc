@@ -65,20 +65,19 @@ void AddOverflowChain(PageNumber first_page, PageQueue& queue, SchemaSurvey& sch
   });
 }
 
-void AddSchemaSubtree(PageNumber root, PageQueue& queue, SchemaSurvey& schema) {
-  queue.AddPage(root, [&](PageNumber page_number, std::string_view image) {
+// Adds every page of the table to `schema.pages`.
+void AddTable(PageNumber root, PageQueue& queue, SchemaSurvey& schema,
+              const std::function<void(std::string_view record)>& visit_record) {
+  queue.AddPage(root, [&, visit_record](PageNumber page_number, std::string_view image) {
     schema.pages.push_back(page_number);
     if (page_number == 1) schema.usable_size = ReadUsableSize(image);
     const auto page = BtreePage::ParseImage(page_number, image.substr(0, schema.usable_size));
     for (size_t i = 0; page && i <= page->GetCellCount(); ++i) {
-      AddSchemaSubtree(page->GetChild(i), queue, schema);
+      AddTable(page->GetChild(i), queue, schema, visit_record);
       const std::optional<BtreeCell> cell = page->ParseCell(i);
       if (!cell) continue;
       AddOverflowChain(cell->overflow.first_page, queue, schema);
-      const PageNumber root_page = ReadRootPage(cell->payload);
-      if (root_page > 1 && schema.root_pages.size() < kMaxTreeCount) {
-        schema.root_pages.push_back(root_page);
-      }
+      visit_record(cell->payload);
     }
   });
 }
@@ -157,7 +156,18 @@ Result<SchemaSurvey> SurveySchema(const HistorySnapshot& snapshot, size_t max_pa
                                   ReadContext& context) {
   SchemaSurvey schema;
   PageQueue queue(snapshot, max_page_count);
-  AddSchemaSubtree(1, queue, schema);
+  std::vector<PageNumber> statistics_roots;
+  AddTable(1, queue, schema, [&](std::string_view record) {
+    const PageNumber root_page = ReadRootPage(record);
+    const std::string_view name = ReadColumn(record, 1);
+    if (name == "sqlite_stat1" || name == "sqlite_stat4") {
+      statistics_roots.push_back(root_page);
+    } else if (root_page > 1 && schema.root_pages.size() < kMaxTreeCount) {
+      schema.root_pages.push_back(root_page);
+    }
+  });
+  RETURN_IF_ERROR(queue.VisitPages(context));
+  for (const PageNumber root : statistics_roots) AddTable(root, queue, schema, [](auto) {});
   RETURN_IF_ERROR(queue.VisitPages(context));
   return schema;
 }

@@ -13,7 +13,8 @@ namespace wakedb {
 struct SchemaSurvey {
   // The page size less the reserved bytes.
   size_t usable_size = 0;
-  // The B-tree and overflow pages of the schema table.
+  // What opening a connection reads: the B-tree and overflow pages of the schema table, and then
+  // those of the statistics tables.
   std::vector<PageNumber> pages;
   std::vector<PageNumber> root_pages;
 };

@@ -23,30 +23,62 @@ void CountPackEvent(PackKind kind, const std::string& event) {
 }  // namespace
 
 WakePacks::WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
-                     const StorageOptions& options)
+                     std::shared_ptr<PackRecycler> recycler, const StorageOptions& options)
     : database_name_(std::move(database_name)),
       cache_(std::move(cache)),
+      recycler_(std::move(recycler)),
       max_page_bytes_{options.working_set_pack_bytes, options.tree_pack_bytes},
       allows_outlines_(options.page_outlines) {}
 
 WakePacks::~WakePacks() {
-  for (const Slot& slot : slots_) {
-    if (slot.directory) cache_->EraseEntry(slot.data_key);
+  for (Slot& slot : slots_) EraseData(slot);
+}
+
+void WakePacks::EraseData(Slot& slot) {
+  if (slot.data_bytes == 0) return;
+  cache_->EraseEntry(slot.data_key);
+  recycler_->ReturnBytes(std::exchange(slot.data_bytes, 0));
+}
+
+bool WakePacks::EvictIfIdle(TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  if (has_refetched_) return true;
+  if (last_use_time_ > time) return false;
+  for (Slot& slot : slots_) {
+    slot.needs_refetch |= slot.data_bytes > 0;
+    EraseData(slot);
+  }
+  return true;
+}
+
+void WakePacks::RecordRead(PageNumber page_number) {
+  const std::lock_guard lock(mutex_);
+  last_use_time_ = GetTime();
+  for (const PackKind kind : kPackKinds) {
+    Slot& slot = slots_[kind];
+    if (slot.needs_refetch && (kind == kTreePack || slot.directory->FindPage(page_number))) {
+      slot.needs_refetch = false;
+      has_refetched_ = true;
+      StartFetch(kind);
+    }
   }
 }
 
 void WakePacks::StartFetches(ObjectStore& store) {
   if (store_.exchange(&store) == &store) return;
+  const std::lock_guard lock(mutex_);
   for (const PackKind kind : kPackKinds) {
-    if (GetMaxPageBytes(kind) == 0) continue;
-    const std::lock_guard lock(mutex_);
-    ++pending_count_;
-    SpawnFiber([this, self = shared_from_this(), kind] {
-      // Without the pack, reads use the layers.
-      std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
-      FinishFetch();
-    });
+    if (GetMaxPageBytes(kind) != 0) StartFetch(kind);
   }
+}
+
+void WakePacks::StartFetch(PackKind kind) {
+  ++pending_count_;
+  SpawnFiber([this, self = shared_from_this(), kind] {
+    // Without the pack, reads use the layers.
+    std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
+    FinishFetch();
+  });
 }
 
 void WakePacks::FinishFetch() {
@@ -77,7 +109,7 @@ bool WakePacks::WaitForAnyPack(TimePoint deadline) {
 void WakePacks::WaitForTreePack(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   changed_.WaitUntil(lock, deadline,
-                     [&] { return pending_count_ == 0 || slots_[kTreePack].directory; });
+                     [&] { return pending_count_ == 0 || slots_[kTreePack].data_bytes > 0; });
 }
 
 std::shared_ptr<const PackDirectory> WakePacks::GetDirectory(PackKind kind) {
@@ -178,9 +210,13 @@ void WakePacks::LoadPack(PackKind kind, std::string bytes) {
             {.database_id = GenerateUniqueId(), .kind = CacheKind::kPack}};
   const SharedBytes data = ShareBytes(std::move(pack->data));
   cache_->InsertEntry(slot.data_key, {data}, data->size());
-  const std::lock_guard lock(mutex_);
+  slot.data_bytes = data->size();
+  std::unique_lock lock(mutex_);
   std::swap(slots_[kind], slot);
-  if (slot.directory) cache_->EraseEntry(slot.data_key);
+  EraseData(slot);
+  last_use_time_ = GetTime();
+  lock.unlock();
+  recycler_->AddPack(weak_from_this(), data->size());
 }
 
 }  // namespace wakedb

@@ -7,6 +7,7 @@
 #include "runtime/sync.h"
 #include "storage/memory_cache.h"
 #include "storage/pack/pack_format.h"
+#include "storage/pack/pack_recycler.h"
 #include "storage/storage_engine.h"
 
 namespace wakedb {
@@ -16,7 +17,7 @@ namespace wakedb {
 class WakePacks : public std::enable_shared_from_this<WakePacks> {
  public:
   WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
-            const StorageOptions& options);
+            std::shared_ptr<PackRecycler> recycler, const StorageOptions& options);
   ~WakePacks();
 
   // 0 if that kind of pack is disabled.
@@ -34,6 +35,13 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   bool WaitForAnyPack(TimePoint deadline);
   // Waits until the tree pack is loaded or no fetch is pending.
   void WaitForTreePack(TimePoint deadline);
+
+  // Erases the data of both packs, unless that has proved a mistake before. Returns false, and does
+  // nothing, if they have been used since `time`.
+  bool EvictIfIdle(TimePoint time);
+  // Marks the packs as used by a query. Fetches each one that EvictIfIdle() erased and that is
+  // likely to help this read or the next ones. Never suspends.
+  void RecordRead(PageNumber page_number);
 
   // Null unless the pack has been loaded.
   std::shared_ptr<const PackDirectory> GetDirectory(PackKind kind);
@@ -58,13 +66,21 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   struct Slot {
     std::shared_ptr<const PackDirectory> directory;
     CacheKey data_key;
+    // 0 after EvictIfIdle().
+    size_t data_bytes = 0;
+    bool needs_refetch = false;
   };
+
+  // These need `mutex_`.
+  void StartFetch(PackKind kind);
+  void EraseData(Slot& slot);
 
   void FinishFetch();
   void LoadPack(PackKind kind, std::string bytes);
 
   const std::string database_name_;
   const std::shared_ptr<MemoryCache> cache_;
+  const std::shared_ptr<PackRecycler> recycler_;
   const std::array<size_t, kPackKinds.size()> max_page_bytes_;
   const bool allows_outlines_;
   std::atomic<ObjectStore*> store_ = nullptr;
@@ -76,6 +92,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // By the `pending_count` that they wait for.
   std::multimap<size_t, std::function<void()>> arrival_handlers_;
   std::array<Slot, kPackKinds.size()> slots_;
+  TimePoint last_use_time_;
+  bool has_refetched_ = false;
 };
 
 }  // namespace wakedb
