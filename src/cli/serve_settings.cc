@@ -165,7 +165,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
     BindSetting("disk_cache_bytes", storage.disk_cache_bytes, "Size of the block cache in data_dir. 0 disables it.", kAllowZero),
     BindSetting("read_ahead", storage.read_ahead, "Prefetch a growing share of a B-tree after serial misses that runahead did not predict."),
-    BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read blocks of a layer that are at most 64 KiB apart with one GET."),
+    BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read nearby blocks of a layer, and the rest of an overflow chain, with one GET."),
   });
   // clang-format on
   return settings;

@@ -1,4 +1,4 @@
-add_executable(fuzz mutator.cc node_targets.cc payloads.cc targets.cc)
+add_executable(fuzz layer_target.cc mutator.cc node_targets.cc payloads.cc targets.cc)
 target_link_libraries(fuzz PRIVATE wakedb_server wakedb_test_support CLI11::CLI11)
 
 function(intercept_function macro mangled_name)
@@ -28,7 +28,7 @@ add_subdirectory(regressions)
 if(WAKEDB_SANITIZE STREQUAL thread)
   return()  # The targets have one thread.
 endif()
-foreach(target text client storage cluster)
+foreach(target text layer client storage cluster)
   add_test(NAME fuzz.${target} COMMAND fuzz ${target} --seed-count 500)
   # Shows that mutations reach the product.
   set_tests_properties(fuzz.${target} PROPERTIES FAIL_REGULAR_EXPRESSION " 0 rejected" COST 50)

@@ -5,6 +5,7 @@
 #include "server/hrana/request_decoder.h"
 #include "server/jwt.h"
 #include "tests/fuzz/hrana_samples.h"
+#include "tests/fuzz/layer_target.h"
 #include "tests/fuzz/node_targets.h"
 
 namespace wakedb {
@@ -66,6 +67,7 @@ void RunTextTarget() {
 const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
   static const std::map<std::string, FuzzTarget> targets = {
       {"text", {RunTextTarget, {"json", "key", "claims", "jwt", "baton", "frame bytes"}}},
+      {"layer", {RunLayerTarget, {"page", "WKLY", "block"}}},
       {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},
       {"storage",
        {RunStorageTarget,

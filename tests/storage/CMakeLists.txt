@@ -2,3 +2,6 @@ add_wakedb_test(storage wakedb_storage sqlite)
 
 add_executable(storage_benchmark benchmark/storage_benchmark.cc)
 target_link_libraries(storage_benchmark PRIVATE mimalloc wakedb_storage)
+
+add_executable(frame_benchmark benchmark/frame_benchmark.cc)
+target_link_libraries(frame_benchmark PRIVATE wakedb_base)

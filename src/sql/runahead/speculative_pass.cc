@@ -156,7 +156,7 @@ class SpeculativeHost final : public GuestHost {
   }
 
   PageRef FindImage(PageNumber page_number) const {
-    if (page_number == awaited_page_) return nullptr;
+    if (page_number == awaited_page_ || missing_pages_.contains(page_number)) return nullptr;
     if (!IsInWriteSet(page_number)) return connection_.snapshot.FindCachedPage(page_number);
     ReadContext context{kNoDeadline};
     return connection_.write_set->ReadPage(page_number, context).value_or(nullptr);
