@@ -44,14 +44,15 @@ TEST_F(MemoryCacheTest, EvictsIdleTenants) {
   EXPECT_EQ(CountPages(99) + CountPages(100), 100);
 }
 
-TEST_F(MemoryCacheTest, LimitsDecodedBlocksToAnEighthOfTheCapacity) {
+TEST_F(MemoryCacheTest, LimitsTransientEntriesToAnEighthOfTheCapacity) {
   InsertPages(1, 500);
   const size_t page_bytes = cache_.GetSizeBytes();
   const auto make_key = [](uint32_t position) {
     return CacheKey{.database_id = {0, 1}, .position = position, .kind = CacheKind::kDecodedPage};
   };
   for (uint32_t position = 0; position <= kCapacityEntries; ++position) {
-    cache_.InsertEntry(make_key(position), {std::make_shared<int>()}, kEntryBytes);
+    cache_.InsertEntry(make_key(position), {std::make_shared<int>()}, kEntryBytes,
+                       CacheRetention::kTransient);
   }
   EXPECT_LE(cache_.GetSizeBytes() - page_bytes, kCapacityEntries * kEntryBytes / 8);
   EXPECT_FALSE(cache_.PeekEntry(make_key(0)).data);

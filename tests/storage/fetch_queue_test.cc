@@ -1,0 +1,66 @@
+#include <numeric>
+
+#include "tests/storage/storage_fixture.h"
+
+namespace wakedb {
+namespace {
+
+constexpr PageNumber kPageCount = 16384;
+
+// Has prefetched its 8 MiB of pages, last page first.
+struct ScannedDatabase : ModeledPageStore {
+  explicit ScannedDatabase(size_t cache_bytes)
+      : ModeledPageStore({.memory_cache_bytes = cache_bytes}), page_numbers(kPageCount) {
+    LoadPages(1, kPageCount);
+    ReopenWithoutCache();
+    store.latency = 10ms;
+    std::iota(page_numbers.rbegin(), page_numbers.rend(), 1);
+    prefetch_context.handle_completion = [this] { ++completion_count; };
+    pages->GetVisibleSnapshot()->PrefetchPages(page_numbers, prefetch_context);
+    SleepFor(1s);
+  }
+
+  std::vector<PageNumber> page_numbers;
+  ReadContext prefetch_context{kNoDeadline};
+  size_t completion_count = 0;
+};
+
+SIMULATED_TEST(FetchQueueTest, PrefetchStaysABoundedDistanceAheadOfItsReader) {
+  constexpr size_t kCacheBytes = 32 * kMiB;
+  ScannedDatabase database(kCacheBytes);
+  EXPECT_LT(database.pages->GetStoreUsage().store_read_bytes, kCacheBytes / 8);
+  EXPECT_NE(database.pages->GetVisibleSnapshot()->FindCachedPage(kPageCount), nullptr);
+
+  for (const PageNumber page_number : database.page_numbers)
+    ASSERT_OK(database.ReadPage(page_number));
+  EXPECT_LE(database.context.wait_time, 5 * database.store.latency);
+  EXPECT_LE(database.pages->GetStoreUsage().store_read_bytes,
+            database.pages->GetBase()->layers.at(0).size_bytes);
+  EXPECT_EQ(database.store.get_count, database.prefetch_context.request_count);
+  EXPECT_EQ(database.completion_count, database.prefetch_context.request_count);
+}
+
+SIMULATED_TEST(FetchQueueTest, ScannedPageJoinsTheWorkingSetAtItsSecondRead) {
+  ScannedDatabase database(kGiB);
+  ASSERT_OK(database.ReadPage(100));
+  EXPECT_THAT(database.pages->ListWorkingSet(), testing::IsEmpty());
+  ASSERT_OK(database.ReadPage(100));
+  EXPECT_THAT(database.pages->ListWorkingSet(), testing::ElementsAre(100));
+  EXPECT_EQ(database.context.round_count, 0);
+}
+
+SIMULATED_TEST(FetchQueueTest, QueryUsesAnEarlierPrefetchOfLowerPriority) {
+  ModeledPageStore database;
+  database.LoadPages(1, 64);
+  database.store.latency = 100ms;
+  ReadContext prefetch_context{kNoDeadline, StorePriority::kPrefetch};
+  database.pages->GetVisibleSnapshot()->PrefetchPages(std::array{10U, 30U}, prefetch_context);
+  SleepFor(90ms);
+  ASSERT_OK_AND_ASSIGN(const PageRef image, database.ReadPage(20));
+  EXPECT_EQ(std::string_view(image.get(), kPageSize), database.model[19]);
+  EXPECT_LT(database.context.wait_time, 20ms);
+  SleepFor(1s);
+}
+
+}  // namespace
+}  // namespace wakedb
