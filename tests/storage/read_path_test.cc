@@ -38,8 +38,8 @@ SIMULATED_TEST(ReadPathTest, ConcurrentReadersShareOneRoundOfIndexesAndOneBlock)
     return {};
   }));
   EXPECT_LT(GetTime() - start_time, 250ms);
-  EXPECT_EQ(database.store.get_count, 7);  // 5 delta indexes, 1 base index, 1 block.
-  EXPECT_EQ(database.context.request_count, 7);
+  EXPECT_EQ(database.store.get_count, 10);  // 5 delta indexes, 4 base indexes, 1 block.
+  EXPECT_EQ(database.context.request_count, 10);
 }
 
 SIMULATED_TEST(ReadPathTest, MergesNearbyBlocks) {

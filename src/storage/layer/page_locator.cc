@@ -6,6 +6,8 @@
 namespace wakedb {
 namespace {
 
+constexpr size_t kIndexesPerPrefetch = 32;
+
 std::unexpected<Error> MakeTimeoutError(const FetchQueue& queue) {
   return MakeError(ErrorCode::kTimeout, "timed out reading a layer of database {}",
                    queue.GetReader().GetDatabaseId().ToString());
@@ -21,6 +23,17 @@ class WaitTimer {
   ReadContext& context_;
   const TimePoint start_time_ = GetTime();
 };
+
+// A query that lacks one index will soon lack others, and each would cost it a round.
+void PrefetchNearbyIndexes(const OpenSnapshot& snapshot, size_t layer_index, ReadContext& context) {
+  PageLocator locator(snapshot);
+  const size_t first_index = layer_index - layer_index % kIndexesPerPrefetch;
+  const size_t end_index = std::min(first_index + kIndexesPerPrefetch, locator.GetLayerCount());
+  for (size_t i = first_index; i < end_index; ++i) {
+    const LayerHandle& layer = locator.GetLayer(i);
+    if (!layer.index) snapshot.queue->RequestIndex(layer, context);
+  }
+}
 
 }  // namespace
 
@@ -72,10 +85,15 @@ Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& cont
   }
   FetchQueue& queue = *snapshot_.queue;
   const WaitTimer timer(context);
+  const uint32_t request_count = context.request_count;
   std::vector<FetchRef> fetches;
   fetches.reserve(unloaded_layers_.size());
   for (const LayerHandle* layer : unloaded_layers_) {
     fetches.push_back(queue.RequestIndex(*layer, context));
+  }
+  if (context.priority == StorePriority::kQuery && queue.AllowsReadAhead() &&
+      context.request_count > request_count) {
+    PrefetchNearbyIndexes(snapshot_, GetLayerIndex(*unloaded_layers_.back()), context);
   }
   bool has_used_store = false;
   for (size_t i = 0; i < fetches.size(); ++i) {
