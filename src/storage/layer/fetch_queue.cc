@@ -26,7 +26,7 @@ constexpr size_t kMaxQueuedCount = 32768;
 constexpr size_t kMaxGapBytes = 32 * kKiB;
 // In a wide round a request also needs a new connection, so gaps within a group may be larger.
 constexpr size_t kGapBytesPerRequest = 256;
-constexpr size_t kMaxWideGapBytes = 128 * kKiB;
+constexpr size_t kMaxWideGapBytes = 64 * kKiB;
 // The size of a fetch grows between these bounds so that a range takes about this many.
 constexpr size_t kMinFetchLimitBytes = 256 * kKiB;
 constexpr size_t kMaxFetchLimitBytes = 1 * kMiB;

@@ -34,6 +34,7 @@ void VaryStorage(StorageOptions& storage) {
   VarySetting(storage.base_layer_bytes, {16 * kKiB, 64 * kKiB});
   VarySetting(storage.merge_adjacent_blocks, {false}, 4);
   VarySetting(storage.read_ahead, {false}, 4);
+  VarySetting(storage.wake_pack_growth_bytes, {1 * kKiB}, 4);
 }
 
 void VaryCollection(CollectionOptions& collection) {
