@@ -100,6 +100,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("flush_tail_bytes", database.flush_tail_bytes, "Size at which a log tail is flushed."),
     BindSetting("flush_interval", database.flush_interval, "A log tail is flushed at a random 75% to 100% of this age."),
     BindSetting("max_tail_bytes", database.max_tail_bytes, "Size of a log tail at which writers wait for a flush."),
+    BindSetting("max_tail_image_bytes", database.max_tail_image_bytes, "Size of the whole pages of large commits that a log tail may hold beyond max_tail_bytes."),
     BindSetting("request_timeout", database.request_timeout, "Limit on routing, waking, proving freshness and waiting for the write lock."),
     BindSetting("commit_timeout", database.commit_timeout, "A commit not confirmed within this time has an unknown outcome."),
     BindSetting("idle_session_timeout", database.idle_session_timeout, "A session without requests for this long loses its temporary objects."),
@@ -111,7 +112,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("isolated_niceness", config.isolated_niceness, "Added to the nice value of those threads.", kAllowZero),
     BindSetting("max_isolated_reads", database.max_isolated_reads, "Concurrent reads of one database that is over its CPU share."),
     BindSetting("max_bound_sessions", database.max_bound_sessions, "Sessions with a transaction or temporary objects."),
-    BindSetting("prefetch_queued_writes", database.prefetch_queued_writes, "After a page miss under the write lock, run the queued transactions speculatively to fetch their pages in parallel."),
+    BindSetting("prefetch_queued_writes", database.prefetch_queued_writes, "Release the write lock while a transaction waits for pages, so that concurrent writers fetch theirs in parallel."),
     BindSetting("replica_probe_interval", database.replica_probe_interval, "Time between freshness probes to each owner node."),
     BindSetting("replicate_through_store", database.replicate_through_store, "Make replicas follow the log in the store, which raises their lag."),
     BindSetting("spread_hot_reads", database.balancing.spread_hot_reads, "Serve the reads of a database that overloads its node from replicas on other nodes."),
@@ -154,7 +155,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
 
   add_settings("Storage", {
     BindSetting("memory_cache_bytes", storage.memory_cache_bytes, "Cached pages, blocks and indexes of all databases. 0 selects half of memory_limit. Sleeping databases keep about 1 GiB of it at most.", kAllowZero),
-    BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction spills to disk."),
+    BindSetting("max_write_set_memory_bytes", storage.max_write_set_memory_bytes, "Size at which a transaction is uploaded as layers, and spills to disk if memory is short."),
+    BindSetting("max_resident_write_set_bytes", storage.max_resident_write_set_bytes, "Size at which such a transaction always spills to disk."),
     BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the smallest unit that a ranged GET reads. A large database uses up to 4 times as much."),
     BindEnumSetting("layer_order", storage.layer_order, {"page", "tree", "key"}, "Order of the pages in new layers: page (smallest indexes), tree (scans fetch only their B-tree) or key (ranges and overflow chains are contiguous too)."),
     BindSetting("layer_index_bytes", storage.layer_index_bytes, "Target for the layer indexes of one database, which every wake transfers. It limits layer_order in a large database."),

@@ -82,13 +82,14 @@ Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const Fork
   const std::shared_ptr<void> activity = primary.BeginActivity();
   if (!activity) return MakeNotOwnerError(primary);
   primary.RecordUse(GetTime());
-  ASSIGN_OR_RETURN(std::shared_ptr<WriteSet> write_set, primary.BeginWrite(/*stop_token=*/{}));
-  const Lsn previous_lsn = write_set->GetBase()->GetCommit().lsn;
+  ASSIGN_OR_RETURN(auto transaction, primary.BeginWrite(/*stop_token=*/{}));
+  WriteSet& write_set = transaction->GetWriteSet();
+  const Lsn previous_lsn = write_set.GetBase()->GetCommit().lsn;
   ReadContext context{GetTime() + node_.options.sql.write_statement_timeout, StorePriority::kFlush};
-  const Result<Lsn> target_lsn = FillWriteSet(primary, target, *write_set, context);
+  const Result<Lsn> target_lsn = FillWriteSet(primary, target, write_set, context);
   Status appended =
-      target_lsn ? primary.CommitWrite(*write_set, context) : std::unexpected(target_lsn.error());
-  write_set.reset();
+      target_lsn ? primary.CommitWrite(write_set, context) : std::unexpected(target_lsn.error());
+  transaction.reset();
   // An unconfirmed layer upload commits nothing.
   if (appended.HasError(ErrorCode::kOutcomeUnknown))
     appended.error().code = ErrorCode::kUnavailable;

@@ -24,6 +24,10 @@ class TransactionHost {
   // reports SQLITE_BUSY_SNAPSHOT if they differ.
   virtual Result<std::shared_ptr<WriteSet>> BeginWrite() = 0;
 
+  // Called before SQLite writes a page. Until then the host may give up the write lock. If it
+  // cannot get it back, it returns false, and the statement fails with SQLITE_BUSY_SNAPSHOT.
+  virtual bool RetainWriteLock() { return true; }
+
   // Appends the commit to the log without waiting for its confirmation: the host holds the results
   // back instead (A4). After an error the connection must be discarded.
   virtual Status CommitWrite(WriteSet& write_set) = 0;

@@ -63,13 +63,17 @@ int SnapshotFile::AcquireLock(int level) {
   if (level == SQLITE_LOCK_SHARED) return SQLITE_OK;
   // SQLite takes RESERVED before EXCLUSIVE, and COMMIT takes only the latter.
   if ((level == SQLITE_LOCK_RESERVED || !write_set_) && !is_writable_) return SQLITE_READONLY;
-  if (write_set_) return SQLITE_OK;
-  if (const Status status = AcquireWriteSet(); !status) {
-    return governor_.RecordFatalError(status.error());
+  if (!write_set_) {
+    if (const Status status = AcquireWriteSet(); !status) {
+      return governor_.RecordFatalError(status.error());
+    }
+    if (write_set_->GetBase()->GetCommit().lsn != GetLsn()) {
+      ReleaseWriteSet();
+      return SQLITE_BUSY_SNAPSHOT;
+    }
   }
-  if (write_set_->GetBase()->GetCommit().lsn == GetLsn()) return SQLITE_OK;
-  ReleaseWriteSet();
-  return SQLITE_BUSY_SNAPSHOT;
+  return level < SQLITE_LOCK_EXCLUSIVE || context_->host.RetainWriteLock() ? SQLITE_OK
+                                                                           : SQLITE_BUSY_SNAPSHOT;
 }
 
 void SnapshotFile::MarkCommitted() {
@@ -152,7 +156,8 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
 }
 
 int SnapshotFile::WriteAt(uint64_t offset, std::string_view bytes) {
-  if (!write_set_) return SQLITE_IOERR_WRITE;
+  if (!write_set_ || (write_state_ == WriteState::kUnchanged && !context_->host.RetainWriteLock()))
+    return SQLITE_IOERR_WRITE;
   const uint32_t page_size = snapshot_->GetPageSize();
   if (bytes.size() != page_size || offset % page_size != 0) return SQLITE_CORRUPT;
   // SQLite enforces the size limit too, but the guest is not trusted.
@@ -168,6 +173,7 @@ int SnapshotFile::WriteAt(uint64_t offset, std::string_view bytes) {
 int SnapshotFile::TruncateTo(uint64_t size_bytes) {
   if (!write_set_) return SQLITE_IOERR_TRUNCATE;
   if (size_bytes < GetSizeBytes()) {
+    if (!context_->host.RetainWriteLock()) return SQLITE_IOERR_TRUNCATE;
     write_state_ = WriteState::kUncommitted;
     write_set_->TruncatePages(size_bytes / snapshot_->GetPageSize());
   }

@@ -14,6 +14,8 @@ constexpr int kMaxSizeTier = 2;
 constexpr double kMaxSpaceAmplification = 1.75;
 // Bounds the work of one compaction for each reason to rewrite a range.
 constexpr size_t kMaxRewrittenRanges = 8;
+// An upload of this many base layers is parallel enough without smaller parts.
+constexpr size_t kMinParallelRangeCount = 3;
 
 using LayerIndexes = std::vector<size_t>;
 
@@ -134,10 +136,17 @@ uint32_t GetPagesPerRange(const StorageOptions& options, uint32_t page_size) {
   return std::max<size_t>(options.base_layer_bytes / page_size, 1);
 }
 
-std::vector<PageSet> SplitIntoLayers(PageSet pages, PageNumber page_count,
-                                     uint32_t pages_per_range) {
+std::vector<PageSet> SplitIntoLayers(PageSet pages, PageNumber page_count, uint32_t pages_per_range,
+                                     uint64_t min_part_page_count) {
+  // The parts of less than a range must not fill a tier by themselves.
+  const uint64_t range_count = pages.cardinality() / pages_per_range;
+  const uint64_t part_count = range_count >= kMinParallelRangeCount
+                                  ? 0
+                                  : std::min(pages.cardinality() / min_part_page_count,
+                                             range_count == 0 ? kFanIn - 1 : kMaxMergedLayers);
   std::vector<PageSet> base_layers;
-  for (uint64_t first_page = 1; first_page <= page_count; first_page += pages_per_range) {
+  for (uint64_t first_page = 1; part_count < 2 && first_page <= page_count;
+       first_page += pages_per_range) {
     if (!pages.contains(first_page)) continue;
     PageSet range = MakeBaseRange(first_page, page_count, pages_per_range);
     if (!(range - pages).isEmpty()) continue;
@@ -145,7 +154,8 @@ std::vector<PageSet> SplitIntoLayers(PageSet pages, PageNumber page_count,
     base_layers.push_back(std::move(range));
   }
   const uint64_t remaining_count = pages.cardinality();
-  std::vector<PageSet> layers((remaining_count + pages_per_range - 1) / pages_per_range);
+  std::vector<PageSet> layers(
+      std::max((remaining_count + pages_per_range - 1) / pages_per_range, part_count));
   uint64_t ordinal = 0;
   for (const PageNumber page_number : pages) {
     layers[ordinal++ * layers.size() / remaining_count].add(page_number);

@@ -19,9 +19,10 @@ namespace wakedb {
 uint32_t GetPagesPerRange(const StorageOptions& options, uint32_t page_size);
 
 // Returns the page set of each new layer: a base layer for each range that `pages` covers, and the
-// other pages in equal parts of at most `pages_per_range`.
-std::vector<PageSet> SplitIntoLayers(PageSet pages, PageNumber page_count,
-                                     uint32_t pages_per_range);
+// other pages in equal parts of at most `pages_per_range`. For parallel uploads, a few parts may be
+// as small as `min_part_page_count`.
+std::vector<PageSet> SplitIntoLayers(PageSet pages, PageNumber page_count, uint32_t pages_per_range,
+                                     uint64_t min_part_page_count = UINT64_MAX);
 
 // Needs no layer index. Repeated compaction makes it false.
 bool IsCompactionDue(const StoredSnapshot& snapshot, uint32_t pages_per_range);

@@ -49,7 +49,7 @@ Status Generation::AppendCommit(PageCommit commit) {
   ASSIGN_OR_RETURN(const std::vector<PageDelta> deltas,
                    DecodePageDeltas(record, GetBase().page_size, head.page_count));
   WAKEDB_CHECK(commit.images.empty() || commit.images.size() == deltas.size());
-  TailEntry entry{.record = commit.record};
+  TailEntry entry{.record = commit.record, .image_bytes = commit.image_bytes};
   entry.page_numbers.reserve(deltas.size());
   for (size_t i = 0; i < deltas.size(); ++i) {
     PageRef image = commit.images.empty() ? nullptr : std::move(commit.images[i]);
@@ -64,7 +64,8 @@ Status Generation::AppendCommit(PageCommit commit) {
 }
 
 void Generation::AppendEntry(TailEntry entry) {
-  tail_bytes_ += GetRecordBytes(*entry.record);
+  tail_size_.total_bytes += GetRecordBytes(*entry.record);
+  tail_size_.image_bytes += entry.image_bytes;
   tail_.push_back(std::move(entry));
 }
 

@@ -24,6 +24,7 @@ class Generation {
   struct TailEntry {
     RecordRef record;
     std::vector<PageNumber> page_numbers;
+    size_t image_bytes = 0;
   };
 
   explicit Generation(LayerSet layers) : layers_(std::move(layers)) {}
@@ -34,7 +35,7 @@ class Generation {
   const StoredSnapshot& GetBase() const { return *layers_.GetSnapshot(); }
   Lsn GetBaseLsn() const { return GetBase().commit.lsn; }
   Lsn GetHeadLsn() const { return GetBaseLsn() + tail_.size(); }
-  uint64_t GetTailBytes() const { return tail_bytes_; }
+  const TailSize& GetTailSize() const { return tail_size_; }
   // `lsn` is between the base and the head.
   const CommitInfo& GetCommit(Lsn lsn) const;
 
@@ -49,7 +50,7 @@ class Generation {
 
   const LayerSet layers_;
   std::vector<TailEntry> tail_;
-  uint64_t tail_bytes_ = 0;
+  TailSize tail_size_;
   absl::flat_hash_map<PageNumber, std::vector<PageChange>> changes_;
 };
 

@@ -55,7 +55,7 @@ class LayeredPageStore final : public PageStore {
     return visible_;
   }
   SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
-  uint64_t GetTailBytes() override { return GetHistory()->GetState().tail_bytes; }
+  TailSize GetTailSize() override { return GetHistory()->GetState().tail_size; }
   Usage GetStoreUsage() const override { return fetch_queue_->GetReader().GetUsage(); }
 
   std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) override {
@@ -76,8 +76,7 @@ class LayeredPageStore final : public PageStore {
   }
 
   std::unique_ptr<WriteSet> CreateWriteSet() override {
-    return std::make_unique<SpillingWriteSet>(LoadSnapshot(head_),
-                                              resources_.options.max_write_set_memory_bytes);
+    return std::make_unique<SpillingWriteSet>(LoadSnapshot(head_), resources_.options);
   }
 
   Result<PageCommit> EncodeCommit(WriteSet& write_set, Epoch epoch, ReadContext& context) override {
@@ -115,12 +114,16 @@ class LayeredPageStore final : public PageStore {
     EncodedHistoryEntry entry = EncodeHistoryEntry(*layers.GetSnapshot(), {});
     ASSIGN_OR_RETURN(replacement.outputs,
                      UploadPages(snapshot, pages, StreamChanges(layers, read_pages, context), epoch,
-                                 context, &entry));
+                                 context, &entry, /*has_parts=*/true));
     AppendHistoryLink(entry.link, snapshot);
     RunBlocking([&] { replacement.inputs = FindSupersededLayers(snapshot, page_sets, pages); });
     ApplyCompaction(replacement, snapshot);
     if (!replacement.inputs.empty()) snapshot.lineage.RecordDrop(GetWallTime());
     return snapshot;
+  }
+
+  void CacheBulkCommit(WriteSet& write_set) override {
+    static_cast<SpillingWriteSet&>(write_set).TransferPages(*GetHistory());
   }
 
   Status AppendCommit(PageCommit commit) override {
@@ -157,12 +160,32 @@ class LayeredPageStore final : public PageStore {
       return visible->ReadPages(page_numbers, CachePolicy::kBypass, context);
     };
     Compaction extension;
-    EncodedHistoryEntry entry = EncodeHistoryEntry(visible->GetGeneration().GetBase(), *records);
+    const size_t part_bytes = resources_.options.upload_part_bytes;
+    const bool has_parts = GetTailSize().image_bytes >= part_bytes &&
+                           resources_.options.get_format_level() >= FormatLevel::kV2;
+    EncodedHistoryEntry entry = EncodeHistoryEntry(
+        visible->GetGeneration().GetBase(), has_parts ? std::span<const RecordRef>() : *records);
+    Status parts_status;
+    TaskGroup part_upload;
+    if (has_parts) {
+      part_upload.SpawnTask([&] {
+        parts_status = UploadHistoryParts(
+            store_,
+            {snapshot.GetStorageId(database_id_), epoch, GenerateRandom(), snapshot.commit.lsn},
+            *records, part_bytes,
+            {.deadline = context.deadline,
+             .priority = context.priority,
+             .tenant = database_id_.low},
+            entry.link);
+      });
+    }
     ASSIGN_OR_RETURN(
         extension.outputs,
         UploadPages(snapshot, pages,
                     StreamChanges(visible->GetGeneration().GetLayers(), read_pages, context), epoch,
-                    context, &entry));
+                    context, &entry, has_parts));
+    part_upload.JoinAll();
+    RETURN_IF_ERROR(parts_status);
     AppendHistoryLink(entry.link, snapshot);
     ApplyCompaction(extension, snapshot);
     return snapshot;
@@ -261,7 +284,8 @@ class LayeredPageStore final : public PageStore {
   Result<std::vector<LayerInfo>> UploadPages(const StoredSnapshot& snapshot, const PageSet& pages,
                                              const PageSource& stream_pages, Epoch epoch,
                                              const ReadContext& context,
-                                             EncodedHistoryEntry* entry = nullptr) {
+                                             EncodedHistoryEntry* entry = nullptr,
+                                             bool has_parts = false) {
     LayerWriter writer(store_, *resources_.transfer_limits, resources_.options,
                        {.database_id = snapshot.GetStorageId(database_id_),
                         .epoch = epoch,
@@ -274,8 +298,10 @@ class LayeredPageStore final : public PageStore {
                         .trailer = entry ? std::move(entry->bytes) : std::string()});
     std::vector<PageSet> page_sets;
     RunCpuTask(pages.cardinality() * sizeof(PageNumber), [&] {
-      page_sets = SplitIntoLayers(pages, snapshot.commit.page_count,
-                                  GetPagesPerRange(resources_.options, snapshot.page_size));
+      page_sets = SplitIntoLayers(
+          pages, snapshot.commit.page_count,
+          GetPagesPerRange(resources_.options, snapshot.page_size),
+          has_parts ? resources_.options.upload_part_bytes / snapshot.page_size + 1 : UINT64_MAX);
     });
     RETURN_IF_ERROR(
         stream_pages(page_sets, [&](const PageBatch& batch) { return writer.AppendBatch(batch); }));

@@ -93,6 +93,7 @@ void PageDeltaEncoder::AddPage(PageNumber page_number, std::string_view previous
                encoding == PageEncoding::kImage ? GetZeroPage().get() : previous_image.data(),
                image);
   }
+  if (encoding == PageEncoding::kImage) image_bytes_ += delta_bytes_.size();
   WriteFields(payload_, page_number - previous_page_number_, encoding);
   AppendFixed(payload_, checksum);
   AppendLengthPrefixed(payload_, delta_bytes_);

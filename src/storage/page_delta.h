@@ -37,15 +37,18 @@ class PageDeltaEncoder {
   // A page that the commit adds is always kImage.
   explicit PageDeltaEncoder(PageEncoding encoding = PageEncoding::kXor);
 
-  // Page numbers must ascend. `previous_image` is empty for a page that the commit adds.
+  // Page numbers must ascend. `previous_image` is empty for a page that was absent or free.
   void AddPage(PageNumber page_number, std::string_view previous_image, std::string_view image,
                uint64_t checksum);
   std::string TakePayload();
+  // The total size of the kImage deltas.
+  size_t GetImageBytes() const { return image_bytes_; }
 
  private:
   const PageEncoding encoding_;
   std::string payload_;
   std::string delta_bytes_;
+  size_t image_bytes_ = 0;
   PageNumber previous_page_number_ = 0;
 };
 

@@ -45,7 +45,7 @@ CacheKey PageHistory::MakePageKey(PageNumber page_number) const {
 PageHistory::State PageHistory::GetState() {
   const std::lock_guard lock(mutex_);
   return {generation_, generation_->GetCommit(visible_lsn_),
-          generation_->GetCommit(generation_->GetHeadLsn()), generation_->GetTailBytes()};
+          generation_->GetCommit(generation_->GetHeadLsn()), generation_->GetTailSize()};
 }
 
 std::optional<std::vector<RecordRef>> PageHistory::GetRecords(Lsn after_lsn, Lsn last_lsn,
@@ -169,6 +169,13 @@ PageRef PageHistory::FindMaterializedPage(PageNumber page_number, Lsn lsn) {
   const Lsn visible_lsn = visible_lsn_;
   CacheValue cached = cache_->FindEntry(MakePageKey(page_number));
   return cached.lsn <= lsn && lsn <= visible_lsn ? TakeImage(cached) : nullptr;
+}
+
+PageRef PageHistory::TakeMaterializedPage(PageNumber page_number) {
+  const CacheKey key = MakePageKey(page_number);
+  CacheValue cached = cache_->PeekEntry(key);
+  cache_->EraseEntry(key);
+  return TakeImage(cached);
 }
 
 std::shared_ptr<Generation> PageHistory::SelectGeneration(

@@ -34,7 +34,7 @@ class PageHistory {
     std::shared_ptr<Generation> generation;
     CommitInfo visible;
     CommitInfo head;
-    uint64_t tail_bytes = 0;
+    TailSize tail_size;
   };
 
   PageHistory(DatabaseId database_id, LayerSet base, std::shared_ptr<MemoryCache> cache);
@@ -73,6 +73,8 @@ class PageHistory {
   Result<PageRef> ReconstructPage(const PageReconstruction& plan) const;
   // Caches the visible image of the page, if it is cheap to derive from `image`, the one at `lsn`.
   void MaterializePage(PageNumber page_number, Lsn lsn, PageRef image);
+  // Removes the page from the cache, and returns its visible image or null.
+  PageRef TakeMaterializedPage(PageNumber page_number);
 
  private:
   CacheKey MakePageKey(PageNumber page_number) const;

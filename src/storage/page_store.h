@@ -19,6 +19,15 @@ struct PageCommit {
   // A hint: the commits from this LSN on will be published together with this one, so the images
   // that it replaces in them need not be kept.
   Lsn batch_start_lsn = std::numeric_limits<Lsn>::max();
+  // What the record adds to TailSize::image_bytes.
+  size_t image_bytes = 0;
+};
+
+// Of the records after the base.
+struct TailSize {
+  uint64_t total_bytes = 0;
+  // The part that is whole pages of large commits. A recovery reads no layer for those.
+  uint64_t image_bytes = 0;
 };
 
 // Replaces `inputs` by `outputs` without changing any page. Either list may be empty.
@@ -42,8 +51,8 @@ class PageStore {
   // The newest state, unconfirmed commits included (A4).
   virtual SnapshotRef GetHeadSnapshot() = 0;
 
-  // Size of the records after the base.
-  virtual uint64_t GetTailBytes() = 0;
+  virtual TailSize GetTailSize() = 0;
+  uint64_t GetTailBytes() { return GetTailSize().total_bytes; }
   // The GETs of layers so far.
   virtual Usage GetStoreUsage() const = 0;
   // Returns the visible records after `lsn`, stopping once they exceed `max_bytes`, or nothing if
@@ -66,6 +75,9 @@ class PageStore {
   // Changes no state.
   virtual Result<StoredSnapshot> UploadBulkCommit(WriteSet& write_set, Epoch epoch,
                                                   ReadContext& context) = 0;
+  // After InstallBase() of that commit and before the next one: caches the pages that the write set
+  // has in memory, and those that were cached before. It yields.
+  virtual void CacheBulkCommit(WriteSet& write_set) = 0;
 
   // Advances the head by one record, without needing the pages that its deltas apply to.
   // Fails with kCorrupt if the record is malformed or does not follow the head.

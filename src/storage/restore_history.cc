@@ -4,6 +4,8 @@
 
 #include "base/compression.h"
 #include "base/envelope.h"
+#include "runtime/sync.h"
+#include "storage/database_record.h"
 #include "storage/layer_key.h"
 #include "storage/page.h"
 #include "storage/relocation_record.h"
@@ -15,9 +17,24 @@ constexpr ObjectFormat kBaseFormat = {"WKHS", 1};
 constexpr ObjectFormat kRecordsFormat = {"WKHR", 1};
 constexpr uint64_t kSkipRadix = 4;
 constexpr size_t kMaxSectionBytes = 4 * kGiB;
+constexpr size_t kPartConcurrency = 16;
+
+size_t SumPayloadBytes(std::span<const RecordRef> records) {
+  size_t payload_bytes = 0;
+  for (const RecordRef& record : records) payload_bytes += record->payload.size();
+  return payload_bytes;
+}
+
+// The encoding of std::vector<LogRecord>, without copying the records.
+std::string EncodeRecordsSection(std::span<const RecordRef> records) {
+  std::string fields = SerializeValue(records.size());
+  fields.reserve(SumPayloadBytes(records) + records.size() * sizeof(LogRecord));
+  for (const RecordRef& record : records) WriteFields(fields, *record);
+  return EncodeEnvelope(kRecordsFormat, CompressBytes(fields));
+}
 
 template <typename T>
-Result<T> ReadSection(ObjectStore& store, const LayerId& object_id, ByteRange range,
+Result<T> ReadSection(ObjectStore& store, const LayerId& object_id, std::optional<ByteRange> range,
                       const ObjectFormat& format, const StoreContext& context) {
   const std::string key = MakeLayerKey(object_id);
   const Result<StoredObject> object = store.GetObject(key, range, context);
@@ -42,19 +59,37 @@ bool IsSkipTarget(uint64_t sequence, uint64_t newest_sequence) {
 
 EncodedHistoryEntry EncodeHistoryEntry(StoredSnapshot base, std::span<const RecordRef> records) {
   for (LayerInfo& layer : base.layers) layer.inline_index.clear();
-  size_t payload_bytes = 0;
-  for (const RecordRef& record : records) payload_bytes += record->payload.size();
   EncodedHistoryEntry entry;
-  RunCpuTask(payload_bytes, [&] {
+  RunCpuTask(SumPayloadBytes(records), [&] {
     entry.bytes = EncodeEnvelope(kBaseFormat, CompressBytes(SerializeValue(base)));
     entry.link.base_size_bytes = entry.bytes.size();
-    // The encoding of std::vector<LogRecord>, without copying the records.
-    std::string fields = SerializeValue(records.size());
-    for (const RecordRef& record : records) WriteFields(fields, *record);
-    entry.bytes += EncodeEnvelope(kRecordsFormat, CompressBytes(fields));
+    entry.bytes += EncodeRecordsSection(records);
     entry.link.records_size_bytes = entry.bytes.size() - entry.link.base_size_bytes;
   });
   return entry;
+}
+
+Status UploadHistoryParts(ObjectStore& store, LayerId id, std::span<const RecordRef> records,
+                          size_t part_bytes, const StoreContext& context, HistoryLink& link) {
+  std::vector<std::span<const RecordRef>> parts;
+  while (!records.empty()) {
+    size_t count = 0;
+    size_t size_bytes = 0;
+    do {
+      size_bytes += records[count++]->payload.size();
+    } while (count < records.size() && size_bytes < part_bytes);
+    parts.push_back(records.first(count));
+    records = records.subspan(count);
+  }
+  link.part_count = parts.size();
+  link.first_part_nonce = id.nonce;
+  return RunConcurrently(parts.size(), kPartConcurrency, [&](size_t index) {
+    std::string bytes;
+    RunBlocking([&] { bytes = EncodeRecordsSection(parts[index]); });
+    LayerId part_id = id;
+    part_id.nonce += index;
+    return PutImmutableObject(store, MakeLayerPath(part_id), std::move(bytes), context);
+  });
 }
 
 void AppendHistoryLink(HistoryLink link, StoredSnapshot& snapshot) {
@@ -83,10 +118,10 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
     cursor.link = *link;
     const uint64_t newer_version = cursor.snapshot.lineage.version;
     const StorageId storage_id = cursor.snapshot.lineage.storage_id;
-    ASSIGN_OR_RETURN(
-        cursor.snapshot,
-        ReadSection<StoredSnapshot>(store, link->object_id, {link->offset, link->base_size_bytes},
-                                    kBaseFormat, context));
+    ASSIGN_OR_RETURN(cursor.snapshot,
+                     ReadSection<StoredSnapshot>(store, link->object_id,
+                                                 ByteRange{link->offset, link->base_size_bytes},
+                                                 kBaseFormat, context));
     if (cursor.snapshot.lineage.version >= newer_version) {
       return MakeError(ErrorCode::kCorrupt, "history object {} does not precede version {}",
                        MakeLayerKey(cursor.link->object_id), newer_version);
@@ -101,7 +136,17 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
 Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const HistoryLink& link,
                                                   const StoreContext& context) {
   const ByteRange range{link.offset + link.base_size_bytes, link.records_size_bytes};
-  return ReadSection<std::vector<LogRecord>>(store, link.object_id, range, kRecordsFormat, context);
+  using Records = std::vector<LogRecord>;
+  ASSIGN_OR_RETURN(Records records,
+                   ReadSection<Records>(store, link.object_id, range, kRecordsFormat, context));
+  LayerId part_id = link.object_id;
+  for (uint32_t index = 0; index < link.part_count; ++index) {
+    part_id.nonce = link.first_part_nonce + index;
+    ASSIGN_OR_RETURN(Records part,
+                     ReadSection<Records>(store, part_id, std::nullopt, kRecordsFormat, context));
+    std::ranges::move(part, std::back_inserter(records));
+  }
+  return records;
 }
 
 }  // namespace wakedb

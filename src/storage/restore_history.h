@@ -19,6 +19,11 @@ struct EncodedHistoryEntry {
 
 EncodedHistoryEntry EncodeHistoryEntry(StoredSnapshot base, std::span<const RecordRef> records);
 
+// Stores `records` outside their entry, with parallel PUTs of about `part_bytes` each, and names
+// those objects in `link`. `id` must differ from the entry's object only in its nonce.
+Status UploadHistoryParts(ObjectStore& store, LayerId id, std::span<const RecordRef> records,
+                          size_t part_bytes, const StoreContext& context, HistoryLink& link);
+
 // Advances the lineage of `snapshot`, which has the commit that the entry ends with.
 void AppendHistoryLink(HistoryLink link, StoredSnapshot& snapshot);
 

@@ -34,8 +34,16 @@ struct ReadContext {
   // The caller's consecutive misses that no prefetch covered. From kReadAheadMissCount on, each
   // miss also fetches a growing share of its B-tree.
   uint32_t serial_miss_count = 0;
+  // The database's recent misses that other writers had to wait for, if they also wait for this
+  // caller. It has the same effect.
+  uint32_t blocking_miss_count = 0;
   // If set, each request that PrefetchPages() starts calls it when it ends, on any worker.
   std::function<void()> handle_completion;
+
+  // If set, a read calls it before each wait for the store. It must not suspend.
+  std::function<void()> handle_wait;
+  // A hint that the pages which only the transaction's commit needs are not worth a prefetch.
+  bool is_commit_unlikely = false;
 
   // A SQL connection adds the CPU time of each program, and the pages that it loads into SQLite.
   Duration cpu_time{};

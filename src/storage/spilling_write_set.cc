@@ -3,13 +3,27 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "runtime/time_slicer.h"
+#include "storage/free_list.h"
 
 namespace wakedb {
+namespace {
 
-SpillingWriteSet::SpillingWriteSet(HistorySnapshotRef base, size_t max_memory_bytes)
+constexpr size_t kMinLargeCommitImageBytes = 16 * kKiB;
+// Encoding is this many times faster than the compression that RunCpuTask() assumes.
+constexpr size_t kEncodingSpeedFactor = 8;
+constexpr size_t kReservationStepBytes = 1 * kMiB;
+constexpr uint32_t kFreePagePrefetchMissCount = 3;
+// A commit that overwrites fewer pages does not examine the free list.
+constexpr size_t kMinPageCountForFreeList = 8;
+
+}  // namespace
+
+SpillingWriteSet::SpillingWriteSet(HistorySnapshotRef base, const StorageOptions& options)
     : base_(std::move(base)),
       page_size_(base_->GetPageSize()),
-      max_memory_pages_(max_memory_bytes / page_size_),
+      max_record_pages_(options.max_write_set_memory_bytes / page_size_),
+      max_resident_bytes_(options.max_resident_write_set_bytes),
       page_count_(base_->GetCommit().page_count),
       retained_page_count_(page_count_) {}
 
@@ -37,7 +51,15 @@ Status SpillingWriteSet::WritePage(PageNumber page_number, std::string_view imag
   }
   memory_pages_[page_number] = CopyPage(image);
   page_count_ = std::max(page_count_, page_number);
-  return memory_pages_.size() > max_memory_pages_ ? SpillPages() : Status();
+  return memory_pages_.size() <= max_record_pages_ || ReserveMemory() ? Status() : SpillPages();
+}
+
+bool SpillingWriteSet::ReserveMemory() {
+  const size_t size_bytes = memory_pages_.size() * page_size_;
+  if (size_bytes > max_resident_bytes_) return false;
+  return reservation_.CoversSize(size_bytes) ||
+         (!GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kReclaim) &&
+          reservation_.GrowTo(size_bytes + kReservationStepBytes));
 }
 
 Status SpillingWriteSet::SpillPages() {
@@ -52,6 +74,7 @@ Status SpillingWriteSet::SpillPages() {
   }
   RETURN_IF_ERROR(spill_file_->WritePages(batch));
   memory_pages_.clear();
+  reservation_.ReleaseAll();
   return {};
 }
 
@@ -63,10 +86,10 @@ void SpillingWriteSet::TruncatePages(PageNumber page_count) {
 }
 
 bool SpillingWriteSet::IsBulk() const {
-  if (spill_file_) return true;
+  if (spill_file_ || memory_pages_.size() > max_record_pages_) return true;
   const size_t overwritten_count =
       std::distance(memory_pages_.begin(), memory_pages_.upper_bound(retained_page_count_));
-  return overwritten_count + (page_count_ - retained_page_count_) > max_memory_pages_;
+  return overwritten_count + (page_count_ - retained_page_count_) > max_record_pages_;
 }
 
 PageSet SpillingWriteSet::ListChangedPages() const {
@@ -122,6 +145,23 @@ CommitInfo SpillingWriteSet::MakeCommitInfo(uint64_t database_checksum) const {
           std::max(previous.commit_time, GetWallTime())};
 }
 
+void SpillingWriteSet::TransferPages(PageHistory& history) const {
+  PageHistory& previous_history = *GetBaseSnapshot().GetHistory();
+  const Lsn lsn = base_->GetCommit().lsn + 1;
+  TimeSlicer slicer;
+  for (const auto& [page_number, image] : memory_pages_) {
+    history.MaterializePage(page_number, lsn, image);
+    slicer.YieldIfDue();
+  }
+  // Last, so that a full cache evicts them last.
+  for (const PageNumber page_number : previous_history.ListWorkingSet()) {
+    PageRef image = previous_history.TakeMaterializedPage(page_number);
+    if (image && !ContainsPage(page_number))
+      history.MaterializePage(page_number, lsn, std::move(image));
+    slicer.YieldIfDue();
+  }
+}
+
 Result<std::vector<PageChange>> SpillingWriteSet::ReadPreviousPages(
     std::span<const PageNumber> page_numbers, ReadContext& context) const {
   PageHistory& history = *GetBaseSnapshot().GetHistory();
@@ -133,8 +173,13 @@ Result<std::vector<PageChange>> SpillingWriteSet::ReadPreviousPages(
     if (!pages[i].image) missing_pages.push_back(page_numbers[i]);
   }
   if (missing_pages.empty()) return pages;
+  const uint32_t round_count = context.round_count;
   ASSIGN_OR_RETURN(std::vector<PageRef> images,
                    GetBaseSnapshot().ReadPages(missing_pages, CachePolicy::kFill, context));
+  // SQLite has read every page that it changed, except those that were free.
+  if (context.round_count > round_count &&
+      context.blocking_miss_count >= kFreePagePrefetchMissCount)
+    base_->PrefetchPages(ListNextFreePages(*base_), context);
   for (auto image = images.begin(); PageChange & page : pages) {
     if (!page.image) page.image = std::move(*image++);
   }
@@ -154,12 +199,18 @@ Result<PageCommit> SpillingWriteSet::EncodeCommit(DatabaseId database_id, Epoch 
                    ReadPreviousPages(overwritten_pages, context));
   ASSIGN_OR_RETURN(std::vector<PageRef> images, ReadChangedPages(page_numbers));
 
+  // No reader needs the previous image of a free page, and the XOR with it would not compress.
+  std::vector<PageNumber> free_pages;
+  if (overwritten_pages.size() >= kMinPageCountForFreeList) free_pages = ListNextFreePages(*base_);
+  std::erase_if(free_pages, [&](PageNumber number) { return !changed_pages.contains(number); });
+  std::ranges::sort(free_pages);
+
   PageCommit commit;
   commit.images.reserve(images.size());
   PageDeltaEncoder encoder(encoding);
   uint64_t unchanged_checksum = base_commit.database_checksum;
   uint64_t changed_checksum = 0;
-  RunCpuTask(images.size() * page_size_, [&] {
+  RunCpuTask(images.size() * page_size_ / kEncodingSpeedFactor, [&] {
     for (size_t i = 0; i < images.size(); ++i) {
       // The new image is in the CPU's caches, and the previous one loads during its checksum.
       if (i < previous_pages.size()) PrefetchMemory(previous_pages[i].image.get(), page_size_);
@@ -175,6 +226,7 @@ Result<PageCommit> SpillingWriteSet::EncodeCommit(DatabaseId database_id, Epoch 
                               : ComputePageChecksum(page_numbers[i], previous.image, page_size_);
         unchanged_checksum ^= previous_checksum;
         if (checksum == previous_checksum && image == previous_image) continue;
+        if (std::ranges::binary_search(free_pages, page_numbers[i])) previous_image = {};
       }
       encoder.AddPage(page_numbers[i], previous_image, image, checksum);
       commit.images.push_back(std::move(images[i]));
@@ -183,6 +235,8 @@ Result<PageCommit> SpillingWriteSet::EncodeCommit(DatabaseId database_id, Epoch 
   if (page_count_ < base_commit.page_count) {
     ASSIGN_OR_RETURN(unchanged_checksum, ComputeUnchangedChecksum(context));
   }
+  if (encoder.GetImageBytes() >= kMinLargeCommitImageBytes)
+    commit.image_bytes = encoder.GetImageBytes();
   commit.record = std::make_shared<const LogRecord>(
       LogRecord{database_id, epoch, MakeCommitInfo(unchanged_checksum ^ changed_checksum),
                 RecordKind::kPageChanges, encoder.TakePayload()});

@@ -13,7 +13,7 @@ namespace wakedb {
 // that was truncated cannot reappear from an older layer.
 class SpillingWriteSet final : public WriteSet {
  public:
-  SpillingWriteSet(HistorySnapshotRef base, size_t max_memory_bytes);
+  SpillingWriteSet(HistorySnapshotRef base, const StorageOptions& options);
 
   const SnapshotRef& GetBase() const override { return base_; }
   PageNumber GetPageCount() const override { return page_count_; }
@@ -38,9 +38,13 @@ class SpillingWriteSet final : public WriteSet {
   // base, whichever are fewer: none after a VACUUM.
   Result<uint64_t> ComputeUnchangedChecksum(ReadContext& context) const;
   CommitInfo MakeCommitInfo(uint64_t database_checksum) const;
+  // `history` starts with the commit of this write set. Moves the base's cached pages to it, and
+  // adds the changed pages that are in memory.
+  void TransferPages(PageHistory& history) const;
 
  private:
   bool IsSpilled(PageNumber page_number) const;
+  bool ReserveMemory();
   Status SpillPages();
   // Returns the base's images. Those with an LSN also have their checksum.
   Result<std::vector<PageChange>> ReadPreviousPages(std::span<const PageNumber> page_numbers,
@@ -48,12 +52,14 @@ class SpillingWriteSet final : public WriteSet {
 
   const SnapshotRef base_;
   const uint32_t page_size_;
-  const size_t max_memory_pages_;
+  const size_t max_record_pages_;
+  const size_t max_resident_bytes_;
   PageNumber page_count_;
   // The lowest page count so far. Pages of the base above it are gone.
   PageNumber retained_page_count_;
   // These are newer than their copies in `spill_file_`.
   std::map<PageNumber, PageRef> memory_pages_;
+  MemoryReservation reservation_;
   std::optional<SpillFile> spill_file_;
 };
 

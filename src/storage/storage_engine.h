@@ -25,8 +25,13 @@ enum class LayerOrder : uint8_t {
 struct StorageOptions {
   // Bounds the cached pages, blocks and layer indexes of all databases together.
   size_t memory_cache_bytes = 1 * kGiB;
-  // A write set with more page bytes than this spills to disk and commits as layers.
+  // A write set with more page bytes than this commits as layers, and spills to disk if the node
+  // is short of memory. Above the second size it always spills.
   size_t max_write_set_memory_bytes = 8 * kMiB;
+  size_t max_resident_write_set_bytes = 128 * kMiB;
+  // A bulk commit, or a flush of large values, is divided into parallel PUTs of at least this
+  // uncompressed size (journal/large-values.md).
+  size_t upload_part_bytes = 4 * kMiB;
   // Uncompressed size of the smallest unit that a ranged GET reads from a layer. It is up to 4
   // times as much where `layer_index_bytes` requires that.
   size_t block_bytes = 16 * kKiB;

@@ -74,10 +74,15 @@ struct HistoryLink {
   uint64_t offset = 0;
   uint64_t base_size_bytes = 0;
   uint64_t records_size_bytes = 0;
+  // Further records are in `part_count` objects. Their names are `object_id` with consecutive
+  // nonces.
+  uint32_t part_count = 0;
+  uint64_t first_part_nonce = 0;
 
   bool operator==(const HistoryLink&) const = default;
   WAKEDB_FIELDS(sequence, base_version, end_lsn, end_time, object_id, offset, base_size_bytes,
                 records_size_bytes)
+  WAKEDB_FIELDS_V2(part_count, first_part_nonce)
 };
 
 // Relates a snapshot to the earlier and later snapshots of its database.

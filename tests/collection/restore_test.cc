@@ -131,6 +131,38 @@ TEST(Restore, NodeClockThatIsBehindAcceptsTheTimeOfACommit) {
   });
 }
 
+TEST(Restore, IsExactWithinAFlushThatWasUploadedInParts) {
+  TestClusterOptions options = MakeLongRetentionOptions();
+  options.database.flush_tail_bytes = 4 * kMiB;
+  options.database.flush_interval = 1min;
+  options.database.storage.upload_part_bytes = 64 * kKiB;
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    std::vector<std::pair<CommitToken, std::string>> commits;
+    for (int index = 0; index < 10; ++index) {
+      ASSERT_OK_AND_ASSIGN(const QueryResult result,
+                           fixture.cluster.ExecuteSql(
+                               "us-0", {"INSERT INTO items(value) VALUES (randomblob(30000))"}));
+      commits.emplace_back(result.response.token, ReadRows(fixture, "db"));
+    }
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    const HistoryLink link = fixture.GetManifest("db").snapshot.lineage.history.back();
+    EXPECT_EQ(link.part_count, 4);
+    ASSERT_OK(fixture.ReplaceAllLayers("db"));
+    WaitForCollection();
+    for (const auto& [token, rows] : commits) {
+      const std::string name = fmt::format("fork-{}", token.lsn);
+      ASSERT_OK(fixture.ForkDatabase(name, {"db", token}));
+      EXPECT_EQ(ReadRows(fixture, name), rows);
+    }
+    LayerId part_id = link.object_id;
+    part_id.nonce = link.first_part_nonce + link.part_count - 1;
+    FlipBit(fixture, MakeLayerKey(part_id), 40);
+    EXPECT_ERROR(VerifyDatabase(fixture), ErrorCode::kCorrupt, MakeLayerKey(part_id));
+  };
+  RunWithFixture(test, options);
+}
+
 TEST(Restore, DamagedHistoryIsReportedWithItsKey) {
   RunWithFixture([](CollectionFixture& fixture) {
     ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.CreateDatabase("db"));

@@ -148,24 +148,6 @@ TEST(Primary, RejectsForeignAndFutureTokens) {
   });
 }
 
-TEST(Primary, LogTailStaysBelowItsCapWhileFlushesStall) {
-  TestClusterOptions options;
-  options.database.flush_tail_bytes = 64 * kKiB;
-  options.database.max_tail_bytes = 256 * kKiB;
-  RunWithCluster(options, [](TestCluster& cluster) {
-    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    DelayPuts(cluster, "layers/", 8s);
-    uint64_t max_tail_bytes = 0;
-    for (int index = 0; index < 40; ++index) {
-      ASSERT_OK(
-          cluster.ExecuteSql("us-0", {"INSERT INTO items(value) VALUES (randomblob(20000))"}));
-      max_tail_bytes = std::max(max_tail_bytes, cluster.InspectDatabase("us-0").log_tail_bytes);
-    }
-    EXPECT_GT(max_tail_bytes, 200 * kKiB);
-    EXPECT_LE(max_tail_bytes, 256 * kKiB);
-  });
-}
-
 TEST(Takeover, RecoversPageAndBulkCommitsOfAKilledOwner) {
   TestClusterOptions options;
   options.database.storage.max_write_set_memory_bytes = 128 * kKiB;

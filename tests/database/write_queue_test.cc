@@ -17,7 +17,7 @@ TEST(WriteQueueTest, RunsInArrivalOrderAndNeverRunsARefusedFunction) {
     TaskGroup group;
     const auto submit_function = [&](char name, Duration timeout) {
       group.SpawnTask([&, name, timeout] {
-        const Status status = queue->RunInOrder(GetTime() + timeout, [&] {
+        const Status status = queue->RunInOrder(GetTime() + timeout, [&](WriteQueue::Turn&) {
           SleepFor(1s);
           executed += name;
           return Status();
@@ -43,31 +43,26 @@ TEST(WriteQueueTest, ExcludesFunctionsOfDifferentThreads) {
   RunOnRealRuntime({.worker_count = 4}, [&] {
     const auto queue = std::make_shared<WriteQueue>();
     size_t counter = 0;
-    std::atomic<size_t> prefetch_count = 0;
     Semaphore finished(0);
     for (size_t index = 0; index < kFiberCount; ++index) {
       GetRuntime().SpawnFiber(index % 4, [&] {
         for (size_t call = 0; call < kCallCount; ++call) {
-          EXPECT_TRUE(queue->RunInOrder(
-              kNoDeadline,
-              [&] {
-                const size_t value = counter;
-                if (value % 3 == 0) YieldFiber();
-                counter = value + 1;
-                if (value % 50 == 0) queue->RequestPrefetches();
-                return Status();
-              },
-              [&] {
-                ++prefetch_count;
-                YieldFiber();
-              }));
+          EXPECT_TRUE(queue->RunInOrder(kNoDeadline, [&](WriteQueue::Turn& turn) {
+            const size_t value = counter;
+            if (value % 3 == 0) YieldFiber();
+            counter = value + 1;
+            if (value % 5 == 0) {
+              turn.Release();
+              YieldFiber();
+            }
+            return Status();
+          }));
         }
         finished.ReleasePermit();
       });
     }
     for (size_t index = 0; index < kFiberCount; ++index) finished.AcquirePermit();
     EXPECT_EQ(counter, kFiberCount * kCallCount);
-    EXPECT_GT(prefetch_count, 0);
   });
 }
 

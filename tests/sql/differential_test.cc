@@ -21,7 +21,8 @@ void RunDifferentialTest(uint64_t seed, const std::string& file_settings) {
     reference.ExecuteProgram(MakeProgram({file_settings, "CREATE TABLE imported AS SELECT 'é' a"}));
     file = reference.SerializeFile();
   }
-  StorageOptions options{.max_write_set_memory_bytes = 256 * kKiB};
+  StorageOptions options{.max_write_set_memory_bytes = 256 * kKiB,
+                         .max_resident_write_set_bytes = 512 * kKiB};
   // Small blocks make most first reads of a page a miss.
   options.block_bytes = 4 * kKiB;
   TestDatabase database(file, 4096, options);

@@ -131,7 +131,8 @@ void CompareWithPlainSqlite(uint64_t seed) {
   reference.ExecuteProgram(MakeProgram({fmt::format("PRAGMA auto_vacuum = {}", seed % 3),
                                         "CREATE TABLE large(id INTEGER PRIMARY KEY, value)"}));
   reference.ExecuteProgram(SqlGenerator::MakeSchemaProgram());
-  TestDatabase database(reference.SerializeFile(), 4096, {.max_write_set_memory_bytes = kMiB});
+  TestDatabase database(reference.SerializeFile(), 4096,
+                        {.max_write_set_memory_bytes = kMiB, .max_resident_write_set_bytes = 0});
   TestSession sessions[] = {TestSession(database), TestSession(database), TestSession(database)};
   SqlGenerator generator(seed);
   for (int index = 0; index < 150; ++index) {

@@ -15,6 +15,8 @@ uint64_t GenerateBelow(uint64_t bound) { return GenerateRandom() % bound; }
 StorageOptions GenerateOptions() {
   return {.memory_cache_bytes = size_t{512} << GenerateBelow(14),
           .max_write_set_memory_bytes = 16 * kPageSize,
+          .max_resident_write_set_bytes = 32 * kPageSize,
+          .upload_part_bytes = 8 * kPageSize,
           .block_bytes = kPageSize << GenerateBelow(4),
           .base_layer_bytes = kPageSize * (4 + GenerateBelow(100)),
           .merge_adjacent_blocks = GenerateBelow(4) != 0,

@@ -33,6 +33,7 @@ Result<std::string> InstrumentedStore::PutObject(const std::string& key, SharedB
 StorageOptions MakeSmallOptions() {
   return {.memory_cache_bytes = 16 * kMiB,
           .max_write_set_memory_bytes = 16 * kPageSize,
+          .max_resident_write_set_bytes = 0,
           .block_bytes = 4 * kPageSize,
           .base_layer_bytes = 64 * kPageSize};
 }

@@ -56,8 +56,12 @@ struct DatabaseOptions {
   Duration flush_interval = 60s;
   // Writers wait for a flush while the log tail is this large.
   size_t max_tail_bytes = 16 * kMiB;
+  // Up to this much of TailSize::image_bytes does not count toward that limit. A byte stays in the
+  // tail for most of a second, so this bounds the rate of large values (journal/large-values.md).
+  size_t max_tail_image_bytes = 112 * kMiB;
 
-  // After a page miss under the write lock, queued writers fetch their pages in parallel.
+  // A transaction releases the write lock while it waits for pages, so that the pages of concurrent
+  // writers arrive in parallel.
   bool prefetch_queued_writes = true;
   // Gives each primary its own log stream, so that a takeover or damaged slot affects one database.
   // Off because it multiplies PUTs and lease probes, adds a PUT to each wake and leaves a trim mark

@@ -33,10 +33,19 @@ Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_wr
   return OpenConnection(page_size_, max_size_bytes_, options_);
 }
 
+Result<std::unique_ptr<Connection>> ConnectionPool::AcquireSpareConnection() {
+  if (const std::lock_guard lock(mutex_); !connections_.empty()) return PopConnectionLocked();
+  return OpenConnection(page_size_, max_size_bytes_, options_);
+}
+
 std::unique_ptr<Connection> ConnectionPool::TakeSharedConnection(bool is_writer) {
   const std::lock_guard lock(mutex_);
   if (!is_writer && ++shared_read_count_ == kHotReadCount) uses_slots_ = true;
   if (connections_.empty() || (is_writer && last_writer_)) return std::move(last_writer_);
+  return PopConnectionLocked();
+}
+
+std::unique_ptr<Connection> ConnectionPool::PopConnectionLocked() {
   std::unique_ptr<Connection> connection = std::move(connections_.back());
   connections_.pop_back();
   unused_count_ = std::min(unused_count_, connections_.size());

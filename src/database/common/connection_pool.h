@@ -28,6 +28,8 @@ class ConnectionPool {
   // The connection that made the last commit is kept for the next writer: its caches are those of
   // the head, while readers use the older, confirmed state.
   Result<std::unique_ptr<Connection>> AcquireConnection(bool is_writer = false);
+  // Never takes the connection that made the last commit.
+  Result<std::unique_ptr<Connection>> AcquireSpareConnection();
   // `connection` must not be bound to a session.
   void ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed = false);
 
@@ -49,6 +51,7 @@ class ConnectionPool {
   };
 
   std::unique_ptr<Connection> TakeSharedConnection(bool is_writer);
+  std::unique_ptr<Connection> PopConnectionLocked();
 
   const uint32_t page_size_;
   const uint64_t max_size_bytes_;

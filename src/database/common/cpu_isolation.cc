@@ -18,6 +18,29 @@ constexpr int kRepaymentFactor = 10;
 constexpr Duration kBurstCpuTime = 50ms;
 constexpr Duration kMaxIsolationDuration = 10s;
 
+bool IsOnLowPriorityWorker() {
+  Runtime& runtime = GetRuntime();
+  return runtime.GetWorkerIndex() - runtime.GetSharedWorkerCount() <
+         runtime.GetLowPriorityWorkerCount();
+}
+
+// Of the low-priority workers, the one at `offset` from that of the current database's write queue.
+size_t GetWorkerAfterWriteQueue(size_t offset) {
+  Runtime& runtime = GetRuntime();
+  const size_t count = runtime.GetLowPriorityWorkerCount();
+  return runtime.GetSharedWorkerCount() +
+         (std::to_underlying(current_work_tag.tenant) % count + offset) % count;
+}
+
+size_t SelectIsolatedWorker(CpuIsolation::ProgramKind kind) {
+  if (IsOnLowPriorityWorker()) return GetRuntime().GetWorkerIndex();
+  const size_t count = GetRuntime().GetLowPriorityWorkerCount();
+  if (kind == CpuIsolation::ProgramKind::kStatelessRead || count < 2)
+    return SelectLowPriorityWorker();
+  // A transaction without the write lock must not delay its holder.
+  return GetWorkerAfterWriteQueue(1 + GenerateRandom() % (count - 1));
+}
+
 prometheus::Counter& RegisterProgramCounter(const std::string& event) {
   return RegisterCounter("wakedb_isolated_programs_total",
                          "Requests of databases that were over their CPU share.",
@@ -57,6 +80,7 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
 
   SnapshotRef BeginRead(bool may_write) override { return context_.host.BeginRead(may_write); }
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return context_.host.BeginWrite(); }
+  bool RetainWriteLock() override { return context_.host.RetainWriteLock(); }
 
   Status CommitWrite(WriteSet& write_set) override {
     WAKEDB_CHECK(!IsInterrupted());
@@ -122,6 +146,13 @@ Status CpuIsolation::RunProgram(ProgramKind kind, ExecutionContext& context,
   return RunIsolated(kind, context, stop_token, function);
 }
 
+std::optional<size_t> CpuIsolation::SelectOtherWorker() const {
+  const bool is_isolated = IsIsolated() && GetRuntime().GetLowPriorityWorkerCount() > 0;
+  if (is_isolated == IsOnLowPriorityWorker()) return std::nullopt;
+  return is_isolated ? GetWorkerAfterWriteQueue(0)
+                     : GenerateRandom() % GetRuntime().GetSharedWorkerCount();
+}
+
 Status CpuIsolation::RunIsolated(ProgramKind kind, ExecutionContext& context,
                                  const std::stop_token& stop_token, ProgramFunction function) {
   static auto& run_count = RegisterProgramCounter("run");
@@ -131,7 +162,7 @@ Status CpuIsolation::RunIsolated(ProgramKind kind, ExecutionContext& context,
   run_count.Increment();
   const WorkTag tag{WorkClass::kBackground, current_work_tag.tenant};
   const size_t caller_index = GetRuntime().GetWorkerIndex();
-  Status status = RunOnWorker(SelectLowPriorityWorker(), tag, [&] {
+  Status status = RunOnWorker(SelectIsolatedWorker(kind), tag, [&] {
     MeteredHost host(*this, context, stop_token, MeteredHost::Placement::kIsolated);
     return host.RunProgram(function, [&](std::string_view events) {
       return RunOnWorker(caller_index, tag, [&] { return (*context.result_sink)(events); });

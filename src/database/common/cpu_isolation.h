@@ -35,6 +35,8 @@ class CpuIsolation {
     const TimePoint end_time = isolation_end_time_;
     return end_time != TimePoint::min() && GetTime() < end_time;
   }
+  // Returns a worker on which the database's programs run now, unless the caller's is one.
+  std::optional<size_t> SelectOtherWorker() const;
 
  private:
   class MeteredHost;

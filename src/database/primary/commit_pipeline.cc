@@ -63,14 +63,27 @@ Status CommitPipeline::AcquireWriteLock(TimePoint deadline, const std::stop_toke
   return MakeError(ErrorCode::kUnavailable, "timed out waiting for a bulk commit's confirmation");
 }
 
+bool CommitPipeline::TryAcquireWriteLock(Lsn head_lsn) {
+  const std::lock_guard lock(mutex_);
+  return !is_rejecting_ && appended_lsn_ == head_lsn && write_lock_.AcquirePermit(TimePoint::min());
+}
+
+bool CommitPipeline::FitsInTail(const PageCommit& commit) const {
+  const TailSize tail = pages_.GetTailSize();
+  const uint64_t exempt_bytes = GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kWake)
+                                    ? 0
+                                    : std::min<uint64_t>(tail.image_bytes + commit.image_bytes,
+                                                         options_.max_tail_image_bytes);
+  return tail.total_bytes == 0 ||
+         tail.total_bytes + commit.record->payload.size() <= options_.max_tail_bytes + exempt_bytes;
+}
+
 Status CommitPipeline::AppendPageCommit(PageCommit commit, TimePoint deadline) {
   RETURN_IF_ERROR(stream_.WaitForCapacity(deadline));
   RecordRef record = commit.record;
   std::unique_lock lock(mutex_);
   const bool has_capacity = writer_unblocked_.WaitUntil(lock, deadline, [&] {
-    const uint64_t tail_bytes = pages_.GetTailBytes();
-    is_writer_stalled_ =
-        tail_bytes > 0 && tail_bytes + record->payload.size() > options_.max_tail_bytes;
+    is_writer_stalled_ = !FitsInTail(commit);
     return is_rejecting_ ||
            (!is_writer_stalled_ && appended_lsn_ - confirmed_lsn_ < kMaxUnconfirmedCommitCount);
   });

@@ -26,6 +26,8 @@ class CommitPipeline {
   void AbandonCommits();
 
   Status AcquireWriteLock(TimePoint deadline, const std::stop_token& stop_token);
+  // Fails if the lock is held, or if `head_lsn` is not the last appended LSN. Never suspends.
+  bool TryAcquireWriteLock(Lsn head_lsn);
   void ReleaseWriteLock() { write_lock_.ReleasePermit(); }
 
   // Both need the write lock. After an error nothing was appended.
@@ -51,6 +53,7 @@ class CommitPipeline {
   bool IsBlockingTrim();
 
  private:
+  bool FitsInTail(const PageCommit& commit) const;
   // Returns the result of LogAppender::AppendRecord().
   Result<Lsn> AppendRecordLocked(RecordRef record);
   void RestartFlushTimerLocked();

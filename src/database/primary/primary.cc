@@ -233,14 +233,16 @@ std::shared_ptr<void> Primary::BeginActivity() {
           }};
 }
 
-Result<std::shared_ptr<WriteSet>> Primary::BeginWrite(const std::stop_token& stop_token) {
+Result<std::shared_ptr<WriteTransaction>> Primary::BeginWrite(const std::stop_token& stop_token) {
   RETURN_IF_ERROR(
       pipeline_.AcquireWriteLock(GetTime() + GetNode().options.request_timeout, stop_token));
-  return std::shared_ptr<WriteSet>(GetPages().CreateWriteSet().release(),
-                                   [self = shared_from_this()](WriteSet* write_set) {
-                                     delete write_set;
-                                     self->pipeline_.ReleaseWriteLock();
-                                   });
+  return CreateTransaction(true);
+}
+
+std::shared_ptr<WriteTransaction> Primary::CreateTransaction(bool is_locked) {
+  return std::make_shared<WriteTransaction>(
+      std::shared_ptr<CommitPipeline>(shared_from_this(), &pipeline_), GetPages().CreateWriteSet(),
+      is_locked);
 }
 
 Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context) {

@@ -9,7 +9,9 @@
 #include "database/common/database_copy.h"
 #include "database/primary/commit_pipeline.h"
 #include "database/primary/snapshot_writer.h"
+#include "database/primary/unlock_policy.h"
 #include "database/primary/write_queue.h"
+#include "database/primary/write_transaction.h"
 
 namespace wakedb {
 
@@ -79,11 +81,13 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // database does not sleep, and a release waits for it. Null once a release has started.
   std::shared_ptr<void> BeginActivity();
 
-  // The pointer holds the write lock.
-  Result<std::shared_ptr<WriteSet>> BeginWrite(const std::stop_token& stop_token);
-  // After an error the commit did not and will not take effect.
+  // Both start on the head snapshot. The first waits for the write lock.
+  Result<std::shared_ptr<WriteTransaction>> BeginWrite(const std::stop_token& stop_token);
+  std::shared_ptr<WriteTransaction> BeginUnlockedWrite() { return CreateTransaction(false); }
+  // Needs the write lock. After an error the commit did not and will not take effect.
   Status CommitWrite(WriteSet& write_set, ReadContext& context);
   WriteQueue& GetWriteQueue() { return *write_queue_; }
+  UnlockPolicy& GetUnlockPolicy() { return unlock_policy_; }
   CommitPipeline& GetPipeline() { return pipeline_; }
 
   // Puts every commit appended before the call into the manifest's snapshot.
@@ -108,6 +112,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
 
  private:
   void AdvanceState(State state);
+  std::shared_ptr<WriteTransaction> CreateTransaction(bool is_locked);
   void NotifyObservers();
   void FlushIfDue();
   void SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view operation,
@@ -121,6 +126,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   const std::shared_ptr<WriteQueue> write_queue_ = std::make_shared<WriteQueue>();
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
+  UnlockPolicy unlock_policy_;
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;
   std::atomic<bool> is_updating_packs_ = false;

@@ -1,6 +1,6 @@
 #include "database/primary/primary_executor.h"
 
-#include "database/primary/write_prefetch.h"
+#include "database/primary/optimistic_execution.h"
 #include "runtime/time_slicer.h"
 
 namespace wakedb {
@@ -40,13 +40,9 @@ class PrimaryExecution final : public TransactionHost {
                              answer.response.results,
                              query_.result_sink ? &validating_sink : nullptr,
                              query_.request.is_read_only};
-    const auto execute = [&] {
-      return primary_.GetIsolation().RunProgram(
-          GetProgramKind(), context, query_.request.stop_token,
-          [this](ExecutionContext& metered) { return ExecuteOnConnection(metered); });
-    };
     const uint64_t initial_read_bytes = primary_.GetPages().GetStoreUsage().store_read_bytes;
-    const Status executed = UsesWriteQueue() ? RunInWriteQueue(execute) : execute();
+    const Status executed =
+        IsRepeatable() ? ExecuteOptimistically(context) : ExecuteInOrder(context);
     primary_.GetUsageMeter().RecordProgram(
         read_context_,
         context.state.total_change_count - query_.envelope.session.portable.total_change_count,
@@ -86,8 +82,11 @@ class PrimaryExecution final : public TransactionHost {
   }
 
   Result<std::shared_ptr<WriteSet>> BeginWrite() override {
-    ASSIGN_OR_RETURN(std::shared_ptr<WriteSet> write_set,
-                     primary_.BeginWrite(query_.request.stop_token));
+    const std::stop_token& stop_token = query_.request.stop_token;
+    ASSIGN_OR_RETURN(
+        const std::shared_ptr<WriteTransaction> transaction,
+        optimistic_ ? optimistic_->BeginWrite(stop_token) : primary_.BeginWrite(stop_token));
+    std::shared_ptr<WriteSet> write_set(transaction, &transaction->GetWriteSet());
     binding_.write_set = write_set;
     write_base_lsn_ = write_set->GetBase()->GetCommit().lsn;
     // An upgrade from an older snapshot fails, and then reads nothing from the write set.
@@ -95,7 +94,17 @@ class PrimaryExecution final : public TransactionHost {
     return write_set;
   }
 
+  bool RetainWriteLock() override {
+    const bool is_retained = !optimistic_ || optimistic_->RetainWriteLock();
+    if (is_retained)
+      read_context_.blocking_miss_count = primary_.GetUnlockPolicy().GetBlockingMissCount();
+    read_context_.is_commit_unlikely = !is_retained;
+    return is_retained;
+  }
+
   Status CommitWrite(WriteSet& write_set) override {
+    // SQLite has asked already, but the guest is not trusted.
+    if (!RetainWriteLock()) return MakeConflictError();
     const Lsn lsn = write_set.GetBase()->GetCommit().lsn + 1;
     read_context_.deadline = GetTime() + options_.sql.write_statement_timeout;
     if (Status committed = primary_.CommitWrite(write_set, read_context_); !committed) {
@@ -108,7 +117,10 @@ class PrimaryExecution final : public TransactionHost {
     has_committed_ = true;
     // The program's next statement must see this commit, and a bulk commit reaches the head only
     // when it is confirmed.
-    return write_set.IsBulk() ? WaitUntilResultsAreValid() : Status();
+    if (!write_set.IsBulk()) return {};
+    RETURN_IF_ERROR(WaitUntilResultsAreValid());
+    primary_.GetPages().CacheBulkCommit(write_set);
+    return {};
   }
 
   // Stops a program that can no longer commit or be answered.
@@ -120,6 +132,7 @@ class PrimaryExecution final : public TransactionHost {
       return MakeError(ErrorCode::kFenced, "database {} was deleted or moved while the request ran",
                        primary_.GetName());
     }
+    if (optimistic_ && !optimistic_->FinishTimeSlice()) return MakeConflictError();
     return binding_.write_set.expired() ? Status() : primary_.GetPipeline().CheckAcceptsCommits();
   }
 
@@ -132,27 +145,60 @@ class PrimaryExecution final : public TransactionHost {
     return binding_.connection ? kBound : kUnbound;
   }
 
-  // A result sink writes to a socket, which only the caller's worker may do.
-  bool UsesWriteQueue() const {
-    return !query_.envelope.is_stateless_read && !binding_.connection && !query_.result_sink &&
-           !query_.request.is_read_only && HoldsWriteLockThroughout(query_.request.program);
+  static Status MakeConflictError() {
+    return MakeError(ErrorCode::kUnavailable, "the transaction conflicts with a later commit");
   }
 
-  Status RunInWriteQueue(absl::FunctionRef<Status()> execute) {
-    WriteQueue& queue = primary_.GetWriteQueue();
-    return queue.RunInOrder(
+  // A result sink writes to a socket, which only the caller's worker may do.
+  bool IsUnboundWrite() const {
+    return !query_.envelope.is_stateless_read && !binding_.connection && !query_.result_sink &&
+           !query_.request.is_read_only;
+  }
+
+  bool IsRepeatable() const { return IsUnboundWrite() && options_.prefetch_queued_writes; }
+
+  void HandlePageMiss() {
+    if (optimistic_) {
+      optimistic_->HandlePageMiss();
+      read_context_.is_commit_unlikely = optimistic_->IsConflictLikely();
+      if (optimistic_->IsUnlocked()) return;
+    }
+    if (binding_.write_set.expired() || !primary_.GetWriteQueue().HasWaiters()) return;
+    primary_.GetUnlockPolicy().RecordBlockingMiss();
+    read_context_.blocking_miss_count = primary_.GetUnlockPolicy().GetBlockingMissCount();
+  }
+
+  Status ExecuteOptimistically(ExecutionContext& context) {
+    optimistic_.emplace(primary_);
+    read_context_.handle_wait = [this] { HandlePageMiss(); };
+    Status status = ExecuteInOrder(context);
+    const bool has_conflict = optimistic_->HasConflict();
+    optimistic_.reset();
+    if (!has_conflict) return status;
+    read_context_.is_commit_unlikely = false;
+    context.state = query_.envelope.session.portable;
+    context.results.clear();
+    return ExecuteInOrder(context);
+  }
+
+  Status ExecuteInOrder(ExecutionContext& context) {
+    const auto execute = [&] {
+      return primary_.GetIsolation().RunProgram(
+          GetProgramKind(), context, query_.request.stop_token,
+          [this](ExecutionContext& metered) { return ExecuteOnConnection(metered); });
+    };
+    if (!IsUnboundWrite() || !HoldsWriteLockThroughout(query_.request.program)) return execute();
+    has_started_unlocked_ = optimistic_ && optimistic_->TryStartUnlocked();
+    if (has_started_unlocked_) return execute();
+    return primary_.GetWriteQueue().RunInOrder(
         GetTime() + options_.request_timeout,
-        [&] {
+        [&](WriteQueue::Turn& turn) {
+          if (optimistic_) optimistic_->SetTurn(turn);
           Status status = execute();
-          if (read_context_.round_count > 0 && options_.prefetch_queued_writes)
-            queue.RequestPrefetches();
+          // Otherwise the lock would wait for two thread switches per transaction.
+          if (const auto worker_index = primary_.GetIsolation().SelectOtherWorker())
+            turn.ReleaseToWorker(*worker_index);
           return status;
-        },
-        [&] {
-          if (PrefetchWritePages(primary_, query_.request.program, query_.envelope.session.portable,
-                                 options_.sql)) {
-            queue.RequestPrefetches();
-          }
         },
         query_.request.stop_token);
   }
@@ -161,9 +207,18 @@ class PrimaryExecution final : public TransactionHost {
     ConnectionPool& pool = primary_.GetConnections().SelectPool(query_.request.is_read_only);
     std::unique_ptr<Connection>& connection = binding_.connection;
     if (!connection) {
-      ASSIGN_OR_RETURN(connection, pool.AcquireConnection(!query_.envelope.is_stateless_read));
+      ASSIGN_OR_RETURN(connection, has_started_unlocked_ ? pool.AcquireSpareConnection()
+                                                         : pool.AcquireConnection(
+                                                               !query_.envelope.is_stateless_read));
     }
-    if (Status status = connection->ExecuteProgram(query_.request.program, context); !status) {
+    Status status = connection->ExecuteProgram(query_.request.program, context);
+    // A transaction that stays open needs the lock, because the client sees its results.
+    if (status && optimistic_ && !optimistic_->RetainWriteLock() &&
+        connection->IsBoundToSession()) {
+      status = connection->ExecuteProgram({.steps = {{.sql = "ROLLBACK"}}}, context);
+      if (connection->IsBoundToSession()) status = MakeConflictError();
+    }
+    if (!status) {
       connection.reset();
       return status;
     }
@@ -234,6 +289,9 @@ class PrimaryExecution final : public TransactionHost {
   Primary& primary_;
   const ActiveQuery& query_;
   ReadContext read_context_;
+  // Set during the first execution of a repeatable program.
+  std::optional<OptimisticExecution> optimistic_;
+  bool has_started_unlocked_ = false;
   // The newest state whose pages the program could read.
   Lsn observed_lsn_ = 0;
   Lsn write_base_lsn_ = 0;

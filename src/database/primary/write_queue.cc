@@ -4,47 +4,38 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kTimeSlice = 1ms;
-// Prefetching continues while at least one transaction in this many misses a page.
-constexpr size_t kPrefetchesPerMiss = 32;
-constexpr size_t kMaxPrefetchBudget = 256;
-constexpr size_t kMaxRunningPrefetches = 128;
 
 }  // namespace
 
-Status WriteQueue::RunInOrder(TimePoint deadline, absl::FunctionRef<Status()> function,
-                              absl::FunctionRef<void()> prefetch,
+void WriteQueue::Turn::ReleaseToWorker(size_t worker_index) {
+  if (std::exchange(is_released_, true)) return;
+  const std::lock_guard lock(queue_.mutex_);
+  queue_.is_running_ = !queue_.waiters_.empty();
+  if (!queue_.is_running_) return;
+  GetRuntime().SpawnFiber(worker_index, [self = queue_.shared_from_this()] { self->RunWaiters(); },
+                          {WorkClass::kCommit, current_work_tag.tenant});
+}
+
+Status WriteQueue::RunInOrder(TimePoint deadline, Function function,
                               const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  if (!std::exchange(is_running_, true)) {
-    prefetch_budget_ = 0;
+  if (!is_running_) {
+    is_running_ = true;
     lock.unlock();
-    Status status = function();
-    lock.lock();
-    is_running_ = !waiters_.empty();
-    if (is_running_)
-      SpawnFiber([self = shared_from_this()] { self->RunWaiters(); },
-                 {WorkClass::kCommit, current_work_tag.tenant});
+    Turn turn(*this);
+    Status status = function(turn);
+    turn.Release();
     return status;
   }
   ResourceCharge charge(Resource::kWaitingQueries);
   RETURN_IF_ERROR(charge.GrowTo(1));
   Waiter waiter{{}, function};
   waiters_.push_back(waiter);
-  if (next_prefetcher_ == waiters_.end()) --next_prefetcher_;
-  StartPrefetchesLocked();
   lock.unlock();
-  if (!waiter.needs_prefetch.WaitForValue(deadline, stop_token))
-    waiter.needs_prefetch.SetValue(false);
-  if (*waiter.needs_prefetch.WaitForValue()) {
-    prefetch();
-    const std::lock_guard prefetch_lock(mutex_);
-    --running_prefetch_count_;
-    StartPrefetchesLocked();
-  }
   if (!waiter.finished.WaitForValue(deadline, stop_token)) {
     const std::lock_guard timeout_lock(mutex_);
     if (waiter.is_linked()) {
-      UnlinkWaiterLocked(waiter);
+      waiters_.erase(waiters_.iterator_to(waiter));
       RETURN_IF_ERROR(CheckNotCancelled(stop_token));
       return MakeError(ErrorCode::kOverloaded, "timed out waiting for the database's write lock");
     }
@@ -53,39 +44,27 @@ Status WriteQueue::RunInOrder(TimePoint deadline, absl::FunctionRef<Status()> fu
   return std::move(waiter.result);
 }
 
-void WriteQueue::RequestPrefetches() {
+bool WriteQueue::HasWaiters() {
   const std::lock_guard lock(mutex_);
-  prefetch_budget_ = std::min(prefetch_budget_ + kPrefetchesPerMiss, kMaxPrefetchBudget);
-  StartPrefetchesLocked();
-}
-
-void WriteQueue::StartPrefetchesLocked() {
-  while (prefetch_budget_ > 0 && running_prefetch_count_ < kMaxRunningPrefetches &&
-         next_prefetcher_ != waiters_.end()) {
-    --prefetch_budget_;
-    if (next_prefetcher_++->needs_prefetch.SetValue(true)) ++running_prefetch_count_;
-  }
-}
-
-void WriteQueue::UnlinkWaiterLocked(Waiter& waiter) {
-  const auto position = waiters_.iterator_to(waiter);
-  if (position == next_prefetcher_) ++next_prefetcher_;
-  waiters_.erase(position);
+  return !waiters_.empty();
 }
 
 void WriteQueue::RunWaiters() {
-  for (TimePoint slice_end = GetTime() + kTimeSlice;;) {
+  TimePoint slice_end = GetTime() + kTimeSlice;
+  for (Turn turn(*this); !turn.is_released_;) {
     if (GetTime() >= slice_end) {
       YieldFiber();
       slice_end = GetTime() + kTimeSlice;
     }
     std::unique_lock lock(mutex_);
-    is_running_ = !waiters_.empty();
-    if (!is_running_) return;
+    if (waiters_.empty()) {
+      is_running_ = false;
+      return;
+    }
     Waiter& waiter = waiters_.front();
-    UnlinkWaiterLocked(waiter);
+    waiters_.pop_front();
     lock.unlock();
-    waiter.result = waiter.function();
+    waiter.result = waiter.function(turn);
     lock.lock();
     finished_waiters_.push_back(&waiter);
     // The new fiber runs when this one suspends, so a worker is woken once for many waiters.
@@ -97,16 +76,11 @@ void WriteQueue::RunWaiters() {
 
 void WriteQueue::ResumeFinishedWaiters() {
   std::unique_lock lock(mutex_);
-  std::vector<Waiter*> waiters = std::exchange(finished_waiters_, {});
-  const bool is_running = is_running_;
-  lock.unlock();
-  auto resume_waiters = [waiters = std::move(waiters)] {
-    for (Waiter* waiter : waiters) {
-      waiter->needs_prefetch.SetValue(false);
-      waiter->finished.SetValue(true);
-    }
+  auto resume_waiters = [waiters = std::exchange(finished_waiters_, {})] {
+    for (Waiter* waiter : waiters) waiter->finished.SetValue(true);
   };
-  if (!is_running) return resume_waiters();
+  lock.unlock();
+  if (!is_running_) return resume_waiters();
   // This worker limits the database's throughput, so it wakes one thread instead of all.
   Runtime& runtime = GetRuntime();
   runtime.SpawnFiber((runtime.GetWorkerIndex() + 1) % runtime.GetSharedWorkerCount(),

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <memory>
 #include <vector>
@@ -15,37 +17,47 @@ namespace wakedb {
 // another worker to be scheduled (journal/commit-path.md). Thread-safe.
 class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
  public:
+  // A running function's exclusive use of the queue.
+  class Turn {
+   public:
+    // Lets the next function start before this one returns. Callable from any worker.
+    void Release() { ReleaseToWorker(worker_index_); }
+    void ReleaseToWorker(size_t worker_index);
+
+   private:
+    friend class WriteQueue;
+
+    explicit Turn(WriteQueue& queue) : queue_(queue) {}
+
+    WriteQueue& queue_;
+    const size_t worker_index_ = GetRuntime().GetWorkerIndex();
+    bool is_released_ = false;
+  };
+
+  using Function = absl::FunctionRef<Status(Turn&)>;
+
   // Returns the result of `function`, which may suspend and may run on any worker. Fails with
   // kOverloaded, without calling it, if too many queries wait or `deadline` passes before its turn.
   // A stop request also removes it from the queue.
-  // After RequestPrefetches() the waiting caller may run `prefetch`, even beside `function`.
-  Status RunInOrder(
-      TimePoint deadline, absl::FunctionRef<Status()> function,
-      absl::FunctionRef<void()> prefetch = [] {}, const std::stop_token& stop_token = {});
-  // Reports that a function or prefetch waited for pages, so the next waiters probably will too.
-  void RequestPrefetches();
+  Status RunInOrder(TimePoint deadline, Function function, const std::stop_token& stop_token = {});
+  bool IsRunning() const { return is_running_; }
+  bool HasWaiters();
 
  private:
   struct Waiter : boost::intrusive::list_base_hook<> {
-    absl::FunctionRef<Status()> function;
+    Function function;
     Status result;
-    Future<bool> needs_prefetch;
     Future<bool> finished;
   };
 
-  void StartPrefetchesLocked();
-  void UnlinkWaiterLocked(Waiter& waiter);
   void RunWaiters();
   void ResumeFinishedWaiters();
 
   std::mutex mutex_;
-  bool is_running_ = false;
-  boost::intrusive::list<Waiter> waiters_;
-  std::vector<Waiter*> finished_waiters_;
-  // The first waiter that has not started its prefetch.
-  boost::intrusive::list<Waiter>::iterator next_prefetcher_ = waiters_.end();
-  size_t prefetch_budget_ = 0;
-  size_t running_prefetch_count_ = 0;
+  // Written under `mutex_`.
+  std::atomic<bool> is_running_ = false;
+  boost::intrusive::list<Waiter> waiters_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Waiter*> finished_waiters_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -19,6 +19,13 @@
 
 s/^    return btreeCellSizeCheck\(pPage\);/    return RECORD_PAGE_CHECK(pPage, btreeCellSizeCheck(pPage));/
 
+# The host may refuse a commit at this lock, which SQLite takes only after FTS5 has written its index.
+/^  rc = sqlite3VtabSync\(db, p\);/ i\
+  if (db->nVTrans && sqlite3BtreeTxnState(db->aDb[0].pBt) == SQLITE_TXN_WRITE) {\
+    const int lock_code = sqlite3PagerExclusiveLock(sqlite3BtreePager(db->aDb[0].pBt));\
+    if (lock_code != SQLITE_OK) return lock_code;\
+  }
+
 s/rc = balance_nonroot\(pParent, iIdx,/if (LoadSiblings(pParent, iIdx, pCur->hints \& BTREE_BULKLOAD)) &/
 
 /^static .*int (clearDatabasePage|clearCellOverflow)\($/,/^}/ s/if\( rc \) return rc;/if (rc) return IgnoreSpeculativeError(rc);/

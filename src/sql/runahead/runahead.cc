@@ -129,6 +129,7 @@ class Runahead::PassScheduler {
   // Returns whether it found a new page.
   bool RunPass(PageNumber page_number, const PassConnection& connection, ReadContext& context) {
     PassOptions options = MakeOptions(connection.snapshot);
+    options.skips_commit = context.is_commit_unlikely;
     options.skips_requested_leaves = page_number == window_marker_ && !has_dependent_reads_;
     if (page_number == window_marker_) window_marker_ = 0;
     {

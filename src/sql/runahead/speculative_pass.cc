@@ -46,7 +46,7 @@ class SpeculativeHost final : public GuestHost {
       idle_cost_ = 0;
       instance_.ResumeCall();
       RunLaterStatements(program);
-      instance_.CallGuest(kGuestSpeculateCommit);
+      if (!options_.skips_commit) instance_.CallGuest(kGuestSpeculateCommit);
       result_.speculation = state_;
     });
     return std::move(result_);

@@ -38,6 +38,7 @@ struct PassOptions {
   PassCost max_idle_cost = 0;
   // Treats the leaves that earlier passes requested as missing, so that it does not process them.
   bool skips_requested_leaves = false;
+  bool skips_commit = false;
 };
 
 struct PassResult {

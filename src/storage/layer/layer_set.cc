@@ -112,7 +112,9 @@ Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& cont
       return page;
     const uint32_t request_count = context.request_count;
     queue.RequestBlocks({&*request, 1}, CachePolicy::kFill, context);
-    if (context.request_count > request_count) ReadAhead(locator, *request, context);
+    if (context.request_count > request_count ||
+        (!request->block && context.blocking_miss_count > 0))
+      ReadAhead(locator, *request, context);
     RETURN_IF_ERROR(WaitForBlocks(queue, {&*request, 1}, CachePolicy::kFill, context, pack_count));
     if (!request->block) continue;
     ASSIGN_OR_RETURN(PageRef image, DecodePage(*request, CachePolicy::kBypass));
@@ -124,8 +126,8 @@ void LayerSet::ReadAhead(PageLocator& locator, const BlockRequest& miss,
                          ReadContext& context) const {
   FetchQueue& queue = *state_->queue;
   if (!queue.AllowsReadAhead()) return;
-  std::vector<BlockRequest> requests =
-      SelectReadAheadBlocks(locator, miss, context.serial_miss_count);
+  std::vector<BlockRequest> requests = SelectReadAheadBlocks(
+      locator, miss, std::max(context.serial_miss_count, context.blocking_miss_count));
   if (!requests.empty() && !queue.IsFull())
     queue.RequestBlocks(requests, CachePolicy::kFill, context);
 }

@@ -16,7 +16,9 @@ std::unexpected<Error> MakeTimeoutError(const FetchQueue& queue) {
 // Adds the duration of its scope to `context.wait_time`.
 class WaitTimer {
  public:
-  explicit WaitTimer(ReadContext& context) : context_(context) {}
+  explicit WaitTimer(ReadContext& context) : context_(context) {
+    if (context.handle_wait) context.handle_wait();
+  }
   ~WaitTimer() { context_.wait_time += GetTime() - start_time_; }
 
  private:

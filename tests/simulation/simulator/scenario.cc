@@ -29,6 +29,8 @@ void VaryStream(StreamOptions& stream) {
 void VaryStorage(StorageOptions& storage) {
   VarySetting(storage.memory_cache_bytes, {64 * kKiB, kMiB});
   VarySetting(storage.max_write_set_memory_bytes, {16 * kKiB, 24 * kKiB});
+  VarySetting(storage.max_resident_write_set_bytes, {0});
+  VarySetting(storage.upload_part_bytes, {8 * kKiB});
   VarySetting(storage.page_encoding, {PageEncoding::kImage, PageEncoding::kDictionary}, 3);
   VarySetting(storage.block_bytes, {4 * kKiB, 16 * kKiB});
   VarySetting(storage.base_layer_bytes, {16 * kKiB, 64 * kKiB});
