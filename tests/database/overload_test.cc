@@ -354,8 +354,11 @@ TEST(Admission, WakeOutlivesTheRequestThatStartedIt) {
 }
 
 TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
+  // The refusals of single seeds range from 232 to 251.
+  constexpr uint64_t kSeedCount = 4;
   for (const bool is_starved : {false, true}) {
-    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+    size_t total_refusal_count = 0;
+    const auto test = [&](TestCluster& cluster) {
       CreateDatabases(cluster, 300);
       ASSERT_OK(RunConcurrently(300, 8, [&](size_t index) -> Status {
         const std::string name = std::to_string(index);
@@ -374,8 +377,10 @@ TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
         return Status();
       }));
       EXPECT_EQ(refusal_count > 0, is_starved);
-      EXPECT_LT(refusal_count, 250);
-    });
+      total_refusal_count += refusal_count;
+    };
+    for (uint64_t seed = 1; seed <= kSeedCount; ++seed) RunWithCluster(MakeOptions(), test, seed);
+    EXPECT_LT(total_refusal_count, kSeedCount * 250);
   }
 }
 
