@@ -20,6 +20,9 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const override;
   PageRef FindCachedPage(PageNumber page_number) const override;
   std::optional<PageOutline> FindPageOutline(PageNumber page_number) const override;
+  bool MayShareTree(PageNumber first_page, PageNumber second_page) const override {
+    return generation_->GetLayers().MayShareTree(first_page, second_page);
+  }
   bool SubscribeToWakePacks(std::function<void()> handle_arrival) const override;
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;

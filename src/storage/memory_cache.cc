@@ -75,10 +75,10 @@ class alignas(64) MemoryCache::Shard {
     LinkEntry(*entry);
     GetSizeGauge().Increment(entry->size_bytes);
     EvictBeforeGrowing(GetSizeBytes() - entry->size_bytes);
-    UpdateLargestTenant(key.database_id);
+    UpdateLargestTenant(key);
     while (GetSizeBytes() > capacity_bytes_) {
       EvictOrPromoteEntry(SelectEvictionCandidate());
-      UpdateLargestTenant(key.database_id);
+      UpdateLargestTenant(key);
     }
   }
 
@@ -227,9 +227,10 @@ class alignas(64) MemoryCache::Shard {
     return queues_[kProbation].entries.front();
   }
 
-  void UpdateLargestTenant(DatabaseId database_id) {
-    const auto slot = tenants_.find(database_id);
-    if (slot == tenants_.end()) return;
+  void UpdateLargestTenant(const CacheKey& key) {
+    const auto slot = tenants_.find(key.database_id);
+    // A pack is a tenant by itself, and would be evicted by its own insertion.
+    if (slot == tenants_.end() || key.kind == CacheKind::kPack) return;
     Tenant* tenant = slot->second.get();
     if (GetProbationBytes(tenant) > GetProbationBytes(largest_tenant_)) largest_tenant_ = tenant;
   }

@@ -75,6 +75,8 @@ class Snapshot {
 
   // Returns a hint for prefetches, which may describe another version of the page. Never suspends.
   virtual std::optional<PageOutline> FindPageOutline(PageNumber) const { return std::nullopt; }
+  // A hint too: false if the two pages were in different B-trees when they were stored.
+  virtual bool MayShareTree(PageNumber, PageNumber) const { return true; }
   // Returns whether a wake pack is in flight, which will add cached pages and outlines. If so, the
   // function is called when the last one has arrived, on any worker. It must not suspend.
   virtual bool SubscribeToWakePacks(std::function<void()> /*handle_arrival*/) const {

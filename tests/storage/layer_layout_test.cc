@@ -133,6 +133,10 @@ SIMULATED_TEST(LayerLayoutTest, ScanOfAnImportedTreeFetchesOnlyThatTree) {
       EXPECT_EQ(database.MeasureColdRead(database.ListLeaves(root)) < 1.3,
                 order != LayerOrder::kPage);
     }
+    const SnapshotRef snapshot = database.pages->GetVisibleSnapshot();
+    const PageNumber leaf = database.ListLeaves(kSecondIndexRoot).back();
+    EXPECT_TRUE(snapshot->MayShareTree(kSecondIndexRoot, leaf));
+    EXPECT_EQ(snapshot->MayShareTree(kFirstIndexRoot, leaf), order == LayerOrder::kPage);
     if (order != LayerOrder::kPage) database.ExpectExactTrees();
     database.ExpectExactExport();
     // No provisional layer is left.

@@ -44,6 +44,13 @@ TEST_F(MemoryCacheTest, EvictsIdleTenants) {
   EXPECT_EQ(CountPages(99) + CountPages(100), 100);
 }
 
+TEST_F(MemoryCacheTest, FullCacheKeepsALargeNewPack) {
+  for (uint64_t database = 1; database <= 20; ++database) InsertPages(database, kCapacityEntries / 10);
+  const CacheKey key{.database_id = {0, 99}, .kind = CacheKind::kPack};
+  cache_.InsertEntry(key, {std::make_shared<int>()}, kCapacityEntries * kEntryBytes / 5);
+  EXPECT_TRUE(cache_.PeekEntry(key).data);
+}
+
 TEST_F(MemoryCacheTest, LimitsTransientEntriesToAnEighthOfTheCapacity) {
   InsertPages(1, 500);
   const size_t page_bytes = cache_.GetSizeBytes();

@@ -32,6 +32,9 @@ class CachedSnapshot final : public Snapshot {
   std::optional<PageOutline> FindPageOutline(PageNumber page_number) const override {
     return snapshot_->FindPageOutline(page_number);
   }
+  bool MayShareTree(PageNumber first_page, PageNumber second_page) const override {
+    return snapshot_->MayShareTree(first_page, second_page);
+  }
   bool SubscribeToWakePacks(std::function<void()> handle_arrival) const override {
     return snapshot_->SubscribeToWakePacks(std::move(handle_arrival));
   }

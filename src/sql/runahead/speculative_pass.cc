@@ -189,7 +189,9 @@ class SpeculativeHost final : public GuestHost {
     std::vector<PageNumber> page_numbers = ListEstimatedPages(
         kind, tolerance, {image.get(), GetUsableSize()}, estimate, kEstimatedPageOffset);
     page_numbers.push_back(estimate);
-    for (const PageNumber page_number : page_numbers) RequirePage(page_number);
+    for (const PageNumber page_number : page_numbers) {
+      if (connection_.snapshot.MayShareTree(parent, page_number)) RequirePage(page_number);
+    }
   }
 
   void RequirePage(PageNumber page_number) {

@@ -90,6 +90,14 @@ PageRef LayerSet::FindCachedPage(PageNumber page_number) const {
   return request->block ? DecodePage(*request, CachePolicy::kFill).value_or(nullptr) : nullptr;
 }
 
+bool LayerSet::MayShareTree(PageNumber first_page, PageNumber second_page) const {
+  PageLocator locator(*state_);
+  const std::optional<BlockRequest> first = locator.FindPage(first_page);
+  const std::optional<BlockRequest> second = locator.FindPage(second_page);
+  return !first || !second || !IsRootPage(first->GetTree()) || !IsRootPage(second->GetTree()) ||
+         first->GetTree() == second->GetTree();
+}
+
 Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& context) const {
   WakePacks* const packs = GetPacks();
   if (packs) packs->RecordRead(page_number);

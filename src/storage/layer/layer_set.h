@@ -24,6 +24,7 @@ class LayerSet {
   // These are as in Snapshot.
   Result<DecodedPage> ReadPage(PageNumber page_number, ReadContext& context) const;
   PageRef FindCachedPage(PageNumber page_number) const;
+  bool MayShareTree(PageNumber first_page, PageNumber second_page) const;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const;
 
   // Returns the images in the order of `page_numbers`.

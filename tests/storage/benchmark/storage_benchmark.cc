@@ -214,6 +214,7 @@ class Benchmark {
 
   void ScanPages(const Snapshot& snapshot, PageNumber page_count) {
     for (PageNumber i = 1; i <= page_count; ++i) {
+      context_.serial_miss_count = context_.round_count;
       snapshot.ReadPage(i, context_).value();
       if (i % 64 == 0) YieldFiber();  // As SQLite's progress handler does.
     }
