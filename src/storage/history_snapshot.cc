@@ -9,9 +9,9 @@ std::optional<PageOutline> HistorySnapshot::FindPageOutline(PageNumber page_numb
   return packs ? packs->FindOutline(page_number, page_size_) : std::nullopt;
 }
 
-bool HistorySnapshot::SubscribeToWakePacks(std::function<void()> handle_arrival) const {
+bool HistorySnapshot::SubscribeToWakePacks(const std::function<void()>& handle_arrival) const {
   WakePacks* const packs = generation_->GetLayers().GetPacks();
-  return packs && packs->SubscribeToArrival(0, std::move(handle_arrival));
+  return packs && packs->SubscribeToArrival(0, handle_arrival);
 }
 
 Status HistorySnapshot::ValidatePageNumber(PageNumber page_number) const {

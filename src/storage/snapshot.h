@@ -79,7 +79,7 @@ class Snapshot {
   virtual bool MayShareTree(PageNumber, PageNumber) const { return true; }
   // Returns whether a wake pack is in flight, which will add cached pages and outlines. If so, the
   // function is called when the last one has arrived, on any worker. It must not suspend.
-  virtual bool SubscribeToWakePacks(std::function<void()> /*handle_arrival*/) const {
+  virtual bool SubscribeToWakePacks(const std::function<void()>& /*handle_arrival*/) const {
     return false;
   }
 

@@ -36,8 +36,8 @@ struct StorageOptions {
   // times as much where `layer_index_bytes` requires that.
   size_t block_bytes = 16 * kKiB;
   LayerOrder layer_order = LayerOrder::kKey;
-  // The target for the indexes of one database's layers together. Every wake transfers them.
-  size_t layer_index_bytes = 768 * kKiB;
+  // The most that a layout may spend on one database's indexes. Every wake transfers them.
+  size_t layer_index_bytes = 1 * kMiB;
   // How a log record stores a changed page. Every node reads all encodings.
   PageEncoding page_encoding = PageEncoding::kXor;
   // Uncompressed size of the page range that one base layer covers.

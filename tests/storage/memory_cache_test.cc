@@ -45,7 +45,8 @@ TEST_F(MemoryCacheTest, EvictsIdleTenants) {
 }
 
 TEST_F(MemoryCacheTest, FullCacheKeepsALargeNewPack) {
-  for (uint64_t database = 1; database <= 20; ++database) InsertPages(database, kCapacityEntries / 10);
+  for (uint64_t database = 1; database <= 20; ++database)
+    InsertPages(database, kCapacityEntries / 10);
   const CacheKey key{.database_id = {0, 99}, .kind = CacheKind::kPack};
   cache_.InsertEntry(key, {std::make_shared<int>()}, kCapacityEntries * kEntryBytes / 5);
   EXPECT_TRUE(cache_.PeekEntry(key).data);

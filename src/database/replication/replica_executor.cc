@@ -35,8 +35,8 @@ class CachedSnapshot final : public Snapshot {
   bool MayShareTree(PageNumber first_page, PageNumber second_page) const override {
     return snapshot_->MayShareTree(first_page, second_page);
   }
-  bool SubscribeToWakePacks(std::function<void()> handle_arrival) const override {
-    return snapshot_->SubscribeToWakePacks(std::move(handle_arrival));
+  bool SubscribeToWakePacks(const std::function<void()>& handle_arrival) const override {
+    return snapshot_->SubscribeToWakePacks(handle_arrival);
   }
 
   Result<PageRef> ReadPage(PageNumber page_number, ReadContext& context) const override {

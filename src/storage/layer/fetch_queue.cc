@@ -100,6 +100,7 @@ class FetchQueue::Coalescer {
     NewFetch& last = new_fetches_.back();
     last.first_request_index = std::min(last.first_request_index, request_index_);
     if (policy_ == CachePolicy::kFill && request.page_number != 0 && requests_.size() > 1) {
+      queue_.prefetching_pages_.insert(request.page_number);
       last.fetch->predecoded_pages.push_back({request.page_number, request.block_number});
     }
   }
@@ -269,6 +270,11 @@ void FetchQueue::RequestBlocks(std::span<BlockRequest> requests, CachePolicy pol
   StartQueuedFetches(lane);
 }
 
+bool FetchQueue::IsPrefetching(PageNumber page_number) {
+  const std::lock_guard lock(mutex_);
+  return prefetching_pages_.contains(page_number);
+}
+
 bool FetchQueue::IsFull() {
   const std::lock_guard lock(mutex_);
   return GetLane(CachePolicy::kFill).queue.size() >= kMaxQueuedCount;
@@ -353,8 +359,13 @@ void FetchQueue::UnregisterFetch(const Fetch& fetch, std::vector<FetchRef>& repl
       replacements.push_back(entry->second);
     }
   }
+  for (const Fetch::Page& page : fetch.predecoded_pages) prefetching_pages_.erase(page.page_number);
   // An idle database keeps no large table.
-  if (fetches_.empty() && fetches_.capacity() > kWideRoundRequestCount) fetches_.rehash(0);
+  if (fetches_.empty() &&
+      fetches_.capacity() + prefetching_pages_.capacity() > kWideRoundRequestCount) {
+    fetches_.rehash(0);
+    prefetching_pages_.rehash(0);
+  }
 }
 
 void FetchQueue::CompleteFetch(Fetch& fetch, Fetch::Outcome outcome) {

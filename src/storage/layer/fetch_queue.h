@@ -2,6 +2,7 @@
 
 #include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <list>
@@ -43,6 +44,8 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
   FetchRef RequestIndex(const LayerHandle& layer, ReadContext& context);
   // `requests` are in the order in which they will be read, and may repeat a block.
   void RequestBlocks(std::span<BlockRequest> requests, CachePolicy policy, ReadContext& context);
+  // Whether the page is one of several that an incomplete fetch was requested for.
+  bool IsPrefetching(PageNumber page_number);
   // Whether so many fetches are queued that prefetches must be dropped.
   bool IsFull();
 
@@ -86,6 +89,7 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
   std::mutex mutex_;
   // The incomplete fetches that readers may join.
   absl::flat_hash_map<FetchKey, FetchRef> fetches_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<PageNumber> prefetching_pages_ ABSL_GUARDED_BY(mutex_);
   std::array<Lane, 2> lanes_ ABSL_GUARDED_BY(mutex_);
 };
 

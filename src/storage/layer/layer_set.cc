@@ -81,6 +81,8 @@ Result<PageRef> LayerSet::DecodePage(const BlockRequest& request, CachePolicy po
 
 PageRef LayerSet::FindCachedPage(PageNumber page_number) const {
   if (PageRef image = ReadPackedPage(page_number, CachePolicy::kFill)) return image;
+  // Each pass of runahead asks again for the pages that the earlier ones requested.
+  if (state_->queue->IsPrefetching(page_number)) return nullptr;
   PageLocator locator(*state_);
   std::optional<BlockRequest> request = locator.FindPage(page_number);
   if (!request) return nullptr;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <map>
 #include <numeric>
 
@@ -12,6 +13,8 @@ namespace {
 
 using Group = LayerLayout::Group;
 
+// A larger database gets less, because its interior pages take more of the tree pack.
+constexpr double kFullBudgetPageCount = 1 << 19;
 constexpr double kBitsPerBlockSize = 3;
 // Blocks grow by up to this factor to keep their sizes within a share of the index.
 constexpr size_t kMaxBlockGrowth = 4;
@@ -241,7 +244,9 @@ LayoutPolicy ChooseLayoutPolicy(const StorageOptions& options, uint32_t page_siz
   const auto count_pages = [&](size_t block_bytes) -> uint32_t {
     return std::bit_floor(std::clamp<size_t>(block_bytes, page_size, kMaxBlockBytes)) / page_size;
   };
-  const double bits_per_page = 8.0 * options.layer_index_bytes / std::max(database_page_count, 1U);
+  const double page_count = std::max(database_page_count, 1U);
+  const double bits_per_page = 8.0 * options.layer_index_bytes / page_count *
+                               std::min(1.0, std::sqrt(kFullBudgetPageCount / page_count));
   uint32_t pages_per_block = count_pages(options.block_bytes);
   while (kBitsPerBlockSize / pages_per_block > kMaxBlockSizeShare * bits_per_page &&
          pages_per_block < count_pages(kMaxBlockGrowth * options.block_bytes)) {
