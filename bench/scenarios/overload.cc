@@ -3,6 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "bench/core/hrana.h"
 #include "bench/core/workload.h"
 #include "bench/dataset/random.h"
@@ -86,11 +88,16 @@ class Overload {
     SleepFor(ToDuration(kDrainSeconds));
     const PhaseResult after = run_at_load("after", kNormalLoad, kPhaseSeconds);
     phases.JoinAll();
+    // The capacity falls when the cache becomes full, so it is measured on both sides.
+    const PhaseResult final_capacity =
+        RunPhase("final_capacity", {.concurrency = kCapacityConcurrency, .seconds = kPhaseSeconds});
 
     Json& headline = context_.report.sections["headline"];
     for (const RequestKind kind : {kRead, kCommit, kWake}) {
       headline[kKindNames[kind]] = {
-          {"goodput_ratio", overload.GetGoodput(kind) / capacity.GetGoodput(kind)},
+          {"goodput_ratio",
+           overload.GetGoodput(kind) /
+               std::midpoint(capacity.GetGoodput(kind), final_capacity.GetGoodput(kind))},
           {"overload_p99_ratio", overload.GetP99Ms(kind) / normal.GetP99Ms(kind)},
           {"after_p99_ratio", after.GetP99Ms(kind) / normal.GetP99Ms(kind)}};
     }
@@ -136,6 +143,8 @@ class Overload {
           {"p50_ms", GetQuantileMs(answered.latency, 0.5)},
           {"p99_ms", result.GetP99Ms(kind)},
           {"lateness_p99_ms", GetQuantileMs(answered.lateness, 0.99)},
+          {"mean_gets",
+           answered.timing.get_count / std::max<uint64_t>(1, answered.latency.GetCount())},
           {"refused", recorder.refused_count.load()},
           {"failed", recorder.failed_count.load()},
           {"unsent", recorder.unsent_count.load()},
@@ -175,6 +184,7 @@ class Overload {
       ++(response.HasError(ErrorCode::kOverloaded) ? recorder.refused_count
                                                    : recorder.failed_count);
     } else if (CheckPipelineResponse(response->body, operation.queries)) {
+      ReadPipelineHeaders(response->headers, outcome);
       recorder.answered.RecordOutcome(outcome);
     } else {
       ++recorder.wrong_count;

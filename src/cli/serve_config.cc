@@ -79,7 +79,7 @@ Status CheckRanges(const ServeConfig& config) {
                                  "memory_limit must be at least {} MiB",
                                  kMinMemoryLimitBytes / kMiB));
   RETURN_IF_ERROR(
-      CheckCondition(config.isolated_niceness <= 19, "isolated_niceness must be at most 19"));
+      CheckCondition(config.isolated_niceness <= 20, "isolated_niceness must be at most 20"));
   RETURN_IF_ERROR(ValidateName("node", node.node_id));
   RETURN_IF_ERROR(ValidateName("region", node.region));
   RETURN_IF_ERROR(

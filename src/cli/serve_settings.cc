@@ -109,7 +109,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_waiting_queries", database.max_waiting_queries, "Queries per node that wait for a wake, a hand-off, a takeover, a write lock or a low-priority thread."),
     BindSetting("admission_timeout", database.admission_timeout, "How long a query waits for a saturated thread. 0 starts every query at once.", kAllowZero),
     BindSetting("isolate_tenants", database.isolate_tenants, "Run a database that is over its CPU share on separate, low-priority threads."),
-    BindSetting("isolated_niceness", config.isolated_niceness, "Added to the nice value of those threads.", kAllowZero),
+    BindSetting("isolated_niceness", config.isolated_niceness, "Added to the nice value of those threads. 20 selects SCHED_IDLE.", kAllowZero),
     BindSetting("max_isolated_reads", database.max_isolated_reads, "Concurrent reads of one database that is over its CPU share."),
     BindSetting("max_bound_sessions", database.max_bound_sessions, "Sessions with a transaction or temporary objects."),
     BindSetting("prefetch_queued_writes", database.prefetch_queued_writes, "Release the write lock while a transaction waits for pages, so that concurrent writers fetch theirs in parallel."),

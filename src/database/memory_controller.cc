@@ -65,8 +65,11 @@ void MemoryController::AdjustMemoryUse() {
   const size_t max_cache_bytes = node_.options.storage.memory_cache_bytes;
   const size_t step_bytes = node_.options.memory_limit_bytes / 32;
   const size_t used_bytes = budget_.GetUsedBytes();
+  // Reserved memory is brief and, once resident, would count twice.
+  const size_t reserved_bytes = budget_.GetReservedBytes();
   size_t excess_bytes =
-      used_bytes - std::min(used_bytes, budget_.GetThresholdBytes(MemoryBudget::kReclaim));
+      used_bytes -
+      std::min(used_bytes, reserved_bytes + budget_.GetThresholdBytes(MemoryBudget::kReclaim));
   // A refused request has released its reservation, and its retry needs room.
   const bool has_refused = budget_.TakeRefusalFlag();
   if (excess_bytes == 0 && !has_refused) {
@@ -81,8 +84,8 @@ void MemoryController::AdjustMemoryUse() {
       std::min(cache_bytes - min_cache_bytes,
                has_refused ? 2 * step_bytes : std::min(excess_bytes, step_bytes));
   ResizeCache(cache_bytes - released_bytes);
-  // Reserved memory is brief and, once resident, counts twice. It puts no database to sleep.
-  excess_bytes -= std::min(excess_bytes, released_bytes + 2 * budget_.GetReservedBytes());
+  // Reserved memory puts no database to sleep.
+  excess_bytes -= std::min(excess_bytes, released_bytes + reserved_bytes);
   if (excess_bytes > 0)
     excess_bytes = ReclaimFromLargeHolders(excess_bytes, cache_capacity_bytes_ == min_cache_bytes);
   if (excess_bytes > 0) excess_bytes = CloseIdleConnections(excess_bytes);

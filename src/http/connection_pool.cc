@@ -34,7 +34,7 @@ void UpdateMovingMean(Duration& mean, Duration sample) {
 
 Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpRequest& request,
                                                                      TimePoint deadline) {
-  if (!request.is_bulk) RecordDemand(acquired_count_ + urgent_waiters_.size() + 1);
+  if (!request.is_bulk) RecordDemand(acquired_count_ + urgent_waiters_.GetLength() + 1);
   // Only a read can be sent again if the server has just closed the connection.
   if (Connection connection = TakeIdleConnection(/*must_probe=*/!request.IsRead())) {
     ++acquired_count_;
@@ -48,7 +48,7 @@ Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpR
   const TimePoint start_time = GetTime();
   auto& waiters = request.is_bulk ? bulk_waiters_ : urgent_waiters_;
   Waiter waiter;
-  waiters.push_back(waiter);
+  const auto position = waiters.PushValue(std::to_underlying(current_work_tag.tenant), &waiter);
   GrowPool();
   if (request.progress != nullptr) request.progress->is_waiting_for_connection = true;
   const std::stop_callback resume_on_stop(request.stop_token, [&] { waiter.fiber->Resume(); });
@@ -61,7 +61,7 @@ Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpR
     request.progress->connection_wait += wait;
   }
   if (waiter.result) return std::move(*waiter.result);
-  waiters.erase(waiters.iterator_to(waiter));
+  waiters.EraseValue(position);
   return MakeError(ErrorCode::kUnavailable, "{}",
                    request.stop_token.stop_requested() ? "cancelled"
                    : connect_start_times_.empty()
@@ -123,10 +123,10 @@ void ConnectionPool::AddConnection(Connection connection) {
 
 void ConnectionPool::CompleteFirstWaiter(Result<Connection> result) {
   const bool prefers_bulk =
-      ++completed_waiter_count_ % kBulkShareDivisor == 0 && !bulk_waiters_.empty();
-  auto& waiters = prefers_bulk || urgent_waiters_.empty() ? bulk_waiters_ : urgent_waiters_;
-  Waiter& waiter = waiters.front();
-  waiters.pop_front();
+      ++completed_waiter_count_ % kBulkShareDivisor == 0 && bulk_waiters_.GetLength() > 0;
+  auto& waiters =
+      prefers_bulk || urgent_waiters_.GetLength() == 0 ? bulk_waiters_ : urgent_waiters_;
+  Waiter& waiter = *waiters.PopValue();
   waiter.result.emplace(std::move(result));
   waiter.fiber->Resume();
 }
@@ -165,7 +165,7 @@ void ConnectionPool::GrowPool() {
 TimePoint ConnectionPool::StartConnects() {
   const size_t size = acquired_count_ + idle_connections_.size();
   const size_t target_size = std::min(GetTargetSize(), acquired_count_ + kMaxSpareCount);
-  const size_t missing_count = std::max(urgent_waiters_.size() + bulk_waiters_.size(),
+  const size_t missing_count = std::max(urgent_waiters_.GetLength() + bulk_waiters_.GetLength(),
                                         target_size - std::min(size, target_size));
   if (missing_count == 0) return kNoDeadline;
 
@@ -191,7 +191,7 @@ TimePoint ConnectionPool::StartConnects() {
   while (!is_covered(missing_count)) {
     TimePoint start_time = connect_refill_time_ -
                            min_interval * (static_cast<int64_t>(options_.max_connect_burst) - 1);
-    if (is_covered(urgent_waiters_.size()))
+    if (is_covered(urgent_waiters_.GetLength()))
       start_time = std::max(start_time, next_background_connect_time_);
     if (start_time > now) return std::min(start_time, next_stall_time);
     ConnectionCharge charge(options_.connection_budget);

@@ -2,10 +2,10 @@
 
 // Internal to the HTTP client.
 
-#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <list>
 
+#include "base/fair_queue.h"
 #include "http/client.h"
 #include "http/message_reader.h"
 #include "runtime/runtime.h"
@@ -67,15 +67,16 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   void Close();
 
  private:
-  struct Waiter : boost::intrusive::list_base_hook<
-                      boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+  struct Waiter {
     Fiber* fiber = &GetRuntime().GetCurrentFiber();
     std::optional<Result<Connection>> result;
   };
 
   Connection TakeIdleConnection(bool must_probe);
   void AddConnection(Connection connection);
-  bool HasWaiter() const { return !urgent_waiters_.empty() || !bulk_waiters_.empty(); }
+  bool HasWaiter() const {
+    return urgent_waiters_.GetLength() > 0 || bulk_waiters_.GetLength() > 0;
+  }
   void CompleteFirstWaiter(Result<Connection> result);
   void RecordDemand(size_t connection_count);
   size_t GetTargetSize() const;
@@ -98,8 +99,8 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   // Least recently used first.
   std::deque<Connection> idle_connections_;
   size_t acquired_count_ = 0;
-  boost::intrusive::list<Waiter> urgent_waiters_;
-  boost::intrusive::list<Waiter> bulk_waiters_;
+  FairQueue<Waiter*> urgent_waiters_;
+  FairQueue<Waiter*> bulk_waiters_;
   size_t completed_waiter_count_ = 0;
 
   // Of the connects in progress, oldest first.

@@ -67,11 +67,14 @@ class StackPool {
     stacks_.push_back(stack);
   }
 
-  // Unmaps a bounded number of the least recently used stacks.
+  // Unmaps a bounded number of the least recently used stacks. munmap can wait for a preempted
+  // thread, so it does not run on the worker.
   void TrimStacks() {
-    const auto end = stacks_.begin() + std::min<size_t>(stacks_.size() / 2, 64);
-    std::for_each(stacks_.begin(), end, UnmapStack);
+    if (stacks_.size() < kMinPoolCapacity) return;
+    const auto end = stacks_.begin() + kStacksPerMapping;
+    const std::vector<char*> unused_stacks(stacks_.begin(), end);
     stacks_.erase(stacks_.begin(), end);
+    RunBlocking([&] { std::ranges::for_each(unused_stacks, UnmapStack); });
   }
 
  private:

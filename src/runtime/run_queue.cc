@@ -22,9 +22,9 @@ struct ClassPolicy {
 // their work arrives a store round trip after their admission.
 constexpr std::array<ClassPolicy, kWorkClassCount> kPolicies{{
     {.weight = 32},
-    {.weight = 4, .max_wait = 250ms, .max_overload_wait = 40ms},
+    {.weight = 4, .max_wait = 500ms, .max_overload_wait = 40ms},
     {.weight = 8},
-    {.weight = 4, .max_wait = 250ms, .max_overload_wait = 60ms, .admission_interval = 2ms},
+    {.weight = 4, .max_wait = 500ms, .max_overload_wait = 60ms, .admission_interval = 2ms},
     {.weight = 2, .turn_duration = 0ms},
 }};
 
@@ -32,7 +32,7 @@ constexpr int kAdmissionBurstCount = 64;
 // With ready work of this many tenants, a class admits nothing. A few busy tenants cannot block it.
 constexpr size_t kMaxReadyTenantCount = 4;
 constexpr size_t kMaxRequestCount = 16384;
-constexpr Duration kOverloadDuration = 250ms;
+constexpr Duration kOverloadDuration = 2s;
 // What a lane may use in each round.
 constexpr Duration kLaneQuantum = 50us;
 // The kernel or a pause of the process can cause a longer time slice.

@@ -20,6 +20,8 @@ constexpr size_t kAttemptOverheadBytes = 16 * kKiB;
 constexpr size_t kMaxChargedBodyBytes = 512 * kKiB;
 // The latency of a larger transfer depends on its size more than on congestion.
 constexpr size_t kMaxSampledBodyBytes = 256 * kKiB;
+// Long queries get the CPU last. Their wait for it must not shrink the window of all others.
+constexpr Duration kMaxSampledSchedulingDelay = 500us;
 
 constexpr double kRetriesPerResponse = 0.2;
 constexpr double kMaxRetryBudget = 100;
@@ -111,8 +113,10 @@ void AttemptLimiter::ReleasePermit(const AttemptPermit& permit, const AttemptRep
   } else if (report.outcome == StoreOutcome::kOverloaded) {
     AttributeSlowDown(permit).RecordSlowDown(now);
   }
-  if (report.outcome == StoreOutcome::kTimeout ||
-      (IsDecided(report.outcome) && report.size_bytes <= kMaxSampledBodyBytes)) {
+  const bool was_starved =
+      permit.priority == kLongQuery && report.scheduling_delay > kMaxSampledSchedulingDelay;
+  if (!was_starved && (report.outcome == StoreOutcome::kTimeout ||
+                       (IsDecided(report.outcome) && report.size_bytes <= kMaxSampledBodyBytes))) {
     window_.RecordSample(now, {report.latency, report.scheduling_delay, permit.start_bytes},
                          bucket_pool_.GetInFlightBytes());
     bucket_pool_.SetWindowBytes(window_.GetWindowBytes());

@@ -76,8 +76,11 @@ bool PermitPool::HasCapacity(StorePriority priority) const {
                                  GetState(priority).attempts.size_bytes >= window_bytes_ / 2)) {
     return false;
   }
+  // After the window has shrunk, other requests do not wait for the excess of long queries.
+  const size_t long_bytes = GetState(kLongQuery).attempts.size_bytes;
+  const size_t excess_bytes = long_bytes - std::min(long_bytes, window_bytes_ / 2);
   return limited_attempts_.count < limit_.GetLimit() &&
-         limited_attempts_.size_bytes < window_bytes_;
+         limited_attempts_.size_bytes - excess_bytes < window_bytes_;
 }
 
 bool PermitPool::ShouldShed(const StoreContext& context) const {

@@ -372,7 +372,7 @@ TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
         const TimePoint start_time = GetTime();
         const auto result = ExecuteOn(cluster, std::to_string(index), kCountItems);
         EXPECT_TRUE(result ||
-                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 1300ms));
+                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 1550ms));
         refusal_count += !result;
         return Status();
       }));

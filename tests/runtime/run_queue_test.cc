@@ -93,7 +93,7 @@ TEST_F(RunQueueTest, OverloadedClassShortensItsWaitAndSparesTheOthers) {
   for (uint64_t tenant = 1; tenant <= 10; ++tenant) AddReady(kCommit, tenant);
   const auto& first = AddRequest(kCommit, 20);
   const auto& read = AddRequest(kRead, 20);
-  RunFor(200ms);
+  RunFor(450ms);
   EXPECT_EQ(read.admission, kGranted);
   EXPECT_EQ(first.admission, kUndecided);
   RunFor(60ms);

@@ -56,6 +56,16 @@ TEST_F(AttemptLimiterTest, QueriesDelayNoCommitAndStarveOnlyPrefetch) {
   });
 }
 
+TEST_F(AttemptLimiterTest, LongQueriesOfManyTenantsLeaveHalfOfThePermits) {
+  RunScenario([&] {
+    for (uint64_t tenant = 1; tenant <= 20; ++tenant) StartRequests(20, kLongQuery, tenant);
+    EXPECT_FALSE(limiter_.IsOverloaded());
+    StartRequests(4, kPrefetch, 100);
+    SleepFor(10ms);
+    EXPECT_EQ(done_counts_[100], 4);
+  });
+}
+
 TEST_F(AttemptLimiterTest, OneTenantNeitherFillsTheQueueNorDelaysAnother) {
   RunScenario([&] {
     StartRequests(2000, kQuery, 1);

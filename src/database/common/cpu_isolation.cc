@@ -13,10 +13,11 @@ constexpr Duration kRequestCpuTime = 100us;
 // A program that has been charged this much continues in WorkClass::kBackground. Many databases
 // that each stay within their own burst could otherwise delay all others.
 constexpr Duration kLongProgramCpuTime = 8ms;
-// A token bucket: a database may use a tenth of a core, in bursts of kBurstCpuTime.
-constexpr int kRepaymentFactor = 10;
-constexpr Duration kBurstCpuTime = 50ms;
-constexpr Duration kMaxIsolationDuration = 10s;
+// While the node's budget is exhausted, a program that has been charged this much isolates its
+// database until kMinIsolationDuration after it ends. With enough such databases, none would get
+// the time to exhaust its own budget.
+constexpr Duration kHeavyProgramCpuTime = 16ms;
+constexpr Duration kMinIsolationDuration = 500ms;
 
 bool IsOnLowPriorityWorker() {
   Runtime& runtime = GetRuntime();
@@ -111,9 +112,16 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
     const Duration cpu_time = GetRuntime().GetFiberCpuTime();
     if (cpu_time <= charged_cpu_time_) return;
     const Duration charge = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
-    isolation_.ChargeCpuTime(charge);
     total_charge_ += charge;
-    if (total_charge_ >= kLongProgramCpuTime) current_work_tag.work_class = WorkClass::kBackground;
+    const bool is_long = total_charge_ >= kLongProgramCpuTime;
+    if (is_long) current_work_tag.work_class = WorkClass::kBackground;
+    if (!isolation_.options_.isolate_tenants) return;
+    isolation_.budget_.ChargeCpuTime(charge);
+    const bool is_isolated = placement_ == Placement::kIsolated;
+    if (is_long && !is_isolated) isolation_.node_budget_.ChargeCpuTime(charge);
+    if (total_charge_ >= kHeavyProgramCpuTime &&
+        (is_isolated || isolation_.node_budget_.IsExhausted()))
+      isolation_.budget_.ExhaustUntil(GetTime() + kMinIsolationDuration);
   }
 
   CpuIsolation& isolation_;
@@ -182,16 +190,6 @@ Status CpuIsolation::AcquireReadPermit(const std::stop_token& stop_token) {
   return MakeError(ErrorCode::kOverloaded,
                    "the database is over its CPU share and already runs {} reads",
                    options_.max_isolated_reads);
-}
-
-void CpuIsolation::ChargeCpuTime(Duration cpu_time) {
-  if (!options_.isolate_tenants) return;
-  const TimePoint now = GetTime();
-  const std::lock_guard lock(mutex_);
-  const TimePoint previous = isolation_end_time_;
-  const TimePoint repaid_time =
-      std::max(previous, now - kBurstCpuTime * kRepaymentFactor) + cpu_time * kRepaymentFactor;
-  isolation_end_time_ = std::max(previous, std::min(repaid_time, now + kMaxIsolationDuration));
 }
 
 void CpuIsolation::WaitForTimeSlice() {

@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "database/api/options.h"
+#include "database/common/node_context.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -22,8 +22,10 @@ class CpuIsolation {
   // Must discard its connection if it fails.
   using ProgramFunction = absl::FunctionRef<Status(ExecutionContext&)>;
 
-  explicit CpuIsolation(const DatabaseOptions& options)
-      : options_(options), read_permits_(options.max_isolated_reads) {}
+  explicit CpuIsolation(const NodeContext& node)
+      : options_(node.options),
+        node_budget_(node.long_program_budget),
+        read_permits_(options_.max_isolated_reads) {}
 
   // Calls `function`, possibly on another worker. If the database becomes isolated before the call
   // has committed or streamed anything, the call fails and is repeated. The result sink always runs
@@ -31,10 +33,7 @@ class CpuIsolation {
   Status RunProgram(ProgramKind kind, ExecutionContext& context, const std::stop_token& stop_token,
                     ProgramFunction function);
 
-  bool IsIsolated() const {
-    const TimePoint end_time = isolation_end_time_;
-    return end_time != TimePoint::min() && GetTime() < end_time;
-  }
+  bool IsIsolated() const { return budget_.IsExhausted(); }
   // Returns a worker on which the database's programs run now, unless the caller's is one.
   std::optional<size_t> SelectOtherWorker() const;
 
@@ -44,13 +43,12 @@ class CpuIsolation {
   Status RunIsolated(ProgramKind kind, ExecutionContext& context, const std::stop_token& stop_token,
                      ProgramFunction function);
   Status AcquireReadPermit(const std::stop_token& stop_token);
-  void ChargeCpuTime(Duration cpu_time);
   // Gives the programs that cannot leave the shared workers one time slice at a time.
   void WaitForTimeSlice();
 
   const DatabaseOptions& options_;
-  // Written under `mutex_`.
-  std::atomic<TimePoint> isolation_end_time_ = TimePoint::min();
+  CpuBudget& node_budget_;
+  CpuBudget budget_{/*core_count=*/0.1};
   std::mutex mutex_;
   TimePoint next_slice_time_ = TimePoint::min();
   Semaphore read_permits_;

@@ -86,7 +86,7 @@ class alignas(64) DatabaseCopy {
   // It also tells the ledger the name of the database.
   ResourceCharge memory_charge_{Resource::kMemory};
   ConnectionPool connections_;
-  CpuIsolation isolation_{node_.options};
+  CpuIsolation isolation_{node_};
   std::atomic<TimePoint> last_use_time_ = GetTime();
   RequestCounter request_counter_;
 };

@@ -2,6 +2,7 @@
 
 #include "cluster/membership.h"
 #include "database/api/options.h"
+#include "database/common/cpu_budget.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
@@ -13,6 +14,8 @@ struct NodeContext {
   Membership& membership;
   StorageEngine& storage;
   DatabaseOptions options;
+  // What the long programs of all databases together may use of the shared workers.
+  mutable CpuBudget long_program_budget{0.2 * GetRuntime().GetSharedWorkerCount()};
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }

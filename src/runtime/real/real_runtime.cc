@@ -20,6 +20,11 @@ namespace {
 constexpr size_t kMinBlockingThreads = 8;
 constexpr size_t kSystemBlockingThreadCount = 4;
 
+// Selects SCHED_IDLE, which halves the delay that heavy tenants add to a point read. It is not the
+// default because a starved thread can then hold a lock for a second. Use it on nodes that always
+// have idle CPU time (journal/scheduler.md).
+constexpr int kIdleNiceness = 20;
+
 class RealRuntime final : public Runtime {
  public:
   explicit RealRuntime(const RealRuntimeOptions& options)
@@ -159,7 +164,12 @@ class RealRuntime final : public Runtime {
   }
 
   // On Linux the nice value belongs to the thread.
-  void LowerThreadPriority() const { setpriority(PRIO_PROCESS, 0, low_priority_nice_value_); }
+  void LowerThreadPriority() const {
+    setpriority(PRIO_PROCESS, 0, low_priority_nice_value_);
+    const sched_param parameters{};
+    if (options_.low_priority_niceness == kIdleNiceness)
+      sched_setscheduler(0, SCHED_IDLE, &parameters);
+  }
 
   const RealRuntimeOptions options_;
   const int low_priority_nice_value_ =

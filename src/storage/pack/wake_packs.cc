@@ -10,6 +10,7 @@
 namespace wakedb {
 namespace {
 
+constexpr Duration kPinDuration = 400ms;
 constexpr Duration kFetchTimeout = 5s;
 // Enough for the page limit and 20,000 layers.
 constexpr size_t kMaxDirectoryBytes = 512 * kKiB;
@@ -122,7 +123,7 @@ SharedBytes WakePacks::FindData(PackKind kind, const PackDirectory& directory) {
   const Slot& slot = slots_[kind];
   if (slot.directory.get() != &directory) return nullptr;
   // A pack loses its value as the database warms up, so it is never promoted.
-  return std::static_pointer_cast<const std::string>(cache_->PeekEntry(slot.data_key).data);
+  return slot.data.lock();
 }
 
 PackedBytes WakePacks::FindIndex(uint64_t fingerprint) {
@@ -210,6 +211,9 @@ void WakePacks::LoadPack(PackKind kind, std::string bytes) {
             {.database_id = GenerateUniqueId(), .kind = CacheKind::kPack}};
   const SharedBytes data = ShareBytes(std::move(pack->data));
   cache_->InsertEntry(slot.data_key, {data}, data->size());
+  slot.data = data;
+  // Scans of other databases can turn a small cache over before the first query has ended.
+  if (GetPendingFetchCount() > 0) SpawnFiber([data] { SleepFor(kPinDuration); }, WorkTag());
   slot.data_bytes = data->size();
   std::unique_lock lock(mutex_);
   std::swap(slots_[kind], slot);

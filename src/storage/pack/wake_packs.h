@@ -66,6 +66,7 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   struct Slot {
     std::shared_ptr<const PackDirectory> directory;
     CacheKey data_key;
+    std::weak_ptr<const std::string> data;
     // 0 after EvictIfIdle().
     size_t data_bytes = 0;
     bool needs_refetch = false;
