@@ -44,9 +44,17 @@ With layer format 2, passes were 26% of the mixed profile: two for each query th
 
 | Change | Mixed | Cold reads' p50 / p99 in ms, without and with | Kept |
 |---|---|---|---|
-| **5. At least 15 ms between an arrival and its pass, except for the last arrival** | -10% | 49 / 224, 47 / 214 | Yes |
+| **5. At least 15 ms between an arrival and its pass, except for the last arrival** | -10%, -3% | 49 / 224, 47 / 214; 48 / 210, 49 / 222 | Yes |
 | A lookup never runs a pass, even with an outline | -4%, -2% | 51 / 212, 55 / 233; 51 / 226, 53 / 226 | No |
 | Both | -9%, -12% | 51 / 237, 55 / 243; 54 / 241, 55 / 247 | |
+
+Page faults in the checkpoint's buffer were 6% of one saturated profile, so we kept several buffers per thread. That was dropped: with the new scheduler the
+faults were gone anyway, and both versions used 3.67 cores.
+
+## Result
+
+At `364e961`, which also has the scheduler and layer format 2, R1 costs 34, 39 and 36 µs per read in three runs. That is 16 to 23% more than the sandbox's parent
+and 22 to 26% more than release 0.1.0 beside it. At `d379ea4`, reads of one database cost 15% more than in that release, and commits 9 to 12% more.
 
 ## Statements that were compiled again
 
