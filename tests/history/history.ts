@@ -1,6 +1,28 @@
 // The record that the workload writes and the checker reads: one JSON event per line.
 // Times are milliseconds on the workload's monotonic clock.
 
+/** docs/guarantees.md defines each. */
+export type Guarantee =
+  | "durability"
+  | "single-writer"
+  | "prefix"
+  | "atomicity"
+  | "snapshot"
+  | "linearizability"
+  | "bounded-staleness"
+  | "min-token"
+  | "token-order"
+  | "session"
+  | "no-effect"
+  | "at-most-once"
+  | "existence"
+  | "error-contract"
+  | "copy-freshness"
+  | "integrity"
+  | "lifecycle"
+  | "revocation"
+  | "progress";
+
 export type Transport = "pipeline" | "cursor" | "websocket";
 
 export interface RequestError {
@@ -58,7 +80,8 @@ interface OperationFields {
 /** It is acknowledged if it has a `state`, which is the state that it produced. */
 export interface Write extends OperationFields {
   type: "write";
-  source: Transport;
+  /** A driver reports neither `token` nor `servedBy`. */
+  source: Transport | "driver";
   form: "autocommit" | "batch" | "interactive";
   writeId: number;
   /** False if nothing that could commit it to `database` was sent or executed. */
@@ -82,7 +105,28 @@ export interface Administration extends OperationFields {
   type: "sleep" | "move" | "verify";
 }
 
-export type Operation = Write | Read | Administration;
+/** A statement that rewrites pages or changes the schema, and keeps the `State`. */
+export interface Maintenance extends OperationFields {
+  type: "maintenance";
+  sql: string;
+}
+
+export type Operation = Write | Read | Administration | Maintenance;
+
+/** A request and response of a client that has its own model. It explains an `Assertion`. */
+export interface Exchange {
+  type: "exchange";
+  database: string;
+  details: object;
+}
+
+/** Such a client's comparison of a response with its model. */
+export interface Assertion extends Omit<Exchange, "type"> {
+  type: "assertion";
+  guarantee: Guarantee;
+  name: string;
+  isPassed: boolean;
+}
 
 /** Whether `node` served a write and a read of `database` after the faults ended. */
 export interface Recovery {
@@ -99,7 +143,7 @@ export interface FinalLog {
   writeIds: number[];
 }
 
-export type HistoryEvent = Operation | Recovery | FinalLog;
+export type HistoryEvent = Operation | Exchange | Assertion | Recovery | FinalLog;
 
 export function isOperation(event: HistoryEvent): event is Operation {
   return "start" in event;

@@ -11,15 +11,12 @@ import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { REQUIRED_COUNTERS } from "./checker/coverage.js";
 import { checkHistoryFile } from "./checker/report.js";
-import { SETTINGS, startCluster } from "./faults/cluster.js";
+import { SETTINGS, setUpAuthentication, startCluster } from "./faults/cluster.js";
 import { FaultDriver } from "./faults/driver.js";
-import { ENVIRONMENT_FAULTS, NODE_FAULTS } from "./faults/faults.js";
+import { ENVIRONMENT_FAULTS, NODE_FAULTS, upgradeNode } from "./faults/faults.js";
 import { spawnChild } from "./faults/server-process.js";
 import { parseCount, Random } from "./support.js";
 import { HostileWorkload } from "./workload/hostile-workload.js";
-
-const ALL_FAULTS = { ...NODE_FAULTS, ...ENVIRONMENT_FAULTS };
-const DATABASES = ["history-0", "history-1", "history-2", "history-3"];
 
 const { values: flags, positionals: workloadFlags } = parseArgs({
   allowPositionals: true,
@@ -27,31 +24,74 @@ const { values: flags, positionals: workloadFlags } = parseArgs({
     binary: { type: "string", default: "build/release/wakedb" },
     seed: { type: "string", default: "1" },
     "duration-s": { type: "string", default: "0" },
+    "database-count": { type: "string", default: "4" },
     settings: { type: "string", default: "default" },
-    faults: { type: "string", default: Object.keys(ALL_FAULTS).join() },
-    "skip-fault": { type: "string" },
+    "node-flag": { type: "string", multiple: true, default: [] },
+    "previous-binary": { type: "string" },
+    "minio-binary": { type: "string" },
+    "store-profile": { type: "string", default: "express" },
+    sessions: { type: "boolean", default: false },
+    lifecycle: { type: "boolean", default: false },
+    faults: { type: "string" },
+    "skip-fault": { type: "string", multiple: true, default: [] },
     overlap: { type: "boolean", default: false },
     "hostile-database-count": { type: "string", default: "0" },
     "expect-violation": { type: "string" },
   },
 });
 const durationMs = parseCount(flags, "duration-s") * 1000;
+const databases = Array.from(
+  { length: parseCount(flags, "database-count") },
+  (_, index) => `history-${index}`,
+);
 const hostileDatabases = Array.from(
   { length: parseCount(flags, "hostile-database-count") },
   (_, index) => `hostile-${index}`,
 );
+assert(
+  !flags.lifecycle || hostileDatabases.length === 0,
+  "--lifecycle excludes hostile databases, whose clients send no token",
+);
 const settings = SETTINGS[flags.settings];
 assert(settings, `unknown --settings ${flags.settings}`);
-const nodeFlags = hostileDatabases.length > 0 ? [...settings, "--fault-functions=true"] : settings;
-const faultNames = flags.faults.split(",").filter((name) => name && name !== flags["skip-fault"]);
-for (const name of faultNames) assert(name in ALL_FAULTS, `unknown fault ${name}`);
+const previousBinary = flags["previous-binary"];
+const minioBinary = flags["minio-binary"];
+// Each round of faults upgrades three nodes.
+const upgradeFaults = previousBinary ? ["upgrade-1", "upgrade-2", "upgrade-3"] : [];
+const nodeFaults = {
+  ...NODE_FAULTS,
+  ...Object.fromEntries(upgradeFaults.map((name) => [name, upgradeNode])),
+};
+const allFaults = { ...nodeFaults, ...ENVIRONMENT_FAULTS };
+const skippedFaults = [
+  ...flags["skip-fault"],
+  // Retention and revocation depend on wall clocks.
+  ...(flags.lifecycle ? ["clock-jump"] : []),
+  ...(minioBinary ? ["store-faulty", "store-full-disk"] : []),
+];
+const faultNames = (flags.faults?.split(",") ?? Object.keys(allFaults)).filter(
+  (name) => name && !skippedFaults.includes(name),
+);
+for (const name of faultNames) assert(name in allFaults, `unknown fault ${name}`);
 const hasFaults = faultNames.length > 0;
 
 const directory = await mkdtemp(join(tmpdir(), "wakedb-history-"));
 const historyPath = join(directory, "history.jsonl");
 console.log(`seed ${flags.seed}; a failed run leaves its history and logs in ${directory}`);
-const useFakeClock = faultNames.includes("clock-jump");
-const cluster = await startCluster({ binary: flags.binary, directory, nodeFlags, useFakeClock });
+const cluster = await startCluster({
+  binary: flags.binary,
+  previousBinary,
+  minioBinary,
+  storeProfile: flags["store-profile"],
+  directory,
+  nodeFlags: [
+    ...(flags.lifecycle ? setUpAuthentication(flags.binary, directory) : ["--insecure-dev"]),
+    ...settings,
+    ...(hostileDatabases.length > 0 ? ["--fault-functions=true"] : []),
+    ...flags["node-flag"].map((flag) => `--${flag}`),
+  ],
+  useFakeClock: faultNames.includes("clock-jump"),
+});
 for (const { name, url } of cluster.nodes) console.log(name, url);
 
 const urls = cluster.nodes.map(({ url }) => url);
@@ -67,9 +107,12 @@ const workload = spawnChild([
   `--seed=${flags.seed}`,
   "--duration-s=0",
   "--database-prefix=history",
-  `--database-count=${DATABASES.length}`,
+  `--database-count=${databases.length}`,
   // A sleep or move can refuse requests too.
   ...(hasFaults ? [] : ["--admin-interval-ms=0"]),
+  ...(flags.sessions ? ["--sessions"] : []),
+  ...(hostileDatabases.length > 0 ? ["--traps"] : []),
+  ...(flags.lifecycle ? [`--private-key-file=${join(directory, "jwt-private.pem")}`] : []),
   ...workloadFlags,
   ...urls,
 ]);
@@ -86,11 +129,11 @@ function logEvent(message: string): void {
 }
 
 const drivers = await Promise.all(
-  (flags.overlap ? [NODE_FAULTS, ENVIRONMENT_FAULTS] : [ALL_FAULTS]).map(async (faults, index) => {
+  (flags.overlap ? [nodeFaults, ENVIRONMENT_FAULTS] : [allFaults]).map(async (faults, index) => {
     const driver = new FaultDriver(
       cluster,
       new Random(`${flags.seed}/${index}`),
-      DATABASES,
+      databases,
       logEvent,
     );
     await driver.runFaults(
@@ -108,11 +151,14 @@ await Promise.all(servers.map((server) => server.stop("SIGKILL")));
 
 const expectedViolation = flags["expect-violation"];
 const features = hasFaults ? Object.keys(REQUIRED_COUNTERS) : ["sql", "replicas"];
+features.push(...(["sessions", "lifecycle"] as const).filter((name) => flags[name]));
 const { violations, counters, isPassed } = await checkHistoryFile(
   historyPath,
   expectedViolation ? [] : features,
 );
 const failures = servers.flatMap(({ crashes }) => crashes);
+if (cluster.nodes.some(({ binary }) => binary !== flags.binary))
+  failures.push("the run ended before every node was upgraded");
 if (hostileDatabases.length > 0) failures.push(...hostileWorkload.reportFailures());
 if (!expectedViolation && !isPassed) failures.push("the history has violations or lacks coverage");
 if (expectedViolation) {

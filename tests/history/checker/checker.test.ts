@@ -4,13 +4,14 @@ import {
   CONNECTION_FAILED,
   EMPTY_RESULT,
   extendHash,
+  type Guarantee,
   type HistoryEvent,
   type Read,
   type RequestError,
   type State,
   type Write,
 } from "../history.js";
-import { checkHistory, type Guarantee } from "./checker.js";
+import { checkHistory } from "./checker.js";
 import { countCoverage, findMissingCoverage } from "./coverage.js";
 
 const database = "test";
@@ -203,6 +204,11 @@ testHistory(
   ["progress"],
   [{ type: "recovery", database, node: "node", isRecovered: false }],
 );
+for (const isPassed of [true, false]) {
+  testHistory(`an assertion with isPassed=${isPassed}`, isPassed ? [] : ["revocation"], [
+    { type: "assertion", database, guarantee: "revocation", name: "test", isPassed, details: {} },
+  ]);
+}
 testHistory(
   "a database without a final log",
   ["progress"],

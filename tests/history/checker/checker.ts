@@ -3,6 +3,7 @@
 
 import {
   extendHash,
+  type Guarantee,
   type HistoryEvent,
   isLinearizable,
   isOperation,
@@ -12,26 +13,6 @@ import {
 } from "../history.js";
 import { classifyError } from "./errors.js";
 import { groupByKeys, type Observation, Timeline } from "./timeline.js";
-
-/** docs/guarantees.md defines each. */
-export type Guarantee =
-  | "durability"
-  | "single-writer"
-  | "prefix"
-  | "atomicity"
-  | "snapshot"
-  | "linearizability"
-  | "bounded-staleness"
-  | "min-token"
-  | "token-order"
-  | "session"
-  | "no-effect"
-  | "at-most-once"
-  | "existence"
-  | "error-contract"
-  | "copy-freshness"
-  | "integrity"
-  | "progress";
 
 export interface Violation {
   guarantee: Guarantee;
@@ -50,8 +31,11 @@ export function checkHistory(events: HistoryEvent[]): Violation[] {
   const finalLogs = new Map<string, number[]>();
   for (const event of events) {
     if (event.type === "final") finalLogs.set(event.database, event.writeIds);
-    else if (event.type !== "recovery") checkResponse(event, reportViolation);
-    else if (!event.isRecovered) reportViolation("progress", "no service after the faults", event);
+    if (isOperation(event)) checkResponse(event, reportViolation);
+    if (event.type === "recovery" && !event.isRecovered)
+      reportViolation("progress", "no service after the faults", event);
+    if (event.type === "assertion" && !event.isPassed)
+      reportViolation(event.guarantee, `assertion "${event.name}" failed`, event);
   }
   const operationsByDatabase = groupByKeys(events.filter(isOperation), ({ database }) => [
     database,
@@ -83,7 +67,8 @@ function checkResponse(operation: Operation, reportViolation: ReportViolation): 
   if (operation.type === "read" && (operation.integrity ?? "ok") !== "ok") {
     reportViolation("integrity", "an export fails integrity_check", operation);
   }
-  if (state && !isCopy(operation) && !(token && servedBy)) {
+  const isFromDriver = operation.type === "write" && operation.source === "driver";
+  if (state && !isCopy(operation) && !isFromDriver && !(token && servedBy)) {
     reportViolation("token-order", "a SQL response lacks its token or its server", operation);
   }
   if (!error) return;

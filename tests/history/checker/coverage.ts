@@ -27,6 +27,12 @@ export const REQUIRED_COUNTERS: Record<string, string[]> = {
   faults: ["write refused", "write unknown"],
 };
 
+/** The same for the clients that a flag of the workload adds. */
+const OPTIONAL_COUNTERS: Record<string, string[]> = {
+  sessions: ["write driver interactive"],
+  lifecycle: ["assertion a purge is final"],
+};
+
 function listCounters(operation: Operation): string[] {
   const { type, error } = operation;
   if (error)
@@ -34,6 +40,7 @@ function listCounters(operation: Operation): string[] {
   if (type === "write") {
     return [operation.state ? `write ${operation.source} ${operation.form}` : "write rolled back"];
   }
+  if (type === "maintenance") return [`maintenance ${operation.sql.split(" ", 2).join(" ")}`];
   if (type !== "read") return [type];
   const { source, servedBy, hintCarrier = "" } = operation;
   if (source === "fork" && operation.token) return ["fork at token"];
@@ -49,7 +56,8 @@ function listCounters(operation: Operation): string[] {
 export function countCoverage(events: HistoryEvent[]): Map<string, number> {
   const counters = new Map<string, number>();
   for (const event of events) {
-    for (const name of isOperation(event) ? listCounters(event) : [event.type]) {
+    const eventName = event.type === "assertion" ? `assertion ${event.name}` : event.type;
+    for (const name of isOperation(event) ? listCounters(event) : [eventName]) {
       counters.set(name, (counters.get(name) ?? 0) + 1);
     }
   }
@@ -58,7 +66,7 @@ export function countCoverage(events: HistoryEvent[]): Map<string, number> {
 
 export function findMissingCoverage(counters: Map<string, number>, features: string[]): string[] {
   return features.flatMap((feature) => {
-    const names = REQUIRED_COUNTERS[feature];
+    const names = REQUIRED_COUNTERS[feature] ?? OPTIONAL_COUNTERS[feature];
     if (!names) throw new Error(`unknown feature ${feature}`);
     return names.filter((name) => !counters.has(name));
   });

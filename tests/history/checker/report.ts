@@ -31,5 +31,9 @@ export async function checkHistoryFile(path: string, features: string[]) {
   console.log(
     `${operations.length} operations in ${Math.round(durationMs / 1000)} s, ${violations.length} violations`,
   );
-  return { violations, counters, isPassed: violations.length === 0 && missingCoverage.length === 0 };
+  return {
+    violations,
+    counters,
+    isPassed: violations.length === 0 && missingCoverage.length === 0,
+  };
 }

@@ -2,9 +2,10 @@ import { cp, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Random, sendHttpRequest } from "../support.js";
-import { getRegion, STORE_NAME, STORE_PROFILE } from "./cluster.js";
+import { getRegion } from "./cluster.js";
 import type { Fault } from "./driver.js";
 import type { ServerProcess } from "./server-process.js";
+import { STORE_NAME } from "./stores.js";
 
 /** Faults that stop a node. One can overlap with one of `ENVIRONMENT_FAULTS`. */
 export const NODE_FAULTS: Record<string, Fault> = {
@@ -60,7 +61,7 @@ export const ENVIRONMENT_FAULTS: Record<string, Fault> = {
   "store-faulty": async ({ cluster }) => {
     await setStoreProfile(cluster.store, "faulty");
     await sleep(8000);
-    await setStoreProfile(cluster.store, STORE_PROFILE);
+    await setStoreProfile(cluster.store, cluster.options.storeProfile);
   },
   "store-full-disk": (driver) => fillDisks([driver.cluster.store], driver.waitRandomTime),
   "full-disk": (driver) => fillDisks(driver.cluster.nodes, driver.waitRandomTime),
@@ -72,6 +73,15 @@ export const ENVIRONMENT_FAULTS: Record<string, Fault> = {
       await sleep(300);
     }
   },
+};
+
+/** Replaces the previous release on one node, after a drain or a crash. */
+export const upgradeNode: Fault = async ({ cluster: { nodes, options }, random }) => {
+  const node = random.drawPermutation(nodes).find(({ binary }) => binary !== options.binary);
+  if (!node) return;
+  await node.stop(random.drawElement(["SIGTERM", "SIGKILL"]));
+  node.binary = options.binary;
+  await node.start();
 };
 
 function createPeerPartition(

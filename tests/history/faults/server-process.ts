@@ -16,7 +16,10 @@ export interface ServerOptions {
   url: string;
   readinessPath: string;
   dataDirectory: string;
-  command: string[];
+  /** Environment variables, as NAME=VALUE. */
+  variables?: string[];
+  binary: string;
+  arguments: string[];
   /** The path of the library built from monotonic_timers.cc. It enables `setClockOffset`. */
   timerLibrary?: string;
 }
@@ -28,19 +31,22 @@ export class ServerProcess {
   readonly dataDirectory: string;
   /** Describes each exit that the fault driver did not cause. */
   readonly crashes: string[] = [];
+  /** The executable of the next start. */
+  binary: string;
   private child?: ChildProcess;
   private stopSignal?: NodeJS.Signals;
 
   constructor(private readonly options: ServerOptions) {
     this.name = options.name;
     this.url = options.url;
+    this.binary = options.binary;
     this.dataDirectory = options.dataDirectory;
     mkdirSync(this.dataDirectory, { recursive: true });
     this.setClockOffset(0);
   }
 
   async start(): Promise<void> {
-    const { command, timerLibrary = "", readinessPath } = this.options;
+    const { variables = [], timerLibrary = "", readinessPath } = this.options;
     const fakeClockVariables = [
       `LD_PRELOAD=${timerLibrary}:/usr/$LIB/faketime/libfaketimeMT.so.1`,
       `FAKETIME_TIMESTAMP_FILE=${this.dataDirectory}.clock`,
@@ -53,7 +59,9 @@ export class ServerProcess {
       "env",
       "--ignore-signal=XFSZ",
       ...(timerLibrary ? fakeClockVariables : []),
-      ...command,
+      ...variables,
+      this.binary,
+      ...this.options.arguments,
     ]);
     for (const output of [child.stdout, child.stderr]) {
       output.pipe(createWriteStream(`${this.dataDirectory}.log`, { flags: "a" }));

@@ -7,6 +7,11 @@ import type { Administration, Read } from "../history.js";
 import type { Random } from "../support.js";
 import type { Endpoint } from "./endpoint.js";
 import { HttpStream } from "./http-stream.js";
+import {
+  buildLargeTableStatements,
+  drawMaintenanceStatement,
+  LARGE_TABLE_ERRORS_QUERY,
+} from "./large-table.js";
 import type { Recorder } from "./recorder.js";
 import { buildStateQuery, decodeState, SCHEMA_STATEMENTS, WRITE_IDS_QUERY } from "./schema.js";
 import { decodeResult, findError } from "./sql-client.js";
@@ -26,6 +31,8 @@ export class AdminClient {
     private readonly endpoints: Endpoint[],
     private readonly recorder: Recorder,
     private readonly random: Random,
+    /** The size of each database's large table. 0 omits the table. */
+    private readonly largeRowCount: number,
   ) {}
 
   async listRegions(): Promise<string[]> {
@@ -38,9 +45,20 @@ export class AdminClient {
   /** Idempotent. Returns whether the database and its schema exist. */
   async createDatabase(database: string, region: string): Promise<boolean> {
     const { fields } = await this.sendRequest("PUT", database, "", { primary_region: region });
-    const error = findError(await this.executeBatch(database, SCHEMA_STATEMENTS));
+    let error = findError(await this.executeBatch(database, SCHEMA_STATEMENTS));
+    for (const sql of this.largeRowCount > 0 ? buildLargeTableStatements(this.largeRowCount) : [])
+      error ??= findError(await this.executeBatch(database, [sql]));
     if (error) console.error(`creating ${database} failed:`, fields.error ?? error);
     return !error;
+  }
+
+  async runMaintenance(database: string): Promise<void> {
+    const sql = drawMaintenanceStatement(this.random, this.largeRowCount);
+    const endpoint = this.drawEndpoint();
+    const start = performance.now();
+    const error = findError(await this.executeBatch(database, [sql], endpoint));
+    const fields = { database, node: endpoint.url, start, end: performance.now(), error };
+    this.recorder.recordEvent({ type: "maintenance", sql, ...fields });
   }
 
   async sleepDatabase(database: string): Promise<void> {
@@ -82,7 +100,9 @@ export class AdminClient {
   /** Returns the write ids in the export, if it succeeded. A fork passes its `creation`. */
   async exportDatabase(database: string, creation?: Read): Promise<number[] | undefined> {
     const { fields, body } = await this.sendRequest("GET", database, "/export");
-    const { writeIds, ...contents }: ExportContents = fields.error ? {} : await inspectExport(body);
+    const { writeIds, ...contents }: ExportContents = fields.error
+      ? {}
+      : await inspectExport(body, this.largeRowCount > 0);
     const read: Read = creation ?? { type: "read", source: "export", ...fields };
     this.recorder.recordEvent({ ...read, ...contents, error: fields.error });
     return writeIds;
@@ -92,8 +112,8 @@ export class AdminClient {
     return this.random.drawElement(this.endpoints);
   }
 
-  private executeBatch(database: string, statements: string[]) {
-    const stream = new HttpStream(this.drawEndpoint(), database, "pipeline");
+  private executeBatch(database: string, statements: string[], endpoint = this.drawEndpoint()) {
+    const stream = new HttpStream(endpoint, database, "pipeline");
     return stream.executeStatements(statements, { isConditional: true, isLast: true });
   }
 
@@ -116,11 +136,12 @@ export class AdminClient {
 type ExportContents = Pick<Read, "state" | "integrity"> & { writeIds?: number[] };
 
 /** Reads an exported file with the `sqlite3` command, which shares no code with the server's VFS. */
-async function inspectExport(contents: Buffer): Promise<ExportContents> {
+async function inspectExport(contents: Buffer, hasLargeTable: boolean): Promise<ExportContents> {
   const directory = await mkdtemp(join(tmpdir(), "wakedb-export-"));
   const path = join(directory, "export.db");
-  const integrityQuery =
-    "SELECT replace(group_concat(integrity_check), char(10), ' ') FROM pragma_integrity_check";
+  const integrityQuery = `SELECT replace(group_concat(integrity_check), char(10), ' ') FROM (
+    SELECT * FROM pragma_integrity_check
+    ${hasLargeTable ? `UNION ALL ${LARGE_TABLE_ERRORS_QUERY}` : ""})`;
   const queries = [integrityQuery, buildStateQuery(50), WRITE_IDS_QUERY];
   try {
     await writeFile(path, contents);

@@ -28,7 +28,7 @@ export class HttpStream implements Stream {
   private baton: string | null = null;
 
   constructor(
-    readonly endpoint: Endpoint,
+    public endpoint: Endpoint,
     readonly database: string,
     readonly transport: "pipeline" | "cursor",
   ) {}

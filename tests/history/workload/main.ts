@@ -1,11 +1,13 @@
 // Runs the workload against existing nodes and writes a history. See docs/history-checker.md.
 
-import { randomUUID } from "node:crypto";
+import { createPrivateKey, randomUUID } from "node:crypto";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { parseCount } from "../support.js";
 import { Endpoint } from "./endpoint.js";
+import { ROWS_PER_MEBIBYTE } from "./large-table.js";
 import { Recorder } from "./recorder.js";
 import { Workload } from "./workload.js";
 
@@ -20,11 +22,17 @@ const { values: flags, positionals: urls } = parseArgs({
     "think-time-ms": { type: "string", default: "15" },
     "admin-interval-ms": { type: "string", default: "2500" },
     "recovery-timeout-s": { type: "string", default: "60" },
+    sessions: { type: "boolean", default: false },
+    traps: { type: "boolean", default: false },
+    "private-key-file": { type: "string" },
+    "large-table-mib": { type: "string", default: "0" },
+    "overload-client-count": { type: "string", default: "0" },
   },
 });
 if (urls.length === 0) throw new Error("expected at least one node URL as an argument");
 
 const durationMs = parseCount(flags, "duration-s") * 1000;
+const privateKeyPath = flags["private-key-file"];
 const recorder = new Recorder(flags.output);
 const workload = new Workload(
   {
@@ -37,6 +45,11 @@ const workload = new Workload(
     thinkTimeMs: parseCount(flags, "think-time-ms"),
     adminIntervalMs: parseCount(flags, "admin-interval-ms"),
     recoveryTimeoutMs: parseCount(flags, "recovery-timeout-s") * 1000,
+    useSessionClients: flags.sessions,
+    useTraps: flags.traps,
+    privateKey: privateKeyPath ? createPrivateKey(readFileSync(privateKeyPath)) : undefined,
+    largeRowCount: parseCount(flags, "large-table-mib") * ROWS_PER_MEBIBYTE,
+    overloadClientCount: parseCount(flags, "overload-client-count"),
   },
   recorder,
 );

@@ -1,9 +1,14 @@
+import type { KeyObject } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { classifyError } from "../checker/errors.js";
 import type { Freshness } from "../history.js";
 import { Random, waitUntil } from "../support.js";
 import { AdminClient } from "./admin-client.js";
+import { runDriverTransaction } from "./driver-client.js";
 import type { Endpoint } from "./endpoint.js";
 import { HttpStream } from "./http-stream.js";
+import { LifecycleClient } from "./lifecycle-client.js";
+import { LoadBalancedStream } from "./load-balanced-stream.js";
 import type { Recorder } from "./recorder.js";
 import { SqlClient, type TokenChain } from "./sql-client.js";
 import { createSessionId } from "./stream.js";
@@ -18,11 +23,23 @@ export interface WorkloadOptions {
   /** The mean delay between two administration requests on one database. 0 disables them. */
   adminIntervalMs: number;
   recoveryTimeoutMs: number;
+  /** Adds real drivers and load-balanced streams. */
+  useSessionClients: boolean;
+  /** Lets their transactions trap. The nodes need `fault_functions`. */
+  useTraps: boolean;
+  /** Adds lifecycle clients, which sign their tokens with it. */
+  privateKey?: KeyObject;
+  /** If positive, adds the large table and its maintenance. */
+  largeRowCount: number;
+  /** Clients per database that send CPU-bound reads without a delay. */
+  overloadClientCount: number;
 }
 
 /** Permits any replica, so that only the session constrains the read. */
 const UNBOUNDED: Freshness = { maxStalenessMs: 3_600_000 };
 const STALENESS_BOUNDS_MS = [0, 20, 100, 500, 3000];
+
+const LIFECYCLE_CLIENTS_PER_DATABASE = 4;
 
 type Action = (client: SqlClient) => Promise<boolean>;
 
@@ -37,7 +54,7 @@ export class Workload {
     private readonly recorder: Recorder,
   ) {
     this.random = new Random(options.seed);
-    this.admin = new AdminClient(options.endpoints, recorder, this.random);
+    this.admin = new AdminClient(options.endpoints, recorder, this.random, options.largeRowCount);
   }
 
   async createDatabases(): Promise<void> {
@@ -59,6 +76,7 @@ export class Workload {
         this.runTokenChain(database),
         this.runTokenChain(database),
         ...this.options.endpoints.flatMap((endpoint) => this.startClients(endpoint, database)),
+        ...this.startOptionalClients(database),
       ]),
     );
   }
@@ -120,6 +138,73 @@ export class Workload {
           (await client.readState(UNBOUNDED, true)),
       ),
     ];
+  }
+
+  private startOptionalClients(database: string): Promise<void>[] {
+    const { random, recorder, options } = this;
+    const { endpoints, privateKey, thinkTimeMs, useTraps } = options;
+    const clients: Promise<void>[] = [];
+    const startLoops = (count: number, meanDelayMs: number, action: () => Promise<void>) => {
+      const runLoop = async () => {
+        while (!this.isStopped) {
+          await action();
+          await this.waitRandomTime(meanDelayMs);
+        }
+      };
+      clients.push(...Array.from({ length: count }, runLoop));
+    };
+    if (options.useSessionClients) {
+      startLoops(2, 20 * thinkTimeMs, () =>
+        runDriverTransaction(random.drawElement(endpoints), database, recorder, random, useTraps),
+      );
+      startLoops(3, thinkTimeMs, () => this.runLoadBalancedStream(database));
+    }
+    if (privateKey) {
+      startLoops(LIFECYCLE_CLIENTS_PER_DATABASE, 0, () => {
+        const client = new LifecycleClient(endpoints, this.regions, privateKey, recorder, random);
+        return client.runCycles(database, () => this.isStopped);
+      });
+    }
+    if (options.largeRowCount > 0)
+      startLoops(1, 100 * thinkTimeMs, () => this.admin.runMaintenance(database));
+    startLoops(options.overloadClientCount, 0, () => this.runCpuBoundRead(database));
+    return clients;
+  }
+
+  private async runLoadBalancedStream(database: string): Promise<void> {
+    const stream = new LoadBalancedStream(this.options.endpoints, database, this.random);
+    const client = new SqlClient(stream, this.recorder, this.random);
+    while (!this.isStopped) {
+      const isSuccess = await (this.random.drawBoolean(0.1)
+        ? client.runInteractiveWrite(this.random.drawBoolean(0.8) ? "COMMIT" : "ROLLBACK")
+        : this.random.drawBoolean(0.3)
+          ? client.runReadTransaction()
+          : client.readState(UNBOUNDED, false));
+      if (!isSuccess && !(await stream.rollBackTransaction())) break;
+      await this.waitRandomTime(this.options.thinkTimeMs);
+    }
+    await stream.close();
+  }
+
+  private async runCpuBoundRead(database: string): Promise<void> {
+    const rowCount = this.random.drawElement([3000, 30_000, 1_000_000]);
+    const sql = `WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT ${rowCount})
+      SELECT max(n) FROM s`;
+    const endpoint = this.random.drawElement(this.options.endpoints);
+    const stream = new HttpStream(endpoint, database, "pipeline");
+    const { results } = await stream.executeStatements([sql], { isLast: true });
+    const { row, error } = results[0] ?? {};
+    this.recorder.recordEvent({
+      type: "assertion",
+      database,
+      guarantee: error ? "error-contract" : "prefix",
+      name: `CPU-bound read ${error?.code ?? "answered"}`,
+      isPassed: error
+        ? ["refused", "unknown"].includes(classifyError(error))
+        : row?.[0] === rowCount,
+      details: { rowCount, row, error },
+    });
+    if (error) await this.waitRandomTime(100);
   }
 
   private async runClient(
