@@ -1,3 +1,4 @@
+#include "sandbox/guest/abi.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -90,6 +91,30 @@ TEST(OptimisticWrite, OpenTransactionHoldsTheLockWhenItsResultsLeave) {
       EXPECT_EQ(QueryInteger(cluster, "SELECT total FROM counter"), 101);
     });
   }
+}
+
+TEST(OptimisticWrite, GuestThatSkipsTheExclusiveLockCannotCommitOnAStaleBase) {
+  TestClusterOptions options = MakeColdOptions();
+  options.database.sql.fault_functions = true;
+  RunWithCluster(options, [&](TestCluster& cluster) {
+    CreateColdDatabase(cluster);
+    DelayLayerReads(cluster, 1s);
+    Lsn concurrent_lsn = 0;
+    TaskGroup tasks;
+    tasks.SpawnTask([&] {
+      SleepFor(50ms);
+      concurrent_lsn = cluster.ExecuteSql("us-0", {kIncrement}).value().response.token.lsn;
+    });
+    // The offset is past the last page. It depends on the cold row, so the calls follow the miss.
+    const std::string sql = fmt::format(
+        "INSERT INTO counter SELECT 0 FROM items WHERE id = 997 AND "
+        "fault_call_host({}, 0, fault_copy(randomblob(4096)), 4096, 8192 * length(value)) + "
+        "fault_call_host({}, 0, 0, 0, length(value)) < 0",
+        std::to_underlying(kHostWriteFile), std::to_underlying(kHostCommitFile));
+    ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql("us-0", {sql}));
+    EXPECT_EQ(result.response.token.lsn, concurrent_lsn + 1);
+    EXPECT_EQ(QueryInteger(cluster, "SELECT total FROM counter"), 1);
+  });
 }
 
 TEST(OptimisticWrite, QueuedWritersShareTheFetchOfFreePages) {

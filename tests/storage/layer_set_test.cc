@@ -24,6 +24,19 @@ SIMULATED_TEST(LayerSetTest, IncompleteLookupDoesNotCacheAnOlderLayer) {
   EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
 }
 
+// The handler belongs to a request, which can end before its prefetch does.
+SIMULATED_TEST(LayerSetTest, PrefetchThatWaitsForAnIndexDoesNotCallTheWaitHandler) {
+  ModeledPageStore database;
+  OpenWithSparseLayer(database);
+  database.store.latency = 10ms;
+  int call_count = 0;
+  ReadContext context{.deadline = kNoDeadline, .handle_wait = [&] { ++call_count; }};
+  database.pages->GetVisibleSnapshot()->PrefetchPages(std::array{5U}, context);
+  SleepFor(1s);
+  EXPECT_TRUE(database.pages->GetVisibleSnapshot()->FindCachedPage(5));
+  EXPECT_EQ(call_count, 0);
+}
+
 SIMULATED_TEST(LayerSetTest, RepeatedLookupSkipsTheIndexesOfNewerLayers) {
   ModeledPageStore database;
   OpenWithSparseLayer(database);

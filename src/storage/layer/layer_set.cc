@@ -169,13 +169,15 @@ void LayerSet::PrefetchPages(std::span<const PageNumber> page_numbers, ReadConte
   if (unlocated_pages.empty()) return;
   // The caller sees the fetches of their indexes and blocks as one request.
   ++context.request_count;
-  SpawnFiber([state = state_, page_numbers = std::move(unlocated_pages), context]() mutable {
-    const std::function<void()> handle_completion = std::exchange(context.handle_completion, {});
+  // The fiber can outlive the caller, so it must not copy `context.handle_wait`.
+  SpawnFiber([state = state_, page_numbers = std::move(unlocated_pages),
+              late_context = ReadContext{context.deadline, context.priority},
+              handle_completion = context.handle_completion]() mutable {
     PageLocator late_locator(*state);
     // The read that needs one of the pages reports any error.
-    if (auto late_requests = late_locator.LocatePages(page_numbers, context)) {
-      state->queue->RequestBlocks(*late_requests, CachePolicy::kFill, context);
-      std::ignore = WaitForBlocks(*state->queue, *late_requests, CachePolicy::kFill, context);
+    if (auto late_requests = late_locator.LocatePages(page_numbers, late_context)) {
+      state->queue->RequestBlocks(*late_requests, CachePolicy::kFill, late_context);
+      std::ignore = WaitForBlocks(*state->queue, *late_requests, CachePolicy::kFill, late_context);
     }
     if (handle_completion) handle_completion();
   });
