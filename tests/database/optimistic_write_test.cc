@@ -120,8 +120,8 @@ TEST(OptimisticWrite, GuestThatSkipsTheExclusiveLockCannotCommitOnAStaleBase) {
 TEST(OptimisticWrite, QueuedWritersShareTheFetchOfFreePages) {
   constexpr size_t kInsertCount = 60;
   RunWithCluster(MakeColdOptions(), [&](TestCluster& cluster) {
-    CreateColdDatabase(cluster, {"CREATE TABLE files AS SELECT randomblob(3000000) AS content",
-                                 "DELETE FROM files"});
+    CreateColdDatabase(cluster,
+                       {"CREATE TABLE files(content)", "DELETE FROM items WHERE id % 5 = 0"});
     size_t waiting_count = 0;
     ASSERT_OK(cluster.ExecuteSql("us-0", {"INSERT INTO files VALUES (randomblob(40000))"}));
     ASSERT_OK(RunConcurrently(kInsertCount, kInsertCount, [&](size_t) -> Status {
