@@ -68,6 +68,8 @@ The first 5 s still build a backlog of about 1 s: some 75 serial page misses, pr
 
 ## A cold working set
 
+[Optimistic writes](optimistic-writes.md) have replaced this design.
+
 A page miss under the write lock stalls the whole queue for one GET. Now each transaction that missed lets the next 32 waiters run once on a private
 connection and write set, which only fills the cache. One that misses there does the same, so this stops by itself below one miss in 32.
 
