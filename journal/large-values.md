@@ -31,11 +31,12 @@ Three limits apply at 100 MB/s:
 | Both, with a tail of 256 MiB | 60, 68 |
 | **Both, and no base layers in such a flush**, 5 cores | 62–84 in six runs |
 | The same on a 500 MB database | 77 on one guest; 101 and 103 on the other, in its fastest period |
-EXTRA
+| The same for 20,000 values instead of 10 s, on 2 GB | 78 |
+| With `admission_timeout = 0`; also with a tail of 256 MiB | 78; 92 |
 
 Doubling the tail gained nothing at first. A flush that crossed a 64 MiB boundary wrote everything after it as one base layer, and a full one takes 1.4 s.
 A flush of 60 MB now takes 0.4 to 0.6 s. When it frees the tail, the waiting writers finish together, and admission refuses up to 3% of their next requests.
-Those clients then wait for a second.
+Those clients then wait for a second, which doubles the p99 but does not lower the rate. The limit stays at 128 MiB, because a takeover must read the tail.
 
 **A wrong turn.** Any page that kept less than an eighth of its content was first stored as an image, because the XOR of unrelated contents does not compress.
 But an image cannot be undone, so a reader one commit behind needed a GET, which a test noticed. Now only pages from the free list become images.

@@ -37,6 +37,7 @@ Without those two, every waiting transaction would repeat the same merge. They w
 | (The same with `isolate_tenants = false`) | 566 | 0.48 |
 | The queue of an isolated database stays on one low-priority worker, which its other writes avoid. This run also had the new scheduler. | 769 | 0.59 |
 | Final code, four other runs | 575–697 | 0.40–0.63 |
+| The same for 20,000 updates instead of 10 s | 834 | 0.67 |
 
 **The first guess was wrong.** The rows' misses were not the main cost for FTS5. A trace of the waits under the lock had 221 reads of leaves (6.7 s) and
 13 reads of previous page images (0.4 s), all inside commits. The former were merges of old segments, one leaf at a time: runahead predicted none.
