@@ -8,7 +8,8 @@ interleave with others fetched a median 12 times its own bytes. Any other order 
 ## Design
 
 Layers still cover ranges of page numbers, so the compaction policy, forks, restores and the rule that validates wake packs are unchanged. Only the order within a layer is free.
-The map is exact, is part of the layer's index, and travels in the tree pack. Each property has a price in bits per page, and a writer buys what fits in `layer_index_bytes` (768 KiB) per database:
+The map is exact, is part of the layer's index, and travels in the tree pack. Each property has a price in bits per page, and a writer buys what fits in `layer_index_bytes` per database.
+That was 768 KiB in the tables below, and is now 1 MiB, shrinking above 2 GB to a third at 20 GB.
 
 | Property | Bits per page |
 |---|---|
@@ -104,13 +105,16 @@ After `--history-writes 150000`, in flushes of 5,000:
 - **Page frames in 16 KiB blocks** cut the layer bytes of a `shop` wake from 0.24 to 0.09 MB, and the decoding of a miss from 62 to 8 µs.
 - **Grouping by tree** is nearly all of the gain for scans. It halves the layer GETs of `wide` (22 to 13).
 - **Overflow pages after their leaf** remove a dependent round: W4 of `documents` falls from 465 to 305 ms, and W1's p99 from 290 to 160.
-- **Key order** gains little in these benchmarks. It lowers the worst scan, and makes a range one GET in each layer, which pays only for ranges of more pages than there are layers.
+- **Key order** gains little in these tables. It lowers the worst scan, and makes a range one GET in each layer, which pays only for ranges of more pages than there are layers.
 
 ## Wrong guesses and costs
 
 - **Grouping was expected to help wakes, and it slows most of them.** The index adds 2 to 10 ms of transfer to the first round. In page order, rows that were inserted together
   also share a block across tables, so an order's leaf often brought its items. Losing that costs W4 of `shop` 25 ms. `layer_order = "page"` restores both for a fleet that never scans.
-- **Key order for the large table of `uuid`** needs 1 MiB of index, so the default leaves that table in page order. UUIDKEY
+- **Key order for the large table of `uuid`** did not fit in 768 KiB. With 1 MiB on real processes at 104 wakes/s, its range takes 69 GETs instead of 533 and a median 297 ms
+  instead of 479, and a wake 64 GETs instead of 80 for 0.8 MB more. An earlier pair of runs, limited by page faults, favoured the smaller index.
+- **Transfers are slower.** For 2 GB on 8 cores and a store without latency, an import takes 9 s instead of 4.5, an export 3.2 s instead of 2.7, and a verification 3.9 s instead of 1.8.
+  Rewriting three layers at once gained under a tenth, and was removed.
 - **A smaller tree pack** (300 KiB, with outlines for exact pages) saved 0.7 MB per `shop` wake on real processes, but took 51 GETs instead of 29 and 12.1 ms of CPU instead of 10.2.
 
 ## Not built
@@ -121,6 +125,6 @@ After `--history-writes 150000`, in flushes of 5,000:
 
 ## Open
 
-- At 20 GB the budget is 1.2 bits per page, so blocks have 16 pages and the largest trees stay interleaved. A database that grew keeps the larger indexes of its early layers.
+- At 20 GB the budget is 0.5 bits per page, so blocks have 16 pages and the largest trees stay interleaved. A database that grew keeps the larger indexes of its early layers.
 - A scan of a tree with many superseded pages also fetches those in its blocks: up to 2.6 times its bytes above.
 - Nothing rewrites a layer only to change its layout. Pages that come from a layer of version 1 without their ancestors are grouped by the shape of their records.

@@ -11,7 +11,6 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kCompressionTaskBytes = kMaxBlockBytes;
-constexpr double kMaxUnlabelledShare = 0.02;
 
 }  // namespace
 
@@ -74,8 +73,7 @@ bool LayerBuilder::HasUnlabelledPages() const {
   const auto is_unlabelled = [&](const PageSummary& page) {
     return labeler_.FindTree(page.page_number) == TreeId::kUnknown;
   };
-  return policy_.order != LayerOrder::kPage &&
-         std::ranges::count_if(summaries_, is_unlabelled) > kMaxUnlabelledShare * summaries_.size();
+  return policy_.order != LayerOrder::kPage && std::ranges::any_of(summaries_, is_unlabelled);
 }
 
 // A page that joins a tree changes its parent too. A changed page without a changed parent is

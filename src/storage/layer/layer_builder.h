@@ -21,7 +21,7 @@ class LayerBuilder {
   bool IsEmpty() const { return summaries_.empty(); }
   // Knows the trees of all pages so far, including those of earlier layers.
   const TreeLabeler& GetLabeler() const { return labeler_; }
-  // Whether the layer would be grouped by tree, but the trees of many of its pages are unknown.
+  // Whether the layer would be grouped by tree, but the tree of one of its pages is unknown.
   bool HasUnlabelledPages() const;
 
   void AppendBatch(const PageBatch& batch);

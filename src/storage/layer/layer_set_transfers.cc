@@ -105,22 +105,37 @@ class PageStreamer {
     return {};
   }
 
+  // The frames of the result are valid while `requests` have their blocks.
+  Result<PageBatch> DecodeBatch(std::span<BlockRequest> requests) {
+    RETURN_IF_ERROR(WaitForBlocks(*snapshot_.queue, requests, CachePolicy::kBypass, context_));
+    PageBatch batch;
+    ASSIGN_OR_RETURN(batch.images, DecodeInParallel(requests, page_size_));
+    for (const BlockRequest& request : requests) {
+      const BlockReader reader(request.layer->info->id, *request.layer->index, *request.block);
+      batch.page_numbers.push_back(request.page_number);
+      batch.frames.push_back(reader.FindFrame(request.page_number));
+      batch.tree_ids.push_back(request.GetTree());
+    }
+    return batch;
+  }
+
+  // Decodes each batch while the previous one is consumed.
   Status ConsumeOldestChunk() {
     Chunk& chunk = chunks_.front();
-    for (std::span<BlockRequest> remaining = chunk.requests; !remaining.empty();) {
-      const auto requests = remaining.first(std::min(remaining.size(), pages_per_batch_));
-      remaining = remaining.subspan(requests.size());
-      RETURN_IF_ERROR(WaitForBlocks(*snapshot_.queue, requests, CachePolicy::kBypass, context_));
-      PageBatch batch{.is_last = chunk.is_last && remaining.empty()};
-      ASSIGN_OR_RETURN(batch.images, DecodeInParallel(requests, page_size_));
-      for (const BlockRequest& request : requests) {
-        const BlockReader reader(request.layer->info->id, *request.layer->index, *request.block);
-        batch.page_numbers.push_back(request.page_number);
-        batch.frames.push_back(reader.FindFrame(request.page_number));
-        batch.tree_ids.push_back(request.GetTree());
-      }
+    const size_t page_count = chunk.requests.size();
+    const auto get_requests = [&](size_t begin) {
+      return std::span(chunk.requests)
+          .subspan(begin, std::min(pages_per_batch_, page_count - begin));
+    };
+    Result<PageBatch> next_batch = DecodeBatch(get_requests(0));
+    for (size_t begin = 0; begin < page_count; begin += pages_per_batch_) {
+      ASSIGN_OR_RETURN(PageBatch batch, std::exchange(next_batch, PageBatch()));
+      const size_t end = begin + pages_per_batch_;
+      batch.is_last = chunk.is_last && end >= page_count;
+      TaskGroup decoder;
+      if (end < page_count) decoder.SpawnTask([&] { next_batch = DecodeBatch(get_requests(end)); });
       RETURN_IF_ERROR(consumer_(batch));
-      for (BlockRequest& request : requests) request.block = nullptr;
+      for (BlockRequest& request : get_requests(begin)) request.block = nullptr;
       YieldFiber();
     }
     chunks_.pop_front();
