@@ -384,7 +384,8 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
       return InterceptOperator(machine, instruction) ?: CountOffsetRows(machine, instruction);
     case OP_ResultRow:
       if (machine == running_statement) return next;
-      if (!HasUnknownRegister(machine, p1, p2)) return NULL;
+      // That of a blob handle declares no column.
+      if (!HasUnknownRegister(machine, p1, MAX(1, p2))) return NULL;
       incomplete_statement = machine;
       MarkDependentRead();
       return next;
