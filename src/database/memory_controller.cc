@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "runtime/disk.h"
 #include "runtime/time_slicer.h"
+#include "sandbox/linear_memory.h"
 
 namespace wakedb {
 namespace {
@@ -23,6 +24,9 @@ constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
 // Below the limit of sandbox/linear_memory.cc, which also counts pooled memories.
 constexpr size_t kMaxSqlConnectionCount = 23'000;
 constexpr size_t kTargetSqlConnectionCount = kMaxSqlConnectionCount * 3 / 4;
+// Pooled memories of the sandbox that each adjustment frees.
+constexpr size_t kRoutineUnmapCount = 4;
+constexpr size_t kUrgentUnmapCount = 256;
 constexpr Duration kDiskSampleInterval = 1s;
 
 }  // namespace
@@ -48,6 +52,8 @@ void MemoryController::StartFibers() {
     for (;; SleepFor(kAdjustmentInterval)) {
       if (limit_bytes > 0) AdjustMemoryUse();
       LimitConnectionCount();
+      TrimLinearMemoryPool(budget_.IsAbove(MemoryBudget::kCacheGrowth) ? kUrgentUnmapCount
+                                                                       : kRoutineUnmapCount);
       if (const size_t count = primaries_.GetPrimaryCount(); count > target_count)
         SleepIdleCopies(count - target_count, /*includes_replicas=*/false);
     }

@@ -17,7 +17,8 @@ namespace {
 constexpr size_t kReservedBytes = 4 * kGiB + 16 * kMiB;
 // Each takes two of the 65,530 mappings that Linux allows a process by default.
 constexpr size_t kMaxMemoryCount = 24'000;
-constexpr size_t kMaxPooledCount = 64;
+// The connections that go idle between two trims in a wake storm.
+constexpr size_t kMaxPooledCount = 2048;
 // Enough for a full page cache, so that most instances never change their mapping.
 constexpr size_t kMinAccessibleBytes = 4 * kMiB;
 // What a short query touches. It stays resident in the pool.
@@ -42,8 +43,6 @@ size_t GetAccessibleBytes(size_t used_bytes) {
 
 void AllowAccess(char* data, size_t start, size_t end) {
   WAKEDB_CHECK(mprotect(data + start, end - start, PROT_READ | PROT_WRITE) == 0);
-  // Page faults otherwise take most of the time of a statement with large values.
-  madvise(data + start, end - start, MADV_HUGEPAGE);
 }
 
 void DiscardPages(char* data, size_t start, size_t end) {
@@ -62,15 +61,32 @@ char* MapMemory() {
   return nullptr;
 }
 
+void UnmapMemory(char* data) {
+  munmap(data, kReservedBytes);
+  --memory_count;
+}
+
+char* TakePooledMemory() {
+  MemoryPool& pool = GetPool();
+  const std::lock_guard lock(pool.mutex);
+  if (pool.memories.empty()) return nullptr;
+  char* const data = pool.memories.back();
+  pool.memories.pop_back();
+  return data;
+}
+
 }  // namespace
 
-Result<LinearMemory> LinearMemory::CreateMemory() {
-  MemoryPool& pool = GetPool();
-  if (const std::lock_guard lock(pool.mutex); !pool.memories.empty()) {
-    char* const data = pool.memories.back();
-    pool.memories.pop_back();
-    return LinearMemory(data);
+void TrimLinearMemoryPool(size_t count) {
+  for (; count > 0; --count) {
+    char* const data = TakePooledMemory();
+    if (data == nullptr) return;
+    UnmapMemory(data);
   }
+}
+
+Result<LinearMemory> LinearMemory::CreateMemory() {
+  if (char* const data = TakePooledMemory()) return LinearMemory(data);
   if (char* const data = ++memory_count <= kMaxMemoryCount ? MapMemory() : nullptr)
     return LinearMemory(data);
   return MakeError(ErrorCode::kOverloaded,
@@ -91,8 +107,7 @@ LinearMemory::~LinearMemory() {
       return;
     }
   }
-  munmap(data_, kReservedBytes);
-  --memory_count;
+  UnmapMemory(data_);
 }
 
 void LinearMemory::GrowTo(size_t size_bytes) {

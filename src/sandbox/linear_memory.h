@@ -39,4 +39,7 @@ class LinearMemory {
   size_t used_bytes_ = kGuestStackBytes;
 };
 
+// Unmaps up to `count` of the memories that wait for reuse.
+void TrimLinearMemoryPool(size_t count);
+
 }  // namespace wakedb

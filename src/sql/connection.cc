@@ -9,12 +9,10 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kIdleStatementCacheBytes = 64 * kKiB;
-// An instance's memory never shrinks, so one without session state is replaced: after it has
-// exceeded the first size for that long, and when it is idle with more than the second size unused.
+// An instance's memory never shrinks, so one without session state is replaced after it has
+// exceeded this size for this long.
 constexpr size_t kMaxRetainedBytes = 8 * kMiB;
 constexpr Duration kMaxOversizeDuration = 2s;
-constexpr size_t kMaxIdleUnusedBytes = 256 * kKiB;
 constexpr size_t kTypicalStepResultBytes = 384;
 // A message can quote a value, and errors are exempt from the result size limit.
 constexpr size_t kMaxErrorMessageBytes = 1 * kKiB;
@@ -88,16 +86,6 @@ class SqliteConnection final : public Connection {
   }
 
   bool IsReusable() const override { return !state_ || !state_->pragmas.HasReplacedLike(); }
-
-  void ReleaseMemory() override {
-    if (!state_) return;
-    state_->statements.TrimTo(kIdleStatementCacheBytes);
-    Instance& instance = state_->host.GetInstance();
-    const size_t used_bytes = instance.CallGuest(kGuestReleaseMemory);
-    if ((instance.IsStopped() || GetMemoryBytes() > used_bytes + kMaxIdleUnusedBytes) &&
-        !IsBoundToSession())
-      state_ = std::nullopt;
-  }
 
   size_t GetMemoryBytes() const override {
     return state_ ? state_->host.GetInstance().GetMemoryBytes() : 0;

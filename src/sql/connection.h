@@ -110,9 +110,6 @@ class Connection {
   // For an unbound connection: whether another session would observe nothing of the earlier ones.
   virtual bool IsReusable() const = 0;
 
-  // Frees SQLite's cached pages and most prepared statements of an idle connection. Never suspends.
-  virtual void ReleaseMemory() = 0;
-
   // Heap memory that SQLite holds for this connection.
   virtual size_t GetMemoryBytes() const = 0;
 };

@@ -40,7 +40,6 @@ void RunDifferentialTest(uint64_t seed, const std::string& file_settings) {
     ASSERT_OK(CompareResults(program, reference.ExecuteProgram(program), actual))
         << "seed " << seed << ", program " << index;
     ASSERT_FALSE(session.connection->IsBoundToSession());
-    if (GenerateRandom() % 20 == 0) session.connection->ReleaseMemory();
     if (seed % 2 == 0 && GenerateRandom() % 3 == 0) database.DropCache();
     if (GenerateRandom() % 50 == 0) {
       ASSERT_OK(database.FlushTail());

@@ -351,6 +351,19 @@ SQL_TEST(RunaheadTest, ContinuesALongStatementFromItsMiss) {
   EXPECT_LE(actual.round_count, 4);
 }
 
+// Each segment's window grows geometrically.
+SQL_TEST(RunaheadTest, PrefetchesTheLeavesOfAFullTextMerge) {
+  TestDatabase database(GetTestFile(), kPageSize, MakePageGranularOptions(kPageSize));
+  database.StoreWakePacks();
+  database.DropCache();
+  TestSession session(database);
+  const Measurement actual =
+      MeasureProgram(session, MakeProgram({"INSERT INTO search(search) VALUES ('optimize')"}));
+  EXPECT_EQ(actual.results.at(0).error_message, "");
+  EXPECT_GT(actual.get_count, 200);
+  EXPECT_LE(actual.round_count, 2 * std::bit_width(actual.get_count));
+}
+
 SQL_TEST(RunaheadTest, DoesNotRefetchEvictedPages) {
   StorageOptions options = MakePageGranularOptions(kPageSize);
   options.memory_cache_bytes = 512 * kKiB;

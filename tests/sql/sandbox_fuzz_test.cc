@@ -271,7 +271,6 @@ TEST(SandboxFuzzTest, HostileGuestAndPagesHarmNoOtherDatabase) {
           other_lock.ReleasePermit();
           failure_count += !is_usable;
           if (!is_usable) break;
-          if (fuzz_case.DrawInteger(4) == 0) session.connection->ReleaseMemory();
         }
         EXPECT_TRUE(!session.is_read_only || database.GetHeadLsn() == initial_lsn);
       }

@@ -276,10 +276,11 @@ TEST(SandboxTest, EndlessCallOutsideAProgramDiscardsTheInstance) {
   RunOnRealRuntime({.worker_count = 1}, [] {
     TestDatabase database;
     TestSession session(database, kFaultOptions);
-    session.RunScript(fmt::format("SELECT fault_loop_after({})", int{kGuestReleaseMemory}));
-    session.connection->ReleaseMemory();
-    EXPECT_EQ(session.connection->GetMemoryBytes(), 0);
-    EXPECT_EQ(session.QueryValue("SELECT 1"), Value(1));
+    session.RunSql(fmt::format("SELECT fault_loop_after({})", int{kGuestPrepare}));
+    // The connection compiles this setting before the program starts.
+    session.state.pragmas = {{"query_only", "1"}};
+    EXPECT_ERROR(session.TryProgram(MakeProgram({"SELECT 1"})), ErrorCode::kInternal,
+                 "endless call");
   });
 }
 

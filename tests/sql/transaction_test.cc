@@ -198,15 +198,13 @@ SQL_TEST(CacheTest, ChecksIntegrityOfTheCurrentFullTextIndex) {
   }
 }
 
-SQL_TEST(CacheTest, ReleasesIdleMemory) {
+SQL_TEST(CacheTest, ReplacesAnOversizedInstanceAndBoundsItsStatements) {
   TestDatabase database;
   TestSession session(database);
   session.RunScript("CREATE TABLE t AS SELECT zeroblob(5000000) a");
   SleepFor(1min);
   for (int index = 0; index < 5000; ++index) session.RunSql(fmt::format("SELECT {} FROM t", index));
   EXPECT_LT(session.connection->GetMemoryBytes(), 3 * kMiB);
-  session.connection->ReleaseMemory();
-  EXPECT_LT(session.connection->GetMemoryBytes(), 256 * kKiB);
 }
 
 SQL_TEST(FileFormatTest, KeepsThePageSize) {

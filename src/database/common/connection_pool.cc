@@ -61,7 +61,6 @@ void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, b
     if (!connection) return;
   }
   const std::lock_guard lock(mutex_);
-  is_trimmed_ = false;
   if (has_committed) {
     has_committed_since_trim_ = true;
     connection.swap(last_writer_);
@@ -84,15 +83,8 @@ void ConnectionPool::TrimConnections() {
     slot.is_hot = std::exchange(slot.read_count, 0) >= kHotReadCount;
     if (slot.is_hot || !slot.connection) continue;
     connections_.insert(connections_.begin() + unused_count_++, std::move(slot.connection));
-    is_trimmed_ = false;
   }
   uses_slots_ = read_count >= kHotReadCount;
-  if (is_trimmed_ || connections_.empty()) return;
-  if (unused_count_ == connections_.size()) {
-    --unused_count_;
-    connections_.back()->ReleaseMemory();
-    is_trimmed_ = true;
-  }
   const auto unused_end = connections_.begin() + unused_count_;
   std::move(connections_.begin(), unused_end, std::back_inserter(unused));
   connections_.erase(connections_.begin(), unused_end);

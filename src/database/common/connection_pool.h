@@ -33,10 +33,10 @@ class ConnectionPool {
   // `connection` must not be bound to a session.
   void ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed = false);
 
-  // Closes the connections that were not needed since the previous call. The last one stays open,
-  // without its caches, so that the next query does not parse the schema.
+  // Closes the connections that were not needed since the previous call. The next wakes reuse their
+  // memory, which costs less than page faults on new memory (journal/sqlite-sandbox.md).
   void TrimConnections();
-  // Closes the shared connections, including the last one. Returns the size of their memory.
+  // Closes the shared connections. Returns the size of their memory.
   size_t CloseConnections();
 
  private:
@@ -72,7 +72,6 @@ class ConnectionPool {
   bool has_committed_since_trim_ = false;
   // The lowest size of `connections_` since the previous trim.
   size_t unused_count_ = 0;
-  bool is_trimmed_ = true;
 };
 
 }  // namespace wakedb

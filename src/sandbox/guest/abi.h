@@ -24,7 +24,6 @@ enum GuestCall : uint32_t {
   kGuestGetColumnName,       // (statement, index) -> address of text
   kGuestGetColumnType,       // (statement, index) -> address of text
   kGuestGetParameterName,    // (statement, number) -> address of text
-  kGuestReleaseMemory,       // () -> bytes of static data and heap blocks
   kGuestSpeculateStatement,  // (statement); only in speculation
   kGuestSpeculateCommit,     // (); only in speculation
   kGuestEnableFaults,        // (); defines the SQL functions of fault_functions.c

@@ -140,9 +140,6 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
       return (uintptr_t)sqlite3_column_decltype(statement, value);
     case kGuestGetParameterName:
       return (uintptr_t)sqlite3_bind_parameter_name(statement, value);
-    case kGuestReleaseMemory:
-      sqlite3_db_release_memory(database);
-      return GetUsedBytes();
     case kGuestSpeculateStatement:
       SpeculateStatement(statement);
       return 0;

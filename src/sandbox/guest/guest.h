@@ -23,7 +23,6 @@ int NativeCompareMemory(const void* left, const void* right, size_t size_bytes);
 void NativePrefetchMemory(const void* address, size_t size_bytes);
 
 void ConfigureAllocator(void);
-size_t GetUsedBytes(void);
 void ConfigurePageCache(void);
 struct GuestRange GetMainCacheRange(void);
 
