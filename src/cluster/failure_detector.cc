@@ -86,7 +86,10 @@ bool FailureDetector::RecordRead(std::string_view node_id, const Result<Heartbea
   }
   if (!is_unchanged) return false;
   member->last_read_time = GetTime();
-  if (!member->first_read_time) member->first_read_time = GetTime();
+  if (!member->first_read_time) {
+    member->first_read_time = GetTime();
+    member->silence_at_first_read = member->answer_silence;
+  }
   member->has_stopped = start_time >= GetStopTime(*member);
   return member->has_stopped;
 }
@@ -103,9 +106,11 @@ TimePoint FailureDetector::GetStopTime(const Member& member) const {
   if (member.answer_silence < timeout - options_.heartbeat_interval / 2) {
     return std::max(first_read_time, member.advance_time + timeout) + timeout;
   }
-  // Reads began one heartbeat interval after the last answer. That interval counts, unless a
-  // partition already explains the silence.
-  return first_read_time + timeout - (member.is_partitioned ? 0s : options_.heartbeat_interval);
+  // The silence before the first read counts, unless a partition already explains it. Reads begin
+  // after one heartbeat interval of silence, or earlier after a refused connection.
+  if (member.is_partitioned) return first_read_time + timeout;
+  return first_read_time + timeout -
+         std::min(member.silence_at_first_read, options_.heartbeat_interval);
 }
 
 Duration FailureDetector::GetLocalWriteAge() const {

@@ -24,6 +24,7 @@ struct Member {
   std::optional<TimePoint> first_read_time;
   TimePoint last_read_time;
   TimePoint next_read_time;
+  Duration silence_at_first_read{};
 
   // It wrote `heartbeat` long after its last answer.
   bool is_partitioned = false;
