@@ -10,12 +10,12 @@
 namespace wakedb {
 namespace {
 
-// Runs `function` while other tenants always have started work waiting.
-void RunWhileSaturated(const std::function<void()>& function) {
+// Runs `function` while other tenants always have started work waiting in `work_class`.
+void RunWhileSaturated(WorkClass work_class, const std::function<void()>& function) {
   bool is_finished = false;
   TaskGroup tenants;
   for (uint64_t tenant = 1; tenant <= 8; ++tenant) {
-    const WorkScope scope({WorkClass::kCommit, TenantId{tenant}});
+    const WorkScope scope({work_class, TenantId{tenant}});
     tenants.SpawnTask([&] {
       for (; !is_finished; YieldFiber()) ExceedAdmissionSlice();
     });
@@ -37,6 +37,7 @@ auto StartInsecureNode(Duration admission_timeout) {
   NodeOptions options;
   options.authentication.is_insecure_dev = true;
   options.database.admission_timeout = admission_timeout;
+  options.database.idle_transaction_timeout = 1h;
   return StartLoopbackNode(options);
 }
 
@@ -63,7 +64,7 @@ TEST(Admission, SaturatedNodeRefusesOnlyNewQueries) {
     const Json bound_baton = GetBodyField(execute_with_retries("CREATE TEMP TABLE u(n)"), "/baton");
     const Json unbound_baton = GetBodyField(execute_with_retries("SELECT 1"), "/baton");
 
-    RunWhileSaturated([&] {
+    RunWhileSaturated(WorkClass::kCommit, [&] {
       for (const Json& baton : {Json(), unbound_baton}) {
         const HttpResponse response = execute_sql("INSERT INTO t VALUES (1)", baton);
         EXPECT_TRUE(IsHttpError(response, 429, "has no CPU time for the query"));
@@ -82,15 +83,14 @@ HttpResponse PostPipeline(HttpClient& client, std::string_view body) {
   return client.SendRequest({"POST", "/db/shop/v2/pipeline", {}, body}, kNoDeadline).value();
 }
 
-// Sends `body` while 1,000 queries of the same database wait for admission.
-void ExpectResponseAheadOfQueue(HttpClient& client, std::string_view body, WorkClass work_class,
-                                int expected_status) {
+// Sends `body` while 1,000 reads of the same database wait for admission.
+void ExpectResponseAheadOfQueue(HttpClient& client, std::string_view body, int expected_status) {
   size_t queued_count = 0;
   bool is_finished = false;
   TaskGroup queries;
   for (; queued_count < 1000; ++queued_count) {
     queries.SpawnTask([&] {
-      const WorkScope scope({work_class, MakeTenantId("shop")});
+      const WorkScope scope({WorkClass::kRead, MakeTenantId("shop")});
       GetRuntime().WaitForAdmission(kNoDeadline);
       --queued_count;
       if (!is_finished) ExceedAdmissionSlice();
@@ -112,7 +112,7 @@ TEST(Admission, UnauthorizedRequestDoesNotEnterTheQueueOfItsDatabase) {
     const auto client = CreateHttpClient({.address = (*node)->GetHttpAddress()}).value();
 
     const std::string body = MakePipeline({MakeExecute("SELECT 1")}).dump();
-    ExpectResponseAheadOfQueue(*client, body, WorkClass::kRead, /*expected_status=*/401);
+    ExpectResponseAheadOfQueue(*client, body, /*expected_status=*/401);
   });
 }
 
@@ -125,7 +125,11 @@ TEST(Admission, OpenTransactionDoesNotEnterTheQueueOfItsDatabase) {
     const Json baton =
         GetBodyField(PostPipeline(*client, MakePipeline({MakeExecute("BEGIN")}).dump()), "/baton");
     const std::string body = MakePipeline({MakeExecute("COMMIT")}, baton).dump();
-    ExpectResponseAheadOfQueue(*client, body, WorkClass::kCommit, /*expected_status=*/200);
+    RunWhileSaturated(WorkClass::kCommit, [&] {
+      RunWhileSaturated(WorkClass::kRead, [&] {
+        EXPECT_EQ(GetBodyField(PostPipeline(*client, body), "/results/0/type"), "ok");
+      });
+    });
   });
 }
 
