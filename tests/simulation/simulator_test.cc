@@ -1,5 +1,7 @@
 #include "tests/simulation/simulator/simulator.h"
 
+#include <set>
+
 namespace wakedb {
 namespace {
 
@@ -10,17 +12,24 @@ TEST(Simulator, SeedReplaysExactly) {
   EXPECT_NE(SimulateSeed(1).trace_hash, SimulateSeed(2).trace_hash);
 }
 
+// The seeds are those of simulation.Seeds. The rarest events occur in about one seed of 30.
 TEST(Simulator, SeedsProduceEveryKindOfEvent) {
-  EventCounts total_counts;
-  for (uint64_t seed = 1; seed <= 30; ++seed) {
-    for (const auto& [event, count] : SimulateSeed(seed).event_counts) total_counts[event] += count;
+  std::set<std::string> missing_events = {"fault",          "acknowledged_write",
+                                          "refused_write",  "unknown_write",
+                                          "primary_read",   "replica_read",
+                                          "streamed_chunk", "sleep",
+                                          "move",           "fork",
+                                          "restore",        "export",
+                                          "delete",         "undelete",
+                                          "purge",          "revoke",
+                                          "revoked_read",   "restore_in_place",
+                                          "relocation"};
+  for (uint64_t seed = 1; seed <= 300 && !missing_events.empty(); ++seed) {
+    for (const auto& [event, count] : SimulateSeed(seed).event_counts) {
+      if (count > 0) missing_events.erase(event);
+    }
   }
-  for (const char* event :
-       {"fault", "acknowledged_write", "refused_write", "unknown_write", "primary_read",
-        "replica_read", "streamed_chunk", "sleep", "move", "fork", "restore", "export", "delete",
-        "undelete", "revoke", "revoked_read", "restore_in_place", "relocation"}) {
-    EXPECT_GT(total_counts[event], 0) << event;
-  }
+  EXPECT_EQ(missing_events, std::set<std::string>());
 }
 
 }  // namespace
