@@ -3,6 +3,9 @@ export JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 /
   print jobs < cores ? jobs : cores }' /proc/meminfo)
 # release, asan or tsan
 export PRESET ?= release
+# Checkouts in different directories can then share cached objects.
+export CCACHE_BASEDIR = $(CURDIR)
+export CCACHE_NOHASHDIR = 1
 
 .PHONY: build configure run tarball package typescript ctest test sanitize lint
 
@@ -31,15 +34,18 @@ typescript:
 	scripts/install-dependencies test
 	npm run build
 
-# These simulations have one thread. Their fibers exhaust ThreadSanitizer's memory or take it many
-# minutes. database.WriteQueueTest has several threads.
-CLUSTER_SIMULATIONS = cluster\.Membership|collection\.|database\.[^W]|simulation\.
-PART_SIMULATIONS = log\.TakeoverRaceTest|storage\.ModelTest|sql\.RunaheadTest\.StaleOutlines
+# These tests have one thread. Their fibers exhaust ThreadSanitizer's memory, take it minutes, or
+# exceed their statement timeouts. database.WriteQueueTest has several threads.
+CLUSTER_SIMULATIONS = cluster\.Membership|database\.[^W]
+PART_SIMULATIONS = log\.TakeoverRaceTest|log\.StreamRecoveryTest|storage\.ModelTest
 FLEET_SIMULATIONS = store\.FleetTest|store\..*SaturatedLinkTest
-CTEST_FLAGS_tsan = -E '^($(CLUSTER_SIMULATIONS)|$(PART_SIMULATIONS)|$(FLEET_SIMULATIONS))'
+SQL_SUITES = Runahead|Differential|OutlineAccuracy|ScratchFile|SqlitePageCache|Transaction|SandboxFuzz
+SQL_WORKLOADS = sql\.([A-Za-z]*/)?($(SQL_SUITES))|sql\.SandboxTest\..*Slow|bench\.Schemas/
+CTEST_FLAGS_tsan = -E '^($(CLUSTER_SIMULATIONS)|$(PART_SIMULATIONS)|$(FLEET_SIMULATIONS)|$(SQL_WORKLOADS))'
 
+# `nice` keeps the compilers from delaying the tests of a concurrent stage of .ci/run.
 ctest: configure typescript
-	cmake --build build/$(PRESET) -j $(JOBS)
+	nice cmake --build build/$(PRESET) -j $(JOBS)
 	ctest --test-dir build/$(PRESET) -j $(JOBS) --output-on-failure --no-tests=error \
 	  $(CTEST_FLAGS_$(PRESET)) $(LABEL:%=-L %) $(EXCLUDED_LABEL:%=-LE %)
 
@@ -53,5 +59,5 @@ sanitize:
 
 lint: configure typescript
 	scripts/install-dependencies lint
-	scripts/lint
+	nice -n 19 scripts/lint
 	npm run lint --ignore-scripts

@@ -18,9 +18,15 @@ if(NOT WAKEDB_SANITIZE)
     add_test(NAME model.${name} COMMAND ${PROJECT_SOURCE_DIR}/scripts/check-models ${model})
     set_tests_properties(model.${name} PROPERTIES ENVIRONMENT JOBS=2 PROCESSORS 2 COST 50)
   endforeach()
+  # The longest search starts first.
+  set_tests_properties(model.takeover PROPERTIES COST 200)
 endif()
 
 file(GLOB test_lists CONFIGURE_DEPENDS */CMakeLists.txt)
+if(WAKEDB_SANITIZE STREQUAL thread)
+  # These have one thread.
+  list(FILTER test_lists EXCLUDE REGEX "/(collection|fuzz|simulation)/CMakeLists.txt$")
+endif()
 foreach(test_list ${test_lists})
   cmake_path(GET test_list PARENT_PATH directory)
   add_subdirectory(${directory})

@@ -25,9 +25,6 @@ target_link_libraries(libfuzzer_entry PRIVATE wakedb_test_support)
 
 add_subdirectory(regressions)
 
-if(WAKEDB_SANITIZE STREQUAL thread)
-  return()  # The targets have one thread.
-endif()
 foreach(target text layer client storage cluster)
   add_test(NAME fuzz.${target} COMMAND fuzz ${target} --seed-count 500)
   # Shows that mutations reach the product.
