@@ -249,7 +249,8 @@ class HeartbeatMembership final : public Membership {
       spdlog::info("node_suspected node={}", id);
       if (!suspect_handler_) continue;
       for (const StreamId stream_id : member.heartbeat.stream_ids)
-        SpawnFiberOnAnyWorker(std::bind_front(suspect_handler_, member.node, stream_id));
+        SpawnFiberOnAnyWorker(std::bind_front(suspect_handler_, member.node, stream_id,
+                                              member.refusal_sequence.has_value()));
     }
     if (!suspicion_times_.empty()) suspects_changed_.NotifyAll();
     suspicion_times_ = std::move(times);

@@ -45,7 +45,8 @@ struct MembershipOptions {
 class Membership {
  public:
   // Runs on its own fiber whenever a node becomes a suspect.
-  using SuspectHandler = std::function<void(const NodeRef& node, StreamId stream_id)>;
+  using SuspectHandler =
+      std::function<void(const NodeRef& node, StreamId stream_id, bool refuses_connections)>;
 
   virtual ~Membership() = default;
 

@@ -22,6 +22,8 @@ constexpr SlotNumber kSlotsPerFarSeal = 4096;
 constexpr SlotNumber kProbeFanOut = 16;
 // How far a segment's watermark usually trails its slot, at most. A longer lag costs a round.
 constexpr SlotNumber kExpectedWatermarkLag = 16;
+// After this time, the writer may have moved far past the end that a reader found.
+constexpr Duration kMaxProbeAge = 250ms;
 // The read-only scan reads this many slots from the last one down, to skip those that it finds
 // repeated (A6). Longer groups save more bytes and take more serial requests.
 constexpr SlotNumber kScanGroupSize = 16;
@@ -69,34 +71,48 @@ class IndexedClosedStream final : public ClosedStream {
   SlotNumber end_slot_;
 };
 
-// One run of T1 to T4. All its fibers are on the caller's worker, so its members need no lock.
+// Each worker has its own store connections, and those of one worker would serialize a wide round.
+template <typename Request>
+auto SendFromAnyWorker(const Request& request) {
+  Future<decltype(request())> result;
+  SpawnFiberOnAnyWorker([&] { result.SetValue(request()); });
+  return std::move(*result.WaitForValue());
+}
+
+// One run of T1 to T4. Only fibers on the caller's worker change its members, so they need no lock.
 class StreamSealer {
  public:
-  StreamSealer(ObjectStore& store, StreamId stream_id, TimePoint deadline,
-               const SealOptions& options)
-      : objects_(store, stream_id),
-        context_{deadline, options.priority},
-        index_(options.scanned_slots ? *options.scanned_slots : SlotIndex(stream_id)) {}
+  StreamSealer(ObjectStore& store, StreamId stream_id, StoreContext context)
+      : objects_(store, stream_id), context_(std::move(context)), index_(stream_id) {}
 
-  Result<SlotIndex> ScanWithoutSealing() {
-    is_speculative_ = true;
-    RETURN_IF_ERROR(RefreshTrimMark());
+  Result<ScannedStream> ScanWithoutSealing(const ScanOptions& options) {
+    RETURN_IF_ERROR(ProbeForEndSlot());
+    if (options.handle_end_found) options.handle_end_found({mark_, index_, GetTime()});
     RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
-    return std::move(index_);
+    return ScannedStream{mark_, std::move(index_), GetTime()};
   }
 
-  Result<SealedStream> CloseStream(const std::function<void()>& handle_sealed) {
-    RETURN_IF_ERROR(RefreshTrimMark());
-    RETURN_IF_ERROR(ProbeForEndSlot());
+  Result<SealedStream> CloseStream(SealOptions options) {
+    if (options.scanned != nullptr) AdoptScan(*options.scanned);
+    if (options.scanned == nullptr || GetTime() - options.scanned->read_time > kMaxProbeAge)
+      RETURN_IF_ERROR(ProbeForEndSlot());
     while (true) {
       ASSIGN_OR_RETURN(const std::optional<SlotNumber> end_slot, SealWindow());
       const TimePoint seal_time = GetTime();
       if (end_slot) {
-        if (handle_sealed) handle_sealed();
+        const auto handle_sealed = std::exchange(options.handle_sealed, {});
+        if (const ScannedStream* scanned = handle_sealed ? handle_sealed() : nullptr) {
+          AdoptScan(*scanned);
+          // Segments that landed after that scan.
+          const SlotNumber first_slot = std::min(FindEndSlot(), *end_slot);
+          RETURN_IF_ERROR(ProbeSlots(first_slot, *end_slot - first_slot, 1));
+        }
         RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
       }
       // T4 counts from `seal_time` only if T3 confirms that these seals closed the stream.
       if (end_slot == FindEndSlot()) {
+        // T5 needs the whole window, of which the scan may have skipped repeated slots.
+        RETURN_IF_ERROR(ProbeSlots(*end_slot, mark_.window, 1));
         RETURN_IF_ERROR(ReadSkippedSlots(*end_slot));
         RETURN_IF_ERROR(RefreshTrimMark());  // T3
         if (mark_.first_retained_slot <= *end_slot) {
@@ -112,6 +128,15 @@ class StreamSealer {
   }
 
  private:
+  void AdoptScan(const ScannedStream& scanned) {
+    mark_ = scanned.mark;
+    index_ = scanned.slots;
+  }
+
+  Result<SlotContent> ReadSlot(SlotNumber slot, const StoreContext& context) const {
+    return SendFromAnyWorker([&] { return objects_.ReadSlot(slot, context); });
+  }
+
   Status RefreshTrimMark() {
     ASSIGN_OR_RETURN(mark_, objects_.ReadTrimMark(context_));
     index_.DropSlotsBelow(mark_.first_retained_slot);
@@ -131,7 +156,7 @@ class StreamSealer {
     return RunConcurrently(count, kScanConcurrency, [&](size_t index) -> Status {
       const SlotNumber slot = first_slot + index * stride;
       if (index_.FindSlot(slot) != nullptr) return {};
-      ASSIGN_OR_RETURN(SlotContent content, objects_.ReadSlot(slot, context_));
+      ASSIGN_OR_RETURN(SlotContent content, ReadSlot(slot, context_));
       if (content.kind != SlotKind::kEmpty) index_.AddSlot(slot, std::move(content));
       return {};
     });
@@ -139,6 +164,7 @@ class StreamSealer {
 
   // T1: a k-ary search that follows the watermarks, so that the seals need not wait for the scan.
   Status ProbeForEndSlot() {
+    RETURN_IF_ERROR(RefreshTrimMark());
     if (index_.GetConfirmedWatermark() > 0) {
       // An earlier scan has found the end, unless the writer continued.
       const SlotNumber end_slot = FindEndSlot();
@@ -157,7 +183,7 @@ class StreamSealer {
     const SlotNumber lookahead = mark_.window + kScanLookahead;
     const SlotNumber known_end_slot = FindEndSlot();
     SlotNumber limit = known_end_slot + lookahead;
-    StoreContext context{.deadline = context_.deadline, .is_bulk = is_speculative_};
+    StoreContext context{.deadline = context_.deadline, .is_bulk = context_.is_bulk};
     if (!may_seal) context.min_hedge_interval = kScanHedgeInterval;
     Status status;
     size_t in_flight_count = 0;
@@ -168,7 +194,7 @@ class StreamSealer {
     // Returns the number of slots that `slot` repeats.
     const auto read_slot = [&](SlotNumber slot) -> Result<SlotNumber> {
       permits.AcquirePermit();
-      Result<SlotContent> content = objects_.ReadSlot(slot, context);
+      Result<SlotContent> content = ReadSlot(slot, context);
       permits.ReleasePermit();
       RETURN_IF_ERROR(content);
       if (content->kind == SlotKind::kEmpty) return 0;
@@ -221,7 +247,8 @@ class StreamSealer {
   Status SealSlot(SlotNumber slot) {
     if (index_.FindSlot(slot) != nullptr) return {};
     const SharedBytes seal = ShareBytes(EncodeSeal(objects_.GetId(), slot));
-    ASSIGN_OR_RETURN(auto other_content, objects_.CreateSlot(slot, seal, context_));
+    const auto create_seal = [&] { return objects_.CreateSlot(slot, seal, context_); };
+    ASSIGN_OR_RETURN(auto other_content, SendFromAnyWorker(create_seal));
     index_.AddSlot(slot, std::move(other_content).value_or(SlotContent{.kind = SlotKind::kSeal}));
     return {};
   }
@@ -258,7 +285,7 @@ class StreamSealer {
       }
       if (slots.empty()) return {};
       RETURN_IF_ERROR(RunConcurrently(slots.size(), kScanConcurrency, [&](size_t index) -> Status {
-        ASSIGN_OR_RETURN(SlotContent content, objects_.ReadSlot(slots[index], context_));
+        ASSIGN_OR_RETURN(SlotContent content, ReadSlot(slots[index], context_));
         index_.AddSlot(slots[index], std::move(content));
         return {};
       }));
@@ -270,8 +297,6 @@ class StreamSealer {
   SlotIndex index_;
   TrimMark mark_;
   SlotNumber far_seal_distance_ = 0;
-  // The writer is only suspected.
-  bool is_speculative_ = false;
 };
 
 }  // namespace
@@ -292,8 +317,10 @@ Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, Strea
   return sealed.stream;
 }
 
-Result<SlotIndex> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline) {
-  return StreamSealer(store, stream_id, deadline, {}).ScanWithoutSealing();
+Result<ScannedStream> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline,
+                                 const ScanOptions& options) {
+  return StreamSealer(store, stream_id, {.deadline = deadline, .is_bulk = options.is_bulk})
+      .ScanWithoutSealing(options);
 }
 
 Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId stream_id,
@@ -303,7 +330,7 @@ Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId str
   const TimePoint start_time = GetTime();
   ASSIGN_OR_RETURN(
       auto closed_stream,
-      StreamSealer(store, stream_id, deadline, options).CloseStream(options.handle_sealed));
+      StreamSealer(store, stream_id, {deadline, options.priority}).CloseStream(options));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);
   spdlog::info("stream_sealed stream={} seconds={:.3f} remaining_lease_seconds={:.3f}",

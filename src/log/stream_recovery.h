@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "log/slot_index.h"
-#include "store/object_store.h"
+#include "log/stream_objects.h"
 
 namespace wakedb {
 
@@ -43,17 +43,32 @@ struct SealedStream {
   Status WaitForLeaseExpiry(TimePoint deadline) const;
 };
 
+// What a reader knew of a stream at `read_time`. It is usable at any age: slots at or above the
+// trim mark do not change while a manifest needs them (G2).
+struct ScannedStream {
+  TrimMark mark;
+  SlotIndex slots;
+  TimePoint read_time;
+};
+
+struct ScanOptions {
+  // As in StoreContext.
+  bool is_bulk = true;
+  // If set, it receives the few slots that show the end of the stream, before the others are read.
+  std::function<void(ScannedStream)> handle_end_found;
+};
+
 // Reads the retained slots of a stream and writes nothing, so a live writer is not disturbed.
-Result<SlotIndex> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline);
+Result<ScannedStream> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline,
+                                 const ScanOptions& options = {});
 
 struct SealOptions {
   // Of all requests but those of the scan.
   StorePriority priority = StorePriority::kQuery;
-  // Null or a result of ScanStream() of any age. Those slots are not read again: at or above the
-  // trim mark they do not change while a manifest needs them (G2).
-  const SlotIndex* scanned_slots = nullptr;
-  // If set, it is called after each T2, before the scan.
-  std::function<void()> handle_sealed;
+  // Null, or slots that need not be read again.
+  const ScannedStream* scanned = nullptr;
+  // If set, it is called after the first T2. It returns null, or a replacement for `scanned`.
+  std::function<const ScannedStream*()> handle_sealed;
 };
 
 // T1 to T3, for a caller that has work to do during T4.

@@ -78,7 +78,7 @@ TEST(StreamRecoveryTest, ScanLeavesTheWriterRunningAndCanBeReusedAtAnyAge) {
     RunLogTest([&](LogHarness& log) {
       LoggedDatabase& database = log.AddDatabase();
       database.AppendSlots(10);
-      ASSERT_OK_AND_ASSIGN(const SlotIndex slots,
+      ASSERT_OK_AND_ASSIGN(const ScannedStream slots,
                            ScanStream(*log.store, log.writer->GetId(), MakeDeadline()));
       database.AppendSlots(trimmed_slot_count);
       if (trimmed_slot_count > 0) database.FlushRecords();
@@ -87,7 +87,7 @@ TEST(StreamRecoveryTest, ScanLeavesTheWriterRunningAndCanBeReusedAtAnyAge) {
       EXPECT_FALSE(log.writer->IsStopped());
       ASSERT_OK_AND_ASSIGN(const SealedStream sealed,
                            SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(),
-                                                      MakeDeadline(), {.scanned_slots = &slots}));
+                                                      MakeDeadline(), {.scanned = &slots}));
       EXPECT_EQ(database.RecoverLsn(*sealed.stream), 15 + trimmed_slot_count);
       ASSERT_OK(sealed.WaitForLeaseExpiry(MakeDeadline()));
       EXPECT_FALSE(log.writer->HasLease());
@@ -140,6 +140,7 @@ TEST(StreamRecoveryTest, T4OverlapsTheScan) {
         const auto delay_scan = [&] {
           EXPECT_LT(log.store->GetStatistics().get_count - initial_get_count, 100);
           SleepFor(2s);
+          return nullptr;
         };
         ASSERT_OK_AND_ASSIGN(
             const SealedStream sealed,
@@ -150,6 +151,21 @@ TEST(StreamRecoveryTest, T4OverlapsTheScan) {
         EXPECT_EQ(database.RecoverLsn(*sealed.stream), 1000);
       },
       {});
+}
+
+TEST(StreamRecoveryTest, ScanThatIsAdoptedAfterTheSealsHidesNoLaterSegment) {
+  RunLogTest([](LogHarness& log) {
+    LoggedDatabase& database = log.AddDatabase();
+    database.AppendSlots(10);
+    const ScannedStream scanned =
+        ScanStream(*log.store, log.writer->GetId(), MakeDeadline()).value();
+    log.BlockWriterSlot(15);
+    database.AppendSlots(8);
+    ASSERT_OK_AND_ASSIGN(const SealedStream sealed,
+                         SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(), MakeDeadline(),
+                                                    {.handle_sealed = [&] { return &scanned; }}));
+    EXPECT_EQ(database.RecoverLsn(*sealed.stream), 18);
+  });
 }
 
 TEST(StreamRecoveryTest, T5CollectsPastSealsButNotPastAGapInLsns) {
@@ -183,10 +199,10 @@ TEST(StreamRecoveryTest, T3SkipsRepeatedSlotsAndStillReportsLostRecords) {
           SleepFor(1s);
           if (loses_slots) log.DeleteSlots({920, 921, 922, 923});
           const uint64_t initial_bytes = log.store->GetStatistics().get_bytes;
-          const SlotIndex slots =
+          const ScannedStream slots =
               ScanStream(*log.store, log.writer->GetId(), MakeDeadline()).value();
           const auto stream = SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(),
-                                                         MakeDeadline(), {.scanned_slots = &slots})
+                                                         MakeDeadline(), {.scanned = &slots})
                                   .value()
                                   .stream;
           EXPECT_LT(log.store->GetStatistics().get_bytes - initial_bytes,

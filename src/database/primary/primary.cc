@@ -33,8 +33,10 @@ Primary::Primary(const NodeContext& node, std::string name, const VersionedManif
       pipeline_(GetPages(), *stream_, node.options),
       snapshots_(node, *this, manifest, *stream_, pipeline_) {}
 
-void Primary::ClaimOwnership(const std::optional<LayerId>& inherited_tail) {
-  if (const Status claimed = snapshots_.ClaimEpoch(inherited_tail); !claimed) {
+void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail) {
+  const Status claimed = inherited_tail ? snapshots_.ClaimEpoch(*inherited_tail)
+                                        : std::unexpected(inherited_tail.error());
+  if (!claimed) {
     ReportFailure("claim", GetName(), claimed.error());
     AdvanceState(State::kClosed);
     return;

@@ -48,8 +48,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
           TimePoint fresh_as_of);
 
   // Advances to kActive, or to kClosed if the claim is not confirmed. `inherited_tail` must hold
-  // the commits that follow the base of the pages.
-  void ClaimOwnership(const std::optional<LayerId>& inherited_tail);
+  // the commits that follow the base of the pages. An error in it fails the claim.
+  void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail);
   // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
   void StartRelease(ReleaseMode mode);
   // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls

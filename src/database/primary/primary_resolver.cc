@@ -192,8 +192,13 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
                                            std::move(stream), owner ? TimePoint::min() : read_time);
   primaries_.AddPrimary(primary);
   if (wake_handler_) wake_handler_(name, manifest);
-  SpawnFiber([primary, start_time = std::max(GetTime(), recovered.lease_expiry_time),
-              inherited_tail = recovered.inherited_tail] {
+  // A wake has no tail, so only a takeover copies the manifest.
+  SpawnFiber([this, primary, deadline, lease_expiry_time = recovered.lease_expiry_time,
+              previous = owner ? std::optional(manifest) : std::nullopt] {
+    Result<std::optional<LayerId>> inherited_tail;
+    if (previous)
+      inherited_tail = takeovers_.StoreInheritedTail(*previous, primary->GetPages(), deadline);
+    const TimePoint start_time = std::max(GetTime(), lease_expiry_time);
     SleepUntil(start_time);  // T4
     primary->ClaimOwnership(inherited_tail);
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));

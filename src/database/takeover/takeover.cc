@@ -14,9 +14,8 @@ constexpr Duration kClosedStreamRetention = 2min;
 constexpr size_t kMaxCachedTailPageCount = 1024;
 // Also the least time between two scans of the stream of a node that is suspected repeatedly.
 constexpr Duration kScanRetention = 30s;
-// The verdict on a killed node arrives within this time, and a scan would only delay its seals.
-constexpr Duration kScanDelay = 300ms;
-constexpr Duration kMaxScanWait = 100ms;
+// The seals wait this long for a running scan to find the end of the stream.
+constexpr Duration kMaxScanWait = 400ms;
 // The upload of a tail overlaps T4, so only a stalled one is hedged.
 constexpr Duration kUploadHedgeInterval = 150ms;
 // From a suspicion or the start of sealing until the busy databases of a node have been claimed.
@@ -31,6 +30,12 @@ Map ExtractExpiredEntries(Map& entries) {
     if (entry->second.expiry_time <= GetTime()) expired.insert(entries.extract(entry));
   }
   return expired;
+}
+
+// Returns null if the scan has failed, or is still running at `deadline`.
+const ScannedStream* WaitForScan(Future<Result<ScannedStream>>& scan, TimePoint deadline) {
+  const Result<ScannedStream>* const result = scan.WaitForValue(deadline);
+  return result != nullptr && *result ? &**result : nullptr;
 }
 
 // The upload of a layer bypasses the cache, so the first transactions would fetch its pages again.
@@ -70,10 +75,9 @@ bool TakeoverCoordinator::MayTakeOver(const Owner& owner, TimePoint deadline) {
          node_.membership.IsStreamAbandoned(owner.region, owner.node_id, owner.stream_id, deadline);
 }
 
-void TakeoverCoordinator::PrefetchStream(const NodeRef& suspect, StreamId stream_id) {
+void TakeoverCoordinator::PrefetchStream(const NodeRef& suspect, StreamId stream_id,
+                                         bool refuses_connections) {
   burst_end_time_ = GetTime() + kBurstDuration;
-  SleepFor(kScanDelay);
-  if (!node_.membership.IsSuspect(suspect->id)) return;
   const auto scan = std::make_shared<Scan>();
   {
     const std::lock_guard lock(mutex_);
@@ -81,9 +85,14 @@ void TakeoverCoordinator::PrefetchStream(const NodeRef& suspect, StreamId stream
     scans_[stream_id] = {scan, GetTime() + kScanRetention};
   }
   // After a failure here, the takeover repeats the reads and reports the error.
-  Result<SlotIndex> slots =
-      ScanStream(node_.GetLocalStore(), stream_id, GetTime() + kBurstDuration);
-  scan->SetValue(slots ? std::make_shared<const SlotIndex>(*std::move(slots)) : nullptr);
+  const auto handle_end_found = [&](ScannedStream end) {
+    scan->end_of_stream.SetValue(std::move(end));
+  };
+  Result<ScannedStream> scanned =
+      ScanStream(node_.stores.GetStore(suspect->region), stream_id, GetTime() + kBurstDuration,
+                 {.is_bulk = !refuses_connections, .handle_end_found = handle_end_found});
+  if (!scanned) scan->end_of_stream.SetValue(scanned);
+  scan->result.SetValue(std::move(scanned));
 }
 
 std::shared_ptr<TakeoverCoordinator::Sealing> TakeoverCoordinator::StartSealing(
@@ -98,18 +107,24 @@ std::shared_ptr<TakeoverCoordinator::Sealing> TakeoverCoordinator::StartSealing(
   SpawnFiber([this, owner, sealing = cached.value,
               scan = entry == scans_.end() ? nullptr : entry->second.value] {
     spdlog::info("takeover_started node={} stream={}", owner.node_id, owner.stream_id.ToString());
-    // The seals do not wait long for a slow scan: repeating it overlaps T4.
-    const auto* const slots = scan ? scan->WaitForValue(GetTime() + kMaxScanWait) : nullptr;
-    const auto handle_sealed = [&] { sealing->seals_written.SetValue({}); };
-    auto stream = SealStreamWithoutLeaseWait(
-        node_.stores.GetStore(owner.region), owner.stream_id, GetTime() + kSealTimeout,
-        {StorePriority::kCommit, slots ? slots->get() : nullptr, handle_sealed});
+    const ScannedStream* const finished = scan ? WaitForScan(scan->result, GetTime()) : nullptr;
+    const bool is_scanning = scan && finished == nullptr;
+    const SealOptions options{
+        .priority = StorePriority::kCommit,
+        .scanned =
+            is_scanning ? WaitForScan(scan->end_of_stream, GetTime() + kMaxScanWait) : finished,
+        .handle_sealed = [&] {
+          sealing->seals_written.SetValue({});
+          return is_scanning ? WaitForScan(scan->result, kNoDeadline) : nullptr;
+        }};
+    auto stream = SealStreamWithoutLeaseWait(node_.stores.GetStore(owner.region), owner.stream_id,
+                                             GetTime() + kSealTimeout, options);
     if (!stream) {
       const std::lock_guard failure_lock(mutex_);
       streams_.erase(owner.stream_id);
     }
     sealing->result.SetValue(std::move(stream));
-    handle_sealed();
+    sealing->seals_written.SetValue({});
   });
   return cached.value;
 }
@@ -157,29 +172,29 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
                                   pages.GetHeadSnapshot()->GetCommit().lsn));
     RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
   }
-  RETURN_IF_ERROR(StoreTail(manifest, recovered, deadline));
+  // A node of format level 1 would not find an inherited tail.
+  if (node_.GetFormatLevel() < FormatLevel::kV2)
+    RETURN_IF_ERROR(FlushTail(manifest, pages, deadline));
   return recovered;
 }
 
-Status TakeoverCoordinator::StoreTail(const Manifest& manifest, RecoveredPages& recovered,
-                                      TimePoint deadline) {
-  PageStore& pages = *recovered.pages;
+Result<std::optional<LayerId>> TakeoverCoordinator::StoreInheritedTail(const Manifest& manifest,
+                                                                       PageStore& pages,
+                                                                       TimePoint deadline) {
   const std::vector<RecordRef> records =
       pages.GetRecordsAfter(pages.GetBase()->commit.lsn, SIZE_MAX).value();
-  if (records.empty()) return {};
+  if (records.empty()) return std::nullopt;
+  return UploadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, records,
+                             {.deadline = deadline, .min_hedge_interval = kUploadHedgeInterval});
+}
+
+Status TakeoverCoordinator::FlushTail(const Manifest& manifest, PageStore& pages,
+                                      TimePoint deadline) {
   if (!upload_permits_.AcquirePermit(deadline)) {
     return MakeError(ErrorCode::kUnavailable, "timed out behind the other databases of node {}",
                      manifest.owner->node_id);
   }
   const absl::Cleanup release_permit = [&] { upload_permits_.ReleasePermit(); };
-  if (node_.GetFormatLevel() >= FormatLevel::kV2) {
-    ASSIGN_OR_RETURN(
-        recovered.inherited_tail,
-        UploadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, records,
-                            {.deadline = deadline, .min_hedge_interval = kUploadHedgeInterval}));
-    return {};
-  }
-  // A node of format level 1 would not find an inherited tail.
   ReadContext context{deadline};
   RETURN_IF_ERROR(CacheTailPages(pages, context));
   ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages.UploadTail(manifest.epoch + 1, context));

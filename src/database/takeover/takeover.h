@@ -18,8 +18,6 @@ Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& recor
 struct RecoveredPages {
   // Holds every committed record.
   std::shared_ptr<PageStore> pages;
-  // The stored copy of the records after the base of `pages`, if there are any.
-  std::optional<LayerId> inherited_tail;
   // T4: the claim must not be sent earlier. All other work of a takeover overlaps this wait.
   TimePoint lease_expiry_time = TimePoint::min();
 };
@@ -41,9 +39,14 @@ class TakeoverCoordinator {
   Result<RecoveredPages> RecoverPages(const Manifest& manifest, bool has_failed_owner,
                                       std::shared_ptr<WakePacks> packs, TimePoint deadline);
 
+  // Uploads the records after the base of `pages`, if there are any, for the claim that replaces
+  // `manifest`. Queries may already run on `pages`.
+  Result<std::optional<LayerId>> StoreInheritedTail(const Manifest& manifest, PageStore& pages,
+                                                    TimePoint deadline);
+
   // Scans the stream while the failure detector is still deciding. It writes nothing, so a false
   // suspicion costs only GETs.
-  void PrefetchStream(const NodeRef& suspect, StreamId stream_id);
+  void PrefetchStream(const NodeRef& suspect, StreamId stream_id, bool refuses_connections);
 
   // Whether a node is suspected or has just failed, so that most wakes are probably takeovers.
   bool ExpectsTakeovers() const { return GetTime() < burst_end_time_.load(); }
@@ -60,8 +63,10 @@ class TakeoverCoordinator {
     Future<std::monostate> seals_written;
     Future<Result<SealedStream>> result;
   };
-  // Null if the scan failed.
-  using Scan = Future<std::shared_ptr<const SlotIndex>>;
+  struct Scan {
+    Future<Result<ScannedStream>> end_of_stream;
+    Future<Result<ScannedStream>> result;
+  };
 
   template <typename T>
   struct CacheEntry {
@@ -72,8 +77,8 @@ class TakeoverCoordinator {
   std::shared_ptr<Sealing> StartSealing(const Owner& owner);
   static Result<SealedStream> WaitUntilSealed(Sealing& sealing, const Owner& owner,
                                               TimePoint deadline);
-  // Makes the records after the base of `recovered.pages` independent of any stream.
-  Status StoreTail(const Manifest& manifest, RecoveredPages& recovered, TimePoint deadline);
+  // Writes the records after the base of `pages` as a layer, and installs it.
+  Status FlushTail(const Manifest& manifest, PageStore& pages, TimePoint deadline);
 
   const NodeContext& node_;
   Semaphore upload_permits_{kMaxConcurrentUploads};
