@@ -6,6 +6,7 @@
 #include "cli/process_metrics.h"
 #include "cli/serve_config.h"
 #include "runtime/disk.h"
+#include "runtime/real/memory_teardown.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/signals.h"
 #include "runtime/sync.h"
@@ -161,6 +162,8 @@ Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {
   }
   SetScrapeHook(UpdateProcessMetrics);
   BlockTerminationSignals();
+  if (const Status deferred = DeferMemoryTeardown(); !deferred)
+    spdlog::warn("memory_teardown_not_deferred error={:?}", deferred.error().message);
   Status status;
   RunOnRealRuntime(runtime_options, [&] {
     SpawnFiber([&] { TuneHeapPeriodically(config, allocator); });
