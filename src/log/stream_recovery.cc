@@ -24,6 +24,9 @@ constexpr SlotNumber kProbeFanOut = 16;
 constexpr SlotNumber kExpectedWatermarkLag = 16;
 // After this time, the writer may have moved far past the end that a reader found.
 constexpr Duration kMaxProbeAge = 250ms;
+// After this time, the search for segments behind lost slots is repeated even if the end is the
+// same.
+constexpr Duration kMaxLookaheadAge = 3s;
 // The read-only scan reads this many slots from the last one down, to skip those that it finds
 // repeated (A6). Longer groups save more bytes and take more serial requests.
 constexpr SlotNumber kScanGroupSize = 16;
@@ -89,7 +92,7 @@ class StreamSealer {
     RETURN_IF_ERROR(ProbeForEndSlot());
     if (options.handle_end_found) options.handle_end_found({mark_, index_, GetTime()});
     RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
-    return ScannedStream{mark_, std::move(index_), GetTime()};
+    return ScannedStream{mark_, std::move(index_), GetTime(), /*is_complete=*/true};
   }
 
   Result<SealedStream> CloseStream(SealOptions options) {
@@ -101,13 +104,7 @@ class StreamSealer {
       const TimePoint seal_time = GetTime();
       if (end_slot) {
         const auto handle_sealed = std::exchange(options.handle_sealed, {});
-        if (const ScannedStream* scanned = handle_sealed ? handle_sealed() : nullptr) {
-          AdoptScan(*scanned);
-          // Segments that landed after that scan.
-          const SlotNumber first_slot = std::min(FindEndSlot(), *end_slot);
-          RETURN_IF_ERROR(ProbeSlots(first_slot, *end_slot - first_slot, 1));
-        }
-        RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
+        RETURN_IF_ERROR(FinishScan(handle_sealed ? handle_sealed() : nullptr, *end_slot));
       }
       // T4 counts from `seal_time` only if T3 confirms that these seals closed the stream.
       if (end_slot == FindEndSlot()) {
@@ -131,6 +128,26 @@ class StreamSealer {
   void AdoptScan(const ScannedStream& scanned) {
     mark_ = scanned.mark;
     index_ = scanned.slots;
+    scanned_end_slot_.reset();
+    if (scanned.is_complete && GetTime() - scanned.read_time <= kMaxLookaheadAge)
+      scanned_end_slot_ = FindEndSlot();
+  }
+
+  // Reads the slots below the sealed window at `end_slot`, or takes them from `scanned` unless it
+  // is null.
+  Status FinishScan(const ScannedStream* scanned, SlotNumber end_slot) {
+    if (scanned != nullptr) {
+      const SlotIndex sealed_index = std::move(index_);
+      AdoptScan(*scanned);
+      for (SlotNumber slot = end_slot; slot < end_slot + mark_.window; ++slot) {
+        if (sealed_index.FindSlot(slot)->kind == SlotKind::kSeal)
+          index_.AddSlot(slot, {.kind = SlotKind::kSeal});
+      }
+      // Segments that landed after that scan.
+      const SlotNumber first_slot = std::min(FindEndSlot(), end_slot);
+      RETURN_IF_ERROR(ProbeSlots(first_slot, end_slot - first_slot, 1));
+    }
+    return scanned_end_slot_ == end_slot ? Status() : ScanSlots(/*may_seal=*/false);
   }
 
   Result<SlotContent> ReadSlot(SlotNumber slot, const StoreContext& context) const {
@@ -297,6 +314,8 @@ class StreamSealer {
   SlotIndex index_;
   TrimMark mark_;
   SlotNumber far_seal_distance_ = 0;
+  // The end that a recent, complete scan found.
+  std::optional<SlotNumber> scanned_end_slot_;
 };
 
 }  // namespace

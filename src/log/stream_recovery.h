@@ -49,6 +49,8 @@ struct ScannedStream {
   TrimMark mark;
   SlotIndex slots;
   TimePoint read_time;
+  // False if `slots` only show the end of the stream.
+  bool is_complete = false;
 };
 
 struct ScanOptions {
