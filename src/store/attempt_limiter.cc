@@ -113,10 +113,14 @@ void AttemptLimiter::ReleasePermit(const AttemptPermit& permit, const AttemptRep
   } else if (report.outcome == StoreOutcome::kOverloaded) {
     AttributeSlowDown(permit).RecordSlowDown(now);
   }
+  // A large transfer that is fast shows spare capacity. Without it, a window that is full of such
+  // transfers would get too few samples to grow.
+  const bool is_informative =
+      report.size_bytes <= kMaxSampledBodyBytes || report.latency <= window_.GetTargetLatency();
   const bool was_starved =
       permit.priority == kLongQuery && report.scheduling_delay > kMaxSampledSchedulingDelay;
-  if (!was_starved && (report.outcome == StoreOutcome::kTimeout ||
-                       (IsDecided(report.outcome) && report.size_bytes <= kMaxSampledBodyBytes))) {
+  if (!was_starved &&
+      (report.outcome == StoreOutcome::kTimeout || (IsDecided(report.outcome) && is_informative))) {
     window_.RecordSample(now, {report.latency, report.scheduling_delay, permit.start_bytes},
                          bucket_pool_.GetInFlightBytes());
     bucket_pool_.SetWindowBytes(window_.GetWindowBytes());

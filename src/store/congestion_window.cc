@@ -55,11 +55,15 @@ void CongestionWindow::RecordSample(TimePoint now, const Sample& sample, size_t 
   scheduling_delay_sum_ = {};
 }
 
+Duration CongestionWindow::GetTargetLatency() const {
+  return std::max(min_target_latency_, ScaleDuration(baseline_, kTargetFactor));
+}
+
 void CongestionWindow::UpdateWindow(TimePoint now, Duration median, double mean_start_bytes,
                                     double end_bytes) {
   if (baseline_ == Duration::zero()) baseline_ = median;
   baseline_ = std::min(baseline_, ScaleDuration(median, kToleranceFactor));
-  const Duration target = std::max(min_target_latency_, ScaleDuration(baseline_, kTargetFactor));
+  const Duration target = GetTargetLatency();
   const double ratio = ToSeconds(median) / ToSeconds(target);
   // One slow interval can be a pause of the process, or the slowest attempts of a burst.
   const bool is_persistent = std::exchange(previous_latency_ratio_, ratio) > 1 && ratio > 1;

@@ -30,6 +30,8 @@ class CongestionWindow {
   explicit CongestionWindow(Duration min_target_latency)
       : min_target_latency_(min_target_latency) {}
 
+  // The window grows while the median latency is below it.
+  Duration GetTargetLatency() const;
   size_t GetWindowBytes() const { return static_cast<size_t>(window_bytes_); }
 
   // Whether the link, or the workers, were saturated so recently that optional load should stay

@@ -1,5 +1,6 @@
 #include "store/attempt_limiter.h"
 
+#include "base/metrics.h"
 #include "tests/store/fleet_workload.h"
 #include "tests/store/store_test_support.h"
 
@@ -115,6 +116,31 @@ TEST(AdaptiveLimitTest, FallsOnlyIfAnOverrunOutlastsTheGracePeriod) {
   EXPECT_GT(limit.GetLimit(), 2000);
   for (int i = 0; i < 20; ++i) limit.RecordSlowDown(now + 150ms, 100);
   EXPECT_LT(limit.GetLimit(), 100);
+}
+
+TEST_F(AttemptLimiterTest, WindowGrowsAgainIfOnlyLargeTransfersShowSpareCapacity) {
+  RunScenario([&] {
+    const auto send_requests = [&](size_t size_bytes, Duration latency) {
+      for (int index = 0; index < 404; ++index, SleepFor(1ms)) {
+        const auto permit = limiter_.AcquirePermit("0/key", size_bytes, MakeContext(kQuery, 1));
+        limiter_.ReleasePermit(permit.value(), {StoreOutcome::kOk, latency, size_bytes});
+      }
+    };
+    send_requests(0, 25ms);
+    // One slow interval with 3 MiB in flight.
+    for (int index = 0; index < 110; ++index, SleepFor(1ms)) {
+      AttemptPermit permit = limiter_.AcquirePermit("0/key", 0, MakeContext(kQuery, 1)).value();
+      permit.start_bytes = 3 * kMiB;
+      limiter_.ReleasePermit(permit, {StoreOutcome::kOk, 200ms});
+    }
+    auto& window = RegisterGauge("wakedb_store_congestion_window_bytes",
+                                 "Limit on the bytes in flight to the bucket that answered last",
+                                 {{"direction", "read"}});
+    send_requests(kMiB, 200ms);
+    EXPECT_LE(window.Value(), 6 * kMiB);
+    send_requests(kMiB, 35ms);
+    EXPECT_GT(window.Value(), 6 * kMiB);
+  });
 }
 
 TEST(CongestionWindowTest, BusyWorkersStopEarlyHedgesButOnlyTheLinkShrinksTheWindow) {
