@@ -12,8 +12,8 @@
 namespace wakedb {
 namespace {
 
-// More is no faster, and has a longer tail (journal/takeover.md).
-constexpr size_t kScanConcurrency = 256;
+// Enough to finish within T4. More only adds TLS handshakes (journal/takeover-cost.md).
+constexpr size_t kScanConcurrency = 96;
 // The scan reads this far past the window of the last segment, to find segments behind lost slots.
 constexpr SlotNumber kScanLookahead = 256;
 // A longer scan than the writer's retention limit explains suggests that the writer outruns it.
@@ -30,6 +30,8 @@ constexpr Duration kMaxLookaheadAge = 3s;
 // The read-only scan reads this many slots from the last one down, to skip those that it finds
 // repeated (A6). Longer groups save more bytes and take more serial requests.
 constexpr SlotNumber kScanGroupSize = 16;
+// Earlier hedges of a whole window of seals would need new connections.
+constexpr Duration kSealHedgeInterval = 60ms;
 // The read-only scan hedges only stalled GETs.
 constexpr Duration kScanHedgeInterval = 100ms;
 
@@ -338,7 +340,11 @@ Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, Strea
 
 Result<ScannedStream> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline,
                                  const ScanOptions& options) {
-  return StreamSealer(store, stream_id, {.deadline = deadline, .is_bulk = options.is_bulk})
+  return StreamSealer(
+             store, stream_id,
+             {.deadline = deadline,
+              .priority = options.is_urgent ? StorePriority::kCommit : StorePriority::kQuery,
+              .is_bulk = !options.is_urgent})
       .ScanWithoutSealing(options);
 }
 
@@ -347,9 +353,11 @@ Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId str
   static auto& seal_latency = RegisterLatencyHistogram(
       "wakedb_log_seal_seconds", "Time to seal and read a stream, excluding the lease wait.");
   const TimePoint start_time = GetTime();
-  ASSIGN_OR_RETURN(
-      auto closed_stream,
-      StreamSealer(store, stream_id, {deadline, options.priority}).CloseStream(options));
+  ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id,
+                                                    {.deadline = deadline,
+                                                     .priority = options.priority,
+                                                     .min_hedge_interval = kSealHedgeInterval})
+                                           .CloseStream(options));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);
   spdlog::info("stream_sealed stream={} seconds={:.3f} remaining_lease_seconds={:.3f}",

@@ -54,8 +54,8 @@ struct ScannedStream {
 };
 
 struct ScanOptions {
-  // As in StoreContext.
-  bool is_bulk = true;
+  // Whether seals are expected to wait for it. Otherwise it yields to other requests.
+  bool is_urgent = false;
   // If set, it receives the few slots that show the end of the stream, before the others are read.
   std::function<void(ScannedStream)> handle_end_found;
 };

@@ -300,6 +300,14 @@ TEST(Collection, DeadNodesDatabaseIsPutToSleepAndItsStreamIsTrimmed) {
 
     const StreamObjects objects(*fixture.store, owner.stream_id);
     ASSERT_OK(objects.CreateSlot(0, ShareBytes("a late PUT"), {kNoDeadline}));
+    // A segment behind the first seal, as an interrupted trim or release 0.1.0 leaves it.
+    const SlotNumber late_slot =
+        objects.ReadTrimMark({kNoDeadline}).value().first_retained_slot + 1;
+    const EncodedRuns runs = EncodeRuns(
+        {{std::make_shared<const LogRecord>(LogRecord{token.database_id, 1, {token.lsn + 2}})}});
+    ASSERT_OK(fixture.store->PutObject(
+        MakeSlotKey(owner.stream_id, late_slot),
+        ShareBytes(AssembleSegment({owner.stream_id, late_slot}, {&runs})), {}, {kNoDeadline}));
     SleepFor(1min);
     ASSERT_OK_AND_ASSIGN(const auto slots, objects.ListSlots(kNoDeadline));
     EXPECT_GE(slots.size(), StreamOptions().window);

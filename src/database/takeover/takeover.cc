@@ -14,7 +14,7 @@ constexpr Duration kClosedStreamRetention = 2min;
 constexpr size_t kMaxCachedTailPageCount = 1024;
 // Also the least time between two scans of the stream of a node that is suspected repeatedly.
 constexpr Duration kScanRetention = 30s;
-// The seals wait this long for a running scan to find the end of the stream.
+// The seals wait this long for a running scan to find the end of the stream, and vice versa.
 constexpr Duration kMaxScanWait = 400ms;
 // The upload of a tail overlaps T4, so only a stalled one is hedged.
 constexpr Duration kUploadHedgeInterval = 150ms;
@@ -87,10 +87,12 @@ void TakeoverCoordinator::PrefetchStream(const NodeRef& suspect, StreamId stream
   // After a failure here, the takeover repeats the reads and reports the error.
   const auto handle_end_found = [&](ScannedStream end) {
     scan->end_of_stream.SetValue(std::move(end));
+    // The verdict is imminent, and its seals need the connections first.
+    if (refuses_connections) scan->seals_written.WaitForValue(GetTime() + kMaxScanWait);
   };
   Result<ScannedStream> scanned =
       ScanStream(node_.stores.GetStore(suspect->region), stream_id, GetTime() + kBurstDuration,
-                 {.is_bulk = !refuses_connections, .handle_end_found = handle_end_found});
+                 {.is_urgent = refuses_connections, .handle_end_found = handle_end_found});
   if (!scanned) scan->end_of_stream.SetValue(scanned);
   scan->result.SetValue(std::move(scanned));
 }
@@ -115,6 +117,7 @@ std::shared_ptr<TakeoverCoordinator::Sealing> TakeoverCoordinator::StartSealing(
             is_scanning ? WaitForScan(scan->end_of_stream, GetTime() + kMaxScanWait) : finished,
         .handle_sealed = [&] {
           sealing->seals_written.SetValue({});
+          if (scan) scan->seals_written.SetValue({});
           return is_scanning ? WaitForScan(scan->result, kNoDeadline) : nullptr;
         }};
     auto stream = SealStreamWithoutLeaseWait(node_.stores.GetStore(owner.region), owner.stream_id,

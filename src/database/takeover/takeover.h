@@ -65,6 +65,7 @@ class TakeoverCoordinator {
   };
   struct Scan {
     Future<Result<ScannedStream>> end_of_stream;
+    Future<std::monostate> seals_written;
     Future<Result<ScannedStream>> result;
   };
 
