@@ -340,11 +340,10 @@ Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, Strea
 
 Result<ScannedStream> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline,
                                  const ScanOptions& options) {
-  return StreamSealer(
-             store, stream_id,
-             {.deadline = deadline,
-              .priority = options.is_urgent ? StorePriority::kCommit : StorePriority::kQuery,
-              .is_bulk = !options.is_urgent})
+  return StreamSealer(store, stream_id,
+                      {.deadline = deadline,
+
+                       .is_bulk = !options.is_urgent})
       .ScanWithoutSealing(options);
 }
 
@@ -355,7 +354,7 @@ Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId str
   const TimePoint start_time = GetTime();
   ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id,
                                                     {.deadline = deadline,
-                                                     .priority = options.priority,
+
                                                      .min_hedge_interval = kSealHedgeInterval})
                                            .CloseStream(options));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);

@@ -65,8 +65,6 @@ Result<ScannedStream> ScanStream(ObjectStore& store, StreamId stream_id, TimePoi
                                  const ScanOptions& options = {});
 
 struct SealOptions {
-  // Of all requests but those of the scan.
-  StorePriority priority = StorePriority::kQuery;
   // Null, or slots that need not be read again.
   const ScannedStream* scanned = nullptr;
   // If set, it is called after the first T2. It returns null, or a replacement for `scanned`.

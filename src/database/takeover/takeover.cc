@@ -108,11 +108,13 @@ std::shared_ptr<TakeoverCoordinator::Sealing> TakeoverCoordinator::StartSealing(
   const auto entry = scans_.find(owner.stream_id);
   SpawnFiber([this, owner, sealing = cached.value,
               scan = entry == scans_.end() ? nullptr : entry->second.value] {
+    // Every database of the stream waits for it, so it is not the work of the first one.
+    const WorkScope scope{WorkTag()};
     spdlog::info("takeover_started node={} stream={}", owner.node_id, owner.stream_id.ToString());
     const ScannedStream* const finished = scan ? WaitForScan(scan->result, GetTime()) : nullptr;
     const bool is_scanning = scan && finished == nullptr;
     const SealOptions options{
-        .priority = StorePriority::kCommit,
+
         .scanned =
             is_scanning ? WaitForScan(scan->end_of_stream, GetTime() + kMaxScanWait) : finished,
         .handle_sealed = [&] {
