@@ -285,6 +285,7 @@ class HeartbeatMembership final : public Membership {
   }
 
   void HandleRefusal(const NodeInfo& node) {
+    if (node.region != local_node_->region) return;  // Only its own region reports on a node.
     std::unique_lock lock(mutex_);
     Member* member = detector_.FindIncarnation(node);
     // Only a later probe withdraws the report.
