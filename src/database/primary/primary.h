@@ -71,6 +71,13 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // After StartRelease(), waits until the wake packs are written or their update has failed.
   void WaitForWakePacks(TimePoint deadline) { release_completion_.WaitForValue(deadline); }
 
+  // Null unless a takeover still waits for its claim. Until then, reads should hold a permit while
+  // they run.
+  Semaphore* GetTakeoverReadPermits() {
+    return state_ == State::kClaiming && fresh_as_of_ == TimePoint::min() ? &takeover_read_permits_
+                                                                          : nullptr;
+  }
+
   // Whether the confirmed state is fresh as of now (F1).
   bool HasLease();
   Status WaitForLease(TimePoint deadline);
@@ -124,6 +131,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   const TimePoint fresh_as_of_;
   const TimePoint wake_time_ = GetTime();
   const std::shared_ptr<WriteQueue> write_queue_ = std::make_shared<WriteQueue>();
+  // All reads that waited for a takeover start together, and each would open a connection.
+  Semaphore takeover_read_permits_{1};
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
   UnlockPolicy unlock_policy_;

@@ -1,10 +1,15 @@
 #include "database/primary/primary_executor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "database/primary/optimistic_execution.h"
 #include "runtime/time_slicer.h"
 
 namespace wakedb {
 namespace {
+
+// After this time a read runs without a permit, so that a slow read does not block the others.
+constexpr Duration kMaxTakeoverReadWait = 1s;
 
 // One program on a primary. It runs before its freshness is proven, so that its page misses overlap
 // a pending claim. No result leaves before the state that it saw is durable (A4) and fresh (F1,
@@ -204,6 +209,13 @@ class PrimaryExecution final : public TransactionHost {
   }
 
   Status ExecuteOnConnection(ExecutionContext& context) {
+    Semaphore* permits =
+        query_.envelope.is_stateless_read ? primary_.GetTakeoverReadPermits() : nullptr;
+    if (permits != nullptr && !permits->AcquirePermit(GetTime() + kMaxTakeoverReadWait))
+      permits = nullptr;
+    const absl::Cleanup release_permit = [&] {
+      if (permits != nullptr) permits->ReleasePermit();
+    };
     ConnectionPool& pool = primary_.GetConnections().SelectPool(query_.request.is_read_only);
     std::unique_ptr<Connection>& connection = binding_.connection;
     if (!connection) {
