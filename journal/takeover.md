@@ -1,5 +1,7 @@
 # Takeover: scanning, sealing and detecting lost segments
 
+This describes release 0.1.0. [takeover-cost.md](takeover-cost.md) has the later changes.
+
 ## Scan concurrency
 
 Every database of a dead node waits for one scan of its stream, up to about 3,000 slots, and then for 1.1 s of lease (T4). The goal
