@@ -54,11 +54,22 @@ Rounds of `cold_sql_experiments` on 2 GB, before and after the next three change
 
 The last one gained no round. We kept it because it removed the state that host and guest exchanged between passes.
 
+## On a real node
+
+`cold-sql` on 2 GB with the `s3` profile, on 4 cores of a VM, one run each. Fewer rounds alone moved neither target: each page still cost a 64 KiB block, so the same statements became bound by CPU time.
+
+| Build | Q1: within 450 ms | Q2: within the bound | Worst ratio | Timeouts at 20 s |
+|---|---|---|---|---|
+| ba81c77 | 53.8% | 52.3% | over 32 | 7 |
+| Checkpoints (530bebd) | 53.8% | 50.8% | 9.5 | 1 |
+| With the last three changes, the [new layers](layer-layout.md) and the [store client](store-connections.md) | 80.8% | 83.1% | 3.1 | 1 |
+
 ## What failed
 
 - **Deleting the driving cursor's row.** Without the skipped rebalance, the cursor could not find its position again. A pass ended after about 350 rows, or looped on one divider.
 - **Failing every partial read.** After loading the schema, SQLite starts a new transaction with a 16-byte read, so a miss in `sqlite_stat4` hid the whole statement.
 - **"Half of the pages have arrived"** counted the requests of the newest pass, so the last arrivals of the previous level started no pass.
+- **A blob handle's result row declares no column,** so a reopened handle returned stale data and a pass found no leaf of an FTS5 merge. Failing that read took `optimize` on the test file from 58 rounds to at most 20.
 - **A pass at every miss.** Copying a warm connection costs more than a lookup's miss. A statement whose passes have never found a page skips them for as many misses as it has had, at most two.
 
 ## Left

@@ -46,10 +46,19 @@ of cursor moves, and made [the new runahead](checkpoint-runahead.md) possible. T
 
 - `localtime()` of wasi-libc dereferenced a null pointer. The null guard caught it. Local time is now UTC, which also makes it the same on every node.
 - Replacing an instance after each program that grew it past 8 MiB made `large_value_read` 13.7 times slower than local SQLite, through page faults.
-  An oversized instance now lives for 2 s, and its memory beyond 4 MiB uses huge pages.
+  An oversized instance now lives for 2 s, which gave 2.6. That run also had huge pages beyond 4 MiB. We removed them without a separate
+  measurement, because [such a fault stalls a worker](allocator.md) on these VMs.
 - A result row's values can share their bytes, so the guest's memory limit does not bound the row. The host now limits it. The native build had the same hole.
 
 ## Temporary B-trees
 
 With SQLite's 2 MB cache, `in_subquery`, `deep_offset` and `temporary_table` of `warm-sql` took 2.2 to 2.4 times local SQLite's time in the sandbox.
 All caches of a connection now share 16 MiB more during a transaction, unless the node is short of memory.
+All three then fell below 1.8, and the geometric mean of the 55 cases went from 1.43 to 1.24, together with the change above. The native build had 1.00 to 1.08.
+
+## Idle instances
+
+An idle database kept its last connection, so that the next query would not parse the schema. An instance does not shrink, so in a storm each wake took new memory: creating and growing instances was 8.8% of a
+node's CPU time. Idle connections now close, and up to 2,048 cleared memories wait for reuse. That share fell below 4.5%, and peak RSS from 5,169 to 4,518 MiB for 5,000 wakes. CPU time per wake
+did not change measurably (15.9 and 16.0 ms, one run each). Page faults remain a quarter of it, because the cache grows by about 650 KB per wake: 310 for packs, 125 for pages, 88 for indexes and 125 for blocks.
+Keeping freed heap memory for 60 s instead of 2 gained nothing.

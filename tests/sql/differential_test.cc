@@ -29,6 +29,7 @@ void RunDifferentialTest(uint64_t seed, const std::string& file_settings) {
   TestSession sessions[] = {TestSession(database), TestSession(database),
                             TestSession(database, {.runahead = false})};
   SqlGenerator generator(seed);
+  const double initial_pass_count = GetPassCount();
   constexpr int kProgramCount = 600;
   for (int index = 0; index <= kProgramCount; ++index) {
     const Program program = index == 0         ? SqlGenerator::MakeSchemaProgram()
@@ -40,12 +41,20 @@ void RunDifferentialTest(uint64_t seed, const std::string& file_settings) {
     ASSERT_OK(CompareResults(program, reference.ExecuteProgram(program), actual))
         << "seed " << seed << ", program " << index;
     ASSERT_FALSE(session.connection->IsBoundToSession());
-    if (seed % 2 == 0 && GenerateRandom() % 3 == 0) database.DropCache();
+    if (seed % 2 == 0 && GenerateRandom() % 3 == 0) {
+      database.DropCache();
+      // SQLite's own cache would hide most misses.
+      session.connection =
+          OpenConnection(database.GetPages().GetBase()->page_size, kGiB, {}).value();
+    }
     if (GenerateRandom() % 50 == 0) {
       ASSERT_OK(database.FlushTail());
     }
   }
   EXPECT_GT(database.GetHeadLsn(), kProgramCount / 4);
+  if (seed % 2 == 0) {
+    EXPECT_GT(GetPassCount() - initial_pass_count, kProgramCount / 2);
+  }
 }
 
 class DifferentialTest : public testing::TestWithParam<std::string> {};

@@ -115,6 +115,10 @@ SQL_TEST(StatementTest, ReportsRowCounts) {
   EXPECT_EQ(query.affected_row_count, 0);
   EXPECT_EQ(query.rows_read, 3);
   EXPECT_EQ(query.last_insert_rowid, std::nullopt);
+  EXPECT_EQ(session.RunSql("SELECT sum(a) FROM t WHERE rowid > 0").summary.rows_read, 3);
+  EXPECT_EQ(session.RunSql("SELECT count(*) FROM t").summary.rows_read, 3);
+  EXPECT_EQ(session.RunSql("SELECT DISTINCT a FROM t ORDER BY -a").summary.rows_read, 3);
+  EXPECT_EQ(session.RunSql("SELECT a FROM t WHERE rowid = 2").summary.rows_read, 1);
 }
 
 SQL_TEST(StatementTest, DescribesWithoutRunning) {
