@@ -15,17 +15,23 @@ struct ClassPolicy {
   Duration max_overload_wait = Duration::max();
   // The least mean interval between admissions.
   Duration admission_interval{};
+  // Started work may run this far beyond the share of the class, which later admissions repay.
+  Duration credit{};
 };
 
 // By WorkClass. A read waits until its deadline: refusing it costs half as much as serving it,
 // whereas waiting costs nothing and keeps its connection from sending more. Wakes are paced because
 // their work arrives a store round trip after their admission.
 constexpr std::array<ClassPolicy, kWorkClassCount> kPolicies{{
-    {.weight = 32},
-    {.weight = 4, .max_wait = 500ms, .max_overload_wait = 40ms},
-    {.weight = 8},
-    {.weight = 4, .max_wait = 500ms, .max_overload_wait = 60ms, .admission_interval = 2ms},
-    {.weight = 2, .turn_duration = 0ms},
+    {.weight = 64},
+    {.weight = 5, .max_wait = 500ms, .max_overload_wait = 40ms, .credit = 20ms},
+    {.weight = 16},
+    {.weight = 8,
+     .max_wait = 500ms,
+     .max_overload_wait = 60ms,
+     .admission_interval = 2ms,
+     .credit = 20ms},
+    {.weight = 4, .turn_duration = 0ms},
 }};
 
 constexpr int kAdmissionBurstCount = 64;
@@ -85,11 +91,12 @@ bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline
 }
 
 RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
-  if ((now >= turn_end_time_ || !GetState(running_class_).CanRun(now)) && !StartTurn(now))
-    return nullptr;
+  const ClassState& previous = GetState(running_class_);
+  const bool has_work = is_turn_on_credit_ ? !previous.ready_lanes.empty() : previous.CanRun(now);
+  if ((now >= turn_end_time_ || !has_work) && !StartTurn(now)) return nullptr;
   ClassState& state = GetState(running_class_);
   const bool has_just_admitted = std::exchange(state.has_just_admitted, false);
-  if (state.CanAdmit(now) &&
+  if (!is_turn_on_credit_ && state.CanAdmit(now) &&
       state.ready_lanes.size() < (has_just_admitted ? 1 : kMaxReadyTenantCount)) {
     Entry& request = SelectLane(state.request_lanes).entries.front();
     if (request.flow_->ready.entries.empty()) {
@@ -183,14 +190,27 @@ bool RunQueue::StartTurn(TimePoint now) {
   for (size_t index = 0; index < kWorkClassCount && request_count_ > 0; ++index)
     RefuseExpiredRequests(static_cast<WorkClass>(index), now);
   const ClassState* selected = nullptr;
-  for (const ClassState& state : classes_) {
-    if (state.CanRun(now) && (!selected || state.virtual_time < selected->virtual_time))
-      selected = &state;
+  Duration selected_time = Duration::max();
+  for (size_t index = 0; index < kWorkClassCount; ++index) {
+    if (!classes_[index].CanRun(now) || classes_[index].virtual_time >= selected_time) continue;
+    selected = &classes_[index];
+    selected_time = selected->virtual_time;
   }
   busy_start_time_ = selected ? std::min(busy_start_time_, now) : kNoDeadline;
   if (!selected) return false;
   running_class_ = static_cast<WorkClass>(selected - classes_.data());
-  virtual_time_ = std::max(virtual_time_, selected->virtual_time);
+  virtual_time_ = std::max(virtual_time_, selected_time);
+  is_turn_on_credit_ = false;
+  for (const WorkClass work_class : {WorkClass::kWake, WorkClass::kCommit}) {
+    const ClassState& state = GetState(work_class);
+    const ClassPolicy& policy = GetPolicy(work_class);
+    if (&state == selected || state.ready_lanes.empty() ||
+        state.virtual_time - policy.credit / policy.weight >= selected_time) {
+      continue;
+    }
+    running_class_ = work_class;
+    is_turn_on_credit_ = true;
+  }
   turn_end_time_ = now + GetPolicy(running_class_).turn_duration;
   return true;
 }

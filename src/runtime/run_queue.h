@@ -112,6 +112,8 @@ class RunQueue {
   size_t request_count_ = 0;
   WorkClass running_class_ = WorkClass::kNode;
   Flow* running_flow_ = nullptr;
+  // The running class is ahead of its share, so it only continues started work.
+  bool is_turn_on_credit_ = false;
   TimePoint turn_end_time_ = TimePoint::min();
   // That of the running class when its turn began. An idle class saves no time for later.
   Duration virtual_time_{};

@@ -103,6 +103,15 @@ TEST_F(RunQueueTest, OverloadedClassShortensItsWaitAndSparesTheOthers) {
   EXPECT_EQ(second.admission, kRefused);
 }
 
+TEST_F(RunQueueTest, StartedCommitsRunAheadOfTheirShareOnlyBriefly) {
+  AddReady(kRead, 1);
+  AddReady(kCommit, 2);
+  RunFor(15ms);
+  EXPECT_EQ(used_seconds_[1], 0);
+  RunFor(10s);
+  EXPECT_NEAR(used_seconds_[1] / used_seconds_[2], 16.0 / 5, 0.1);
+}
+
 TEST_F(RunQueueTest, PacesWakesAfterABurst) {
   for (uint64_t tenant = 1; tenant <= 150; ++tenant) AddRequest(kWake, tenant);
   RunFor(20ms);

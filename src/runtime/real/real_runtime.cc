@@ -20,9 +20,9 @@ namespace {
 constexpr size_t kMinBlockingThreads = 8;
 constexpr size_t kSystemBlockingThreadCount = 4;
 
-// Selects SCHED_IDLE, which halves the delay that heavy tenants add to a point read. It is not the
-// default because a starved thread can then hold a lock for a second. Use it on nodes that always
-// have idle CPU time (journal/scheduler.md).
+// Selects SCHED_IDLE, which removes most of the delay that computing tenants add to a point read.
+// It is not the default because a starved thread can then hold a lock for a second. Use it on nodes
+// that always have idle CPU time (journal/scheduler.md).
 constexpr int kIdleNiceness = 20;
 
 class RealRuntime final : public Runtime {
