@@ -127,7 +127,7 @@ Result<size_t> ScratchFile::BufferBlock(uint64_t block_offset, bool preserves_co
 
 Status ScratchFile::FlushWriteBuffer() {
   if (!disk_file_) {
-    ASSIGN_OR_RETURN(disk_file_, GetRuntime().GetDisk().CreateTemporaryFile());
+    ASSIGN_OR_RETURN(disk_file_, GetRuntime().GetDisk().CreateChargedFile());
   }
   const size_t block_bytes = options_.block_bytes;
   std::vector<FileWrite> writes;

@@ -56,6 +56,21 @@ TEST(Fairness, LargestHolderOfMemoryIsRefusedAndEvictedFirst) {
   });
 }
 
+TEST(Fairness, TemporaryTablesAreChargedToTheirDatabase) {
+  RunWithCluster({.nodes_per_region = 1}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TestCluster::Client session(cluster, "us-0", "db");
+    ASSERT_OK(session.ExecuteSql({kCreateScratch}));
+    for (int index = 0; index < 60; ++index)
+      ASSERT_OK(session.ExecuteSql({"INSERT INTO scratch VALUES (zeroblob(1000000))"}));
+    const auto holders = cluster.CallService("us-0", [](DatabaseService&) {
+      return GetRuntime().GetLedger()->ListLargeHolders(Resource::kTemporaryDisk, 10 * kMiB);
+    });
+    ASSERT_EQ(holders.size(), 1);
+    EXPECT_EQ(holders[0].database_name, "db");
+  });
+}
+
 TEST(Fairness, ManyDatabasesThatEachStayWithinTheirBurstAreIsolated) {
   const auto& restart_count =
       RegisterCounter("wakedb_isolated_programs_total", "", {{"event", "restarted"}});
