@@ -25,14 +25,14 @@ wakes relative to their p99 alone, and then their retries. [The scheduler's entr
 
 | `--noise` | 0.1.0 | Now | Peak RSS now, MiB |
 |---|---|---|---|
-| `function`, 10 databases | 8,900, 149, 99; 6,838 | 4.8, 1.1, 1.1; 0 | 1,431 |
+| `function`, 10 databases | 8,900, 149, 99; 6,838 | 4.5, 1.0, 1.0; 0 | 1,370 |
 | `skipped`, 10 databases | 12,600, 182, 115; 6,388 | 2.0, 1.1, 0.9; 0 | 1,460 |
 | `cte`, 600 connections | 14.5, 2.4, 10.3; 23 | 2.2, 1.3, 1.1; 0 | 1,432 |
 | `sessions` | 16,900, 337, 220; 131,883 | 1.4, 1.1, 1.0; 0 | 1,518 |
-| `disk`, with a `data_dir` of 400 MiB | | 1.0, 1.0, 1.1; 0 | 1,379 |
+| `disk`, with a `data_dir` of 400 MiB | 0.6, 0.9, 1.1; 0 | 1.0, 1.0, 1.1; 0 | 1,379 |
 
 The first two rows owe most to the sandbox's preemption. The `cte` case did not reproduce the 5 GiB once seen with 0.1.0, which peaked at 1,630 MiB here.
-In the `disk` case the tenant stops at 288 MiB and is logged. Without the charge it took all 400.
+In the `disk` case the tenant stops at 288 MiB and is logged. With 0.1.0 it took all 400; the other tenants here use no disk.
 
 Reservations first counted towards shrinking the cache, on top of the RSS that already included them. A flood of large requests then displaced every
 database's pages. Only RSS shrinks the cache now, or the refusal of a request that is itself a quarter of all reservations.
