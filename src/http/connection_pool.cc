@@ -30,6 +30,13 @@ void UpdateMovingMean(Duration& mean, Duration sample) {
   mean += mean == Duration::zero() ? sample : (sample - mean) / 8;
 }
 
+// An open idle connection has nothing to read: no data, end of stream or reset. Never suspends.
+bool IsSocketIdle(Socket& socket, bool must_probe) {
+  char byte = 0;
+  return (!must_probe && !socket.WaitForInput(TimePoint::min())) ||
+         socket.ReadSome({&byte, 1}, GetTime()).HasError(ErrorCode::kTimeout);
+}
+
 }  // namespace
 
 Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpRequest& request,
@@ -71,6 +78,9 @@ Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpR
 
 void ConnectionPool::ReleaseConnection(Connection connection) {
   --acquired_count_;
+  // A waiter receives it without TakeIdleConnection().
+  if (connection && HasWaiter() && !IsSocketIdle(*connection->socket, /*must_probe=*/false))
+    connection.reset();
   if (connection) AddConnection(std::move(connection));
   GrowPool();
 }
@@ -98,13 +108,7 @@ ConnectionPool::Connection ConnectionPool::TakeIdleConnection(bool must_probe) {
     Connection connection =
         std::move(takes_oldest ? idle_connections_.front() : idle_connections_.back());
     takes_oldest ? idle_connections_.pop_front() : idle_connections_.pop_back();
-    // An open idle connection has nothing to read: no data, end of stream or reset.
-    Socket& socket = *connection->socket;
-    char byte = 0;
-    if ((!must_probe && !socket.WaitForInput(TimePoint::min())) ||
-        socket.ReadSome({&byte, 1}, now).HasError(ErrorCode::kTimeout)) {
-      return connection;
-    }
+    if (IsSocketIdle(*connection->socket, must_probe)) return connection;
   }
   return nullptr;
 }

@@ -105,6 +105,46 @@ TEST(HttpClient, DetectsClosedPooledConnection) {
       {.idle_timeout = 1s});
 }
 
+TEST(HttpClient, UnsolicitedResponseNeverReachesAWaitingRequest) {
+  const TestCertificate certificate;
+  ASSERT_OK_AND_ASSIGN(const auto tls_context, CreateTlsContext(certificate.GetTlsOptions()));
+  for (const auto& tls : {tls_context, std::shared_ptr<TlsContext>()}) {
+    RunOnRealRuntime({}, [&] {
+      // The body exceeds MessageReader's buffer, so the 412 stays in the socket.
+      const std::string responses = fmt::format(
+          "HTTP/1.1 200 OK\r\nContent-Length: 30000\r\n\r\n{:30000}"
+          "HTTP/1.1 412 Precondition Failed\r\nContent-Length: 0\r\n\r\n",
+          "");
+      size_t handler_count = 0;
+      const auto serve_connection = [&](std::unique_ptr<Socket> socket) -> Status {
+        if (tls) {
+          ASSIGN_OR_RETURN(socket, tls->HandshakeAsServer(std::move(socket), kNoDeadline));
+        }
+        std::array<char, kKiB> request;
+        while (socket->ReadSome(request, kNoDeadline).value_or(0) > 0)
+          RETURN_IF_ERROR(socket->WriteBytes(responses, kNoDeadline));
+        return {};
+      };
+      const auto listener = GetRuntime().GetNetwork().Listen({"127.0.0.1", 0}, [&](auto socket) {
+        ++handler_count;
+        std::ignore = serve_connection(std::move(socket));
+        --handler_count;
+      });
+      auto client =
+          CreateHttpClient({tls != nullptr, listener.value()->GetAddress()},
+                           {.tls = tls, .connection_budget = std::make_shared<ConnectionBudget>(1)})
+              .value();
+      EXPECT_OK(RunConcurrently(2, 2, [&](size_t) -> Status {
+        ASSIGN_OR_RETURN(const auto response, client->SendRequest({"PUT", "/"}, kNoDeadline));
+        EXPECT_EQ(response.status, 200);
+        return {};
+      }));
+      client.reset();
+      while (handler_count > 0) SleepFor(1ms);
+    });
+  }
+}
+
 TEST(HttpClient, ResendsOnlyReadsOnReusedConnection) {
   int request_count = 0;
   RunWithServer(
