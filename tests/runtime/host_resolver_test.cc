@@ -2,7 +2,9 @@
 
 #include <semaphore>
 
+#include "runtime/real/real_network.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/real_socket.h"
 #include "tests/support/assertions.h"
 
 namespace wakedb {
@@ -43,6 +45,20 @@ TEST(HostResolverTest, CachesAnswersButNotFailures) {
                  "no such host");
     for (int index = 0; index < 3; ++index)
       EXPECT_EQ(resolver.ResolveHost("store", kNoDeadline).value(), MakeAddresses(2));
+  });
+}
+
+TEST(ConnectToAnyAddressTest, HostWithASlowAddressIsNotReportedAsRefusing) {
+  RunOnRealRuntime({}, [] {
+    // The first address answers only a retransmitted SYN, and the second has no listener.
+    const auto connect_to_address = [](size_t index, TimePoint deadline) {
+      if (index == 1) return ECONNREFUSED;
+      return deadline > GetTime() + 1s ? 0 : kDeadlineExceeded;
+    };
+    EXPECT_EQ(ConnectToAnyAddress(2, kNoDeadline, connect_to_address), 0);
+    EXPECT_EQ(ConnectToAnyAddress(2, GetTime() + 900ms, connect_to_address), kDeadlineExceeded);
+    EXPECT_EQ(ConnectToAnyAddress(2, kNoDeadline, [](size_t, TimePoint) { return ECONNREFUSED; }),
+              ECONNREFUSED);
   });
 }
 

@@ -79,15 +79,14 @@ class RealNetwork final : public Network {
     });
     std::rotate(endpoints.begin(),
                 endpoints.begin() + GenerateRandom() % (others - endpoints.begin()), others);
-    int error = 0;
-    for (const tcp::endpoint& endpoint : endpoints) {
-      auto socket = CreateSocket();
-      error = socket->ConnectTo(*endpoint.data(), endpoint.size(),
-                                &endpoint == &endpoints.back()
-                                    ? deadline
-                                    : std::min(deadline, GetTime() + kAddressTimeout));
-      if (error == 0) return socket;
-    }
+    std::unique_ptr<RealSocket> socket;
+    const int error = ConnectToAnyAddress(
+        endpoints.size(), deadline, [&](size_t index, TimePoint address_deadline) {
+          socket = CreateSocket();
+          return socket->ConnectTo(*endpoints[index].data(), endpoints[index].size(),
+                                   address_deadline);
+        });
+    if (error == 0) return socket;
     if (error == ECONNREFUSED) return MakeConnectionRefusedError(address);
     return MakeSocketError("connecting to " + address.ToString(), error);
   }
@@ -160,6 +159,19 @@ class RealNetwork final : public Network {
 };
 
 }  // namespace
+
+int ConnectToAnyAddress(size_t address_count, TimePoint deadline,
+                        const std::function<int(size_t index, TimePoint)>& connect_to_address) {
+  std::optional<size_t> timed_out_index;
+  for (size_t index = 0; index + 1 < address_count; ++index) {
+    const int error = connect_to_address(index, std::min(deadline, GetTime() + kAddressTimeout));
+    if (error == 0) return 0;
+    if (error == kDeadlineExceeded && !timed_out_index) timed_out_index = index;
+  }
+  const int error = connect_to_address(address_count - 1, deadline);
+  // A slow address may be the only one with a listener, and ECONNREFUSED would start a takeover.
+  return error != 0 && timed_out_index ? connect_to_address(*timed_out_index, deadline) : error;
+}
 
 std::unique_ptr<Network> CreateRealNetwork(std::deque<Worker>& workers,
                                            size_t accepting_worker_count) {
