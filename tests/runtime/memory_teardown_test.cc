@@ -37,5 +37,14 @@ TEST(MemoryTeardown, ProcessHoldsNoDescriptorOfItsParentAndExitsAfterIt) {
   prctl(PR_SET_CHILD_SUBREAPER, 0);
 }
 
+TEST(MemoryTeardown, WritesToAClosedStandardErrorStillFail) {
+  const auto write_to_closed_descriptor = [] {
+    close(STDOUT_FILENO);
+    close(STDERR_FILENO);
+    _exit(DeferMemoryTeardown() && write(STDERR_FILENO, "x", 1) < 0 ? 0 : 1);
+  };
+  EXPECT_EXIT(write_to_closed_descriptor(), testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace wakedb
