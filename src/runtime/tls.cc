@@ -24,12 +24,12 @@ constexpr size_t kWriteSize = 64 * kKiB;
 #ifdef WAKEDB_OPENSSL_MODULES
 // The bundled OpenSSL would look for its configuration and trusted authorities in the directory
 // where it was installed on the build machine. With Debian's paths, the system's TLS policy
-// applies.
+// applies. Its links to /etc/ssl/certs are missing in small images and other distributions.
 [[gnu::constructor]] void SetOpenSslDefaultPaths() {
   setenv("OPENSSL_CONF", "/usr/lib/ssl/openssl.cnf", /*replace=*/0);
   setenv("OPENSSL_MODULES", WAKEDB_OPENSSL_MODULES, /*replace=*/0);
-  setenv("SSL_CERT_DIR", "/usr/lib/ssl/certs", /*replace=*/0);
-  setenv("SSL_CERT_FILE", "/usr/lib/ssl/cert.pem", /*replace=*/0);
+  setenv("SSL_CERT_DIR", "/etc/ssl/certs", /*replace=*/0);
+  setenv("SSL_CERT_FILE", "/etc/ssl/certs/ca-certificates.crt", /*replace=*/0);
 }
 #endif
 
@@ -272,7 +272,9 @@ Result<std::shared_ptr<TlsContext>> CreateTlsContext(const TlsOptions& options) 
   ContextPointer owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
   WAKEDB_CHECK(context != nullptr);
-  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // The system's configuration may require a later version.
+  if (SSL_CTX_get_min_proto_version(context) < TLS1_2_VERSION)
+    SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);

@@ -1,6 +1,7 @@
 // The contracts that the real and the simulated runtime share.
 
 #include "runtime/disk.h"
+#include "runtime/openssl_pointer.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/simulation/simulation.h"
 #include "tests/runtime/socket_pair.h"
@@ -231,6 +232,37 @@ TEST(Tls, RejectsWrongHostUntrustedCertificateAndBadFiles) {
   EXPECT_ERROR(CreateTlsContext(options), ErrorCode::kInvalidArgument, "private_key_file");
   EXPECT_ERROR(CreateTlsContext({.ca_file = "missing.pem"}), ErrorCode::kInvalidArgument,
                "No such file");
+}
+
+// Changes OpenSSL's configuration for the whole process.
+std::shared_ptr<TlsContext> CreateContextWithPolicy(const TlsOptions& options,
+                                                    std::string_view policy) {
+  const std::string text = fmt::format(
+      "openssl_conf=init\n[init]\nssl_conf=ssl\n[ssl]\nsystem_default=policy\n[policy]\n{}\n",
+      policy);
+  const OpenSslPointer<BIO, &BIO_free> input(BIO_new_mem_buf(text.data(), text.size()));
+  const OpenSslPointer<CONF, &NCONF_free> config(NCONF_new(nullptr));
+  WAKEDB_CHECK(NCONF_load_bio(config.get(), input.get(), nullptr) == 1 &&
+               CONF_modules_load(config.get(), nullptr, 0) == 1);
+  return CreateTlsContext(options).value();
+}
+
+TEST(Tls, KeepsAHigherMinimumVersionOfTheSystem) {
+  const auto connect_to_older_server = [] {
+    const TestCertificate certificate;
+    const auto server = CreateContextWithPolicy(certificate.GetTlsOptions(), "MaxProtocol=TLSv1.2");
+    const auto client = CreateContextWithPolicy(certificate.GetTlsOptions(), "MinProtocol=TLSv1.3");
+    RunSimulation(1, [&](Simulation&) {
+      SocketPair sockets = ConnectSocketPair();
+      SpawnFiber(
+          [&] { std::ignore = server->HandshakeAsServer(std::move(sockets.server), kNoDeadline); });
+      const auto socket =
+          client->HandshakeAsClient(std::move(sockets.client), "localhost", kNoDeadline);
+      fmt::print(stderr, "{}", socket ? "connected" : socket.error().message);
+      _exit(0);
+    });
+  };
+  EXPECT_EXIT(connect_to_older_server(), testing::ExitedWithCode(0), "protocol version");
 }
 
 }  // namespace
