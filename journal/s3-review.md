@@ -52,3 +52,37 @@ The threshold is calculated. No wake storm has run over TLS.
   If the redirect persists, requests fail until DNS has converged. A 301 is an error that names the bucket's region.
 - There is no instance role, container or web identity provider. Another process must write the credentials file.
 - An upload with an Object Lock retention needs `Content-MD5` or a checksum header, which the client does not send.
+
+## Second review: the connection pool, TLS, DNS and `memory-teardown`
+
+This covers the changes since release 0.1.0 ([store-connections.md](store-connections.md), [takeover-cost.md](takeover-cost.md)). Nothing ran on Amazon S3, under systemd or in a container runtime.
+Each fault was reproduced before its fix. The last was reproduced in a mount namespace and has no regression test.
+
+| Fault | Fix |
+|---|---|
+| A released connection went to a waiting request unchecked. If the server had sent a second response after a large body, a PUT received it: a 412 in the test. Only a faulty server or proxy does that. | It is checked like an idle connection. |
+| The 750 ms limit for one of a host's addresses is below TCP's first retransmission at 1 s. With a listener on only one address, a lost SYN became "connection refused", which peers treat as evidence of a crash. | If no other address connects, the first one that timed out gets the rest of the deadline. |
+| The minimum of TLS 1.2 replaced a system's `MinProtocol = TLSv1.3`. | The minimum is only raised. |
+| With standard output and error closed, the pipe of `memory-teardown` took their descriptors, so logging would block once it was full. | The child waits on a pidfd. With 1 GiB, a socket closed 0.3 and 4.8 ms after a kill, against 255 ms without the child. |
+| The bundled OpenSSL found authorities only through Debian's links in `/usr/lib/ssl`. Distroless images and Arch are reported to lack them (GoogleContainerTools/distroless, issue 155; yusufipk/dikte, pull request 41). | It reads `/etc/ssl/certs` directly. |
+
+`PR_SET_PDEATHSIG` was no option for the child: it fires when one thread exits, so another thread could still be left with the teardown.
+
+No fault was found in these:
+
+- **Write outcomes.** The HTTP client never resends a PUT, and every failure after its first byte is `kOutcomeUnknown`. The scheduled store reports a refusal only if every attempt was refused.
+  A reset follows only a complete response or such a failure.
+- **Truncation.** A short body, and an end of stream without `close_notify`, are errors.
+- **Signing.** The timestamp is cached by second, and the key by date and credentials. The key holds its credentials, so their address cannot be reused.
+- **Verification.** Chains and host names are checked. `strace` shows no access to the bundled OpenSSL's build prefix.
+- **Queues.** Each waiter for a connection holds a permit of the scheduled store, and a host has one lookup at a time.
+- **Signals.** The child survives SIGSTOP and SIGCONT, and exits after a SIGTERM, SIGINT or SIGKILL has ended the node. The unit's `SystemCallFilter` allows its calls.
+
+What remains:
+
+- The OOM killer and a kill of the whole cgroup end both processes, so the sockets may close as late as before. Without `close_range` (Linux 5.9) the child exits silently.
+- The child ends as an orphan. A PID 1 that reaps no orphans, such as `wakedb dev`, keeps one zombie per node exit.
+- A system with neither `ca-certificates.crt` nor hashed names in `/etc/ssl/certs` needs `SSL_CERT_FILE`. Outside Debian's layout, the TLS policy needs `OPENSSL_CONF`.
+  An engine that the configuration names is sought under the build prefix unless `OPENSSL_ENGINES` is set.
+- Store connections end without `close_notify`, which TLS requires. HTTP's framing makes that harmless.
+- A cached DNS answer never expires while lookups fail, even with NXDOMAIN. Only TLS detects that its address has a new owner.
