@@ -1,3 +1,4 @@
+#include "database/common/catalog_entry.h"
 #include "store/partitioned_keys.h"
 #include "tests/collection/collection_fixture.h"
 
@@ -314,6 +315,42 @@ TEST(Relocation, DeletionIsRestorableAndPurgeErasesEveryBucket) {
         EXPECT_EQ(CountObjects(fixture, region, prefix), 0) << region << ' ' << prefix;
     }
   });
+}
+
+TEST(Relocation, PurgeBeforeTheCatalogUpdateDoesNotUnfreezeTheSource) {
+  for (const bool has_owner : {false, true}) {
+    SCOPED_TRACE(has_owner);
+    RunWithoutCollection([&](CollectionFixture& fixture) {
+      TestCluster& cluster = fixture.cluster;
+      const auto crash_at_catalog_request = [&](StoreOperation operation) {
+        fixture.bucket.SetInterceptor([&, operation](const auto& request, auto& behavior) {
+          if (request.operation != operation || !request.key.contains(kCatalogPrefix)) return;
+          behavior.fault = StoreFault::kSlowDown;
+          if (cluster.IsRunning("eu-0")) cluster.KillNode("eu-0");
+        });
+      };
+      const auto restart_node = [&] {
+        fixture.bucket.SetInterceptor(nullptr);
+        ASSERT_FALSE(cluster.IsRunning("eu-0"));
+        cluster.StartNode("eu-0");
+      };
+      // Between M3 and M4.
+      crash_at_catalog_request(StoreOperation::kPut);
+      ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+      SleepFor(10s);
+      restart_node();
+      if (has_owner) {
+        ASSERT_OK(cluster.ExecuteSql("eu-0", {kInsertItem}));
+      }
+      // After the tombstone is stored.
+      crash_at_catalog_request(StoreOperation::kGet);
+      ASSERT_FALSE(
+          cluster.CallAdministration("eu-0", &Administration::DeleteAndPurgeDatabase, "db"));
+      restart_node();
+      ASSERT_TRUE(fixture.GetManifest("db").relocation);
+      EXPECT_ERROR(cluster.ExecuteSql("us-0", {kCountItems}), ErrorCode::kNotFound, "db");
+    });
+  }
 }
 
 TEST(Relocation, DamagedCopyIsNotAdopted) {

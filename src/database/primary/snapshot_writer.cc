@@ -129,7 +129,8 @@ Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& end_lease) {
 
 Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease) {
   const std::lock_guard lock(mutex_);
-  StoredSnapshot snapshot;
+  // M3: a permanent tombstone keeps the snapshot's storage id too.
+  StoredSnapshot snapshot = stored_.manifest.snapshot;
   if (mode == DeletionMode::kRestorable) {
     ReadContext context = MakeFlushContext();
     ASSIGN_OR_RETURN(snapshot, database_.GetPages().UploadTail(epoch_, context));
