@@ -353,6 +353,21 @@ TEST(Relocation, PurgeBeforeTheCatalogUpdateDoesNotUnfreezeTheSource) {
   }
 }
 
+TEST(Relocation, DeletionIsRestorableAfterAReturnToTheFirstBucket) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    const std::string file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    SleepFor(1min);
+    // The first storage id, which equals the database's id.
+    ASSERT_EQ(CountObjects(fixture, "us", "purged/"), 1);
+    ASSERT_OK(RelocateDatabase(fixture, "db", "us"));
+    ASSERT_OK(fixture.DeleteDatabase("db"));
+    ASSERT_OK(fixture.cluster.CallAdministration("us-0", &Administration::UndeleteDatabase,
+                                                 UndeleteRequest{{"db"}}));
+    EXPECT_TRUE(fixture.HasContent("db", file));
+  });
+}
+
 TEST(Relocation, DamagedCopyIsNotAdopted) {
   RunWithRegions([](CollectionFixture& fixture) {
     const std::string file = fixture.ExportDatabase("db").value();

@@ -63,7 +63,7 @@ Result<ManifestPage> ReadManifestPage(const NodeContext& node, const std::string
     ASSIGN_OR_RETURN(std::optional<Manifest> manifest, ReadDeletedManifest(*store, path, context));
     if (!manifest) return {};
     ASSIGN_OR_RETURN(const bool is_purged,
-                     IsDatabasePurged(*store, manifest->database_id, context));
+                     IsDatabasePurged(*store, manifest->GetStorageId(), context));
     page.entries[index] = {path.substr(root.size(), path.rfind('/') - root.size()),
                            *std::move(manifest), is_purged};
     return {};
