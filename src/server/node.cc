@@ -59,7 +59,6 @@ class NodeImpl final : public Node {
   }
 
   Address GetHttpAddress() const override { return http_server_->GetAddress(); }
-  DatabaseService& GetDatabaseService() override { return *databases_; }
 
   void DrainNode() override {
     spdlog::info("node_draining node={}", options_.node_id);

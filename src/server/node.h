@@ -39,7 +39,6 @@ class Node {
   virtual ~Node() = default;
 
   virtual Address GetHttpAddress() const = 0;
-  virtual DatabaseService& GetDatabaseService() = 0;
 
   // Fails /readyz, releases every database, answers the requests in progress and leaves the
   // cluster. The process should exit afterwards.

@@ -105,11 +105,9 @@ uint64_t SqliteHost::RejectRequest() {
 }
 
 bool SqliteHost::AdmitMemory(size_t size_bytes) {
-  const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
-  const size_t threshold_bytes = budget.GetThresholdBytes(MemoryBudget::kReclaim);
   instance_.GetSharedState().may_extend_caches =
       size_bytes < governor_.GetOptions().max_connection_memory_bytes / 4 &&
-      (threshold_bytes == 0 || budget.GetUsedBytes() < threshold_bytes);
+      !GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kReclaim);
   return governor_.AdmitHeapSize(size_bytes);
 }
 

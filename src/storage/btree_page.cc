@@ -157,13 +157,6 @@ void BtreePageBuilder::AddCell(std::string_view cell) {
   pointers_end_ += 2;
 }
 
-void BtreePageBuilder::AddTableRow(int64_t rowid, std::string_view record) {
-  std::string cell;
-  AppendSqliteVarint(cell, record.size());
-  AppendSqliteVarint(cell, rowid);
-  AddCell(cell.append(record));
-}
-
 void BtreePageBuilder::AddTableChild(PageNumber child, int64_t last_rowid) {
   std::string cell(sizeof(PageNumber), '\0');
   StorePageNumber(cell.data(), child);

@@ -91,7 +91,6 @@ class BtreePageBuilder {
 
   // These add nothing if the cell does not fit.
   void AddCell(std::string_view cell);
-  void AddTableRow(int64_t rowid, std::string_view record);
   void AddTableChild(PageNumber child, int64_t last_rowid);
   void AddIndexChild(PageNumber child, std::string_view divider_record);
   // Whether a cell did not fit.

@@ -172,9 +172,7 @@ PageRef PageHistory::FindMaterializedPage(PageNumber page_number, Lsn lsn) {
 }
 
 PageRef PageHistory::TakeMaterializedPage(PageNumber page_number) {
-  const CacheKey key = MakePageKey(page_number);
-  CacheValue cached = cache_->PeekEntry(key);
-  cache_->EraseEntry(key);
+  CacheValue cached = cache_->EraseEntry(MakePageKey(page_number));
   return TakeImage(cached);
 }
 

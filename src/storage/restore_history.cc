@@ -5,6 +5,7 @@
 #include "base/compression.h"
 #include "base/envelope.h"
 #include "runtime/sync.h"
+#include "storage/compressed_section.h"
 #include "storage/database_record.h"
 #include "storage/layer_key.h"
 #include "storage/page.h"
@@ -16,21 +17,10 @@ namespace {
 constexpr ObjectFormat kBaseFormat = {"WKHS", 1};
 constexpr ObjectFormat kRecordsFormat = {"WKHR", 1};
 constexpr uint64_t kSkipRadix = 4;
-constexpr size_t kMaxSectionBytes = 4 * kGiB;
 constexpr size_t kPartConcurrency = 16;
 
-size_t SumPayloadBytes(std::span<const RecordRef> records) {
-  size_t payload_bytes = 0;
-  for (const RecordRef& record : records) payload_bytes += record->payload.size();
-  return payload_bytes;
-}
-
-// The encoding of std::vector<LogRecord>, without copying the records.
 std::string EncodeRecordsSection(std::span<const RecordRef> records) {
-  std::string fields = SerializeValue(records.size());
-  fields.reserve(SumPayloadBytes(records) + records.size() * sizeof(LogRecord));
-  for (const RecordRef& record : records) WriteFields(fields, *record);
-  return EncodeEnvelope(kRecordsFormat, CompressBytes(fields));
+  return EncodeEnvelope(kRecordsFormat, CompressBytes(SerializeRecords(records)));
 }
 
 template <typename T>
@@ -42,9 +32,7 @@ Result<T> ReadSection(ObjectStore& store, const LayerId& object_id, std::optiona
     return MakeError(ErrorCode::kCorrupt, "history object {} is missing", key);
   }
   RETURN_IF_ERROR(object);
-  ASSIGN_OR_RETURN(const std::string_view frame, DecodeEnvelope(format, object->bytes, key));
-  ASSIGN_OR_RETURN(const std::string fields, DecompressBytes(frame, kMaxSectionBytes));
-  return DeserializeValue<T>(fields, key);
+  return DecodeCompressedSection<T>(format, object->bytes, key);
 }
 
 // An entry stays linked until the next multiple of the lowest power of the radix that does not

@@ -36,7 +36,11 @@ std::string BuildPage(PageNumber page_number) {
     StorePageNumber(&cell[cell.size() - sizeof(PageNumber)], kPageCount);
     builder.AddCell(cell);
   } else {
-    builder.AddTableRow(page_number * 4 % kLeafCount, "\2\1x");
+    constexpr std::string_view kRecord = "\2\1x";
+    std::string cell;
+    AppendSqliteVarint(cell, kRecord.size());
+    AppendSqliteVarint(cell, page_number * 4 % kLeafCount);
+    builder.AddCell(cell.append(kRecord));
   }
   builder.FinishPage(page_number == kRootPage ? kRootPage + kLeafCount : 0);
   return image;

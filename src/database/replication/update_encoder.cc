@@ -12,7 +12,10 @@ constexpr size_t kMaxFrameBytes = 128 * kKiB;
 }  // namespace
 
 std::string EncodeBase(const StoredSnapshot& base) {
-  return CompressBytes(SerializeValue(std::optional(base)));
+  const bool has_base = true;
+  std::string bytes;
+  WriteFinalFields(bytes, has_base, base);
+  return CompressBytes(bytes);
 }
 
 std::string UpdateEncoder::EncodeRecords(const std::vector<RecordRef>& records) {

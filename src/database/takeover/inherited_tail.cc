@@ -2,6 +2,7 @@
 
 #include "base/compression.h"
 #include "runtime/runtime.h"
+#include "storage/compressed_section.h"
 #include "storage/layer_key.h"
 #include "storage/page.h"
 
@@ -9,13 +10,6 @@ namespace wakedb {
 namespace {
 
 constexpr ObjectFormat kTailFormat = {"WKIT", 1};
-constexpr size_t kMaxTailBytes = 4 * kGiB;
-
-Result<std::vector<LogRecord>> DecodeTail(std::string_view bytes, const std::string& key) {
-  ASSIGN_OR_RETURN(const std::string_view frame, DecodeEnvelope(kTailFormat, bytes, key));
-  ASSIGN_OR_RETURN(const std::string fields, DecompressBytes(frame, kMaxTailBytes));
-  return DeserializeValue<std::vector<LogRecord>>(fields, key);
-}
 
 }  // namespace
 
@@ -24,9 +18,7 @@ Result<LayerId> UploadInheritedTail(ObjectStore& store, const Manifest& manifest
                                     const StoreContext& context) {
   const LayerId id{manifest.GetStorageId(), manifest.epoch + 1, GenerateRandom(),
                    records.back()->commit.lsn};
-  // The encoding of std::vector<LogRecord>, without copying the records.
-  std::string bytes = SerializeValue(records.size());
-  for (const RecordRef& record : records) WriteFields(bytes, *record);
+  std::string bytes = SerializeRecords(records);
   RunCpuTask(bytes.size(), [&] { bytes = EncodeEnvelope(kTailFormat, CompressBytes(bytes)); });
   // Only a conditional PUT is hedged.
   RETURN_IF_ERROR(store.PutObject(MakeLayerKey(id), ShareBytes(std::move(bytes)),
@@ -43,7 +35,8 @@ Result<std::vector<RecordRef>> ReadInheritedTail(ObjectStore& store, const Manif
   if (object.HasError(ErrorCode::kNotFound))
     return MakeError(ErrorCode::kCorrupt, "inherited tail {} is missing", key);
   RETURN_IF_ERROR(object);
-  ASSIGN_OR_RETURN(std::vector<LogRecord> records, DecodeTail(object->bytes, key));
+  ASSIGN_OR_RETURN(auto records, DecodeCompressedSection<std::vector<LogRecord>>(
+                                     kTailFormat, object->bytes, key));
   const Lsn first_lsn = manifest.snapshot.commit.lsn + 1;
   const Lsn last_lsn = manifest.inherited_tail->lsn;
   if (records.empty() || records.front().database_id != manifest.database_id ||

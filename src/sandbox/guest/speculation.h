@@ -23,6 +23,31 @@ static inline bool IsUnknown(const Mem* value) {
   return (value->flags & kUnknownFlags) == kUnknownFlags;
 }
 
+static inline void MarkDependentRead(void) { shared_state.speculation.has_dependent_reads = true; }
+
+static inline Op* SetUnknown(Vdbe* machine, Op* instruction, int register_index) {
+  Mem* const value = &machine->aMem[register_index];
+  sqlite3VdbeMemSetNull(value);
+  value->flags = kUnknownFlags;
+  value->n = value->u.nZero = 0;
+  return instruction + 1;
+}
+
+static inline VdbeCursor* GetCursor(const Vdbe* machine, const Op* instruction) {
+  return machine->apCsr[instruction->p1];
+}
+
+static inline Op* GetTarget(const Vdbe* machine, const Op* instruction) {
+  return &machine->aOp[instruction->p2];
+}
+
+// speculation.c
+
+// Continues after a search whose cursor has no known row.
+Op* PredictSearch(Vdbe* machine, Op* instruction);
+// Starts the iteration of a loop whose cursor has moved to an entry or a missing child.
+Op* ContinueLoop(Vdbe* machine, Op* instruction);
+
 // speculative_cursor.c
 
 u32 GetFailedReadCount(void);

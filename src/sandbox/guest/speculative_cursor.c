@@ -83,7 +83,7 @@ void RecordFailedMove(VdbeCursor* cursor, int code) {
       if (child == last_missing_page || code == SQLITE_CORRUPT) cursor->nullRow = kMissingChild;
     }
   }
-  if (cursor->nullRow == kUnknownPosition) shared_state.speculation.has_dependent_reads = true;
+  if (cursor->nullRow == kUnknownPosition) MarkDependentRead();
 }
 
 static bool FinishMove(VdbeCursor* cursor, int code) {

@@ -43,7 +43,7 @@ void ExpireAssumptions(const Vdbe* machine, const Op* instruction) {
     Assumption* const assumption = &assumptions[certainty];
     // A subroutine can lie beyond the end, so passing the end proves nothing.
     if (assumption->end == instruction || (ends_iteration && assumption->branch < instruction &&
-                                           assumption->branch >= &machine->aOp[instruction->p2])) {
+                                           assumption->branch >= GetTarget(machine, instruction))) {
       assumption->end = NULL;
     }
   }
@@ -109,8 +109,8 @@ Op* CountLimitRows(Vdbe* machine, Op* instruction) {
   counter->remainder %= 3;
   *remaining_count = MAX(*remaining_count, shared_state.visited_row_count < counter->end_position);
   if (*remaining_count > 0) return instruction + 1;
-  shared_state.speculation.has_dependent_reads = true;
-  return &machine->aOp[instruction->p2];
+  MarkDependentRead();
+  return GetTarget(machine, instruction);
 }
 
 Op* CountOffsetRows(Vdbe* machine, Op* instruction) {
@@ -118,7 +118,7 @@ Op* CountOffsetRows(Vdbe* machine, Op* instruction) {
   if (instruction->p3 != 1 || row_weight == 1 || *remaining_count <= 0) return NULL;
   const u32 skipped_count = MIN(*remaining_count, row_weight);
   *remaining_count -= skipped_count;
-  if (skipped_count == row_weight) return &machine->aOp[instruction->p2];
+  if (skipped_count == row_weight) return GetTarget(machine, instruction);
   row_weight -= skipped_count;
   return instruction + 1;
 }

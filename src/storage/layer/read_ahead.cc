@@ -16,7 +16,7 @@ class TreeCursor {
   TreeCursor(PageLocator& locator, const BlockRequest& start, int direction)
       : locator_(locator),
         direction_(direction),
-        tree_id_(start.layer->index->GetGroupOfBlock(start.block_number).tree_id),
+        tree_id_(start.GetTree()),
         layer_(start.layer),
         block_number_(start.block_number) {}
 
