@@ -8,6 +8,7 @@
 #include "base/compression.h"
 #include "bench/cold/data_generator.h"
 #include "bench/cold/tracing_vfs.h"
+#include "bench/core/thread_cpu_time.h"
 
 namespace wakedb::bench {
 namespace {
@@ -16,13 +17,6 @@ constexpr size_t kCompressionSampleCount = 512;
 // FTS5 reads its structure record, the term index, the posting lists, then the rows and their
 // sizes.
 constexpr size_t kMaxVirtualTableRounds = 4;
-
-// Other processes on the machine disturb this less than they do the elapsed time.
-Duration ReadThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
 
 std::vector<std::string> ListColumnNames(const SqliteFile& file, const std::string& sql) {
   sqlite3_stmt* statement = nullptr;

@@ -9,6 +9,7 @@
 
 #include "bench/core/arrivals.h"
 #include "bench/core/hrana.h"
+#include "bench/core/thread_cpu_time.h"
 #include "bench/scenarios/scenarios.h"
 #include "runtime/runtime.h"
 
@@ -40,9 +41,7 @@ double ServeFixedResponse(int listener, const std::string& response, const std::
     }
   }
   close(poller);
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec + time.tv_nsec / 1e9;
+  return ToSeconds(ReadThreadCpuTime());
 }
 
 Status RunRoofline(const ArrivalOptions& arrivals, ScenarioContext& context) {

@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <cmath>
-#include <ctime>
 
 #include "bench/core/hrana.h"
+#include "bench/core/thread_cpu_time.h"
 #include "bench/dataset/random.h"
 #include "bench/dataset/sqlite_file.h"
 #include "bench/scenarios/scenarios.h"
@@ -43,12 +43,6 @@ struct CaseCosts {
 };
 
 void UpdateMinimum(double& minimum, double value) { minimum = std::fmin(minimum, value); }
-
-double ReadThreadCpuMs() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1e3 + time.tv_nsec / 1e6;
-}
 
 std::vector<Query> BuildQueries(std::span<const std::string> statements, int key_count,
                                 uint64_t seed) {
@@ -146,14 +140,14 @@ class WarmSqlBenchmark {
 
   // Sets the expected rows of `queries`.
   Status ExecuteLocally(std::span<Query> queries, CaseCosts& costs) {
-    const double start_cpu_ms = ReadThreadCpuMs();
+    const Duration start_cpu_time = ReadThreadCpuTime();
     const TimePoint start_time = GetTime();
     for (Query& query : queries) {
       ASSIGN_OR_RETURN(query.expected_rows,
                        local_file_.ExecuteStatement(query.sql, query.arguments));
     }
     UpdateMinimum(costs.local_ms, ToMilliseconds(GetTime() - start_time));
-    UpdateMinimum(costs.local_cpu_ms, ReadThreadCpuMs() - start_cpu_ms);
+    UpdateMinimum(costs.local_cpu_ms, ToMilliseconds(ReadThreadCpuTime() - start_cpu_time));
     return {};
   }
 
