@@ -20,8 +20,8 @@ Everything else must fit into the lease wait: about 1,000 GETs for the scan, and
 
 Each run is on one 8-core EPYC VM. Two nodes share 5 cores, and the store and the generator share 3. The load is `peak` as of release 0.1.0 (forks of the
 2 GB `shop`, 64 keys each, 10 reads per request) at **half a region's share**: 62,500 reads/s, 1,667 writes/s and 17 wakes/s. About 160 busy databases move.
-A whole share overloads this rig before any fault. Three VMs were used, which differ in speed, and each figure is one run. Other work (layer format 2, the
-scheduler, connection pools) landed between the rows, so only the phase timings isolate a change.
+A whole share overloads this rig before any fault. Three VMs were used, which differ in speed, and each figure is one run. Other changes (layer format 2, the
+scheduler, connection pools) were made between the rows, so only the phase timings isolate a change.
 
 ## What a takeover cost
 
@@ -61,7 +61,7 @@ The base pages are not saved, only deferred: the first ordinary flush reads thos
 | Rejected: packs wait for the scan | The CPU idles, and then saturates. | 2.9 / 4.6, 3.7 / 4.3 |
 | 96 in flight; no second lookahead; fast large transfers grow the congestion window | Scan's end to T3: 230–260 ms before, 25–100 ms after | 2.1 / 2.3, 2.1 / 2.3, 5.0 / 5.9 |
 | The same with X25519 instead of the VMs' P-384 | Handshakes no longer saturate the store's cores. | 1.85 / 2.06, 1.80 / 1.95 |
-| Seals use the query connections; the weighted scheduler has landed | The first queries wait for the CPU, and the window collapses again. | 2.9 / 4.0, 2.6 / 3.8, 4.2 / 5.5 |
+| Seals use the query connections; with the weighted scheduler | The first queries wait for the CPU, and the window collapses again. | 2.9 / 4.0, 2.6 / 3.8, 4.2 / 5.5 |
 | The same, repeated (pause p99: 4.6, 4.0, 4.6; a whole share: 26.3 after a kill, against 65.0 for 0.1.0) | | 2.8 / 3.6, 2.4 / 3.4, 4.2 / 5.6 |
 | Until the claim, a database's reads run one at a time (pause: 4.5 / 6.2, one run) | 2.95 / 3.6 without and 1.9 / 3.1 with it, for one binary on one VM. Before the scheduler, a limit of two gained nothing. | 2.1 / 3.1, 2.1 / 2.7, 1.9 / 3.1 |
 

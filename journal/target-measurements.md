@@ -52,7 +52,7 @@ the history and 3.6 at 20 GB. A million wakes cost $18 at 2 GB and $24 to $25 ot
 | GETs without hedges | 4.8 | 2.3 | 49 | 148 | 403 |
 
 **All five targets are missed.** Every wake was answered, after 11,164 retries. A wake took 92 GETs, 5.4 MB and 40 ms of CPU time ($48 per million), and the store
-served 35,000 GET/s. W5 is a tenth of the wakes and 60% of their GETs; on `shop` it needs 5. [Speculative foreign key checks](runahead.md#open-foreign-keys-on-the-held-out-schema) cause those GETs. The resource that saturated was not identified.
+served 35,000 GET/s. W5 is a tenth of the wakes and 60% of their GETs; on `shop` it needs 5. [Speculative foreign key checks](runahead.md#false-scans) cause those GETs. The resource that saturated was not identified.
 Each node reached 23 GiB, which left the machine 9 GiB.
 
 The run's exit status was 1, because the cold check counted 123 wakes without a GET. They may be retries whose first attempt had fetched the pages; that was not verified.

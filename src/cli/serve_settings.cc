@@ -51,7 +51,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("region_store", config.region_store_urls, "REGION=s3://BUCKET/PREFIX entries."),
     BindSetting("idle_timeout", database.idle_timeout, "A primary or replica without requests for this long sleeps."),
     BindSetting("idle_transaction_timeout", database.idle_transaction_timeout, "A transaction without requests for this long is rolled back."),
-    BindSetting("retention_period", database.collection.retention_period, "How far back a fork at a token or timestamp can reach.", kAllowZero),
+    BindSetting("retention_period", database.collection.retention_period, "How far back a fork or restore can reach, and how long a deleted database stays restorable.", kAllowZero),
     BindSetting("read_statement_timeout", sql.read_statement_timeout, "Run time of a statement that only reads."),
     BindSetting("write_statement_timeout", sql.write_statement_timeout, "Run time of a statement that writes."),
   });
