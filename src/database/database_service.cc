@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr uint64_t kMaintenanceRoundsPerTrim = 8;
 
-StorageOptions BindFormatLevel(StorageOptions options, Membership& membership) {
-  options.get_format_level = [&membership] { return membership.GetFormatLevel(); };
+DatabaseOptions BindFormatLevel(DatabaseOptions options, Membership& membership) {
+  options.storage.get_format_level = [&membership] { return membership.GetFormatLevel(); };
   return options;
 }
 
@@ -22,7 +22,7 @@ class NodeDatabaseService final : public DatabaseService {
  public:
   NodeDatabaseService(const RegionalStores& stores, PeerNetwork& peers, Membership& membership,
                       const DatabaseOptions& options)
-      : storage_(CreateStorageEngine(BindFormatLevel(options.storage, membership))),
+      : storage_(CreateStorageEngine(options.storage)),
         node_{stores, peers, membership, *storage_, options} {}
 
   Status StartService(TimePoint deadline) {
@@ -124,7 +124,8 @@ Result<std::unique_ptr<DatabaseService>> StartDatabaseService(const RegionalStor
                                                               Membership& membership,
                                                               const DatabaseOptions& options,
                                                               TimePoint deadline) {
-  auto service = std::make_unique<NodeDatabaseService>(stores, peers, membership, options);
+  auto service = std::make_unique<NodeDatabaseService>(stores, peers, membership,
+                                                       BindFormatLevel(options, membership));
   RETURN_IF_ERROR(service->StartService(deadline));
   return service;
 }
