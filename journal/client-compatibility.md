@@ -28,6 +28,7 @@ statements then autocommit. They do not, because the stream expires; `tests/e2e/
 
 On 530bebd, with the sandbox and [resumable streams](stream-resumption.md), every count was the same except for `VERSION=3`: 102 / 1 / 2 and
 100 / 1 / 4. Its test `getAutocommit()` expects true after a failed `INSERT OR ROLLBACK`, and an [aborted transaction](aborted-transactions.md) answered false.
+A lone `get_autocommit` now answers true, and on 5f0c1d4 all eight counts equal the table.
 
 ## The TypeScript client
 

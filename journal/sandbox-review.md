@@ -83,5 +83,6 @@ These follow from reading, and were not tested.
 - The accessible part of a linear memory is a power of two, at least 4 MiB. Wild writes can make all of it resident, beyond the charge.
 - The host makes unreserved copies of guest text: a few of at most the heap's size, and up to 64 MiB of rows per schema query.
 - One write near the size limit commits a file of zeros of that size. Plain SQL can store as much, but pays for it in its own CPU time.
-- Before Linux 6.13, each fiber stack takes two mappings. 24,000 instances and about 8,700 stacks then reach `vm.max_map_count`, which aborts the node.
+- Before Linux 6.13, each fiber stack takes two mappings. 24,000 instances and about 8,700 stacks then reach `vm.max_map_count`, which aborted the node.
+  Instances now get a quarter of the mappings there, which leaves 24,000 stacks (ba81c77: 32,000). Only the arithmetic is tested: we had no such kernel.
 - Side channels of the CPU's own speculation were out of scope.

@@ -21,13 +21,13 @@ constexpr size_t kMaxConcurrentEvictions = 256;
 // A database that holds this fraction of memory_limit, and at least the minimum, is a large holder.
 constexpr size_t kLargeHolderDivisor = 128;
 constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
-// Below the limit of sandbox/linear_memory.cc, which also counts pooled memories.
-constexpr size_t kMaxSqlConnectionCount = 23'000;
-constexpr size_t kTargetSqlConnectionCount = kMaxSqlConnectionCount * 3 / 4;
 // Pooled memories of the sandbox that each adjustment frees.
 constexpr size_t kRoutineUnmapCount = 4;
 constexpr size_t kUrgentUnmapCount = 256;
 constexpr Duration kDiskSampleInterval = 1s;
+
+// Leaves a margin for pooled memories.
+size_t GetMaxSqlConnectionCount() { return GetMaxLinearMemoryCount() * 23 / 24; }
 
 }  // namespace
 
@@ -35,7 +35,7 @@ void MemoryController::StartFibers() {
   const size_t limit_bytes = node_.options.memory_limit_bytes;
   RegisterGauge("wakedb_memory_limit_bytes", "The setting memory_limit.").Set(limit_bytes);
   budget_.SetLimit(limit_bytes);
-  ledger_.SetCapacity(Resource::kSqlConnections, kMaxSqlConnectionCount);
+  ledger_.SetCapacity(Resource::kSqlConnections, GetMaxSqlConnectionCount());
   ledger_.SetCapacity(Resource::kSessions, node_.options.max_bound_sessions);
   ledger_.SetCapacity(Resource::kWaitingQueries, node_.options.max_waiting_queries);
   SpawnFiberOnAnyWorker([this] {
@@ -116,7 +116,7 @@ void MemoryController::SampleDiskCapacity() {
 
 void MemoryController::LimitConnectionCount() {
   const auto has_excess = [&] {
-    return ledger_.GetTotal(Resource::kSqlConnections) > kTargetSqlConnectionCount;
+    return ledger_.GetTotal(Resource::kSqlConnections) > GetMaxSqlConnectionCount() * 3 / 4;
   };
   if (!has_excess()) return;
   TimeSlicer slicer;

@@ -111,6 +111,8 @@ thread_local StackPool stack_pool;
 char* AcquireFiberStack() { return stack_pool.AcquireStack(); }
 void ReleaseFiberStack(char* stack) { stack_pool.ReleaseStack(stack); }
 void TrimStackPool() { stack_pool.TrimStacks(); }
+// With a length of 0, madvise only validates the advice.
+bool DoStackGuardsSplitMappings() { return madvise(nullptr, 0, kInstallGuardAdvice) != 0; }
 
 AbandonableTask::~AbandonableTask() {
   if (!function) return;

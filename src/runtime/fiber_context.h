@@ -67,5 +67,7 @@ char* AcquireFiberStack();
 void ReleaseFiberStack(char* stack);
 // Frees some of the stacks that the calling thread keeps for later fibers.
 void TrimStackPool();
+// True before Linux 6.13, where each stack and its guard count towards vm.max_map_count.
+bool DoStackGuardsSplitMappings();
 
 }  // namespace wakedb

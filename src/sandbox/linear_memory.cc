@@ -7,16 +7,20 @@
 #include <atomic>
 #include <bit>
 #include <cstring>
+#include <fstream>
 #include <mutex>
 #include <vector>
+
+#include "runtime/fiber_context.h"
 
 namespace wakedb {
 namespace {
 
 // guest/translate-module checks that no constant offset exceeds the guard region.
 constexpr size_t kReservedBytes = 4 * kGiB + 16 * kMiB;
-// Each takes two of the 65,530 mappings that Linux allows a process by default.
+// Three quarters of a 47-bit address space.
 constexpr size_t kMaxMemoryCount = 24'000;
+constexpr size_t kMappingsPerMemory = 2;
 // The connections that go idle between two trims in a wake storm.
 constexpr size_t kMaxPooledCount = 2048;
 // Enough for a full page cache, so that most instances never change their mapping.
@@ -77,6 +81,20 @@ char* TakePooledMemory() {
 
 }  // namespace
 
+size_t ComputeMaxLinearMemoryCount(size_t max_map_count, bool do_stack_guards_split_mappings) {
+  const size_t mapping_count = max_map_count / 4 * (do_stack_guards_split_mappings ? 1 : 3);
+  return std::min(kMaxMemoryCount, mapping_count / kMappingsPerMemory);
+}
+
+size_t GetMaxLinearMemoryCount() {
+  static const size_t max_count = [] {
+    size_t max_map_count = 65'530;
+    std::ifstream("/proc/sys/vm/max_map_count") >> max_map_count;
+    return ComputeMaxLinearMemoryCount(max_map_count, DoStackGuardsSplitMappings());
+  }();
+  return max_count;
+}
+
 void TrimLinearMemoryPool(size_t count) {
   for (; count > 0; --count) {
     char* const data = TakePooledMemory();
@@ -87,7 +105,7 @@ void TrimLinearMemoryPool(size_t count) {
 
 Result<LinearMemory> LinearMemory::CreateMemory() {
   if (char* const data = TakePooledMemory()) return LinearMemory(data);
-  if (char* const data = ++memory_count <= kMaxMemoryCount ? MapMemory() : nullptr)
+  if (char* const data = ++memory_count <= GetMaxLinearMemoryCount() ? MapMemory() : nullptr)
     return LinearMemory(data);
   return MakeError(ErrorCode::kOverloaded,
                    "the node has no address space beyond {} SQL connections", --memory_count);

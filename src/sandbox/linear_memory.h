@@ -39,6 +39,11 @@ class LinearMemory {
   size_t used_bytes_ = kGuestStackBytes;
 };
 
+// The number of memories that leaves enough of `max_map_count` mappings for fiber stacks.
+size_t ComputeMaxLinearMemoryCount(size_t max_map_count, bool do_stack_guards_split_mappings);
+// The limit for this machine. It includes the memories that wait for reuse.
+size_t GetMaxLinearMemoryCount();
+
 // Unmaps up to `count` of the memories that wait for reuse.
 void TrimLinearMemoryPool(size_t count);
 

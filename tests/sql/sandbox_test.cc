@@ -6,6 +6,7 @@
 
 #include "runtime/real/real_runtime.h"
 #include "sandbox/instance.h"
+#include "sandbox/linear_memory.h"
 #include "tests/sql/test_database.h"
 
 namespace wakedb {
@@ -314,6 +315,16 @@ TEST(SandboxTest, SlowSpeculationEndsWithinItsBudget) {
     EXPECT_EQ(TestSession(database, {.fault_functions = true}).QueryValue(sql), Value(1));
     EXPECT_LT(GetProcessCpuTime() - start_cpu_time, 600ms);
   });
+}
+
+TEST(SandboxMappings, InstanceLimitLeavesMappingsForFiberStacks) {
+  constexpr size_t kDefaultMaxMapCount = 65'530;
+  EXPECT_EQ(ComputeMaxLinearMemoryCount(kDefaultMaxMapCount, false), 24'000);
+  EXPECT_EQ(ComputeMaxLinearMemoryCount(262'144, true), 24'000);
+  const size_t memory_count = ComputeMaxLinearMemoryCount(kDefaultMaxMapCount, true);
+  EXPECT_GE(memory_count, 8'000);
+  const size_t stack_count = kDefaultMaxMapCount / 2 - memory_count;
+  EXPECT_GE(stack_count, 24'000);
 }
 
 }  // namespace

@@ -175,7 +175,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   }
   // The manifest read stays in the class of its query, so that refused wakes delay no admitted one.
   const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
-  // Only the wake of a sleeping database needs admission. Takeovers have their own limit.
+  // Only the wake of a sleeping database needs admission.
   if (wake.admission) {
     RETURN_IF_ERROR(WaitForAdmission(wake));
   } else if (!owner && wake.needs_admission) {
