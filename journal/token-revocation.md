@@ -26,7 +26,8 @@ no lock and no push message: a revocation ends the epoch, like any other change 
 - **The other direction.** A cut-off replica of the deleted database accepts the *new* tenant's token, whose `iat` is later. The staleness bound is now at
   most the token's age (R4). The cost: while the primary region is down, a replica refuses tokens issued since, unless the read has a commit token.
 - **Whole seconds.** `iat` is rounded down, so a token made just after the response looked older than the revocation. Rounding the revocation down
-  instead would keep the tokens of its last second. The response waits for the next second, 0.5 s on average, except in development mode.
+  instead would keep the tokens of its last second. The response waits for the next second, except in development mode.
+  A [margin for clock skew](final-check.md#fourth-check-of-020) makes that 1 s on average.
 - **`iat` in milliseconds**, a common mistake, would be later than every revocation. An `iat` over a minute ahead counts as absent.
 
 Tokens for all databases are exempt: they are meant to open databases created later, and deleting one name must not lock the platform out of it.

@@ -15,6 +15,8 @@ constexpr size_t kCacheGenerationBytes = 8 * kMiB;
 constexpr size_t kCacheEntryOverheadBytes = 256;
 // A later "iat", such as one in milliseconds, would exempt the token from revocations.
 constexpr WallTime::duration kMaxIssuerClockLead = 1min;
+// Between this node and the issuer, and between it and the node that stored a revocation time.
+constexpr WallTime::duration kMaxReissueClockSkew = 250ms;
 
 }  // namespace
 
@@ -54,7 +56,8 @@ Result<DatabaseAccess> Authenticator::AuthorizeDatabase(std::string_view token,
 Duration Authenticator::GetReissueDelay() const {
   if (options_.is_insecure_dev) return {};
   const WallTime now = GetWallTime();
-  return std::chrono::ceil<std::chrono::seconds>(now) - now;
+  return std::chrono::ceil<std::chrono::seconds>(now + kMaxReissueClockSkew) +
+         kMaxReissueClockSkew - now;
 }
 
 Status Authenticator::AuthorizeAdministration(std::string_view token) {

@@ -35,7 +35,8 @@ class Authenticator {
   Status AuthorizeAdministration(std::string_view token);
 
   // An "iat" claim usually has whole seconds. Returns the time until a new token's claim is no
-  // longer before the present, and so before a revocation that has just ended.
+  // longer before the present, and so before a revocation that has just ended. It allows for clock
+  // skew.
   Duration GetReissueDelay() const;
 
   // Without tokens, a web page could reach the node by a cross-site request or by DNS rebinding.
