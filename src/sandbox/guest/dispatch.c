@@ -67,7 +67,7 @@ static void PublishHotRanges(void) {
   extern char __data_end;  // NOLINT(bugprone-reserved-identifier)
   Btree* const tree = database->aDb[0].pBt;
   Pager* const pager = tree->pBt->pPager;
-#define RANGE_OF(object) {(uintptr_t)&(object), sizeof(object)}
+#define RANGE_OF(object) {(uintptr_t)&(object), sizeof(typeof(object))}
   const struct GuestRange ranges[kHotRangeCount] = {
       {(uintptr_t)__builtin_frame_address(0) - kHotStackBytes, kHotStackBytes + 256},
       {(uintptr_t)&__data_end - kAllocatorStateBytes, kAllocatorStateBytes},
