@@ -42,7 +42,7 @@ These come from reading, and have no test here.
 
 - At format level 1 a deletion is permanent, and the response does not say so. That includes a cluster held by `max_format_level = 1`, and a node that has not yet seen the level rise.
 - After a crash between M3 and M4, a wake in the new region does not finish the relocation. The source stays frozen until a collection pass or a lookup through the catalog.
-- A fork copies its source's current wake packs. For a fork at an earlier commit they can hold later pages. No query reads those, but a purge of the source does not erase them.
+- Since fixed: a fork at an earlier commit copied its source's current wake packs, whose later pages a purge of the source did not erase. It now copies none.
 - `StorageOptions::get_format_level` defaults to the newest level, so a new writer that builds its own options would repeat the import's fault.
 
 Not examined: the Spin models, the sandbox, the scheduler, stream resumption, and the bytes of layers and peer messages against a real 0.1.0 node.

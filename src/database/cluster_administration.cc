@@ -289,8 +289,9 @@ class ClusterAdministration final : public Administration {
         manifest.snapshot,
         BuildForkSnapshot(node_.storage, store, manifest.database_id, point, MakeDeadline()));
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
-    // The packs under a deleted database's name can be those of a later database.
-    if (!parent.is_tombstone)
+    // The packs under a deleted database's name can be those of a later database. A fork of an
+    // earlier state must not store later pages, which a purge of the source would not erase.
+    if (!parent.is_tombstone && !source.token && !source.timestamp)
       node_.storage.CreateWakePacks(name)->CopyPacks(store, source.database_name, {MakeDeadline()});
     relocations_.RequestRelocation(name, manifest);
     return status;

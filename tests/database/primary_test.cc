@@ -29,6 +29,29 @@ TEST(Primary, DatabaseAndForkWakeFromPacksWhileLayersStall) {
   });
 }
 
+TEST(Primary, ForkOfAnEarlierStateCopiesNoWakePack) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    SleepFor(1s);
+    const WallTime fork_time = GetWallTime();
+    SleepFor(1s);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    const auto copy_count = std::make_shared<int>();
+    cluster.GetBucket("us").SetInterceptor(
+        [copy_count](const InterceptedRequest& request, RequestBehavior&) {
+          if (request.operation == StoreOperation::kCopy && request.key.contains("packs/"))
+            ++*copy_count;
+        });
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "earlier",
+                                         ForkSource{"db", {}, fork_time}, DatabaseSettings{}));
+    EXPECT_EQ(*copy_count, 0);
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "current",
+                                         ForkSource{"db"}, DatabaseSettings{}));
+    EXPECT_GT(*copy_count, 0);
+  });
+}
+
 TEST(Primary, SleepsWhenIdleAndWakesThroughAnyNode) {
   RunWithCluster({}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
