@@ -61,3 +61,40 @@ CPU family 25. `shop` has 10,000 wakes and `helpdesk` 5,000. No wake failed, no 
   The roofline excludes hedging, so a ratio can be below 1.
 - A `shop` wake **misses** its targets of 4 ms of CPU and 1.2 MB, with 9.0 ms and 2.53 MB. It meets $20 per million only without the sleep.
 - Worse than `ba81c77` on `shop`: 22% more GETs, 14% more dollars, and W4's p50 (295 against 280 ms, with 11.8 rounds against 10.3). The import took 10 s against 5 s.
+
+## `8eedd37` against `87992f6`
+
+`8eedd37` is demand paging with hedged requests, without wake packs or runahead. Another guest of CPU family 25. `shop` has 3,000 wakes (7 s) and `uuid` 2,000 (5 s),
+so the p99 of W4 and W5 rests on 2 or 3 samples. "Late" is `87992f6` with `WAKEDB_HEDGE_LARGE_GETS_EARLY=false`. It ran twice and `uuid` once, each after the `shop` run of its seed.
+No wake failed, no answer was wrong, and every wake was cold. The generator's p99 lateness was 0.18 to 0.40 ms.
+
+| Schema | Build | Seed | All | W1 | W2 | W3 | W4 | W5 | Maximum |
+|---|---|---|---|---|---|---|---|---|---|
+| `shop` | Roofline | | 71 / 388 | 75 / 208 | 27 / 114 | 100 / 284 | 287 / 508 | 105 / 254 | |
+| | `8eedd37` | 1 | 280 / 2,726 | 197 / 387 | 219 / 2,693 | 1,464 / 2,844 | 1,703 / 2,223 | 406 / 667 | 3,108 |
+| | | 2 | 279 / 2,701 | 191 / 388 | 227 / 2,751 | 1,405 / 2,852 | 1,741 / 2,298 | 417 / 726 | 2,984 |
+| | | 3 | 290 / 2,684 | 202 / 484 | 234 / 2,693 | 1,468 / 2,810 | 1,724 / 2,282 | 405 / 696 | 3,077 |
+| | `87992f6` | 1 | 87 / 366 | 84 / 180 | 35 / 89 | 150 / 304 | 302 / 471 | 142 / 235 | 554 |
+| | | 2 | 85 / 348 | 83 / 163 | 36 / 105 | 136 / 288 | 295 / 394 | 136 / 287 | 485 |
+| | | 3 | 83 / 364 | 83 / 171 | 36 / 92 | 138 / 297 | 296 / 422 | 138 / 247 | 445 |
+| | Late | 1 | 95 / 365 | 92 / 190 | 40 / 105 | 154 / 325 | 304 / 432 | 142 / 258 | 470 |
+| | | 2 | 93 / 371 | 91 / 185 | 40 / 110 | 142 / 301 | 310 / 444 | 144 / 282 | 454 |
+| `uuid` | Roofline | | 71 / 459 | 75 / 210 | 27 / 115 | 100 / 364 | 352 / 610 | 137 / 302 | |
+| | `87992f6` | 3 | 471 / 3,599 | 322 / 2,944 | 224 / 3,540 | 709 / 3,792 | 960 / 4,219 | 448 / 3,775 | 4,398 |
+
+| Schema | Build | Seed | Retries | Node CPU ms | GETs | MB | $ per million | Peak RSS GiB | Store cores |
+|---|---|---|---|---|---|---|---|---|---|
+| `shop` | `8eedd37` | 1 | 0 | 16.5 (17.5) | 56.1 | 1.62 | 28.4 (34.9) | 2.2 | 4.0 |
+| | | 2 | 0 | 15.8 (16.6) | 55.4 | 1.66 | 28.1 (34.5) | 2.2 | 3.7 |
+| | | 3 | 0 | 16.1 (17.0) | 55.1 | 1.62 | 27.9 (34.3) | 2.2 | 3.9 |
+| | `87992f6` | 1 | 0 | 9.0 (11.4) | 30.7 | 2.56 | 18.3 (28.5) | 3.0 | 3.5 |
+| | | 2 | 0 | 9.1 (11.8) | 28.9 | 2.55 | 17.6 (27.8) | 3.0 | 3.5 |
+| | | 3 | 0 | 8.5 (10.8) | 29.7 | 2.56 | 17.8 (28.0) | 3.0 | 3.3 |
+| | Late | 1 | 0 | 8.4 (10.9) | 29.2 | 1.53 | 17.6 (27.9) | 3.0 | 2.8 |
+| | | 2 | 0 | 7.9 (10.3) | 27.3 | 1.53 | 16.9 (27.2) | 3.0 | 2.7 |
+| `uuid` | `87992f6` | 3 | 699 | 25.4 (30.1) | 52.4 | 5.77 | 26.8 (36.9) | 5.7 | 5.0 |
+
+- On `shop` the median p99 fell from 2,701 to **364 ms**, 7.4 times, and the mean serial rounds from 24 to 3.6. A wake reads 58% more bytes.
+- **`uuid` overloads the node and misses every class's target.** At 25 ms per wake, 417 wakes/s need 10.6 cores. The node refused 699 requests, whose retries succeeded.
+  Its p99 is therefore no steady state: expect a longer storm to be worse. It made 2.0 TLS handshakes per wake, against 0.45 on `shop`. No profile was taken.
+- Late hedges of large GETs save 40% of the bytes and 8 to 13% of the CPU. They add 8 ms to the p50, and 10 to 22 ms to W1's p99.
