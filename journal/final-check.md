@@ -325,3 +325,98 @@ With 40 values changed in the reference file, the client reports wrong answers.
 - **A trial of the set-up on one machine, without faults, failed.** Its cold client (seed 9433) took that timeout for an unexpected error and
   retried until the trial was stopped. It now counts the timeout, and checks an export too. The trial's other cold clients (9431, 9435) passed.
   Its histories (9421, 9423) had no violation in 179,656 operations, but lacked the required unknown outcomes.
+
+## Fourth check, of 0.2.0
+
+The last runs used a release build of 1633c00. No run on that commit found a lost write or a wrong read. **One `error-contract` violation on it
+is not explained and not fixed.** The runs on separate machines used the earlier commit 6bae9c7, and were not repeated.
+
+### Faults
+
+| Fault | Found by | State |
+|---|---|---|
+| A commit's prefetch of free pages copied the request's wait handler into a detached fiber, which could call it after the request was destroyed. Two changes were each correct alone. | Review. It was not reproduced in a cluster. | Fixed by 6bae9c7. Its test fails on the old code. |
+| A token issued directly after a revocation was refused, 14 times. The response left exactly at a whole second, and one node's clock was 44 ms ahead of the issuer's. On one machine this cannot occur. | Histories on separate machines | Fixed by 4995449, with a margin of 250 ms. It has a unit test, but did not run on separate machines. |
+| A database that was purged during its relocation returned from its previous bucket. | Seed 23007804 on "650b4a6+", which is 650b4a6 with the change of 4995449 | The design review had fixed it in a9c7ac3. With only that change, the seed's log is identical up to the purge, and it passes. |
+| A database that had returned to its first bucket could not be undeleted, twice. | History 94241 on the same build | The symptoms match the fault that the design review fixed in 4620d0a. It did not recur. |
+| **A `DELETE` got 404 although the database had just answered a read**, and no attempt of that deletion had an unknown outcome. | History 95240 on 1633c00, once | **Open.** The history and logs were lost with their VM before they were read. |
+
+A hypothesis for the last one, from reading only: `OwnerControl::DeleteDatabase` repeats its request to the owner. If an earlier attempt completes
+meanwhile, the owner answers `kNotFound`, which the loop returns to the client instead of reading the tombstone. The database would then be deleted as requested.
+A false 404 for a live database, which would violate `existence`, is not excluded.
+
+The review read the code of the third and fourth faults, and missed both. Commit 4995449 overwrote the test
+`DatabaseAccess.StalenessBoundIsAtMostTheAgeOfTheToken` by mistake, and 2e36681 restores it.
+
+### Promises and their checks
+
+| Promise | Checked by | Not checked |
+|---|---|---|
+| Design 1 to 5, and the 17 earlier guarantees | Histories, simulation | Amazon S3; a suspended VM; power loss after 6bae9c7, and so with the last changes of takeover |
+| An aborted or lost transaction commits nothing | `--sessions`: `@libsql/client` over HTTP and WebSocket, and batons sent to random nodes | Other drivers under faults; temporary tables |
+| A trap commits nothing | `--traps`, hostile databases | |
+| Optimistic writes and checkpoints change no result | `--large-table-mib`, whose exports are checked row by row | The histories did not count re-executions, and have no FTS5 table. |
+| A hostile guest cannot commit on a stale base | `OptimisticWrite.GuestThatSkipsTheExclusiveLockCannotCommitOnAStaleBase` | That test was not run against a build without the guards. |
+| `lifecycle`, `revocation` | `--lifecycle`, simulation | Concurrent clients and timestamps on real processes; that a purge erases the objects |
+| Relocation loses nothing | Moves in every history, simulation | The relocation of 1.1 GiB was deferred 16 times because the database was in use, and its completion was not checked. |
+| A rolling upgrade from ba81c77 | `--previous-binary` | The optional clients beside old nodes; that the format level rose in these runs |
+| Databases of gigabytes | 1.1 and 1.9 GiB with schema changes | 20 GB. Only one `VACUUM` was seen acknowledged, in 29 s at 1.1 GiB, and not on 1633c00. |
+
+### Simulation
+
+| Build | Seeds | Count | Failed |
+|---|---|---|---|
+| d379ea4 | From 19,000,000 | 40,000 | 0 |
+| 4550d09 | From 21,000,000 | 30,000 | 0 |
+| 650b4a6+ | From 23,000,000 | 30,000 | 1, see above |
+| 1633c00 | 22,000 from each of 24,000,000 and 24,100,000; 9,500 from each of 24,200,000 to 24,700,000 in steps of 100,000 | 101,000 | 0 |
+
+### Fault runner
+
+Each cell has the operations, and the violations if there were any. The runs lasted 157 to 332 s, and all but the largest had `--overlap`.
+Those on 1633c00 shared their VMs with the simulation.
+
+| Variant | 4550d09, or 6bae9c7 (*) | 650b4a6+ | 1633c00 |
+|---|---|---|---|
+| Default | | 463,849 | 365,102 |
+| Lifecycle and sessions, `s3` over TLS | 398,747 | 361,446 | 309,553; **1** |
+| Lifecycle and sessions, `short` | 397,752 (*) | 340,002; **2** | 321,871 |
+| Cold writes and schema changes, `short` | 358,400 (*) | 414,161 | 329,906 |
+| MinIO, traps, hostile databases | 408,690 | 382,878 | 357,630 |
+| Overload: 600 CPU-bound clients, 512 MiB, `s3` | 248,182 | 284,707 | 266,998 |
+| Upgrade, default | 492,511 | 502,991 | 428,875 (a) |
+| Upgrade, `short` | 426,749 | 396,052 | 329,390 |
+| 1.1 GiB, or 1.9 GiB on 650b4a6+ | 213,036 | 159,968 (b) | 147,428 (c) |
+
+**Three runs failed for missing coverage, and were not repeated.** (a) ended before every node was upgraded. (b) had no successful verification: one met
+a stopped node, and one exceeded the client's 45 s timeout. The next run therefore returned to 1.1 GiB. (c) had no successful sleep.
+
+Six runs of the unchanged checker on d379ea4 (2,934,884 operations) and two short trials had no violation. Two runs did not start because of a wrong flag.
+
+### Separate machines
+
+Commit 6bae9c7 ran on five node VMs and two store VMs in two regions, as two clusters: default settings on `s3` over TLS, and `short` on `express`.
+Power was lost on two nodes, on the catalog's store for 35 s, and on all nodes and stores. Then the regions were partitioned for 14 s.
+Four histories had 1,185,922 operations. Their only violations were the 14 refused tokens.
+
+### The new clients can fail
+
+| Planted bug | Reported |
+|---|---|
+| The token's time of issue is dropped | `revocation` |
+| A resumed stream forgets its lost transaction | `atomicity`, `error-contract` |
+| A rolled-back transaction is not marked as aborted | `atomicity` |
+| A restore skips pages | `lifecycle` |
+
+### Review of changed tests
+
+By reading; no mutants were run. The tests that were removed with the old runahead and layer format were not reviewed.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 50620d7, edded5b | `OnlyAWorkerWithoutSpareCpuShedsWakes`: a refusal within 1,550 ms instead of 510 ms, with another way to starve the worker | **Weaker.** The limit was raised twice to follow the policy, so a refusal can now take three times as long. |
+| 4550d09 | The same test: the limit of 250 refusals applies to the mean of four seeds | **Weaker.** Seed 1 gave 251, and the mean hides that. The other assertions now cover four seeds. |
+| 50620d7 | `ZeroAdmissionTimeoutDisablesTheWaitOfALinearizableRead` is deleted | **Weaker.** The remaining test of a zero timeout has no read on a replica. |
+| 50620d7 | `AdmitsTenantsRoundRobinBetweenStartedWork` is deleted | `RunQueueTest` has cases for the same subject. Only their names were read. |
+| 50620d7 | `WaiterLimit`: 6 waiters instead of 3 | Exact counts for the new policy, but the node's limit is no longer reached, so the first query of another database is not tested there. |
+| 50620d7 | `MemoryLimit`: 78% instead of 80% | As strict: the assertions are unchanged. |
