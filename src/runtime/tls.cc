@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/bytes.h"
+#include "runtime/key_share_predictor.h"
 #include "runtime/openssl_pointer.h"
 #include "runtime/runtime.h"
 
@@ -59,7 +60,8 @@ class TlsSocket final : public Socket {
   }
   ~TlsSocket() override { Close(); }
 
-  Status HandshakeAsClient(const std::string& host, TimePoint deadline) {
+  Status HandshakeAsClient(const std::string& host, KeySharePredictor& predictor,
+                           TimePoint deadline) {
     // Server name indication does not allow an IP address.
     const bool is_host_valid =
         X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host.c_str()) == 1 ||
@@ -69,10 +71,24 @@ class TlsSocket final : public Socket {
       return MakeError(ErrorCode::kInvalidArgument, "host {:?} is not a TLS server name", host);
     }
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
-    return RunHandshake(&SSL_connect, deadline);
+    const bool is_restricted = predictor.ApplyPrediction(ssl_.get());
+    OpenSslPointer<EVP_PKEY, &EVP_PKEY_free> first_key_share;
+    bool has_sent_hello = false;
+    const auto advance_handshake = [&](SSL* ssl) {
+      const int result = SSL_connect(ssl);
+      if (!std::exchange(has_sent_hello, true)) first_key_share = GetKeyShare();
+      return result;
+    };
+    Status status = RunHandshake(advance_handshake, deadline);
+    if (status && first_key_share && first_key_share == GetKeyShare()) {
+      predictor.RecordAcceptance(ssl_.get());
+    } else if (is_restricted && status.HasError(ErrorCode::kUnavailable)) {
+      predictor.RecordRejection();
+    }
+    return status;
   }
 
-  Status RunHandshake(int (*advance_handshake)(SSL*), TimePoint deadline) {
+  Status RunHandshake(absl::FunctionRef<int(SSL*)> advance_handshake, TimePoint deadline) {
     while (true) {
       ERR_clear_error();
       const int code = SSL_get_error(ssl_.get(), advance_handshake(ssl_.get()));
@@ -177,6 +193,13 @@ class TlsSocket final : public Socket {
     return bio_method;
   }
 
+  // The first one of the ClientHello, and after the ServerHello the selected one.
+  OpenSslPointer<EVP_PKEY, &EVP_PKEY_free> GetKeyShare() const {
+    EVP_PKEY* key = nullptr;
+    SSL_get_tmp_key(ssl_.get(), &key);
+    return OpenSslPointer<EVP_PKEY, &EVP_PKEY_free>(key);
+  }
+
   static std::unexpected<Error> MakeTimeoutError(std::string_view operation) {
     return MakeError(ErrorCode::kTimeout, "TLS {} failed: deadline exceeded", operation);
   }
@@ -245,7 +268,7 @@ class OpenSslContext final : public TlsContext {
                                                     const std::string& host,
                                                     TimePoint deadline) override {
     auto tls_socket = std::make_unique<TlsSocket>(context_.get(), std::move(socket));
-    RETURN_IF_ERROR(tls_socket->HandshakeAsClient(host, deadline));
+    RETURN_IF_ERROR(tls_socket->HandshakeAsClient(host, predictor_, deadline));
     return tls_socket;
   }
 
@@ -258,6 +281,7 @@ class OpenSslContext final : public TlsContext {
 
  private:
   const ContextPointer context_;
+  KeySharePredictor predictor_;
 };
 
 std::unexpected<Error> MakeFileError(std::string_view option_name, const std::string& path) {

@@ -265,5 +265,43 @@ TEST(Tls, KeepsAHigherMinimumVersionOfTheSystem) {
   EXPECT_EXIT(connect_to_older_server(), testing::ExitedWithCode(0), "protocol version");
 }
 
+// One client connects to a server with each of `server_groups`. Prints 1 for a success and 0 for a
+// failure, and exits.
+void PrintHandshakeOutcomes(std::initializer_list<std::string> server_groups) {
+  const TestCertificate certificate;
+  // From OpenSSL 3.5 on, each asterisk requests a key share.
+  const auto client = CreateContextWithPolicy(
+      certificate.GetTlsOptions(),
+      OpenSSL_version_num() >= 0x30500000 ? "Groups=*X25519:*P-256" : "Groups=X25519:P-256");
+  RunSimulation(1, [&](Simulation&) {
+    std::string outcomes;
+    for (const std::string& groups : server_groups) {
+      const auto server = CreateContextWithPolicy(certificate.GetTlsOptions(), "Groups=" + groups);
+      SocketPair sockets = ConnectSocketPair();
+      TaskGroup group;
+      group.SpawnTask(
+          [&] { std::ignore = server->HandshakeAsServer(std::move(sockets.server), kNoDeadline); });
+      const auto socket =
+          client->HandshakeAsClient(std::move(sockets.client), "localhost", kNoDeadline);
+      outcomes += socket ? '1' : '0';
+      group.JoinAll();
+    }
+    fmt::print(stderr, "outcomes={};", outcomes);
+    _exit(0);
+  });
+}
+
+TEST(Tls, OffersOnlyTheFirstGroupUntilAServerRejectsIt) {
+  EXPECT_EXIT(PrintHandshakeOutcomes({"X25519", "X25519", "P-256", "P-256", "X25519", "P-256"}),
+              testing::ExitedWithCode(0), "outcomes=110111;");
+}
+
+TEST(Tls, NeverPredictsALessPreferredOrForbiddenGroup) {
+  EXPECT_EXIT(PrintHandshakeOutcomes({"P-256", "X25519", "P-384", "P-384"}),
+              testing::ExitedWithCode(0), "outcomes=1100;");
+  EXPECT_EXIT(PrintHandshakeOutcomes({"P-256\nMaxProtocol=TLSv1.2", "X25519"}),
+              testing::ExitedWithCode(0), "outcomes=11;");
+}
+
 }  // namespace
 }  // namespace wakedb
