@@ -19,6 +19,7 @@ constexpr size_t kMinPoolSize = 8;
 // One read request in this many includes the newest write that its freshness requires.
 constexpr uint64_t kRequestsPerReadBack = 20;
 constexpr uint64_t kMaxLoggedErrors = 20;
+constexpr Duration kSlowWakeThreshold = 400ms;
 
 }  // namespace
 
@@ -209,6 +210,16 @@ void AwakePeriod::RecordOutcome(PeakClass peak_class, TimePoint scheduled_time, 
                     kPeakClassNames[std::to_underlying(peak_class)],
                     outcome.status.error().message);
     }
+  }
+  const bool is_wake = std::to_underlying(peak_class) < kWakeClassCount;
+  if (peak_class == PeakClass::kFailover || (is_wake && outcome.latency > kSlowWakeThreshold)) {
+    const ServerTiming& timing = outcome.timing;
+    spdlog::info(
+        "slow_wake database={} class={} source={} ms={:.0f} retries={} wake_ms={:.0f} "
+        "pages_ms={:.0f} commit_ms={:.0f} rounds={} gets={}",
+        period_.database, kPeakClassNames[std::to_underlying(peak_class)], period_.dataset_index,
+        1000 * ToSeconds(outcome.latency), outcome.retry_count, timing.wake_ms, timing.pages_ms,
+        timing.commit_ms, timing.round_count, timing.get_count);
   }
   worker_.GetWindow(scheduled_time).RecordOutcome(peak_class, std::move(outcome));
 }

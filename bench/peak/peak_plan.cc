@@ -79,6 +79,7 @@ PeriodPlan PeakPlan::PlanPeriod(size_t period_index) const {
                             (options_.wakes_per_minute / 60 * options_.burst_seconds);
   PeriodPlan period{.seed = seed,
                     .database = GetDatabaseName(database_index),
+                    .dataset_index = GetDatasetIndex(database_index),
                     .dataset = datasets_[GetDatasetIndex(database_index)].get(),
                     .home_region = GetHomeRegion(database_index),
                     .wake_variant_index = wake_variants_.SelectIndex(HashNumber(~seed, 1)),

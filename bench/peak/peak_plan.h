@@ -46,6 +46,7 @@ enum class FreshnessLevel : uint8_t { kLinearizable, kBounded, kToken };
 struct PeriodPlan {
   uint64_t seed = 0;
   std::string database;
+  size_t dataset_index = 0;
   const Dataset* dataset = nullptr;
   size_t home_region = 0;
   // Sends `remote_read_rate`.

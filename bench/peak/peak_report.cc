@@ -154,7 +154,9 @@ Json BuildHeadline(const PeakWindow& total, double seconds, const Json& store_ra
       store_rates["get_count"],
       store_rates["put_count"].get<double>() + store_rates["copy_count"].get<double>(),
       store_rates["list_count"]};
+  const Measurements operations = MergeClasses(total, total.classes.size());
   return {
+      {"failed_percent", 100.0 * operations.failure_count / operations.latency.GetCount()},
       {"wakes_per_minute", MergeClasses(total, kWakeClassCount).GetSuccessCount() / seconds * 60},
       {"reads_per_second", total.read_count / seconds},
       {"writes_per_second", count_answers(kCommit) / seconds},
