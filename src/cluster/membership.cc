@@ -216,12 +216,12 @@ class HeartbeatMembership final : public Membership {
       member.is_probed = true;
       SpawnSystemFiber([this, node = member.node] { RunProbes(node); });
     }
-    RefreshSuspects();
+    const bool have_suspects_changed = RefreshSuspects();
     std::vector<NodeStatus> view = detector_.ListNodes();
-    if (view == view_) return;
+    if (view == view_ && !have_suspects_changed) return;
     ReportViewChange(view_, view);
     view_ = std::move(view);
-    placement_.SetNodes(ExcludeOutdatedNodes(view_));
+    placement_.SetNodes(SelectPlaceableNodes(view_));
   }
 
   // Whether the node runs a release that cannot read what the cluster already writes.
@@ -229,8 +229,10 @@ class HeartbeatMembership final : public Membership {
     return node.GetFormatLevel() < formats_.GetLevel();
   }
 
-  std::vector<NodeStatus> ExcludeOutdatedNodes(std::vector<NodeStatus> nodes) const {
+  // Needs mutex_.
+  std::vector<NodeStatus> SelectPlaceableNodes(std::vector<NodeStatus> nodes) const {
     std::erase_if(nodes, [&](const NodeStatus& status) {
+      if (suspicion_times_.contains(status.node->id)) return true;
       if (status.state != NodeState::kActive || !IsOutdated(*status.node)) return false;
       spdlog::error("node_outdated node={} format_level={}", status.node->id,
                     std::to_underlying(status.node->GetFormatLevel()));
@@ -239,13 +241,15 @@ class HeartbeatMembership final : public Membership {
     return nodes;
   }
 
-  // Needs mutex_.
-  void RefreshSuspects() {
+  // Needs mutex_. Returns whether the set of suspects has changed.
+  bool RefreshSuspects() {
     SuspicionTimes times;
+    bool has_changed = false;
     for (const auto& [id, member] : detector_.GetMembers()) {
       if (member.node->region != local_node_->region || !detector_.IsUnresponsive(member)) continue;
       if (times.insert(suspicion_times_.extract(id)).inserted) continue;
       times[id] = GetTime();
+      has_changed = true;
       spdlog::info("node_suspected node={}", id);
       if (!suspect_handler_) continue;
       for (const StreamId stream_id : member.heartbeat.stream_ids)
@@ -253,8 +257,10 @@ class HeartbeatMembership final : public Membership {
                                               member.refusal_sequence.has_value()));
     }
     if (!suspicion_times_.empty()) suspects_changed_.NotifyAll();
+    has_changed |= !suspicion_times_.empty();
     suspicion_times_ = std::move(times);
     has_suspects_ = !suspicion_times_.empty();
+    return has_changed;
   }
 
   void SetLocalState(NodeState state) {

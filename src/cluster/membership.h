@@ -54,6 +54,7 @@ class Membership {
   virtual std::vector<NodeStatus> ListNodes() = 0;
 
   // Returns the active node of `region` with the highest rendezvous hash for the database, or null.
+  // It skips suspects, so that the wake of a sleeping database does not wait for the verdict.
   virtual NodeRef GetPlacement(std::string_view region, std::string_view database_name) = 0;
 
   // The highest level that every node of every region reads. It only rises, and other nodes may see

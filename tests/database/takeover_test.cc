@@ -39,6 +39,25 @@ TEST(Takeover, ReadsTheStreamAndDelaysWritesWhileTheOwnerIsSuspect) {
   });
 }
 
+TEST(Takeover, SleepingDatabaseWakesElsewhereWhileItsNodeIsSuspect) {
+  RunWithCluster({.store_profile = "local"}, [](TestCluster& cluster) {
+    const std::string placement = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    const std::string other = cluster.GetOtherNodeId(placement);
+    ASSERT_OK(cluster.CallAdministration(other, &Administration::SleepDatabase, "db", true));
+    cluster.GetProcess(placement).SetPaused(true);
+    SleepFor(700ms);
+    const TimePoint start_time = GetTime();
+    EXPECT_OK(cluster.ExecuteSql(other, {kInsertItem}));
+    EXPECT_LT(ToSeconds(GetTime() - start_time), 0.1);
+
+    cluster.GetProcess(placement).SetPaused(false);
+    SleepFor(1s);
+    EXPECT_EQ(cluster.ExecuteSql(placement, {kCountItems}).value().GetInteger(), 1);
+    ASSERT_OK(cluster.CallAdministration(other, &Administration::SleepDatabase, "db", true));
+    EXPECT_EQ(cluster.ExecuteSql(other, {kCountItems}).value().response.node_id, placement);
+  });
+}
+
 TEST(Takeover, StreamPerDatabaseIsSealedOnlyAfterAFailureAndEndsWithItsPrimary) {
   RunWithCluster({.database = {.stream_per_database = true}}, [](TestCluster& cluster) {
     const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
