@@ -334,15 +334,15 @@ class ClusterAdministration final : public Administration {
   Status PurgeDatabases(const std::string& name, std::optional<DatabaseId> database_id,
                         const Manifest* just_deleted) {
     const StoreContext context{GetTime() + kPurgeTimeout, StorePriority::kBackground};
-    const auto purge = [&]() -> Result<size_t> {
+    bool has_match = just_deleted != nullptr;
+    const auto purge = [&]() -> Status {
       if (just_deleted != nullptr)
         RETURN_IF_ERROR(PurgeDatabaseObjects(node_, name, *just_deleted, context));
       RETURN_IF_ERROR(catalog_.FinishPendingChange(name, context));
-      return PurgeDeletedManifests(node_, name, database_id, context);
+      return PurgeDeletedManifests(node_, name, database_id, has_match, context);
     };
-    ASSIGN_OR_RETURN(const size_t purged_count,
-                     RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge));
-    if (purged_count > 0 || just_deleted != nullptr) return {};
+    RETURN_IF_ERROR(RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge));
+    if (has_match) return {};
     return MakeError(ErrorCode::kNotFound, "no deleted database {}{} is stored", name,
                      database_id ? " with id " + database_id->ToString() : "");
   }

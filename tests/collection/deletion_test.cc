@@ -69,6 +69,37 @@ TEST(Deletion, KeepsTheLogTailOfAFailedOwner) {
   });
 }
 
+// The connection to the owner times out, and the tombstone lands at each step of the retry.
+TEST(Deletion, SucceedsIfItsFirstRequestToTheOwnerCompletesDuringTheSecond) {
+  for (int step = 0; step < 40; ++step) {
+    SCOPED_TRACE(step);
+    const auto delete_database =
+        step % 2 == 0 ? &Administration::DeleteDatabase : &Administration::DeleteAndPurgeDatabase;
+    RunWithLongRetention([&](CollectionFixture& fixture) {
+      TestCluster& cluster = fixture.cluster;
+      ASSERT_OK(fixture.CreateDatabase("db"));
+      ASSERT_OK(fixture.ExportDatabase("db"));
+      SleepFor(1s);
+      const std::string owner_id = fixture.GetManifest("db").owner.value().node_id;
+      fixture.HoldRequests(StoreOperation::kPut, "manifests/");
+      TaskGroup group;
+      group.SpawnTask(
+          [&] { EXPECT_OK(cluster.CallAdministration("eu-0", delete_database, "db")); });
+      fixture.WaitForHeldRequest();
+      cluster.GetSimulation().SetLinkBlocked(owner_id, "eu-0", true);
+      SleepFor(2200ms);
+      cluster.GetSimulation().SetLinkBlocked(owner_id, "eu-0", false);
+      SleepFor(step * 25ms);
+      fixture.ReleaseRequests();
+      group.JoinAll();
+      EXPECT_ERROR(fixture.DeleteDatabase("db"), ErrorCode::kNotFound, "does not exist");
+      if (delete_database == &Administration::DeleteAndPurgeDatabase) {
+        EXPECT_EQ(fixture.ListPaths("layers/"), PathSet());
+      }
+    });
+  }
+}
+
 TEST(Deletion, TombstoneOfAnInterruptedDeletionIsArchivedByACreatorOrCollector) {
   for (const bool reuses_name : {false, true}) {
     RunWithLongRetention([&](CollectionFixture& fixture) {

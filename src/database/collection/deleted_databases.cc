@@ -166,9 +166,9 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
                    database_id ? " with id " + database_id->ToString() : "");
 }
 
-Result<size_t> PurgeDeletedManifests(const NodeContext& node, const std::string& name,
-                                     std::optional<DatabaseId> database_id,
-                                     const StoreContext& context) {
+Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
+                             std::optional<DatabaseId> database_id, bool& has_match,
+                             const StoreContext& context) {
   std::multimap<WallTime, Manifest, std::greater<>> manifests;
   RETURN_IF_ERROR(
       VisitManifests(node, name, database_id, context, [&](const DeletedManifest& entry) {
@@ -176,10 +176,11 @@ Result<size_t> PurgeDeletedManifests(const NodeContext& node, const std::string&
         manifests.emplace(entry.manifest.GetRevocationTime(), entry.manifest)->second.snapshot = {};
         return Status();
       }));
+  has_match |= !manifests.empty();
   // The newest first: an undeleted database pins the layers of its predecessor.
   for (const auto& [time, manifest] : manifests)
     RETURN_IF_ERROR(PurgeDatabaseObjects(node, name, manifest, context));
-  return manifests.size();
+  return {};
 }
 
 Status PurgeDatabaseObjects(const NodeContext& node, const std::string& name,

@@ -21,10 +21,11 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
                                         std::optional<DatabaseId> database_id,
                                         const StoreContext& context);
 
-// Purges `database_id`, or else every database deleted under `name`. Returns their number.
-Result<size_t> PurgeDeletedManifests(const NodeContext& node, const std::string& name,
-                                     std::optional<DatabaseId> database_id,
-                                     const StoreContext& context);
+// Purges `database_id`, or else every database deleted under `name`. Sets `has_match` if there is
+// one, also on failure: garbage collection can finish the purge before a retry.
+Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
+                             std::optional<DatabaseId> database_id, bool& has_match,
+                             const StoreContext& context);
 
 // Deletes the wake packs of a deleted database, and its layers that no fork pins.
 Status PurgeDatabaseObjects(const NodeContext& node, const std::string& name,

@@ -73,7 +73,8 @@ Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database
                                   deadline);
         if (sent.HasError(ErrorCode::kCorrupt))
           sent.error().message += " (a deletion with purge does not read the database)";
-        RETURN_IF_ERROR(sent);
+        // An earlier attempt can have deleted the database since the manifest was read.
+        if (!sent.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(sent);
         // The next attempt sees the tombstone.
         return MakeError(ErrorCode::kUnavailable, "the deletion of database {} is unconfirmed",
                          name);
