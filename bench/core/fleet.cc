@@ -20,16 +20,18 @@ Result<std::unique_ptr<Dataset>> PrepareSource(Cluster& cluster, const std::stri
   return CreateDataset(spec);
 }
 
-Result<Fleet> Fleet::CreateForks(Cluster& cluster, const std::string& source, size_t count) {
+Result<Fleet> Fleet::CreateForks(Cluster& cluster, std::span<const std::string> sources,
+                                 size_t count) {
   const std::string prefix = fmt::format("bench-{:012x}-", GenerateRandom() >> 16);
-  spdlog::info("forking source={:?} count={} prefix={}", source, count, prefix);
+  spdlog::info("forking source={:?} count={} prefix={}", sources.front(), count, prefix);
   Fleet fleet;
   fleet.cluster_ = &cluster;
   for (size_t index = 0; index < count; ++index) {
     fleet.names_.push_back(prefix + std::to_string(index));
   }
-  RETURN_IF_ERROR(RunOnAllWorkers(
-      count, [&](size_t index) { return cluster.ForkDatabase(fleet.GetName(index), source); }));
+  RETURN_IF_ERROR(RunOnAllWorkers(count, [&](size_t index) {
+    return cluster.ForkDatabase(fleet.GetName(index), sources[index % sources.size()]);
+  }));
   return fleet;
 }
 

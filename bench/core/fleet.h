@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,12 +15,18 @@ namespace wakedb::bench {
 Result<std::unique_ptr<Dataset>> PrepareSource(Cluster& cluster, const std::string& source,
                                                const std::string& dataset_file);
 
-// Forks of one database, with names that no other run uses.
+// Forks with names that no other run uses.
 class Fleet {
  public:
-  static Result<Fleet> CreateForks(Cluster& cluster, const std::string& source, size_t count);
+  // Database `index` is a fork of `sources[index % sources.size()]`.
+  static Result<Fleet> CreateForks(Cluster& cluster, std::span<const std::string> sources,
+                                   size_t count);
+  static Result<Fleet> CreateForks(Cluster& cluster, const std::string& source, size_t count) {
+    return CreateForks(cluster, std::span(&source, 1), count);
+  }
 
   size_t GetSize() const { return names_.size(); }
+  std::span<const std::string> GetNames() const { return names_; }
   const std::string& GetName(size_t index) const { return names_[index]; }
 
   Status SleepDatabases() const;

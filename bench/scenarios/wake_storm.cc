@@ -23,6 +23,8 @@ struct WakeStormOptions {
   std::vector<double> class_weights = {30, 30, 20, 10, 10};
   double window_seconds = 5;
   bool use_fresh_forks = false;
+  // 0 means `count`.
+  size_t previous_period_count = 0;
   double history_seconds = 0;
   double history_rate = 5000;
   size_t history_key_count = 100000;
@@ -48,10 +50,7 @@ class WakeStorm {
       return MakeError(ErrorCode::kInvalidArgument, "--mix needs a positive weight");
     }
     ASSIGN_OR_RETURN(const std::string source, WriteHistory());
-    ASSIGN_OR_RETURN(fleet_, context_.CreateFleet(source, options_.count));
-    RETURN_IF_ERROR(MeasureCostPerDatabase("per_previous_period", [&] {
-      return options_.use_fresh_forks ? fleet_->SleepDatabases() : RunPreviousPeriods();
-    }));
+    RETURN_IF_ERROR(CreateSleepingFleet(source));
     RETURN_IF_ERROR(AddBackgroundLoad("reads", OperationKind::kPrimaryKeyLookup,
                                       options_.background_read_rate));
     RETURN_IF_ERROR(
@@ -80,8 +79,26 @@ class WakeStorm {
   uint64_t GetDatabaseSeed(size_t index) const { return HashNumber(context_.seed, index); }
 
   Operation BuildOperation(size_t index) const {
-    return BuildWakeOperation(context_.dataset, kWakeVariants[result_.wakes[index].variant_index],
-                              GetDatabaseSeed(index));
+    const WakeVariant& variant = kWakeVariants[result_.wakes[index].variant_index];
+    // W2 repeats a query of the database whose previous period this one has.
+    const size_t seed_index = variant.kind ? index : index % GetPreviousPeriodCount();
+    return BuildWakeOperation(context_.dataset, variant, GetDatabaseSeed(seed_index));
+  }
+
+  size_t GetPreviousPeriodCount() const {
+    const size_t limit = options_.previous_period_count;
+    return limit == 0 ? options_.count : std::min(limit, options_.count);
+  }
+
+  Status CreateSleepingFleet(const std::string& source) {
+    ASSIGN_OR_RETURN(fleet_, context_.CreateFleet(source, GetPreviousPeriodCount()));
+    RETURN_IF_ERROR(MeasureCostPerDatabase("per_previous_period", [&] {
+      return options_.use_fresh_forks ? fleet_->SleepDatabases() : RunPreviousPeriods();
+    }));
+    if (fleet_->GetSize() == options_.count) return {};
+    ASSIGN_OR_RETURN(Fleet forks, Fleet::CreateForks(cluster_, fleet_->GetNames(), options_.count));
+    fleet_ = &context_.fleets.emplace_back(std::move(forks));
+    return fleet_->SleepDatabases();
   }
 
   // Reports the store requests and node CPU time of `run_phase`, and returns the request totals.
@@ -92,8 +109,8 @@ class WakeStorm {
     RETURN_IF_ERROR(run_phase());
     const double cpu_seconds = cluster_.ReadNodeCpuSeconds() - start_cpu_seconds;
     ASSIGN_OR_RETURN(const StoreCounters counters, cluster_.FetchStoreCounters(start_counters));
-    context_.report.AddStoreCounters(name, counters, options_.count);
-    context_.report.sections["node_cpu_ms"][name] = 1000 * cpu_seconds / options_.count;
+    context_.report.AddStoreCounters(name, counters, fleet_->GetSize());
+    context_.report.sections["node_cpu_ms"][name] = 1000 * cpu_seconds / fleet_->GetSize();
     return counters;
   }
 
@@ -251,6 +268,9 @@ Scenario ConfigureWakeStorm(CLI::App& command) {
                   "Interval of the timeline");
   command.add_flag("--fresh-forks", options->use_fresh_forks,
                    "Give the databases no previous awake period, so W2 reads new keys too");
+  AddNumberOption(command, "--previous-periods", options->previous_period_count, 0,
+                  "Run only this many previous awake periods, and wake forks of those databases, "
+                  "which shortens the set-up. 0 runs one for each database");
   AddNumberOption(command, "--history-seconds", options->history_seconds, 0,
                   "Duration of random writes before forking");
   AddNumberOption(command, "--history-rate", options->history_rate, 1,
