@@ -29,6 +29,7 @@ struct Configuration {
   StoreSchedulerOptions scheduler;
   size_t wake_count = 3000;
   std::vector<double> class_weights = {30, 30, 20, 10, 10};
+  bool prints_details = false;
 };
 
 Configuration ParseConfiguration(const std::string& line, const StorageOptions& storage) {
@@ -47,6 +48,10 @@ Configuration ParseConfiguration(const std::string& line, const StorageOptions& 
   parser.add_option("--runahead", configuration.sql.runahead);
   parser.add_option("--hedge-requests", configuration.scheduler.hedge_requests);
   parser.add_option("--min-cancelled-get-bytes", configuration.scheduler.min_cancelled_get_bytes);
+  parser.add_option("--hedge-large-gets-early", configuration.scheduler.hedge_large_gets_early);
+  parser.add_option("--get-hedge-quantiles", configuration.scheduler.get_hedge_quantiles)
+      ->delimiter(',');
+  parser.add_flag("--details", configuration.prints_details);
   parser.parse(line);
   return configuration;
 }
@@ -92,10 +97,42 @@ class WakeExperiment {
       fmt::print(" {} |", pack ? pack->bytes.size() / 1000 : 0);
     }
     fmt::print("\n");
+    if (configuration_.prints_details) PrintDetails();
     std::fflush(stdout);
   }
 
  private:
+  struct VariantTotals {
+    bench::Histogram latency;
+    Usage layer_usage;
+    uint64_t get_count = 0;
+  };
+
+  void PrintDetails() {
+    for (const auto& [name, totals] : variants_) {
+      const double count = totals.latency.GetCount();
+      fmt::print("  {}: {:.0f} / {:.0f} ms, {:.1f} layer GETs of {:.0f} KB, {:.1f} attempts\n",
+                 name, bench::GetQuantileMs(totals.latency, 0.5),
+                 bench::GetQuantileMs(totals.latency, 0.99),
+                 totals.layer_usage.store_request_count / count,
+                 totals.layer_usage.store_read_bytes / count / 1000, totals.get_count / count);
+    }
+    for (const PackKind kind : kPackKinds) {
+      auto object = bucket_.GetObject(MakePackKey(kind, TestDatabase::kName), {}, {kNoDeadline});
+      if (!object) continue;
+      const PackDirectory directory = DecodePack(object->bytes, "pack").value().directory;
+      const auto sum_kilobytes = [](const auto& entries, auto size_member) {
+        size_t total_bytes = 0;
+        for (const auto& entry : entries) total_bytes += entry.*size_member;
+        return total_bytes / 1000;
+      };
+      fmt::print("  {}: {} KB of indexes, {} KB of {} pages, {} KB of outlines\n",
+                 GetPackPrefix(kind), sum_kilobytes(directory.layers, &PackedLayer::index_size),
+                 sum_kilobytes(directory.pages, &PackedPage::size), directory.pages.size(),
+                 sum_kilobytes(directory.outline_groups, &PackedOutlineGroup::size));
+    }
+  }
+
   void DeletePack(PackKind kind) {
     bucket_.SetProfile("local");
     WAKEDB_CHECK(bucket_.DeleteObject(MakePackKey(kind, TestDatabase::kName), {kNoDeadline}));
@@ -119,9 +156,13 @@ class WakeExperiment {
     TestSession session(database_, configuration_.sql);
     RunOperation(session, operation);
     latencies_[variant.class_index].RecordValue((GetTime() - start_time).count());
+    VariantTotals& totals = variants_[variant.name];
+    totals.latency.RecordValue((GetTime() - start_time).count());
     SleepFor(3s);  // Longer than a stalled request.
     layer_usage_ += database_.GetPages().GetStoreUsage();
     get_count_ += bucket_.GetStatistics().get_count - start.get_count;
+    totals.layer_usage += database_.GetPages().GetStoreUsage();
+    totals.get_count += bucket_.GetStatistics().get_count - start.get_count;
     get_bytes_ += bucket_.GetStatistics().get_bytes - start.get_bytes;
   }
 
@@ -132,6 +173,7 @@ class WakeExperiment {
   const StoredSnapshot base_;
   const std::shared_ptr<ObjectStore> store_;
   std::array<bench::Histogram, bench::kWakeClassCount> latencies_;
+  std::map<std::string, VariantTotals> variants_;
   Usage layer_usage_;
   uint64_t get_count_ = 0;
   uint64_t get_bytes_ = 0;
