@@ -6,12 +6,9 @@ import { promisify } from "node:util";
 import type { Administration, Read } from "../history.js";
 import type { Random } from "../support.js";
 import type { Endpoint } from "./endpoint.js";
+import { FULL_TEXT_INTEGRITY_CHECK, FULL_TEXT_STATEMENTS } from "./full-text.js";
 import { HttpStream } from "./http-stream.js";
-import {
-  buildLargeTableStatements,
-  drawMaintenanceStatement,
-  LARGE_TABLE_ERRORS_QUERY,
-} from "./large-table.js";
+import { buildLargeTableStatements, LARGE_TABLE_ERRORS_QUERY } from "./large-table.js";
 import type { Recorder } from "./recorder.js";
 import { buildStateQuery, decodeState, SCHEMA_STATEMENTS, WRITE_IDS_QUERY } from "./schema.js";
 import { decodeResult, findError } from "./sql-client.js";
@@ -33,6 +30,7 @@ export class AdminClient {
     private readonly random: Random,
     /** The size of each database's large table. 0 omits the table. */
     private readonly largeRowCount: number,
+    private readonly useFullText: boolean,
   ) {}
 
   async listRegions(): Promise<string[]> {
@@ -46,14 +44,16 @@ export class AdminClient {
   async createDatabase(database: string, region: string): Promise<boolean> {
     const { fields } = await this.sendRequest("PUT", database, "", { primary_region: region });
     let error = findError(await this.executeBatch(database, SCHEMA_STATEMENTS));
-    for (const sql of this.largeRowCount > 0 ? buildLargeTableStatements(this.largeRowCount) : [])
-      error ??= findError(await this.executeBatch(database, [sql]));
+    const statements = [
+      ...(this.largeRowCount > 0 ? buildLargeTableStatements(this.largeRowCount) : []),
+      ...(this.useFullText ? FULL_TEXT_STATEMENTS : []),
+    ];
+    for (const sql of statements) error ??= findError(await this.executeBatch(database, [sql]));
     if (error) console.error(`creating ${database} failed:`, fields.error ?? error);
     return !error;
   }
 
-  async runMaintenance(database: string): Promise<void> {
-    const sql = drawMaintenanceStatement(this.random, this.largeRowCount);
+  async runMaintenance(database: string, sql: string): Promise<void> {
     const endpoint = this.drawEndpoint();
     const start = performance.now();
     const error = findError(await this.executeBatch(database, [sql], endpoint));
@@ -102,7 +102,7 @@ export class AdminClient {
     const { fields, body } = await this.sendRequest("GET", database, "/export");
     const { writeIds, ...contents }: ExportContents = fields.error
       ? {}
-      : await inspectExport(body, this.largeRowCount > 0);
+      : await inspectExport(body, this.largeRowCount > 0, this.useFullText);
     const read: Read = creation ?? { type: "read", source: "export", ...fields };
     this.recorder.recordEvent({ ...read, ...contents, error: fields.error });
     return writeIds;
@@ -136,13 +136,18 @@ export class AdminClient {
 type ExportContents = Pick<Read, "state" | "integrity"> & { writeIds?: number[] };
 
 /** Reads an exported file with the `sqlite3` command, which shares no code with the server's VFS. */
-async function inspectExport(contents: Buffer, hasLargeTable: boolean): Promise<ExportContents> {
+async function inspectExport(
+  contents: Buffer,
+  hasLargeTable: boolean,
+  hasFullText: boolean,
+): Promise<ExportContents> {
   const directory = await mkdtemp(join(tmpdir(), "wakedb-export-"));
   const path = join(directory, "export.db");
   const integrityQuery = `SELECT replace(group_concat(integrity_check), char(10), ' ') FROM (
     SELECT * FROM pragma_integrity_check
     ${hasLargeTable ? `UNION ALL ${LARGE_TABLE_ERRORS_QUERY}` : ""})`;
   const queries = [integrityQuery, buildStateQuery(50), WRITE_IDS_QUERY];
+  if (hasFullText) queries.push(FULL_TEXT_INTEGRITY_CHECK);
   try {
     await writeFile(path, contents);
     const { stdout } = await promisify(execFile)(

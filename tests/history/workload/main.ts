@@ -26,10 +26,15 @@ const { values: flags, positionals: urls } = parseArgs({
     traps: { type: "boolean", default: false },
     "private-key-file": { type: "string" },
     "large-table-mib": { type: "string", default: "0" },
+    "cold-reader-count": { type: "string", default: "0" },
+    "full-text": { type: "boolean", default: false },
+    "maintenance-interval-ms": { type: "string", default: "1500" },
     "overload-client-count": { type: "string", default: "0" },
   },
 });
 if (urls.length === 0) throw new Error("expected at least one node URL as an argument");
+if (flags["cold-reader-count"] !== "0" && flags["large-table-mib"] === "0")
+  throw new Error("--cold-reader-count requires --large-table-mib");
 
 const durationMs = parseCount(flags, "duration-s") * 1000;
 const privateKeyPath = flags["private-key-file"];
@@ -49,6 +54,9 @@ const workload = new Workload(
     useTraps: flags.traps,
     privateKey: privateKeyPath ? createPrivateKey(readFileSync(privateKeyPath)) : undefined,
     largeRowCount: parseCount(flags, "large-table-mib") * ROWS_PER_MEBIBYTE,
+    coldReaderCount: parseCount(flags, "cold-reader-count"),
+    useFullText: flags["full-text"],
+    maintenanceIntervalMs: parseCount(flags, "maintenance-interval-ms"),
     overloadClientCount: parseCount(flags, "overload-client-count"),
   },
   recorder,

@@ -21,6 +21,13 @@ export const SCHEMA_STATEMENTS = [
   "COMMIT",
 ];
 
+/** A query that returns the same value in every committed state. */
+export interface InvariantQuery {
+  name: string;
+  sql: string;
+  expectedValue: number;
+}
+
 export const WRITE_IDS_QUERY = "SELECT write_id FROM log WHERE length > 0 ORDER BY length";
 
 /** Unless `isAutocommit` is true, the transaction must also run `buildTotalUpdate(writeId)`. */

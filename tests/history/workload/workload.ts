@@ -6,10 +6,13 @@ import { Random, waitUntil } from "../support.js";
 import { AdminClient } from "./admin-client.js";
 import { runDriverTransaction } from "./driver-client.js";
 import type { Endpoint } from "./endpoint.js";
+import { drawFullTextQuery, FULL_TEXT_MAINTENANCE_STATEMENTS } from "./full-text.js";
 import { HttpStream } from "./http-stream.js";
+import { drawLargeTableQuery, drawMaintenanceStatement } from "./large-table.js";
 import { LifecycleClient } from "./lifecycle-client.js";
 import { LoadBalancedStream } from "./load-balanced-stream.js";
 import type { Recorder } from "./recorder.js";
+import type { InvariantQuery } from "./schema.js";
 import { SqlClient, type TokenChain } from "./sql-client.js";
 import { createSessionId } from "./stream.js";
 import { WebSocketConnection } from "./websocket-connection.js";
@@ -31,6 +34,12 @@ export interface WorkloadOptions {
   privateKey?: KeyObject;
   /** If positive, adds the large table and its maintenance. */
   largeRowCount: number;
+  /** Clients per database that read the large table. */
+  coldReaderCount: number;
+  /** Adds an FTS5 table, its readers and its maintenance. */
+  useFullText: boolean;
+  /** The mean delay between two maintenance statements of one table. 0 disables them. */
+  maintenanceIntervalMs: number;
   /** Clients per database that send CPU-bound reads without a delay. */
   overloadClientCount: number;
 }
@@ -54,7 +63,8 @@ export class Workload {
     private readonly recorder: Recorder,
   ) {
     this.random = new Random(options.seed);
-    this.admin = new AdminClient(options.endpoints, recorder, this.random, options.largeRowCount);
+    const { endpoints, largeRowCount, useFullText } = options;
+    this.admin = new AdminClient(endpoints, recorder, this.random, largeRowCount, useFullText);
   }
 
   async createDatabases(): Promise<void> {
@@ -142,7 +152,7 @@ export class Workload {
 
   private startOptionalClients(database: string): Promise<void>[] {
     const { random, recorder, options } = this;
-    const { endpoints, privateKey, thinkTimeMs, useTraps } = options;
+    const { endpoints, largeRowCount, privateKey, thinkTimeMs, useTraps } = options;
     const clients: Promise<void>[] = [];
     const startLoops = (count: number, meanDelayMs: number, action: () => Promise<void>) => {
       const runLoop = async () => {
@@ -153,6 +163,12 @@ export class Workload {
       };
       clients.push(...Array.from({ length: count }, runLoop));
     };
+    const startMaintenance = (drawStatement: () => string) => {
+      startLoops(options.maintenanceIntervalMs > 0 ? 1 : 0, options.maintenanceIntervalMs, () =>
+        this.admin.runMaintenance(database, drawStatement()),
+      );
+    };
+    const drawHint = () => random.drawElement(["", "/*+ max_staleness_ms=3000 */ "]);
     if (options.useSessionClients) {
       startLoops(2, 20 * thinkTimeMs, () =>
         runDriverTransaction(random.drawElement(endpoints), database, recorder, random, useTraps),
@@ -165,8 +181,18 @@ export class Workload {
         return client.runCycles(database, () => this.isStopped);
       });
     }
-    if (options.largeRowCount > 0)
-      startLoops(1, 100 * thinkTimeMs, () => this.admin.runMaintenance(database));
+    if (largeRowCount > 0) {
+      startMaintenance(() => drawMaintenanceStatement(random, largeRowCount));
+      startLoops(options.coldReaderCount, 10 * thinkTimeMs, () =>
+        this.checkInvariant(database, drawLargeTableQuery(random, largeRowCount), drawHint()),
+      );
+    }
+    if (options.useFullText) {
+      startMaintenance(() => random.drawElement(FULL_TEXT_MAINTENANCE_STATEMENTS));
+      startLoops(2, 4 * thinkTimeMs, () =>
+        this.checkInvariant(database, drawFullTextQuery(random), drawHint()),
+      );
+    }
     startLoops(options.overloadClientCount, 0, () => this.runCpuBoundRead(database));
     return clients;
   }
@@ -186,23 +212,29 @@ export class Workload {
     await stream.close();
   }
 
-  private async runCpuBoundRead(database: string): Promise<void> {
+  private runCpuBoundRead(database: string): Promise<void> {
     const rowCount = this.random.drawElement([3000, 30_000, 1_000_000]);
     const sql = `WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT ${rowCount})
       SELECT max(n) FROM s`;
+    return this.checkInvariant(database, { name: "CPU-bound read", sql, expectedValue: rowCount });
+  }
+
+  private async checkInvariant(database: string, query: InvariantQuery, hint = ""): Promise<void> {
+    const { name, expectedValue } = query;
+    const sql = hint + query.sql;
     const endpoint = this.random.drawElement(this.options.endpoints);
     const stream = new HttpStream(endpoint, database, "pipeline");
-    const { results } = await stream.executeStatements([sql], { isLast: true });
+    const { results, servedBy, token } = await stream.executeStatements([sql], { isLast: true });
     const { row, error } = results[0] ?? {};
     this.recorder.recordEvent({
       type: "assertion",
       database,
       guarantee: error ? "error-contract" : "prefix",
-      name: `CPU-bound read ${error?.code ?? "answered"}`,
+      name: `${name} ${error?.code ?? "answered"}`,
       isPassed: error
         ? ["refused", "unknown"].includes(classifyError(error))
-        : row?.[0] === rowCount,
-      details: { rowCount, row, error },
+        : row?.[0] === expectedValue,
+      details: { sql, expectedValue, row, error, servedBy, token, time: performance.now() },
     });
     if (error) await this.waitRandomTime(100);
   }
