@@ -68,6 +68,8 @@ std::optional<AttemptPermit> AttemptLimiter::AcquirePermit(std::string_view key,
                                   context.tenant != 0 ? context.tenant : permit.key_hash};
 
   std::unique_lock lock(mutex_);
+  window_.RestartIfIdle(now, bucket_pool_.GetInFlightBytes());
+  bucket_pool_.SetWindowBytes(window_.GetWindowBytes());
   // The partition comes first, so that its queue holds no permit that other partitions could use.
   PermitPool& partition_pool = partition_pools_[permit.partition_index];
   const bool is_new_tenant = context.priority == kQuery && context.tenant != 0 &&

@@ -29,10 +29,18 @@ constexpr Duration kMaxWorkerDelay = 200ms;
 // Above this, an early hedge costs more time on the workers than it saves in the store.
 constexpr Duration kSaturatedWorkerDelay = 12ms;
 constexpr Duration kSaturationDuration = 500ms;
+// With this little in flight and no complete interval for this long, the state is outdated.
+constexpr size_t kMaxIdleBytes = 256 * kKiB;
+constexpr Duration kMinIdleDuration = 1s;
 // Allows for sampling error.
 constexpr double kToleranceFactor = 1.25;
 
 }  // namespace
+
+void CongestionWindow::RestartIfIdle(TimePoint now, size_t in_flight_bytes) {
+  if (in_flight_bytes <= kMaxIdleBytes && now >= interval_end_time_ + kMinIdleDuration)
+    *this = CongestionWindow(min_target_latency_);
+}
 
 void CongestionWindow::RecordSample(TimePoint now, const Sample& sample, size_t end_bytes) {
   if (latencies_.empty()) interval_end_time_ = now + kMinInterval;

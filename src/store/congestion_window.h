@@ -39,13 +39,15 @@ class CongestionWindow {
   bool WasRecentlyCongested(TimePoint now) const { return recovery_timer_.IsRecovering(now); }
   bool WereWorkersSaturated(TimePoint now) const { return now < saturation_end_time_; }
 
+  // Call it before an attempt starts. After an idle period, the store's latency is measured anew.
+  void RestartIfIdle(TimePoint now, size_t in_flight_bytes);
   // `end_bytes` are in flight now.
   void RecordSample(TimePoint now, const Sample& sample, size_t end_bytes);
 
  private:
   void UpdateWindow(TimePoint now, Duration median, double mean_start_bytes, double end_bytes);
 
-  const Duration min_target_latency_;
+  Duration min_target_latency_;
   double window_bytes_ = kIdleWindowBytes;
   // The median latency without queueing. Zero until the first interval ends.
   Duration baseline_{};

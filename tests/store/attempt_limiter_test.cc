@@ -160,6 +160,20 @@ TEST(CongestionWindowTest, BusyWorkersStopEarlyHedgesButOnlyTheLinkShrinksTheWin
   }
 }
 
+TEST(CongestionWindowTest, LatencyFromBeforeAnIdlePeriodIsNoBaseline) {
+  for (const Duration idle_duration : {0s, 2s}) {
+    CongestionWindow window(40ms);
+    TimePoint now(1s);
+    for (const Duration latency : {1ms, 70ms}) {
+      window.RestartIfIdle(now += idle_duration, 0);
+      for (int i = 0; i < 1000; ++i)
+        window.RecordSample(now += 1ms, {latency, 0ms, 20 * kMiB}, 20 * kMiB);
+    }
+    EXPECT_EQ(window.WasRecentlyCongested(now), idle_duration == 0s);
+    EXPECT_EQ(window.GetWindowBytes() < 20 * kMiB, idle_duration == 0s);
+  }
+}
+
 TEST(FleetTest, CommitsAndGoodputSurviveThreefoldOverload) {
   const FleetResult result =
       RunFleetWorkload({.profile = "throttled", .duration = 10s, .wakes_per_second = 640});
