@@ -77,7 +77,9 @@ Status ResourceLedger::TryApplyChange(const Change& change, std::optional<uint64
   const auto account = accounts_.find(change.tenant);
   const bool has_account = account != accounts_.end();
   const uint64_t held_amount = has_account ? account->second.amounts[index] : 0;
-  if (!capacity ||
+  // Otherwise the waiters of other databases would keep this one from waking.
+  const bool is_first_waiter = change.resource == Resource::kWaitingQueries && held_amount == 0;
+  if (!capacity || is_first_waiter ||
       IsWithinShare(policy, *capacity, used_amount + change.delta, held_amount, change.delta)) {
     ApplyChangeLocked(change);
     return {};

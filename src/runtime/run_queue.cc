@@ -13,6 +13,8 @@ struct ClassPolicy {
   // first absorbs a burst. The second keeps a standing queue from delaying every admitted request.
   Duration max_wait = Duration::max();
   Duration max_overload_wait = Duration::max();
+  // The shorter wait applies once requests have been refused for this long.
+  Duration overload_delay{};
   // The least mean interval between admissions.
   Duration admission_interval{};
   // Started work may run this far beyond the share of the class, which later admissions repay.
@@ -27,8 +29,9 @@ constexpr std::array<ClassPolicy, kWorkClassCount> kPolicies{{
     {.weight = 5, .max_wait = 500ms, .max_overload_wait = 40ms, .credit = 20ms},
     {.weight = 16},
     {.weight = 8,
-     .max_wait = 500ms,
+     .max_wait = 450ms,
      .max_overload_wait = 60ms,
+     .overload_delay = 3s,
      .admission_interval = 2ms,
      .credit = 20ms},
     {.weight = 4, .turn_duration = 0ms},
@@ -51,6 +54,15 @@ const ClassPolicy& GetPolicy(WorkClass work_class) {
   return kPolicies[std::to_underlying(work_class)];
 }
 
+// Keeps `list` sorted by `get_key`. It searches from the end, where most values belong.
+template <typename List, typename KeyFunction>
+void InsertSorted(List& list, typename List::reference value, KeyFunction get_key) {
+  const auto predecessor = std::find_if(list.rbegin(), list.rend(), [&](const auto& other) {
+    return get_key(other) <= get_key(value);
+  });
+  list.insert(predecessor.base(), value);
+}
+
 }  // namespace
 
 void RunQueue::PushReady(Entry& entry) {
@@ -60,21 +72,31 @@ void RunQueue::PushReady(Entry& entry) {
   lane.entries.push_back(entry);
 }
 
-void RunQueue::PushRequest(Entry& entry, TimePoint now, TimePoint deadline) {
+void RunQueue::PushRequest(Entry& entry, TimePoint now, TimePoint deadline,
+                           TimePoint first_arrival_time) {
   const bool is_new_tenant = AssignFlow(entry);
   ClassState& state = GetState(entry.tag.work_class);
   Lane& lane = entry.flow_->requests;
   // A tenant may hold as many entries as remain free, so it cannot fill the queue alone.
   if (state.requests.size() + lane.entries.size() >= kMaxRequestCount) return RefuseRequest(entry);
-  if (lane.entries.empty()) {
-    // The first request of a sleeping database must not wait for a round of all awake ones.
-    is_new_tenant ? state.request_lanes.push_front(lane) : state.request_lanes.push_back(lane);
-  }
   entry.queue_time_ = now;
   entry.admission_deadline_ = deadline;
+  entry.first_arrival_time_ = first_arrival_time;
+  const bool is_new_lane = lane.entries.empty();
   lane.entries.push_back(entry);
-  state.requests.push_back(entry);
   ++request_count_;
+  if (entry.tag.work_class == WorkClass::kWake) {
+    InsertSorted(state.requests, entry,
+                 [](const Entry& other) { return other.admission_deadline_; });
+    if (!is_new_lane) return;
+    return InsertSorted(state.request_lanes, lane, [](const Lane& other) {
+      return other.entries.front().first_arrival_time_;
+    });
+  }
+  state.requests.push_back(entry);
+  // The first request of a sleeping database must not wait for a round of all awake ones.
+  if (is_new_lane)
+    is_new_tenant ? state.request_lanes.push_front(lane) : state.request_lanes.push_back(lane);
 }
 
 bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline) {
@@ -197,7 +219,13 @@ bool RunQueue::StartTurn(TimePoint now) {
     selected_time = selected->virtual_time;
   }
   busy_start_time_ = selected ? std::min(busy_start_time_, now) : kNoDeadline;
-  if (!selected) return false;
+  if (!selected) {
+    // A worker with time to spare is not overloaded.
+    for (ClassState& state : classes_) {
+      if (state.requests.empty()) state.overload_end_time = TimePoint::min();
+    }
+    return false;
+  }
   running_class_ = static_cast<WorkClass>(selected - classes_.data());
   virtual_time_ = std::max(virtual_time_, selected_time);
   is_turn_on_credit_ = false;
@@ -220,14 +248,26 @@ void RunQueue::RefuseExpiredRequests(WorkClass work_class, TimePoint now) {
   const ClassPolicy& policy = GetPolicy(work_class);
   while (!state.requests.empty()) {
     Entry& oldest = state.requests.front();
-    const Duration max_wait =
-        now < state.overload_end_time ? policy.max_overload_wait : policy.max_wait;
-    if (now - oldest.queue_time_ >= max_wait) {
-      state.overload_end_time = now + kOverloadDuration;
-    } else if (now < oldest.admission_deadline_) {
-      return;
-    }
+    const bool is_overloaded = now < state.overload_end_time;
+    const bool is_wait_short = is_overloaded && now >= state.overload_start_time;
+    const bool exceeds_max_wait =
+        now - oldest.queue_time_ >= (is_wait_short ? policy.max_overload_wait : policy.max_wait);
+    const bool is_before_deadline = now < oldest.admission_deadline_;
+    if (!exceeds_max_wait && is_before_deadline) return;
+    const bool is_contended =
+        is_overloaded ||
+        std::max(state.ready_lanes.size(), state.request_lanes.size()) >= kMaxReadyTenantCount;
     UnlinkRequest(oldest);
+    if (!is_contended && is_before_deadline) {
+      // It has waited for its own database, whose write queue is bounded and costs no CPU time.
+      oldest.admission = Admission::kGranted;
+      PushReady(oldest);
+      continue;
+    }
+    if (exceeds_max_wait && is_contended) {
+      if (!is_overloaded) state.overload_start_time = now + policy.overload_delay;
+      state.overload_end_time = now + kOverloadDuration;
+    }
     RefuseRequest(oldest);
   }
 }

@@ -41,12 +41,15 @@ class RunQueue {
     Flow* flow_ = nullptr;
     TimePoint queue_time_;
     TimePoint admission_deadline_;
+    TimePoint first_arrival_time_;
   };
 
   // Queues started work.
   void PushReady(Entry& entry);
   // Queues a request that has not started. It is refused at `deadline`, or earlier under overload.
-  void PushRequest(Entry& entry, TimePoint now, TimePoint deadline);
+  // `first_arrival_time` is as in AdmissionRequest.
+  void PushRequest(Entry& entry, TimePoint now, TimePoint deadline,
+                   TimePoint first_arrival_time = {});
   // For the running fiber. Grants admission at once if no work is ahead of it. Otherwise it calls
   // PushRequest() and returns true, and the fiber must switch out.
   bool QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline);
@@ -83,10 +86,12 @@ class RunQueue {
     Flow untagged_flow;
     List<Lane> ready_lanes;
     List<Lane> request_lanes;
-    // The entries of `request_lanes`, oldest first.
+    // The entries of `request_lanes`, oldest first. Wakes are ordered by deadline.
     List<Entry, 1> requests;
     // Its used time, divided by its weight.
     Duration virtual_time{};
+    // Between these times, requests get the shorter wait.
+    TimePoint overload_start_time = TimePoint::min();
     TimePoint overload_end_time = TimePoint::min();
     TimePoint next_admission_time = TimePoint::min();
     bool has_just_admitted = false;

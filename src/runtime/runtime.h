@@ -43,12 +43,6 @@ class Fiber {
   ~Fiber() = default;
 };
 
-// The arguments of Runtime::SpawnFiberAfterAdmission().
-struct AdmissionRequest {
-  WorkTag tag;
-  TimePoint deadline;
-};
-
 class Runtime {
  public:
   virtual ~Runtime() = default;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/time.h"
 
 namespace wakedb {
 
@@ -29,6 +30,14 @@ inline TenantId MakeTenantId(std::string_view database_name) {
 struct WorkTag {
   WorkClass work_class = WorkClass::kNode;
   TenantId tenant = TenantId::kNone;
+};
+
+// A request that waits in a worker's RunQueue until it may start.
+struct AdmissionRequest {
+  WorkTag tag;
+  TimePoint deadline;
+  // Wakes start in the order of this time. It precedes the arrival of a retry.
+  TimePoint first_arrival_time{};
 };
 
 // The tag of the running fiber. A runtime saves and restores it at each switch.

@@ -74,6 +74,19 @@ TEST(ReadSpreading, LinearizableReadSeesEachWriteWithoutWaitingForThePeriodicPro
   });
 }
 
+TEST(ReadSpreading, ZeroAdmissionTimeoutDisablesTheWaitOfALinearizableRead) {
+  TestClusterOptions options;
+  options.database.admission_timeout = {};
+  RunWithCluster(options, [](TestCluster& cluster) {
+    const std::string other = cluster.GetOtherNodeId(CreateOnOverloadedNode(cluster));
+    ReadRepeatedly(cluster, other, 3s);
+    cluster.GetProcess(other).SetAdmissionDelay(1s);
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(cluster.ExecuteSql(other, {kCountItems}).value().response.node_id, other);
+    EXPECT_LT(GetTime() - start_time, 5ms);
+  });
+}
+
 TEST(ReadSpreading, AddsReplicasBesideAnOverloadedReplica) {
   RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 2}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));

@@ -97,11 +97,11 @@ TEST(StoreOverload, RefusesNewWakesAndFinishesAdmittedOnes) {
   });
 }
 
-TEST(WaiterLimit, RefusesTheDatabaseWithTheMostWaitingQueries) {
+TEST(WaiterLimit, RefusesExcessQueriesButNotTheFirstOfADatabase) {
   TestClusterOptions options = MakeOptions();
   options.database.max_waiting_queries = 6;  // 3 for one database.
   RunWithCluster(options, [](TestCluster& cluster) {
-    CreateDatabases(cluster, 3);
+    CreateDatabases(cluster, 7);
     const auto count_refusals = [&](const std::vector<std::string>& names) {
       std::map<std::string, int> refusal_counts;
       TaskGroup queries;
@@ -121,6 +121,9 @@ TEST(WaiterLimit, RefusesTheDatabaseWithTheMostWaitingQueries) {
     EXPECT_EQ(count_refusals({"0", "0", "0", "0", "0", "1", "1"}), (Counts{{"0", 2}}));
     // The permits were released, and an awake database needs none.
     EXPECT_EQ(count_refusals({"2", "2", "2", "0", "0"}), Counts());
+    // The first query of "5" reaches the node's limit.
+    EXPECT_EQ(count_refusals({"3", "3", "3", "4", "4", "5", "5", "6", "6"}),
+              (Counts{{"5", 1}, {"6", 1}}));
   });
 }
 
@@ -354,10 +357,8 @@ TEST(Admission, WakeOutlivesTheRequestThatStartedIt) {
 }
 
 TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
-  // The refusals of single seeds range from 232 to 251.
   constexpr uint64_t kSeedCount = 4;
   for (const bool is_starved : {false, true}) {
-    size_t total_refusal_count = 0;
     const auto test = [&](TestCluster& cluster) {
       CreateDatabases(cluster, 300);
       ASSERT_OK(RunConcurrently(300, 8, [&](size_t index) -> Status {
@@ -372,16 +373,36 @@ TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
         const TimePoint start_time = GetTime();
         const auto result = ExecuteOn(cluster, std::to_string(index), kCountItems);
         EXPECT_TRUE(result ||
-                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 1550ms));
+                    (result.HasError(ErrorCode::kOverloaded) && GetTime() - start_time < 510ms));
         refusal_count += !result;
         return Status();
       }));
       EXPECT_EQ(refusal_count > 0, is_starved);
-      total_refusal_count += refusal_count;
+      EXPECT_LT(refusal_count, 250);
     };
     for (uint64_t seed = 1; seed <= kSeedCount; ++seed) RunWithCluster(MakeOptions(), test, seed);
-    EXPECT_LT(total_refusal_count, kSeedCount * 250);
   }
+}
+
+TEST(Admission, RetriedWakeStartsBeforeNewOnes) {
+  constexpr size_t kDatabaseCount = 200;
+  RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+    CreateDatabases(cluster, kDatabaseCount);
+    SaturateWorkClass(cluster.GetProcess("us-0"), WorkClass::kWake, 2s);
+    cluster.GetProcess("us-0").SetTimeSliceCost(20us);
+    const TimePoint end_time = GetTime() + 2s;
+    EXPECT_ERROR(ExecuteOn(cluster, "0"), ErrorCode::kOverloaded, "another wake");
+    SleepUntil(end_time - 200ms);
+    size_t finished_count = 0;
+    TaskGroup wakes;
+    for (size_t index = 1; index < kDatabaseCount; ++index) {
+      wakes.SpawnTask(
+          [&, index] { finished_count += ExecuteOn(cluster, std::to_string(index)).has_value(); });
+    }
+    SleepFor(100ms);
+    EXPECT_OK(ExecuteOn(cluster, "0"));
+    EXPECT_LT(finished_count, kDatabaseCount / 2);
+  });
 }
 
 TEST(Admission, ZeroTimeoutDisablesTheWaitsOfQueriesAndWakes) {

@@ -103,6 +103,43 @@ TEST_F(RunQueueTest, OverloadedClassShortensItsWaitAndSparesTheOthers) {
   EXPECT_EQ(second.admission, kRefused);
 }
 
+TEST_F(RunQueueTest, WritesOfOneBusyTenantAreNoOverload) {
+  AddReady(kCommit, 1);
+  const auto& own = AddRequest(kCommit, 1);
+  RunFor(510ms);
+  EXPECT_EQ(own.admission, kGranted);
+}
+
+TEST_F(RunQueueTest, WakesGetTheShorterWaitOnlyWhileAnOverloadLasts) {
+  const auto saturate_class = [&] {
+    for (uint64_t tenant = 1; tenant <= 10; ++tenant) AddReady(kWake, tenant);
+  };
+  saturate_class();
+  for (int second = 0; second < 6; ++second) {
+    const auto& wake = AddRequest(kWake, 20);
+    RunFor(100ms);
+    EXPECT_EQ(wake.admission, second < 4 ? kUndecided : kRefused) << second;
+    RunFor(900ms);
+  }
+  while (queue_.PopEntry(now_) != nullptr) {
+  }
+  saturate_class();
+  const auto& wake = AddRequest(kWake, 20);
+  RunFor(400ms);
+  EXPECT_EQ(wake.admission, kUndecided);
+}
+
+TEST_F(RunQueueTest, WakesStartInTheOrderOfTheirFirstArrivalAndExpireByDeadline) {
+  for (const uint64_t tenant : {3, 1, 4, 2})
+    queue_.PushRequest(CreateEntry(kWake, tenant), now_, now_ + 1s, TimePoint(tenant * 1s));
+  queue_.PushRequest(CreateEntry(kWake, 5), now_, now_, TimePoint(5s));
+  for (const uint64_t tenant : {5, 1, 2, 3, 4}) {
+    const RunQueue::Entry& entry = *queue_.PopEntry(now_);
+    EXPECT_EQ(entry.tag.tenant, TenantId{tenant});
+    EXPECT_EQ(entry.admission, tenant == 5 ? kRefused : kGranted);
+  }
+}
+
 TEST_F(RunQueueTest, StartedCommitsRunAheadOfTheirShareOnlyBriefly) {
   AddReady(kRead, 1);
   AddReady(kCommit, 2);

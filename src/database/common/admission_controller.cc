@@ -2,11 +2,20 @@
 
 #include <algorithm>
 
+#include "runtime/backoff.h"
 #include "runtime/refusal.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
 namespace {
+
+// All waits of a wake end this long after its query arrived, so that a refusal takes at most 500
+// ms.
+constexpr Duration kMaxWakeWait = 460ms;
+constexpr Duration kMinWakeWait = 30ms;
+constexpr Duration kStorePollInterval = 30ms;
+// A client that follows Retry-After returns well within this time.
+constexpr Duration kRefusedWakeLifetime = 5s;
 
 bool HasDrainingNeighbor(const NodeContext& node) {
   return std::ranges::any_of(node.membership.ListNodes(), [&](const NodeStatus& status) {
@@ -27,29 +36,62 @@ Status AdmissionController::AdmitQuery(std::string_view database_name, TimePoint
   return GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kQuery, database_name);
 }
 
-Status AdmissionController::AdmitWake(std::string_view database_name) const {
-  static RefusalReporter reporter("wake_cpu");
-  RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake, database_name));
-  if (WaitForTurn(kNoDeadline)) return {};
-  return reporter.RefuseRequest(database_name, "the node has no CPU time for another wake");
+void AdmissionController::RequestWake(const std::string& database_name, TimePoint arrival_time,
+                                      WakeHandler handler) {
+  const WorkTag tag{WorkClass::kWake, MakeTenantId(database_name)};
+  Task task = [this, database_name, arrival_time, handler = std::move(handler)]() mutable {
+    static RefusalReporter reporter("wake_cpu");
+    Status status =
+        WaitForTurn(kNoDeadline)
+            ? GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake, database_name)
+            : reporter.RefuseRequest(database_name, "the node has no CPU time for another wake");
+    if (!status) RecordRefusedWake(database_name, arrival_time);
+    handler(std::move(status));
+  };
+  const Duration timeout = node_.options.admission_timeout;
+  if (timeout == Duration::zero()) return SpawnFiber(std::move(task), tag);
+  // A query that has used up its time elsewhere still gets a turn that is free.
+  const TimePoint deadline =
+      std::max(arrival_time + std::min(timeout, kMaxWakeWait), GetTime() + kMinWakeWait);
+  GetRuntime().SpawnFiberAfterAdmission(
+      {tag, deadline, FindFirstArrivalTime(database_name, arrival_time)}, std::move(task));
 }
 
-Status AdmissionController::CheckStoreLoad(std::string_view database_name) const {
+Status AdmissionController::WaitForStoreCapacity(const std::string& database_name,
+                                                 TimePoint arrival_time) {
   static RefusalReporter reporter("store");
   // A drain causes a burst of wakes that ends by itself, and must show clients no error.
-  if (!node_.GetLocalStore().IsOverloaded() || HasDrainingNeighbor(node_)) return {};
-  return reporter.RefuseRequest(database_name, "the object store or the link to it is overloaded");
+  for (Backoff backoff(kStorePollInterval, kStorePollInterval);
+       node_.GetLocalStore().IsOverloaded() && !HasDrainingNeighbor(node_);) {
+    if (backoff.WaitBeforeRetry(arrival_time + kMaxWakeWait)) continue;
+    RecordRefusedWake(database_name, arrival_time);
+    return reporter.RefuseRequest(database_name,
+                                  "the object store or the link to it is overloaded");
+  }
+  return {};
 }
 
-bool AdmissionController::AllowsOptionalWork() const {
-  return !GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kWake) &&
-         !node_.GetLocalStore().IsOverloaded();
+TimePoint AdmissionController::FindFirstArrivalTime(const std::string& database_name,
+                                                    TimePoint arrival_time) {
+  const std::optional<RefusedWake> refused = refused_wakes_.FindHint(database_name);
+  return refused && GetTime() < refused->expiry_time ? refused->first_arrival_time : arrival_time;
+}
+
+void AdmissionController::RecordRefusedWake(const std::string& database_name,
+                                            TimePoint arrival_time) {
+  refused_wakes_.StoreHint(database_name, {FindFirstArrivalTime(database_name, arrival_time),
+                                           GetTime() + kRefusedWakeLifetime});
 }
 
 bool AdmissionController::WaitForTurn(TimePoint deadline) const {
   const Duration timeout = node_.options.admission_timeout;
   return timeout == Duration::zero() ||
          GetRuntime().WaitForAdmission(std::min(deadline, GetTime() + timeout));
+}
+
+bool AllowsOptionalWork(const NodeContext& node) {
+  return !GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kWake) &&
+         !node.GetLocalStore().IsOverloaded();
 }
 
 }  // namespace wakedb

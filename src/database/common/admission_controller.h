@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
+#include "database/common/hint_cache.h"
 #include "database/common/node_context.h"
 
 namespace wakedb {
@@ -11,23 +13,36 @@ namespace wakedb {
 // work then holds is limited by ResourceLedger. Every refusal is kOverloaded. Thread-safe.
 class AdmissionController {
  public:
+  using WakeHandler = std::move_only_function<void(Status)>;
+
   explicit AdmissionController(const NodeContext& node) : node_(node) {}
 
   // Waits for the turn of the caller's WorkTag, until `deadline` or admission_timeout. A query
   // whose client has gone meanwhile is dropped.
   Status AdmitQuery(std::string_view database_name, TimePoint deadline,
                     const std::stop_token& stop_token) const;
-  // The same for the wake of a sleeping database.
-  Status AdmitWake(std::string_view database_name) const;
-  // Precedes a wake's first store request. Never suspends.
-  Status CheckStoreLoad(std::string_view database_name) const;
-  // For what only speeds up other work, such as a new replica. Never suspends.
-  bool AllowsOptionalWork() const;
+  // The same for the wake of a sleeping database, whose query arrived at `arrival_time`. `handler`
+  // gets the outcome on a new fiber of the caller's worker. A wake that was refused before keeps
+  // its position, so that a storm is served in the order of first attempts. Never suspends.
+  void RequestWake(const std::string& database_name, TimePoint arrival_time, WakeHandler handler);
+  // Precedes a wake's first store request.
+  Status WaitForStoreCapacity(const std::string& database_name, TimePoint arrival_time);
 
  private:
+  struct RefusedWake {
+    TimePoint first_arrival_time;
+    TimePoint expiry_time;
+  };
+
   bool WaitForTurn(TimePoint deadline) const;
+  TimePoint FindFirstArrivalTime(const std::string& database_name, TimePoint arrival_time);
+  void RecordRefusedWake(const std::string& database_name, TimePoint arrival_time);
 
   const NodeContext& node_;
+  HintCache<RefusedWake> refused_wakes_;
 };
+
+// For what only speeds up other work, such as a new replica. Never suspends.
+bool AllowsOptionalWork(const NodeContext& node);
 
 }  // namespace wakedb

@@ -46,13 +46,14 @@ Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name
 }
 
 Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
-                                                        Requester requester, TimePoint deadline) {
+                                                        Requester requester, TimePoint deadline,
+                                                        TimePoint arrival_time) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto created = std::make_shared<Resolution>();
     const std::shared_ptr<Resolution> resolution = resolutions_.InsertEntry(name, created);
     if (resolution == created) {
-      SpawnFiber([this, name, requester, created] {
-        Result<PrimaryLocation> location = RunResolution(name, requester);
+      SpawnFiber([this, name, requester, arrival_time, created] {
+        Result<PrimaryLocation> location = RunResolution(name, requester, arrival_time);
         resolutions_.EraseEntry(name, created);
         created->SetValue(std::move(location));
       });
@@ -67,15 +68,15 @@ Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
   }
 }
 
-Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
-                                                       Requester requester) {
+Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, Requester requester,
+                                                       TimePoint arrival_time) {
   static auto& manifest_seconds = RegisterWakePhase("manifest");
   if (const auto suspension = suspensions_.FindEntry(name))
     suspension->completion.WaitForValue(suspension->end_time);
   if (auto primary = primaries_.FindPrimary(name)) return PrimaryLocation{std::move(primary)};
   // The local bucket has a hint, or else the database, which may have been relocated to it.
   if (node_.GetFormatLevel() >= FormatLevel::kV2) catalog_.InvalidateLocation(name);
-  ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester));
+  ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester, arrival_time));
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;
   RoundCounts rounds;
@@ -96,7 +97,7 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
   manifest_seconds.Observe(ToSeconds(GetTime() - read_time));
   if (stored->manifest.owner) wake->admission.reset();
 
-  Result<PrimaryLocation> location = LocatePrimary(name, *stored, *wake, read_time, deadline);
+  Result<PrimaryLocation> location = LocatePrimary(name, *stored, wake, read_time, deadline);
   if (location) location->manifest_rounds = rounds;
   if (location.HasError(ErrorCode::kCorrupt)) {
     // Objects that only an outdated manifest needs may have been collected.
@@ -110,8 +111,9 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name,
 }
 
 Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::PrepareWake(
-    const std::string& name, Requester requester) {
+    const std::string& name, Requester requester, TimePoint arrival_time) {
   auto wake = std::make_shared<WakePreparation>();
+  wake->arrival_time = arrival_time;
   wake->needs_admission =
       requester != Requester::kAdministration && !wake_assignments_.IsAssignedLocally(name);
   // Only the manifest tells a takeover, which needs no admission and fetches its packs later.
@@ -121,21 +123,25 @@ Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::Prepa
     return wake;
   }
   // The manifest reads of refused wakes would keep the store overloaded.
-  RETURN_IF_ERROR(admission_.CheckStoreLoad(name));
+  RETURN_IF_ERROR(RequestAdmission(name, wake));
+  // Likewise for the CPU. A lack of memory must not refuse a takeover, so it waits for the
+  // manifest.
+  if (GetTime() - kOverloadDuration < last_refusal_time_.load() && AllowsOptionalWork(node_))
+    RETURN_IF_ERROR(WaitForAdmission(*wake));
+  return wake;
+}
+
+Status PrimaryResolver::RequestAdmission(const std::string& name,
+                                         const std::shared_ptr<WakePreparation>& wake) {
+  RETURN_IF_ERROR(admission_.WaitForStoreCapacity(name, wake->arrival_time));
   wake->admission = std::make_shared<Future<Status>>();
-  SpawnFiber(
-      [this, name, wake, future = wake->admission] {
-        Status admission = admission_.AdmitWake(name);
+  admission_.RequestWake(
+      name, wake->arrival_time, [this, name, wake, future = wake->admission](Status admission) {
         if (admission && !wake->packs && resolutions_.GetSize() <= kMaxResolutionsWithPackPrefetch)
           wake->packs = catalog_.PrefetchWakePacks(name);
         future->SetValue(std::move(admission));
-      },
-      {WorkClass::kWake, MakeTenantId(name)});
-  // Likewise for the CPU. A lack of memory must not refuse a takeover, so it waits for the
-  // manifest.
-  if (GetTime() - kOverloadDuration < last_refusal_time_.load() && admission_.AllowsOptionalWork())
-    RETURN_IF_ERROR(WaitForAdmission(*wake));
-  return wake;
+      });
+  return {};
 }
 
 Status PrimaryResolver::WaitForAdmission(WakePreparation& wake) {
@@ -146,8 +152,8 @@ Status PrimaryResolver::WaitForAdmission(WakePreparation& wake) {
 
 Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
                                                        const VersionedManifest& stored,
-                                                       WakePreparation& wake, TimePoint read_time,
-                                                       TimePoint deadline) {
+                                                       const std::shared_ptr<WakePreparation>& wake,
+                                                       TimePoint read_time, TimePoint deadline) {
   static auto& takeover_seconds = RegisterWakePhase("takeover");
   static auto& claim_seconds = RegisterWakePhase("claim");
   const Manifest& manifest = stored.manifest;
@@ -173,19 +179,17 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
-  // The manifest read stays in the class of its query, so that refused wakes delay no admitted one.
-  const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
   // Only the wake of a sleeping database needs admission.
-  if (wake.admission) {
-    RETURN_IF_ERROR(WaitForAdmission(wake));
-  } else if (!owner && wake.needs_admission) {
-    RETURN_IF_ERROR(admission_.CheckStoreLoad(name));
-    RETURN_IF_ERROR(admission_.AdmitWake(name));
-  }
+  if (!wake->admission && !owner && wake->needs_admission)
+    RETURN_IF_ERROR(RequestAdmission(name, wake));
+  if (wake->admission) RETURN_IF_ERROR(WaitForAdmission(*wake));
+  // Until here the work stays in the class of its query, so that refused wakes delay no admitted
+  // one.
+  const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
   RETURN_IF_ERROR(primaries_.WaitForPrimaryCapacity());
 
   ASSIGN_OR_RETURN(RecoveredPages recovered,
-                   takeovers_.RecoverPages(manifest, has_other_owner, wake.packs, deadline));
+                   takeovers_.RecoverPages(manifest, has_other_owner, wake->packs, deadline));
   if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
   ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(deadline));
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages),

@@ -41,9 +41,10 @@ class PrimaryResolver {
         primaries_(primaries) {}
 
   // Reads the manifest, and wakes or takes over the database if it belongs in this region and has
-  // no live owner. Concurrent calls share one attempt, which outlives them.
+  // no live owner. Concurrent calls share one attempt, which outlives them. The wait for admission
+  // counts from the `arrival_time` of the query that starts the attempt.
   Result<PrimaryLocation> ResolvePrimary(const std::string& name, Requester requester,
-                                         TimePoint deadline);
+                                         TimePoint deadline, TimePoint arrival_time = GetTime());
 
   // New attempts for `name` on this node wait until the result is destroyed or `end_time`. Returns
   // once the running attempt has ended.
@@ -69,21 +70,25 @@ class PrimaryResolver {
   // What a resolution prepares in case the manifest shows that this node must wake the database.
   // Only fibers of one worker use it.
   struct WakePreparation {
+    TimePoint arrival_time;
     bool needs_admission = false;
     std::shared_ptr<WakePacks> packs;
     // Null unless admission was requested before the manifest was read.
     std::shared_ptr<Future<Status>> admission;
   };
 
-  Result<PrimaryLocation> RunResolution(const std::string& name, Requester requester);
+  Result<PrimaryLocation> RunResolution(const std::string& name, Requester requester,
+                                        TimePoint arrival_time);
   // If a local wake is likely, requests its admission and then its packs in the background, so that
   // both overlap the manifest read. Under overload it waits for the admission.
-  Result<std::shared_ptr<WakePreparation>> PrepareWake(const std::string& name,
-                                                       Requester requester);
+  Result<std::shared_ptr<WakePreparation>> PrepareWake(const std::string& name, Requester requester,
+                                                       TimePoint arrival_time);
+  // Sets `wake->admission`, unless the store stays overloaded.
+  Status RequestAdmission(const std::string& name, const std::shared_ptr<WakePreparation>& wake);
   Status WaitForAdmission(WakePreparation& wake);
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
-                                        WakePreparation& wake, TimePoint read_time,
-                                        TimePoint deadline);
+                                        const std::shared_ptr<WakePreparation>& wake,
+                                        TimePoint read_time, TimePoint deadline);
 
   const NodeContext& node_;
   Catalog& catalog_;
@@ -91,7 +96,7 @@ class PrimaryResolver {
   TakeoverCoordinator& takeovers_;
   WakeAssignments& wake_assignments_;
   PrimaryManager& primaries_;
-  const AdmissionController admission_{node_};
+  AdmissionController admission_{node_};
   std::atomic<TimePoint> last_refusal_time_ = TimePoint::min();
   NameTable<Resolution> resolutions_;
   NameTable<Suspension> suspensions_;

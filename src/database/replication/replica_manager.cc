@@ -16,7 +16,7 @@ constexpr Duration kMaxRefreshInterval = 5s;
 
 void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
   if (feeds_.GetSize() >= node_.options.max_replicas || feeds_.FindEntry(name)) return;
-  if (!AdmissionController(node_).AllowsOptionalWork()) return;
+  if (!AllowsOptionalWork(node_)) return;
   const auto feed = std::make_shared<Feed>();
   feed->is_hot = is_hot;
   if (feeds_.InsertEntry(name, feed) != feed) return;

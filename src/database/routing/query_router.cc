@@ -257,8 +257,9 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
   const TimePoint start_time = GetTime();
   InvalidateRoute(name);
   using enum PrimaryResolver::Requester;
-  Result<PrimaryLocation> location = resolver_.ResolvePrimary(
-      name, query.envelope.route.may_use_hint ? kUnroutedQuery : kQuery, query.deadline);
+  Result<PrimaryLocation> location =
+      resolver_.ResolvePrimary(name, query.envelope.route.may_use_hint ? kUnroutedQuery : kQuery,
+                               query.deadline, query.arrival_time);
   if (location) query.routing_rounds += location->manifest_rounds;
   if (location && location->local_primary) {
     const WorkScope scope(WorkClass::kWake);

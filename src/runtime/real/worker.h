@@ -69,7 +69,7 @@ class Worker {
   bool TryBeginMigration();
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
     run_queue_.PushRequest(CreateFiber(std::move(task), request.tag), slice_start_time_,
-                           request.deadline);
+                           request.deadline, request.first_arrival_time);
   }
   // Suspends the current fiber until `direction.is_ready`. Returns false at `deadline`.
   bool WaitUntilReady(PolledDescriptor::Direction& direction, TimePoint deadline);

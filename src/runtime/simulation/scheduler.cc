@@ -66,7 +66,8 @@ SimulatedFiber& Scheduler::CreateFiber(ProcessState& process, Task task, WorkTag
 void Scheduler::SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
   ProcessState& process = *current_fiber_->process_;
   process.run_queue.PushRequest(CreateFiber(process, std::move(task), request.tag),
-                                process.ToLocalTime(now_), request.deadline);
+                                process.ToLocalTime(now_), request.deadline,
+                                request.first_arrival_time);
 }
 
 bool Scheduler::WaitForAdmission(TimePoint deadline) {

@@ -88,6 +88,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   void SetDiskFull(bool full) override { disk_full_ = full; }
   void SetResidentBytes(size_t size_bytes) override { resident_bytes_ = size_bytes; }
   void SetTimeSliceCost(Duration cost) override { state_.time_slice_cost = cost; }
+  void SetAdmissionDelay(Duration delay) override { admission_delay_ = delay; }
 
   TimePoint GetTime() override { return state_.ToLocalTime(scheduler_.GetSimulatedTime()); }
   WallTime GetWallTime() override {
@@ -106,6 +107,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   }
   void YieldFiber() override { SleepFor(scheduler_.GenerateDelay(10us, 100us)); }
   bool WaitForAdmission(TimePoint deadline) override {
+    if (admission_delay_ > 0s) SleepUntil(std::min(GetTime() + admission_delay_, deadline));
     return scheduler_.WaitForAdmission(deadline);
   }
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) override {
@@ -138,6 +140,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Duration wall_clock_offset_{};
   bool disk_full_ = false;
   size_t resident_bytes_ = 0;
+  Duration admission_delay_{};
 };
 
 class Simulator final : public Simulation {

@@ -26,6 +26,8 @@ class SimulatedProcess {
   // From now on each time slice outside WorkClass::kNode occupies the process for `cost`, so that
   // load can saturate it. Initially computation takes no time.
   virtual void SetTimeSliceCost(Duration cost) = 0;
+  // Sets a time that Runtime::WaitForAdmission() adds to each wait, initially 0.
+  virtual void SetAdmissionDelay(Duration delay) = 0;
 
  protected:
   ~SimulatedProcess() = default;
