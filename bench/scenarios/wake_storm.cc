@@ -161,8 +161,8 @@ class WakeStorm {
   }
 
   Status RunPreviousPeriods() {
-    spdlog::info("running_previous_awake_periods count={}", options_.count);
-    return RunOnAllWorkers(options_.count, [&](size_t index) -> Status {
+    spdlog::info("running_previous_awake_periods count={}", fleet_->GetSize());
+    return RunOnAllWorkers(fleet_->GetSize(), [&](size_t index) -> Status {
       const std::string& name = fleet_->GetName(index);
       for (const Operation& operation :
            BuildPreviousPeriod(context_.dataset, GetDatabaseSeed(index))) {
