@@ -179,7 +179,8 @@ Status Cluster::ImportDatabase(std::string_view database, const std::string& pat
     return file.read(buffer.data(), std::ssize(buffer)).gcount();
   };
   uint64_t retry_count = 0;
-  RETURN_IF_ERROR(nodes_[0].SendRequest(std::move(request), retry_count, 2h));
+  const Endpoint& node = nodes_[import_count_++ % nodes_.size()];
+  RETURN_IF_ERROR(node.SendRequest(std::move(request), retry_count, 2h));
   return {};
 }
 

@@ -92,6 +92,7 @@ class Cluster {
                          std::string_view body = "");
 
   std::vector<Endpoint> nodes_;
+  std::atomic<size_t> import_count_ = 0;
   // Empty for a node whose URL is not the one that it advertises.
   std::vector<std::string> node_ids_;
   std::vector<NodeProcess> processes_;

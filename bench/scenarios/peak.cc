@@ -17,6 +17,8 @@ namespace {
 
 // A fork takes several round trips to the catalog's region.
 constexpr size_t kForkConcurrency = 768;
+// A node refuses an import that waits too long behind others.
+constexpr size_t kImportsPerNode = 2;
 
 struct PeakCommandOptions {
   PeakOptions load;
@@ -79,7 +81,8 @@ class PeakCommand {
       RETURN_IF_ERROR(entry.SetStoreProfile("local"));
     if (options_.HasStep("import"))
       RETURN_IF_ERROR(RunOnAllWorkers(GetRegionCount() * sources_.size(),
-                                      std::bind_front(&PeakCommand::ImportSource, this)));
+                                      std::bind_front(&PeakCommand::ImportSource, this),
+                                      kImportsPerNode * cluster_.router->GetNodes().size()));
     if (!options_.HasStep("fork") && !options_.HasStep("load")) return {};
 
     const size_t region = load_.generator_index % GetRegionCount();
