@@ -50,26 +50,26 @@ class alignas(64) MemoryCache::Shard {
     const std::shared_lock lock(mutex_);
     const auto slot = entries_.find(key);
     if (slot == entries_.end()) return {};
-    Entry& entry = *slot->second;
-    // An unconditional store would move the entry's cache line between cores.
-    if (mark_referenced && !entry.is_referenced) entry.is_referenced = true;
-    return entry.value;
+    // The caller reads the data next. Its cache miss overlaps that of the reference count.
+    __builtin_prefetch(slot->second.value.data.get());
+    // An unconditional store would move the slot's cache line between cores.
+    const std::atomic_ref is_referenced(slot->second.is_referenced);
+    if (mark_referenced && !is_referenced) is_referenced.store(true, std::memory_order_relaxed);
+    return slot->second.value;
   }
 
   void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
                    CacheRetention retention) {
     const std::lock_guard lock(mutex_);
-    std::unique_ptr<Entry>& entry = entries_[key];
-    if (entry) {
-      std::swap(entry->value, value);
-      return;
-    }
+    Slot& slot = entries_[key];
+    std::swap(slot.value, value);
+    std::unique_ptr<Entry>& entry = slot.entry;
+    if (entry) return;
     std::unique_ptr<Tenant>& tenant = tenants_[key.database_id];
     if (!tenant) tenant = std::make_unique<Tenant>();
     entry = std::make_unique<Entry>();
     entry->key = key;
     if (retention == CacheRetention::kTransient) entry->segment = kTransient;
-    entry->value = std::move(value);
     entry->size_bytes = size_bytes + kEntryOverheadBytes;
     entry->tenant = tenant.get();
     LinkEntry(*entry);
@@ -86,8 +86,8 @@ class alignas(64) MemoryCache::Shard {
     const std::lock_guard lock(mutex_);
     const auto slot = entries_.find(key);
     if (slot == entries_.end()) return {};
-    CacheValue value = std::move(slot->second->value);
-    DestroyEntry(*slot->second);
+    CacheValue value = std::move(slot->second.value);
+    DestroyEntry(*slot->second.entry);
     return value;
   }
 
@@ -137,12 +137,17 @@ class alignas(64) MemoryCache::Shard {
   struct Tenant;
 
   struct Entry : ShardHook, TenantHook {
-    CacheValue value;
-    std::atomic<bool> is_referenced = false;
     Segment segment = kProbation;
     CacheKey key;
     size_t size_bytes = 0;
     Tenant* tenant = nullptr;
+  };
+
+  // Holds all that a lookup needs, so that it does not load the Entry.
+  struct Slot {
+    bool is_referenced = false;
+    CacheValue value;
+    std::unique_ptr<Entry> entry;
   };
 
   template <typename Hook>
@@ -238,7 +243,7 @@ class alignas(64) MemoryCache::Shard {
   void EvictOrPromoteEntry(Entry& entry) {
     static auto& eviction_count =
         RegisterCounter("wakedb_memory_cache_evictions_total", "Entries evicted from the cache.");
-    if (entry.is_referenced.exchange(false)) {
+    if (std::exchange(entries_.find(entry.key)->second.is_referenced, false)) {
       UnlinkEntry(entry);
       entry.segment = kProtected;
       LinkEntry(entry);
@@ -249,7 +254,7 @@ class alignas(64) MemoryCache::Shard {
   }
 
   std::shared_mutex mutex_;
-  absl::flat_hash_map<CacheKey, std::unique_ptr<Entry>> entries_;
+  absl::flat_hash_map<CacheKey, Slot> entries_;
   absl::flat_hash_map<DatabaseId, std::unique_ptr<Tenant>> tenants_;
   std::array<Queue<ShardHook>, kSegmentCount> queues_;
   // In the order in which they were closed.

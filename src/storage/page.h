@@ -33,8 +33,15 @@ inline PageSet MakePageRange(uint64_t first_page, uint64_t last_page) {
   return pages;
 }
 
+// The bytes are uninitialized. make_shared() would append its control block, which moves a page of
+// 4 KiB to the allocator's size class of 5 KiB.
+inline std::shared_ptr<char[]> AllocatePage(size_t page_size) {
+  return {std::allocator<char>().allocate(page_size),
+          [page_size](char* image) { std::allocator<char>().deallocate(image, page_size); }};
+}
+
 inline std::shared_ptr<char[]> CopyPage(std::string_view image) {
-  auto copy = std::make_shared_for_overwrite<char[]>(image.size());
+  auto copy = AllocatePage(image.size());
   std::memcpy(copy.get(), image.data(), image.size());
   return copy;
 }

@@ -18,7 +18,7 @@ void FinishBlock(std::string& bytes, size_t offset, uint64_t seed) {
 
 PageRef DecodePageFrame(std::string_view frame, uint32_t page_size) {
   if (frame.size() == page_size) return CopyPage(frame);
-  auto image = std::make_shared_for_overwrite<char[]>(page_size);
+  auto image = AllocatePage(page_size);
   return DecompressExactly(frame, {image.get(), page_size}) ? std::move(image) : nullptr;
 }
 

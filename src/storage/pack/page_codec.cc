@@ -60,7 +60,8 @@ PageRef DecodePackedPage(std::string_view bytes, uint32_t page_size) {
   if (!rest || rest->size() < page_size) return nullptr;
   // The residual follows the suffixes.
   columns.suffixes = *std::move(rest);
-  const auto image = std::make_shared<char[]>(page_size);
+  const auto image = AllocatePage(page_size);
+  std::memset(image.get(), 0, page_size);
   if (!RenderCells(columns, {image.get(), page_size})) return nullptr;
   XorPage(std::string_view(columns.suffixes).substr(columns.suffixes.size() - page_size),
           image.get());
