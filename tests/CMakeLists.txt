@@ -1,11 +1,14 @@
 include(GoogleTest)
 
+add_library(wakedb_test_main STATIC main.cc)
+target_link_libraries(wakedb_test_main PUBLIC wakedb_base GTest::gmock rapidcheck)
+
 # Builds the sources of the current directory as <name>_test. Further arguments are linked.
 function(add_wakedb_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} wakedb_test_main)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
     DISCOVERY_TIMEOUT 60 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     PROPERTIES TIMEOUT 900 ENVIRONMENT RC_PARAMS=seed=1)
