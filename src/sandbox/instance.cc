@@ -7,16 +7,13 @@
 #include "base/prefetch.h"
 #include "runtime/fiber_context.h"
 #include "sandbox/guest_context.h"
+#include "sandbox/memory_clone.h"
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kWasmPageBytes = 64 * kKiB;
 constexpr uint64_t kMaxWasmPageCount = 2 * kGiB / kWasmPageBytes;
-// A thread keeps a checkpoint buffer up to this size, so that the next one causes no page faults.
-constexpr size_t kMaxRetainedCheckpointBytes = 8 * kMiB;
-// Memory that speculation has added is no longer reserved afterwards, so only this much is kept.
-constexpr size_t kMaxRetainedGrowthBytes = 1 * kMiB;
 
 // The memory of the instance that becomes the image.
 char* image_memory = nullptr;
@@ -38,6 +35,8 @@ struct Instance::Image {
   // What follows the stack.
   std::string memory;
   uint32_t shared_state_address;
+  // The prefix of `memory` that no correct guest changes.
+  size_t constant_bytes;
   std::array<GuestRange, kHotRangeCount> hot_ranges;
 };
 
@@ -46,13 +45,12 @@ Instance::Image Instance::CreateImage() {
   Instance instance(host, LinearMemory::CreateMemory().value(), nullptr);
   const uint32_t shared_state_address = instance.CallGuest(kGuestInitialize);
   std::string_view memory(instance.memory_.GetData() + kGuestStackBytes, instance.GetMemoryBytes());
+  const auto& state =
+      *reinterpret_cast<const SharedState*>(instance.memory_.GetData() + shared_state_address);
   std::array<GuestRange, kHotRangeCount> hot_ranges;
-  std::memcpy(
-      hot_ranges.data(),
-      instance.memory_.GetData() + shared_state_address + offsetof(SharedState, input_buffer),
-      sizeof(hot_ranges));
+  std::memcpy(hot_ranges.data(), state.input_buffer, sizeof(hot_ranges));
   return {*instance.module_, std::string(memory.substr(0, memory.find_last_not_of('\0') + 1)),
-          shared_state_address, hot_ranges};
+          shared_state_address, state.constant_end_address - kGuestStackBytes, hot_ranges};
 }
 
 const Instance::Image& Instance::GetImage() {
@@ -73,14 +71,19 @@ Instance::Instance(GuestHost& host, LinearMemory memory, const Image* image)
   } else {
     *module_ = image->module;
     module_->w2c_env_instance = imports;
-    module_->w2c_memory.data = reinterpret_cast<uint8_t*>(data);
     image->memory.copy(data + kGuestStackBytes, image->memory.size());
-    shared_state_ = reinterpret_cast<SharedState*>(data + image->shared_state_address);
+    AttachMemory();
   }
   memory_.GrowTo(module_->w2c_memory.size);
 }
 
 Instance::~Instance() = default;
+
+void Instance::AttachMemory() {
+  module_->w2c_memory.data = reinterpret_cast<uint8_t*>(memory_.GetData());
+  shared_state_ =
+      reinterpret_cast<SharedState*>(memory_.GetData() + GetImage().shared_state_address);
+}
 
 void Instance::PrefetchHotRanges() const {
   PrefetchMemory(shared_state_, offsetof(SharedState, input_buffer) + kCacheLineBytes);
@@ -106,6 +109,11 @@ uint32_t Instance::RunUntilReturn(GuestContext& context, uint64_t result) {
       case kReturn:
         return exit.value;
       case kHostCall:
+        if (clone_ != nullptr && exit.request.call == kHostLoadRange) {
+          if (!clone_->LoadRange({exit.request.first, exit.request.second}))
+            RejectGuest("invalid range");
+          break;
+        }
         context.request = exit.request;
         result = host_->HandleRequest(exit.request);
         break;
@@ -160,7 +168,7 @@ void Instance::RejectGuest(std::string_view cause) {
 void Instance::ReportTrap(const char* cause_label, Error error) {
   if (std::exchange(is_stopped_, true)) return;
   RegisterCounter("wakedb_sql_traps_total", "Times that the sandbox stopped SQLite",
-                  {{"cause", has_checkpoint_ ? "speculation" : cause_label}})
+                  {{"cause", clone_ != nullptr ? "speculation" : cause_label}})
       .Increment();
   host_->HandleTrap(std::move(error));
 }
@@ -184,32 +192,38 @@ size_t Instance::GetHeapBytes() const { return module_->w2c_memory.size - kGuest
 void Instance::ResumeCall() { RunUntilReturn(*context_, host_->HandleRequest(context_->request)); }
 
 void Instance::RunFromCheckpoint(GuestHost& host, absl::FunctionRef<void()> speculate) {
-  static thread_local std::string retained_buffer;
   GuestContext& context = *context_;
   const GuestContext saved_context = context;
   const w2c_guest saved_module = *module_;
   const uint32_t stack_pointer = module_->w2c_0x5F_stack_pointer;
-  const std::span memory = ViewBytes(stack_pointer, module_->w2c_memory.size - stack_pointer);
-  const std::span stack(static_cast<char*>(context.guest), context.stack + kFiberStackBytes);
-  if (is_stopped_) return;
-  std::string buffer = std::exchange(retained_buffer, {});
-  buffer.clear();
-  buffer.reserve(memory.size() + stack.size());
-  buffer.append(memory.data(), memory.size()).append(stack.data(), stack.size());
+  if (ViewBytes(stack_pointer, 1).empty() || is_stopped_) return;
+  Result<LinearMemory> other_memory = MemoryClone::AcquireMemory();
+  if (!other_memory) return;
+  MemoryClone clone({.memory = {memory_.GetData(), module_->w2c_memory.size},
+                     .constants = {GetImage().memory.data(), GetImage().constant_bytes},
+                     .stack_pointer = stack_pointer,
+                     .omitted_ranges = shared_state_->page_slabs},
+                    *other_memory);
+  // Native frames point to each other, so the clone uses the original's. They hold no pointer into
+  // the memory, because the compiler must assume that any call of the host moves it.
+  char* const frames = static_cast<char*>(context.guest);
+  const std::string saved_frames(frames, context.stack + kFiberStackBytes);
 
   GuestHost* const own_host = std::exchange(host_, &host);
-  has_checkpoint_ = true;
+  clone_ = &clone;
+  std::swap(memory_, *other_memory);
+  AttachMemory();
+  CallGuest(kGuestEnterClone);
   speculate();
-  has_checkpoint_ = is_stopped_ = false;
+  clone.ReleaseMemory(std::exchange(memory_, *std::move(other_memory)), module_->w2c_memory.size);
+  clone_ = nullptr;
+  is_stopped_ = false;
   host_ = own_host;
 
-  buffer.copy(memory.data(), memory.size());
-  buffer.copy(stack.data(), stack.size(), memory.size());
+  saved_frames.copy(frames, saved_frames.size());
   *module_ = saved_module;
   context = saved_context;
-  if (memory_.GetUsedBytes() > module_->w2c_memory.size + kMaxRetainedGrowthBytes)
-    memory_.ShrinkTo(module_->w2c_memory.size + kMaxRetainedGrowthBytes);
-  if (buffer.capacity() <= kMaxRetainedCheckpointBytes) retained_buffer = std::move(buffer);
+  AttachMemory();
 }
 
 }  // namespace wakedb

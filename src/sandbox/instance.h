@@ -16,6 +16,7 @@ namespace wakedb {
 
 struct GuestContext;
 struct GuestExit;
+class MemoryClone;
 
 // What an instance can reach outside its memory. The functions run on the fiber that called the
 // instance, and may suspend.
@@ -63,11 +64,12 @@ class Instance {
 
   // An upper bound of the resident memory, except for a deep stack or wild writes.
   size_t GetMemoryBytes() const { return memory_.GetUsedBytes() - kGuestStackBytes; }
-  // What a checkpoint copies.
+  // An upper bound of what a checkpoint copies.
   size_t GetHeapBytes() const;
 
-  // Call it from GuestHost::HandleRequest(). Saves the instance, calls `speculate` with `host` in
-  // place of the instance's own, and restores the instance, whatever happened to it.
+  // Call it from GuestHost::HandleRequest(). During `speculate`, this object is a clone of the
+  // instance, with `host` and with its memory and SharedState at another address. Nothing that
+  // happens to the clone affects the original. Does nothing if the process has no address space.
   void RunFromCheckpoint(GuestHost& host, absl::FunctionRef<void()> speculate);
   // For `speculate`: passes the pending request to its host, and runs the call to its end.
   void ResumeCall();
@@ -79,6 +81,8 @@ class Instance {
   static Image CreateImage();
   static const Image& GetImage();
 
+  // Points the module at `memory_`.
+  void AttachMemory();
   // `result` answers the guest's last exit.
   uint32_t RunUntilReturn(GuestContext& context, uint64_t result);
   uint64_t GrowMemory(uint64_t page_count);
@@ -92,7 +96,8 @@ class Instance {
   // The innermost call that has not returned.
   GuestContext* context_ = nullptr;
   bool is_stopped_ = false;
-  bool has_checkpoint_ = false;
+  // Set while `memory_` is that of a clone.
+  MemoryClone* clone_ = nullptr;
 };
 
 }  // namespace wakedb

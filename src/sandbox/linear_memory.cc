@@ -26,7 +26,7 @@ constexpr size_t kMaxPooledCount = 2048;
 // Enough for a full page cache, so that most instances never change their mapping.
 constexpr size_t kMinAccessibleBytes = 4 * kMiB;
 // What a short query touches. It stays resident in the pool.
-constexpr size_t kResidentStart = kGuestStackBytes - 64 * kKiB;
+constexpr size_t kResidentStart = kGuestStackBytes - 32 * kKiB;
 constexpr size_t kResidentEnd = kGuestStackBytes + 448 * kKiB;
 
 std::atomic<size_t> memory_count = 0;
@@ -116,8 +116,8 @@ LinearMemory::~LinearMemory() {
   if (used_bytes_ <= kMinAccessibleBytes) {
     // A defective guest can have written any accessible byte.
     const size_t resident_end = std::min(used_bytes_, kResidentEnd);
-    DiscardPages(data_, kNullGuardBytes, kResidentStart);
-    std::memset(data_ + kResidentStart, 0, resident_end - kResidentStart);
+    ClearStack();
+    std::memset(data_ + kGuestStackBytes, 0, resident_end - kGuestStackBytes);
     DiscardPages(data_, resident_end, kMinAccessibleBytes);
     MemoryPool& pool = GetPool();
     if (const std::lock_guard lock(pool.mutex); pool.memories.size() < kMaxPooledCount) {
@@ -126,6 +126,11 @@ LinearMemory::~LinearMemory() {
     }
   }
   UnmapMemory(data_);
+}
+
+void LinearMemory::ClearStack() {
+  DiscardPages(data_, kNullGuardBytes, kResidentStart);
+  std::memset(data_ + kResidentStart, 0, kGuestStackBytes - kResidentStart);
 }
 
 void LinearMemory::GrowTo(size_t size_bytes) {

@@ -23,6 +23,11 @@ class LinearMemory {
 
   LinearMemory(LinearMemory&& other) noexcept
       : data_(std::exchange(other.data_, nullptr)), used_bytes_(other.used_bytes_) {}
+  LinearMemory& operator=(LinearMemory&& other) noexcept {
+    std::swap(data_, other.data_);
+    std::swap(used_bytes_, other.used_bytes_);
+    return *this;
+  }
   ~LinearMemory();
 
   char* GetData() const { return data_; }
@@ -31,6 +36,7 @@ class LinearMemory {
   void GrowTo(size_t size_bytes);
   // Frees the pages above `size_bytes`.
   void ShrinkTo(size_t size_bytes);
+  void ClearStack();
 
  private:
   explicit LinearMemory(char* data) : data_(data) {}

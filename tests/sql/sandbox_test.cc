@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sqlite3.h>
 
+#include "base/metrics.h"
 #include "runtime/real/real_runtime.h"
 #include "sandbox/instance.h"
 #include "sandbox/linear_memory.h"
@@ -300,6 +301,77 @@ SQL_TEST(SandboxTest, SpeculationReleasesItsMemory) {
   EXPECT_EQ(session.QueryValue(sql), Value(1));
   EXPECT_THAT(session.connection->GetMemoryBytes(),
               testing::AllOf(testing::Gt(0), testing::Lt(2 * kMiB)));
+}
+
+// Leaves 1.5 MB of the table `cached` in the page cache of `session`. Reading `t` misses.
+void FillPageCache(TestSession& session) {
+  TestSession(session.database)
+      .RunScript(
+          "CREATE TABLE t AS SELECT 1 a; CREATE TABLE cached AS WITH s(n) AS (VALUES (0) UNION ALL "
+          "SELECT n + 1 FROM s LIMIT 1500) SELECT printf('%.1000c', 'S') a FROM s");
+  session.database.DropCache();
+  for (int scan = 0; scan < 3; ++scan) session.RunScript("SELECT max(a) FROM cached");
+  EXPECT_GT(session.connection->GetMemoryBytes(), 1500 * kKiB);
+}
+
+SQL_TEST(SandboxTest, SpeculationCopiesOnlyTheCachedPagesThatItReads) {
+  const auto& copied_byte_count = RegisterCounter(
+      "wakedb_runahead_copied_bytes_total", "Memory of SQL connections copied for speculation");
+  for (const size_t row_count : {1, 1000}) {
+    TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+    TestSession session(database);
+    FillPageCache(session);
+    const double initial_bytes = copied_byte_count.Value();
+    const double initial_pass_count = GetPassCount();
+    session.RunScript(fmt::format(
+        "SELECT (SELECT a FROM t), (SELECT max(a) FROM cached WHERE rowid <= {})", row_count));
+    EXPECT_EQ(GetPassCount() - initial_pass_count, 1);
+    EXPECT_GT(copied_byte_count.Value() - initial_bytes, row_count * kKiB);
+    EXPECT_LT(copied_byte_count.Value() - initial_bytes, row_count * 1200 + 256 * kKiB);
+  }
+}
+
+// Evaluates `expression` in speculation only, with `address` at every 512th byte of the first 4 MiB
+// that is not in the initial heap.
+void VisitCloneMemory(TestSession& session, std::string_view expression) {
+  session.RunScript(fmt::format(
+      "WITH s(address) AS (VALUES ({}) UNION ALL SELECT address + 512 FROM s WHERE address < {}) "
+      "SELECT (SELECT count(*) FROM t), iif(fault_read({}) & 1, (SELECT max({}) FROM s))",
+      kGuestStackBytes + 128 * kKiB, 4 * kMiB - 512, kSharedAddress, expression));
+}
+
+constexpr char kIsCachedText[] = "fault_read(address) = 0x5353535353535353";
+
+SQL_TEST(SandboxTest, SpeculationCannotChangeACachedPage) {
+  TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+  TestSession session(database, {.fault_functions = true});
+  FillPageCache(session);
+  const double initial_pass_count = GetPassCount();
+  VisitCloneMemory(session, fmt::format("iif(address BETWEEN {} AND {}, fault_write(address, 0))",
+                                        2 * kMiB, 2 * kMiB + 256 * kKiB));
+  EXPECT_GT(GetPassCount(), initial_pass_count);
+  EXPECT_EQ(session.QueryValue("SELECT sum(a = printf('%.1000c', 'S')) FROM cached"), Value(1500));
+}
+
+SQL_TEST(SandboxTest, CloneHoldsNothingOfTheEarlierClone) {
+  const auto& trap_count =
+      RegisterCounter("wakedb_sql_traps_total", "Times that the sandbox stopped SQLite",
+                      {{"cause", "speculation"}});
+  const double initial_trap_count = trap_count.Value();
+  TestDatabase other_database({}, 4096, MakePageGranularOptions(4096));
+  MakeColdQuery(other_database, "");
+  TestSession other(other_database, {.fault_functions = true});
+  other.RunScript("SELECT 1 FROM u");
+
+  TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+  TestSession session(database, {.fault_functions = true});
+  FillPageCache(session);
+  VisitCloneMemory(
+      session,
+      fmt::format("iif((SELECT max(a) > '' FROM cached), iif({}, fault_read(0)))", kIsCachedText));
+  EXPECT_EQ(trap_count.Value() - initial_trap_count, 1);
+  VisitCloneMemory(other, fmt::format("iif({}, fault_read(0))", kIsCachedText));
+  EXPECT_EQ(trap_count.Value() - initial_trap_count, 1);
 }
 
 TEST(SandboxTest, SlowSpeculationEndsWithinItsBudget) {

@@ -27,6 +27,7 @@ enum GuestCall : uint32_t {
   kGuestSpeculateStatement,  // (statement); only in speculation
   kGuestSpeculateCommit,     // (); only in speculation
   kGuestEnableFaults,        // (); defines the SQL functions of fault_functions.c
+  kGuestEnterClone,          // (); the first call of a clone, which lacks the `page_slabs`
 };
 
 // Calls of the guest.
@@ -44,6 +45,7 @@ enum HostCall : uint32_t {
   kHostAuthorize,       // (action, addresses of two arguments and the schema name) -> code
   kHostCheckProgress,   // (whether the statement can be interrupted) -> whether to interrupt it
   kHostRecordEstimate,  // (outlined page, estimated child); only in speculation
+  kHostLoadRange,       // (address, size); only in a clone: copies it from the original
   kHostCallCount,
 };
 
@@ -57,6 +59,7 @@ enum : uint32_t {
   kInputBufferBytes = 1024,
   // The parts of the memory that every statement uses, at the same addresses in all instances.
   kHotRangeCount = 13,
+  kMaxPageSlabCount = 64,
   // Added to each estimated child of an outline.
   kEstimatedPageOffset = 0x80000000,
   // An outline has this count of fragmented bytes, which no valid page has.
@@ -136,5 +139,9 @@ struct SharedState {
 
   // Holds small arguments, which then need no allocation.
   uint64_t input_buffer[kInputBufferBytes / sizeof(uint64_t)];
+  // The memory from the stack to this address is constant.
+  uint32_t constant_end_address;
+  // The allocations that hold cached pages of the main file. Unused entries are empty.
+  struct GuestRange page_slabs[kMaxPageSlabCount];
   uint32_t changed_pages[kMaxChangedPageCount];
 };

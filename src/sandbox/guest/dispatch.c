@@ -146,6 +146,9 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
     case kGuestSpeculateCommit:
       SpeculateCommit();
       return 0;
+    case kGuestEnterClone:
+      EnterClone();
+      return 0;
     case kGuestEnableFaults:
       DefineFaultFunctions();
       return 0;

@@ -25,6 +25,8 @@ void NativePrefetchMemory(const void* address, size_t size_bytes);
 void ConfigureAllocator(void);
 void ConfigurePageCache(void);
 struct GuestRange GetMainCacheRange(void);
+// Loads the pinned pages from the original instance, and later each other page at its first fetch.
+void EnterClone(void);
 
 typedef void SqlFunction(sqlite3_context*, int argument_count, sqlite3_value** arguments);
 // Defines or replaces a non-deterministic scalar function.

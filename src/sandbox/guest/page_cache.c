@@ -1,11 +1,16 @@
 // SQLite's page cache (SQLITE_CONFIG_PCACHE2). Unlike the built-in one, it can keep the unchanged
-// pages when a connection moves to another snapshot (journal/sqlite-page-cache.md). It is a chained
-// hash table with CLOCK eviction, so that a hit writes no other page's header.
+// pages when a connection moves to another snapshot (journal/sqlite-page-cache.md). It is a hash
+// table with linear probing and CLOCK eviction. The table holds each page's state, so no operation
+// reads the memory of another page, and a clone of the instance needs only the pages that it
+// fetches (journal/speculation-clone.md).
 
 #include "guest.h"
 
 enum {
-  kMinBucketCount = 64,
+  kMinEntryCount = 16,
+  kSlabBytes = 36 << 10,
+  // That of malloc().
+  kPageAlignment = 16,
   kInitialGrowthLimitBytes = 192 << 10,
   // A connection that has used more pages in write transactions loses its whole cache.
   kMaxTrackedPageCount = 128,
@@ -19,24 +24,39 @@ enum {
   kMaxExtensionBytes = 16 << 20,
 };
 
-// One allocation holds this header, SQLite's extra bytes, the image and the padding.
+// 2^32 divided by the golden ratio. It is odd, so its multiples visit every entry.
+static const uint32_t kHashFactor = 0x9e3779b1;
+
+// SQLite's extra bytes, the image and the padding follow this header.
 typedef struct CachedPage {
   alignas(8) sqlite3_pcache_page base;
-  struct CachedPage* next_in_bucket;
-  Pgno page_number;
-  bool is_pinned;
-  // Whether it was fetched again since its insertion or the last pass of the clock hand.
-  bool is_referenced;
+  union {
+    Pgno page_number;
+    struct CachedPage* next_free_page;
+  };
   bool was_used_by_writer;
 } CachedPage;
+
+typedef struct {
+  // Zero in an empty entry.
+  Pgno page_number;
+  // In units of kPageAlignment.
+  uint32_t address : 28;
+  uint32_t is_pinned : 1;
+  // Whether it was fetched again since its insertion or the last pass of the clock hand.
+  uint32_t is_referenced : 1;
+  uint32_t is_in_slab : 1;
+  // Whether this clone has copied the page from its slab in the original.
+  uint32_t is_loaded : 1;
+} PageEntry;
 
 typedef struct sqlite3_pcache {
   size_t page_size;
   size_t image_offset;
   bool is_purgeable;
-  CachedPage** buckets;
-  // Zero or a power of two.
-  size_t bucket_count;
+  PageEntry* entries;
+  // Zero or a power of two, and at least twice `page_count`.
+  size_t entry_count;
   size_t page_count;
   size_t pinned_count;
   size_t capacity;
@@ -49,13 +69,17 @@ typedef struct sqlite3_pcache {
   Pgno max_page_number;
   // Fetches since that of page 1.
   uint32_t fetch_count;
+  // Only the main cache has slabs. It uses malloc() for the pages that exceed them.
+  size_t slab_count;
+  CachedPage* free_slab_pages;
   size_t writer_page_count;
   Pgno writer_pages[kMaxTrackedPageCount];
 } PageCache;
 
 static size_t extension_bytes;
 // That of the main file, which SQLite creates first and replaces when the page size changes.
-static const PageCache* main_cache;
+static PageCache* main_cache;
+static bool is_clone;
 
 static bool CanEvict(const PageCache* cache) {
   return cache->is_purgeable && cache->pinned_count < cache->page_count;
@@ -65,107 +89,162 @@ static bool HasUntrackedPages(const PageCache* cache) {
   return cache->writer_page_count == kMaxTrackedPageCount;
 }
 
-static CachedPage** GetBucket(PageCache* cache, size_t page_number) {
-  return &cache->buckets[page_number & (cache->bucket_count - 1)];
+static size_t GetAllocationBytes(const PageCache* cache) {
+  return __builtin_align_up(cache->image_offset + cache->page_size + kPaddingBytes, kPageAlignment);
 }
 
-// Returns the pointer to the page, or the null pointer that ends its bucket.
-static CachedPage** FindLink(PageCache* cache, Pgno page_number) {
-  CachedPage** link = GetBucket(cache, page_number);
-  while (*link != NULL && (*link)->page_number != page_number) link = &(*link)->next_in_bucket;
-  return link;
+static CachedPage* GetPage(PageEntry entry) {
+  return (CachedPage*)((uintptr_t)entry.address * kPageAlignment);
 }
 
-static void LinkPage(PageCache* cache, CachedPage* page, Pgno page_number) {
-  page->page_number = page_number;
-  page->next_in_bucket = NULL;
-  // At the end of the bucket, because the upper levels of a B-tree are inserted first.
-  *FindLink(cache, page_number) = page;
+static size_t GetHomeIndex(const PageCache* cache, Pgno page_number) {
+  const uint32_t hash = page_number * kHashFactor;
+  return (uint64_t)hash * cache->entry_count >> 32;
+}
+
+// Returns the page's entry, or the empty one that it would take.
+static PageEntry* FindEntry(PageCache* cache, Pgno page_number) {
+  for (size_t index = GetHomeIndex(cache, page_number);; ++index) {
+    PageEntry* const entry = &cache->entries[index & (cache->entry_count - 1)];
+    if (entry->page_number == page_number || entry->page_number == 0) return entry;
+  }
+}
+
+static void InsertEntry(PageCache* cache, PageEntry entry) {
+  *FindEntry(cache, entry.page_number) = entry;
   ++cache->page_count;
-  cache->pinned_count += page->is_pinned;
-  cache->max_page_number = MAX(cache->max_page_number, page_number);
+  cache->pinned_count += entry.is_pinned;
+  cache->max_page_number = MAX(cache->max_page_number, entry.page_number);
 }
 
-static CachedPage* UnlinkPage(PageCache* cache, CachedPage** link) {
-  CachedPage* const page = *link;
+// A later entry may move to its index.
+static PageEntry RemoveEntry(PageCache* cache, const PageEntry* entry) {
+  const PageEntry removed = *entry;
   --cache->page_count;
-  cache->pinned_count -= page->is_pinned;
-  *link = page->next_in_bucket;
-  return page;
+  cache->pinned_count -= removed.is_pinned;
+  PageEntry* const entries = cache->entries;
+  const size_t mask = cache->entry_count - 1;
+  size_t empty_index = entry - entries;
+  for (size_t index = (empty_index + 1) & mask; entries[index].page_number != 0;
+       index = (index + 1) & mask) {
+    const size_t home_index = GetHomeIndex(cache, entries[index].page_number);
+    if (((index - home_index) & mask) < ((index - empty_index) & mask)) continue;
+    entries[empty_index] = entries[index];
+    empty_index = index;
+  }
+  entries[empty_index] = (PageEntry){};
+  return removed;
+}
+
+static bool GrowEntries(PageCache* cache) {
+  PageEntry* const previous_entries = cache->entries;
+  const size_t previous_count = cache->entry_count;
+  const size_t entry_count = MAX(kMinEntryCount, 2 * previous_count);
+  PageEntry* const entries = sqlite3MallocZero(entry_count * sizeof(PageEntry));
+  if (entries == NULL) return false;
+  cache->entries = entries;
+  cache->entry_count = entry_count;
+  for (size_t index = 0; index < previous_count; ++index) {
+    const PageEntry entry = previous_entries[index];
+    if (entry.page_number != 0) *FindEntry(cache, entry.page_number) = entry;
+  }
+  sqlite3_free(previous_entries);
+  return true;
+}
+
+static void AddFreeSlabPage(PageCache* cache, CachedPage* page) {
+  page->next_free_page = cache->free_slab_pages;
+  cache->free_slab_pages = page;
+}
+
+static void AddSlab(PageCache* cache) {
+  const size_t page_bytes = GetAllocationBytes(cache);
+  const size_t slab_bytes = MAX(1, kSlabBytes / page_bytes) * page_bytes;
+  char* const slab = sqlite3_malloc64(slab_bytes);
+  if (slab == NULL) return;
+  shared_state.page_slabs[cache->slab_count++] = (struct GuestRange){(uintptr_t)slab, slab_bytes};
+  for (size_t end = slab_bytes; end > 0; end -= page_bytes)
+    AddFreeSlabPage(cache, (CachedPage*)(slab + end - page_bytes));
+}
+
+// The address is 0 if there is no memory.
+static PageEntry AllocatePage(PageCache* cache) {
+  const bool uses_slabs = cache == main_cache && is_configured && !is_clone;
+  if (uses_slabs && cache->free_slab_pages == NULL && cache->slab_count < kMaxPageSlabCount)
+    AddSlab(cache);
+  const bool is_in_slab = uses_slabs && cache->free_slab_pages != NULL;
+  CachedPage* const page =
+      is_in_slab ? cache->free_slab_pages : sqlite3_malloc64(GetAllocationBytes(cache));
+  if (is_in_slab) cache->free_slab_pages = page->next_free_page;
+  if (page != NULL) memset((char*)page + cache->image_offset + cache->page_size, 0, kPaddingBytes);
+  return (PageEntry){.address = (uintptr_t)page / kPageAlignment, .is_in_slab = is_in_slab};
+}
+
+static void FreePage(PageCache* cache, PageEntry entry) {
+  if (!entry.is_in_slab) {
+    sqlite3_free(GetPage(entry));
+  } else if (!is_clone) {
+    AddFreeSlabPage(cache, GetPage(entry));
+  }
+}
+
+static bool IsAbsentFromClone(PageEntry entry) {
+  return is_clone && entry.is_in_slab && !entry.is_loaded;
+}
+
+static void LoadPageIfAbsent(const PageCache* cache, PageEntry* entry) {
+  if (!IsAbsentFromClone(*entry)) return;
+  CallHost(kHostLoadRange, (uintptr_t)GetPage(*entry), GetAllocationBytes(cache), 0, 0);
+  entry->is_loaded = true;
 }
 
 static void DropPage(PageCache* cache, Pgno page_number) {
   if (cache->page_count == 0) return;
-  CachedPage** const link = FindLink(cache, page_number);
-  if (*link != NULL) sqlite3_free(UnlinkPage(cache, link));
+  const PageEntry* const entry = FindEntry(cache, page_number);
+  if (entry->page_number != 0) FreePage(cache, RemoveEntry(cache, entry));
 }
 
 static void DropPagesFrom(PageCache* cache, Pgno first_page_number, bool keeps_pinned) {
   if (first_page_number > cache->max_page_number) return;
-  const size_t count = MIN(cache->bucket_count, cache->max_page_number - first_page_number + 1);
-  for (size_t index = 0; index < count; ++index) {
-    for (CachedPage** link = GetBucket(cache, first_page_number + index); *link != NULL;) {
-      if ((*link)->page_number >= first_page_number && !(keeps_pinned && (*link)->is_pinned)) {
-        sqlite3_free(UnlinkPage(cache, link));
-      } else {
-        link = &(*link)->next_in_bucket;
-      }
-    }
+  const size_t last_offset = cache->max_page_number - first_page_number;
+  if (last_offset < cache->page_count && !keeps_pinned) {
+    for (size_t offset = 0; offset <= last_offset; ++offset)
+      DropPage(cache, first_page_number + offset);
+    return;
+  }
+  for (size_t index = 0; index < cache->entry_count; ++index) {
+    const PageEntry* const entry = &cache->entries[index];
+    while (entry->page_number >= MAX(1, first_page_number) && !(keeps_pinned && entry->is_pinned))
+      FreePage(cache, RemoveEntry(cache, entry));
   }
 }
 
-// Needs CanEvict().
-static CachedPage* EvictPage(PageCache* cache) {
+// Needs CanEvict(). A hand that moved to adjacent entries would leave long runs of full ones.
+static PageEntry EvictPage(PageCache* cache) {
   while (true) {
-    for (CachedPage** link = GetBucket(cache, ++cache->clock_hand); *link != NULL;
-         link = &(*link)->next_in_bucket) {
-      if ((*link)->is_pinned) continue;
-      if (!(*link)->is_referenced) return UnlinkPage(cache, link);
-      (*link)->is_referenced = false;
-    }
+    cache->clock_hand += GetHomeIndex(cache, 1) | 1;
+    PageEntry* const entry = &cache->entries[cache->clock_hand & (cache->entry_count - 1)];
+    if (entry->page_number == 0 || entry->is_pinned) continue;
+    if (!entry->is_referenced) return RemoveEntry(cache, entry);
+    entry->is_referenced = false;
   }
-}
-
-static CachedPage* AllocatePage(const PageCache* cache) {
-  const size_t padding_offset = cache->image_offset + cache->page_size;
-  char* const bytes = sqlite3_malloc64(padding_offset + kPaddingBytes);
-  if (bytes != NULL) memset(bytes + padding_offset, 0, kPaddingBytes);
-  return (CachedPage*)bytes;
-}
-
-static bool GrowBuckets(PageCache* cache) {
-  CachedPage** const previous_buckets = cache->buckets;
-  const size_t previous_count = cache->bucket_count;
-  const size_t bucket_count = MAX(kMinBucketCount, 2 * previous_count);
-  CachedPage** const buckets = (CachedPage**)sqlite3MallocZero(bucket_count * sizeof(void*));
-  if (buckets == NULL) return false;
-  cache->buckets = buckets;
-  cache->bucket_count = bucket_count;
-  for (size_t index = 0; index < previous_count; ++index) {
-    while (previous_buckets[index] != NULL) {
-      CachedPage* const page = UnlinkPage(cache, &previous_buckets[index]);
-      LinkPage(cache, page, page->page_number);
-    }
-  }
-  sqlite3_free((void*)previous_buckets);
-  return true;
 }
 
 static CachedPage* FindPage(PageCache* cache, Pgno page_number) {
   if (cache->page_count == 0) return NULL;
   // Each transaction starts with page 1, of which it reads only the header.
-  if (page_number == 1) cache->fetch_count = 0;
-  const bool prefetches_image =
-      page_number != 1 && ++cache->fetch_count <= kPrefetchedPagesPerTransaction;
-  for (CachedPage* page = *GetBucket(cache, page_number); page; page = page->next_in_bucket) {
-    if (prefetches_image)
-      NativePrefetchMemory(page, cache->image_offset + MIN(cache->page_size, kPrefetchedPageBytes));
-    if (page->page_number != page_number) continue;
-    cache->pinned_count += !page->is_pinned;
-    page->is_referenced = page->is_pinned = true;
-    return page;
-  }
-  return NULL;
+  cache->fetch_count = page_number == 1 ? 0 : cache->fetch_count + 1;
+  PageEntry* const entry = FindEntry(cache, page_number);
+  if (entry->page_number == 0) return NULL;
+  CachedPage* const page = GetPage(*entry);
+  entry->is_referenced = true;
+  if (entry->is_pinned) return page;
+  LoadPageIfAbsent(cache, entry);
+  if (page_number != 1 && cache->fetch_count <= kPrefetchedPagesPerTransaction)
+    NativePrefetchMemory(page, cache->image_offset + MIN(cache->page_size, kPrefetchedPageBytes));
+  ++cache->pinned_count;
+  entry->is_pinned = true;
+  return page;
 }
 
 static bool AdmitGrowth(PageCache* cache) {
@@ -180,14 +259,19 @@ static bool AdmitGrowth(PageCache* cache) {
 // Unless `is_required`, it returns null if most pages are pinned, which makes SQLite write some.
 static CachedPage* CreatePage(PageCache* cache, Pgno page_number, bool is_required) {
   if (!is_required && cache->pinned_count >= cache->capacity * 9 / 10) return NULL;
-  if (2 * cache->page_count >= cache->bucket_count && !GrowBuckets(cache)) return NULL;
-  CachedPage* const page =
-      CanEvict(cache) && !AdmitGrowth(cache) ? EvictPage(cache) : AllocatePage(cache);
+  if (2 * cache->page_count >= cache->entry_count && !GrowEntries(cache)) return NULL;
+  PageEntry entry = CanEvict(cache) && !AdmitGrowth(cache) ? EvictPage(cache) : (PageEntry){};
+  if (entry.address == 0 || IsAbsentFromClone(entry)) entry = AllocatePage(cache);
+  CachedPage* const page = GetPage(entry);
   if (page == NULL) return NULL;
-  *page = (CachedPage){.base = {(char*)page + cache->image_offset, page + 1}, .is_pinned = true};
+  *page = (CachedPage){.base = {(char*)page + cache->image_offset, page + 1},
+                       .page_number = page_number};
   // This marks the extra bytes as uninitialized.
   memset(page->base.pExtra, 0, sizeof(void*));
-  LinkPage(cache, page, page_number);
+  entry.page_number = page_number;
+  entry.is_pinned = true;
+  entry.is_referenced = false;
+  InsertEntry(cache, entry);
   return page;
 }
 
@@ -207,7 +291,7 @@ static void SetCapacity(PageCache* cache, int page_count) {
   extension_bytes -= cache->extension_count * cache->page_size;
   cache->extension_count = 0;
   cache->capacity = page_count;
-  while (cache->page_count > cache->capacity && CanEvict(cache)) sqlite3_free(EvictPage(cache));
+  while (cache->page_count > cache->capacity && CanEvict(cache)) FreePage(cache, EvictPage(cache));
 }
 
 // `create_flag` is 0 for a lookup, 1 to create a missing page if that is cheap, and 2 to require
@@ -227,7 +311,7 @@ static void UnpinPage(PageCache* cache, sqlite3_pcache_page* base, int should_di
     DropPage(cache, page->page_number);
     return;
   }
-  page->is_pinned = false;
+  FindEntry(cache, page->page_number)->is_pinned = false;
   --cache->pinned_count;
   if (shared_state.is_writing && !HasUntrackedPages(cache) && !page->was_used_by_writer) {
     page->was_used_by_writer = true;
@@ -239,10 +323,11 @@ static void UnpinPage(PageCache* cache, sqlite3_pcache_page* base, int should_di
 
 static void RenumberPage(PageCache* cache, sqlite3_pcache_page* base, unsigned, unsigned number) {
   CachedPage* const page = (CachedPage*)base;
-  UnlinkPage(cache, FindLink(cache, page->page_number));
+  PageEntry entry = RemoveEntry(cache, FindEntry(cache, page->page_number));
   DropPage(cache, number);
   page->was_used_by_writer = false;
-  LinkPage(cache, page, number);
+  entry.page_number = page->page_number = number;
+  InsertEntry(cache, entry);
 }
 
 // Returns the page number from which all pages are stale.
@@ -284,11 +369,24 @@ static PageCache* CreateCache(int page_size, int extra_bytes, int is_purgeable) 
 
 static void DestroyCache(PageCache* cache) {
   DropPagesFrom(cache, 1, /*keeps_pinned=*/false);
-  sqlite3_free((void*)cache->buckets);
+  for (size_t index = 0; index < cache->slab_count && !is_clone; ++index) {
+    sqlite3_free((void*)(uintptr_t)shared_state.page_slabs[index].address);
+    shared_state.page_slabs[index] = (struct GuestRange){};
+  }
+  if (cache == main_cache) main_cache = NULL;
+  sqlite3_free(cache->entries);
   sqlite3_free(cache);
 }
 
 static int InitializeModule(void*) { return SQLITE_OK; }
+
+void EnterClone(void) {
+  is_clone = true;
+  for (size_t index = 0; main_cache != NULL && index < main_cache->entry_count; ++index) {
+    PageEntry* const entry = &main_cache->entries[index];
+    if (entry->is_pinned) LoadPageIfAbsent(main_cache, entry);
+  }
+}
 
 struct GuestRange GetMainCacheRange(void) {
   return (struct GuestRange){(uintptr_t)main_cache, offsetof(PageCache, writer_pages)};

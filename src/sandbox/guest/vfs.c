@@ -126,6 +126,9 @@ int sqlite3_os_init(void) {
       .xRandomness = GenerateSeed,
       .xCurrentTimeInt64 = GetJulianTime,
   };
+  // The linker places constants before variables, and this file after the others.
+  shared_state.constant_end_address = (uintptr_t)&kFileMethods;
+  if (shared_state.constant_end_address > (uintptr_t)&sqlite3Config) __builtin_trap();
   return sqlite3_vfs_register(&vfs, /*makeDflt=*/1);
 }
 

@@ -29,7 +29,6 @@ class SpeculativeHost final : public GuestHost {
                   const PassOptions& options, PassHistory& history)
       : connection_(connection),
         instance_(connection.host.GetInstance()),
-        state_(instance_.GetSharedState().speculation),
         page_size_(connection.snapshot.GetPageSize()),
         page_count_(connection.snapshot.GetCommit().page_count),
         initial_memory_bytes_(instance_.GetHeapBytes()),
@@ -41,13 +40,13 @@ class SpeculativeHost final : public GuestHost {
     AddCost(initial_memory_bytes_ / kCopiedBytesPerCostUnit / 2);
     if (!reservation_.GrowTo(initial_memory_bytes_)) return std::move(result_);
     instance_.RunFromCheckpoint(*this, [&] {
-      state_ = options_.speculation;
-      state_.is_active = true;
+      GetState() = options_.speculation;
+      GetState().is_active = true;
       idle_cost_ = 0;
       instance_.ResumeCall();
       RunLaterStatements(program);
       if (!options_.skips_commit) instance_.CallGuest(kGuestSpeculateCommit);
-      result_.speculation = state_;
+      result_.speculation = GetState();
     });
     return std::move(result_);
   }
@@ -82,6 +81,8 @@ class SpeculativeHost final : public GuestHost {
   void HandleTrap(Error) override {}
 
  private:
+  SpeculationState& GetState() const { return instance_.GetSharedState().speculation; }
+
   void AddCost(PassCost cost) {
     result_.cost += cost;
     idle_cost_ += cost;
@@ -203,11 +204,11 @@ class SpeculativeHost final : public GuestHost {
 
   void RecordMissingPage(PageNumber page_number) {
     if (page_number == 0 || page_number > page_count_) return;
-    if (state_.is_guessing != 0 && guess_count_ >= options_.max_guess_count) return;
+    if (GetState().is_guessing != 0 && guess_count_ >= options_.max_guess_count) return;
     if (!missing_pages_.insert(page_number).second) return;
     idle_cost_ = 0;
-    guess_count_ += state_.is_guessing != 0;
-    state_.refuses_guesses = guess_count_ >= options_.max_guess_count;
+    guess_count_ += GetState().is_guessing != 0;
+    GetState().refuses_guesses = guess_count_ >= options_.max_guess_count;
     if (history_.requested_pages.insert(page_number).second)
       result_.new_pages.push_back(page_number);
   }
@@ -263,7 +264,6 @@ class SpeculativeHost final : public GuestHost {
 
   const PassConnection& connection_;
   Instance& instance_;
-  SpeculationState& state_;
   const uint32_t page_size_;
   const PageNumber page_count_;
   const size_t initial_memory_bytes_;

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <string_view>
+
+#include "sandbox/guest/abi.h"
+#include "sandbox/linear_memory.h"
+
+namespace wakedb {
+
+// A temporary copy of an instance's memory, without the pages that SQLite has cached
+// (journal/speculation-clone.md). Each thread reuses the memory of its clones, which therefore
+// stays in the CPU's caches.
+class MemoryClone {
+ public:
+  struct Original {
+    // From address 0. It must not change while the clone exists.
+    std::string_view memory;
+    // The same bytes as follow the stack in `memory`, but shared by all instances.
+    std::string_view constants;
+    // In `memory`, and at least kNullGuardBytes.
+    uint32_t stack_pointer;
+    // What is not copied. The values are arbitrary.
+    std::span<const GuestRange, kMaxPageSlabCount> omitted_ranges;
+  };
+
+  // Fails like LinearMemory::CreateMemory().
+  static Result<LinearMemory> AcquireMemory();
+
+  MemoryClone(const Original& original, LinearMemory& memory);
+
+  // Copies a part of an omitted range. Returns false if a correct guest would not ask for it.
+  bool LoadRange(GuestRange range);
+  // Clears all that a correct guest can have written in the first `size_bytes` of `memory`.
+  void ReleaseMemory(LinearMemory memory, size_t size_bytes);
+
+ private:
+  void CopyRange(size_t start, size_t end);
+
+  const std::string_view original_;
+  char* const data_;
+  absl::InlinedVector<GuestRange, 128> copied_ranges_;
+  size_t loaded_bytes_ = 0;
+};
+
+}  // namespace wakedb
