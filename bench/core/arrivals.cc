@@ -8,11 +8,11 @@
 namespace wakedb::bench {
 namespace {
 
-void RunPerWorker(const std::function<void(size_t worker)>& function) {
-  const size_t worker_count = GetRuntime().GetWorkerCount();
+void RunPerWorker(size_t first_worker_index, size_t worker_count,
+                  const std::function<void(size_t worker)>& function) {
   Semaphore finished(0);
   for (size_t worker = 0; worker < worker_count; ++worker) {
-    GetRuntime().SpawnFiber(worker, [&, worker] {
+    GetRuntime().SpawnFiber(first_worker_index + worker, [&, worker] {
       function(worker);
       finished.ReleasePermit();
     });
@@ -29,11 +29,11 @@ size_t GetWorkerShare(size_t total, size_t worker, size_t worker_count) {
 
 Duration RunArrivals(const ArrivalOptions& options,
                      const std::function<void(const Arrival&)>& handler) {
-  const size_t worker_count = std::min(GetRuntime().GetWorkerCount(), options.concurrency);
+  const size_t worker_count = std::min({GetRuntime().GetWorkerCount() - options.first_worker_index,
+                                        options.max_worker_count, options.concurrency});
   const TimePoint start = GetTime();
   const TimePoint end = start + ToDuration(options.seconds);
-  RunPerWorker([&](size_t worker) {
-    if (worker >= worker_count) return;
+  RunPerWorker(options.first_worker_index, worker_count, [&](size_t worker) {
     // The sum of the workers' independent Poisson processes is a Poisson process.
     std::mt19937_64 random(HashNumber(options.seed, worker));
     std::exponential_distribution<double> exponential;

@@ -27,9 +27,12 @@ struct ArrivalOptions {
   uint64_t count = UINT64_MAX;
   double seconds = 1e9;
   uint64_t seed = 0;
+  // The workers that send the arrivals.
+  size_t first_worker_index = 0;
+  size_t max_worker_count = SIZE_MAX;
 };
 
-// Calls `handler` for each arrival, on fibers of all workers. Returns the time until the last call
+// Calls `handler` for each arrival, on a fiber of its own. Returns the time until the last call
 // has finished.
 Duration RunArrivals(const ArrivalOptions& options,
                      const std::function<void(const Arrival&)>& handler);

@@ -170,8 +170,10 @@ class NoisyNeighbor {
     TaskGroup noise;
     for (const std::string& kind : options_.noise_kinds) {
       noise.SpawnTask([&] {
-        const ArrivalOptions arrivals{.concurrency = options_.connection_count,
-                                      .seconds = options_.seconds + ToSeconds(kRampUpDuration)};
+        const ArrivalOptions arrivals{
+            .concurrency = options_.connection_count,
+            .seconds = options_.seconds + ToSeconds(kRampUpDuration),
+            .first_worker_index = tenant_worker_count_ % GetRuntime().GetWorkerCount()};
         const TimePoint deadline = GetTime() + ToDuration(arrivals.seconds);
         MeasureArrivals("noise_" + kind, arrivals, [&](const Arrival& arrival, uint64_t seed) {
           return SendNoise(cluster_.GetNode(arrival.index),
@@ -187,7 +189,10 @@ class NoisyNeighbor {
   Status MeasureTenants(const std::string& phase) {
     TaskGroup wakes;
     wakes.SpawnTask([&] {
-      MeasureArrivals("wakes_" + phase, {.rate = options_.wake_rate, .count = wakes_per_phase_},
+      MeasureArrivals("wakes_" + phase,
+                      {.rate = options_.wake_rate,
+                       .count = wakes_per_phase_,
+                       .max_worker_count = tenant_worker_count_},
                       [&](const Arrival& arrival, uint64_t seed) {
                         return cluster_.ExecuteOperation(
                             seed, sleeping_fleet_->GetName(wake_count_++),
@@ -199,7 +204,8 @@ class NoisyNeighbor {
       const bool is_read = index == 0;
       const ArrivalOptions arrivals{.rate = is_read ? options_.read_rate : options_.commit_rate,
                                     .concurrency = 4096,
-                                    .seconds = options_.seconds};
+                                    .seconds = options_.seconds,
+                                    .max_worker_count = tenant_worker_count_};
       ASSIGN_OR_RETURN(const WorkloadResult result,
                        (is_read ? reads_ : commits_)->RunLoad(arrivals));
       measurements_[(is_read ? "reads_" : "commits_") + phase].MergeFrom(result.measurements);
@@ -221,6 +227,8 @@ class NoisyNeighbor {
   ScenarioContext& context_;
   Cluster& cluster_;
   const size_t wakes_per_phase_ = options_.wake_rate * options_.seconds;
+  // The other workers send the noise, whose large messages would delay the measured requests.
+  const size_t tenant_worker_count_ = (GetRuntime().GetWorkerCount() + 1) / 2;
   const Fleet* sleeping_fleet_ = nullptr;
   const Fleet* noisy_fleet_ = nullptr;
   std::unique_ptr<Workload> reads_;
