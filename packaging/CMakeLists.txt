@@ -9,7 +9,7 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME runtime)
 install(TARGETS wakedb DESTINATION bin)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/wakedb)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/wakedb)
-install(FILES wakedb.service wakedb.toml DESTINATION share/doc/wakedb/examples)
+install(FILES wakedb.service wakedb.toml 10-wakedb.conf DESTINATION share/doc/wakedb/examples)
 if(BUNDLED_OPENSSL_LIBRARIES)
   install(FILES ${BUNDLED_OPENSSL_LIBRARIES} DESTINATION lib/wakedb COMPONENT openssl EXCLUDE_FROM_ALL)
   install(FILES /usr/share/common-licenses/Apache-2.0 DESTINATION share/doc/wakedb/licenses
@@ -18,6 +18,7 @@ endif()
 install(TARGETS wakedb-bench DESTINATION bin COMPONENT bench EXCLUDE_FROM_ALL)
 
 install(FILES wakedb.service DESTINATION /lib/systemd/system COMPONENT service)
+install(FILES 10-wakedb.conf DESTINATION /usr/lib/sysctl.d COMPONENT service)
 install(FILES wakedb.toml DESTINATION /etc/wakedb COMPONENT service)
 install(FILES environment DESTINATION /etc/wakedb PERMISSIONS OWNER_READ OWNER_WRITE
   COMPONENT service)
