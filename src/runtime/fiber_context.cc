@@ -159,12 +159,11 @@ void FiberContext::SwitchOut() {
                                           &sanitizer_.scheduler_stack_size));
 }
 
-void FiberContext::PrefetchStack() const {
-  constexpr size_t kMaxPrefetchedBytes = 3 * kKiB;
+void FiberContext::PrefetchStack(size_t max_bytes) const {
   if (stack_ == nullptr) return;
   const size_t used_bytes =
       stack_ + kFiberStackBytes - static_cast<const char*>(suspended_context_);
-  PrefetchMemory(suspended_context_, std::min(used_bytes, kMaxPrefetchedBytes));
+  PrefetchMemory(suspended_context_, std::min(used_bytes, max_bytes));
 }
 
 void FiberContext::RunTask(fcontext::transfer_t transfer) noexcept {
