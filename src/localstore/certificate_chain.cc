@@ -44,7 +44,8 @@ Result<Identity> IssueCertificate(std::string_view role, const Identity* issuer,
   const std::string name = fmt::format("wakedb store {} {:016x}", role, serial_number);
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number);
-  X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay);
+  // Fault tests set the nodes' clocks back.
+  X509_gmtime_adj(X509_getm_notBefore(certificate), -kValidityDays * kSecondsPerDay);
   X509_gmtime_adj(X509_getm_notAfter(certificate), kValidityDays * kSecondsPerDay);
   X509_set_pubkey(certificate, identity.key.get());
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,

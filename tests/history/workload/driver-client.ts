@@ -36,7 +36,11 @@ export async function runDriverTransaction(
     url: `${endpoint.url.replace("http", scheme)}/db/${database}/`,
     authToken: endpoint.bearerToken,
   });
-  const timer = setTimeout(client.close.bind(client), REQUEST_TIMEOUT_MS);
+  let timeoutError: RequestError | undefined;
+  const timer = setTimeout(() => {
+    timeoutError = { code: CONNECTION_FAILED, message: `no response in ${REQUEST_TIMEOUT_MS} ms` };
+    client.close();
+  }, REQUEST_TIMEOUT_MS);
   const writeId = recorder.allocateWriteId();
   const start = performance.now();
   let outcome;
@@ -52,7 +56,7 @@ export async function runDriverTransaction(
     const row = appended.status === "fulfilled" ? appended.value.rows[0] : undefined;
     outcome = decodeResult({ row: row && [Number(row[0]), Number(row[1])] });
   } catch (error) {
-    outcome = isFatal ? {} : { error: convertDriverError(error) };
+    outcome = isFatal ? {} : { error: timeoutError ?? convertDriverError(error) };
   }
   clearTimeout(timer);
   client.close();
