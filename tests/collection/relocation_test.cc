@@ -229,6 +229,27 @@ TEST(Relocation, FailsNoRequestOfABusyDatabase) {
   });
 }
 
+// Each transaction holds the write lock for a round trip, so the queue takes about 5 s to drain.
+TEST(Relocation, WaitsForALongWriteQueue) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    bool is_done = false;
+    TaskGroup clients;
+    ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+    for (int index = 0; index < 25; ++index) {
+      clients.SpawnTask([&] {
+        TestCluster::Client client(fixture.cluster, "ap-0", "db");
+        while (!is_done) {
+          ASSERT_OK(client.ExecuteSql({"BEGIN IMMEDIATE", kInsertItem}));
+          ASSERT_OK(client.ExecuteSql({"COMMIT"}));
+        }
+      });
+    }
+    EXPECT_OK(WaitForRelocation(fixture, "db"));
+    is_done = true;
+    clients.JoinAll();
+  });
+}
+
 TEST(Relocation, SurvivesACrashBeforeEachWrite) {
   int put_count = 0;
   // The last run has no crash.

@@ -193,7 +193,7 @@ class LoadBalancer {
                                            SerializeValue(AssignRequest{name, *target}),
                                            GetTime() + kAssignTimeout, nullptr));
     }
-    if (primary.TryStartRelease(GetTime() + kQuiesceTimeout)) return {};
+    if (primary.TryStartRelease(kQuiesceTimeout, GetTime() + kQuiesceTimeout)) return {};
     return MakeError(ErrorCode::kUnavailable,
                      "database {} has an open transaction or session, or is not active", name);
   }

@@ -70,10 +70,17 @@ void Primary::StartRelease(ReleaseMode mode) {
       GetBackgroundTag());
 }
 
-bool Primary::TryStartRelease(TimePoint deadline) {
+bool Primary::TryStartRelease(Duration stall_timeout, TimePoint deadline) {
   std::unique_lock lock(mutex_);
   delays_activities_ = true;
-  const bool is_inactive = changed_.WaitUntil(lock, deadline, [&] { return activity_count_ == 0; });
+  bool is_inactive = false;
+  for (bool is_draining = true; !is_inactive && is_draining && GetTime() < deadline;) {
+    const auto start_count = activity_count_;
+    const Lsn start_lsn = pipeline_.GetConfirmedLsn();
+    is_inactive = changed_.WaitUntil(lock, std::min(GetTime() + stall_timeout, deadline),
+                                     [&] { return activity_count_ == 0; });
+    is_draining = activity_count_ < start_count && pipeline_.GetConfirmedLsn() > start_lsn;
+  }
   delays_activities_ = false;
   changed_.NotifyAll();
   if (!is_inactive || state_ != State::kActive) return false;

@@ -53,8 +53,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
   void StartRelease(ReleaseMode mode);
   // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls
-  // back no transaction. Returns whether it started the release. Calls must not overlap.
-  bool TryStartRelease(TimePoint deadline);
+  // back no transaction. It gives up earlier if no activity ends, or nothing commits, during one
+  // `stall_timeout`. Returns whether it started the release. Calls must not overlap.
+  bool TryStartRelease(Duration stall_timeout, TimePoint deadline);
   bool TryStartSleep() override;
   // Starts a flush, compaction or idle release if one is due. Never suspends.
   void RunMaintenance();

@@ -19,8 +19,8 @@ constexpr Duration kRequestTimeout = 30s;
 // Copying continues beside the writes until a round copies less than this.
 constexpr uint64_t kMaxFinalRoundBytes = 16 * kMiB;
 constexpr int kMaxRoundCount = 8;
-// How long new queries wait for the running ones to end, and for the whole switch.
-constexpr Duration kQuiesceTimeout = 1s;
+// How long new queries wait for running ones that make no progress, and then for the switch.
+constexpr Duration kStallTimeout = 1s;
 constexpr Duration kMaxSuspension = 5s;
 
 StoreContext MakeRequestContext() { return {GetTime() + kRequestTimeout}; }
@@ -145,10 +145,16 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
   }
   RETURN_IF_ERROR(copier.CopyWakePacks(name));
 
+  ASSIGN_OR_RETURN(std::shared_ptr<Primary> primary, StartLocalRelease(name));
   // Without the suspension, a busy database would be claimed again before every freeze.
   const TimePoint start_time = GetTime();
   auto suspension = resolver_.SuspendWakes(name, start_time + kMaxSuspension);
-  RETURN_IF_ERROR(ReleaseLocalPrimary(name, start_time + kMaxSuspension));
+  // A wake can have finished before the suspension.
+  if (!primary) {
+    ASSIGN_OR_RETURN(primary, StartLocalRelease(name));
+  }
+  if (primary)
+    RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, start_time + kMaxSuspension));
   ASSIGN_OR_RETURN(stored, ReadSourceManifest(name, initial));
   if (!stored) return false;
   Manifest& manifest = stored->manifest;
@@ -197,13 +203,15 @@ Result<std::optional<VersionedManifest>> RelocationService::ReadSourceManifest(
   return stored;
 }
 
-// Interrupts no statement or transaction.
-Status RelocationService::ReleaseLocalPrimary(const std::string& name, TimePoint deadline) {
-  const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
-  if (!primary) return {};
+// Interrupts no statement or transaction. Returns null if this node has no such primary.
+Result<std::shared_ptr<Primary>> RelocationService::StartLocalRelease(const std::string& name) {
+  std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
+  if (!primary) return primary;
+  // No write stays in the queue for longer than request_timeout.
+  const TimePoint deadline = GetTime() + node_.options.request_timeout + kStallTimeout;
   RETURN_IF_ERROR(primary->WaitForState(Primary::State::kActive, deadline));
-  if (!primary->TryStartRelease(GetTime() + kQuiesceTimeout)) return MakeInUseError(name);
-  return primary->WaitForState(Primary::State::kClosed, deadline);
+  if (!primary->TryStartRelease(kStallTimeout, deadline)) return MakeInUseError(name);
+  return primary;
 }
 
 // G5: garbage collection then deletes the copies. Fails if the relocation has already ended.

@@ -45,7 +45,7 @@ class RelocationService {
   // Returns nothing if the database was deleted or relocated, or its primary region has changed.
   Result<std::optional<VersionedManifest>> ReadSourceManifest(const std::string& name,
                                                               const Manifest& initial);
-  Status ReleaseLocalPrimary(const std::string& name, TimePoint deadline);
+  Result<std::shared_ptr<Primary>> StartLocalRelease(const std::string& name);
   Status CancelRelocation(const std::string& name, const Relocation& relocation);
 
   const NodeContext& node_;
