@@ -122,6 +122,7 @@ void CommitPipeline::RestartFlushTimerLocked() {
 
 void CommitPipeline::ConfirmCommits(Lsn lsn) {
   const std::lock_guard lock(mutex_);
+  if (lsn <= confirmed_lsn_) return;  // Calls on different workers can pass each other.
   shown_lsn_ = lsn;
   if (unconfirmed_snapshot_ && unconfirmed_snapshot_->commit.lsn == lsn) {
     pages_.InstallBase(*std::exchange(unconfirmed_snapshot_, std::nullopt));

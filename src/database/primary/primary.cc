@@ -44,13 +44,20 @@ void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tai
   pipeline_.AcceptCommits(stream_->CreateAppender([weak_self = weak_from_this()](Lsn lsn) {
     const std::shared_ptr<Primary> self = weak_self.lock();
     if (!self) return;
-    self->pipeline_.ConfirmCommits(lsn);
-    // First, so that the updates of replicas do not queue behind the responses.
-    self->NotifyObservers();
-    self->pipeline_.ResumeConfirmedWaiters();
-    self->FlushIfDue();
+    if (!self->GetIsolation().IsIsolated()) return self->HandleConfirmation(lsn);
+    // The log writer must not wait for a lock that a preempted low-priority thread holds.
+    GetRuntime().SpawnFiber(SelectLowPriorityWorker(),
+                            [self, lsn] { self->HandleConfirmation(lsn); });
   }));
   AdvanceState(State::kActive);
+}
+
+void Primary::HandleConfirmation(Lsn lsn) {
+  pipeline_.ConfirmCommits(lsn);
+  // First, so that the updates of replicas do not queue behind the responses.
+  NotifyObservers();
+  pipeline_.ResumeConfirmedWaiters();
+  FlushIfDue();
 }
 
 void Primary::StartRelease(ReleaseMode mode) {

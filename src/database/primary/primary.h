@@ -121,6 +121,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
  private:
   void AdvanceState(State state);
   std::shared_ptr<WriteTransaction> CreateTransaction(bool is_locked);
+  void HandleConfirmation(Lsn lsn);
   void NotifyObservers();
   void FlushIfDue();
   void SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view operation,
