@@ -176,10 +176,13 @@ std::optional<size_t> BeginMigration(ServerConnection& connection) {
 }
 
 void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> socket,
-                   size_t request_count) {
+                   size_t request_count, ResourceCharge charge) {
   ServerState& state = registration.GetState();
   ServerConnection connection(std::move(socket), state.options);
   connection.request_count = request_count;
+  connection.charge = std::move(charge);
+  connection.is_near_limit =
+      4 * (registration.GetInitialCount() - 1) >= 3 * state.options.max_connection_count;
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
   while (true) {
     const Status status = ReadRequestHead(state, connection);
@@ -196,12 +199,13 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
     if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
     if (next_action != ServerExchange::NextAction::kReadRequest) return;
     if (const std::optional<size_t> worker_index = BeginMigration(connection)) {
-      return GetRuntime().SpawnFiber(*worker_index, [registration = std::move(registration),
-                                                     socket = std::move(connection.socket),
-                                                     count = connection.request_count]() mutable {
-        socket->AttachToWorker();
-        ServeRequests(std::move(registration), std::move(socket), count);
-      });
+      return GetRuntime().SpawnFiber(
+          *worker_index,
+          [registration = std::move(registration), socket = std::move(connection.socket),
+           count = connection.request_count, charge = std::move(connection.charge)]() mutable {
+            socket->AttachToWorker();
+            ServeRequests(std::move(registration), std::move(socket), count, std::move(charge));
+          });
     }
   }
 }
@@ -221,7 +225,7 @@ void ServeConnection(ServerState& state, std::unique_ptr<Socket> socket) {
   }
   if (connection_count <= options.max_connection_count)
     return ServeRequests(std::move(registration), std::move(socket),
-                         /*request_count=*/0);
+                         /*request_count=*/0, ResourceCharge(Resource::kClientConnections));
   ServerConnection connection(std::move(socket), options);
   ServeExcessConnection(state, connection);
 }

@@ -30,6 +30,10 @@ class HttpExchange {
   virtual const HttpRequestHead& GetRequest() const = 0;
   // Stopped once the client has disconnected. Its callbacks run on a fiber of the handler's worker.
   virtual std::stop_token GetStopToken() const = 0;
+  // Call it once the client is authorized for `database_name`. A connection counts against the
+  // first such database. If that holds too many, the call fails and the response closes the
+  // connection.
+  virtual Status ChargeConnection(std::string_view /*database_name*/) { return {}; }
 
   // Reads the whole body, or fails with kLimitExceeded as soon as it is known to exceed
   // `max_size`. kBodyPadding readable bytes follow the view, as simdjson requires.

@@ -147,6 +147,13 @@ Result<size_t> ServerExchange::ReadBodyChunk(std::span<char> buffer) {
   return RecordRead(connection_.reader.ReadBodyChunk(buffer, GetIoDeadline()));
 }
 
+Status ServerExchange::ChargeConnection(std::string_view database_name) {
+  if (!connection_.is_near_limit) connection_.charge.SetAmount(1, database_name);
+  Status status = connection_.charge.GrowTo(1, database_name);
+  if (!status) keep_alive_ = false;
+  return status;
+}
+
 void ServerExchange::PrepareResponse(int status, std::span<const HttpHeaderView> headers,
                                      std::optional<uint64_t> content_length) {
   WAKEDB_CHECK(response_state_ == ResponseState::kNotStarted);

@@ -24,6 +24,9 @@ struct ServerConnection {
   Duration io_timeout;
   decltype(HttpServerOptions::should_close_connection) should_close;
   size_t request_count = 0;
+  ResourceCharge charge{Resource::kClientConnections};
+  // Whether it was accepted near the connection limit, so that `charge` can be refused.
+  bool is_near_limit = false;
   // Reused, so that a response needs no allocation.
   std::string response_head;
   // Likewise, until it is stopped.
@@ -42,6 +45,7 @@ class ServerExchange final : public HttpExchange {
 
   const HttpRequestHead& GetRequest() const override { return request_; }
   std::stop_token GetStopToken() const override { return connection_.stop_source.get_token(); }
+  Status ChargeConnection(std::string_view database_name) override;
   Result<std::string_view> ReadBody(size_t max_size) override;
   Result<size_t> ReadBodyChunk(std::span<char> buffer) override;
   void SendResponse(int status, std::span<const HttpHeaderView> headers,

@@ -37,6 +37,8 @@ class NodeImpl final : public Node {
     const TimePoint deadline = GetTime() + options_.start_timeout;
     GetRuntime().GetLedger()->SetCapacity(Resource::kStoredSql,
                                           options_.hrana.max_stored_sql_bytes);
+    GetRuntime().GetLedger()->SetCapacity(Resource::kClientConnections,
+                                          options_.http.max_connection_count);
     HttpServerOptions http_options = options_.http;
     http_options.monitoring_paths.assign(kMonitoringPaths.begin(), kMonitoringPaths.end());
     http_options.request_admission = std::bind_front(&NodeImpl::RequestAdmission, this);

@@ -44,6 +44,31 @@ TEST_F(HranaWebSocketTest, NegotiatesNewestJsonVersion) {
   });
 }
 
+TEST_F(HranaWebSocketTest, ConnectionsOfOneDatabaseLeaveSomeForOthers) {
+  options.http.max_connection_count = 20;
+  RunWithNodes([&] {
+    ASSERT_EQ(SendRequest("PUT", "/admin/v1/databases/other").status, 201);
+    std::vector<Client> websockets;
+    while (websockets.size() < 7) websockets.push_back(OpenConnection());
+    std::vector<std::unique_ptr<HttpClient>> http_clients;
+    const auto execute_on_new_connection = [&] {
+      http_clients.push_back(
+          std::exchange(nodes[0].client, CreateHttpClient({.address = nodes[0].address}).value()));
+      return ExecuteSql("SELECT 1");
+    };
+    for (int index = 0; index < 7; ++index) EXPECT_EQ(execute_on_new_connection().status, 200);
+    // A refused connection is closed.
+    for (int index = 0; index < 10; ++index, SleepFor(10ms))
+      EXPECT_TRUE(IsHttpError(execute_on_new_connection(), 429, "holds 15 client connections"));
+    Client refused(nodes[0].address);
+    refused.SendFrame(Client::kFinalBit | Client::kText,
+                      Json{{"type", "hello"}, {"jwt", token}}.dump());
+    EXPECT_THAT(refused.ReceiveFrame().second, HasSubstr("holds 15 client connections"));
+    base_path = "/db/other/";
+    EXPECT_EQ(execute_on_new_connection().status, 200);
+  });
+}
+
 TEST_F(HranaWebSocketTest, ReassemblesFragmentsAroundPing) {
   RunWithNodes([&] {
     Client client(nodes[0].address);

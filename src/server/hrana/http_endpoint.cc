@@ -69,6 +69,7 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   Request request{.database_name = database_name, .is_cursor = head.path.ends_with("cursor")};
   ASSIGN_OR_RETURN(request.access, context_.authenticator.AuthorizeDatabase(
                                        FindBearerToken(head.headers), database_name));
+  RETURN_IF_ERROR(exchange.ChargeConnection(database_name));
   const WorkScope scope({current_work_tag.work_class, MakeTenantId(database_name)});
   ASSIGN_OR_RETURN(const std::string_view body,
                    exchange.ReadBody(context_.options.max_request_bytes));

@@ -58,9 +58,10 @@ struct Stream {
 // One fiber receives messages, and each stream with queued requests has a fiber that executes them.
 class HranaConnection {
  public:
-  HranaConnection(HranaContext& context, std::string database_name,
+  HranaConnection(HranaContext& context, HttpExchange& exchange, std::string database_name,
                   const FreshnessHints& default_hints, std::unique_ptr<Socket> socket)
       : context_(context),
+        exchange_(exchange),
         database_name_(std::move(database_name)),
         default_hints_(default_hints),
         websocket_(std::move(socket), context.options.max_request_bytes) {}
@@ -150,6 +151,8 @@ class HranaConnection {
     token_ = std::move(token);
     const Result<DatabaseAccess> access = AuthorizeToken();
     if (access) {
+      if (const Status charged = exchange_.ChargeConnection(database_name_); !charged)
+        return Close(CloseCode::kTryAgainLater, charged.error().message);
       current_work_tag.tenant = MakeTenantId(database_name_);  // For the memory of later messages.
       return websocket_.SendMessage(R"({"type":"hello_ok"})");
     }
@@ -398,6 +401,7 @@ class HranaConnection {
   }
 
   HranaContext& context_;
+  HttpExchange& exchange_;
   const std::string database_name_;
   const FreshnessHints default_hints_;
   WebSocket websocket_;
@@ -439,7 +443,7 @@ Status HranaWebSocketEndpoint::ServeConnection(HttpExchange& exchange,
   ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, AcceptWebSocket(exchange, kSubprotocols));
   ++connection_count_;
   gauge.Increment();
-  HranaConnection(context_, std::string(database_name), hints, std::move(socket))
+  HranaConnection(context_, exchange, std::string(database_name), hints, std::move(socket))
       .ReceiveMessages(is_draining_);
   gauge.Decrement();
   --connection_count_;
