@@ -15,6 +15,7 @@ struct Member {
   // The announced state, which can be ahead of the stored one.
   NodeState state = NodeState::kActive;
   NodeLoad load;
+  std::optional<SlotNumber> next_slot;
   // False while only an old heartbeat shows that the node exists.
   bool is_verified = false;
   // The store showed `heartbeat` unchanged for too long. Any newer one revokes this.

@@ -28,8 +28,10 @@ struct MembershipMessage {
   // Another node's heartbeat that the sender has just seen stop.
   std::optional<Heartbeat> stopped_heartbeat;
   NodeLoad load;
+  std::optional<SlotNumber> next_slot;
 
   WAKEDB_FIELDS(heartbeat, state, stopped_heartbeat, load)
+  WAKEDB_FIELDS_V2(next_slot)
 };
 
 bool HasStream(const Member& member, StreamId stream_id) {
@@ -156,9 +158,10 @@ class HeartbeatMembership final : public Membership {
     return status && member != nullptr && !IsStreamLive(*member, stream_id);
   }
 
-  void SetSuspectHandler(SuspectHandler handler) override {
+  void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) override {
     const std::lock_guard lock(mutex_);
     suspect_handler_ = std::move(handler);
+    get_next_slot_ = std::move(get_next_slot);
   }
 
   bool IsSuspect(std::string_view node_id) override {
@@ -253,8 +256,10 @@ class HeartbeatMembership final : public Membership {
       spdlog::info("node_suspected node={}", id);
       if (!suspect_handler_) continue;
       for (const StreamId stream_id : member.heartbeat.stream_ids)
-        SpawnFiberOnAnyWorker(std::bind_front(suspect_handler_, member.node, stream_id,
-                                              member.refusal_sequence.has_value()));
+        SpawnFiberOnAnyWorker(std::bind_front(
+            suspect_handler_,
+            SuspectedStream{member.node, stream_id, member.refusal_sequence.has_value(),
+                            member.next_slot}));
     }
     if (!suspicion_times_.empty()) suspects_changed_.NotifyAll();
     has_changed |= !suspicion_times_.empty();
@@ -314,8 +319,11 @@ class HeartbeatMembership final : public Membership {
   std::string EncodeMessage(const std::optional<Heartbeat>& stopped_heartbeat = {}) {
     const std::lock_guard lock(mutex_);
     const Member& member = detector_.GetLocalMember();
-    return SerializeValue(
-        MembershipMessage{member.heartbeat, member.state, stopped_heartbeat, member.load});
+    const bool has_outdated_member = std::ranges::any_of(
+        detector_.GetMembers(), [&](const auto& entry) { return IsOutdated(*entry.second.node); });
+    return SerializeValue(MembershipMessage{member.heartbeat, member.state, stopped_heartbeat,
+                                            member.load, get_next_slot_()},
+                          has_outdated_member ? FormatLevel::kV1 : formats_.GetLevel());
   }
 
   Status HandleMessage(std::string_view bytes, bool is_answer) {
@@ -330,6 +338,7 @@ class HeartbeatMembership final : public Membership {
       sender->state = std::max(sender->state, message.state);
       sender->is_verified = true;
       sender->load = message.load;
+      sender->next_slot = message.next_slot;
       if (is_answer) {
         detector_.RecordAnswer(*sender);
       } else {
@@ -467,6 +476,7 @@ class HeartbeatMembership final : public Membership {
   SuspicionTimes suspicion_times_;
   ConditionVariable suspects_changed_;
   SuspectHandler suspect_handler_;
+  NextSlotSource get_next_slot_ = [] { return std::nullopt; };
   // The number of coming heartbeats to announce to all nodes.
   int announcement_count_ = 0;
 };

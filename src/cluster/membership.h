@@ -31,6 +31,14 @@ struct PeerLoad {
   NodeLoad load;
 };
 
+struct SuspectedStream {
+  NodeRef node;
+  StreamId stream_id;
+  bool refuses_connections = false;
+  // What the node last reported for its newest stream.
+  std::optional<SlotNumber> next_slot;
+};
+
 struct MembershipOptions {
   Duration heartbeat_interval = 500ms;
   // A node is down when its heartbeat is seen unchanged for this long on the observer's clock.
@@ -45,8 +53,9 @@ struct MembershipOptions {
 class Membership {
  public:
   // Runs on its own fiber whenever a node becomes a suspect.
-  using SuspectHandler =
-      std::function<void(const NodeRef& node, StreamId stream_id, bool refuses_connections)>;
+  using SuspectHandler = std::function<void(const SuspectedStream&)>;
+  // Returns the next slot of this node's live stream, if it has one. Must not suspend.
+  using NextSlotSource = std::function<std::optional<SlotNumber>()>;
 
   virtual ~Membership() = default;
 
@@ -76,8 +85,9 @@ class Membership {
   virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
                                  StreamId stream_id, TimePoint deadline) = 0;
 
-  // `handler` is called once for each live stream of the suspect.
-  virtual void SetSuspectHandler(SuspectHandler handler) = 0;
+  // `handler` is called once for each live stream of the suspect. `get_next_slot` informs the
+  // handlers of the other nodes.
+  virtual void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) = 0;
   // Takes no lock while there is no suspect.
   virtual bool IsSuspect(std::string_view node_id) = 0;
   // Waits while the node is a suspect, for at most two failure timeouts from when it became one.

@@ -52,7 +52,8 @@ class NodeDatabaseService final : public DatabaseService {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });
     node_.membership.SetSuspectHandler(
-        std::bind_front(&TakeoverCoordinator::PrefetchStream, &takeovers_));
+        std::bind_front(&TakeoverCoordinator::PrefetchStream, &takeovers_),
+        std::bind_front(&StreamManager::GetNextSlot, &streams_));
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
     memory_controller_.StartFibers();
     StartGarbageCollection(node_, catalog_, control_, request_relocation);

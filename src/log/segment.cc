@@ -1,6 +1,7 @@
 #include "log/segment.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/compression.h"
@@ -27,14 +28,17 @@ Result<SlotHeader> DecodeHeader(std::string_view bytes, StreamId stream_id, Slot
   return header;
 }
 
-SlotNumber DecodeRepeatedSlotCount(const SlotHeader& header, std::string_view body) {
-  if (header.chunks.empty()) return 0;
+SummaryTrailer DecodeTrailer(const SlotHeader& header, std::string_view body) {
+  if (header.chunks.empty()) return {};
   const uint64_t offset = header.chunks.back().offset + header.chunks.back().size;
-  if (offset >= body.size()) return 0;
-  const auto trailer = DecodeObject<SegmentTrailer>(body.substr(offset), "trailer");
-  return trailer && trailer->repeated_slot_count <= header.slot - header.confirmed_watermark
-             ? trailer->repeated_slot_count
-             : 0;
+  if (offset >= body.size()) return {};
+  body.remove_prefix(offset);
+  const auto plain_trailer = DecodeObject<SegmentTrailer>(body, "trailer");
+  SummaryTrailer trailer =
+      plain_trailer ? SummaryTrailer{plain_trailer->repeated_slot_count}
+                    : DecodeObject<SummaryTrailer>(body, "trailer").value_or(SummaryTrailer());
+  if (trailer.repeated_slot_count > header.slot - header.confirmed_watermark) return {};
+  return trailer;
 }
 
 }  // namespace
@@ -68,7 +72,8 @@ EncodedRuns EncodeRuns(const std::vector<std::vector<RecordRef>>& runs) {
   return encoded;
 }
 
-std::string AssembleSegment(SlotHeader header, const std::vector<const EncodedRuns*>& parts) {
+std::string AssembleSegment(SlotHeader header, const std::vector<const EncodedRuns*>& parts,
+                            SegmentCopies segment_copies) {
   size_t offset = 0;
   for (const EncodedRuns* part : parts) {
     std::ranges::copy(part->directory, std::back_inserter(header.directory));
@@ -79,7 +84,10 @@ std::string AssembleSegment(SlotHeader header, const std::vector<const EncodedRu
   }
   std::string bytes = EncodeHeader(header);
   const std::string trailer =
-      parts.size() > 1 ? EncodeObject(SegmentTrailer{parts.size() - 1}) : "";
+      !segment_copies.empty()
+          ? EncodeObject(SummaryTrailer{parts.size() - 1, std::move(segment_copies)})
+      : parts.size() > 1 ? EncodeObject(SegmentTrailer{parts.size() - 1})
+                         : "";
   bytes.reserve(bytes.size() + offset + trailer.size());
   for (const EncodedRuns* part : parts) bytes += part->chunk_bytes;
   bytes += trailer;
@@ -95,11 +103,22 @@ SlotContent DecodeSlot(std::string bytes, StreamId stream_id, SlotNumber slot) {
   Result<SlotHeader> header = DecodeHeader(reader.ReadLengthPrefixed(), stream_id, slot);
   if (!header) return {.kind = SlotKind::kDamaged, .damage_description = header.error().message};
   bytes.erase(0, bytes.size() - reader.GetRemaining().size());
-  const SlotNumber repeated_slot_count = DecodeRepeatedSlotCount(*header, bytes);
+  SummaryTrailer trailer = DecodeTrailer(*header, bytes);
   return {.kind = header->is_seal ? SlotKind::kSeal : SlotKind::kSegment,
           .header = std::move(*header),
           .chunk_bytes = std::move(bytes),
-          .repeated_slot_count = repeated_slot_count};
+          .repeated_slot_count = trailer.repeated_slot_count,
+          .segment_copies = std::move(trailer.segment_copies)};
+}
+
+std::vector<SlotContent> TakeSegmentCopies(SlotContent& segment) {
+  std::vector<SlotContent> copies;
+  for (auto& [slot, bytes] : std::exchange(segment.segment_copies, {})) {
+    if (slot >= segment.header.confirmed_watermark) continue;
+    SlotContent copy = DecodeSlot(std::move(bytes), segment.header.stream_id, slot);
+    if (copy.kind == SlotKind::kSegment) copies.push_back(std::move(copy));
+  }
+  return copies;
 }
 
 Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index) {

@@ -51,6 +51,24 @@ struct SegmentTrailer {
   WAKEDB_FIELDS(repeated_slot_count)
 };
 
+// The last slot of each group of this many is a summary slot.
+inline constexpr SlotNumber kSlotGroupSize = 16;
+
+// Encoded segments with their slots.
+using SegmentCopies = std::vector<std::pair<SlotNumber, std::string>>;
+
+// The trailer of a summary slot, which lets a takeover read one slot per group.
+struct SummaryTrailer {
+  static constexpr ObjectFormat kFormat = {"WSUM", 1};
+
+  SlotNumber repeated_slot_count = 0;
+  // Segments below the watermark. They may omit their repeated records, because the slots that
+  // those were assigned to are confirmed too.
+  SegmentCopies segment_copies;
+
+  WAKEDB_FIELDS(repeated_slot_count, segment_copies)
+};
+
 enum class SlotKind : uint8_t { kEmpty, kSegment, kSeal, kDamaged };
 
 struct SlotContent {
@@ -60,6 +78,7 @@ struct SlotContent {
   std::string chunk_bytes;
   // It holds all records of this many slots before it (A6). 0 if its trailer is unreadable.
   SlotNumber repeated_slot_count = 0;
+  SegmentCopies segment_copies;
   // For kDamaged: why the header is unreadable. It names the object.
   std::string damage_description;
 
@@ -83,11 +102,15 @@ EncodedRuns EncodeRuns(const std::vector<std::vector<RecordRef>>& runs);
 
 // Fills in `header.directory` and `header.chunks` from the concatenation of `parts`, which are the
 // records of consecutive slots up to `header.slot`.
-std::string AssembleSegment(SlotHeader header, const std::vector<const EncodedRuns*>& parts);
+std::string AssembleSegment(SlotHeader header, const std::vector<const EncodedRuns*>& parts,
+                            SegmentCopies segment_copies = {});
 std::string EncodeSeal(StreamId stream_id, SlotNumber slot);
 
 // An object whose header is invalid, or names another stream or slot, is kDamaged.
 SlotContent DecodeSlot(std::string bytes, StreamId stream_id, SlotNumber slot);
+
+// Removes the copies from `segment`, and returns the valid ones.
+std::vector<SlotContent> TakeSegmentCopies(SlotContent& segment);
 
 // Returns the records of `segment.header.directory[index]`, or kCorrupt naming the object.
 Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index);

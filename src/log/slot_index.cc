@@ -10,6 +10,7 @@ namespace wakedb {
 
 void SlotIndex::AddSlot(SlotNumber slot, SlotContent content) {
   if (slots_.contains(slot)) return;
+  content.segment_copies.clear();
   const auto stored = std::make_shared<SlotContent>(std::move(content));
   slots_[slot] = stored;
   if (stored->kind != SlotKind::kSegment) {

@@ -27,9 +27,9 @@ constexpr Duration kMaxProbeAge = 250ms;
 // After this time, the search for segments behind lost slots is repeated even if the end is the
 // same.
 constexpr Duration kMaxLookaheadAge = 3s;
-// The read-only scan reads this many slots from the last one down, to skip those that it finds
-// repeated (A6). Longer groups save more bytes and take more serial requests.
-constexpr SlotNumber kScanGroupSize = 16;
+// The slots around a hint that are read. A busy writer advances by 18 between two probes.
+constexpr SlotNumber kSlotsBeforeHint = 8;
+constexpr SlotNumber kHintProbeCount = 32;
 // Earlier hedges of a whole window of seals would need new connections.
 constexpr Duration kSealHedgeInterval = 60ms;
 // The read-only scan hedges only stalled GETs.
@@ -91,7 +91,8 @@ class StreamSealer {
       : objects_(store, stream_id), context_(std::move(context)), index_(stream_id) {}
 
   Result<ScannedStream> ScanWithoutSealing(const ScanOptions& options) {
-    RETURN_IF_ERROR(ProbeForEndSlot());
+    RETURN_IF_ERROR(options.end_slot_hint ? ProbeNearHint(*options.end_slot_hint)
+                                          : ProbeForEndSlot());
     if (options.handle_end_found) options.handle_end_found({mark_, index_, GetTime()});
     RETURN_IF_ERROR(ScanSlots(/*may_seal=*/false));
     return ScannedStream{mark_, std::move(index_), GetTime(), /*is_complete=*/true};
@@ -156,6 +157,15 @@ class StreamSealer {
     return SendFromAnyWorker([&] { return objects_.ReadSlot(slot, context); });
   }
 
+  // A copy counts as a read of its slot at the time when the summary slot was attempted.
+  void AddSlotWithCopies(SlotNumber slot, SlotContent content) {
+    for (SlotContent& copy : TakeSegmentCopies(content)) {
+      if (const SlotNumber copied_slot = copy.header.slot; copied_slot >= mark_.first_retained_slot)
+        index_.AddSlot(copied_slot, std::move(copy));
+    }
+    index_.AddSlot(slot, std::move(content));
+  }
+
   Status RefreshTrimMark() {
     ASSIGN_OR_RETURN(mark_, objects_.ReadTrimMark(context_));
     index_.DropSlotsBelow(mark_.first_retained_slot);
@@ -176,7 +186,7 @@ class StreamSealer {
       const SlotNumber slot = first_slot + index * stride;
       if (index_.FindSlot(slot) != nullptr) return {};
       ASSIGN_OR_RETURN(SlotContent content, ReadSlot(slot, context_));
-      if (content.kind != SlotKind::kEmpty) index_.AddSlot(slot, std::move(content));
+      if (content.kind != SlotKind::kEmpty) AddSlotWithCopies(slot, std::move(content));
       return {};
     });
   }
@@ -195,6 +205,17 @@ class StreamSealer {
       RETURN_IF_ERROR(ProbeSlots(FindEndSlot(), count, stride));
     }
     return {};
+  }
+
+  // T1 in one round, if the end is near `hint`.
+  Status ProbeNearHint(SlotNumber hint) {
+    const SlotNumber first_slot = hint - std::min(hint, kSlotsBeforeHint);
+    RETURN_IF_ERROR(RunConcurrently(2, 2, [&](size_t index) {
+      return index == 0 ? RefreshTrimMark() : ProbeSlots(first_slot, kHintProbeCount, 1);
+    }));
+    const SlotNumber end_slot = FindEndSlot();
+    if (end_slot >= first_slot && end_slot - first_slot < kHintProbeCount) return {};
+    return ProbeForEndSlot();
   }
 
   // T1. A sliding window of GETs, so that a slow one does not delay the others.
@@ -220,7 +241,7 @@ class StreamSealer {
       const SlotNumber repeated_slot_count = content->repeated_slot_count;
       const std::lock_guard lock(mutex);
       if (content->MayHoldSegment()) limit = std::max(limit, slot + 1 + lookahead);
-      index_.AddSlot(slot, std::move(*content));
+      AddSlotWithCopies(slot, std::move(*content));
       read_finished.NotifyAll();
       return repeated_slot_count;
     };
@@ -238,9 +259,12 @@ class StreamSealer {
       });
     };
 
-    const SlotNumber group_size = may_seal ? 1 : kScanGroupSize;
+    // The read-only scan reads each group from its summary slot down, and skips the slots that it
+    // finds copied or repeated (A6).
+    const SlotNumber group_size = may_seal ? 1 : kSlotGroupSize;
     TaskGroup reads;
-    for (SlotNumber slot = mark_.first_retained_slot;; slot += group_size) {
+    for (SlotNumber slot = mark_.first_retained_slot / group_size * group_size;;
+         slot += group_size) {
       if (may_seal && !index_.NeedsSlot(slot)) continue;
       {
         std::unique_lock lock(mutex);
@@ -251,7 +275,8 @@ class StreamSealer {
         ++in_flight_count;
       }
       reads.SpawnTask([&, slot] {
-        Status group_status = read_group(slot, group_size);
+        const SlotNumber first_slot = std::max(slot, mark_.first_retained_slot);
+        Status group_status = read_group(first_slot, slot + group_size - first_slot);
         const std::lock_guard lock(mutex);
         if (!group_status) status = std::move(group_status);
         --in_flight_count;

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/metrics.h"
+#include "log/segment_encoder.h"
 #include "log/segment_pipeline.h"
 #include "log/stream_objects.h"
 #include "runtime/sync.h"
@@ -16,8 +17,6 @@ namespace {
 
 // Probes overlap, so the lease lapses only if this many minus one in a row are slow.
 constexpr int kProbesPerLease = 5;
-// Larger segments are compressed on the thread pool, so that they do not delay the worker.
-constexpr size_t kMaxInlineEncodingBytes = 64 * kKiB;
 constexpr int kLatencySmoothing = 16;
 constexpr Duration kStoreTimeout = 30s;
 // No commit waits for a slot that later ones repeat, so it is hedged only before it fills the
@@ -44,22 +43,6 @@ struct WriterMetrics {
 WriterMetrics& GetMetrics() {
   static WriterMetrics metrics;
   return metrics;
-}
-
-SharedBytes EncodeBatch(SegmentBatch batch) {
-  SlotRecords& new_records = *batch.parts.back();
-  EncodedRuns encoded;
-  const auto encode_runs = [&] { encoded = EncodeRuns(new_records.runs); };
-  if (new_records.byte_count > kMaxInlineEncodingBytes) {
-    RunBlocking(encode_runs);
-  } else {
-    encode_runs();
-  }
-  new_records.encoded.SetValue(std::move(encoded));
-  std::vector<const EncodedRuns*> parts;
-  parts.reserve(batch.parts.size());
-  for (const auto& part : batch.parts) parts.push_back(part->encoded.WaitForValue());
-  return ShareBytes(AssembleSegment(std::move(batch.header), parts));
 }
 
 // All its fibers run on the system worker and confirmation handlers do not suspend, so handler
@@ -208,7 +191,7 @@ class PipelinedWriter final : public StreamWriter,
       SpawnFiber(
           [self = shared_from_this(), batch = std::move(batch), min_hedge_interval]() mutable {
             const SlotNumber slot = batch.header.slot;
-            const SharedBytes bytes = EncodeBatch(std::move(batch));
+            const SharedBytes bytes = self->encoder_.EncodeBatch(std::move(batch));
             self->WriteSlot(slot, bytes, min_hedge_interval);
           });
     }
@@ -336,6 +319,7 @@ class PipelinedWriter final : public StreamWriter,
 
   const StreamObjects objects_;
   const StreamOptions options_;
+  SegmentEncoder encoder_{options_.max_summarized_segment_bytes};
 
   // Guards the members below. The atomics are written under it and may be read without it.
   std::mutex mutex_;

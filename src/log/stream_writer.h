@@ -23,6 +23,9 @@ struct StreamOptions {
   // A slot also holds up to this much of the records of the unconfirmed slots before it (A6), so it
   // hedges them without another PUT. 0 stores each record once (journal/group-commit.md).
   size_t max_repeated_bytes = 256 * kKiB;
+  // Segments of up to this stored size are copied into the next summary slot, so that a takeover
+  // reads fewer objects. 0 writes no summaries (journal/peak-failures.md).
+  size_t max_summarized_segment_bytes = 32 * kKiB;
   size_t max_unconfirmed_bytes = 128 * kMiB;
   // The threshold of LogAppender::IsHoldingBackTrim(). It bounds the slots that a recovery reads.
   SlotNumber max_retained_slots = 3000;

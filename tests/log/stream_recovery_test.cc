@@ -1,3 +1,5 @@
+#include <set>
+
 #include "store/delayed_store.h"
 #include "tests/log/log_harness.h"
 
@@ -219,6 +221,78 @@ TEST(StreamRecoveryTest, T3SkipsRepeatedSlotsAndStillReportsLostRecords) {
             EXPECT_EQ(damaged.RecoverLsn(*stream), 60);
           }
         },
+        {.max_summarized_segment_bytes = 0});
+  }
+}
+
+TEST(StreamRecoveryTest, T3ReadsOneSlotPerGroupAndReportsRecordsWithoutAnyCopy) {
+  for (const bool loses_summary : {false, true}) {
+    RunLogTest(
+        [&](LogHarness& log) {
+          LoggedDatabase& damaged = log.AddDatabase();
+          LoggedDatabase& other = log.AddDatabase();
+          std::set<std::string> read_keys;
+          log.store->SetInterceptor([&](const InterceptedRequest& request, auto& behavior) {
+            behavior.first_byte_delay = 50ms;
+            read_keys.insert(request.key);
+          });
+          other.AppendSlots(900);
+          damaged.AppendSlots(60);
+          other.AppendSlots(40);
+          SleepFor(1s);
+          log.DeleteSlots({914, 915, 916, 917});
+          if (loses_summary) log.DeleteSlots({927});
+          read_keys.clear();
+          const auto stream = log.TakeOverStream();
+          size_t read_count = 0;
+          for (SlotNumber slot = 0; slot < 640; ++slot)
+            read_count += read_keys.count(log.GetKey(slot));
+          // Skipping only the repeated slots would read a third.
+          EXPECT_LE(read_count, 640 / 10);
+          EXPECT_EQ(other.RecoverLsn(*stream), 940);
+          if (loses_summary) {
+            EXPECT_ERROR(damaged.CollectRecords(*stream), ErrorCode::kCorrupt, "lost");
+          } else {
+            EXPECT_EQ(damaged.RecoverLsn(*stream), 60);
+          }
+        },
+        {});
+  }
+}
+
+// The record of slot 5 is stored only as a repetition in slot 6, which a copy would omit.
+TEST(StreamRecoveryTest, SummarySlotCopiesNoSegmentAboveAnUnconfirmedSlot) {
+  RunLogTest(
+      [](LogHarness& log) {
+        LoggedDatabase& database = log.AddDatabase();
+        log.BlockWriterSlot(5);
+        database.AppendSlots(20);
+        ASSERT_EQ(database.confirmed_lsn, 20);
+        EXPECT_EQ(log.objects.ReadSlot(15, {MakeDeadline()}).value().segment_copies.size(), 5);
+        EXPECT_EQ(database.RecoverLsn(*log.TakeOverStream()), 20);
+      },
+      {});
+}
+
+TEST(StreamRecoveryTest, T1TakesOneRoundWithARecentHintAndSurvivesAnyOther) {
+  for (const SlotNumber hint : {0UL, 570UL, 585UL, 600UL, 630UL, 5000UL, UINT64_MAX}) {
+    RunLogTest(
+        [&](LogHarness& log) {
+          LoggedDatabase& database = log.AddDatabase();
+          log.store->SetInterceptor(
+              [](const auto&, auto& behavior) { behavior.first_byte_delay = 50ms; });
+          database.AppendSlots(600);
+          SleepFor(1s);
+          const TimePoint start_time = GetTime();
+          const auto handle_end_found = [&](const ScannedStream& end) {
+            EXPECT_EQ(GetTime() - start_time < 100ms, hint == 585 || hint == 600) << hint;
+            const auto sealed = SealStreamWithoutLeaseWait(*log.store, log.writer->GetId(),
+                                                           MakeDeadline(), {.scanned = &end});
+            EXPECT_EQ(database.RecoverLsn(*sealed.value().stream), 600);
+          };
+          EXPECT_OK(ScanStream(*log.store, log.writer->GetId(), MakeDeadline(),
+                               {.end_slot_hint = hint, .handle_end_found = handle_end_found}));
+        },
         {});
   }
 }
@@ -251,25 +325,28 @@ TEST(StreamRecoveryTest, MissingTrimMarkIsCorrupt) {
 
 // Applies `damage_slot` to slot 1, which holds the only record of one of three databases.
 void ExpectConfinedDamage(const std::function<void(LogHarness&, std::string& bytes)>& damage_slot) {
-  RunLogTest([&](LogHarness& log) {
-    LoggedDatabase& earlier = log.AddDatabase();
-    LoggedDatabase& affected = log.AddDatabase();
-    LoggedDatabase& later = log.AddDatabase();
-    earlier.AppendSlots(1);
-    affected.AppendSlots(1);
-    later.AppendSlots(20);
-    ASSERT_OK_AND_ASSIGN(auto object, log.store->GetObject(log.GetKey(1), {}, {MakeDeadline()}));
-    damage_slot(log, object.bytes);
-    for (int recovery = 0; recovery < 2; ++recovery) {
-      const auto stream = log.TakeOverStream();
-      EXPECT_TRUE(log.writer->IsStopped());
-      EXPECT_EQ(earlier.RecoverLsn(*stream), 1);
-      EXPECT_EQ(later.RecoverLsn(*stream), 20);
-      EXPECT_ERROR(affected.CollectRecords(*stream), ErrorCode::kCorrupt, log.GetKey(1));
-      EXPECT_OK(stream->CollectCommittedRecords(affected.id, kEpoch, 0, /*snapshot_lsn=*/1));
-      EXPECT_EQ(stream->ListRecordRanges().value().size(), 3);
-    }
-  });
+  RunLogTest(
+      [&](LogHarness& log) {
+        LoggedDatabase& earlier = log.AddDatabase();
+        LoggedDatabase& affected = log.AddDatabase();
+        LoggedDatabase& later = log.AddDatabase();
+        earlier.AppendSlots(1);
+        affected.AppendSlots(1);
+        later.AppendSlots(20);
+        ASSERT_OK_AND_ASSIGN(auto object,
+                             log.store->GetObject(log.GetKey(1), {}, {MakeDeadline()}));
+        damage_slot(log, object.bytes);
+        for (int recovery = 0; recovery < 2; ++recovery) {
+          const auto stream = log.TakeOverStream();
+          EXPECT_TRUE(log.writer->IsStopped());
+          EXPECT_EQ(earlier.RecoverLsn(*stream), 1);
+          EXPECT_EQ(later.RecoverLsn(*stream), 20);
+          EXPECT_ERROR(affected.CollectRecords(*stream), ErrorCode::kCorrupt, log.GetKey(1));
+          EXPECT_OK(stream->CollectCommittedRecords(affected.id, kEpoch, 0, /*snapshot_lsn=*/1));
+          EXPECT_EQ(stream->ListRecordRanges().value().size(), 3);
+        }
+      },
+      {.window = 4, .max_summarized_segment_bytes = 0});
 }
 
 TEST(StreamDamageTest, BitFlipInAChunk) {

@@ -70,6 +70,11 @@ std::optional<StreamId> StreamManager::GetLiveStreamId() {
   return stream_->IsStopped() ? std::nullopt : std::optional(stream_->GetId());
 }
 
+SlotNumber StreamManager::GetNextSlot() {
+  const std::lock_guard lock(mutex_);
+  return stream_->GetNextUnattemptedSlot();
+}
+
 bool StreamManager::IsInLiveGroup(StreamId stream_id) {
   const std::optional<StreamId> live_id = GetLiveStreamId();
   return live_id && AreInSameStreamGroup(*live_id, stream_id);

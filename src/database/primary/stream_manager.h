@@ -23,6 +23,7 @@ class StreamManager {
 
   // Returns the id of the live stream, or no id while it is being replaced. Never suspends.
   std::optional<StreamId> GetLiveStreamId();
+  SlotNumber GetNextSlot();
   bool IsInLiveGroup(StreamId stream_id);
 
   // Opens a new live stream, calls `release_primaries` while the previous one still runs, and then

@@ -221,11 +221,13 @@ std::shared_ptr<Subscriber::Link> Subscriber::GetLink(const NodeRef& owner) {
   std::shared_ptr<Link>& link = links_[owner->incarnation];
   if (link) return link;
   link = std::make_shared<Link>(node_);
-  SpawnFiberOnAnyWorker([this, link, owner] {
-    link->RunLink(*owner);
-    const std::lock_guard erase_lock(mutex_);
-    links_.erase(owner->incarnation);
-  });
+  SpawnFiberOnAnyWorker(
+      [this, link, owner] {
+        link->RunLink(*owner);
+        const std::lock_guard erase_lock(mutex_);
+        links_.erase(owner->incarnation);
+      },
+      WorkTag());
   return link;
 }
 

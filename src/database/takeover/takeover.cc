@@ -75,8 +75,8 @@ bool TakeoverCoordinator::MayTakeOver(const Owner& owner, TimePoint deadline) {
          node_.membership.IsStreamAbandoned(owner.region, owner.node_id, owner.stream_id, deadline);
 }
 
-void TakeoverCoordinator::PrefetchStream(const NodeRef& suspect, StreamId stream_id,
-                                         bool refuses_connections) {
+void TakeoverCoordinator::PrefetchStream(const SuspectedStream& suspect) {
+  const StreamId stream_id = suspect.stream_id;
   burst_end_time_ = GetTime() + kBurstDuration;
   const auto scan = std::make_shared<Scan>();
   {
@@ -88,11 +88,13 @@ void TakeoverCoordinator::PrefetchStream(const NodeRef& suspect, StreamId stream
   const auto handle_end_found = [&](ScannedStream end) {
     scan->end_of_stream.SetValue(std::move(end));
     // The verdict is imminent, and its seals need the connections first.
-    if (refuses_connections) scan->seals_written.WaitForValue(GetTime() + kMaxScanWait);
+    if (suspect.refuses_connections) scan->seals_written.WaitForValue(GetTime() + kMaxScanWait);
   };
   Result<ScannedStream> scanned =
-      ScanStream(node_.stores.GetStore(suspect->region), stream_id, GetTime() + kBurstDuration,
-                 {.is_urgent = refuses_connections, .handle_end_found = handle_end_found});
+      ScanStream(node_.stores.GetStore(suspect.node->region), stream_id, GetTime() + kBurstDuration,
+                 {.is_urgent = suspect.refuses_connections,
+                  .end_slot_hint = suspect.next_slot,
+                  .handle_end_found = handle_end_found});
   if (!scanned) scan->end_of_stream.SetValue(scanned);
   scan->result.SetValue(std::move(scanned));
 }

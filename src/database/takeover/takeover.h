@@ -46,7 +46,7 @@ class TakeoverCoordinator {
 
   // Scans the stream while the failure detector is still deciding. It writes nothing, so a false
   // suspicion costs only GETs.
-  void PrefetchStream(const NodeRef& suspect, StreamId stream_id, bool refuses_connections);
+  void PrefetchStream(const SuspectedStream& suspect);
 
   // Whether a node is suspected or has just failed, so that most wakes are probably takeovers.
   bool ExpectsTakeovers() const { return GetTime() < burst_end_time_.load(); }

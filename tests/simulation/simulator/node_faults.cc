@@ -75,8 +75,8 @@ class FaultyMembership final : public Membership {
     return (faults_.suspects_all_nodes && node_id != local_node_->id) ||
            backend_->IsStreamAbandoned(region, node_id, stream_id, deadline);
   }
-  void SetSuspectHandler(SuspectHandler handler) override {
-    backend_->SetSuspectHandler(std::move(handler));
+  void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) override {
+    backend_->SetSuspectHandler(std::move(handler), std::move(get_next_slot));
   }
   bool IsSuspect(std::string_view node_id) override { return backend_->IsSuspect(node_id); }
   bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
