@@ -28,7 +28,8 @@ SharedBytes SegmentEncoder::EncodeBatch(SegmentBatch batch) {
   const SlotNumber group_offset = header.slot % kSlotGroupSize;
   SegmentCopies copies;
   if (group_offset == kSlotGroupSize - 1) {
-    copies = TakeCopiesBelow(header.confirmed_watermark);
+    // A trimmed segment may hold records of a database that has been purged since.
+    copies = TakeCopies(batch.trim_slot, header.confirmed_watermark);
   } else if (parts.back()->chunk_bytes.size() <= max_copy_bytes_) {
     // A summary slot has no copy, so its successor's keeps the records that it repeats.
     pending_copies_[header.slot] =
@@ -37,11 +38,11 @@ SharedBytes SegmentEncoder::EncodeBatch(SegmentBatch batch) {
   return ShareBytes(AssembleSegment(std::move(batch.header), parts, std::move(copies)));
 }
 
-SegmentCopies SegmentEncoder::TakeCopiesBelow(SlotNumber end_slot) {
+SegmentCopies SegmentEncoder::TakeCopies(SlotNumber first_slot, SlotNumber end_slot) {
   SegmentCopies copies;
   while (!pending_copies_.empty() && pending_copies_.begin()->first < end_slot) {
     const auto entry = pending_copies_.extract(pending_copies_.begin());
-    if (end_slot - entry.key() <= kMaxSummarizedSlotCount)
+    if (entry.key() >= first_slot && end_slot - entry.key() <= kMaxSummarizedSlotCount)
       copies.emplace_back(entry.key(), std::move(entry.mapped()));
   }
   return copies;

@@ -15,7 +15,8 @@ class SegmentEncoder {
   SharedBytes EncodeBatch(SegmentBatch batch);
 
  private:
-  SegmentCopies TakeCopiesBelow(SlotNumber end_slot);
+  // Also drops those below `first_slot`.
+  SegmentCopies TakeCopies(SlotNumber first_slot, SlotNumber end_slot);
 
   const size_t max_copy_bytes_;
   // The segments that no summary slot holds yet.

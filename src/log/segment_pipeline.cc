@@ -42,7 +42,8 @@ SegmentBatch SegmentPipeline::StartSlot() {
   SegmentBatch batch{.header = {.stream_id = stream_id_,
                                 .slot = GetNextSlot(),
                                 .confirmed_watermark = confirmed_watermark_,
-                                .previous_directory = std::exchange(last_directory_, {})}};
+                                .previous_directory = std::exchange(last_directory_, {})},
+                     .trim_slot = first_slot_};
   SlotState& state =
       slots_.emplace_back(SlotState{.repeated_slot_count = repeatable_records_.size()});
   SlotRecords& records = *repeatable_records_.emplace_back(std::make_shared<SlotRecords>());

@@ -40,6 +40,8 @@ struct SegmentBatch {
   SlotHeader header;
   // The records of consecutive slots, ending with `header.slot`. The others are repeated (A6).
   std::vector<std::shared_ptr<SlotRecords>> parts;
+  // The slots below it are trimmed, or about to be.
+  SlotNumber trim_slot = 0;
 };
 
 struct Confirmation {

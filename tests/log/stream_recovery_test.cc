@@ -274,6 +274,17 @@ TEST(StreamRecoveryTest, SummarySlotCopiesNoSegmentAboveAnUnconfirmedSlot) {
       {});
 }
 
+TEST(StreamRecoveryTest, SummarySlotCopiesNoTrimmedSegment) {
+  RunLogTest([](LogHarness& log) {
+    LoggedDatabase& database = log.AddDatabase();
+    database.AppendSlots(12);
+    database.FlushRecords();
+    SleepFor(10s);
+    database.AppendSlots(4);
+    EXPECT_EQ(log.objects.ReadSlot(15, {MakeDeadline()}).value().segment_copies.size(), 3);
+  });
+}
+
 TEST(StreamRecoveryTest, T1TakesOneRoundWithARecentHintAndSurvivesAnyOther) {
   for (const SlotNumber hint : {0UL, 570UL, 585UL, 600UL, 630UL, 5000UL, UINT64_MAX}) {
     RunLogTest(
