@@ -61,9 +61,13 @@ const LayerHandle& PageLocator::GetLayer(size_t layer_index) {
 
 std::optional<BlockRequest> PageLocator::FindPage(PageNumber page_number) {
   const std::vector<LayerInfo>& layers = snapshot_.snapshot->layers;
-  const std::optional<size_t> cached_index = snapshot_.source_layers.FindLayerIndex(page_number);
+  if (const auto location = snapshot_.locations.FindLocation(page_number)) {
+    const LayerHandle& layer = GetLayer(location->layer_index);
+    if (!layer.index) return std::nullopt;
+    return BlockRequest{&layer, location->block_number, page_number};
+  }
   bool lacks_index = false;
-  for (size_t layer_index = cached_index ? *cached_index + 1 : layers.size(); layer_index-- > 0;) {
+  for (size_t layer_index = layers.size(); layer_index-- > 0;) {
     const LayerInfo& info = layers[layer_index];
     if (page_number < info.first_page || page_number > info.last_page) continue;
     const LayerHandle& layer = GetLayer(layer_index);
@@ -71,7 +75,7 @@ std::optional<BlockRequest> PageLocator::FindPage(PageNumber page_number) {
       lacks_index = true;
     } else if (const std::optional<uint32_t> block_number = layer.index->FindBlock(page_number)) {
       if (lacks_index) break;
-      if (!cached_index) snapshot_.source_layers.InsertLayerIndex(page_number, layer_index);
+      snapshot_.locations.InsertLocation(page_number, layer_index, *block_number);
       return BlockRequest{&layer, *block_number, page_number};
     }
     if (info.IsDense()) break;

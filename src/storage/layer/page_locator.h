@@ -8,18 +8,25 @@
 
 namespace wakedb {
 
-// Remembers the newest layer of recently located pages. Runahead locates a page many times, and
+// Remembers the newest layer and the block of recently located pages. Runahead locates a page many times, and
 // after heavy writes each search reads about 20 indexes (journal/compaction.md). Direct-mapped.
-class SourceLayerCache {
+class PageLocationCache {
  public:
-  std::optional<size_t> FindLayerIndex(PageNumber page_number) const {
+  struct Location {
+    uint16_t layer_index;
+    uint16_t block_number;
+  };
+
+  std::optional<Location> FindLocation(PageNumber page_number) const {
     const Entry entry = entries_[page_number % entries_.size()].load(std::memory_order_relaxed);
     if (entry.page_number != page_number || page_number == 0) return std::nullopt;
-    return entry.layer_index;
+    return entry.location;
   }
 
-  void InsertLayerIndex(PageNumber page_number, uint32_t layer_index) {
-    entries_[page_number % entries_.size()].store({page_number, layer_index},
+  // Ignores a location that does not fit an entry.
+  void InsertLocation(PageNumber page_number, size_t layer_index, uint32_t block_number) {
+    if (layer_index > UINT16_MAX || block_number > UINT16_MAX) return;
+    entries_[page_number % entries_.size()].store({page_number, {static_cast<uint16_t>(layer_index), static_cast<uint16_t>(block_number)}},
                                                   std::memory_order_relaxed);
   }
 
@@ -27,7 +34,7 @@ class SourceLayerCache {
   struct Entry {
     // 0 in an empty entry.
     PageNumber page_number;
-    uint32_t layer_index;
+    Location location;
   };
 
   std::array<std::atomic<Entry>, 256> entries_{};
@@ -48,7 +55,7 @@ struct OpenSnapshot {
   const std::shared_ptr<const StoredSnapshot> snapshot;
   // One for each layer.
   std::vector<uint64_t> fingerprints;
-  mutable SourceLayerCache source_layers;
+  mutable PageLocationCache locations;
 };
 
 // Finds the newest layer that holds a page, and the page's block. It keeps the indexes that it has
