@@ -5,7 +5,9 @@
 
 #include <memory>
 #include <span>
+#include <thread>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -24,23 +26,45 @@ constexpr size_t kMaxHugePageResidentPercent = 60;
 // A multiple of mimalloc's segment size.
 constexpr size_t kArenaAlignment = 64 * kMiB;
 
-// Gives mimalloc one address range, to which one madvise() call applies. mimalloc's own option for
-// huge pages would stop it from ever returning memory. Returns an empty range if there is no
-// address space.
-std::span<char> ReserveArena(size_t size_bytes) {
+// Returns an empty range if there is no address space.
+std::span<char> MapArena(size_t size_bytes) {
   size_t mapped_bytes = size_bytes + kArenaAlignment;
   void* start = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) return {};
   std::align(kArenaAlignment, size_bytes, start, mapped_bytes);
-  mi_manage_os_memory(start, size_bytes, /*is_committed=*/false, /*is_large=*/false,
-                      /*is_zero=*/true, /*numa_node=*/-1);
   return {static_cast<char*>(start), size_bytes};
+}
+
+// Gives mimalloc one address range, to which one madvise() call applies. mimalloc's own option for
+// huge pages would stop it from ever returning memory. So does `is_resident`. Returns `arena`.
+std::span<char> RegisterArena(std::span<char> arena, bool is_resident) {
+  mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/is_resident, /*is_large=*/false,
+                      /*is_zero=*/true, /*numa_node=*/-1);
+  return arena;
 }
 
 }  // namespace
 
 void ConfigureHeap() { mi_option_set(mi_option_decommit_delay, kLongDecommitDelayMs); }
+
+void PreallocateHeap(size_t size_bytes, size_t thread_count) {
+  constexpr size_t kSystemPageBytes = 4 * kKiB;
+  size_bytes -= size_bytes % kArenaAlignment;
+  if (size_bytes == 0) return;
+  const std::span<char> arena = MapArena(size_bytes);
+  madvise(arena.data(), arena.size(), MADV_HUGEPAGE);
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (size_t index = 0; index < thread_count; ++index) {
+    const size_t part_bytes = arena.size() / thread_count;
+    threads.emplace_back([part = arena.subspan(index * part_bytes, part_bytes)] {
+      for (size_t offset = 0; offset < part.size(); offset += kSystemPageBytes) part[offset] = 0;
+    });
+  }
+  threads.clear();
+  RegisterArena(arena, /*is_resident=*/true);
+}
 
 void TuneHeap(size_t resident_bytes, size_t limit_bytes, bool allows_huge_pages) {
   const bool has_headroom = resident_bytes + kMinHeadroomBytes <= limit_bytes;
@@ -49,7 +73,8 @@ void TuneHeap(size_t resident_bytes, size_t limit_bytes, bool allows_huge_pages)
   if (!allows_huge_pages) return;
 
   // Segments are only partly resident, so they need more address space than the limit.
-  static const std::span<char> arena = ReserveArena(2 * limit_bytes);
+  static const std::span<char> arena =
+      RegisterArena(MapArena(2 * limit_bytes), /*is_resident=*/false);
   static int current_advice = MADV_NORMAL;
   const bool uses_huge_pages = has_headroom && resident_bytes >= kMinHugePageResidentBytes &&
                                resident_bytes < limit_bytes / 100 * kMaxHugePageResidentPercent;

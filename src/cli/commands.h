@@ -20,6 +20,7 @@ struct AllocatorHooks {
   // Called periodically, so that the allocator trades memory for speed only far from the limit.
   void (*tune_heap)(size_t resident_bytes, size_t limit_bytes,
                     bool allows_huge_pages) = [](size_t, size_t, bool) {};
+  void (*preallocate_heap)(size_t size_bytes, size_t thread_count) = [](size_t, size_t) {};
 };
 
 void AddServeCommand(CLI::App& app, AllocatorHooks allocator);

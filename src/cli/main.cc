@@ -1,5 +1,6 @@
 #include "allocator/allocator.h"
 #include "cli/commands.h"
+#include "runtime/openssl_allocator.h"
 #include "runtime/real/descriptor_limits.h"
 
 namespace {
@@ -7,7 +8,8 @@ namespace {
 wakedb::AllocatorHooks InitializeAllocator() {
 #ifdef WAKEDB_USE_MIMALLOC
   wakedb::ConfigureHeap();
-  return {wakedb::TrimHeap, wakedb::TuneHeap};
+  wakedb::InstallOpenSslAllocator();
+  return {wakedb::TrimHeap, wakedb::TuneHeap, wakedb::PreallocateHeap};
 #else
   return {};
 #endif

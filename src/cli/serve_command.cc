@@ -160,6 +160,7 @@ Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {
       return MakeError(ErrorCode::kInvalidArgument, "cannot create data_dir {}: {}",
                        config.data_directory, error.message());
   }
+  allocator.preallocate_heap(config.preallocated_memory_bytes, config.thread_count);
   SetScrapeHook(UpdateProcessMetrics);
   BlockTerminationSignals();
   if (const Status deferred = DeferMemoryTeardown(); !deferred)

@@ -79,6 +79,9 @@ Status CheckRanges(const ServeConfig& config) {
                                  "memory_limit must be at least {} MiB",
                                  kMinMemoryLimitBytes / kMiB));
   RETURN_IF_ERROR(
+      CheckCondition(config.preallocated_memory_bytes <= node.database.memory_limit_bytes / 2,
+                     "preallocated_memory must be at most half of memory_limit"));
+  RETURN_IF_ERROR(
       CheckCondition(config.isolated_niceness <= 20, "isolated_niceness must be at most 20"));
   RETURN_IF_ERROR(ValidateName("node", node.node_id));
   RETURN_IF_ERROR(ValidateName("region", node.region));

@@ -82,6 +82,12 @@ TEST_F(ServeConfigTest, ValidatesEveryBucket) {
                ErrorCode::kInvalidArgument, "512");
 }
 
+TEST_F(ServeConfigTest, PreallocatesAtMostHalfOfTheMemoryLimit) {
+  const std::string text = "insecure_dev = true\nmemory_limit = '2GiB'\npreallocated_memory = ";
+  EXPECT_OK(ResolveToml(text + "'1024MiB'"));
+  EXPECT_ERROR(ResolveToml(text + "'1025MiB'"), ErrorCode::kInvalidArgument, "preallocated_memory");
+}
+
 TEST_F(ServeConfigTest, ErrorsNameTheKeyOrVariable) {
   for (const std::string_view line :
        {"idle_timout = '1s'", "idle_timeout = 30", "idle_timeout = '-1s'", "idle_timeout = 'inf'",
