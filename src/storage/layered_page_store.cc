@@ -100,8 +100,12 @@ class LayeredPageStore final : public PageStore {
         AcquireTransferPermit(resources_.transfer_limits->bulk_commits,
                               pages.cardinality() * snapshot.page_size, context.deadline));
     ASSIGN_OR_RETURN(const std::vector<PageSet> page_sets, layers.ReadPageSets(context));
-    ASSIGN_OR_RETURN(const uint64_t unchanged_checksum, changes.ComputeUnchangedChecksum(context));
-    snapshot.commit = changes.MakeCommitInfo(unchanged_checksum);
+    // It decodes, and may fetch, the previous images. No layer depends on it.
+    Result<uint64_t> unchanged_checksum;
+    TaskGroup checksum_task;
+    checksum_task.SpawnTask(
+        [&] { unchanged_checksum = changes.ComputeUnchangedChecksum(context); });
+    snapshot.commit = changes.MakeCommitInfo(/*database_checksum=*/0);
     const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
       Result<std::vector<PageRef>> images = changes.ReadChangedPages(page_numbers);
       if (images) {
@@ -115,6 +119,9 @@ class LayeredPageStore final : public PageStore {
     ASSIGN_OR_RETURN(replacement.outputs,
                      UploadPages(snapshot, pages, StreamChanges(layers, read_pages, context), epoch,
                                  context, &entry, /*has_parts=*/true));
+    checksum_task.JoinAll();
+    RETURN_IF_ERROR(unchanged_checksum);
+    snapshot.commit.database_checksum ^= *unchanged_checksum;
     AppendHistoryLink(entry.link, snapshot);
     RunBlocking([&] { replacement.inputs = FindSupersededLayers(snapshot, page_sets, pages); });
     ApplyCompaction(replacement, snapshot);

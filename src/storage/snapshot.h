@@ -21,6 +21,8 @@ inline constexpr Duration kMaxWakePackWait = 50ms;
 
 inline constexpr uint32_t kReadAheadMissCount = 8;
 
+struct TreeDemand;
+
 // Store access on behalf of one request.
 struct ReadContext {
   TimePoint deadline;
@@ -39,6 +41,8 @@ struct ReadContext {
   uint32_t blocking_miss_count = 0;
   // If set, each request that PrefetchPages() starts calls it when it ends, on any worker.
   std::function<void()> handle_completion;
+  // If set, PrefetchPages() updates it, and fetches a B-tree whole once that is cheaper.
+  std::shared_ptr<TreeDemand> tree_demand;
 
   // If set, a read calls it before each wait for the store. It must not suspend.
   std::function<void()> handle_wait;

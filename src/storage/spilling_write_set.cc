@@ -49,7 +49,8 @@ Status SpillingWriteSet::WritePage(PageNumber page_number, std::string_view imag
                      "cannot write {} bytes as page {} of a database with page size {}",
                      image.size(), page_number, page_size_);
   }
-  memory_pages_[page_number] = CopyPage(image);
+  if (memory_pages_.insert_or_assign(page_number, CopyPage(image)).second)
+    memory_page_numbers_.add(page_number);
   page_count_ = std::max(page_count_, page_number);
   return memory_pages_.size() <= max_record_pages_ || ReserveMemory() ? Status() : SpillPages();
 }
@@ -68,12 +69,13 @@ Status SpillingWriteSet::SpillPages() {
     spill_file_.emplace(std::move(file), page_size_);
   }
   PageBatch batch;
-  for (const auto& [page_number, image] : memory_pages_) {
+  for (const PageNumber page_number : memory_page_numbers_) {
     batch.page_numbers.push_back(page_number);
-    batch.images.push_back(image);
+    batch.images.push_back(memory_pages_.at(page_number));
   }
   RETURN_IF_ERROR(spill_file_->WritePages(batch));
   memory_pages_.clear();
+  memory_page_numbers_ = {};
   reservation_.ReleaseAll();
   return {};
 }
@@ -81,20 +83,20 @@ Status SpillingWriteSet::SpillPages() {
 void SpillingWriteSet::TruncatePages(PageNumber page_count) {
   page_count_ = page_count;
   retained_page_count_ = std::min(retained_page_count_, page_count);
-  memory_pages_.erase(memory_pages_.upper_bound(page_count), memory_pages_.end());
+  absl::erase_if(memory_pages_, [&](const auto& entry) { return entry.first > page_count; });
+  memory_page_numbers_ &= MakePageRange(1, page_count);
   if (spill_file_) spill_file_->TruncatePages(page_count);
 }
 
 bool SpillingWriteSet::IsBulk() const {
   if (spill_file_ || memory_pages_.size() > max_record_pages_) return true;
-  const size_t overwritten_count =
-      std::distance(memory_pages_.begin(), memory_pages_.upper_bound(retained_page_count_));
+  const size_t overwritten_count = memory_page_numbers_.rank(retained_page_count_);
   return overwritten_count + (page_count_ - retained_page_count_) > max_record_pages_;
 }
 
 PageSet SpillingWriteSet::ListChangedPages() const {
   PageSet pages = MakePageRange(uint64_t{retained_page_count_} + 1, page_count_);
-  for (const auto& [page_number, image] : memory_pages_) pages.add(page_number);
+  pages |= memory_page_numbers_;
   if (spill_file_) pages |= spill_file_->GetPages();
   return pages;
 }
@@ -149,8 +151,8 @@ void SpillingWriteSet::TransferPages(PageHistory& history) const {
   PageHistory& previous_history = *GetBaseSnapshot().GetHistory();
   const Lsn lsn = base_->GetCommit().lsn + 1;
   TimeSlicer slicer;
-  for (const auto& [page_number, image] : memory_pages_) {
-    history.MaterializePage(page_number, lsn, image);
+  for (const PageNumber page_number : memory_page_numbers_) {
+    history.MaterializePage(page_number, lsn, memory_pages_.at(page_number));
     slicer.YieldIfDue();
   }
   // Last, so that a full cache evicts them last.

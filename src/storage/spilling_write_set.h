@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 
 #include "storage/history_snapshot.h"
@@ -58,7 +59,9 @@ class SpillingWriteSet final : public WriteSet {
   // The lowest page count so far. Pages of the base above it are gone.
   PageNumber retained_page_count_;
   // These are newer than their copies in `spill_file_`.
-  std::map<PageNumber, PageRef> memory_pages_;
+  absl::flat_hash_map<PageNumber, PageRef> memory_pages_;
+  // The keys of `memory_pages_`, in order.
+  PageSet memory_page_numbers_;
   MemoryReservation reservation_;
   std::optional<SpillFile> spill_file_;
 };

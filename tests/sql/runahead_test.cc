@@ -341,6 +341,31 @@ SQL_TEST(RunaheadTest, BoundsThePassesOfLongStatements) {
   }
 }
 
+// Each statement changes many more rows than a pass applies, and splits or merges most of the
+// leaves that it changes. An index, the table and the other index each take one round, and one for
+// siblings.
+SQL_TEST(RunaheadTest, LargeWritesTakeFewRoundsAndChangeTheSamePages) {
+  for (const char* sql : {"DELETE FROM orders WHERE customer < 300",
+                          "UPDATE orders SET product = product / 2 + 1, padding = padding || "
+                          "padding WHERE customer < 200",
+                          "INSERT INTO orders SELECT NULL, customer, product, 1, '' FROM orders "
+                          "WHERE product < 2000"}) {
+    SCOPED_TRACE(sql);
+    TestDatabase expected_database(GetTestFile(), kPageSize);
+    TestSession disabled(expected_database, {.runahead = false});
+    TestDatabase database(GetTestFile(), kPageSize, MakePageGranularOptions(kPageSize));
+    database.StoreWakePacks();
+    database.DropCache();
+    // Long enough that the virtual time of computation is a small part of a round.
+    static constexpr int kLatencyFactor = 20;
+    database.draw_read_latency = [] { return kLatencyFactor * TestDatabase::kReadLatency; };
+    TestSession enabled(database, {.write_statement_timeout = 1h});
+    const Measurement actual = MeasureAndCompare(disabled, enabled, {.statements = {sql}}).second;
+    EXPECT_GT(actual.get_count, 500);
+    EXPECT_LE(actual.round_count / kLatencyFactor, 6);
+  }
+}
+
 // The subquery takes about 2.5 million instructions before the first miss.
 SQL_TEST(RunaheadTest, ContinuesALongStatementFromItsMiss) {
   ColdSession cold;
@@ -362,6 +387,37 @@ SQL_TEST(RunaheadTest, PrefetchesTheLeavesOfAFullTextMerge) {
   EXPECT_EQ(actual.results.at(0).error_message, "");
   EXPECT_GT(actual.get_count, 200);
   EXPECT_LE(actual.round_count, 2 * std::bit_width(actual.get_count));
+}
+
+// The position lists span leaves, and the merge covers only the start of each segment.
+SQL_TEST(RunaheadTest, PrefetchesOnlyTheNextLeavesOfAnIncrementalMerge) {
+  const auto open_database = [] {
+    auto database =
+        std::make_unique<TestDatabase>("", kPageSize, MakePageGranularOptions(kPageSize));
+    TestSession writer(*database);
+    writer.RunScript(R"sql(CREATE VIRTUAL TABLE notes USING fts5(body, content = '');
+        INSERT INTO notes(notes, rank) VALUES ('automerge', 0), ('pgsz', 900))sql");
+    for (int segment = 0; segment < 4; ++segment) {
+      writer.RunScript(
+          fmt::format(R"sql(WITH r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 2000)
+          INSERT INTO notes(rowid, body)
+          SELECT {} * 2000 + n, replace(printf('%200s', ''), ' ', 'w' || n || ' ') FROM r)sql",
+                      segment));
+    }
+    database->StoreWakePacks();
+    database->DropCache();
+    return database;
+  };
+  const auto expected_database = open_database();
+  const auto database = open_database();
+  TestSession disabled(*expected_database, {.write_statement_timeout = 1h, .runahead = false});
+  TestSession enabled(*database);
+  const auto [baseline, actual] = MeasureAndCompare(
+      disabled, enabled, {.statements = {"INSERT INTO notes(notes, rank) VALUES ('merge', 100)"}});
+  EXPECT_GT(baseline.round_count, 100);
+  EXPECT_LE(actual.round_count, 6);
+  // Any of the 4 inputs could supply all the leaves.
+  EXPECT_LE(actual.get_count, 4 * baseline.get_count);
 }
 
 SQL_TEST(RunaheadTest, DoesNotRefetchEvictedPages) {

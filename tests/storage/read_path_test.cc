@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "storage/tree_demand.h"
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
@@ -125,6 +126,34 @@ SIMULATED_TEST(ReadPathTest, ReadAheadBoundsTheSerialMissesOfAnyOrder) {
   for (const PageNumber stride : {1U, kPageCount - 1, 1237U}) {
     EXPECT_LE(count_rounds(true, stride), kReadAheadMissCount + 16) << stride;
   }
+}
+
+SIMULATED_TEST(ReadPathTest, FetchesATreeWholeOnlyAfterManyScatteredPrefetches) {
+  constexpr PageNumber kPageCount = 8000;
+  const auto fetches_last_page = [](PageNumber prefetch_count, bool read_ahead) {
+    StorageOptions options = MakeSmallOptions();
+    options.read_ahead = read_ahead;
+    options.base_layer_bytes = size_t{kPageCount} / 4 * kPageSize;
+    options.memory_cache_bytes = 256 * kMiB;
+    options.layer_order = LayerOrder::kPage;
+    ModeledPageStore database(options);
+    database.LoadPages(1, kPageCount);
+    database.context.tree_demand = std::make_shared<TreeDemand>();
+    const SnapshotRef snapshot = database.pages->GetVisibleSnapshot();
+    // Each prefetch has 100 pages of different blocks.
+    for (PageNumber first_page = 1; first_page < prefetch_count * 1000; first_page += 1000) {
+      std::vector<PageNumber> page_numbers;
+      for (PageNumber offset = 0; offset < 1000; offset += 10)
+        page_numbers.push_back(first_page + offset);
+      snapshot->PrefetchPages(page_numbers, database.context);
+    }
+    SleepFor(1s);
+    const PageRef image = snapshot->FindCachedPage(kPageCount);
+    return image && std::string_view(image.get(), kPageSize) == database.model.back();
+  };
+  EXPECT_FALSE(fetches_last_page(2, true));
+  EXPECT_TRUE(fetches_last_page(3, true));
+  EXPECT_FALSE(fetches_last_page(3, false));
 }
 
 SIMULATED_TEST(ReadPathTest, QueryRetriesAfterJoiningAShedPrefetch) {

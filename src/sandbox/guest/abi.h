@@ -56,6 +56,7 @@ enum : uint32_t {
   kInstructionsPerProgressCheck = 500,
   // Looking up more changed pages costs about as much as filling SQLite's cache again.
   kMaxChangedPageCount = 2048,
+  kMaxRequestedTreeCount = 8,
   kInputBufferBytes = 1024,
   // The parts of the memory that every statement uses, at the same addresses in all instances.
   kHotRangeCount = 13,
@@ -88,6 +89,8 @@ struct SpeculationState {
   uint32_t rejects_unknown_rows;
   // Whether a read that depends on an assumed condition would no longer be fetched.
   uint32_t refuses_guesses;
+  // The root pages of B-trees whose every page has been requested, then zeros.
+  uint32_t requested_trees[kMaxRequestedTreeCount];
 
   // Set by the guest.
   // Whether the current instruction runs only if an assumed condition holds.

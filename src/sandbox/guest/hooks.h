@@ -24,6 +24,10 @@ struct VdbeOp* RecoverInstruction(struct Vdbe* machine, struct VdbeOp* instructi
 // Reads the pages that balancing a child of `parent` needs. Returns false if speculation lacks one.
 bool LoadSiblings(struct MemPage* parent, int child_index, int is_bulk_load);
 
+// hooks.sed defines these, to export static functions of SQLite.
+int ComputeFreeSpace(struct MemPage* page);
+int FindRecord(struct BtCursor* cursor, const void* record, int size_bytes, int* order);
+
 // For loops that free pages: speculation continues with the next page.
 static inline int IgnoreSpeculativeError(int code) { return IsSpeculating() ? 0 : code; }
 
@@ -46,20 +50,40 @@ static inline int IgnoreSpeculativeError(int code) { return IsSpeculating() ? 0 
     check_code;                               \
   })
 
+// Reads at most `count` leaves of an FTS5 segment after that of `iterator`, ignoring errors.
+#define READ_FULL_TEXT_LEAVES(index, iterator, count)                                  \
+  ({                                                                                   \
+    const Fts5StructureSegment* const segment = (iterator)->pSeg;                      \
+    const int last_leaf = MIN(segment->pgnoLast, (iterator)->iLeafPgno + (count));     \
+    for (int leaf = (iterator)->iLeafPgno + 1; leaf <= last_leaf; ++leaf) {            \
+      (index)->rc = SQLITE_OK;                                                         \
+      fts5DataRelease(fts5DataRead(index, FTS5_SEGMENT_ROWID(segment->iSegid, leaf))); \
+    }                                                                                  \
+    (index)->rc = SQLITE_OK;                                                           \
+  })
+
 // Ends an FTS5 segment at a missing leaf, so that speculation reaches the other segments. A doclist
-// or merge that has left its first leaf probably needs the following ones too.
-#define SKIP_MISSING_FULL_TEXT_LEAF(index, iterator)                                        \
-  if (IsSpeculating() && (index)->rc != SQLITE_OK) {                                        \
-    const Fts5StructureSegment* const segment = (iterator)->pSeg;                           \
-    const int leaf = (iterator)->iLeafPgno;                                                 \
-    const int term_leaf = (iterator)->iTermLeafPgno;                                        \
-    const int last_leaf =                                                                   \
-        MIN(segment->pgnoLast, leaf + (term_leaf == 0 ? 0 : 8 * (leaf - term_leaf)));       \
-    for (int next_leaf = leaf + 1; next_leaf <= last_leaf; ++next_leaf) {                   \
-      (index)->rc = SQLITE_OK;                                                              \
-      fts5DataRelease(fts5DataRead(index, FTS5_SEGMENT_ROWID(segment->iSegid, next_leaf))); \
-    }                                                                                       \
-    (index)->rc = SQLITE_OK;                                                                \
+// that has left its first leaf probably needs the following ones too.
+#define SKIP_MISSING_FULL_TEXT_LEAF(index, iterator)                                     \
+  if (IsSpeculating() && (index)->rc != SQLITE_OK) {                                     \
+    const int term_leaf = (iterator)->iTermLeafPgno;                                     \
+    READ_FULL_TEXT_LEAVES(index, iterator,                                               \
+                          term_leaf == 0 ? 0 : 8 * ((iterator)->iLeafPgno - term_leaf)); \
+  }
+
+// Follows a merge of FTS5 segments that may write `leaf_count` leaves. If it has missed a leaf,
+// this reads the next leaves of every input and fails the merge, which would otherwise take the
+// inputs as finished and delete them.
+#define PREFETCH_FULL_TEXT_MERGE(index, iterator, leaf_count)                                     \
+  if (IsSpeculating() && (iterator) != NULL) {                                                    \
+    const Fts5SegIter* const end = (iterator)->aSeg + (iterator)->nSeg;                           \
+    bool is_incomplete = (index)->rc != SQLITE_OK;                                                \
+    for (const Fts5SegIter* input = (iterator)->aSeg; input < end; ++input)                       \
+      is_incomplete |= input->pSeg && !input->pLeaf && input->iLeafPgno <= input->pSeg->pgnoLast; \
+    for (const Fts5SegIter* input = (iterator)->aSeg; is_incomplete && input < end; ++input) {    \
+      if (input->pSeg) READ_FULL_TEXT_LEAVES(index, input, MIN(leaf_count, 1024));                \
+      (index)->rc = SQLITE_EMPTY;                                                                 \
+    }                                                                                             \
   }
 
 // The host's C library computes these. An index on such an expression needs the same last bit as

@@ -1,6 +1,8 @@
 # Inserts the hooks of hooks.h into the amalgamation. insert-hooks checks that each one applied.
 
 /Begin file vdbeaux\.c/ i\
+int ComputeFreeSpace(MemPage* p) { return btreeComputeFreeSpace(p); }\
+int FindRecord(BtCursor* c, const void* r, int n, int* o) { return btreeMoveto(c, r, n, 0, o); }\
 #define sqlite3BtreeFirst(c, ...) COUNT_VISIT(c, sqlite3BtreeFirst(c, __VA_ARGS__))\
 #define sqlite3BtreeLast(c, ...) COUNT_VISIT(c, sqlite3BtreeLast(c, __VA_ARGS__))\
 #define sqlite3BtreeNext(c, ...) COUNT_VISIT(c, sqlite3BtreeNext(c, __VA_ARGS__))\
@@ -31,3 +33,5 @@ s/rc = balance_nonroot\(pParent, iIdx,/if (LoadSiblings(pParent, iIdx, pCur->hin
 /^static .*int (clearDatabasePage|clearCellOverflow)\($/,/^}/ s/if\( rc \) return rc;/if (rc) return IgnoreSpeculativeError(rc);/
 
 /^static void fts5SegIterNextPage\($/,/^}/ s/^  pLeaf = pIter->pLeaf;/SKIP_MISSING_FULL_TEXT_LEAF(p, pIter) &/
+
+/^static void fts5IndexMergeLevel\($/,/^}/ s/^  fts5WriteFinish/PREFETCH_FULL_TEXT_MERGE(p, pIter, pnRem ? nRem : 1024) &/

@@ -142,13 +142,17 @@ static bool IsEndlessRecursion(const Vdbe* machine, const Op* insertion) {
   return row_count > kMaxRowsPerFailedRead;
 }
 
+static Op* InterceptWrite(Vdbe* machine, Op* instruction) {
+  return ShouldSkipWrite(GetCursor(machine, instruction)) ? SkipWrite(machine, instruction) : NULL;
+}
+
 static Op* InterceptIndexInsert(Vdbe* machine, Op* instruction) {
   if (IsEndlessRecursion(machine, instruction)) return instruction + 1;
   VdbeCursor* const cursor = GetCursor(machine, instruction);
   const bool is_transient = cursor->isEphemeral || cursor->eCurType == CURTYPE_SORTER;
   if (!HasUnknownField(&machine->aMem[instruction->p2],
                        is_transient ? 1 : cursor->pKeyInfo->nKeyField)) {
-    return NULL;
+    return InterceptWrite(machine, instruction);
   }
   // An index does not use this flag. Here it marks that entries are missing.
   cursor->useRandomRowid = true;
@@ -161,14 +165,15 @@ static Op* InterceptIndexInsert(Vdbe* machine, Op* instruction) {
 static Op* InterceptDelete(Vdbe* machine, Op* instruction) {
   const VdbeCursor* const cursor = GetCursor(machine, instruction);
   if (HasUnknownRow(cursor)) return instruction + 1;
-  if ((instruction->p5 & OPFLAG_SAVEPOSITION) == 0 || cursor->isEphemeral) return NULL;
+  const bool drives_loop = (instruction->p5 & OPFLAG_SAVEPOSITION) != 0 && !cursor->isEphemeral;
+  if (!drives_loop && !ShouldSkipWrite(cursor)) return NULL;
   BtCursor* const tree = cursor->uc.pCursor;
   char last_byte;
   if (tree->eState == CURSOR_VALID &&
       sqlite3BtreePayload(tree, sqlite3BtreePayloadSize(tree) - 1, 1, &last_byte) != SQLITE_OK) {
     GuessOverflowPages(cursor);
   }
-  return instruction + 1;
+  return SkipWrite(machine, instruction);
 }
 
 static const Mem** FindAggregate(const Mem* accumulator) {
@@ -311,13 +316,13 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
       return HasUnknownRegister(machine, p2, 1) || HasUnknownRegister(machine, p3, 1) ||
                      IsEndlessRecursion(machine, instruction)
                  ? next
-                 : NULL;
+                 : InterceptWrite(machine, instruction);
     case OP_IdxInsert:
     case OP_SorterInsert:
       if (instruction->p5 & OPFLAG_PREFORMAT) return NULL;
       return InterceptIndexInsert(machine, instruction);
     case OP_IdxDelete:
-      return HasUnknownRegister(machine, p2, p3) ? next : NULL;
+      return HasUnknownRegister(machine, p2, p3) ? next : InterceptWrite(machine, instruction);
     case OP_VUpdate:
       return HasUnknownRegister(machine, p3, MIN(p2, 2)) ? next : NULL;
 

@@ -68,6 +68,13 @@ void VisitRemainingPages(VdbeCursor* cursor);
 bool FindRowidBound(const VdbeCursor* cursor, bool is_lower, i64* rowid);
 u32 EstimateChildRowCount(const VdbeCursor* cursor);
 
+// speculative_write.c
+
+// Counts a write through `cursor`, and returns whether the pass has applied enough of them.
+bool ShouldSkipWrite(const VdbeCursor* cursor);
+// Reads the pages that an insertion or deletion would change.
+Op* SkipWrite(Vdbe* machine, Op* instruction);
+
 // speculative_limit.c
 
 typedef enum { kCertainRow, kAssumedMatch, kAssumedCondition } RowCertainty;

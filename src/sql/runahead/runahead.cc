@@ -1,9 +1,12 @@
 #include "sql/runahead/runahead.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/metrics.h"
 #include "runtime/sync.h"
+#include "sql/runahead/arrival_tracker.h"
+#include "storage/tree_demand.h"
 
 namespace wakedb {
 namespace {
@@ -37,15 +40,6 @@ constexpr PassCost kBudgetPerPage = 20'000;
 constexpr Duration kWaitPerCostUnit = 8 * kTimePerCostUnit;
 constexpr PassCost kInitialIdleCost = 300'000;
 
-// The requests that one program's passes have started. They may outlive it.
-struct PendingRequests {
-  std::mutex mutex;
-  ConditionVariable changed;
-  int64_t count = 0;
-  // The first arrival since the start of the last pass.
-  std::optional<TimePoint> arrival_time;
-};
-
 }  // namespace
 
 // Decides when to run a pass, and how far it goes.
@@ -61,30 +55,30 @@ class Runahead::PassScheduler {
 
   Result<PageRef> HandleMiss(PageNumber page_number, const PassConnection& connection,
                              ReadContext& context) {
-    std::optional<Result<PageRef>> page;
+    Result<PageRef> page;
+    has_page_arrived_ = false;
     TaskGroup reader;
     reader.SpawnTask([&] {
-      Result<PageRef> result = connection.snapshot.ReadPage(page_number, context);
-      const std::lock_guard lock(pending_->mutex);
-      page = std::move(result);
-      GetRuntime().PrioritizeFibers([&] { pending_->changed.NotifyOne(); });
+      page = connection.snapshot.ReadPage(page_number, context);
+      has_page_arrived_ = true;
+      GetRuntime().PrioritizeFibers([&] { arrivals_->Notify(); });
     });
     const TimePoint start_time = GetTime();
     if (history_.requested_pages.size() > kMaxRequestedPageCount) history_.requested_pages.clear();
     bool is_unpredicted = history_.requested_pages.insert(page_number).second;
-    for (std::unique_lock lock(pending_->mutex); !page;) {
+    bool has_run_pass = false;
+    while (!has_page_arrived_) {
       const TimePoint now = GetTime();
       const TimePoint pass_time = budget_ <= 0 ? kNoDeadline
                                   : is_unpredicted || page_number == window_marker_
                                       ? start_time + kStartDelay
                                       : GetArrivalPassTime();
       if (now < pass_time) {
-        pending_->changed.WaitForNotification(lock, pass_time);
+        arrivals_->WaitUntil(pass_time);
       } else if (now < pack_deadline_ && SubscribeToWakePacks(connection.snapshot)) {
         // A pass would request pages that the pack holds, and would lack its outlines.
-        pending_->changed.WaitForNotification(lock, pack_deadline_);
+        arrivals_->WaitUntil(pack_deadline_);
       } else {
-        lock.unlock();
         const bool has_found_pages = RunPass(page_number, connection, context);
         if (has_found_pages) {
           statement_.serial_miss_count = 0;
@@ -92,29 +86,22 @@ class Runahead::PassScheduler {
           RunRejectingPass(page_number, connection, context);
         }
         is_unpredicted = false;
-        lock.lock();
+        has_run_pass = true;
       }
     }
     reader.JoinAll();
-    // The program may not miss again, but its commit needs the free pages that it overwrites.
-    if (connection.write_set != nullptr && has_dependent_reads_ && budget_ > 0 && *page)
-      RunPass(/*page_number=*/0, connection, context);
+    if (has_run_pass) arrivals_->EnsureArrival();
     budget_ += (GetTime() - start_time) / kWaitPerCostUnit;
-    return *std::move(page);
+    return page;
   }
 
  private:
   bool SubscribeToWakePacks(const Snapshot& snapshot) const {
-    return snapshot.SubscribeToWakePacks([pending = pending_] {
-      const std::lock_guard lock(pending->mutex);
-      pending->changed.NotifyOne();
-    });
+    return snapshot.SubscribeToWakePacks([arrivals = arrivals_] { arrivals->Notify(); });
   }
 
-  // Needs the mutex of `pending_`.
   TimePoint GetArrivalPassTime() const {
-    if (!has_dependent_reads_ || !pending_->arrival_time) return kNoDeadline;
-    return *pending_->arrival_time + (pending_->count > 0 ? arrival_delay_ : Duration::zero());
+    return has_dependent_reads_ ? arrivals_->GetPassTime(arrival_delay_) : kNoDeadline;
   }
 
   PassOptions MakeOptions(const Snapshot& snapshot) const {
@@ -129,18 +116,21 @@ class Runahead::PassScheduler {
   // Returns whether it found a new page.
   bool RunPass(PageNumber page_number, const PassConnection& connection, ReadContext& context) {
     PassOptions options = MakeOptions(connection.snapshot);
+    // It belongs to the request, which may execute its program again.
+    if (!context.tree_demand) context.tree_demand = std::make_shared<TreeDemand>();
+    std::ranges::transform(
+        context.tree_demand->whole_trees | std::views::take(kMaxRequestedTreeCount),
+        options.speculation.requested_trees, std::to_underlying<TreeId>);
     options.skips_commit = context.is_commit_unlikely;
-    options.skips_requested_leaves = page_number == window_marker_ && !has_dependent_reads_;
-    if (page_number == window_marker_) window_marker_ = 0;
-    {
-      const std::lock_guard lock(pending_->mutex);
-      pending_->arrival_time.reset();
-    }
+    options.extends_window = page_number == window_marker_;
+    options.skips_requested_leaves = options.extends_window && !has_dependent_reads_;
+    if (options.extends_window) window_marker_ = 0;
+    batch_ = arrivals_->StartBatch();
     const PassResult result = RunPassAndPrefetch(page_number, connection, options, context);
 
-    if (result.has_reached_page_limit && !result.new_pages.empty()) {
+    if (result.has_reached_page_limit && result.new_page_count > 0) {
       window_page_count_ = 2 * options.max_page_count;
-      window_marker_ = result.new_pages.front();
+      window_marker_ = result.first_new_page;
     }
     has_dependent_reads_ = result.speculation.has_dependent_reads != 0;
     const bool is_steady_state_read =
@@ -148,7 +138,7 @@ class Runahead::PassScheduler {
         connection.write_set == nullptr;
     arrival_delay_ = std::max(is_steady_state_read ? kSteadyStateArrivalDelay : kMinArrivalDelay,
                               kArrivalDelayFactor * result.cost * kTimePerCostUnit);
-    return !result.new_pages.empty();
+    return result.new_page_count > 0;
   }
 
   // For a loop that ends at its first matching row, such as that of min() or EXISTS.
@@ -166,36 +156,41 @@ class Runahead::PassScheduler {
         RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program");
     static auto& request_count =
         RegisterCounter("wakedb_runahead_requests_total", "Store requests started by runahead");
-    PassResult result =
-        RunSpeculativePass(connection, page_number, *runahead_.program_, options, history_);
-    budget_ += kBudgetPerPage * std::ssize(result.new_pages) - result.cost;
-    if (!result.new_pages.empty() && statement_.profile != nullptr)
-      statement_.profile->has_parallel_misses = true;
-
     ReadContext prefetch_context{context.deadline, context.priority};
-    prefetch_context.handle_completion = [pending = pending_] {
-      const std::lock_guard lock(pending->mutex);
-      if (--pending->count == 0 || !pending->arrival_time) pending->changed.NotifyOne();
-      if (!pending->arrival_time) pending->arrival_time = GetTime();
+    prefetch_context.tree_demand = context.tree_demand;
+    prefetch_context.handle_completion = [arrivals = arrivals_, batch = batch_] {
+      arrivals->RecordArrival(batch);
     };
-    connection.snapshot.PrefetchPages(result.new_pages, prefetch_context);
-    context.request_count += prefetch_context.request_count;
-    request_count.Increment(prefetch_context.request_count);
+    const auto prefetch_pages = [&](std::span<const PageNumber> page_numbers) {
+      connection.snapshot.PrefetchPages(page_numbers, prefetch_context);
+      const uint32_t new_request_count = std::exchange(prefetch_context.request_count, 0);
+      context.request_count += new_request_count;
+      request_count.Increment(new_request_count);
+      arrivals_->AddRequests(batch_, new_request_count);
+      // Once its page has arrived, the statement waits for the pass alone.
+      return new_request_count > 0 || !has_page_arrived_ || options.extends_window;
+    };
+    const PassResult result = RunSpeculativePass(connection, page_number, *runahead_.program_,
+                                                 options, history_, prefetch_pages);
+    budget_ += kBudgetPerPage * result.new_page_count - result.cost;
+    if (result.new_page_count > 0 && statement_.profile != nullptr)
+      statement_.profile->has_parallel_misses = true;
     pass_count.Increment();
-    const std::lock_guard lock(pending_->mutex);
-    pending_->count = std::max<int64_t>(pending_->count, 0) + prefetch_context.request_count;
     return result;
   }
 
   Runahead& runahead_;
   StatementProgress& statement_;
   const TimePoint pack_deadline_ = GetTime() + kMaxWakePackWait;
-  const std::shared_ptr<PendingRequests> pending_ = std::make_shared<PendingRequests>();
+  const std::shared_ptr<ArrivalTracker> arrivals_ = std::make_shared<ArrivalTracker>();
+  ArrivalTracker::BatchId batch_{};
   PassHistory history_;
   PassCost budget_ = kInitialBudget;
   size_t window_page_count_ = kInitialWindowPageCount;
   // The first page of the last full window, or 0.
   PageNumber window_marker_ = 0;
+  // Whether the read of the current miss has finished.
+  bool has_page_arrived_ = false;
   // As of the last pass.
   bool has_dependent_reads_ = false;
   Duration arrival_delay_{};

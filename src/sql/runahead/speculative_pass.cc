@@ -19,6 +19,9 @@ constexpr PassCost kCostPerCompiledByte = 3;
 constexpr PassCost kCostPerOutline = 1000;
 constexpr PassCost kCostPerStalledTick = 4ms / kTimePerCostUnit;
 constexpr PassCost kMinCostPerTick = kCostPerStalledTick / 16;
+// A pass takes about as long for this as the store takes for a request.
+constexpr PassCost kCostPerReport = 300'000;
+constexpr PassCost kMaxCostPerScannedPage = 200;
 // Stands for every file that the pass opens.
 constexpr uint32_t kDiscardedFile = UINT32_MAX;
 
@@ -26,7 +29,7 @@ constexpr uint32_t kDiscardedFile = UINT32_MAX;
 class SpeculativeHost final : public GuestHost {
  public:
   SpeculativeHost(const PassConnection& connection, PageNumber awaited_page,
-                  const PassOptions& options, PassHistory& history)
+                  const PassOptions& options, PassHistory& history, NewPageHandler handle_new_pages)
       : connection_(connection),
         instance_(connection.host.GetInstance()),
         page_size_(connection.snapshot.GetPageSize()),
@@ -34,7 +37,8 @@ class SpeculativeHost final : public GuestHost {
         initial_memory_bytes_(instance_.GetHeapBytes()),
         awaited_page_(awaited_page),
         options_(options),
-        history_(history) {}
+        history_(history),
+        handle_new_pages_(handle_new_pages) {}
 
   PassResult RunPass(const RemainingProgram& program) {
     AddCost(initial_memory_bytes_ / kCopiedBytesPerCostUnit / 2);
@@ -43,11 +47,13 @@ class SpeculativeHost final : public GuestHost {
       GetState() = options_.speculation;
       GetState().is_active = true;
       idle_cost_ = 0;
+      last_report_cost_ = result_.cost;
       instance_.ResumeCall();
       RunLaterStatements(program);
       if (!options_.skips_commit) instance_.CallGuest(kGuestSpeculateCommit);
       result_.speculation = GetState();
     });
+    handle_new_pages_(new_pages_);
     return std::move(result_);
   }
 
@@ -92,10 +98,15 @@ class SpeculativeHost final : public GuestHost {
     connection_.governor.YieldIfDue();
     result_.has_reached_page_limit = missing_pages_.size() >= options_.max_page_count;
     if (result_.has_reached_page_limit || idle_cost_ > options_.max_idle_cost ||
-        result_.cost > options_.max_cost + options_.cost_per_page * std::ssize(result_.new_pages) ||
+        result_.cost > options_.max_cost + options_.cost_per_page * result_.new_page_count ||
         !connection_.governor.GetFatalStatus()) {
       instance_.StopGuest();
     }
+    if (result_.cost < last_report_cost_ + kCostPerReport) return;
+    last_report_cost_ = result_.cost;
+    // A scan fills its window soon, and one list of its pages needs fewer requests than several.
+    if (std::ssize(new_pages_) * kMaxCostPerScannedPage > result_.cost) return;
+    if (!handle_new_pages_(std::exchange(new_pages_, {}))) instance_.StopGuest();
   }
 
   uint64_t DispatchRequest(const HostRequest& request) {
@@ -209,8 +220,9 @@ class SpeculativeHost final : public GuestHost {
     idle_cost_ = 0;
     guess_count_ += GetState().is_guessing != 0;
     GetState().refuses_guesses = guess_count_ >= options_.max_guess_count;
-    if (history_.requested_pages.insert(page_number).second)
-      result_.new_pages.push_back(page_number);
+    if (!history_.requested_pages.insert(page_number).second) return;
+    new_pages_.push_back(page_number);
+    if (result_.new_page_count++ == 0) result_.first_new_page = page_number;
   }
 
   // Assumes that every step succeeds.
@@ -270,6 +282,7 @@ class SpeculativeHost final : public GuestHost {
   const PageNumber awaited_page_;
   const PassOptions& options_;
   PassHistory& history_;
+  const NewPageHandler handle_new_pages_;
 
   PassResult result_;
   MemoryReservation reservation_;
@@ -278,6 +291,9 @@ class SpeculativeHost final : public GuestHost {
   absl::flat_hash_set<uint32_t> changed_files_;
   size_t guess_count_ = 0;
   PassCost idle_cost_ = 0;
+  // Since the last call of `handle_new_pages_`.
+  std::vector<PageNumber> new_pages_;
+  PassCost last_report_cost_ = 0;
   // Whether the guest has made no request since the last timer tick.
   bool is_stalled_ = false;
   std::optional<PassCost> last_tick_cost_;
@@ -287,8 +303,9 @@ class SpeculativeHost final : public GuestHost {
 
 PassResult RunSpeculativePass(const PassConnection& connection, PageNumber page_number,
                               const RemainingProgram& program, const PassOptions& options,
-                              PassHistory& history) {
-  return SpeculativeHost(connection, page_number, options, history).RunPass(program);
+                              PassHistory& history, NewPageHandler handle_new_pages) {
+  return SpeculativeHost(connection, page_number, options, history, handle_new_pages)
+      .RunPass(program);
 }
 
 }  // namespace wakedb

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "sql/program_analysis.h"
 #include "sql/sqlite_host.h"
@@ -36,14 +37,17 @@ struct PassOptions {
   PassCost max_cost = 0;
   PassCost cost_per_page = 0;
   PassCost max_idle_cost = 0;
+  // Whether it must cross the pages of the previous pass to find new ones.
+  bool extends_window = false;
   // Treats the leaves that earlier passes requested as missing, so that it does not process them.
   bool skips_requested_leaves = false;
   bool skips_commit = false;
 };
 
 struct PassResult {
-  // Missing pages that no earlier pass has found, in the order of the reads.
-  std::vector<PageNumber> new_pages;
+  // Of the missing pages that no earlier pass has found.
+  int64_t new_page_count = 0;
+  PageNumber first_new_page = 0;
   // The guest's findings.
   SpeculationState speculation{};
   PassCost cost = 0;
@@ -71,11 +75,16 @@ struct PassConnection {
   WriteSet* write_set;
 };
 
+// Receives the missing pages that no earlier pass has found, in the order of the reads. A pass
+// calls it at its end, and a long pass at intervals too, with or without pages. Returning false
+// ends it.
+using NewPageHandler = absl::FunctionRef<bool(std::span<const PageNumber>)>;
+
 // Call it while SQLite reads `page_number`. Continues the statement, and then the rest of the
 // program, from a checkpoint as if that page were missing. The pass sees cached pages only, and its
 // writes are discarded. It yields, but never waits for the store.
 PassResult RunSpeculativePass(const PassConnection& connection, PageNumber page_number,
                               const RemainingProgram& program, const PassOptions& options,
-                              PassHistory& history);
+                              PassHistory& history, NewPageHandler handle_new_pages);
 
 }  // namespace wakedb

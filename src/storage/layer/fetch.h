@@ -50,6 +50,7 @@ struct Fetch {
   // The pages to decode on the thread pool before a reader asks for them.
   std::vector<Page> predecoded_pages;
   bool is_part_of_scan = false;
+  size_t reader_worker_index = 0;
 
   // Guarded by the mutex of the queue.
   bool is_started = false;

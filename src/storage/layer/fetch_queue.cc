@@ -46,6 +46,17 @@ constexpr size_t kBurstRequestCount = 64;
 constexpr Duration kCpuTimePerRequest = 250us;
 constexpr Duration kMaxHedgePostponement = 50ms;
 
+// A burst uses the CPU time and the idle connections of all workers with its reader's priority.
+// A long statement keeps its own worker busy, so that one is left out.
+size_t SelectBurstWorker(size_t reader_worker_index) {
+  const size_t shared_count = GetRuntime().GetSharedWorkerCount();
+  if (reader_worker_index < shared_count) return GenerateRandom() % shared_count;
+  const size_t count = GetRuntime().GetLowPriorityWorkerCount();
+  if (count < 2) return reader_worker_index;
+  return shared_count +
+         (reader_worker_index - shared_count + 1 + GenerateRandom() % (count - 1)) % count;
+}
+
 }  // namespace
 
 // Turns one list of blocks into fetches. It needs the queue's mutex.
@@ -218,6 +229,7 @@ FetchRef FetchQueue::CreateFetch(const LayerHandle& layer, CachePolicy policy,
   auto fetch = std::make_shared<Fetch>();
   fetch->layer = layer;
   fetch->policy = policy;
+  fetch->reader_worker_index = GetRuntime().GetWorkerIndex();
   fetch->store_context = {.deadline = context.deadline,
                           .priority = context.priority,
                           .tenant = reader_.GetDatabaseId().low};
@@ -311,13 +323,12 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   ++lane.running_count;
   lane.running_bytes += fetch->range.size;
   lane.unclaimed_bytes += fetch->range.size;
+  const bool is_burst = pending_count > kBurstRequestCount || fetch->is_part_of_scan;
   const auto spawn_fiber = [&] {
     Task task = [self = shared_from_this(), fetch] { self->RunFetch(fetch); };
-    // A burst uses the CPU time and the idle connections of all workers.
-    const bool is_isolated = GetRuntime().GetWorkerIndex() >= GetRuntime().GetSharedWorkerCount();
-    if (pending_count > kBurstRequestCount && !is_isolated)
-      return SpawnFiberOnAnyWorker(std::move(task), current_work_tag);
-    SpawnFiber(std::move(task));
+    if (!is_burst) return SpawnFiber(std::move(task));
+    GetRuntime().SpawnFiber(SelectBurstWorker(fetch->reader_worker_index), std::move(task),
+                            current_work_tag);
   };
   if (context.is_in_wide_round) return spawn_fiber();
   GetRuntime().PrioritizeFibers(spawn_fiber);

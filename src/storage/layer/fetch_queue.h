@@ -39,6 +39,8 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
 
   const LayerReader& GetReader() const { return reader_; }
   bool AllowsReadAhead() const { return allows_read_ahead_; }
+  // Few of these blocks are decoded ahead of their reader.
+  size_t GetMaxWholeTreeBytes() const { return 2 * max_unclaimed_bytes_; }
 
   // Both add each new fetch to `context.request_count`, and give it `context.handle_completion`.
   FetchRef RequestIndex(const LayerHandle& layer, ReadContext& context);

@@ -4,6 +4,7 @@
 
 #include "storage/layer/block_format.h"
 #include "storage/layer/read_ahead.h"
+#include "storage/layer/tree_prefetch.h"
 #include "storage/pack/page_codec.h"
 #include "storage/pack/wake_packs.h"
 
@@ -164,6 +165,10 @@ void LayerSet::PrefetchPages(std::span<const PageNumber> page_numbers, ReadConte
     } else {
       unlocated_pages.push_back(page_number);
     }
+  }
+  if (context.tree_demand != nullptr && state_->queue->AllowsReadAhead()) {
+    AppendWholeTrees(locator, state_->queue->GetMaxWholeTreeBytes(), *context.tree_demand,
+                     requests);
   }
   state_->queue->RequestBlocks(requests, CachePolicy::kFill, context);
   if (unlocated_pages.empty()) return;

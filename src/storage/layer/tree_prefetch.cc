@@ -1,0 +1,113 @@
+#include "storage/layer/tree_prefetch.h"
+
+#include <algorithm>
+#include <set>
+
+#include "storage/tree_demand.h"
+
+namespace wakedb {
+namespace {
+
+// Receiving and caching this much costs as much as one request of a wide round.
+constexpr size_t kBytesPerRequest = 64 * kKiB;
+// Further bytes count double, because they take further rounds.
+constexpr size_t kBytesPerRound = 64 * kMiB;
+// The queries of an ordinary wake stay below both.
+constexpr size_t kMinRequestCount = 64;
+constexpr size_t kMinRunCount = 256;
+
+struct LayerGroup {
+  size_t GetSizeBytes() const {
+    return layer->index->GetByteRange(group->first_block, GetEndBlock()).size;
+  }
+  uint32_t GetEndBlock() const { return group->first_block + group->block_count; }
+  TreeDemand::Reads& GetReads(TreeDemand& demand) const {
+    return demand.groups[{layer->fingerprint, group->first_block}];
+  }
+
+  const LayerHandle* layer;
+  const LayerIndex::Group* group;
+};
+
+size_t GetCost(const TreeDemand::Reads& reads) {
+  return 2 * reads.size_bytes - std::min(reads.size_bytes, kBytesPerRound) +
+         reads.run_count * kBytesPerRequest;
+}
+
+// Returns the groups of `requests`.
+std::vector<LayerGroup> RecordRuns(std::span<const BlockRequest> requests, TreeDemand& demand) {
+  const auto get_position = [](const BlockRequest* request) {
+    return std::pair(request->layer->fingerprint, request->block_number);
+  };
+  std::vector<const BlockRequest*> sorted_requests;
+  sorted_requests.reserve(requests.size());
+  for (const BlockRequest& request : requests) sorted_requests.push_back(&request);
+  std::ranges::sort(sorted_requests, {}, get_position);
+
+  std::vector<LayerGroup> groups;
+  for (std::pair<uint64_t, uint32_t> previous; const BlockRequest* request : sorted_requests) {
+    const auto position = get_position(request);
+    if (position == previous) continue;
+    const bool starts_run = position != std::pair(previous.first, previous.second + 1);
+    previous = position;
+    const LayerIndex& index = *request->layer->index;
+    const LayerIndex::Group& group = index.GetGroupOfBlock(position.second);
+    if (groups.empty() || groups.back().group != &group) groups.push_back({request->layer, &group});
+    const size_t size_bytes = index.GetByteRange(position.second, position.second + 1).size;
+    for (TreeDemand::Reads* reads :
+         {&demand.trees[group.tree_id], &groups.back().GetReads(demand)}) {
+      reads->run_count += starts_run;
+      reads->size_bytes += size_bytes;
+    }
+    demand.run_count += starts_run;
+  }
+  return groups;
+}
+
+// Skips layers whose index is not in memory.
+std::vector<LayerGroup> ListGroups(PageLocator& locator, TreeId tree_id) {
+  std::vector<LayerGroup> groups;
+  for (size_t layer_index = 0; layer_index < locator.GetLayerCount(); ++layer_index) {
+    const LayerHandle& layer = locator.GetLayer(layer_index);
+    if (!layer.index) continue;
+    for (const LayerIndex::Group& group : layer.index->GetGroups()) {
+      if (group.tree_id == tree_id) groups.push_back({&layer, &group});
+    }
+  }
+  return groups;
+}
+
+}  // namespace
+
+void AppendWholeTrees(PageLocator& locator, size_t max_bytes, TreeDemand& demand,
+                      std::vector<BlockRequest>& requests) {
+  if (demand.run_count == 0 && requests.size() < kMinRequestCount) return;
+  const std::vector<LayerGroup> requested_groups = RecordRuns(requests, demand);
+  if (demand.run_count < kMinRunCount) return;
+
+  const auto append_if_cheaper = [&](size_t spent_cost, std::vector<LayerGroup> groups) {
+    TreeDemand::Reads whole{.run_count = groups.size()};
+    for (const LayerGroup& group : groups) whole.size_bytes += group.GetSizeBytes();
+    if (spent_cost < GetCost(whole) || demand.whole_bytes + whole.size_bytes > max_bytes)
+      return false;
+    for (const LayerGroup& group : groups) {
+      if (std::exchange(group.GetReads(demand).is_requested_whole, true)) continue;
+      demand.whole_bytes += group.GetSizeBytes();
+      for (uint32_t number = group.group->first_block; number < group.GetEndBlock(); ++number)
+        requests.push_back({group.layer, number});
+    }
+    return true;
+  };
+  std::set<TreeId> tree_ids;
+  for (const LayerGroup& group : requested_groups) tree_ids.insert(group.group->tree_id);
+  for (const TreeId tree_id : tree_ids) {
+    TreeDemand::Reads& reads = demand.trees[tree_id];
+    if (reads.is_requested_whole) continue;
+    reads.is_requested_whole = append_if_cheaper(GetCost(reads), ListGroups(locator, tree_id));
+    if (reads.is_requested_whole) demand.whole_trees.push_back(tree_id);
+  }
+  for (const LayerGroup& group : requested_groups)
+    append_if_cheaper(GetCost(group.GetReads(demand)), {group});
+}
+
+}  // namespace wakedb
