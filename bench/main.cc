@@ -67,11 +67,20 @@ Status MeasureScenario(const Scenario& scenario, const RunOptions& options, Clus
   return {};
 }
 
+// Otherwise its CPU time would count as that of the scenario.
+void WaitForPreallocation(Cluster& cluster) {
+  for (const NodeProcess& process : cluster.GetProcesses()) {
+    while (process.FetchMetric("wakedb_memory_preallocation_pending_bytes").value_or(0) > 0)
+      SleepFor(200ms);
+  }
+}
+
 Status RunScenario(const RunOptions& options, const ClusterCommand& scenario) {
   spdlog::info("starting seed={}", options.seed);
   Status status;
   RunOnRealRuntime({.worker_count = options.thread_count}, [&] {
     auto cluster = Cluster::ConnectToNodes(options.cluster);
+    if (cluster) WaitForPreallocation(**cluster);
     status = cluster ? scenario(options, **cluster) : std::unexpected(cluster.error());
   });
   return status;

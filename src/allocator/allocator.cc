@@ -4,10 +4,7 @@
 #include <sys/mman.h>
 
 #include <memory>
-#include <span>
-#include <thread>
 #include <utility>
-#include <vector>
 
 #include "base/bytes.h"
 
@@ -37,9 +34,9 @@ std::span<char> MapArena(size_t size_bytes) {
 }
 
 // Gives mimalloc one address range, to which one madvise() call applies. mimalloc's own option for
-// huge pages would stop it from ever returning memory. So does `is_resident`. Returns `arena`.
-std::span<char> RegisterArena(std::span<char> arena, bool is_resident) {
-  mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/is_resident, /*is_large=*/false,
+// huge pages would stop it from ever returning memory. So does `is_pinned`. Returns `arena`.
+std::span<char> RegisterArena(std::span<char> arena, bool is_pinned) {
+  mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/is_pinned, /*is_large=*/false,
                       /*is_zero=*/true, /*numa_node=*/-1);
   return arena;
 }
@@ -48,22 +45,11 @@ std::span<char> RegisterArena(std::span<char> arena, bool is_resident) {
 
 void ConfigureHeap() { mi_option_set(mi_option_decommit_delay, kLongDecommitDelayMs); }
 
-void PreallocateHeap(size_t size_bytes, size_t thread_count) {
-  constexpr size_t kSystemPageBytes = 4 * kKiB;
-  size_bytes -= size_bytes % kArenaAlignment;
-  if (size_bytes == 0) return;
-  const std::span<char> arena = MapArena(size_bytes);
+std::span<char> ReservePinnedHeap(size_t size_bytes) {
+  if (size_bytes < kArenaAlignment) return {};
+  const std::span<char> arena = MapArena(size_bytes - size_bytes % kArenaAlignment);
   madvise(arena.data(), arena.size(), MADV_HUGEPAGE);
-  std::vector<std::jthread> threads;
-  threads.reserve(thread_count);
-  for (size_t index = 0; index < thread_count; ++index) {
-    const size_t part_bytes = arena.size() / thread_count;
-    threads.emplace_back([part = arena.subspan(index * part_bytes, part_bytes)] {
-      for (size_t offset = 0; offset < part.size(); offset += kSystemPageBytes) part[offset] = 0;
-    });
-  }
-  threads.clear();
-  RegisterArena(arena, /*is_resident=*/true);
+  return RegisterArena(arena, /*is_pinned=*/true);
 }
 
 void TuneHeap(size_t resident_bytes, size_t limit_bytes, bool allows_huge_pages) {
@@ -74,7 +60,7 @@ void TuneHeap(size_t resident_bytes, size_t limit_bytes, bool allows_huge_pages)
 
   // Segments are only partly resident, so they need more address space than the limit.
   static const std::span<char> arena =
-      RegisterArena(MapArena(2 * limit_bytes), /*is_resident=*/false);
+      RegisterArena(MapArena(2 * limit_bytes), /*is_pinned=*/false);
   static int current_advice = MADV_NORMAL;
   const bool uses_huge_pages = has_headroom && resident_bytes >= kMinHugePageResidentBytes &&
                                resident_bytes < limit_bytes / 100 * kMaxHugePageResidentPercent;

@@ -4,16 +4,17 @@
 // malloc(). See journal/allocator.md.
 
 #include <cstddef>
+#include <span>
 
 namespace wakedb {
 
 // Makes the heap keep freed memory long enough to reuse it without page faults.
 void ConfigureHeap();
 
-// Makes `size_bytes` of the heap resident, on `thread_count` threads and with transparent huge
-// pages. Allocations use that memory first, and it is never returned to the operating system. Call
-// it at most once, before TuneHeap().
-void PreallocateHeap(size_t size_bytes, size_t thread_count);
+// Adds up to `size_bytes` of transparent huge pages to the heap, and returns them. Allocations use
+// them first, from the lowest address, and they are never returned to the operating system. Call it
+// at most once, before TuneHeap().
+std::span<char> ReservePinnedHeap(size_t size_bytes);
 
 // Keeps freed memory, and uses transparent huge pages if `allows_huge_pages`, only while
 // `resident_bytes` is far below `limit_bytes`. Call it periodically from one thread. Only

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <span>
 
 #include "base/result.h"
 
@@ -20,7 +21,9 @@ struct AllocatorHooks {
   // Called periodically, so that the allocator trades memory for speed only far from the limit.
   void (*tune_heap)(size_t resident_bytes, size_t limit_bytes,
                     bool allows_huge_pages) = [](size_t, size_t, bool) {};
-  void (*preallocate_heap)(size_t size_bytes, size_t thread_count) = [](size_t, size_t) {};
+  std::span<char> (*reserve_pinned_heap)(size_t size_bytes) = [](size_t) {
+    return std::span<char>();
+  };
 };
 
 void AddServeCommand(CLI::App& app, AllocatorHooks allocator);

@@ -9,7 +9,7 @@ wakedb::AllocatorHooks InitializeAllocator() {
 #ifdef WAKEDB_USE_MIMALLOC
   wakedb::ConfigureHeap();
   wakedb::InstallOpenSslAllocator();
-  return {wakedb::TrimHeap, wakedb::TuneHeap, wakedb::PreallocateHeap};
+  return {wakedb::TrimHeap, wakedb::TuneHeap, wakedb::ReservePinnedHeap};
 #else
   return {};
 #endif

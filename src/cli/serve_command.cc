@@ -3,6 +3,7 @@
 
 #include "base/metrics.h"
 #include "cli/commands.h"
+#include "cli/heap_preallocation.h"
 #include "cli/process_metrics.h"
 #include "cli/serve_config.h"
 #include "runtime/disk.h"
@@ -160,11 +161,11 @@ Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {
       return MakeError(ErrorCode::kInvalidArgument, "cannot create data_dir {}: {}",
                        config.data_directory, error.message());
   }
-  allocator.preallocate_heap(config.preallocated_memory_bytes, config.thread_count);
   SetScrapeHook(UpdateProcessMetrics);
   BlockTerminationSignals();
   if (const Status deferred = DeferMemoryTeardown(); !deferred)
     spdlog::warn("memory_teardown_not_deferred error={:?}", deferred.error().message);
+  StartHeapPreallocation(allocator.reserve_pinned_heap(ComputePreallocatedBytes(config)));
   Status status;
   RunOnRealRuntime(runtime_options, [&] {
     SpawnFiber([&] { TuneHeapPeriodically(config, allocator); });

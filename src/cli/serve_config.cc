@@ -78,9 +78,9 @@ Status CheckRanges(const ServeConfig& config) {
   RETURN_IF_ERROR(CheckCondition(node.database.memory_limit_bytes >= kMinMemoryLimitBytes,
                                  "memory_limit must be at least {} MiB",
                                  kMinMemoryLimitBytes / kMiB));
-  RETURN_IF_ERROR(
-      CheckCondition(config.preallocated_memory_bytes <= node.database.memory_limit_bytes / 2,
-                     "preallocated_memory must be at most half of memory_limit"));
+  const std::string& mode = config.preallocation_mode;
+  RETURN_IF_ERROR(CheckCondition(mode == "auto" || mode == "on" || mode == "off",
+                                 "preallocate_memory must be auto, on or off, not {:?}", mode));
   RETURN_IF_ERROR(
       CheckCondition(config.isolated_niceness <= 20, "isolated_niceness must be at most 20"));
   RETURN_IF_ERROR(ValidateName("node", node.node_id));

@@ -20,10 +20,7 @@ struct ServeConfig {
   // host backs memory on demand, it more than doubled the p99 of wakes while the heap grew. Turn it
   // on where the machine's memory is preallocated (journal/allocator.md).
   bool huge_pages = false;
-  // It removes the heap's page faults from a wake storm on a new node (journal/get-path.md). It is
-  // 0 because nodes can share a machine, and an idle one should be small. Set it on a dedicated
-  // machine.
-  size_t preallocated_memory_bytes = 0;
+  std::string preallocation_mode = "auto";
   StoreSchedulerOptions scheduler{.min_cancelled_get_bytes = 0};
   size_t store_max_connections = 3500;
   LoggingOptions logging;

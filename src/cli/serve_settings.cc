@@ -58,7 +58,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
 
   add_settings("Process", {
     BindSetting("huge_pages", config.huge_pages, "Use transparent huge pages while memory use is far below memory_limit. Slows wakes on a VM whose memory is backed on demand."),
-    BindSetting("preallocated_memory", config.preallocated_memory_bytes, "Heap that the node makes resident at start, with huge pages, and never releases. Its first use then costs no page faults. For a dedicated machine; at most half of memory_limit.", kAllowZero),
+    BindSetting("preallocate_memory", config.preallocation_mode, "auto, on or off. In the background, makes a quarter of memory_limit resident as heap, at most 2 GiB per thread, so that a wake storm takes few page faults. auto is on unless listen is a loopback address."),
     BindSetting("start_timeout", node.start_timeout, "Limit on checking the store, and on joining the cluster."),
   });
 

@@ -82,10 +82,10 @@ TEST_F(ServeConfigTest, ValidatesEveryBucket) {
                ErrorCode::kInvalidArgument, "512");
 }
 
-TEST_F(ServeConfigTest, PreallocatesAtMostHalfOfTheMemoryLimit) {
-  const std::string text = "insecure_dev = true\nmemory_limit = '2GiB'\npreallocated_memory = ";
-  EXPECT_OK(ResolveToml(text + "'1024MiB'"));
-  EXPECT_ERROR(ResolveToml(text + "'1025MiB'"), ErrorCode::kInvalidArgument, "preallocated_memory");
+TEST_F(ServeConfigTest, ValidatesThePreallocationMode) {
+  const std::string text = "insecure_dev = true\npreallocate_memory = ";
+  EXPECT_OK(ResolveToml(text + "'on'"));
+  EXPECT_ERROR(ResolveToml(text + "'1GiB'"), ErrorCode::kInvalidArgument, "auto, on or off");
 }
 
 TEST_F(ServeConfigTest, ErrorsNameTheKeyOrVariable) {

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/bytes.h"
 #include "base/result.h"
 
 namespace wakedb {
@@ -17,6 +18,14 @@ size_t ReadProcessResidentBytes() {
   char text[128] = {};
   WAKEDB_CHECK(pread(descriptor, text, sizeof(text) - 1, 0) > 0 && "cannot read /proc/self/statm");
   return std::strtoull(std::strchr(text, ' '), nullptr, 10) * getpagesize();
+}
+
+size_t ReadUnusedMachineMemoryBytes() {
+  std::ifstream file("/proc/meminfo");
+  for (std::string word; file >> word;) {
+    if (size_t size_kib = 0; word == "MemAvailable:" && file >> size_kib) return size_kib * kKiB;
+  }
+  return 0;
 }
 
 size_t ReadAvailableMemoryBytes(const std::filesystem::path& root) {

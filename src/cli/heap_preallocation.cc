@@ -1,0 +1,64 @@
+#include "cli/heap_preallocation.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/metrics.h"
+#include "runtime/real/process_memory.h"
+
+namespace wakedb {
+namespace {
+
+// SQLite connections cannot use this memory, so most of the limit must remain.
+constexpr size_t kMemoryLimitDivisor = 4;
+// Above what one thread's wakes allocate within the default idle_timeout.
+constexpr size_t kMaxBytesPerThread = 2 * kGiB;
+constexpr size_t kStepBytes = 64 * kMiB;
+constexpr int kLowestPriorityNiceValue = 19;
+
+prometheus::Gauge& GetPendingBytesGauge() {
+  static auto& gauge = RegisterGauge("wakedb_memory_preallocation_pending_bytes",
+                                     "Heap that preallocate_memory has yet to make resident.");
+  return gauge;
+}
+
+}  // namespace
+
+size_t ComputePreallocatedBytes(const ServeConfig& config) {
+  const bool is_enabled = config.preallocation_mode == "auto"
+                              ? !IsLoopbackHost(config.node.http.address.host)
+                              : config.preallocation_mode == "on";
+  if (!is_enabled) return 0;
+  return std::min(config.node.database.memory_limit_bytes / kMemoryLimitDivisor,
+                  config.thread_count * kMaxBytesPerThread);
+}
+
+void PrefaultMemory(std::span<char> memory, size_t min_unused_bytes) {
+  const size_t page_bytes = getpagesize();
+  while (!memory.empty() && ReadUnusedMachineMemoryBytes() >= min_unused_bytes) {
+    GetPendingBytesGauge().Set(memory.size());
+    const size_t step_bytes = std::min(memory.size(), kStepBytes);
+    // MADV_POPULATE_WRITE would hold the lock of the address space while this thread is preempted.
+    for (size_t offset = 0; offset < step_bytes; offset += page_bytes)
+      std::atomic_ref(memory[offset]).fetch_add(0);
+    memory = memory.subspan(step_bytes);
+  }
+  GetPendingBytesGauge().Set(0);
+}
+
+void StartHeapPreallocation(std::span<char> heap) {
+  if (heap.empty()) return;
+  spdlog::info("preallocating_memory size_bytes={}", heap.size());
+  GetPendingBytesGauge().Set(heap.size());
+  std::thread([heap] {
+    setpriority(PRIO_PROCESS, 0, kLowestPriorityNiceValue);  // On Linux it applies to the thread.
+    // Several nodes with the default memory_limit must not exhaust one machine.
+    PrefaultMemory(heap, /*min_unused_bytes=*/heap.size());
+  }).detach();
+}
+
+}  // namespace wakedb
