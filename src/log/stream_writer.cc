@@ -10,6 +10,7 @@
 #include "log/segment_encoder.h"
 #include "log/segment_pipeline.h"
 #include "log/stream_objects.h"
+#include "runtime/refusal.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -74,8 +75,11 @@ class PipelinedWriter final : public StreamWriter,
   Status WaitForCapacity(TimePoint deadline) override {
     std::unique_lock lock(mutex_);
     if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || pipeline_.HasCapacity(); })) {
-      return MakeError(ErrorCode::kOverloaded, "the log has {} or more unconfirmed bytes",
-                       options_.max_unconfirmed_bytes);
+      lock.unlock();
+      static RefusalReporter reporter("log");
+      return reporter.RefuseRequest(
+          /*database_name=*/{},
+          fmt::format("the log has {} or more unconfirmed bytes", options_.max_unconfirmed_bytes));
     }
     return CheckRunning();
   }

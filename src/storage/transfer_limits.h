@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "runtime/refusal.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -34,8 +35,9 @@ inline Result<TransferPermit> AcquireTransferPermit(Semaphore& semaphore, uint64
                                                     TimePoint deadline) {
   if (size_bytes < kPageBatchBytes) return TransferPermit();
   if (semaphore.AcquirePermit(deadline)) return TransferPermit(&semaphore);
-  return MakeError(ErrorCode::kOverloaded,
-                   "the node is at its limit of concurrent large transfers");
+  static RefusalReporter reporter("transfers");
+  return reporter.RefuseRequest(/*database_name=*/{},
+                                "the node is at its limit of concurrent large transfers");
 }
 
 }  // namespace wakedb

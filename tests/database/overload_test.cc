@@ -341,6 +341,22 @@ TEST(Admission, DatabaseLimitSleepsTheLeastRecentlyUsedInsteadOfRefusing) {
   });
 }
 
+TEST(Admission, DatabaseLimitRefusesAWakeQuicklyIfNoDatabaseIsIdle) {
+  TestClusterOptions options = MakeOptions();
+  options.database.max_open_databases = 1;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    const auto& refusals =
+        RegisterCounter("wakedb_refusals_total", "", {{"resource", "awake_databases"}});
+    const double initial_count = refusals.Value();
+    CreateDatabases(cluster, 2);
+    ASSERT_OK(ExecuteOn(cluster, "0"));
+    const TimePoint start_time = GetTime();
+    EXPECT_ERROR(ExecuteOn(cluster, "1"), ErrorCode::kOverloaded, "already has 1 awake databases");
+    EXPECT_LT(GetTime() - start_time, 500ms);
+    EXPECT_EQ(refusals.Value(), initial_count + 1);
+  });
+}
+
 TEST(Admission, WakeOutlivesTheRequestThatStartedIt) {
   TestClusterOptions options = MakeOptions();
   options.database.request_timeout = 2s;

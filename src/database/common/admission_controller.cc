@@ -13,7 +13,7 @@ namespace {
 // ms.
 constexpr Duration kMaxWakeWait = 460ms;
 constexpr Duration kMinWakeWait = 30ms;
-constexpr Duration kStorePollInterval = 30ms;
+constexpr Duration kPollInterval = 20ms;
 // A client that follows Retry-After returns well within this time.
 constexpr Duration kRefusedWakeLifetime = 5s;
 
@@ -22,6 +22,13 @@ bool HasDrainingNeighbor(const NodeContext& node) {
     return status.state == NodeState::kDraining &&
            status.node->region == node.GetLocalNode().region;
   });
+}
+
+bool PollForCapacity(TimePoint arrival_time, absl::FunctionRef<bool()> has_capacity) {
+  for (Backoff backoff(kPollInterval, kPollInterval); !has_capacity();) {
+    if (!backoff.WaitBeforeRetry(arrival_time + kMaxWakeWait)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -61,14 +68,22 @@ Status AdmissionController::WaitForStoreCapacity(const std::string& database_nam
                                                  TimePoint arrival_time) {
   static RefusalReporter reporter("store");
   // A drain causes a burst of wakes that ends by itself, and must show clients no error.
-  for (Backoff backoff(kStorePollInterval, kStorePollInterval);
-       node_.GetLocalStore().IsOverloaded() && !HasDrainingNeighbor(node_);) {
-    if (backoff.WaitBeforeRetry(arrival_time + kMaxWakeWait)) continue;
-    RecordRefusedWake(database_name, arrival_time);
-    return reporter.RefuseRequest(database_name,
-                                  "the object store or the link to it is overloaded");
-  }
-  return {};
+  const auto has_capacity = [&] {
+    return !node_.GetLocalStore().IsOverloaded() || HasDrainingNeighbor(node_);
+  };
+  if (PollForCapacity(arrival_time, has_capacity)) return {};
+  RecordRefusedWake(database_name, arrival_time);
+  return reporter.RefuseRequest(database_name, "the object store or the link to it is overloaded");
+}
+
+Status AdmissionController::WaitForPrimaryCapacity(
+    std::string_view database_name, TimePoint arrival_time,
+    absl::FunctionRef<size_t()> count_primaries) const {
+  static RefusalReporter reporter("awake_databases");
+  const size_t max_count = node_.options.max_open_databases;
+  if (PollForCapacity(arrival_time, [&] { return count_primaries() < max_count; })) return {};
+  return reporter.RefuseRequest(database_name, fmt::format("node {} already has {} awake databases",
+                                                           node_.GetLocalNode().id, max_count));
 }
 
 TimePoint AdmissionController::FindFirstArrivalTime(const std::string& database_name,

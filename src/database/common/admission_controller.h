@@ -27,6 +27,9 @@ class AdmissionController {
   void RequestWake(const std::string& database_name, TimePoint arrival_time, WakeHandler handler);
   // Precedes a wake's first store request.
   Status WaitForStoreCapacity(const std::string& database_name, TimePoint arrival_time);
+  // Waits until `count_primaries` is below max_open_databases.
+  Status WaitForPrimaryCapacity(std::string_view database_name, TimePoint arrival_time,
+                                absl::FunctionRef<size_t()> count_primaries) const;
 
  private:
   struct RefusedWake {

@@ -14,18 +14,6 @@ std::shared_ptr<Primary> PrimaryManager::FindPrimary(const std::string& name) {
   return nullptr;
 }
 
-Status PrimaryManager::WaitForPrimaryCapacity() {
-  const TimePoint deadline = GetTime() + 500ms;
-  while (primaries_.GetSize() >= node_.options.max_open_databases) {
-    if (GetTime() >= deadline) {
-      return MakeError(ErrorCode::kOverloaded, "node {} already has {} awake databases",
-                       node_.GetLocalNode().id, node_.options.max_open_databases);
-    }
-    SleepFor(20ms);
-  }
-  return {};
-}
-
 void PrimaryManager::RunMaintenance(bool trims_memory) {
   static auto& primary_count =
       RegisterGauge("wakedb_primaries", "Awake databases that this node owns.");

@@ -21,8 +21,6 @@ class PrimaryManager {
   size_t GetPrimaryCount() const { return primaries_.GetSize(); }
   std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
 
-  // Waits briefly for the memory controller to put a primary to sleep.
-  Status WaitForPrimaryCapacity();
   void AddPrimary(const std::shared_ptr<Primary>& primary) {
     primaries_.InsertEntry(primary->GetName(), primary);
   }

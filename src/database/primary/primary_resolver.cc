@@ -186,7 +186,8 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   // Until here the work stays in the class of its query, so that refused wakes delay no admitted
   // one.
   const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
-  RETURN_IF_ERROR(primaries_.WaitForPrimaryCapacity());
+  RETURN_IF_ERROR(admission_.WaitForPrimaryCapacity(name, wake->arrival_time,
+                                                    [&] { return primaries_.GetPrimaryCount(); }));
 
   ASSIGN_OR_RETURN(RecoveredPages recovered,
                    takeovers_.RecoverPages(manifest, has_other_owner, wake->packs, deadline));

@@ -257,9 +257,11 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
   const TimePoint start_time = GetTime();
   InvalidateRoute(name);
   using enum PrimaryResolver::Requester;
+  // After a failed attempt elsewhere, a wake may wait for its admission as long as a new one.
+  const bool is_unrouted = query.envelope.route.may_use_hint;
   Result<PrimaryLocation> location =
-      resolver_.ResolvePrimary(name, query.envelope.route.may_use_hint ? kUnroutedQuery : kQuery,
-                               query.deadline, query.arrival_time);
+      resolver_.ResolvePrimary(name, is_unrouted ? kUnroutedQuery : kQuery, query.deadline,
+                               is_unrouted ? query.arrival_time : start_time);
   if (location) query.routing_rounds += location->manifest_rounds;
   if (location && location->local_primary) {
     const WorkScope scope(WorkClass::kWake);
