@@ -255,11 +255,12 @@ class HeartbeatMembership final : public Membership {
       has_changed = true;
       spdlog::info("node_suspected node={}", id);
       if (!suspect_handler_) continue;
+      const auto next_slot =
+          member.heartbeat.stream_ids.size() == 1 ? member.next_slot : std::nullopt;
       for (const StreamId stream_id : member.heartbeat.stream_ids)
         SpawnFiberOnAnyWorker(std::bind_front(
-            suspect_handler_,
-            SuspectedStream{member.node, stream_id, member.refusal_sequence.has_value(),
-                            member.next_slot}));
+            suspect_handler_, SuspectedStream{member.node, stream_id,
+                                              member.refusal_sequence.has_value(), next_slot}));
     }
     if (!suspicion_times_.empty()) suspects_changed_.NotifyAll();
     has_changed |= !suspicion_times_.empty();

@@ -35,7 +35,7 @@ struct SuspectedStream {
   NodeRef node;
   StreamId stream_id;
   bool refuses_connections = false;
-  // What the node last reported for its newest stream.
+  // What the node last reported for this stream.
   std::optional<SlotNumber> next_slot;
 };
 

@@ -214,13 +214,13 @@ class StreamSealer {
       return index == 0 ? RefreshTrimMark() : ProbeSlots(first_slot, kHintProbeCount, 1);
     }));
     const SlotNumber end_slot = FindEndSlot();
-    if (end_slot >= first_slot && end_slot - first_slot < kHintProbeCount) return {};
-    return ProbeForEndSlot();
+    is_end_reported_ = end_slot >= first_slot && end_slot - first_slot < kHintProbeCount;
+    return is_end_reported_ ? Status() : ProbeForEndSlot();
   }
 
   // T1. A sliding window of GETs, so that a slow one does not delay the others.
   Status ScanSlots(bool may_seal) {
-    const SlotNumber lookahead = mark_.window + kScanLookahead;
+    const SlotNumber lookahead = is_end_reported_ ? 0 : mark_.window + kScanLookahead;
     const SlotNumber known_end_slot = FindEndSlot();
     SlotNumber limit = known_end_slot + lookahead;
     StoreContext context{.deadline = context_.deadline, .is_bulk = context_.is_bulk};
@@ -341,6 +341,8 @@ class StreamSealer {
   SlotIndex index_;
   TrimMark mark_;
   SlotNumber far_seal_distance_ = 0;
+  // The writer's hint shows what a lookahead at that time would have shown.
+  bool is_end_reported_ = false;
   // The end that a recent, complete scan found.
   std::optional<SlotNumber> scanned_end_slot_;
 };

@@ -56,7 +56,8 @@ struct ScannedStream {
 struct ScanOptions {
   // Whether seals are expected to wait for it. Otherwise it yields to other requests.
   bool is_urgent = false;
-  // A slot that the writer reached recently. A wrong hint costs one round trip.
+  // The writer's next slot, as it reported within the last second. If the end is not near it, it
+  // costs one round trip.
   std::optional<SlotNumber> end_slot_hint;
   // If set, it receives the few slots that show the end of the stream, before the others are read.
   std::function<void(ScannedStream)> handle_end_found;
