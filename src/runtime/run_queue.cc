@@ -232,7 +232,8 @@ bool RunQueue::StartTurn(TimePoint now) {
   for (const WorkClass work_class : {WorkClass::kWake, WorkClass::kCommit}) {
     const ClassState& state = GetState(work_class);
     const ClassPolicy& policy = GetPolicy(work_class);
-    if (&state == selected || state.ready_lanes.empty() ||
+    // A burst of commits must not delay their own replication.
+    if (running_class_ == WorkClass::kNode || &state == selected || state.ready_lanes.empty() ||
         state.virtual_time - policy.credit / policy.weight >= selected_time) {
       continue;
     }
