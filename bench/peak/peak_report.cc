@@ -197,6 +197,7 @@ Result<Report> BuildPeakReport(const PeakResult& result, const PeakReportOptions
   report.AddMeasurements("wake", MergeClasses(total, kWakeClassCount));
   for (size_t index = 0; index < total.classes.size(); ++index)
     report.AddMeasurements(kPeakClassNames[index], total.classes[index]);
+  report.AddMeasurements("cached_commit", total.cached_commits);
   report.sections["nodes"] =
       DescribeNodes(std::span(result.samples).subspan(first, end - first + 1), window_seconds);
   const Json store_rates = ComputeStoreRates(result.samples[first], result.samples[end], seconds);

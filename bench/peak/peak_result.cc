@@ -24,6 +24,8 @@ void PeakWindow::RecordOutcome(PeakClass peak_class, Outcome outcome) {
   outcome.lateness = RoundUp(outcome.lateness, 4);
   classes[std::to_underlying(peak_class)].RecordOutcome(outcome);
   unknown_write_count += outcome.status.HasError(ErrorCode::kOutcomeUnknown);
+  if (peak_class == PeakClass::kCommit && outcome.status && outcome.timing.round_count == 0)
+    cached_commits.RecordOutcome(outcome);
   if (!outcome.status || peak_class >= PeakClass::kCommit) return;
   const bool is_cached = outcome.timing.get_count == 0 && outcome.timing.round_count == 0;
   if (peak_class < PeakClass::kLocalRead) {
@@ -37,6 +39,7 @@ void PeakWindow::RecordOutcome(PeakClass peak_class, Outcome outcome) {
 void PeakWindow::MergeFrom(const PeakWindow& other) {
   for (size_t index = 0; index < classes.size(); ++index)
     classes[index].MergeFrom(other.classes[index]);
+  cached_commits.MergeFrom(other.cached_commits);
   read_count += other.read_count;
   cache_hit_count += other.cache_hit_count;
   replica_read_count += other.replica_read_count;

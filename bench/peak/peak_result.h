@@ -28,6 +28,8 @@ inline constexpr auto kPeakClassNames =
 // The operations that were scheduled in one interval of the run.
 struct PeakWindow {
   std::vector<Measurements> classes{kPeakClassNames.size()};
+  // The subset of kCommit that was acknowledged and waited for no page.
+  Measurements cached_commits;
   // Answered reads. A request can carry several.
   uint64_t read_count = 0;
   // Answered read requests that made no store request, and that a replica served.
@@ -44,8 +46,8 @@ struct PeakWindow {
     return classes[std::to_underlying(peak_class)];
   }
 
-  WAKEDB_FIELDS(classes, read_count, cache_hit_count, replica_read_count, unknown_write_count,
-                warm_wake_count)
+  WAKEDB_FIELDS(classes, cached_commits, read_count, cache_hit_count, replica_read_count,
+                unknown_write_count, warm_wake_count)
 };
 
 // A node's metrics. They are NaN if it did not answer.
