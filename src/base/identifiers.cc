@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <fmt/compile.h>
 
 #include <algorithm>
 #include <charconv>
@@ -19,9 +18,7 @@ std::optional<UniqueId> UniqueId::ParseHex(std::string_view text) {
   return id;
 }
 
-std::string UniqueId::ToString() const {
-  return fmt::format(FMT_COMPILE("{:016x}{:016x}"), high, low);
-}
+std::string UniqueId::ToString() const { return fmt::format("{:016x}{:016x}", high, low); }
 
 Status ValidateName(std::string_view kind, std::string_view name) {
   constexpr size_t kMaxLength = 128;

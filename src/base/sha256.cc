@@ -38,12 +38,8 @@ const unsigned char* GetUnsignedData(std::string_view bytes) {
 
 Sha256Digest ComputeSha256(std::string_view message) {
   Sha256Digest digest;
-  // A new context would change the reference count of the algorithm, which all threads share.
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(
-      EVP_MD_CTX_new(), &EVP_MD_CTX_free);
-  WAKEDB_CHECK(EVP_DigestInit_ex2(context.get(), GetSha256(), nullptr) == 1 &&
-               EVP_DigestUpdate(context.get(), message.data(), message.size()) == 1 &&
-               EVP_DigestFinal_ex(context.get(), digest.bytes.data(), nullptr) == 1);
+  WAKEDB_CHECK(EVP_Digest(message.data(), message.size(), digest.bytes.data(), nullptr, GetSha256(),
+                          nullptr) == 1);
   return digest;
 }
 

@@ -1,6 +1,5 @@
 #include "allocator/allocator.h"
 #include "cli/commands.h"
-#include "runtime/openssl_allocator.h"
 #include "runtime/real/descriptor_limits.h"
 
 namespace {
@@ -8,7 +7,6 @@ namespace {
 wakedb::AllocatorHooks InitializeAllocator() {
 #ifdef WAKEDB_USE_MIMALLOC
   wakedb::ConfigureHeap();
-  wakedb::InstallOpenSslAllocator();
   return {wakedb::TrimHeap, wakedb::TuneHeap, wakedb::ReservePinnedHeap};
 #else
   return {};

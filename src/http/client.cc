@@ -94,23 +94,12 @@ class ClientExchange {
       RETURN_IF_ERROR(reader_.ReadHead(deadline_, std::nullopt));
     } while (head.status < 200);
     has_response_head_ = true;
-    HttpResponse response{head.status, CopyHeaders(head)};
+    HttpResponse response{head.status, HttpHeaders(head.headers.begin(), head.headers.end())};
     if (request_.method == "HEAD" || !CanStatusHaveBody(head.status)) return response;
     RETURN_IF_ERROR(request_.response_sink && head.status < 300
                         ? CopyBodyToSink()
                         : ReadBody(response.body, max_response_bytes));
     return response;
-  }
-
-  HttpHeaders CopyHeaders(const MessageHead& head) const {
-    if (head.status != 206 || request_.partial_content_headers.empty())
-      return {head.headers.begin(), head.headers.end()};
-    HttpHeaders headers;
-    headers.reserve(request_.partial_content_headers.size());
-    for (const std::string_view name : request_.partial_content_headers) {
-      if (const auto value = FindHeader(head.headers, name)) headers.emplace_back(name, *value);
-    }
-    return headers;
   }
 
   Status ReadBody(std::string& body, size_t max_size) {
@@ -215,7 +204,7 @@ class PooledClient final : public HttpClient {
  private:
   Result<std::string> FormatRequestHead(const HttpRequest& request) const {
     if (!request.target.starts_with('/') ||
-        !std::ranges::all_of(request.target, [](char byte) { return absl::ascii_isgraph(byte); })) {
+        !std::ranges::all_of(request.target, absl::ascii_isgraph)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "HTTP request target '{}' must start with '/' and be percent-encoded",
                        EncodePercent(request.target, "/?&=% "));

@@ -35,8 +35,6 @@ struct HttpRequest {
   bool extends_deadline_by_wait = false;
   // If set, it is updated during the call.
   RequestProgress* progress = nullptr;
-  // Unless it is empty, a 206 response keeps only the headers with these names.
-  std::span<const std::string_view> partial_content_headers;
 
   bool IsRead() const { return method == "GET" || method == "HEAD"; }
 };

@@ -8,7 +8,6 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kChunkedBufferSize = 64 * kKiB;
-constexpr size_t kTypicalResponseHeadSize = 640;
 
 // llhttp reports a token that spans two reads as adjacent fragments. A gap is a folded line.
 int ExtendToken(llhttp_t* parser, std::string_view& token, const char* data, size_t size) {
@@ -115,10 +114,9 @@ std::unique_ptr<char[]> MessageReader::ReplaceBuffer(size_t capacity) {
   return std::exchange(buffer_, std::move(buffer));
 }
 
-Status MessageReader::FillBuffer(TimePoint deadline, size_t max_size) {
-  ASSIGN_OR_RETURN(
-      const size_t size,
-      socket_.ReadSome({buffer_.get() + end_, std::min(max_size, capacity_ - end_)}, deadline));
+Status MessageReader::FillBuffer(TimePoint deadline) {
+  ASSIGN_OR_RETURN(const size_t size,
+                   socket_.ReadSome({buffer_.get() + end_, capacity_ - end_}, deadline));
   if (size == 0) {
     return MakeError(ErrorCode::kUnavailable,
                      "connection closed before the end of the HTTP message");
@@ -150,10 +148,7 @@ Status MessageReader::ReadHead(TimePoint idle_deadline, std::optional<Duration> 
       ReplaceBuffer(kBufferSize);
       head_ = {};
     }
-    // The body of a response then bypasses the buffer.
-    const bool reads_only_head = parser_.type == HTTP_RESPONSE && socket_.BuffersInput();
-    RETURN_IF_ERROR(
-        FillBuffer(idle_deadline, reads_only_head ? kTypicalResponseHeadSize : SIZE_MAX));
+    RETURN_IF_ERROR(FillBuffer(idle_deadline));
   }
 
   ResetParser();

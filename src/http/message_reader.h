@@ -63,7 +63,7 @@ class MessageReader {
 
   // Moves the buffered bytes to a new buffer and returns the old one.
   std::unique_ptr<char[]> ReplaceBuffer(size_t capacity);
-  Status FillBuffer(TimePoint deadline, size_t max_size = SIZE_MAX);
+  Status FillBuffer(TimePoint deadline);
   void ResetParser();
   // Returns the count of bytes consumed. The parser pauses after the head and after the body.
   Result<size_t> ParseBytes(std::string_view bytes);

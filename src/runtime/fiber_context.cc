@@ -159,11 +159,12 @@ void FiberContext::SwitchOut() {
                                           &sanitizer_.scheduler_stack_size));
 }
 
-void FiberContext::PrefetchStack(size_t max_bytes) const {
+void FiberContext::PrefetchStack() const {
+  constexpr size_t kMaxPrefetchedBytes = 3 * kKiB;
   if (stack_ == nullptr) return;
   const size_t used_bytes =
       stack_ + kFiberStackBytes - static_cast<const char*>(suspended_context_);
-  PrefetchMemory(suspended_context_, std::min(used_bytes, max_bytes));
+  PrefetchMemory(suspended_context_, std::min(used_bytes, kMaxPrefetchedBytes));
 }
 
 void FiberContext::RunTask(fcontext::transfer_t transfer) noexcept {

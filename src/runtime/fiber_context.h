@@ -41,7 +41,7 @@ class FiberContext {
   // Called by the task.
   void SwitchOut();
   // Starts loading the newest frames of a suspended task into the CPU's caches.
-  void PrefetchStack(size_t max_bytes = 3 * kKiB) const;
+  void PrefetchStack() const;
 
  private:
   static void RunTask(boost::context::detail::transfer_t transfer) noexcept;

@@ -43,9 +43,6 @@ class Socket {
   // Returns false if, as of the worker's last poll, ReadSome() has nothing to report at `deadline`.
   // It needs no system call. A socket below TLS must override it.
   virtual bool WaitForInput(TimePoint /*deadline*/) { return true; }
-  // Whether a small read leaves the rest of the input in user space, so that it saves no system
-  // call to read more.
-  virtual bool BuffersInput() const { return false; }
   // Writes all of `buffers` in order. After an error, any prefix may have been sent.
   virtual Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) = 0;
   // Makes pending and later calls fail. Bytes already written are still delivered.

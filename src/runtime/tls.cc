@@ -17,8 +17,7 @@ namespace {
 using ContextPointer = OpenSslPointer<SSL_CTX, &SSL_CTX_free>;
 
 // The most that one system call receives. A connection holds the buffer only while it has input.
-// With its header, the buffer fits the largest class of AllocationCache.
-constexpr size_t kReadSize = 64 * kKiB - 64;
+constexpr size_t kReadSize = 64 * kKiB;
 // A fast sender must not keep the worker from its other fibers.
 constexpr size_t kMaxBytesPerYield = 256 * kKiB;
 constexpr size_t kWriteSize = 64 * kKiB;
@@ -131,8 +130,6 @@ class TlsSocket final : public Socket {
   bool WaitForInput(TimePoint deadline) override {
     return !needs_ciphertext_ || !read_status_ || transport_->WaitForInput(deadline);
   }
-
-  bool BuffersInput() const override { return true; }
 
   Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override {
     if (buffers.size() == 1 || (buffers.size() == 2 && buffers[1].empty())) {

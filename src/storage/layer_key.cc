@@ -1,7 +1,5 @@
 #include "storage/layer_key.h"
 
-#include <fmt/compile.h>
-
 #include <charconv>
 
 #include "base/checksum.h"
@@ -11,8 +9,8 @@
 namespace wakedb {
 
 std::string MakeLayerPath(const LayerId& id) {
-  return fmt::format(FMT_COMPILE("layers/{}/{}-{}-{:016x}"), id.database_id.ToString(), id.epoch,
-                     id.lsn, id.nonce);
+  return fmt::format("layers/{}/{}-{}-{:016x}", id.database_id.ToString(), id.epoch, id.lsn,
+                     id.nonce);
 }
 
 std::string MakeLayerKey(const LayerId& id) { return MakePartitionedKey(MakeLayerPath(id)); }

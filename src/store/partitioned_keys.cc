@@ -1,7 +1,5 @@
 #include "store/partitioned_keys.h"
 
-#include <fmt/compile.h>
-
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -15,7 +13,7 @@ constexpr size_t kPartitionPrefixSize = 2;
 }  // namespace
 
 std::string AddPartitionPrefix(size_t partition_index, std::string_view path) {
-  return fmt::format(FMT_COMPILE("{:x}/{}"), partition_index, path);
+  return fmt::format("{:x}/{}", partition_index, path);
 }
 
 std::string MakePartitionedKey(std::string_view path) {

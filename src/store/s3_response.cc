@@ -7,8 +7,6 @@
 #include <algorithm>
 #include <pugixml.hpp>
 
-#include "base/decimal.h"
-
 namespace wakedb {
 namespace {
 
@@ -86,14 +84,14 @@ Result<std::string> GetEtag(const HttpResponse& response, StoreOperation operati
 
 // Whether the body of a 206 response is every byte of `range` that exists.
 bool CoversRange(const HttpResponse& response, ByteRange range) {
-  constexpr std::string_view kUnit = "bytes ";
-  std::string_view header = FindHeader(response.headers, "content-range").value_or("");
-  if (!header.starts_with(kUnit)) return false;
-  header.remove_prefix(kUnit.size());
-  const auto offset = ParseDecimal<uint64_t>(header.substr(0, header.find('-')));
-  const auto object_size = ParseDecimal<uint64_t>(header.substr(header.rfind('/') + 1));
-  return header.contains('/') && offset == range.offset && object_size >= range.offset &&
-         response.body.size() == std::min(range.size, *object_size - range.offset);
+  const std::string header(FindHeader(response.headers, "content-range").value_or(""));
+  uint64_t object_size = 0;
+  if (!absl::SimpleAtoi(header.substr(header.rfind('/') + 1), &object_size) ||
+      object_size < range.offset)
+    return false;
+  const uint64_t expected_size = std::min(range.size, object_size - range.offset);
+  return response.body.size() == expected_size &&
+         header.starts_with(fmt::format("bytes {}-", range.offset));
 }
 
 std::optional<WallTime> ParseWallTime(const char* format, const char* text) {

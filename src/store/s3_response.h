@@ -7,9 +7,6 @@
 
 namespace wakedb {
 
-// The headers that ParseGetResponse() reads from a 206 response.
-inline constexpr std::string_view kPartialContentHeaders[] = {"content-range", "etag"};
-
 struct S3ListPage {
   std::vector<ObjectInfo> objects;
   // Empty on the last page.

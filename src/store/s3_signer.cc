@@ -1,9 +1,9 @@
 #include "store/s3_signer.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 
 #include <algorithm>
-#include <boost/algorithm/hex.hpp>
 
 #include "base/sha256.h"
 #include "runtime/runtime.h"
@@ -14,35 +14,24 @@ namespace {
 // Hashing more than this would block the worker for over half a millisecond.
 constexpr size_t kMaxInlineHashBytes = 512 * kKiB;
 
-// Holds a typical canonical request without an allocation.
-using TextBuffer = fmt::basic_memory_buffer<char, 512>;
-
-void AppendParts(TextBuffer& text, std::initializer_list<std::string_view> parts) {
-  for (const std::string_view part : parts) text.append(part);
+std::string EncodeHex(const Sha256Digest& digest) {
+  const std::string_view bytes = digest.GetBytes();
+  return absl::BytesToHexString({bytes.data(), bytes.size()});
 }
 
-std::string_view GetText(const auto& characters) { return {characters.data(), characters.size()}; }
+std::string ComputeSha256Hex(std::string_view bytes) { return EncodeHex(ComputeSha256(bytes)); }
 
-using HexDigest = std::array<char, 2 * sizeof(Sha256Digest)>;
-
-HexDigest EncodeHex(const Sha256Digest& digest) {
-  HexDigest text;
-  boost::algorithm::hex_lower(digest.bytes, text.begin());
-  return text;
-}
-
-HexDigest HashPayload(std::string_view body) {
-  static const HexDigest empty_hash = EncodeHex(ComputeSha256(""));
+std::string HashPayload(std::string_view body) {
+  static const std::string empty_hash = ComputeSha256Hex("");
   if (body.empty()) return empty_hash;
-  if (body.size() <= kMaxInlineHashBytes) return EncodeHex(ComputeSha256(body));
-  Sha256Digest hash;
-  RunBlocking([&] { hash = ComputeSha256(body); });
-  return EncodeHex(hash);
+  if (body.size() <= kMaxInlineHashBytes) return ComputeSha256Hex(body);
+  std::string hash;
+  RunBlocking([&] { hash = ComputeSha256Hex(body); });
+  return hash;
 }
 
-// The text is a function of the second alone, so simulated nodes can share the cache. It is valid
-// until the caller suspends.
-std::string_view FormatTimestamp(WallTime time) {
+// The text is a function of the second alone, so simulated nodes can share the cache.
+std::string FormatTimestamp(WallTime time) {
   thread_local constinit time_t cached_second = -1;
   thread_local constinit std::array<char, sizeof("19700101T000000Z") - 1> text{};
   const time_t second = std::chrono::system_clock::to_time_t(time);
@@ -69,39 +58,41 @@ struct S3Signer::SigningKey {
 void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
   const auto credentials = credentials_->GetCredentials();
   if (credentials->access_key_id.empty()) return;
-  const HexDigest payload_hash = HashPayload(request.body);
-  const std::string_view timestamp = FormatTimestamp(time);
+  const std::string timestamp = FormatTimestamp(time);
+  const std::string payload_hash = HashPayload(request.body);
   HttpHeaders& headers = request.headers;
   std::erase_if(headers, IsSignatureHeader);
-  headers.emplace_back("x-amz-content-sha256", GetText(payload_hash));
+  headers.emplace_back("x-amz-content-sha256", payload_hash);
   headers.emplace_back("x-amz-date", timestamp);
   if (!credentials->session_token.empty()) {
     headers.emplace_back("x-amz-security-token", credentials->session_token);
   }
-  std::ranges::sort(headers, {}, &HttpHeaders::value_type::first);
+  std::ranges::sort(headers);
 
+  std::string header_lines;
+  std::string header_names;
+  header_lines.reserve(256);
+  header_names.reserve(80);
+  for (const auto& [name, value] : headers) {
+    header_lines.append(name).append(":").append(value).append("\n");
+    header_names.append(header_names.empty() ? "" : ";").append(name);
+  }
   const std::string_view target = request.target;
   const std::string_view path = target.substr(0, target.find('?'));
   const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
-  TextBuffer text;
-  TextBuffer header_names;
-  AppendParts(text, {request.method, "\n", path, "\n", query, "\n"});
-  for (const auto& [name, value] : headers) {
-    AppendParts(text, {name, ":", value, "\n"});
-    AppendParts(header_names, {header_names.size() == 0 ? "" : ";", name});
-  }
-  AppendParts(text, {"\n", GetText(header_names), "\n", GetText(payload_hash)});
-  const HexDigest request_hash = EncodeHex(ComputeSha256(GetText(text)));
+  const std::string request_hash =
+      ComputeSha256Hex(fmt::format("{}\n{}\n{}\n{}\n{}\n{}", request.method, path, query,
+                                   header_lines, header_names, payload_hash));
 
-  const auto key = GetSigningKey(credentials, timestamp.substr(0, timestamp.find('T')));
-  text.clear();
-  AppendParts(text,
-              {"AWS4-HMAC-SHA256\n", timestamp, "\n", key->scope, "\n", GetText(request_hash)});
-  const HexDigest signature = EncodeHex(ComputeHmacSha256(key->secret.GetBytes(), GetText(text)));
-  text.clear();
-  AppendParts(text, {"AWS4-HMAC-SHA256 Credential=", credentials->access_key_id, "/", key->scope,
-                     ",SignedHeaders=", GetText(header_names), ",Signature=", GetText(signature)});
-  headers.emplace_back("authorization", GetText(text));
+  const auto key =
+      GetSigningKey(credentials, std::string_view(timestamp).substr(0, timestamp.find('T')));
+  const Sha256Digest signature = ComputeHmacSha256(
+      key->secret.GetBytes(),
+      fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", timestamp, key->scope, request_hash));
+  headers.emplace_back(
+      "authorization",
+      fmt::format("AWS4-HMAC-SHA256 Credential={}/{},SignedHeaders={},Signature={}",
+                  credentials->access_key_id, key->scope, header_names, EncodeHex(signature)));
 }
 
 std::shared_ptr<const S3Signer::SigningKey> S3Signer::GetSigningKey(

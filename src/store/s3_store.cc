@@ -1,6 +1,5 @@
 #include "store/s3_store.h"
 
-#include <fmt/compile.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -31,8 +30,7 @@ std::string FormatRange(ByteRange range) {
   // Servers parse positions as signed 64-bit integers, so the sum must fit in one.
   constexpr uint64_t kMaxValue = std::numeric_limits<int64_t>::max() / 2;
   const uint64_t offset = std::min(range.offset, kMaxValue);
-  return fmt::format(FMT_COMPILE("bytes={}-{}"), offset,
-                     offset + std::min(range.size, kMaxValue) - 1);
+  return fmt::format("bytes={}-{}", offset, offset + std::min(range.size, kMaxValue) - 1);
 }
 
 class S3Store final : public ObjectStore {
@@ -56,8 +54,7 @@ class S3Store final : public ObjectStore {
       return StoredObject{.etag = std::move(object.etag)};
     }
     HttpRequest request{.target = location_.bucket_path + EncodeKey(key),
-                        .stop_token = context.stop_token,
-                        .partial_content_headers = kPartialContentHeaders};
+                        .stop_token = context.stop_token};
     request.headers.reserve(kMaxGetHeaderCount);
     if (range) request.headers.emplace_back("range", FormatRange(*range));
     ASSIGN_OR_RETURN(HttpResponse response,

@@ -13,7 +13,6 @@ constexpr Duration kMaxPollInterval = 1ms;
 // After this long with queued work, a worker offers one connection per kMigrationInterval.
 constexpr Duration kMinBacklogDuration = 4ms;
 constexpr Duration kMigrationInterval = 500us;
-constexpr size_t kMaxPrioritizedPrefetchBytes = 8 * kKiB;
 
 Duration ReadClock(clockid_t clock) {
   timespec time{};
@@ -90,10 +89,7 @@ WorkerFiber& Worker::CreateFiber(Task task, WorkTag tag) {
 }
 
 void Worker::ScheduleFiber(WorkerFiber& fiber) {
-  if (!is_prioritizing_) return run_queue_.PushReady(fiber);
-  // It runs next, and normally returns through all its frames after a wait for the store.
-  fiber.context_.PrefetchStack(kMaxPrioritizedPrefetchBytes);
-  prioritized_fibers_.push_back(&fiber);
+  is_prioritizing_ ? prioritized_fibers_.push_back(&fiber) : run_queue_.PushReady(fiber);
 }
 
 void Worker::YieldFiber() {
