@@ -4,6 +4,7 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/prefetch.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
@@ -21,6 +22,7 @@ class ReadMostlyMutex {
   }
   void lock_shared() { GetWorkerMutex().lock(); }
   void unlock_shared() { GetWorkerMutex().unlock(); }
+  void PrefetchShard() { PrefetchMemory(&GetWorkerMutex(), sizeof(std::mutex)); }
 
  private:
   struct alignas(64) Shard {

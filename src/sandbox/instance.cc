@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kWasmPageBytes = 64 * kKiB;
 constexpr uint64_t kMaxWasmPageCount = 2 * kGiB / kWasmPageBytes;
+constexpr size_t kHotSharedStateBytes = offsetof(SharedState, input_buffer) + kCacheLineBytes;
 
 // The memory of the instance that becomes the image.
 char* image_memory = nullptr;
@@ -86,10 +87,22 @@ void Instance::AttachMemory() {
 }
 
 void Instance::PrefetchHotRanges() const {
-  PrefetchMemory(shared_state_, offsetof(SharedState, input_buffer) + kCacheLineBytes);
+  PrefetchMemory(shared_state_, kHotSharedStateBytes);
   PrefetchMemory(module_.get(), sizeof(*module_));
   for (const auto& [address, size_bytes] : GetImage().hot_ranges)
     PrefetchMemory(memory_.GetData() + address, size_bytes);
+}
+
+void Instance::ListHotRanges(PrefetchList& list) const {
+  list.AddRange(shared_state_, kHotSharedStateBytes);
+  list.AddRange(module_.get(), sizeof(*module_));
+  const std::span<const GuestRange> statement_ranges(
+      shared_state_->statement_ranges,
+      std::min<size_t>(shared_state_->statement_range_count, kMaxStatementRangeCount));
+  for (const auto ranges : {std::span<const GuestRange>(GetImage().hot_ranges), statement_ranges}) {
+    for (const auto& [address, size_bytes] : ranges)
+      list.AddRange(memory_.GetData() + address, size_bytes);
+  }
 }
 
 uint32_t Instance::CallGuest(GuestCall call, uint32_t first, uint32_t second, uint32_t third) {

@@ -17,6 +17,7 @@ namespace wakedb {
 struct GuestContext;
 struct GuestExit;
 class MemoryClone;
+class PrefetchList;
 
 // What an instance can reach outside its memory. The functions run on the fiber that called the
 // instance, and may suspend.
@@ -44,6 +45,8 @@ class Instance {
 
   // Starts loading what every statement uses into the CPU's caches.
   void PrefetchHotRanges() const;
+  // Adds those ranges, and what the last statement has used.
+  void ListHotRanges(PrefetchList& list) const;
   // Returns 0 if the instance has stopped.
   uint32_t CallGuest(GuestCall call, uint32_t first = 0, uint32_t second = 0, uint32_t third = 0);
 

@@ -91,6 +91,13 @@ class SqliteConnection final : public Connection {
     return state_ ? state_->host.GetInstance().GetMemoryBytes() : 0;
   }
 
+  void ListHotRanges(PrefetchList& list) const override {
+    if (!state_) return;
+    list.AddRange(this, sizeof(*this));
+    state_->statements.ListHotRanges(list);
+    state_->host.GetInstance().ListHotRanges(list);
+  }
+
  private:
   Status CreateInstance() {
     constexpr uint64_t kMaxPageCount = 0xfffffffe;
@@ -146,6 +153,10 @@ class SqliteConnection final : public Connection {
       StepSummary summary;
       const SqlStatus status = ExplainFailure(runner.RunStep(index, summary));
       RETURN_IF_ERROR(state_->governor.GetFatalStatus());
+      if (context.miss) {
+        context.results.clear();
+        break;
+      }
       const TimePoint end_time = GetTime();
       summary.duration = end_time - std::exchange(start_time, end_time);
       summary.is_autocommit = !IsInTransaction();

@@ -9,6 +9,8 @@
 
 namespace wakedb {
 
+class PrefetchList;
+
 // A program yields after running for this long.
 inline constexpr Duration kSqlTimeSlice = 1ms;
 
@@ -74,6 +76,13 @@ struct SqlOptions {
   bool fault_functions = false;
 };
 
+struct PageMiss {
+  SnapshotRef snapshot;
+  PageNumber page_number;
+  // Whether the statement would gain nothing from runahead while it waits for the page.
+  bool is_lookup;
+};
+
 struct ExecutionContext {
   TransactionHost& host;
   // The connection sets its deadline for each statement.
@@ -86,6 +95,10 @@ struct ExecutionContext {
   const ByteSink* result_sink = nullptr;
   // Makes every write a step error.
   bool is_read_only = false;
+  // For a stateless read without `result_sink`: lets the program end at an early page miss, once
+  // that page's request has started. It then sets `miss` and leaves no results.
+  bool may_stop_at_miss = false;
+  std::optional<PageMiss> miss;
 };
 
 // A SQLite connection to one database, with its prepared statements. One fiber uses it at a time,
@@ -112,6 +125,8 @@ class Connection {
 
   // Heap memory that SQLite holds for this connection.
   virtual size_t GetMemoryBytes() const = 0;
+  // Adds the memory that repeating the last statement would read, apart from its B-tree pages.
+  virtual void ListHotRanges(PrefetchList& list) const = 0;
 };
 
 // Reads no page and never suspends. Writes past `max_size_bytes` fail with SQLITE_FULL.

@@ -33,6 +33,7 @@ void ResourceGovernor::StartProgram(ExecutionContext& context) {
   context_ = &context;
   initial_heap_bytes_ = heap_bytes_;
   buffered_bytes_ = 0;
+  has_yielded_ = false;
 }
 
 void ResourceGovernor::FinishProgram(bool is_in_transaction) {
@@ -101,6 +102,7 @@ void ResourceGovernor::YieldIfDue() {
   same_time_count_ = now == std::exchange(last_check_time_, now) ? same_time_count_ + 1 : 0;
   const bool is_virtual = same_time_count_ >= kChecksPerVirtualTimeSlice;
   if (!is_virtual && now - slice_start_ < kSqlTimeSlice) return;
+  has_yielded_ = true;
   is_virtual ? SleepFor(kSqlTimeSlice) : YieldFiber();
   const Status status =
       fatal_status_ ? context_->host.FinishTimeSlice(is_virtual ? kSqlTimeSlice : Duration::zero())

@@ -44,6 +44,8 @@ class ResourceGovernor {
   TimePoint StartTimeSlice();
   // Yields if a program's time slice has ended. Call it after at most about 10 us of work.
   void YieldIfDue();
+  // Whether the program has finished a time slice.
+  bool HasYielded() const { return has_yielded_; }
 
   // Sets the deadline of the program's ReadContext.
   void StartTimeout(Duration timeout);
@@ -81,6 +83,7 @@ class ResourceGovernor {
   TimePoint last_check_time_;
   // Consecutive calls of YieldIfDue() that read the same time.
   uint32_t same_time_count_ = 0;
+  bool has_yielded_ = false;
   std::optional<SqlError> limit_error_;
   Status fatal_status_;
 };

@@ -15,8 +15,9 @@ namespace {
 constexpr Duration kInitialPageCacheAge = 5s;
 constexpr Duration kMaxPageCacheAge = 60s;
 // A connection that often waits for the store keeps a small page cache: its database has several
-// such connections, and each checkpoint copies the cache (journal/instance-size.md).
+// such connections, and they read most pages only once (journal/instance-size.md).
 constexpr uint64_t kMinHitCountForGrowth = 256;
+constexpr uint32_t kMaxEmptyPassCount = 4;
 
 }  // namespace
 
@@ -121,10 +122,32 @@ Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
   ++context.page_read_count;
   if (write_set_ && write_set_->ContainsPage(page_number))
     return write_set_->ReadPage(page_number, context);
+  // While it compiles, SQLite ignores some read errors, and would then lack its statistics.
+  if (stoppable_statement_ != nullptr && guest_->is_compiling == 0 && !governor_.HasYielded())
+    return LoadPageOrStop(page_number);
   if (runahead_ != nullptr)
     return runahead_->ReadPage(page_number, *snapshot_, write_set_.get(), context);
   context.serial_miss_count = context.round_count;
   return snapshot_->ReadPage(page_number, context);
+}
+
+Result<PageRef> SnapshotFile::LoadPageOrStop(PageNumber page_number) {
+  ReadContext expired_context{TimePoint(), context_->read_context.priority};
+  Result<PageRef> page = snapshot_->ReadPage(page_number, expired_context);
+  context_->read_context.request_count += expired_context.request_count;
+  if (!page.HasError(ErrorCode::kTimeout)) return page;
+  LookupProfile& profile = *stoppable_statement_;
+  if (runahead_ != nullptr && !profile.is_refuted) {
+    if (snapshot_->FindPageOutline(page_number)) {
+      runahead_->PrefetchAfterMiss(page_number, *snapshot_, context_->read_context);
+    } else if (profile.empty_pass_count < kMaxEmptyPassCount) {
+      ++profile.empty_pass_count;
+      profile.is_refuted =
+          runahead_->PrefetchAfterMiss(page_number, *snapshot_, context_->read_context);
+    }
+  }
+  context_->miss = {snapshot_, page_number, /*is_lookup=*/!profile.is_refuted};
+  return page;
 }
 
 int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
@@ -138,14 +161,16 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   }
   const uint32_t page_size = snapshot_->GetPageSize();
   if (offset % page_size + buffer.size() > page_size) return SQLITE_CORRUPT;
+  if (context_->miss) return SQLITE_IOERR_READ;
   const Duration initial_wait_time = context_->read_context.wait_time;
   const Result<PageRef> page = LoadPage(offset / page_size + 1);
-  if (context_->read_context.wait_time != initial_wait_time) {
+  if (context_->read_context.wait_time != initial_wait_time || context_->miss) {
     hit_count_until_growth_ = kMinHitCountForGrowth;
   } else if (hit_count_until_growth_ > 0) {
     --hit_count_until_growth_;
   }
   guest_->may_grow_page_cache = hit_count_until_growth_ == 0;
+  if (context_->miss) return SQLITE_IOERR_READ;
   if (!page) return governor_.RecordFatalError(page.error());
   std::copy_n(page->get() + offset % page_size, buffer.size(), buffer.data());
   if (offset == 0 && buffer.size() == page_size) {

@@ -8,6 +8,7 @@
 namespace wakedb {
 
 class Runahead;
+struct LookupProfile;
 
 // An imported file can be marked as WAL, which this VFS does not have.
 void ClearWalFormat(std::span<char> first_page);
@@ -28,6 +29,8 @@ class SnapshotFile final : public VfsFile {
   void EnableRunahead(Runahead& runahead) { runahead_ = &runahead; }
   // Whether the running statement may write.
   void SetWritable(bool is_writable) { is_writable_ = is_writable; }
+  // Not null while a statement runs to which ExecutionContext::may_stop_at_miss applies.
+  void SetStoppableStatement(LookupProfile* profile) { stoppable_statement_ = profile; }
 
   bool IsPinned() const { return snapshot_ != nullptr; }
   Lsn GetLsn() const { return snapshot_->GetCommit().lsn; }
@@ -57,6 +60,7 @@ class SnapshotFile final : public VfsFile {
   void ReadFileVersion(std::span<char> buffer);
   // Every page that SQLite reads comes through here: the only call that waits for the store.
   Result<PageRef> LoadPage(PageNumber page_number);
+  Result<PageRef> LoadPageOrStop(PageNumber page_number);
 
   ResourceGovernor& governor_;
   const uint64_t max_size_bytes_;
@@ -64,6 +68,7 @@ class SnapshotFile final : public VfsFile {
   ExecutionContext* context_ = nullptr;
   Runahead* runahead_ = nullptr;
   bool is_writable_ = false;
+  LookupProfile* stoppable_statement_ = nullptr;
   SnapshotRef snapshot_;
   std::shared_ptr<WriteSet> write_set_;
   WriteState write_state_ = WriteState::kUnchanged;

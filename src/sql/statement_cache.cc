@@ -22,6 +22,16 @@ PreparedStatement* StatementCache::FindStatement(std::string_view sql) {
   return &statement;
 }
 
+void StatementCache::ListHotRanges(PrefetchList& list) const {
+  if (entries_.empty()) return;
+  const Entry& entry = entries_.front();
+  if (const auto found = entries_by_hash_.find(HashSql(entry.sql)); found != entries_by_hash_.end())
+    list.AddRange(&*found, sizeof(*found));
+  list.AddRange(&entry, sizeof(entry));
+  list.AddRange(entry.sql.data(), entry.sql.size());
+  list.AddRange(entry.statement.columns_event.data(), entry.statement.columns_event.size());
+}
+
 PreparedStatement* StatementCache::AddStatement(std::string_view sql, PreparedStatement statement) {
   sql = RemoveHintComment(sql);
   const size_t size_bytes = sizeof(Entry) + sql.size() + statement.compiled.size_bytes;

@@ -18,12 +18,21 @@ struct MissProfile {
   size_t serial_miss_count = 0;
 };
 
+// Whether the statement is a lookup, each of whose misses depends on the previous one.
+struct LookupProfile {
+  // Set when an execution has visited many rows, or a pass has found an independent miss.
+  bool is_refuted = false;
+  // Passes from a page without an outline that found nothing.
+  uint32_t empty_pass_count = 0;
+};
+
 struct PreparedStatement {
   CompiledStatement compiled;
   // The encoded columns, and the SharedState::compilation_count that they belong to.
   std::string columns_event;
   std::optional<uint32_t> columns_version;
   MissProfile miss_profile;
+  LookupProfile lookup_profile;
 };
 
 // One connection's prepared statements by SQL text, evicted in least recently used order.
@@ -35,6 +44,8 @@ class StatementCache {
   void PrefetchIndex(std::string_view sql) const {
     entries_by_hash_.prefetch(HashSql(RemoveHintComment(sql)));
   }
+  // Adds the memory that finding the most recently used statement reads.
+  void ListHotRanges(PrefetchList& list) const;
   // `sql` must not be in the cache.
   PreparedStatement* AddStatement(std::string_view sql, PreparedStatement statement);
   void TrimTo(size_t max_bytes);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxStatementCacheBytes = 512 * kKiB;
 constexpr size_t kResultChunkBytes = 64 * kKiB;
+// An index entry, its row, and the next entry.
+constexpr uint64_t kMaxLookupRowCount = 3;
 
 // PRAGMA and EXPLAIN compute their results when they are compiled, and DDL rarely repeats.
 bool IsCacheable(StatementKind kind) {
@@ -274,7 +276,15 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
   remaining_.sql_offset =
       GetStep().kind == Step::Kind::kExecute ? GetStep().sql.size() : sql_offset_;
   connection_.runahead.StartStatement(prepared.miss_profile);
+  if (context_.may_stop_at_miss && step_index_ == 0 && GetStep().kind == Step::Kind::kExecute &&
+      kind == StatementKind::kQuery) {
+    // Runahead overlaps its misses with those of the later steps.
+    if (program_.steps.size() > 1) prepared.lookup_profile.is_refuted = true;
+    file_.SetStoppableStatement(&prepared.lookup_profile);
+  }
   const SqlStatus status = StepToCompletion(prepared);
+  file_.SetStoppableStatement(nullptr);
+  if (guest.visited_row_count > kMaxLookupRowCount) prepared.lookup_profile.is_refuted = true;
   statement.CallGuest(kGuestReset);
   connection_.runahead.FinishStatement();
 

@@ -54,6 +54,10 @@ class LayeredPageStore final : public PageStore {
     const std::shared_lock lock(visible_mutex_);
     return visible_;
   }
+  void PrefetchVisibleSnapshot() override {
+    visible_mutex_.PrefetchShard();
+    PrefetchMemory(&visible_, sizeof(visible_));
+  }
   SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
   TailSize GetTailSize() override { return GetHistory()->GetState().tail_size; }
   Usage GetStoreUsage() const override { return fetch_queue_->GetReader().GetUsage(); }

@@ -48,6 +48,8 @@ class PageStore {
   virtual std::shared_ptr<const StoredSnapshot> GetBase() = 0;
   // The newest confirmed state.
   virtual SnapshotRef GetVisibleSnapshot() = 0;
+  // Starts loading the memory that this call reads into the CPU's caches.
+  virtual void PrefetchVisibleSnapshot() {}
   // The newest state, unconfirmed commits included (A4).
   virtual SnapshotRef GetHeadSnapshot() = 0;
 

@@ -8,6 +8,13 @@ namespace {
 constexpr size_t kMaxIdleCount = 256;
 // Reads on one worker between two trims.
 constexpr size_t kHotReadCount = 2048;
+// Reads between two trims. With fewer, a read rarely arrives while another waits for the store.
+constexpr size_t kBusyReadCount = 8;
+// A busy database would soon open its unused connections again.
+constexpr size_t kTrimsPerBusyRemoval = 4;
+constexpr size_t kReadsPerRangeUpdate = 16;
+// The lowest three levels of an index and of its table.
+constexpr size_t kMaxLookupMissCount = 6;
 
 }  // namespace
 
@@ -22,82 +29,140 @@ ConnectionPool& ConnectionPool::SelectPool(bool is_read_only) {
   return *read_only_pool_;
 }
 
-Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_writer) {
-  if (!is_writer && uses_slots_) {
+std::unique_ptr<Connection> ConnectionPool::ConnectionStack::PopConnection() {
+  if (connections.empty()) return nullptr;
+  std::unique_ptr<Connection> connection = std::move(connections.back());
+  connections.pop_back();
+  unused_count = std::min(unused_count, connections.size());
+  return connection;
+}
+
+void ConnectionPool::ConnectionStack::PushConnection(std::unique_ptr<Connection>& connection) {
+  if (connection && connections.size() < kMaxIdleCount)
+    connections.push_back(std::move(connection));
+}
+
+void ConnectionPool::ConnectionStack::RemoveUnusedConnections(ConnectionList& output) {
+  const auto unused_end = connections.begin() + unused_count;
+  std::move(connections.begin(), unused_end, std::back_inserter(output));
+  connections.erase(connections.begin(), unused_end);
+  unused_count = connections.size();
+}
+
+// Needs `mutex_`.
+bool ConnectionPool::IsBusy() const {
+  return std::max(shared_read_count_, previous_read_count_) >= kBusyReadCount;
+}
+
+Result<ConnectionPool::ReadOutcome> ConnectionPool::TryWarmRead(const Program& program,
+                                                                const ExecutionContext& context) {
+  if (context.result_sink != nullptr) return ReadOutcome::kNotTried;
+  // Bounds the waiting reads like the connections that they would otherwise hold.
+  ResourceCharge charge(Resource::kSqlConnections);
+  for (size_t miss_count = 0;; ++miss_count) {
+    std::optional<std::unique_ptr<Connection>> connection = TakeWarmConnection();
+    if (!connection) return ReadOutcome::kNotTried;
+    if (!*connection) {
+      ASSIGN_OR_RETURN(*connection, OpenConnection(page_size_, max_size_bytes_, options_));
+    }
+    ExecutionContext attempt = context;
+    attempt.may_stop_at_miss = true;
+    RETURN_IF_ERROR((*connection)->ExecuteProgram(program, attempt));
+    ReleaseWarmConnection(*std::move(connection));
+    const std::optional<PageMiss>& miss = attempt.miss;
+    if (!miss) return ReadOutcome::kFinished;
+    if (!miss->is_lookup || miss_count == kMaxLookupMissCount) return ReadOutcome::kMissed;
+    RETURN_IF_ERROR(charge.GrowTo(1));
+    RETURN_IF_ERROR(miss->snapshot->ReadPage(miss->page_number, context.read_context));
+  }
+}
+
+std::optional<std::unique_ptr<Connection>> ConnectionPool::TakeWarmConnection() {
+  if (uses_slots_) {
     WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
     const std::lock_guard lock(slot.mutex);
     if (++slot.read_count == kHotReadCount) slot.is_hot = true;
     if (slot.connection) return std::move(slot.connection);
   }
-  if (auto connection = TakeSharedConnection(is_writer)) return connection;
-  return OpenConnection(page_size_, max_size_bytes_, options_);
-}
-
-Result<std::unique_ptr<Connection>> ConnectionPool::AcquireSpareConnection() {
-  if (const std::lock_guard lock(mutex_); !connections_.empty()) return PopConnectionLocked();
-  return OpenConnection(page_size_, max_size_bytes_, options_);
-}
-
-std::unique_ptr<Connection> ConnectionPool::TakeSharedConnection(bool is_writer) {
   const std::lock_guard lock(mutex_);
-  if (!is_writer && ++shared_read_count_ == kHotReadCount) uses_slots_ = true;
-  if (connections_.empty() || (is_writer && last_writer_)) return std::move(last_writer_);
-  return PopConnectionLocked();
+  if (++shared_read_count_ == kHotReadCount) uses_slots_ = true;
+  if (!IsBusy()) return std::nullopt;
+  if (auto connection = warm_.PopConnection()) return connection;
+  return spare_.PopConnection();
 }
 
-std::unique_ptr<Connection> ConnectionPool::PopConnectionLocked() {
-  std::unique_ptr<Connection> connection = std::move(connections_.back());
-  connections_.pop_back();
-  unused_count_ = std::min(unused_count_, connections_.size());
-  return connection;
-}
-
-void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed) {
-  if (!connection->IsReusable()) return;
-  if (!has_committed && uses_slots_) {
+void ConnectionPool::ReleaseWarmConnection(std::unique_ptr<Connection> connection) {
+  if (connection->IsBoundToSession() || !connection->IsReusable()) return;
+  if (uses_slots_) {
     WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
     const std::lock_guard lock(slot.mutex);
     if (slot.is_hot) connection.swap(slot.connection);
     if (!connection) return;
   }
   const std::lock_guard lock(mutex_);
+  if (!uses_slots_ &&
+      (connection.get() != listed_connection_ || shared_read_count_ % kReadsPerRangeUpdate == 0)) {
+    listed_connection_ = connection.get();
+    hot_ranges_.ClearRanges();
+    connection->ListHotRanges(hot_ranges_);
+  }
+  warm_.PushConnection(connection);
+}
+
+Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_writer) {
+  if (const std::lock_guard lock(mutex_);
+      last_writer_ && (is_writer || (spare_.connections.empty() && !IsBusy()))) {
+    return std::move(last_writer_);
+  }
+  return AcquireSpareConnection();
+}
+
+Result<std::unique_ptr<Connection>> ConnectionPool::AcquireSpareConnection() {
+  if (const std::lock_guard lock(mutex_); !spare_.connections.empty())
+    return spare_.PopConnection();
+  return OpenConnection(page_size_, max_size_bytes_, options_);
+}
+
+void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed) {
+  if (!connection->IsReusable()) return;
+  const std::lock_guard lock(mutex_);
   if (has_committed) {
     has_committed_since_trim_ = true;
     connection.swap(last_writer_);
   }
-  if (connection && connections_.size() < kMaxIdleCount)
-    connections_.push_back(std::move(connection));
+  spare_.PushConnection(connection);
 }
 
 void ConnectionPool::TrimConnections() {
   if (has_read_only_pool_) read_only_pool_->TrimConnections();
-  std::vector<std::unique_ptr<Connection>> unused;  // Closed after the lock is released.
+  ConnectionList unused;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
-  if (!std::exchange(has_committed_since_trim_, false) && last_writer_) {
-    connections_.insert(connections_.begin() + unused_count_++, std::move(last_writer_));
-  }
+  if (!std::exchange(has_committed_since_trim_, false)) unused.push_back(std::move(last_writer_));
   size_t read_count = std::exchange(shared_read_count_, 0);
   for (WorkerSlot& slot : slots_) {
     const std::lock_guard slot_lock(slot.mutex);
     read_count = std::max(read_count, slot.read_count);
     slot.is_hot = std::exchange(slot.read_count, 0) >= kHotReadCount;
-    if (slot.is_hot || !slot.connection) continue;
-    connections_.insert(connections_.begin() + unused_count_++, std::move(slot.connection));
+    if (!slot.is_hot && slot.connection) unused.push_back(std::move(slot.connection));
   }
+  previous_read_count_ = read_count;
   uses_slots_ = read_count >= kHotReadCount;
-  const auto unused_end = connections_.begin() + unused_count_;
-  std::move(connections_.begin(), unused_end, std::back_inserter(unused));
-  connections_.erase(connections_.begin(), unused_end);
-  unused_count_ = connections_.size();
+  if (IsBusy() && ++busy_trim_count_ % kTrimsPerBusyRemoval != 0) return;
+  warm_.RemoveUnusedConnections(unused);
+  if (!IsBusy()) hot_ranges_.ClearRanges();
+  while (!IsBusy() && !warm_.connections.empty())
+    spare_.connections.push_back(warm_.PopConnection());
+  spare_.RemoveUnusedConnections(unused);
 }
 
 size_t ConnectionPool::CloseConnections() {
   size_t size_bytes = has_read_only_pool_ ? read_only_pool_->CloseConnections() : 0;
   ConnectionList closed;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
-  closed.swap(connections_);
+  for (ConnectionStack* stack : {&warm_, &spare_}) {
+    while (auto connection = stack->PopConnection()) closed.push_back(std::move(connection));
+  }
   if (last_writer_) closed.push_back(std::move(last_writer_));
-  unused_count_ = 0;
   for (const auto& connection : closed) size_bytes += connection->GetMemoryBytes();
   return size_bytes;
 }

@@ -57,6 +57,14 @@ class alignas(64) DatabaseCopy {
     if (time > last_use_time_.load(std::memory_order_relaxed) + 1ms) last_use_time_ = time;
   }
 
+  // With many awake databases, all of this has left the CPU's caches before the next read.
+  void PrefetchReadState() const {
+    PrefetchMemory(pages_.get(), sizeof(PageStore));
+    usage_meter_.PrefetchCounters();
+    connections_.PrefetchWarmConnection();
+    pages_->PrefetchVisibleSnapshot();
+  }
+
  protected:
   DatabaseCopy(const NodeContext& node, std::string name, const Manifest& manifest,
                std::shared_ptr<PageStore> pages)

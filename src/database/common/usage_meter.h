@@ -3,6 +3,7 @@
 #include <atomic>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "runtime/runtime.h"
 #include "storage/snapshot.h"
 #include "storage/usage.h"
@@ -26,6 +27,10 @@ class UsageMeter {
     add_amount(counters.pages_read, context.page_read_count);
     // The CPU clock is extrapolated between samples, so it can step back.
     add_amount(counters.cpu_time_ns, std::max(context.cpu_time, Duration::zero()) / 1ns);
+  }
+
+  void PrefetchCounters() const {
+    PrefetchMemory(&counters_[GetRuntime().GetWorkerIndex()], sizeof(WorkerCounters));
   }
 
   Usage SumCounters() const {

@@ -45,9 +45,9 @@ class PrimaryExecution final : public TransactionHost {
                              answer.response.results,
                              query_.result_sink ? &validating_sink : nullptr,
                              query_.request.is_read_only};
-    const uint64_t initial_read_bytes = primary_.GetPages().GetStoreUsage().store_read_bytes;
+    read_context_.handle_wait = [this] { HandlePageMiss(); };
     const Status executed =
-        IsRepeatable() ? ExecuteOptimistically(context) : ExecuteInOrder(context);
+        is_repeatable_ ? ExecuteOptimistically(context) : ExecuteInOrder(context);
     primary_.GetUsageMeter().RecordProgram(
         read_context_,
         context.state.total_change_count - query_.envelope.session.portable.total_change_count,
@@ -67,8 +67,7 @@ class PrimaryExecution final : public TransactionHost {
         .store_request_count = read_context_.request_count + primary_.TakeUnreportedGets(),
         .cross_region_round_count = primary_.HasRemoteHome() ? read_context_.round_count : 0,
         .cpu_time = read_context_.cpu_time,
-        .store_read_bytes =
-            primary_.GetPages().GetStoreUsage().store_read_bytes - initial_read_bytes};
+        .store_read_bytes = initial_read_bytes_ ? GetStoreReadBytes() - *initial_read_bytes_ : 0};
     return answer;
   }
 
@@ -160,9 +159,13 @@ class PrimaryExecution final : public TransactionHost {
            !query_.request.is_read_only;
   }
 
-  bool IsRepeatable() const { return IsUnboundWrite() && options_.prefetch_queued_writes; }
+  uint64_t GetStoreReadBytes() const {
+    return primary_.GetPages().GetStoreUsage().store_read_bytes;
+  }
 
   void HandlePageMiss() {
+    if (!initial_read_bytes_) initial_read_bytes_ = GetStoreReadBytes();
+    if (!is_repeatable_) return;
     if (optimistic_) {
       optimistic_->HandlePageMiss();
       read_context_.is_commit_unlikely = optimistic_->IsConflictLikely();
@@ -175,7 +178,6 @@ class PrimaryExecution final : public TransactionHost {
 
   Status ExecuteOptimistically(ExecutionContext& context) {
     optimistic_.emplace(primary_);
-    read_context_.handle_wait = [this] { HandlePageMiss(); };
     Status status = ExecuteInOrder(context);
     const bool has_conflict = optimistic_->HasConflict();
     optimistic_.reset();
@@ -218,6 +220,10 @@ class PrimaryExecution final : public TransactionHost {
     };
     ConnectionPool& pool = primary_.GetConnections().SelectPool(query_.request.is_read_only);
     std::unique_ptr<Connection>& connection = binding_.connection;
+    if (!connection && query_.envelope.is_stateless_read) {
+      ASSIGN_OR_RETURN(const auto outcome, pool.TryWarmRead(query_.request.program, context));
+      if (outcome == ConnectionPool::ReadOutcome::kFinished) return {};
+    }
     if (!connection) {
       ASSIGN_OR_RETURN(connection, has_started_unlocked_ ? pool.AcquireSpareConnection()
                                                          : pool.AcquireConnection(
@@ -304,6 +310,10 @@ class PrimaryExecution final : public TransactionHost {
   // Set during the first execution of a repeatable program.
   std::optional<OptimisticExecution> optimistic_;
   bool has_started_unlocked_ = false;
+  // As of the program's first wait for the store.
+  std::optional<uint64_t> initial_read_bytes_;
+  // Evaluated before the program has a connection.
+  const bool is_repeatable_ = IsUnboundWrite() && options_.prefetch_queued_writes;
   // The newest state whose pages the program could read.
   Lsn observed_lsn_ = 0;
   Lsn write_base_lsn_ = 0;
@@ -324,6 +334,7 @@ void CloseBindings(std::vector<SessionBinding> bindings) {
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> primary,
                                                   const ActiveQuery& query) {
+  primary->PrefetchReadState();
   SessionBinding binding{std::move(primary)};
   bool is_admitted = binding.primary->GetState() <= Primary::State::kQuiescing;
   if (!query.envelope.is_stateless_read) {

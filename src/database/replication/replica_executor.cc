@@ -5,6 +5,10 @@
 namespace wakedb {
 namespace {
 
+std::unexpected<Error> MakeMissError() {
+  return MakeError(ErrorCode::kUnavailable, "the replica has not cached the page");
+}
+
 constexpr size_t kMaxWarmingCount = 512;
 
 prometheus::Counter& RegisterForwardCounter(const std::string& reason) {
@@ -58,10 +62,6 @@ class CachedSnapshot final : public Snapshot {
   }
 
  private:
-  static std::unexpected<Error> MakeMissError() {
-    return MakeError(ErrorCode::kUnavailable, "the replica has not cached the page");
-  }
-
   const SnapshotRef snapshot_;
   bool may_fetch_ = false;
 };
@@ -94,6 +94,10 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snaps
       result_sink, request.is_read_only};
   const auto execute = [&](ExecutionContext& metered) -> Status {
     ConnectionPool& pool = replica.GetConnections().SelectPool(request.is_read_only);
+    ASSIGN_OR_RETURN(const auto outcome, pool.TryWarmRead(request.program, metered));
+    if (outcome == ConnectionPool::ReadOutcome::kFinished) return {};
+    // A read without `result_sink` may not fetch the page.
+    if (outcome == ConnectionPool::ReadOutcome::kMissed) return MakeMissError();
     ASSIGN_OR_RETURN(auto connection, pool.AcquireConnection());
     RETURN_IF_ERROR(connection->ExecuteProgram(request.program, metered));
     if (!connection->IsBoundToSession()) pool.ReleaseConnection(std::move(connection));
@@ -117,6 +121,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   static auto& cold_count = RegisterForwardCounter("cold");
   if (Status checked = replica->CheckTokenIsNotRevoked(query.request.token_issue_time); !checked)
     return std::make_optional<Result<QueryAnswer>>(std::unexpected(std::move(checked).error()));
+  replica->PrefetchReadState();
   replica->RecordUse(query.arrival_time);
   if (!replica->WaitUntilFreshEnough(query)) {
     stale_count.Increment();

@@ -59,7 +59,8 @@ enum : uint32_t {
   kMaxRequestedTreeCount = 8,
   kInputBufferBytes = 1024,
   // The parts of the memory that every statement uses, at the same addresses in all instances.
-  kHotRangeCount = 13,
+  kHotRangeCount = 14,
+  kMaxStatementRangeCount = 20,
   kMaxPageSlabCount = 64,
   // Added to each estimated child of an outline.
   kEstimatedPageOffset = 0x80000000,
@@ -116,6 +117,8 @@ struct SharedState {
   uint32_t is_in_transaction;
   // As of the last read of the main file: the page size less the reserved bytes.
   uint32_t usable_page_bytes;
+  // As of that read: whether SQLite was loading the schema or compiling a statement.
+  uint32_t is_compiling;
   // As of the last kGuestPrepare or kGuestStep.
   uint32_t column_count;
   uint32_t is_read_only;
@@ -129,7 +132,8 @@ struct SharedState {
   uint32_t parameter_count;
   uint32_t is_explain;
 
-  // Whether the main file's page cache may grow towards its capacity, rather than evict a page.
+  // Whether the main file's page cache may grow towards its capacity for any page. Otherwise it
+  // grows only for one that it has recently evicted.
   uint32_t may_grow_page_cache;
   // Whether the connection holds a write set. A page that it uses meanwhile may differ from the
   // file afterwards, because SQLite does not write the pages that it has freed.
@@ -139,6 +143,10 @@ struct SharedState {
   uint32_t has_changed_pages;
   uint32_t common_page_count;
   uint32_t changed_page_count;
+
+  // What the last statement has used besides the hot ranges. Only for prefetching.
+  uint32_t statement_range_count;
+  struct GuestRange statement_ranges[kMaxStatementRangeCount];
 
   // Holds small arguments, which then need no allocation.
   uint64_t input_buffer[kInputBufferBytes / sizeof(uint64_t)];

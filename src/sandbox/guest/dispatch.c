@@ -62,15 +62,14 @@ static void OpenDatabase(void) {
 }
 
 static void PublishHotRanges(void) {
-  enum { kHotStackBytes = 768, kAllocatorStateBytes = 576 };
-  // The C library is linked last, so the state of malloc() precedes this address.
-  extern char __data_end;  // NOLINT(bugprone-reserved-identifier)
+  enum { kHotStackBytes = 768, kSmallTypeCount = 128 };
   Btree* const tree = database->aDb[0].pBt;
   Pager* const pager = tree->pBt->pPager;
 #define RANGE_OF(object) {(uintptr_t)&(object), sizeof(typeof(object))}
   const struct GuestRange ranges[kHotRangeCount] = {
       {(uintptr_t)__builtin_frame_address(0) - kHotStackBytes, kHotStackBytes + 256},
-      {(uintptr_t)&__data_end - kAllocatorStateBytes, kAllocatorStateBytes},
+      GetAllocatorRange(),
+      {(uintptr_t)sqlite3SmallTypeSizes, kSmallTypeCount},
       RANGE_OF(database),
       RANGE_OF(*database),
       RANGE_OF(running_statement),

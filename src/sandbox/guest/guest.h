@@ -22,9 +22,16 @@ int64_t CallHost(enum HostCall call, uint32_t first, uint32_t second, uint32_t t
 int NativeCompareMemory(const void* left, const void* right, size_t size_bytes);
 void NativePrefetchMemory(const void* address, size_t size_bytes);
 
+// Also lets the host prefetch the range before the next statement.
+void PrefetchStatementRange(const void* address, size_t size_bytes);
+
 void ConfigureAllocator(void);
 void ConfigurePageCache(void);
+struct GuestRange GetAllocatorRange(void);
 struct GuestRange GetMainCacheRange(void);
+// These start loading what the next statement probably uses into the CPU's caches.
+void PrefetchFreeBlocks(void);
+void PrefetchMainCache(void);
 // Loads the pinned pages from the original instance, and later each other page at its first fetch.
 void EnterClone(void);
 

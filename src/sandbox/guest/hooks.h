@@ -42,12 +42,12 @@ static inline int IgnoreSpeculativeError(int code) { return IsSpeculating() ? 0 
   })
 
 // SQLite marks a page as initialized even if `check` fails, so it would report the corruption only
-// when the page enters its cache.
-#define RECORD_PAGE_CHECK(page, check)        \
-  ({                                          \
-    const int check_code = (check);           \
-    (page)->isInit = check_code == SQLITE_OK; \
-    check_code;                               \
+// when the page enters its cache. Speculation needs no check, because its clone is discarded.
+#define RECORD_PAGE_CHECK(page, check)                            \
+  ({                                                              \
+    const int check_code = IsSpeculating() ? SQLITE_OK : (check); \
+    (page)->isInit = check_code == SQLITE_OK;                     \
+    check_code;                                                   \
   })
 
 // Reads at most `count` leaves of an FTS5 segment after that of `iterator`, ignoring errors.

@@ -43,6 +43,7 @@ DEFINE_IMPORT u32 w2c_env_NativeCompareMemory(struct w2c_env* env, u32 left, u32
 
 DEFINE_IMPORT void w2c_env_NativePrefetchMemory(struct w2c_env* env, u32 address, u32 size) {
   const u8* const data = env->module.w2c_memory.data;
+  size += address % 64;
   for (u32 offset = 0; offset < size; offset += 64) __builtin_prefetch(data + (address + offset));
 }
 

@@ -20,6 +20,9 @@ enum {
   // Later fetches of a transaction mostly repeat, as in a join, so they are not prefetched.
   kPrefetchedPageBytes = 4096,
   kPrefetchedPagesPerTransaction = 64,
+  kEvictionHistoryCount = 1024,
+  kMaxPrefetchedEntryCount = 256,
+  kFileHeaderBytes = 100,
   // For all caches together. It spares temporary B-trees and changed pages most of their spills.
   kMaxExtensionBytes = 16 << 20,
 };
@@ -69,6 +72,8 @@ typedef struct sqlite3_pcache {
   Pgno max_page_number;
   // Fetches since that of page 1.
   uint32_t fetch_count;
+  // Its address at the last fetch. Only for prefetching.
+  const CachedPage* first_page;
   // Only the main cache has slabs. It uses malloc() for the pages that exceed them.
   size_t slab_count;
   CachedPage* free_slab_pages;
@@ -80,6 +85,8 @@ static size_t extension_bytes;
 // That of the main file, which SQLite creates first and replaces when the page size changes.
 static PageCache* main_cache;
 static bool is_clone;
+// Pages that the main cache has recently evicted below its capacity, each at its hash.
+static Pgno evicted_pages[kEvictionHistoryCount];
 
 static bool CanEvict(const PageCache* cache) {
   return cache->is_purgeable && cache->pinned_count < cache->page_count;
@@ -240,6 +247,7 @@ static CachedPage* FindPage(PageCache* cache, Pgno page_number) {
   entry->is_referenced = true;
   if (entry->is_pinned) return page;
   LoadPageIfAbsent(cache, entry);
+  if (page_number == 1) cache->first_page = page;
   if (page_number != 1 && cache->fetch_count <= kPrefetchedPagesPerTransaction)
     NativePrefetchMemory(page, cache->image_offset + MIN(cache->page_size, kPrefetchedPageBytes));
   ++cache->pinned_count;
@@ -247,11 +255,12 @@ static CachedPage* FindPage(PageCache* cache, Pgno page_number) {
   return page;
 }
 
-static bool AdmitGrowth(PageCache* cache) {
+static bool AdmitGrowth(PageCache* cache, Pgno page_number) {
   if (cache->page_count >= cache->capacity) return false;
   if (cache != main_cache || cache->page_count < cache->growth_limit + 2 * cache->pinned_count)
     return true;
-  if (!shared_state.may_grow_page_cache || IsSpeculating()) return false;
+  const bool was_evicted = evicted_pages[page_number % kEvictionHistoryCount] == page_number;
+  if (!(shared_state.may_grow_page_cache || was_evicted) || IsSpeculating()) return false;
   ++cache->growth_limit;
   return true;
 }
@@ -260,7 +269,10 @@ static bool AdmitGrowth(PageCache* cache) {
 static CachedPage* CreatePage(PageCache* cache, Pgno page_number, bool is_required) {
   if (!is_required && cache->pinned_count >= cache->capacity * 9 / 10) return NULL;
   if (2 * cache->page_count >= cache->entry_count && !GrowEntries(cache)) return NULL;
-  PageEntry entry = CanEvict(cache) && !AdmitGrowth(cache) ? EvictPage(cache) : (PageEntry){};
+  PageEntry entry =
+      CanEvict(cache) && !AdmitGrowth(cache, page_number) ? EvictPage(cache) : (PageEntry){};
+  if (cache == main_cache && entry.page_number != 0)
+    evicted_pages[entry.page_number % kEvictionHistoryCount] = entry.page_number;
   if (entry.address == 0 || IsAbsentFromClone(entry)) entry = AllocatePage(cache);
   CachedPage* const page = GetPage(entry);
   if (page == NULL) return NULL;
@@ -385,6 +397,17 @@ void EnterClone(void) {
   for (size_t index = 0; main_cache != NULL && index < main_cache->entry_count; ++index) {
     PageEntry* const entry = &main_cache->entries[index];
     if (entry->is_pinned) LoadPageIfAbsent(main_cache, entry);
+  }
+}
+
+void PrefetchMainCache(void) {
+  const PageCache* const cache = main_cache;
+  if (cache == NULL) return;
+  PrefetchStatementRange(cache->first_page, cache->image_offset + kFileHeaderBytes);
+  if (cache->entry_count <= kMaxPrefetchedEntryCount) {
+    PrefetchStatementRange(cache->entries, cache->entry_count * sizeof(PageEntry));
+  } else {
+    PrefetchStatementRange(&cache->entries[GetHomeIndex(cache, 1)], sizeof(PageEntry));
   }
 }
 

@@ -72,12 +72,25 @@ static int BindValue(sqlite3_stmt* statement, int number, struct GuestValue valu
   }
 }
 
+void PrefetchStatementRange(const void* address, size_t size_bytes) {
+  const struct GuestRange range = {(uintptr_t)address, MIN(size_bytes, kMaxPrefetchedBytes)};
+  NativePrefetchMemory(address, range.size_bytes);
+  if (shared_state.statement_range_count < kMaxStatementRangeCount)
+    shared_state.statement_ranges[shared_state.statement_range_count++] = range;
+}
+
 int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count) {
   // With many awake databases, a statement has left the CPU's caches before it runs again.
   const Vdbe* const machine = (Vdbe*)statement;
-  NativePrefetchMemory(database, sizeof(*database));
-  NativePrefetchMemory(machine->aOp, MIN(machine->nOp * sizeof(Op), kMaxPrefetchedBytes));
-  NativePrefetchMemory(machine->aMem, MIN(machine->nMem * sizeof(Mem), kMaxPrefetchedBytes));
+  shared_state.statement_range_count = 0;
+  PrefetchStatementRange(machine, sizeof(*machine));
+  PrefetchStatementRange(machine->aVar, machine->nVar * sizeof(Mem));
+  PrefetchMainCache();
+  PrefetchStatementRange(machine->aOp, machine->nOp * sizeof(Op));
+  PrefetchStatementRange(machine->aMem, machine->nMem * sizeof(Mem));
+  PrefetchStatementRange((void*)machine->apCsr, sizeof(void*));
+  PrefetchStatementRange(row_values, machine->nResColumn * sizeof(*row_values));
+  PrefetchFreeBlocks();
   int code = SQLITE_OK;
   for (uint32_t index = 0; index < count && code == SQLITE_OK; ++index)
     code = BindValue(statement, (int)index + 1, values[index]);

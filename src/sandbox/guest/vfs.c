@@ -20,6 +20,7 @@ static int CloseFile(sqlite3_file* file) { return (int)CallFile(kHostCloseFile, 
 static int ReadFile(sqlite3_file* file, void* buffer, int size_bytes, sqlite3_int64 offset) {
   const Btree* const tree = database == NULL ? NULL : database->aDb[0].pBt;
   if (tree != NULL) shared_state.usable_page_bytes = tree->pBt->usableSize;
+  shared_state.is_compiling = tree == NULL || database->pParse != NULL || database->init.busy;
   const int code = (int)CallFile(kHostReadFile, file, buffer, size_bytes, offset);
   if (IsSpeculating() && ((HostFile*)file)->number == kMainFile)
     RecordSpeculativeRead(offset, code);

@@ -48,6 +48,12 @@ class Runahead::PassScheduler {
   explicit PassScheduler(Runahead& runahead)
       : runahead_(runahead), statement_(runahead.statement_) {}
 
+  bool RunSinglePass(PageNumber page_number, const PassConnection& connection,
+                     ReadContext& context) {
+    history_.requested_pages.insert(page_number);
+    return RunPass(page_number, connection, context);
+  }
+
   // A scan that never waits must request its next window before it reaches the end of this one.
   void HandleHit(PageNumber page_number, const PassConnection& connection, ReadContext& context) {
     if (page_number == window_marker_) RunPass(page_number, connection, context);
@@ -220,6 +226,12 @@ bool Runahead::ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot)
          statement_.miss_count > profile->serial_miss_count ||
          program_->step_index + 1 < program_->program->steps.size() ||
          snapshot.FindPageOutline(page_number);
+}
+
+bool Runahead::PrefetchAfterMiss(PageNumber page_number, const Snapshot& snapshot,
+                                 ReadContext& context) {
+  return PassScheduler(*this).RunSinglePass(
+      page_number, {host_, governor_, statements_, snapshot, /*write_set=*/nullptr}, context);
 }
 
 Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snapshot,

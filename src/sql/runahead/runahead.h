@@ -27,6 +27,8 @@ class Runahead {
   // Reads a page that `write_set`, which may be null, does not contain.
   Result<PageRef> ReadPage(PageNumber page_number, const Snapshot& snapshot, WriteSet* write_set,
                            ReadContext& context);
+  // Runs one pass for a read that does not wait for its page. Returns whether it found other pages.
+  bool PrefetchAfterMiss(PageNumber page_number, const Snapshot& snapshot, ReadContext& context);
 
  private:
   class PassScheduler;

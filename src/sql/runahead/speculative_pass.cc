@@ -304,6 +304,8 @@ class SpeculativeHost final : public GuestHost {
 PassResult RunSpeculativePass(const PassConnection& connection, PageNumber page_number,
                               const RemainingProgram& program, const PassOptions& options,
                               PassHistory& history, NewPageHandler handle_new_pages) {
+  // A pass that yielded at once would make the thread's next pass use another memory.
+  connection.governor.YieldIfDue();
   return SpeculativeHost(connection, page_number, options, history, handle_new_pages)
       .RunPass(program);
 }
