@@ -13,6 +13,7 @@
 #define EMPTY 0
 #define SEGMENT 1
 #define SEAL 2
+#define COPY 3 /* Only in a reader: a summary slot's copy of a segment, without its repeated records. */
 
 /* The store. */
 byte stored[STORED_COUNT];
@@ -46,7 +47,8 @@ hidden byte held_records;
 #define ListRecords(slots) \
   held_records = 0; \
   for (cursor : 0 .. SLOT_COUNT - 1) { \
-    held_records = held_records | (slots[cursor] == SEGMENT -> slot_records[cursor] : 0) \
+    held_records = held_records | (slots[cursor] == SEGMENT -> slot_records[cursor] : 0) | \
+                   (slots[cursor] == COPY) << cursor \
   }
 
 /* Raises `lsn` over the consecutive records of `database` in `slots`. */

@@ -92,6 +92,13 @@ scan: /* T1 and T2: GETs and seals take effect in any order. */
          slot = 0
        };
        goto scan_again
+    :: d_step { /* T3. The last slot is the summary slot. */
+         seen[slot] == EMPTY && slot < SLOT_COUNT - 1 && seen[SLOT_COUNT - 1] == SEGMENT &&
+             (slot < slot_watermark[SLOT_COUNT - 1] || NO_T3_CONFIRMED_COPY);
+         seen[slot] = (slot_records[slot] == 1 << slot -> SEGMENT : COPY);
+         slot = 0
+       };
+       goto scan_again
     :: slot == end_slot ->
        do
        :: slot < STORED_COUNT && seen[slot] != EMPTY -> slot++
@@ -136,7 +143,8 @@ scan: /* T1 and T2: GETs and seals take effect in any order. */
     timed_end_slot = 0;
     for (slot : seen_mark .. end_slot - 1) {
       if
-      :: seen[slot] != SEGMENT && !IS_REPEATED(slot) -> assert(revealing_slot != 0); goto report_damage
+      :: seen[slot] != SEGMENT && seen[slot] != COPY && !IS_REPEATED(slot) ->
+         assert(revealing_slot != 0); goto report_damage
       :: else
       fi
     };
