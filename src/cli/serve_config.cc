@@ -213,10 +213,10 @@ Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
   return buckets;
 }
 
-// A cancelled GET costs a new connection. A TLS handshake takes as much CPU time as receiving
-// 4 MiB, so only a large saving of bandwidth justifies it (journal/s3-review.md).
+// A cancelled GET costs a new connection. A TLS handshake takes more CPU time than discarding the
+// rest of a wake pack (journal/wake-cost.md).
 Status ResolveMinCancelledBytes(ServeConfig& config, const BucketConfig& buckets) {
-  constexpr size_t kMinCancelledTlsBytes = 1 * kMiB;
+  constexpr size_t kMinCancelledTlsBytes = 4 * kMiB;
   size_t& min_bytes = config.scheduler.min_cancelled_get_bytes;
   if (min_bytes != 0) return {};
   const auto entry = buckets.buckets_by_region.find(config.node.region);

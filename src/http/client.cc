@@ -96,6 +96,10 @@ class ClientExchange {
     has_response_head_ = true;
     HttpResponse response{head.status, HttpHeaders(head.headers.begin(), head.headers.end())};
     if (request_.method == "HEAD" || !CanStatusHaveBody(head.status)) return response;
+    if (head.status < 300 && !AcceptsBody()) {
+      RETURN_IF_ERROR(DiscardBody());
+      return response;
+    }
     RETURN_IF_ERROR(request_.response_sink && head.status < 300
                         ? CopyBodyToSink()
                         : ReadBody(response.body, max_response_bytes));
@@ -118,6 +122,21 @@ class ClientExchange {
       rest = rest.subspan(read_size.value_or(0));
     }
     return {};
+  }
+
+  bool AcceptsBody() const {
+    const std::optional<uint64_t> size = reader_.GetRemainingBodySize();
+    return !size || request_.progress == nullptr || !request_.progress->accept_body ||
+           request_.progress->accept_body(*size);
+  }
+
+  Status DiscardBody() {
+    const auto buffer = std::make_unique_for_overwrite<char[]>(kStreamBufferSize);
+    while (true) {
+      ASSIGN_OR_RETURN(const size_t size,
+                       reader_.ReadBodyChunk({buffer.get(), kStreamBufferSize}, deadline_));
+      if (size == 0) return {};
+    }
   }
 
   Status CopyBodyToSink() {

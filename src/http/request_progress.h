@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/time.h"
 
 namespace wakedb {
@@ -9,6 +11,9 @@ struct RequestProgress {
   bool is_waiting_for_connection = false;
   // The total duration of the waits that have ended.
   Duration connection_wait{};
+  // If set, it is called when a successful response of known size starts. If it returns false, the
+  // body is received without being stored, and the caller must ignore the response.
+  std::function<bool(uint64_t body_bytes)> accept_body;
 };
 
 }  // namespace wakedb

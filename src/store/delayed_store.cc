@@ -49,6 +49,8 @@ class DelayedStore final : public ObjectStore {
                        key);
     }
     if (context.deadline != kNoDeadline) context.deadline -= one_way_delay_;
+    // The backend would report the first byte before it has arrived here.
+    if (context.progress != nullptr) context.progress->accept_body = nullptr;
     SleepFor(one_way_delay_);
     Result<T> result = (*backend_.*method)(key, arguments..., context);
     SleepFor(one_way_delay_);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "store/scale_duration.h"
 
 namespace wakedb {
 namespace {
@@ -15,7 +16,12 @@ constexpr Duration kInitialDelay = 250ms;
 // Latency below this is mostly CPU time, which a hedge only adds to.
 constexpr Duration kMinDelay = 5ms;
 constexpr double kMinDeferredQuantile = 0.75;
-constexpr double kMinCongestedQuantile = 0.9;
+// A delayed hedge hardly changes the mean latency, so it only needs to cover stragglers.
+constexpr double kMinStragglerQuantile = 0.9;
+// A transfer is slow if it takes this many times as long as the recent ones.
+constexpr double kSlowTransferFactor = 2;
+constexpr double kInitialSecondsPerByte = 1 / 50e6;
+constexpr double kTransferSmoothingFactor = 1.0 / 32;
 constexpr size_t kSamplesPerUpdate = 16;
 // The budget exceeds the expected hedge rate by this factor.
 constexpr double kBudgetMargin = 1.2;
@@ -38,18 +44,36 @@ Duration EstimateQuantile(std::span<const HedgePolicy::Sample> sorted_samples, d
   return sorted_samples.back().latency;
 }
 
+std::array<std::vector<double>, kHedgeScheduleCount> BuildSchedules(
+    std::span<const double> early_quantiles, std::vector<double> late_quantiles) {
+  using enum HedgeSchedule;
+  std::array<std::vector<double>, kHedgeScheduleCount> schedules;
+  const auto add_hedge = [&](HedgeSchedule schedule, double quantile) {
+    schedules[std::to_underlying(schedule)].push_back(quantile);
+  };
+  schedules[std::to_underlying(kLate)] = std::move(late_quantiles);
+  if (early_quantiles.empty()) return schedules;
+  add_hedge(kCongested, std::max(early_quantiles.front(), kMinStragglerQuantile));
+  for (const double quantile : early_quantiles) {
+    add_hedge(kEarly, quantile);
+    add_hedge(kDeferred, std::lerp(kMinDeferredQuantile, 1.0, quantile));
+    const bool follows_immediate_hedge = quantile > 0 && early_quantiles.front() == 0;
+    for (const HedgeSchedule schedule : {kNarrowRound, kCostly}) {
+      add_hedge(schedule,
+                follows_immediate_hedge ? std::max(quantile, kMinStragglerQuantile) : quantile);
+    }
+    if (quantile == 0) add_hedge(kNarrowRound, 0);
+  }
+  return schedules;
+}
+
 }  // namespace
 
-HedgePolicy::HedgePolicy(std::vector<double> early_quantiles, std::vector<double> late_quantiles,
-                         uint64_t max_size_bytes)
-    : quantiles_{std::move(early_quantiles), {}, std::move(late_quantiles)},
-      max_size_bytes_(max_size_bytes) {
-  for (const double quantile : quantiles_.front()) {
-    quantiles_[std::to_underlying(HedgeSchedule::kDeferred)].push_back(
-        std::lerp(kMinDeferredQuantile, 1.0, quantile));
-  }
-  if (!quantiles_.front().empty())
-    quantiles_.back().push_back(std::max(quantiles_.front().front(), kMinCongestedQuantile));
+HedgePolicy::HedgePolicy(const std::vector<double>& early_quantiles,
+                         std::vector<double> late_quantiles, uint64_t max_size_bytes)
+    : quantiles_(BuildSchedules(early_quantiles, std::move(late_quantiles))),
+      max_size_bytes_(max_size_bytes),
+      seconds_per_byte_(kInitialSecondsPerByte) {
   SizeClass initial_class;
   for (size_t index = 0; index < kHedgeScheduleCount; ++index) {
     HedgeDelays& delays = initial_class.hedge_delays[index];
@@ -73,6 +97,10 @@ HedgeDelays HedgePolicy::PlanHedges(std::optional<uint64_t> size_bytes, HedgeSch
   return size_class->hedge_delays[std::to_underlying(schedule)];
 }
 
+Duration HedgePolicy::GetMaxTransferTime(uint64_t body_bytes) const {
+  return kMinDelay + ScaleDuration(1s, kSlowTransferFactor * seconds_per_byte_ * body_bytes);
+}
+
 bool HedgePolicy::TryChargeHedge(const std::function<bool()>& acquire_permit) {
   const std::lock_guard lock(mutex_);
   if (budget_ < 1 || !acquire_permit()) return false;
@@ -84,6 +112,10 @@ void HedgePolicy::RecordSample(std::optional<uint64_t> size_bytes, Sample sample
   SizeClass* size_class = FindSizeClass(size_bytes);
   if (size_class == nullptr) return;
   std::unique_lock lock(mutex_);
+  if (sample.seconds_per_byte > 0) {
+    seconds_per_byte_ = std::lerp(seconds_per_byte_.load(), double{sample.seconds_per_byte},
+                                  kTransferSmoothingFactor);
+  }
   size_class->samples[size_class->sample_count++ % size_class->samples.size()] = sample;
   if (size_class->sample_count % kSamplesPerUpdate != 0) return;
   auto samples = size_class->samples;

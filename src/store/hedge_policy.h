@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <functional>
 #include <mutex>
@@ -13,11 +14,13 @@ namespace wakedb {
 
 enum class HedgeSchedule : uint8_t {
   kEarly,
-  kDeferred,  // As many hedges as kEarly, but only for the slowest 25% of the requests.
+  kDeferred,     // As many hedges as kEarly, but only for the slowest 25% of the requests.
+  kNarrowRound,  // Twice the immediate hedges of kEarly, and its others only for stragglers.
+  kCostly,       // The immediate hedges of kEarly, and its others only for stragglers.
   kLate,
   kCongested,  // At most one hedge, for the slowest tenth of the requests.
 };
-inline constexpr size_t kHedgeScheduleCount = 4;
+inline constexpr size_t kHedgeScheduleCount = 6;
 
 using HedgeDelays = boost::container::small_vector<Duration, 3>;
 
@@ -26,19 +29,24 @@ using HedgeDelays = boost::container::small_vector<Duration, 3>;
 class HedgePolicy {
  public:
   struct Sample {
+    // For a large body, the time to its first byte.
     Duration latency;
     // The attempt would have taken longer than `latency`.
     bool is_cancelled = false;
+    // Of the complete transfer of a large body, or 0.
+    float seconds_per_byte = 0;
 
     auto operator<=>(const Sample&) const = default;
   };
 
   // Requests above `max_size_bytes` are not hedged. The quantiles are as in StoreSchedulerOptions.
-  HedgePolicy(std::vector<double> early_quantiles, std::vector<double> late_quantiles,
+  HedgePolicy(const std::vector<double>& early_quantiles, std::vector<double> late_quantiles,
               uint64_t max_size_bytes);
 
   // Adds one request's share to the budget, and returns the ages at which to hedge that request.
   HedgeDelays PlanHedges(std::optional<uint64_t> size_bytes, HedgeSchedule schedule);
+  // A transfer that takes longer than this from its first byte is unusually slow.
+  Duration GetMaxTransferTime(uint64_t body_bytes) const;
   // Charges one hedge if the budget covers it and `acquire_permit` then succeeds. The budget stops
   // a sudden rise in latency from multiplying the load before the quantiles follow it.
   bool TryChargeHedge(const std::function<bool()>& acquire_permit);
@@ -60,6 +68,9 @@ class HedgePolicy {
   const uint64_t max_size_bytes_;
   std::array<double, kHedgeScheduleCount> budget_per_request_{};
   double max_budget_ = 0;
+
+  // A moving average. Written under `mutex_`.
+  std::atomic<double> seconds_per_byte_;
 
   std::mutex mutex_;
   std::vector<SizeClass> size_classes_;

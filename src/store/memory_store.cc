@@ -123,6 +123,8 @@ class MemoryStoreImpl final : public MemoryStore,
     bool has_outage = false;
   };
 
+  using BodySize = Future<std::optional<uint64_t>>;
+
   // The atomic step of a request. It runs with `mutex_` held and may outlive the caller.
   template <typename T>
   using Effect = std::function<Result<T>()>;
@@ -136,15 +138,25 @@ class MemoryStoreImpl final : public MemoryStore,
         ComputeRequestIdentity(fmt::to_string(fmt::ptr(&GetRuntime())), request.operation,
                                request.key, fmt::format("{}+{}", range.offset, range.size));
     const auto reply = std::make_shared<Future<Result<T>>>();
+    // Has a value once a successful GET has its first byte, and otherwise with the reply.
+    const auto body_size =
+        context.progress && context.progress->accept_body ? std::make_shared<BodySize>() : nullptr;
+    const auto send_reply = [reply, body_size](Result<T> result) {
+      reply->SetValue(std::move(result));
+      if (body_size) body_size->SetValue(std::nullopt);
+    };
     runtime_.SpawnFiber(
         GetRuntime().GetWorkerIndex() % runtime_.GetWorkerCount(),
-        [self = shared_from_this(), request, identity, reply, effect = std::move(effect),
-         stop_token = context.stop_token] {
-          reply->SetValue(self->ServeRequest(request, identity, effect, stop_token));
+        [self = shared_from_this(), request, identity, send_reply, body_size,
+         effect = std::move(effect), stop_token = context.stop_token] {
+          send_reply(self->ServeRequest(request, identity, effect, stop_token, body_size.get()));
         });
-    const std::stop_callback fail_on_stop(context.stop_token, [&] {
-      reply->SetValue(MakeFaultError(request, StoreFault::kReplyLost));
-    });
+    const std::stop_callback fail_on_stop(
+        context.stop_token, [&] { send_reply(MakeFaultError(request, StoreFault::kReplyLost)); });
+    if (const auto* size = body_size ? body_size->WaitForValue(context.deadline) : nullptr;
+        size && *size) {
+      context.progress->accept_body(**size);
+    }
     if (Result<T>* result = reply->WaitForValue(context.deadline)) return std::move(*result);
     return MakeStoreError(
         IsWrite(request.operation) ? ErrorCode::kOutcomeUnknown : ErrorCode::kTimeout,
@@ -153,7 +165,8 @@ class MemoryStoreImpl final : public MemoryStore,
 
   template <typename T>
   Result<T> ServeRequest(const InterceptedRequest& request, uint64_t identity,
-                         const Effect<T>& effect, const std::stop_token& stop_token) {
+                         const Effect<T>& effect, const std::stop_token& stop_token,
+                         BodySize* body_size) {
     const auto [profile, interceptor, has_outage] = RecordArrival(request);
     if (has_outage) {
       SleepFor(1ms);
@@ -181,6 +194,7 @@ class MemoryStoreImpl final : public MemoryStore,
           const std::lock_guard lock(mutex_);
           statistics_.get_bytes -= size_bytes;  // Cancelled before its first byte.
         }
+        if (body_size != nullptr && result) body_size->SetValue(size_bytes);
         SleepFor(profile->GetTransferTime(request.operation, size_bytes));
       }
       if (behavior.fault == StoreFault::kNone) return result;

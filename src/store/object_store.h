@@ -50,8 +50,10 @@ struct StoreContext {
   // Least time before each hedge. In a burst that is limited by CPU, early hedges only add to it.
   Duration min_hedge_interval{};
   // Whether the caller waits for many requests at once. Early hedges of them all shorten its wait
-  // least per CPU time, so only these stop while the workers are saturated.
+  // least per CPU time, so these and large ones stop while the workers are saturated.
   bool is_in_wide_round = false;
+  // Whether the caller waits for very few requests, so that each hedge shortens its wait most.
+  bool is_in_narrow_round = false;
   // A read of a database that has been awake for a while. It is hedged later and less often.
   bool is_steady_state = false;
   // One of many requests that a timer or a suspicion starts. It waits behind others for a

@@ -64,10 +64,21 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr Duration kUnknownSizeTimeout = 5s;
   static constexpr double kMinBytesPerSecond = 5e6;
   static constexpr Duration kMinHedgePostponement = 5ms;
+  // A GET of this size is hedged by the time to its first byte, and stores only one body at a time.
+  static constexpr uint64_t kMinLargeBodyBytes = 128 * kKiB;
 
   struct Completion {
     Result<T> result;
     bool is_read_back = false;
+    bool is_discarded = false;
+  };
+
+  // The large body of one attempt.
+  struct Transfer {
+    TimePoint start_time;
+    // 0 if no such body has started.
+    uint64_t size_bytes = 0;
+    bool is_discarded = false;
   };
 
   Result<T> RetryUntilDecided() {
@@ -96,9 +107,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     const TimePoint start_time = GetTime();
     HedgeDelays hedge_delays;
     if (plan_.hedge_policy) {
+      const bool is_costly =
+          plan_.context.is_in_wide_round || plan_.size_bytes >= kMinLargeBodyBytes;
       const bool is_congested =
-          !IsCommit() && plan_.limiter->WasRecentlyCongested(permit.partition_index,
-                                                             plan_.context.is_in_wide_round);
+          !IsCommit() && plan_.limiter->WasRecentlyCongested(permit.partition_index, is_costly);
       hedge_delays = plan_.hedge_policy->PlanHedges(
           plan_.size_bytes, is_congested ? HedgeSchedule::kCongested : plan_.hedge_schedule);
     }
@@ -112,8 +124,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     while (pending_count_ > 0) {
       const auto get_hedge_time = [&] {
         if (hedge_index >= hedge_delays.size()) return kNoDeadline;
-        return std::max(start_time + first_progress_.connection_wait + hedge_delays[hedge_index],
-                        min_hedge_time);
+        return std::max({start_time + first_progress_.connection_wait + hedge_delays[hedge_index],
+                         min_hedge_time, transfer_due_time_});
       };
       std::optional<Completion> completion =
           WaitForCompletion(std::min(get_hedge_time(), plan_.context.deadline));
@@ -137,6 +149,11 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       Result<T>& result = completion->result;
       if (result) return std::move(result);
       if (completion->is_read_back) continue;
+      if (completion->is_discarded) {
+        // If the other transfer turns out to be slow, it still needs a hedge.
+        if (hedge_index > 0 && hedge_index == hedge_delays.size()) --hedge_index;
+        if (error) continue;
+      }
 
       const bool is_transient = IsTransient(result.error());
       has_undecided_attempt_ |= is_transient;
@@ -179,7 +196,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     SpawnFiber([self = this->shared_from_this(), permit, is_first] {
       RequestProgress hedge_progress;
       self->PostCompletion(
-          {self->SendAttempt(permit, is_first ? self->first_progress_ : hedge_progress)});
+          self->SendAttempt(permit, is_first ? self->first_progress_ : hedge_progress));
     });
   }
 
@@ -191,7 +208,17 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     });
   }
 
-  Result<T> SendAttempt(const AttemptPermit& permit, RequestProgress& progress) {
+  // Returns whether to store the body.
+  bool StartTransfer(uint64_t body_bytes, Transfer& transfer) {
+    if (body_bytes < kMinLargeBodyBytes) return true;
+    const TimePoint now = GetTime();
+    transfer = {now, body_bytes, now < transfer_due_time_};
+    if (transfer.is_discarded) return false;
+    transfer_due_time_ = now + plan_.hedge_policy->GetMaxTransferTime(body_bytes);
+    return true;
+  }
+
+  Completion SendAttempt(const AttemptPermit& permit, RequestProgress& progress) {
     const TimePoint start_time = GetTime();
     StoreContext context = plan_.context;
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
@@ -199,15 +226,29 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     context.deadline = start_time + attempt_timeout_;
     context.progress = &progress;
     context.stop_token = stop_source_.get_token();
+    Transfer transfer;
+    if (plan_.hedge_policy && !IsWrite(plan_.operation) && plan_.size_bytes >= kMinLargeBodyBytes) {
+      progress.accept_body = [&](uint64_t body_bytes) {
+        return StartTransfer(body_bytes, transfer);
+      };
+    }
     Result<T> result = plan_.send_attempt(plan_.key, context);
+    if (transfer.is_discarded) {
+      result = MakeStoreError(ErrorCode::kUnavailable, plan_.operation, plan_.key,
+                              "another attempt was receiving the body");
+    } else if (!result && transfer.size_bytes > 0) {
+      transfer_due_time_ = TimePoint::min();
+    }
     const bool is_cancelled = !result && stop_source_.stop_requested();
     const Duration latency = (is_cancelled ? stop_time_ : GetTime()) - start_time;
     // A link that is slower than assumed must still complete the request eventually.
     attempt_timeout_ = std::max(attempt_timeout_, 2 * latency);
 
-    const StoreOutcome outcome = is_cancelled ? StoreOutcome::kCancelled : GetOutcome(result);
+    const StoreOutcome outcome =
+        is_cancelled || transfer.is_discarded ? StoreOutcome::kCancelled : GetOutcome(result);
     size_t size_bytes = plan_.size_bytes.value_or(0);
     if constexpr (std::is_same_v<T, StoredObject>) size_bytes = result ? result->bytes.size() : 0;
+    if (transfer.is_discarded && !is_cancelled) size_bytes = transfer.size_bytes;
     // A write that times out fails with kOutcomeUnknown.
     const bool has_timed_out =
         outcome == StoreOutcome::kError && start_time + latency >= context.deadline;
@@ -216,12 +257,20 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         has_timed_out ? latency : latency - std::min(latency, progress.connection_wait);
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome,
                                           store_latency, size_bytes, scheduling_delay_});
-    if (plan_.hedge_policy && (IsDecided(outcome) || is_cancelled)) {
+    if (transfer.size_bytes > 0) {
+      plan_.hedge_policy->RecordSample(
+          plan_.size_bytes,
+          {.latency = transfer.start_time - start_time - progress.connection_wait,
+           .seconds_per_byte = result
+                                   ? static_cast<float>(ToSeconds(GetTime() - transfer.start_time) /
+                                                        transfer.size_bytes)
+                                   : 0});
+    } else if (plan_.hedge_policy && (IsDecided(outcome) || is_cancelled)) {
       plan_.hedge_policy->RecordSample(plan_.size_bytes, {store_latency, is_cancelled});
     }
     metrics_.attempts[std::to_underlying(outcome)]->Increment();
     metrics_.bytes->Increment(size_bytes);
-    return result;
+    return {.result = std::move(result), .is_discarded = transfer.is_discarded};
   }
 
   void PostCompletion(Completion completion) {
@@ -265,6 +314,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   Duration scheduling_delay_{};
   // Of the latest attempt that was no hedge.
   RequestProgress first_progress_;
+  // Until then an attempt is receiving a large body, so no hedge is sent and no other body stored.
+  TimePoint transfer_due_time_ = TimePoint::min();
   std::stop_source stop_source_;
   TimePoint stop_time_;
 

@@ -1,5 +1,6 @@
 #include "store/scheduled_store.h"
 
+#include "store/byte_rate_meter.h"
 #include "store/scheduled_request.h"
 
 namespace wakedb {
@@ -9,11 +10,19 @@ namespace {
 constexpr uint64_t kMaxHedgedGetBytes = 4 * kMiB;
 constexpr uint64_t kMaxHedgedPutBytes = 2 * kMiB;
 constexpr uint64_t kMinLargeGetBytes = 256 * kKiB;
+// With their duplicates, large GETs at this rate fill the 1.6 Gbit/s that a cloud VM has per core,
+// and take a seventh of its time. Above it, their hedges are deferred (journal/wake-cost.md).
+constexpr double kMaxEarlyHedgedBytesPerWorkerSecond = 100 * kMiB;
+constexpr Duration kLargeGetHistory = 10s;
 // Median latencies that are ordinary for S3 Standard, and so no evidence of congestion.
 constexpr Duration kMinReadTargetLatency = 40ms;
 constexpr Duration kMinWriteTargetLatency = 80ms;
 // Until the early hedges in flight have been answered. Writes have too few hedges for it to help.
 constexpr Duration kReadGracePeriod = 150ms;
+
+bool IsLargeGet(std::optional<ByteRange> range) {
+  return range && range->size >= kMinLargeGetBytes;
+}
 
 bool IsPartOfLongQuery(const StoreContext& context) {
   return current_work_tag.work_class == WorkClass::kBackground &&
@@ -33,19 +42,26 @@ class ScheduledStore final : public ObjectStore,
         write_limiter_(options, "write", kMinWriteTargetLatency),
         get_hedge_policy_(options.get_hedge_quantiles, options.steady_get_hedge_quantiles,
                           kMaxHedgedGetBytes),
-        put_hedge_policy_(options.put_hedge_quantiles, {}, kMaxHedgedPutBytes) {}
+        put_hedge_policy_(options.put_hedge_quantiles, {}, kMaxHedgedPutBytes),
+        large_get_meter_(kMaxEarlyHedgedBytesPerWorkerSecond *
+                         GetRuntime().GetSharedWorkerCount()) {}
 
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
-    return ExecutePlan<StoredObject>(
-        {.operation = StoreOperation::kGet,
-         .key = key,
-         .context = context,
-         .size_bytes = range ? std::optional(range->size) : std::nullopt,
-         .send_attempt = BindBackend(&ObjectStore::GetObject, range),
-         .hedge_policy = &get_hedge_policy_,
-         .hedge_schedule = SelectHedgeSchedule(range, context),
-         .min_cancelled_bytes = min_cancelled_get_bytes_});
+    const HedgeSchedule hedge_schedule = SelectHedgeSchedule(range, context);
+    Result<StoredObject> object =
+        ExecutePlan<StoredObject>({.operation = StoreOperation::kGet,
+                                   .key = key,
+                                   .context = context,
+                                   .size_bytes = range ? std::optional(range->size) : std::nullopt,
+                                   .send_attempt = BindBackend(&ObjectStore::GetObject, range),
+                                   .hedge_policy = &get_hedge_policy_,
+                                   .hedge_schedule = hedge_schedule,
+                                   .min_cancelled_bytes = min_cancelled_get_bytes_});
+    if (object && IsLargeGet(range) && hedge_schedule != HedgeSchedule::kLate &&
+        context.priority < StorePriority::kFlush)
+      large_get_meter_.AddBytes(GetTime(), object->bytes.size());
+    return object;
   }
 
   Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
@@ -87,8 +103,16 @@ class ScheduledStore final : public ObjectStore,
   HedgeSchedule SelectHedgeSchedule(std::optional<ByteRange> range,
                                     const StoreContext& context) const {
     if (context.is_steady_state || context.is_bulk) return HedgeSchedule::kLate;
-    const bool is_large = range && range->size >= kMinLargeGetBytes;
-    return is_large && !hedge_large_gets_early_ ? HedgeSchedule::kDeferred : HedgeSchedule::kEarly;
+    if (IsLargeGet(range)) {
+      const TimePoint now = GetTime();
+      if (!hedge_large_gets_early_ || large_get_meter_.IsAboveRate(now))
+        return HedgeSchedule::kDeferred;
+      // The range is only an upper bound: the objects may be small or missing.
+      return large_get_meter_.WasEmptySince(now - kLargeGetHistory) ? HedgeSchedule::kEarly
+                                                                    : HedgeSchedule::kCostly;
+    }
+    if (context.is_in_narrow_round) return HedgeSchedule::kNarrowRound;
+    return context.is_in_wide_round ? HedgeSchedule::kCostly : HedgeSchedule::kEarly;
   }
 
   // Copies `arguments`, because an attempt can outlive the call.
@@ -128,6 +152,7 @@ class ScheduledStore final : public ObjectStore,
   AttemptLimiter write_limiter_;
   HedgePolicy get_hedge_policy_;
   HedgePolicy put_hedge_policy_;
+  ByteRateMeter large_get_meter_;
 };
 
 }  // namespace

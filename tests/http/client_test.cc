@@ -45,6 +45,24 @@ TEST(HttpClient, RoundTripsEveryBodyFraming) {
   });
 }
 
+TEST(HttpClient, DiscardsARefusedBodyAndKeepsTheConnection) {
+  RunWithServer([](HttpServer&) {
+    const auto client = CreateClient({.max_connect_burst = 1, .min_connect_interval = 1h});
+    const std::string body(1'000'000, 'x');
+    for (const bool accepts_body : {false, true}) {
+      RequestProgress progress{.accept_body = [&](uint64_t body_bytes) {
+        EXPECT_EQ(body_bytes, body.size());
+        return accepts_body;
+      }};
+      ASSERT_OK_AND_ASSIGN(
+          const auto response,
+          client->SendRequest({.method = "PUT", .target = "/", .body = body, .progress = &progress},
+                              GetTime() + 10s));
+      EXPECT_EQ(response.body.size(), accepts_body ? body.size() : 0);
+    }
+  });
+}
+
 TEST(HttpClient, DistinguishesUnsentFromUnknown) {
   RunWithServer([](HttpServer& server) {
     const auto client = CreateClient({.max_response_bytes = 5});

@@ -64,7 +64,7 @@ TEST_F(ServeConfigTest, ConnectionLimitsFitTheOpenFileLimit) {
 
 TEST_F(ServeConfigTest, CancelsOnlyLargerGetsOverTls) {
   const std::pair<std::string, size_t> cases[] = {
-      {"", kMiB},
+      {"", 4 * kMiB},
       {"store_endpoint = 'http://127.0.0.1:1'", 128 * kKiB},
       {"region_store = ['default=s3://bucket?endpoint=http://127.0.0.1:1']", 128 * kKiB},
       {"min_cancelled_get_bytes = 5", 5}};

@@ -148,6 +148,77 @@ TEST(HedgingTest, LargeGetsAreHedgedEarlyOnlyIfEnabled) {
   }
 }
 
+TEST(HedgingTest, NarrowRoundsSendMoreAttemptsThanWideOnes) {
+  for (const bool is_narrow : {false, true}) {
+    RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
+      ASSERT_OK(PutText(store, "key", "value"));
+      bucket.SetProfile("s3");
+      for (uint64_t offset = 0; offset < 2000; ++offset) {
+        ASSERT_OK(store.GetObject("key", ByteRange{offset, 1},
+                                  {.deadline = GetTime() + 60s,
+                                   .is_in_wide_round = !is_narrow,
+                                   .is_in_narrow_round = is_narrow}));
+      }
+      EXPECT_NEAR(bucket.GetStatistics().get_count, is_narrow ? 6000 : 4000, 150);
+    });
+  }
+}
+
+TEST(HedgingTest, LargeGetsAreHedgedEarlyOnlyAtALowByteRate) {
+  for (const int reader_count : {1, 32}) {
+    RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
+      ASSERT_OK(PutText(store, "key", std::string(kMiB, 'x')));
+      bucket.SetProfile("standard");
+      TaskGroup readers;
+      for (int reader = 0; reader < reader_count; ++reader) {
+        readers.SpawnTask([&] {
+          for (int i = 0; i < 960 / reader_count; ++i)
+            EXPECT_OK(store.GetObject("key", ByteRange{0, kMiB}, MakeContext()));
+        });
+      }
+      readers.JoinAll();
+      EXPECT_NEAR(bucket.GetStatistics().get_count / 960.0, reader_count == 1 ? 2 : 1.4, 0.15);
+    });
+  }
+}
+
+TEST(HedgingTest, LargeBodyIsStoredOnceUnlessItsTransferIsSlowOrFails) {
+  // The first attempt has its first byte after 300 ms, so the initial hedge at 250 ms is sent.
+  struct StreamingStore final : ForwardingStore {
+    using ForwardingStore::ForwardingStore;
+    Result<StoredObject> GetObject(const std::string&, std::optional<ByteRange> range,
+                                   const StoreContext& context) override {
+      const bool is_first = attempt_count++ == 0;
+      SleepFor(is_first ? 300ms : 60ms);
+      const bool is_accepted = context.progress->accept_body(range->size);
+      accepted_count += is_accepted;
+      SleepFor(is_first ? first_transfer_time : 20ms);
+      if (is_first && does_first_fail)
+        return MakeError(ErrorCode::kUnavailable, "connection reset");
+      return StoredObject{is_accepted ? "value" : ""};
+    }
+    Duration first_transfer_time{};
+    bool does_first_fail = false;
+    int attempt_count = 0;
+    int accepted_count = 0;
+  };
+  const std::pair<Duration, bool> cases[] = {{50ms, false}, {5s, false}, {50ms, true}};
+  for (const auto& [transfer_time, fails] : cases) {
+    RunSimulation(1, [&](Simulation&) {
+      const auto backend = std::make_shared<StreamingStore>(CreateMemoryStore());
+      backend->first_transfer_time = transfer_time;
+      backend->does_first_fail = fails;
+      const TimePoint start_time = GetTime();
+      EXPECT_EQ(GetText(*CreateScheduledStore(backend), "key", ByteRange{0, kMiB}), "value");
+      EXPECT_LT(GetTime() - start_time, 1s);
+      const bool is_normal = transfer_time == 50ms && !fails;
+      EXPECT_EQ(backend->attempt_count, is_normal ? 2 : 3);
+      EXPECT_EQ(backend->accepted_count, is_normal ? 1 : 2);
+      SleepFor(10s);
+    });
+  }
+}
+
 TEST(HedgingTest, SteadyStateReadsSendAtMostOneAndAHalfGets) {
   RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
     ASSERT_OK(PutText(store, "key", "value"));
