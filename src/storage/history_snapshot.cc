@@ -11,7 +11,7 @@ std::optional<PageOutline> HistorySnapshot::FindPageOutline(PageNumber page_numb
 
 bool HistorySnapshot::SubscribeToWakePacks(const std::function<void()>& handle_arrival) const {
   WakePacks* const packs = generation_->GetLayers().GetPacks();
-  return packs && packs->SubscribeToArrival(0, handle_arrival);
+  return packs && packs->SubscribeToTreePack(handle_arrival);
 }
 
 Status HistorySnapshot::ValidatePageNumber(PageNumber page_number) const {

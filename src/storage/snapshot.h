@@ -17,7 +17,7 @@ namespace wakedb {
 using PageRef = std::shared_ptr<const char[]>;
 
 // How long work that a wake pack in flight would make unnecessary is postponed.
-inline constexpr Duration kMaxWakePackWait = 50ms;
+inline constexpr Duration kMaxWakePackWait = 100ms;
 
 inline constexpr uint32_t kReadAheadMissCount = 8;
 
@@ -81,8 +81,8 @@ class Snapshot {
   virtual std::optional<PageOutline> FindPageOutline(PageNumber) const { return std::nullopt; }
   // A hint too: false if the two pages were in different B-trees when they were stored.
   virtual bool MayShareTree(PageNumber, PageNumber) const { return true; }
-  // Returns whether a wake pack is in flight, which will add cached pages and outlines. If so, the
-  // function is called when the last one has arrived, on any worker. It must not suspend.
+  // Returns whether the tree pack is in flight, which will add cached pages and outlines. If so,
+  // the function is called when the next pack has arrived, on any worker. It must not suspend.
   virtual bool SubscribeToWakePacks(const std::function<void()>& /*handle_arrival*/) const {
     return false;
   }

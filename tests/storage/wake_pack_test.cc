@@ -197,6 +197,24 @@ SIMULATED_TEST(WakePackTest, OnlyFastGrowthEvictsAnUnusedPackAndOnlyOnce) {
   EXPECT_EQ(count_gets_after_wakes(30, true), 0);
 }
 
+SIMULATED_TEST(WakePackTest, EvictionWaitsForReadersAndIncludesDecodedIndexes) {
+  ModeledPageStore database;
+  PackFirstPages(database);
+  const auto packs = database.engine->CreateWakePacks("db");
+  packs->StartFetches(database.store);
+  MemoryCache& cache = database.engine->GetCache();
+  const CacheKey index_key{.database_id = database.id, .kind = CacheKind::kIndex};
+  cache.InsertEntry(index_key, {ShareBytes("index")}, 5);
+  packs->AddDecodedIndex(index_key);
+  packs->BeginRead(1);
+  SleepFor(10s);
+  EXPECT_FALSE(packs->EvictIfIdle(GetTime()));
+  EXPECT_TRUE(cache.PeekEntry(index_key).data);
+  packs->EndRead();
+  EXPECT_TRUE(packs->EvictIfIdle(GetTime()));
+  EXPECT_FALSE(cache.PeekEntry(index_key).data);
+}
+
 SIMULATED_TEST(WakePackTest, SlowTreePackBuildResumesFromAPartialPack) {
   StorageOptions options = MakeSmallOptions();
   options.tree_pack_bytes = 64 * kKiB;

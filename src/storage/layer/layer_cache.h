@@ -24,13 +24,15 @@ class LayerCache {
   LayerCache& operator=(const LayerCache&) = delete;
   ~LayerCache() { cache_->CloseDatabase(database_id_); }
 
+  CacheKey MakeIndexKey(uint64_t fingerprint) const {
+    return {database_id_, fingerprint, 0, CacheKind::kIndex};
+  }
   LayerIndexRef FindIndex(uint64_t fingerprint) const {
     return std::static_pointer_cast<const LayerIndex>(
-        cache_->FindEntry({database_id_, fingerprint, 0, CacheKind::kIndex}).data);
+        cache_->FindEntry(MakeIndexKey(fingerprint)).data);
   }
   void InsertIndex(const LayerIndexRef& index) const {
-    cache_->InsertEntry({database_id_, index->GetFingerprint(), 0, CacheKind::kIndex}, {index},
-                        index->GetMemoryBytes());
+    cache_->InsertEntry(MakeIndexKey(index->GetFingerprint()), {index}, index->GetMemoryBytes());
   }
 
   CacheKey MakeBlockKey(uint64_t fingerprint, uint32_t block_number) const {

@@ -138,7 +138,6 @@ Result<LayerIndex> LayerIndex::DecodeIndex(const LayerInfo& layer, uint32_t page
       index.blocks_size_bytes_ + bytes.size() != layer.size_bytes) {
     return MakeLayerError(layer.id, "index contradicts the manifest");
   }
-  index.encoded_bytes_ = bytes;
   return index;
 }
 

@@ -69,7 +69,7 @@ std::string EncodeLayerIndex(const LayerId& id, FormatLevel format_level, uint32
                              const PageSet& pages, const LayerLayout& layout,
                              std::span<const uint32_t> block_sizes);
 
-// Immutable. It is searched in nearly its stored form, because a wake loads up to one index for
+// It is searched in nearly its stored form, because a wake loads up to one index for
 // each page that it reads.
 class LayerIndex {
  public:
@@ -94,8 +94,12 @@ class LayerIndex {
   const PageRuns& GetPages() const { return pages_; }
   std::span<const Group> GetGroups() const { return groups_; }
   uint32_t GetBlockCount() const { return groups_.back().first_block + groups_.back().block_count; }
-  const std::string& GetEncodedBytes() const { return encoded_bytes_; }
   size_t GetMemoryBytes() const;
+
+  // For the next tree pack. They are empty unless they were set, which an index from a pack or from
+  // the manifest does not need.
+  const std::string& GetEncodedBytes() const { return encoded_bytes_; }
+  void SetEncodedBytes(std::string bytes) { encoded_bytes_ = std::move(bytes); }
 
   // Returns nothing if the layer does not hold the page.
   std::optional<uint32_t> FindBlock(PageNumber page_number) const;

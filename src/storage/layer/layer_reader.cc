@@ -50,13 +50,14 @@ LayerIndexRef LayerReader::FindIndex(const LayerInfo& layer, uint64_t fingerprin
   PackedBytes packed{.bytes = layer.inline_index};
   if (packed.bytes.empty() && packs_) packed = packs_->FindIndex(fingerprint);
   if (packed.bytes.empty()) return nullptr;
-  // After an error a fetch reads the original, and reports its errors.
-  return LoadIndex(layer, page_size, packed.bytes).value_or(nullptr);
+  Result<LayerIndex> index = LayerIndex::DecodeIndex(layer, page_size, packed.bytes);
+  // A fetch then reads the original, and reports its errors.
+  if (!index) return nullptr;
+  if (packed.data) packs_->AddDecodedIndex(cache_.MakeIndexKey(fingerprint));
+  return CacheIndex(*std::move(index));
 }
 
-Result<LayerIndexRef> LayerReader::LoadIndex(const LayerInfo& layer, uint32_t page_size,
-                                             std::string_view bytes) const {
-  ASSIGN_OR_RETURN(LayerIndex decoded, LayerIndex::DecodeIndex(layer, page_size, bytes));
+LayerIndexRef LayerReader::CacheIndex(LayerIndex decoded) const {
   auto index = std::make_shared<const LayerIndex>(std::move(decoded));
   cache_.InsertIndex(index);
   return index;
@@ -65,7 +66,8 @@ Result<LayerIndexRef> LayerReader::LoadIndex(const LayerInfo& layer, uint32_t pa
 Fetch::Outcome LayerReader::ExecuteFetch(const Fetch& fetch) {
   if (!fetch.layer.index) return ReadIndex(fetch);
   Fetch::Outcome outcome = ReadBlocks(fetch);
-  const bool is_point_read = outcome.blocks.size() == 1 && fetch.predecoded_pages.empty();
+  const bool is_point_read =
+      outcome.blocks.size() == 1 && fetch.predecoded_pages.size() <= 1 && !fetch.is_part_of_scan;
   const CacheRetention retention =
       is_point_read && fetch.layer.info->size_bytes > kMinLargeLayerBytes
           ? CacheRetention::kTransient
@@ -86,11 +88,12 @@ Fetch::Outcome LayerReader::ReadIndex(const Fetch& fetch) {
     LayerIndexRef index = FindIndex(*layer.info, layer.fingerprint, layer.page_size);
     if (index) return {.index = std::move(index), .is_from_pack = true};
   }
-  const Result<std::string> bytes = ReadFromStore(fetch);
+  Result<std::string> bytes = ReadFromStore(fetch);
   if (!bytes) return {.status = std::unexpected(bytes.error())};
-  const Result<LayerIndexRef> index = LoadIndex(*layer.info, layer.page_size, *bytes);
+  Result<LayerIndex> index = LayerIndex::DecodeIndex(*layer.info, layer.page_size, *bytes);
   if (!index) return {.status = std::unexpected(index.error())};
-  return {.index = *index};
+  index->SetEncodedBytes(*std::move(bytes));
+  return {.index = CacheIndex(*std::move(index))};
 }
 
 Fetch::Outcome LayerReader::ReadBlocks(const Fetch& fetch) {

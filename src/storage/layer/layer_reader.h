@@ -32,8 +32,7 @@ class LayerReader {
   void PredecodePages(const Fetch& fetch) const;
 
  private:
-  Result<LayerIndexRef> LoadIndex(const LayerInfo& layer, uint32_t page_size,
-                                  std::string_view bytes) const;
+  LayerIndexRef CacheIndex(LayerIndex decoded) const;
   Fetch::Outcome ReadIndex(const Fetch& fetch);
   Fetch::Outcome ReadBlocks(const Fetch& fetch);
   std::optional<std::string> ReadFromDisk(const Fetch& fetch) const;

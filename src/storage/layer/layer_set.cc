@@ -1,5 +1,7 @@
 #include "storage/layer/layer_set.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "storage/layer/block_format.h"
@@ -103,7 +105,10 @@ bool LayerSet::MayShareTree(PageNumber first_page, PageNumber second_page) const
 
 Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& context) const {
   WakePacks* const packs = GetPacks();
-  if (packs) packs->RecordRead(page_number);
+  if (packs) packs->BeginRead(page_number);
+  const absl::Cleanup end_read = [packs] {
+    if (packs) packs->EndRead();
+  };
   if (page_number == 1 && packs) RETURN_IF_ERROR(WaitForFirstPack(context));
   FetchQueue& queue = *state_->queue;
   PageLocator locator(*state_);

@@ -59,6 +59,7 @@ void LayerWriter::EndLayer() {
     return;
   }
   if (parameters_.cache) {
+    if (layer.inline_index.empty()) decoded_index->SetEncodedBytes(index);
     parameters_.cache->InsertIndex(std::make_shared<const LayerIndex>(*std::move(decoded_index)));
   }
   if (layers_.size() == 1) bytes += parameters_.trailer;

@@ -1,5 +1,7 @@
 #include "storage/layer/prefix_sums.h"
 
+#include <array>
+
 #include "base/compression.h"
 
 namespace wakedb {
@@ -8,6 +10,17 @@ namespace {
 constexpr size_t kValuesPerCheckpoint = 64;
 constexpr size_t kMinCompressedBytes = 24;
 constexpr int kRepetitionLevel = 7;
+
+// The sum of the first `count` signed bytes of `chunk`, which has kValuesPerCheckpoint. The
+// compiler vectorizes only a loop of fixed length.
+int16_t SumChunk(const char* chunk, uint8_t count) {
+  int16_t sum = 0;
+  for (uint8_t i = 0; i < kValuesPerCheckpoint; ++i) {
+    const auto value = static_cast<int8_t>(chunk[i] & (i < count ? -1 : 0));
+    sum = static_cast<int16_t>(sum + value);
+  }
+  return sum;
+}
 
 }  // namespace
 
@@ -57,11 +70,11 @@ PrefixSums::PrefixSums(ByteReader& reader, size_t value_count)
 inline int64_t PrefixSums::SumValues(size_t first_index, size_t count) const {
   const auto sum_bytes = [&](const std::string& bytes) {
     if (first_index >= bytes.size()) return int16_t{0};
-    int16_t sum = 0;
-    for (const char byte : std::string_view(bytes).substr(first_index, count)) {
-      sum = static_cast<int16_t>(sum + static_cast<int8_t>(byte));
-    }
-    return sum;
+    if (bytes.size() - first_index >= kValuesPerCheckpoint)
+      return SumChunk(&bytes[first_index], count);
+    std::array<char, kValuesPerCheckpoint> last_chunk{};
+    bytes.copy(last_chunk.data(), last_chunk.size(), first_index);
+    return SumChunk(last_chunk.data(), count);
   };
   return sum_bytes(low_bytes_) + int64_t{256} * sum_bytes(high_bytes_);
 }

@@ -66,9 +66,9 @@ std::optional<WaveletTree> WaveletTree::ParseBits(std::string_view bits,
   for (size_t i = 1; i < tree.words_.size(); ++i) {
     tree.word_ranks_[i] = tree.word_ranks_[i - 1] + std::popcount(tree.words_[i - 1]);
   }
-  for (const Node& node : tree.nodes_) {
-    const uint32_t one_count =
-        tree.CountOnesBefore(CountBits({&node, 1})) - tree.CountOnesBefore(node.first_bit);
+  for (Node& node : tree.nodes_) {
+    node.first_rank = tree.CountOnesBefore(node.first_bit);
+    const uint32_t one_count = tree.CountOnesBefore(CountBits({&node, 1})) - node.first_rank;
     if (one_count != node.child_weights[1]) return std::nullopt;
   }
   return tree;
@@ -86,7 +86,7 @@ WaveletTree::Occurrence WaveletTree::GetOccurrence(uint32_t position) const {
     const Node& node = nodes_[child - symbol_count];
     const uint64_t bit_index = node.first_bit + position;
     const bool is_set = (words_[bit_index / 64] >> bit_index % 64 & 1) != 0;
-    const uint32_t one_count = CountOnesBefore(bit_index) - CountOnesBefore(node.first_bit);
+    const uint32_t one_count = CountOnesBefore(bit_index) - node.first_rank;
     position = is_set ? one_count : position - one_count;
     child = node.children[is_set];
   }

@@ -38,6 +38,8 @@ class WaveletTree {
     std::array<uint32_t, 2> children{};
     std::array<uint32_t, 2> child_weights{};
     uint64_t first_bit = 0;
+    // The set bits before `first_bit`.
+    uint32_t first_rank = 0;
   };
 
   // The root is last.

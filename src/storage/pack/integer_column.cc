@@ -130,8 +130,17 @@ void ReadDeviations(ByteReader& input, std::span<uint64_t> deviations) {
     starts[symbol] = std::exchange(start, start + frequency);
   }
   auto state = reader.ReadFixed<uint32_t>();
+  // Whether a word is needed is unpredictable, so one is always loaded: past the end, the last one.
+  const std::string_view words = reader.GetRemaining().size() < sizeof(uint16_t)
+                                     ? std::string_view("\0", sizeof(uint16_t))
+                                     : reader.GetRemaining();
+  size_t offset = 0;
   const auto renormalize = [&] {
-    if (state < kMinState) state = state << kWordBits | reader.ReadFixed<uint16_t>();
+    const char* const word = words.data() + std::min(offset, words.size() - sizeof(uint16_t));
+    const uint32_t mask = -static_cast<uint32_t>(state < kMinState);
+    state = state << (kWordBits & mask) |
+            (ByteReader({word, sizeof(uint16_t)}).ReadFixed<uint16_t>() & mask);
+    offset += sizeof(uint16_t) & mask;
   };
   for (uint64_t& deviation : deviations) {
     const uint32_t slot = state % kTotalFrequency;
@@ -147,6 +156,7 @@ void ReadDeviations(ByteReader& input, std::span<uint64_t> deviations) {
       remaining_bits -= bit_count;
     }
   }
+  reader.ReadBytes(offset);
   input = reader;
 }
 

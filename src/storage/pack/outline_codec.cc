@@ -31,9 +31,11 @@ enum ColumnIndex : uint8_t {
   kColumnCount,
 };
 
-// A group ends when one of its sections has this many children.
-constexpr size_t kMinSectionCellCount = 768;
-constexpr size_t kMaxSectionCellCount = kMinSectionCellCount + UINT16_MAX;
+// A group ends when one of its sections has this many children. A lookup decodes a whole section.
+constexpr size_t kMinSectionCellCount = 256;
+// The limits of the format.
+constexpr size_t kMaxSectionOutlineCount = 768;
+constexpr size_t kMaxSectionCellCount = kMaxSectionOutlineCount + UINT16_MAX;
 
 uint8_t GetByteOrZero(std::string_view bytes, size_t offset) {
   return offset < bytes.size() ? bytes[offset] : 0;
@@ -133,7 +135,7 @@ std::optional<PageOutline> FindOutlineInSection(std::string_view section, PageNu
   PageOutline outline;
   ReadFields(reader, outline.kind);
   outline.column_count = ReadBoundedVarint(reader, kMaxOutlineColumnCount);
-  const size_t outline_count = ReadBoundedVarint(reader, kMinSectionCellCount);
+  const size_t outline_count = ReadBoundedVarint(reader, kMaxSectionOutlineCount);
   const IntegerColumn page_numbers = ReadIntegerColumn(reader, outline_count);
   const size_t index = std::ranges::find(page_numbers, page_number) - page_numbers.begin();
   if (index == outline_count) return std::nullopt;

@@ -15,20 +15,22 @@ constexpr ObjectFormat kPackFormat = {"WKPK", 3};
 constexpr size_t kMaxPackedPages = 8192;
 constexpr size_t kInitialDataBytes = 512 * kKiB;
 
-Result<DecodedPack> DeserializePack(std::string bytes, std::string_view key) {
-  ASSIGN_OR_RETURN(const std::string_view payload, DecodeEnvelope(kPackFormat, bytes, key));
-  ByteReader reader(payload);
-  PackDirectory directory;
-  ReadFields(reader, directory);
-  const std::string_view data = reader.ReadLengthPrefixed();
-  if (reader.HasFailed() || !reader.IsAtEnd()) {
-    return MakeError(ErrorCode::kCorrupt, "{} is malformed ({} bytes)", key, payload.size());
-  }
-  // In place, because a second buffer of this size costs its page faults.
-  const size_t data_offset = data.data() - bytes.data();
-  bytes.resize(data_offset + data.size());
-  bytes.erase(0, data_offset);
-  return DecodedPack{std::move(directory), std::move(bytes)};
+bool IsValidDirectory(const PackDirectory& directory, size_t data_size) {
+  const auto is_valid_layer = [&](const PackedLayer& layer) {
+    return uint64_t{layer.index_offset} + layer.index_size <= data_size;
+  };
+  const auto is_valid_page = [&](const PackedPage& page) {
+    return uint64_t{page.offset} + page.size <= data_size &&
+           page.layer_index < directory.layers.size();
+  };
+  const auto is_valid_group = [&](const PackedOutlineGroup& group) {
+    return uint64_t{group.offset} + group.size <= data_size;
+  };
+  return std::ranges::all_of(directory.layers, is_valid_layer) &&
+         std::ranges::all_of(directory.outline_groups, is_valid_group) &&
+         std::ranges::is_sorted(directory.outline_groups, {}, &PackedOutlineGroup::first_page) &&
+         std::ranges::all_of(directory.pages, is_valid_page) &&
+         std::ranges::is_sorted(directory.pages, {}, &PackedPage::page_number);
 }
 
 }  // namespace
@@ -52,26 +54,22 @@ const PackedPage* PackDirectory::FindPage(PageNumber page_number) const {
 }
 
 Result<DecodedPack> DecodePack(std::string bytes, std::string_view key) {
-  ASSIGN_OR_RETURN(DecodedPack pack, DeserializePack(std::move(bytes), key));
-  const PackDirectory& directory = pack.directory;
-  const auto is_valid_layer = [&](const PackedLayer& layer) {
-    return uint64_t{layer.index_offset} + layer.index_size <= pack.data.size();
-  };
-  const auto is_valid_page = [&](const PackedPage& page) {
-    return uint64_t{page.offset} + page.size <= pack.data.size() &&
-           page.layer_index < directory.layers.size();
-  };
-  const auto is_valid_group = [&](const PackedOutlineGroup& group) {
-    return uint64_t{group.offset} + group.size <= pack.data.size();
-  };
-  if (!std::ranges::all_of(directory.layers, is_valid_layer) ||
-      !std::ranges::all_of(directory.outline_groups, is_valid_group) ||
-      !std::ranges::is_sorted(directory.outline_groups, {}, &PackedOutlineGroup::first_page) ||
-      !std::ranges::all_of(directory.pages, is_valid_page) ||
-      !std::ranges::is_sorted(directory.pages, {}, &PackedPage::page_number)) {
-    return MakeError(ErrorCode::kCorrupt, "{} has an invalid directory", key);
+  ASSIGN_OR_RETURN(const std::string_view payload, DecodeEnvelope(kPackFormat, bytes, key));
+  ByteReader reader(payload);
+  PackDirectory directory;
+  ReadFields(reader, directory);
+  const std::string_view data = reader.ReadLengthPrefixed();
+  if (reader.HasFailed() || !reader.IsAtEnd() || bytes.size() > UINT32_MAX) {
+    return MakeError(ErrorCode::kCorrupt, "{} is malformed ({} bytes)", key, payload.size());
   }
-  return pack;
+  if (!IsValidDirectory(directory, data.size()))
+    return MakeError(ErrorCode::kCorrupt, "{} has an invalid directory", key);
+  // Moving the offsets costs less than moving the data.
+  const auto data_offset = static_cast<uint32_t>(data.data() - bytes.data());
+  for (PackedLayer& layer : directory.layers) layer.index_offset += data_offset;
+  for (PackedPage& page : directory.pages) page.offset += data_offset;
+  for (PackedOutlineGroup& group : directory.outline_groups) group.offset += data_offset;
+  return DecodedPack{std::move(directory), std::move(bytes)};
 }
 
 PackBuilder::PackBuilder(const StoredSnapshot& snapshot, size_t max_page_bytes)

@@ -79,7 +79,7 @@ struct PackDirectory {
 
 struct DecodedPack {
   PackDirectory directory;
-  // Every offset and size of the directory lies within it.
+  // The whole object. The offsets of the directory are relative to it, and lie within it.
   std::string data;
 };
 

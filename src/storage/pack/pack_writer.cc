@@ -73,10 +73,12 @@ Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
   std::vector<PackedPage> earlier_pages = previous->pages;
   std::ranges::sort(earlier_pages, {}, &PackedPage::offset);  // Most recently used first.
   // Pages that this period did not use decay, because every wake transfers them.
-  const size_t earlier_bytes = earlier_pages.empty() ? 0 : earlier_pages.back().offset;
+  const size_t first_offset = earlier_pages.empty() ? 0 : earlier_pages.front().offset;
+  const size_t earlier_bytes =
+      earlier_pages.empty() ? 0 : earlier_pages.back().offset - first_offset;
   const size_t retained_bytes = std::max(earlier_bytes / 2, max_page_bytes / kRetainedPackDivisor);
   for (const PackedPage& page : earlier_pages) {
-    if (page.offset <= retained_bytes) candidates.push_back(page.page_number);
+    if (page.offset - first_offset <= retained_bytes) candidates.push_back(page.page_number);
   }
   PageSet visited_pages;
   std::erase_if(candidates, [&](PageNumber page_number) {

@@ -44,17 +44,30 @@ void WakePacks::EraseData(Slot& slot) {
 bool WakePacks::EvictIfIdle(TimePoint time) {
   const std::lock_guard lock(mutex_);
   if (has_refetched_) return true;
-  if (last_use_time_ > time) return false;
+  if (reader_count_ > 0 || last_use_time_ > time) return false;
   for (Slot& slot : slots_) {
     slot.needs_refetch |= slot.data_bytes > 0;
     EraseData(slot);
   }
+  for (const CacheKey& key : std::exchange(decoded_indexes_, {})) cache_->EraseEntry(key);
   return true;
 }
 
-void WakePacks::RecordRead(PageNumber page_number) {
+void WakePacks::AddDecodedIndex(const CacheKey& key) {
   const std::lock_guard lock(mutex_);
+  if (std::ranges::find(decoded_indexes_, key) == decoded_indexes_.end())
+    decoded_indexes_.push_back(key);
+}
+
+void WakePacks::EndRead() {
+  const std::lock_guard lock(mutex_);
+  --reader_count_;
   last_use_time_ = GetTime();
+}
+
+void WakePacks::BeginRead(PageNumber page_number) {
+  const std::lock_guard lock(mutex_);
+  ++reader_count_;
   for (const PackKind kind : kPackKinds) {
     Slot& slot = slots_[kind];
     if (slot.needs_refetch && (kind == kTreePack || slot.directory->FindPage(page_number))) {
@@ -97,6 +110,13 @@ bool WakePacks::SubscribeToArrival(size_t pending_count, std::function<void()> h
   const std::lock_guard lock(mutex_);
   if (pending_count_ <= pending_count) return false;
   arrival_handlers_.emplace(pending_count, std::move(handle_arrival));
+  return true;
+}
+
+bool WakePacks::SubscribeToTreePack(std::function<void()> handle_arrival) {
+  const std::lock_guard lock(mutex_);
+  if (pending_count_ == 0 || slots_[kTreePack].data_bytes > 0) return false;
+  arrival_handlers_.emplace(pending_count_ - 1, std::move(handle_arrival));
   return true;
 }
 

@@ -31,6 +31,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // Returns false if at most `pending_count` fetches are pending. Otherwise `handle_arrival` is
   // called once that is so, on any worker. It must not suspend.
   bool SubscribeToArrival(size_t pending_count, std::function<void()> handle_arrival);
+  // The same for the next arrival of either pack. Returns false if the tree pack is loaded.
+  bool SubscribeToTreePack(std::function<void()> handle_arrival);
   // Waits until a pack is loaded or no fetch is pending. Returns false at the deadline.
   bool WaitForAnyPack(TimePoint deadline);
   // Waits until the tree pack is loaded or no fetch is pending.
@@ -39,9 +41,10 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // Erases the data of both packs, unless that has proved a mistake before. Returns false, and does
   // nothing, if they have been used since `time`.
   bool EvictIfIdle(TimePoint time);
-  // Marks the packs as used by a query. Fetches each one that EvictIfIdle() erased and that is
-  // likely to help this read or the next ones. Never suspends.
-  void RecordRead(PageNumber page_number);
+  // Marks the packs as used by a query until EndRead(). Fetches each one that EvictIfIdle() erased
+  // and that is likely to help this read or the next ones. Never suspends.
+  void BeginRead(PageNumber page_number);
+  void EndRead();
 
   // Null unless the pack has been loaded.
   std::shared_ptr<const PackDirectory> GetDirectory(PackKind kind);
@@ -49,6 +52,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   SharedBytes FindData(PackKind kind, const PackDirectory& directory);
   // Returns the encoded index of the layer, or no bytes.
   PackedBytes FindIndex(uint64_t fingerprint);
+  // EvictIfIdle() also erases this cache entry, which was decoded from a result of FindIndex().
+  void AddDecodedIndex(const CacheKey& key);
   // `directory` is that of the tree pack.
   std::optional<PageOutline> FindStoredOutline(const PackDirectory& directory,
                                                PageNumber page_number);
@@ -93,6 +98,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // By the `pending_count` that they wait for.
   std::multimap<size_t, std::function<void()>> arrival_handlers_;
   std::array<Slot, kPackKinds.size()> slots_;
+  std::vector<CacheKey> decoded_indexes_;
+  size_t reader_count_ = 0;
   TimePoint last_use_time_;
   bool has_refetched_ = false;
 };
