@@ -102,18 +102,29 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     }
   }
 
+  HedgeDelays PlanHedges(const AttemptPermit& permit) const {
+    if (!plan_.hedge_policy) return {};
+    const auto is_congested = [&](bool includes_workers) {
+      return !IsCommit() &&
+             plan_.limiter->WasRecentlyCongested(permit.partition_index, includes_workers);
+    };
+    const auto plan_hedges = [&](HedgeSchedule schedule) {
+      return plan_.hedge_policy->PlanHedges(plan_.size_bytes, schedule);
+    };
+    if (!is_congested(plan_.context.is_in_wide_round || IsLargeGet()))
+      return plan_hedges(plan_.hedge_schedule);
+    HedgeDelays delays = plan_hedges(HedgeSchedule::kCongested);
+    // Duplicates of large bodies are what fills a link, so only stalls are hedged then.
+    if (IsLargeGet() && is_congested(/*includes_workers=*/false)) {
+      for (Duration& delay : delays) delay *= 2;
+    }
+    return delays;
+  }
+
   // Sends one attempt and its hedges.
   Result<T> RunHedgedAttempts(const AttemptPermit& permit) {
     const TimePoint start_time = GetTime();
-    HedgeDelays hedge_delays;
-    if (plan_.hedge_policy) {
-      const bool is_costly =
-          plan_.context.is_in_wide_round || plan_.size_bytes >= kMinLargeBodyBytes;
-      const bool is_congested =
-          !IsCommit() && plan_.limiter->WasRecentlyCongested(permit.partition_index, is_costly);
-      hedge_delays = plan_.hedge_policy->PlanHedges(
-          plan_.size_bytes, is_congested ? HedgeSchedule::kCongested : plan_.hedge_schedule);
-    }
+    HedgeDelays hedge_delays = PlanHedges(permit);
     Duration min_delay{};
     for (Duration& delay : hedge_delays)
       delay = std::max(delay, min_delay += plan_.context.min_hedge_interval);
@@ -227,7 +238,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     context.progress = &progress;
     context.stop_token = stop_source_.get_token();
     Transfer transfer;
-    if (plan_.hedge_policy && !IsWrite(plan_.operation) && plan_.size_bytes >= kMinLargeBodyBytes) {
+    if (plan_.hedge_policy && IsLargeGet()) {
       progress.accept_body = [&](uint64_t body_bytes) {
         return StartTransfer(body_bytes, transfer);
       };
@@ -290,6 +301,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   static bool IsTransient(const Error& error) {
     return IsRetryable(error.code) || error.code == ErrorCode::kOutcomeUnknown;
+  }
+
+  bool IsLargeGet() const {
+    return plan_.operation == StoreOperation::kGet && plan_.size_bytes >= kMinLargeBodyBytes;
   }
 
   bool IsCommit() const { return plan_.context.priority == StorePriority::kCommit; }
