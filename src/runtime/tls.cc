@@ -196,7 +196,7 @@ class TlsSocket final : public Socket {
   // The first one of the ClientHello, and after the ServerHello the selected one.
   OpenSslPointer<EVP_PKEY, &EVP_PKEY_free> GetKeyShare() const {
     EVP_PKEY* key = nullptr;
-    SSL_get_tmp_key(ssl_.get(), &key);
+    SSL_get_tmp_key(ssl_.get(), static_cast<void*>(&key));
     return OpenSslPointer<EVP_PKEY, &EVP_PKEY_free>(key);
   }
 
