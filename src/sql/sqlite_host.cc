@@ -51,7 +51,11 @@ uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
 uint64_t SqliteHost::AuthorizeAction(const HostRequest& request) {
   const auto view_text = [&](uint32_t address) {
     const std::optional<std::string_view> text = instance_.ViewText(address);
-    if (text && text->size() > kMinYieldingTextBytes) governor_.YieldIfDue();
+    if (text && text->size() > kMinYieldingTextBytes) {
+      governor_.YieldIfDue();
+      // The next request checks the deadline.
+      request_count_ = kRequestsPerDeadlineCheck - 1;
+    }
     return text;
   };
   return authorizer_.AuthorizeAction(request.first & ~kTriggerActionFlag, view_text(request.second),
