@@ -138,12 +138,12 @@ Result<PageRef> SnapshotFile::LoadPageOrStop(PageNumber page_number) {
   if (!page.HasError(ErrorCode::kTimeout)) return page;
   LookupProfile& profile = *stoppable_statement_;
   if (runahead_ != nullptr && !profile.is_refuted) {
-    if (snapshot_->FindPageOutline(page_number)) {
-      runahead_->PrefetchAfterMiss(page_number, *snapshot_, context_->read_context);
+    ReadContext& context = context_->read_context;
+    if (const auto outline = snapshot_->FindPageOutline(page_number)) {
+      runahead_->PrefetchAfterMiss(page_number, &*outline, *snapshot_, context);
     } else if (profile.empty_pass_count < kMaxEmptyPassCount) {
       ++profile.empty_pass_count;
-      profile.is_refuted =
-          runahead_->PrefetchAfterMiss(page_number, *snapshot_, context_->read_context);
+      profile.is_refuted = runahead_->PrefetchAfterMiss(page_number, nullptr, *snapshot_, context);
     }
   }
   context_->miss = {snapshot_, page_number, /*is_lookup=*/!profile.is_refuted};

@@ -228,10 +228,11 @@ bool Runahead::ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot)
          snapshot.FindPageOutline(page_number);
 }
 
-bool Runahead::PrefetchAfterMiss(PageNumber page_number, const Snapshot& snapshot,
-                                 ReadContext& context) {
+bool Runahead::PrefetchAfterMiss(PageNumber page_number, const PageOutline* outline,
+                                 const Snapshot& snapshot, ReadContext& context) {
   return PassScheduler(*this).RunSinglePass(
-      page_number, {host_, governor_, statements_, snapshot, /*write_set=*/nullptr}, context);
+      page_number, {host_, governor_, statements_, snapshot, /*write_set=*/nullptr, outline},
+      context);
 }
 
 Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snapshot,

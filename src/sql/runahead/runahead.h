@@ -27,8 +27,10 @@ class Runahead {
   // Reads a page that `write_set`, which may be null, does not contain.
   Result<PageRef> ReadPage(PageNumber page_number, const Snapshot& snapshot, WriteSet* write_set,
                            ReadContext& context);
-  // Runs one pass for a read that does not wait for its page. Returns whether it found other pages.
-  bool PrefetchAfterMiss(PageNumber page_number, const Snapshot& snapshot, ReadContext& context);
+  // Runs one pass for a read that does not wait for its page, whose `outline` may be null. Returns
+  // whether it found other pages.
+  bool PrefetchAfterMiss(PageNumber page_number, const PageOutline* outline,
+                         const Snapshot& snapshot, ReadContext& context);
 
  private:
   class PassScheduler;

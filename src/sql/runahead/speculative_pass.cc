@@ -178,7 +178,10 @@ class SpeculativeHost final : public GuestHost {
     if (const auto entry = history_.outlines.find(page_number); entry != history_.outlines.end())
       return entry->second.image;
     if (page_number == 1 || page_count_ >= kEstimatedPageOffset) return nullptr;
-    const std::optional<PageOutline> outline = connection_.snapshot.FindPageOutline(page_number);
+    const std::optional<PageOutline> outline =
+        page_number == awaited_page_ && connection_.awaited_outline != nullptr
+            ? *connection_.awaited_outline
+            : connection_.snapshot.FindPageOutline(page_number);
     if (!outline) return nullptr;
     AddCost(kCostPerOutline);
     const auto image = std::make_shared<char[]>(page_size_);

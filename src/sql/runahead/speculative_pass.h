@@ -73,6 +73,8 @@ struct PassConnection {
   StatementCache& statements;
   const Snapshot& snapshot;
   WriteSet* write_set;
+  // That of the page which SQLite is reading, if the caller has decoded it.
+  const PageOutline* awaited_outline = nullptr;
 };
 
 // Receives the missing pages that no earlier pass has found, in the order of the reads. A pass
