@@ -75,7 +75,7 @@ Instance::Instance(GuestHost& host, LinearMemory memory, const Image* image)
     image->memory.copy(data + kGuestStackBytes, image->memory.size());
     AttachMemory();
   }
-  memory_.GrowTo(module_->w2c_memory.size);
+  memory_.GrowAndPopulate(module_->w2c_memory.size);
 }
 
 Instance::~Instance() = default;
@@ -153,7 +153,7 @@ uint64_t Instance::GrowMemory(uint64_t page_count) {
   const size_t size_bytes = page_count * kWasmPageBytes;
   if (page_count > kMaxWasmPageCount || !host_->AdmitMemory(size_bytes - kGuestStackBytes))
     return UINT64_MAX;
-  memory_.GrowTo(size_bytes);
+  memory_.GrowAndPopulate(size_bytes);
   memory.size = size_bytes;
   return std::exchange(memory.pages, page_count);
 }

@@ -133,12 +133,14 @@ void LinearMemory::ClearStack() {
   std::memset(data_ + kResidentStart, 0, kGuestStackBytes - kResidentStart);
 }
 
-void LinearMemory::GrowTo(size_t size_bytes) {
-  const size_t accessible_bytes = GetAccessibleBytes(used_bytes_);
-  // Otherwise a checkpoint would map the untouched end to the zero page, and restoring it would
-  // interrupt every other CPU once per page.
+void LinearMemory::GrowAndPopulate(size_t size_bytes) {
   if (size_bytes > used_bytes_ && size_bytes <= kMinAccessibleBytes)
     madvise(data_ + used_bytes_, size_bytes - used_bytes_, MADV_POPULATE_WRITE);
+  GrowTo(size_bytes);
+}
+
+void LinearMemory::GrowTo(size_t size_bytes) {
+  const size_t accessible_bytes = GetAccessibleBytes(used_bytes_);
   used_bytes_ = std::max(used_bytes_, size_bytes);
   if (size_bytes > accessible_bytes)
     AllowAccess(data_, accessible_bytes, GetAccessibleBytes(size_bytes));

@@ -34,6 +34,8 @@ class LinearMemory {
   size_t GetUsedBytes() const { return used_bytes_; }
   // Ignores a smaller size.
   void GrowTo(size_t size_bytes);
+  // For pages that will all be used: one call costs less than a fault for each.
+  void GrowAndPopulate(size_t size_bytes);
   // Frees the pages above `size_bytes`.
   void ShrinkTo(size_t size_bytes);
   void ClearStack();

@@ -10,9 +10,9 @@
 namespace wakedb {
 namespace {
 
-// For each thread. A clone's fiber can yield to one that needs another clone.
-constexpr size_t kMaxRetainedCount = 2;
 constexpr size_t kMaxRetainedBytes = 8 * kMiB;
+// On a saturated thread, the fibers of many clones have yielded at a time.
+constexpr size_t kMaxRetainedBytesPerThread = 32 * kMiB;
 // SQLite's smallest page.
 constexpr size_t kMinLoadBytes = 512;
 
@@ -75,7 +75,9 @@ void MemoryClone::ReleaseMemory(LinearMemory memory, size_t size_bytes) {
   clear_range(original_.size(), size_bytes);
   memory.ClearStack();
   copied_byte_count.Increment(copied_bytes);
-  if (retained_memories.size() < kMaxRetainedCount) retained_memories.push_back(std::move(memory));
+  size_t total_bytes = memory.GetUsedBytes();
+  for (const LinearMemory& retained : retained_memories) total_bytes += retained.GetUsedBytes();
+  if (total_bytes <= kMaxRetainedBytesPerThread) retained_memories.push_back(std::move(memory));
 }
 
 }  // namespace wakedb
