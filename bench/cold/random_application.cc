@@ -22,6 +22,11 @@ constexpr const char* kPredicates[] = {
     "a.id IN (SELECT parent_id FROM {child} WHERE score <= {share})",
     R"(a.score <= {share}
   AND NOT EXISTS (SELECT 1 FROM {child} WHERE parent_id = a.id AND category = 1))",
+    R"(a.score <= {share}
+  AND a.parent_id NOT IN (SELECT id FROM {parent} WHERE category = 2))",
+    R"(a.score <= {share}
+  AND (SELECT count(*) FROM {child} WHERE parent_id = a.id AND score > a.score) > 1)",
+    "(a.category, a.score) > (1000 - {share} / 1000, 500000)",
 };
 
 constexpr const char* kStatements[] = {
@@ -41,6 +46,26 @@ constexpr const char* kStatements[] = {
   WHERE {predicate} ORDER BY {order} LIMIT {limit})",
     R"(SELECT a.{column} FROM {table} a WHERE {predicate}
   UNION SELECT {column} FROM {child} WHERE score <= {share} ORDER BY 1 LIMIT {limit})",
+    "SELECT DISTINCT a.category FROM {table} a WHERE {predicate} ORDER BY 1 LIMIT {limit}",
+    R"(SELECT a.parent_id, max(a.{column}) FROM {table} a WHERE {predicate}
+  GROUP BY 1 HAVING sum(a.sequence) % 7 = 0 ORDER BY 1 LIMIT {limit})",
+    R"(SELECT a.id FROM {table} a WHERE {predicate}
+  EXCEPT SELECT parent_id FROM {child} WHERE score <= 30 * {share} ORDER BY 1 LIMIT {limit})",
+    R"(SELECT a.score, a.{column} FROM {table} a WHERE {predicate}
+  UNION ALL SELECT score, {column} FROM {child} WHERE sequence % 9 = 0 ORDER BY 1, 2 LIMIT {limit})",
+    R"(WITH page AS MATERIALIZED (SELECT * FROM {table} a WHERE {predicate} ORDER BY {order} LIMIT {limit})
+  SELECT a.id, c.{column} FROM page a LEFT JOIN {child} c ON c.parent_id = a.id
+  ORDER BY 1, 2 LIMIT 500)",
+    R"(SELECT count(p.{column}), count(a.id) FROM (SELECT * FROM {table} a WHERE {predicate}) a
+  FULL JOIN (SELECT * FROM {parent} WHERE score <= {share}) p ON p.id = a.parent_id)",
+    R"(SELECT a.id, sum(length(a.{column})) OVER (ORDER BY {order} ROWS 3 PRECEDING) FROM {table} a
+  WHERE {predicate} ORDER BY {order} LIMIT {limit})",
+    R"(SELECT count(p.{column}) FROM {table} a, json_each(json_array(a.parent_id, a.sequence)) j
+  JOIN {parent} p ON p.id = j.value WHERE {predicate})",
+    R"(UPDATE {child} SET score = a.score FROM {table} a
+  WHERE a.id = {child}.parent_id AND ({predicate}))",
+    R"(REPLACE INTO {table} SELECT id, parent_id, sequence, category, score + 1, token, payload
+  FROM {table} a WHERE {predicate})",
     "UPDATE {table} AS a SET score = 1000000 - score, category = category + 1 WHERE {predicate}",
     "UPDATE {table} AS a SET payload = payload || token WHERE {predicate}",
     "DELETE FROM {table} AS a WHERE {predicate}",
@@ -51,6 +76,9 @@ constexpr const char* kStatements[] = {
     "CREATE INDEX new_index ON {table} (category, sequence) WHERE score <= 30 * {share}",
     "CREATE TABLE new_table AS SELECT * FROM {table} a WHERE {predicate}",
     "DROP INDEX {table}_parent",
+    "DROP TABLE t3",
+    "REINDEX {table}_parent",
+    "ANALYZE {table}",
     "ALTER TABLE {table} DROP COLUMN sequence",
     "ALTER TABLE {table} ADD COLUMN quantity INTEGER NOT NULL DEFAULT 1 CHECK (quantity > 0)",
 };

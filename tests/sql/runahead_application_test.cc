@@ -130,6 +130,12 @@ constexpr Shape kShapes[] = {
     {"FloatLimit", "SELECT * FROM issues WHERE votes >= 0 ORDER BY author LIMIT 60.0"},
     {"ComputedLimit", "SELECT * FROM issues ORDER BY author LIMIT min(60, 100) + 1"},
     {"PartialSort", "SELECT * FROM issues ORDER BY author, votes LIMIT 30"},
+    {"SelectivePartialSort",
+     "SELECT * FROM issues WHERE votes < 3 ORDER BY project, created_at DESC, state LIMIT 20",
+     true},
+    {"WindowOverPartialSort",
+     "SELECT rank() OVER (PARTITION BY project ORDER BY created_at) FROM issues WHERE project IN "
+     "({20}, {77}, {140}, {200}, {300}, {400})"},
     {"SortedInList",
      "SELECT * FROM issues WHERE project IN ({77}, {300}, {400}) AND state = 'closed' ORDER BY "
      "created_at DESC LIMIT 5"},

@@ -166,8 +166,8 @@ std::vector<QueryShape> ListQueryShapes() {
        5,
        0},
       {"Update", {"UPDATE orders SET total = total + 1 WHERE customer = 700"}, 6, 0},
-      {"Delete", {"DELETE FROM orders WHERE customer = 700"}, 9, 2},
-      {"CascadingDelete", {"DELETE FROM customers WHERE id = 700"}, 10, 4},
+      {"Delete", {"DELETE FROM orders WHERE customer = 700"}, 8, 2},
+      {"CascadingDelete", {"DELETE FROM customers WHERE id = 700"}, 9, 4},
   };
 }
 
@@ -387,6 +387,36 @@ SQL_TEST(RunaheadTest, PrefetchesTheLeavesOfAFullTextMerge) {
   EXPECT_EQ(actual.results.at(0).error_message, "");
   EXPECT_GT(actual.get_count, 200);
   EXPECT_LE(actual.round_count, 2 * std::bit_width(actual.get_count));
+}
+
+SQL_TEST(RunaheadTest, ChecksATableLevelByLevel) {
+  for (const char* sql : {"PRAGMA quick_check(products)",
+                          "ALTER TABLE products ADD COLUMN stock DEFAULT 1 CHECK (stock > 0)"}) {
+    TestDatabase expected_database(GetTestFile(), kPageSize);
+    TestSession disabled(expected_database, {.runahead = false});
+    TestDatabase database(GetTestFile(), kPageSize, MakePageGranularOptions(kPageSize));
+    TestSession enabled(database);
+    // SQLite would check this table too.
+    for (TestSession* session : {&disabled, &enabled}) session->RunScript("DROP TABLE search");
+    database.DropCache();
+    const Measurement actual = MeasureAndCompare(disabled, enabled, {.statements = {sql}}).second;
+    EXPECT_GT(actual.get_count, 800) << sql;
+    // The schema has 2 levels and the table 3.
+    EXPECT_LE(actual.round_count, 5) << sql;
+  }
+}
+
+// Two chains of dependent reads let each pass find one page.
+SQL_TEST(RunaheadTest, ReadsAheadIfPassesFindFewPages) {
+  ColdSession disabled(false, {});
+  ColdSession enabled(true, {});
+  const Measurement actual =
+      MeasureAndCompare(disabled.session, enabled.session, {.statements = {R"sql(
+      WITH r(n) AS (VALUES (5), (20000) UNION ALL
+                    SELECT (total * 7919 + 1) % 39989 + 1 FROM r JOIN orders ON id = n LIMIT 2000)
+      SELECT sum(n) FROM r)sql"}})
+          .second;
+  EXPECT_LE(actual.round_count, 4 * kReadAheadMissCount);
 }
 
 // The position lists span leaves, and the merge covers only the start of each segment.

@@ -31,6 +31,11 @@ int FindRecord(struct BtCursor* cursor, const void* record, int size_bytes, int*
 // For loops that free pages: speculation continues with the next page.
 static inline int IgnoreSpeculativeError(int code) { return IsSpeculating() ? 0 : code; }
 
+static inline bool IgnoreIntegrityError(void) {
+  if (IsSpeculating()) shared_state.speculation.has_dependent_reads = true;
+  return IsSpeculating();
+}
+
 // Evaluates `move`, which moves `cursor`, and counts the entry unless the tree is a transient one.
 #define COUNT_VISIT(cursor, move)                                                     \
   ({                                                                                  \

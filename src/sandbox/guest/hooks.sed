@@ -35,3 +35,6 @@ s/rc = balance_nonroot\(pParent, iIdx,/if (LoadSiblings(pParent, iIdx, pCur->hin
 /^static void fts5SegIterNextPage\($/,/^}/ s/^  pLeaf = pIter->pLeaf;/SKIP_MISSING_FULL_TEXT_LEAF(p, pIter) &/
 
 /^static void fts5IndexMergeLevel\($/,/^}/ s/^  fts5WriteFinish/PREFETCH_FULL_TEXT_MERGE(p, pIter, pnRem ? nRem : 1024) &/
+
+# An integrity check would end after 100 missing pages.
+/^static void checkAppendMsg\($/,/^}/ s/^  checkProgress\(pCheck\);/& if (IgnoreIntegrityError()) return;/

@@ -64,6 +64,7 @@ static Op* SkipSearch(Vdbe* machine, Op* instruction) {
   ForgetPosition(cursor);
   if (cursor->isEphemeral) return PredictCondition(machine, instruction, kAssumedCondition);
   MarkDependentRead();
+  LoadRootPage(cursor);
   return PredictSearch(machine, instruction);
 }
 
@@ -157,6 +158,7 @@ static Op* InterceptIndexInsert(Vdbe* machine, Op* instruction) {
   // An index does not use this flag. Here it marks that entries are missing.
   cursor->useRandomRowid = true;
   if (instruction->opcode == OP_IdxInsert) MarkDependentRead();
+  LoadRootPage(cursor);
   return instruction + 1;
 }
 
@@ -174,6 +176,18 @@ static Op* InterceptDelete(Vdbe* machine, Op* instruction) {
     GuessOverflowPages(cursor);
   }
   return SkipWrite(machine, instruction);
+}
+
+static Op* InterceptSort(Vdbe* machine, Op* instruction) {
+  if (!GetCursor(machine, instruction)->useRandomRowid) return NULL;
+  // If an index provides the first terms of the order, a subroutine sorts each run of rows. An
+  // empty run would end the query.
+  Op* const end = GetTarget(machine, instruction);
+  const bool follows_loop = (end[-2].opcode == OP_Next || end[-2].opcode == OP_SorterNext) &&
+                            end[-2].p1 == instruction->p1;
+  if (follows_loop && end[-1].opcode == OP_Return) return end - 1;
+  // The first rows of an incomplete sort with a LIMIT are not the real ones.
+  return instruction->opcode == OP_Sort ? end : NULL;
 }
 
 static const Mem** FindAggregate(const Mem* accumulator) {
@@ -266,6 +280,7 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
     case OP_DeferredSeek:
       if (!HasUnknownRow(machine->apCsr[p1])) return NULL;
       ForgetPosition(machine->apCsr[p3]);
+      LoadRootPage(machine->apCsr[p3]);
       MarkDependentRead();
       return next;
     case OP_IdxGE:
@@ -287,8 +302,18 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
     case OP_Prev:
       return InterceptStep(machine, instruction);
     case OP_Sort:
-      // The first rows of an incomplete sort with a LIMIT are not the real ones.
-      return machine->apCsr[p1]->useRandomRowid ? GetTarget(machine, instruction) : NULL;
+    case OP_SorterSort:
+      return InterceptSort(machine, instruction);
+    case OP_Compare:
+      // It ends a group, unless the next instruction finds the keys equal.
+      if ((instruction->p5 & OPFLAG_PERMUTE) == 0 && next->p1 == next->p3 &&
+          (HasUnknownRegister(machine, p1, p3) || HasUnknownRegister(machine, p2, p3))) {
+        AssumeUntil(kAssumedCondition, instruction, GetTarget(machine, next));
+      }
+      return NULL;
+    case OP_ResetSorter:
+      machine->apCsr[p1]->useRandomRowid = false;
+      return NULL;
 
     case OP_SeekRowid:
     case OP_NotExists:
@@ -322,7 +347,9 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
       if (instruction->p5 & OPFLAG_PREFORMAT) return NULL;
       return InterceptIndexInsert(machine, instruction);
     case OP_IdxDelete:
-      return HasUnknownRegister(machine, p2, p3) ? next : InterceptWrite(machine, instruction);
+      if (!HasUnknownRegister(machine, p2, p3)) return InterceptWrite(machine, instruction);
+      LoadRootPage(machine->apCsr[p1]);
+      return next;
     case OP_VUpdate:
       return HasUnknownRegister(machine, p3, MIN(p2, 2)) ? next : NULL;
 
@@ -362,6 +389,10 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
       return NULL;
     case OP_DecrJumpZero:
       return InterceptOperator(machine, instruction) ?: CountLimitRows(machine, instruction);
+    case OP_IfNotZero:
+      // It counts the rows that enter a sort with a LIMIT, and jumps while the sort has room.
+      if (HasUnknownRegister(machine, p1, 1)) return InterceptOperator(machine, instruction);
+      return CountLimitRows(machine, instruction) ? GetTarget(machine, instruction) : NULL;
     case OP_IfPos:
       return InterceptOperator(machine, instruction) ?: CountOffsetRows(machine, instruction);
     case OP_ResultRow:

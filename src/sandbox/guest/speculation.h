@@ -51,6 +51,8 @@ Op* ContinueLoop(Vdbe* machine, Op* instruction);
 // speculative_cursor.c
 
 u32 GetFailedReadCount(void);
+// For an access with an unknown key, which reads at least that page.
+void LoadRootPage(const VdbeCursor* cursor);
 // Whether the columns of the cursor's row are unknown.
 bool HasUnknownRow(const VdbeCursor* cursor);
 // Also clears `seekHit`, which for a cursor without a row means that the key of its search is

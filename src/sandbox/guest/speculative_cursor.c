@@ -51,6 +51,11 @@ bool LoadSiblings(MemPage* parent, int child_index, int is_bulk_load) {
   return has_all || !IsSpeculating();
 }
 
+void LoadRootPage(const VdbeCursor* cursor) {
+  if (cursor->eCurType == CURTYPE_BTREE && !cursor->isEphemeral && cursor->uc.pCursor->iPage < 0)
+    LoadPage(cursor->uc.pCursor->pBt, cursor->pgnoRoot);
+}
+
 static bool IsOnPage(const VdbeCursor* cursor) {
   return cursor->eCurType == CURTYPE_BTREE && cursor->uc.pCursor->eState == CURSOR_VALID &&
          cursor->uc.pCursor->iPage >= 0;

@@ -48,6 +48,13 @@ void ArrivalTracker::EnsureArrival() {
   if (due_time_ == kNoDeadline) first_arrival_time_ = due_time_ = GetTime();
 }
 
+int64_t ArrivalTracker::CountPendingRequests() {
+  const std::lock_guard lock(mutex_);
+  int64_t total_count = 0;
+  for (const auto& [batch, count] : pending_counts_) total_count += count;
+  return total_count;
+}
+
 TimePoint ArrivalTracker::GetPassTime(Duration min_delay) {
   const std::lock_guard lock(mutex_);
   if (due_time_ == kNoDeadline || pending_counts_.empty()) return due_time_;

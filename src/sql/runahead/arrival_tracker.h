@@ -24,6 +24,7 @@ class ArrivalTracker {
   // For a page that the last pass lacked, whether or not a batch has requested it.
   void EnsureArrival();
 
+  int64_t CountPendingRequests();
   // Returns kNoDeadline if nothing has arrived since StartBatch(). One pass serves the arrivals of
   // at least `min_delay`, unless no request is left.
   TimePoint GetPassTime(Duration min_delay);

@@ -26,6 +26,14 @@ constexpr size_t kMaxSkippedMissCount = 2;
 // After this many serial misses, a second pass assumes that filters reject their rows. After more,
 // the storage reads ahead by itself.
 constexpr size_t kRejectingPassMissCount = 4;
+// Passes that find a few pages each leave a statement nearly serial too. So a miss outside a wide
+// round counts as half a serial one, or as two in a statement that has read many pages, for which
+// reading ahead wastes a smaller share. A wide pass cancels one of the latter.
+constexpr size_t kScorePerSerialMiss = 2;
+constexpr size_t kLargeMissScore = 4;
+constexpr size_t kLargeReadCount = 2048;
+constexpr int64_t kMinWideRequestCount = 8;
+constexpr int64_t kWidePassPageCount = 512;
 
 // The missing pages of one pass. Each pass that reaches the limit doubles it.
 constexpr size_t kInitialWindowPageCount = 4096;
@@ -37,6 +45,8 @@ constexpr size_t kMinGuessCount = 64;
 // waits, so their total cost is linear in both.
 constexpr PassCost kInitialBudget = 1'000'000;
 constexpr PassCost kBudgetPerPage = 20'000;
+// A pass spends more only for the pages that it finds.
+constexpr PassCost kMaxBudgetPerPass = 8'000'000;
 constexpr Duration kWaitPerCostUnit = 8 * kTimePerCostUnit;
 constexpr PassCost kInitialIdleCost = 300'000;
 
@@ -72,6 +82,8 @@ class Runahead::PassScheduler {
     const TimePoint start_time = GetTime();
     if (history_.requested_pages.size() > kMaxRequestedPageCount) history_.requested_pages.clear();
     bool is_unpredicted = history_.requested_pages.insert(page_number).second;
+    const bool is_serial = is_unpredicted || HasFewRequests();
+    bool has_extended_chain = is_unpredicted;
     bool has_run_pass = false;
     while (!has_page_arrived_) {
       const TimePoint now = GetTime();
@@ -92,16 +104,26 @@ class Runahead::PassScheduler {
           RunRejectingPass(page_number, connection, context);
         }
         is_unpredicted = false;
+        has_extended_chain |= has_found_pages;
         has_run_pass = true;
       }
     }
     reader.JoinAll();
+    if (is_serial && has_extended_chain)
+      statement_.miss_score += statement_.read_count < kLargeReadCount ? 1 : kLargeMissScore;
     if (has_run_pass) arrivals_->EnsureArrival();
     budget_ += (GetTime() - start_time) / kWaitPerCostUnit;
     return page;
   }
 
+  // Whether the page was requested with many others that are still in flight.
+  bool IsInWideRound(PageNumber page_number) const {
+    return history_.requested_pages.contains(page_number) && !HasFewRequests();
+  }
+
  private:
+  bool HasFewRequests() const { return arrivals_->CountPendingRequests() < kMinWideRequestCount; }
+
   bool SubscribeToWakePacks(const Snapshot& snapshot) const {
     return snapshot.SubscribeToWakePacks([arrivals = arrivals_] { arrivals->Notify(); });
   }
@@ -114,7 +136,7 @@ class Runahead::PassScheduler {
     return {
         .max_page_count = std::min(window_page_count_, kMaxWindowBytes / snapshot.GetPageSize()),
         .max_guess_count = kMinGuessCount + 2 * statement_.read_count,
-        .max_cost = budget_,
+        .max_cost = std::min(budget_, kMaxBudgetPerPass),
         .cost_per_page = kBudgetPerPage,
         .max_idle_cost = kInitialIdleCost << std::min<size_t>(statement_.serial_miss_count, 16)};
   }
@@ -179,6 +201,8 @@ class Runahead::PassScheduler {
     const PassResult result = RunSpeculativePass(connection, page_number, *runahead_.program_,
                                                  options, history_, prefetch_pages);
     budget_ += kBudgetPerPage * result.new_page_count - result.cost;
+    if (result.new_page_count >= kWidePassPageCount)
+      statement_.miss_score -= std::min(statement_.miss_score, kLargeMissScore);
     if (result.new_page_count > 0 && statement_.profile != nullptr)
       statement_.profile->has_parallel_misses = true;
     pass_count.Increment();
@@ -241,7 +265,11 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   ++statement_.read_count;
   // With an expired deadline a hit needs no second lookup, and a miss starts its request.
   ReadContext probe_context{TimePoint(), context.priority};
-  probe_context.serial_miss_count = context.serial_miss_count = statement_.serial_miss_count;
+  context.serial_miss_count =
+      std::max(statement_.serial_miss_count, statement_.miss_score / kScorePerSerialMiss);
+  if (context.serial_miss_count >= kReadAheadMissCount && scheduler_->IsInWideRound(page_number))
+    context.serial_miss_count = 0;
+  probe_context.serial_miss_count = context.serial_miss_count;
   Result<PageRef> page = snapshot.ReadPage(page_number, probe_context);
   context.request_count += probe_context.request_count;
   if (!page.HasError(ErrorCode::kTimeout)) {

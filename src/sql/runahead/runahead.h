@@ -41,6 +41,8 @@ class Runahead {
     size_t miss_count = 0;
     // Consecutive misses that no pass had predicted, and whose own pass found no page.
     size_t serial_miss_count = 0;
+    // Grows with each miss outside a wide round.
+    size_t miss_score = 0;
   };
 
   bool ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const;

@@ -158,7 +158,8 @@ class SpeculativeHost final : public GuestHost {
     } else if (options_.skips_requested_leaves && history_.requested_pages.contains(page_number)) {
       const auto page = BtreePage::ParseImage(page_number, {image.get(), page_size_});
       if (page && page->IsLeaf()) image = nullptr;
-      idle_cost_ = 0;
+      // An inner loop reads the same pages again and again.
+      if (skipped_pages_.insert(page_number).second) idle_cost_ = 0;
     }
     if (!image) return SQLITE_IOERR_READ;
     AddCost(page_size_ / kCopiedBytesPerCostUnit);
@@ -290,6 +291,7 @@ class SpeculativeHost final : public GuestHost {
   PassResult result_;
   MemoryReservation reservation_;
   absl::flat_hash_set<PageNumber> missing_pages_;
+  absl::flat_hash_set<PageNumber> skipped_pages_;
   // The scratch files whose real contents differ from what the guest expects.
   absl::flat_hash_set<uint32_t> changed_files_;
   size_t guess_count_ = 0;

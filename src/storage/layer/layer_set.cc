@@ -126,11 +126,8 @@ Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& cont
     const uint64_t fingerprint = request->layer->fingerprint;
     if (DecodedPage page = state_->GetCache().TakeDecodedPage(fingerprint, page_number); page.image)
       return page;
-    const uint32_t request_count = context.request_count;
     queue.RequestBlocks({&*request, 1}, CachePolicy::kFill, context);
-    if (context.request_count > request_count ||
-        (!request->block && context.blocking_miss_count > 0))
-      ReadAhead(locator, *request, context);
+    if (!request->block) ReadAhead(locator, *request, context);
     RETURN_IF_ERROR(WaitForBlocks(queue, {&*request, 1}, CachePolicy::kFill, context, pack_count));
     if (!request->block) continue;
     ASSIGN_OR_RETURN(PageRef image, DecodePage(*request, CachePolicy::kBypass));

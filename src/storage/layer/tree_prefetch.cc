@@ -12,9 +12,12 @@ namespace {
 constexpr size_t kBytesPerRequest = 64 * kKiB;
 // Further bytes count double, because they take further rounds.
 constexpr size_t kBytesPerRound = 64 * kMiB;
-// The queries of an ordinary wake stay below both.
+// Counting starts with a prefetch of this many pages, which an ordinary wake does not have.
 constexpr size_t kMinRequestCount = 64;
-constexpr size_t kMinRunCount = 256;
+constexpr size_t kMinTreeRunCount = 32;
+// With fewer runs in all trees, a tree must be within this factor of the bytes needed from it.
+constexpr size_t kMinLargeRunCount = 256;
+constexpr size_t kMaxDenseWasteFactor = 3;
 
 struct LayerGroup {
   size_t GetSizeBytes() const {
@@ -83,12 +86,15 @@ void AppendWholeTrees(PageLocator& locator, size_t max_bytes, TreeDemand& demand
                       std::vector<BlockRequest>& requests) {
   if (demand.run_count == 0 && requests.size() < kMinRequestCount) return;
   const std::vector<LayerGroup> requested_groups = RecordRuns(requests, demand);
-  if (demand.run_count < kMinRunCount) return;
+  const bool is_large = demand.run_count >= kMinLargeRunCount;
 
-  const auto append_if_cheaper = [&](size_t spent_cost, std::vector<LayerGroup> groups) {
+  const auto append_if_cheaper = [&](TreeDemand::Reads reads,
+                                     const std::vector<LayerGroup>& groups) {
     TreeDemand::Reads whole{.run_count = groups.size()};
     for (const LayerGroup& group : groups) whole.size_bytes += group.GetSizeBytes();
-    if (spent_cost < GetCost(whole) || demand.whole_bytes + whole.size_bytes > max_bytes)
+    const bool is_dense = reads.size_bytes * kMaxDenseWasteFactor >= whole.size_bytes;
+    if (GetCost(reads) < GetCost(whole) || (!is_dense && !is_large) ||
+        demand.whole_bytes + whole.size_bytes > max_bytes)
       return false;
     for (const LayerGroup& group : groups) {
       if (std::exchange(group.GetReads(demand).is_requested_whole, true)) continue;
@@ -102,12 +108,13 @@ void AppendWholeTrees(PageLocator& locator, size_t max_bytes, TreeDemand& demand
   for (const LayerGroup& group : requested_groups) tree_ids.insert(group.group->tree_id);
   for (const TreeId tree_id : tree_ids) {
     TreeDemand::Reads& reads = demand.trees[tree_id];
-    if (reads.is_requested_whole) continue;
-    reads.is_requested_whole = append_if_cheaper(GetCost(reads), ListGroups(locator, tree_id));
+    if (reads.is_requested_whole || reads.run_count < kMinTreeRunCount) continue;
+    reads.is_requested_whole = append_if_cheaper(reads, ListGroups(locator, tree_id));
     if (reads.is_requested_whole) demand.whole_trees.push_back(tree_id);
   }
+  if (!is_large) return;
   for (const LayerGroup& group : requested_groups)
-    append_if_cheaper(GetCost(group.GetReads(demand)), {group});
+    append_if_cheaper(group.GetReads(demand), {group});
 }
 
 }  // namespace wakedb
