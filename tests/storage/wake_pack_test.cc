@@ -215,6 +215,23 @@ SIMULATED_TEST(WakePackTest, EvictionWaitsForReadersAndIncludesDecodedIndexes) {
   EXPECT_FALSE(cache.PeekEntry(index_key).data);
 }
 
+SIMULATED_TEST(WakePackTest, EvictedWorkingSetIsReplacedOnlyByALargerOne) {
+  ModeledPageStore database;
+  PackFirstPages(database);
+  database.LoadPages(41, 200);
+  for (const PageNumber last_page : {102, 200}) {
+    const auto packs = database.engine->CreateWakePacks("db");
+    database.pages = database.engine->OpenPageStore(database.store, database.id,
+                                                    *database.pages->GetBase(), packs);
+    const std::string previous_pack = ReadPackBytes(database, kWorkingSetPack);
+    for (PageNumber page = 100; page <= last_page; ++page) EXPECT_OK(database.ReadPage(page));
+    SleepFor(1s);
+    ASSERT_TRUE(packs->EvictIfIdle(GetTime()));
+    EXPECT_OK(database.pages->UpdateWakePacks(database.context));
+    EXPECT_EQ(ReadPackBytes(database, kWorkingSetPack) == previous_pack, last_page == 102);
+  }
+}
+
 SIMULATED_TEST(WakePackTest, SlowTreePackBuildResumesFromAPartialPack) {
   StorageOptions options = MakeSmallOptions();
   options.tree_pack_bytes = 64 * kKiB;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/time_slicer.h"
 #include "storage/layer/block_format.h"
 #include "storage/layer/read_ahead.h"
 #include "storage/layer/tree_prefetch.h"
@@ -193,12 +194,21 @@ void LayerSet::PrefetchPages(std::span<const PageNumber> page_numbers, ReadConte
 Result<std::vector<size_t>> LayerSet::FindSourceLayers(std::span<const PageNumber> page_numbers,
                                                        ReadContext& context) const {
   PageLocator locator(*state_);
-  ASSIGN_OR_RETURN(const auto requests, locator.LocatePages(page_numbers, context));
-  std::vector<size_t> layer_indexes(requests.size());
-  std::ranges::transform(requests, layer_indexes.begin(), [&](const BlockRequest& request) {
-    return locator.GetLayerIndex(*request.layer);
-  });
-  return layer_indexes;
+  std::vector<size_t> layer_indexes(page_numbers.size());
+  TimeSlicer slicer;
+  while (true) {
+    std::optional<PageNumber> unresolved_page;
+    for (size_t i = 0; i < page_numbers.size(); ++i) {
+      if (i % 64 == 63) slicer.YieldIfDue();
+      if (const std::optional<size_t> layer_index = locator.FindSourceLayer(page_numbers[i])) {
+        layer_indexes[i] = *layer_index;
+      } else {
+        unresolved_page = page_numbers[i];
+      }
+    }
+    if (!unresolved_page) return layer_indexes;
+    RETURN_IF_ERROR(locator.LoadMissingIndexes(*unresolved_page, context));
+  }
 }
 
 Result<std::vector<TreeId>> LayerSet::FindTrees(std::span<const PageNumber> page_numbers,

@@ -83,6 +83,22 @@ std::optional<BlockRequest> PageLocator::FindPage(PageNumber page_number) {
   return std::nullopt;
 }
 
+std::optional<size_t> PageLocator::FindSourceLayer(PageNumber page_number) {
+  const std::vector<LayerInfo>& layers = snapshot_.snapshot->layers;
+  bool lacks_index = false;
+  for (size_t layer_index = layers.size(); layer_index-- > 0;) {
+    const LayerInfo& info = layers[layer_index];
+    if (page_number < info.first_page || page_number > info.last_page) continue;
+    if (!info.IsDense()) {
+      const LayerIndexRef& index = GetLayer(layer_index).index;
+      lacks_index |= !index;
+      if (!index || !index->GetPages().FindOrdinal(page_number)) continue;
+    }
+    return lacks_index ? std::nullopt : std::optional(layer_index);
+  }
+  return std::nullopt;
+}
+
 Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& context,
                                        size_t pending_pack_count) {
   if (unloaded_layers_.empty()) {

@@ -8,8 +8,9 @@
 
 namespace wakedb {
 
-// Remembers the newest layer and the block of recently located pages. Runahead locates a page many times, and
-// after heavy writes each search reads about 20 indexes (journal/compaction.md). Direct-mapped.
+// Remembers the newest layer and the block of recently located pages. Runahead locates a page many
+// times, and after heavy writes each search reads about 20 indexes (journal/compaction.md).
+// Direct-mapped.
 class PageLocationCache {
  public:
   struct Location {
@@ -26,8 +27,9 @@ class PageLocationCache {
   // Ignores a location that does not fit an entry.
   void InsertLocation(PageNumber page_number, size_t layer_index, uint32_t block_number) {
     if (layer_index > UINT16_MAX || block_number > UINT16_MAX) return;
-    entries_[page_number % entries_.size()].store({page_number, {static_cast<uint16_t>(layer_index), static_cast<uint16_t>(block_number)}},
-                                                  std::memory_order_relaxed);
+    entries_[page_number % entries_.size()].store(
+        {page_number, {static_cast<uint16_t>(layer_index), static_cast<uint16_t>(block_number)}},
+        std::memory_order_relaxed);
   }
 
  private:
@@ -73,6 +75,8 @@ class PageLocator {
 
   // Returns nothing if an index is not in memory or no layer holds the page. Never suspends.
   std::optional<BlockRequest> FindPage(PageNumber page_number);
+  // The same for the page's layer alone, which needs no index of a dense layer.
+  std::optional<size_t> FindSourceLayer(PageNumber page_number);
   // Fetches, in one round, every index that FindPage() has lacked, the last time for `page_number`.
   // `pending_pack_count` is as in FetchQueue::WaitForFetch().
   Status LoadMissingIndexes(PageNumber page_number, ReadContext& context,

@@ -65,6 +65,8 @@ Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
     candidates.erase(new_pages.begin(), new_pages.end());
   }
   candidates.resize(std::min(candidates.size(), max_page_count));
+  // Without the pack's data, a rewrite would hold only the pages of this period.
+  if (packs.IsEvicted(kWorkingSetPack) && candidates.size() < previous->pages.size()) return {};
   const size_t missing_count = std::ranges::count_if(candidates, [&](PageNumber page_number) {
     return !layers.FindCurrentPage(*previous, page_number);
   });

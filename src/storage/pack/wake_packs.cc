@@ -53,6 +53,11 @@ bool WakePacks::EvictIfIdle(TimePoint time) {
   return true;
 }
 
+bool WakePacks::IsEvicted(PackKind kind) {
+  const std::lock_guard lock(mutex_);
+  return slots_[kind].needs_refetch;
+}
+
 void WakePacks::AddDecodedIndex(const CacheKey& key) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::find(decoded_indexes_, key) == decoded_indexes_.end())

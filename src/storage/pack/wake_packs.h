@@ -41,6 +41,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // Erases the data of both packs, unless that has proved a mistake before. Returns false, and does
   // nothing, if they have been used since `time`.
   bool EvictIfIdle(TimePoint time);
+  // Whether that has erased the pack, and no read has needed it since.
+  bool IsEvicted(PackKind kind);
   // Marks the packs as used by a query until EndRead(). Fetches each one that EvictIfIdle() erased
   // and that is likely to help this read or the next ones. Never suspends.
   void BeginRead(PageNumber page_number);
