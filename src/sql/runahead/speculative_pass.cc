@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxHeapGrowthBytes = 48 * kMiB;
 constexpr size_t kMaxStatementBytes = 1 * kMiB;
 constexpr size_t kMaxOutlineBytes = 1 * kMiB;
+constexpr size_t kMaxImageBytes = 1 * kMiB;
 constexpr size_t kCopiedBytesPerCostUnit = 64;
 constexpr PassCost kCostPerRequest = 30;
 constexpr PassCost kCostPerStatement = 100;
@@ -170,9 +171,18 @@ class SpeculativeHost final : public GuestHost {
 
   PageRef FindImage(PageNumber page_number) const {
     if (page_number == awaited_page_ || missing_pages_.contains(page_number)) return nullptr;
-    if (!IsInWriteSet(page_number)) return connection_.snapshot.FindCachedPage(page_number);
+    if (!IsInWriteSet(page_number)) return FindSnapshotImage(page_number);
     ReadContext context{kNoDeadline};
     return connection_.write_set->ReadPage(page_number, context).value_or(nullptr);
+  }
+
+  PageRef FindSnapshotImage(PageNumber page_number) const {
+    if (const auto entry = history_.images.find(page_number); entry != history_.images.end())
+      return entry->second;
+    PageRef image = connection_.snapshot.FindCachedPage(page_number);
+    if (!image) return nullptr;
+    if (history_.images.size() * page_size_ >= kMaxImageBytes) history_.images.clear();
+    return history_.images[page_number] = std::move(image);
   }
 
   PageRef FindOutlineImage(PageNumber page_number) {
@@ -212,7 +222,7 @@ class SpeculativeHost final : public GuestHost {
 
   void RequirePage(PageNumber page_number) {
     if (!missing_pages_.contains(page_number) && !IsInWriteSet(page_number) &&
-        !connection_.snapshot.FindCachedPage(page_number)) {
+        !FindSnapshotImage(page_number)) {
       RecordMissingPage(page_number);
     }
   }

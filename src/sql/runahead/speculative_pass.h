@@ -64,6 +64,9 @@ struct PassHistory {
 
   absl::flat_hash_set<PageNumber> requested_pages;
   absl::flat_hash_map<PageNumber, RenderedOutline> outlines;
+  // Recently found pages, which each later pass reads again. They may be those of an earlier
+  // statement's snapshot.
+  absl::flat_hash_map<PageNumber, PageRef> images;
 };
 
 // The connection that a pass continues. `write_set` may be null.
