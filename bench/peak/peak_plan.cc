@@ -147,4 +147,16 @@ std::vector<Operation> PeakPlan::BuildSourcePeriod(const Dataset& dataset) const
   return operations;
 }
 
+Histogram PeakPlan::SampleWakeRoofline(StoreProfile& profile) const {
+  constexpr int64_t kSampleCount = 50'000;
+  Histogram latencies;
+  for (int64_t index = 0; index < kSampleCount; ++index) {
+    const MinimalRounds rounds = MinimalRounds::CountForVariant(
+        *datasets_[index % datasets_.size()],
+        kWakeVariants[wake_variants_.SelectIndex(HashNumber(0, index))]);
+    latencies.RecordValue(rounds.SampleLatency(profile, index).count());
+  }
+  return latencies;
+}
+
 }  // namespace wakedb::bench

@@ -8,8 +8,10 @@
 
 #include "base/result.h"
 #include "bench/core/distribution.h"
+#include "bench/core/measurements.h"
 #include "bench/dataset/dataset.h"
 #include "bench/dataset/random.h"
+#include "store/profile.h"
 
 namespace wakedb::bench {
 
@@ -98,6 +100,9 @@ class PeakPlan {
   size_t SelectPreviousKey(uint64_t random_bits) const;
   // Returns the awake period that the sources have before they are forked.
   std::vector<Operation> BuildSourcePeriod(const Dataset& dataset) const;
+
+  // Returns the distribution of the wakes' MinimalRounds, in nanoseconds.
+  Histogram SampleWakeRoofline(StoreProfile& profile) const;
 
  private:
   size_t GetWriteKeyCount() const { return (options_.key_count + 3) / 4; }
