@@ -157,7 +157,7 @@ std::vector<QueryShape> ListQueryShapes() {
       {"InsertIntoFreePages",
        {"INSERT INTO products VALUES (NULL, zeroblob(9000))",
         "INSERT INTO files VALUES (zeroblob(9000))"},
-       5,
+       3,
        0},
       {"Transaction",
        {"BEGIN", "INSERT INTO customers VALUES (NULL, 'user55x', '')",

@@ -9,6 +9,7 @@
 extern struct SharedState shared_state;
 
 struct BtCursor;
+struct BtShared;
 struct MemPage;
 struct Vdbe;
 struct VdbeOp;
@@ -25,6 +26,7 @@ struct VdbeOp* RecoverInstruction(struct Vdbe* machine, struct VdbeOp* instructi
 bool LoadSiblings(struct MemPage* parent, int child_index, int is_bulk_load);
 
 // hooks.sed defines these, to export static functions of SQLite.
+int AllocateTreePage(struct BtShared* file, uint32_t* nearby_page_number);
 int ComputeFreeSpace(struct MemPage* page);
 int FindRecord(struct BtCursor* cursor, const void* record, int size_bytes, int* order);
 

@@ -1,6 +1,7 @@
 # Inserts the hooks of hooks.h into the amalgamation. insert-hooks checks that each one applied.
 
 /Begin file vdbeaux\.c/ i\
+int AllocateTreePage(BtShared* b, Pgno* n) { MemPage* p = 0; int r = allocateBtreePage(b, &p, n, *n, 0); if (!r) releasePage(p); return r; }\
 int ComputeFreeSpace(MemPage* p) { return btreeComputeFreeSpace(p); }\
 int FindRecord(BtCursor* c, const void* r, int n, int* o) { return btreeMoveto(c, r, n, 0, o); }\
 #define sqlite3BtreeFirst(c, ...) COUNT_VISIT(c, sqlite3BtreeFirst(c, __VA_ARGS__))\

@@ -76,6 +76,8 @@ u32 EstimateChildRowCount(const VdbeCursor* cursor);
 bool ShouldSkipWrite(const VdbeCursor* cursor);
 // Reads the pages that an insertion or deletion would change.
 Op* SkipWrite(Vdbe* machine, Op* instruction);
+// Takes the free pages that a row of a missing leaf will occupy, whose old images the commit needs.
+void AllocateRowPages(const VdbeCursor* cursor, const Mem* record);
 
 // speculative_limit.c
 

@@ -75,7 +75,10 @@ Op* RecoverInstruction(Vdbe* machine, Op* instruction, int code) {
       // A cursor that is still on its leaf may be driving the loop.
       VdbeCursor* const cursor = GetCursor(machine, instruction);
       const BtCursor* const tree = cursor->uc.pCursor;
-      if (tree->iPage < 0 || !tree->pPage->leaf) RecordFailedMove(cursor, code);
+      if (tree->iPage >= 0 && tree->pPage->leaf) break;
+      RecordFailedMove(cursor, code);
+      if (instruction->opcode == OP_Insert && (instruction->p5 & OPFLAG_PREFORMAT) == 0)
+        AllocateRowPages(cursor, &machine->aMem[instruction->p2]);
       break;
     }
 

@@ -64,3 +64,22 @@ Op* SkipWrite(Vdbe* machine, Op* instruction) {
   if (!is_insert || added_bytes > 0) LoadSiblingsForChange(tree, added_bytes);
   return instruction + 1;
 }
+
+void AllocateRowPages(const VdbeCursor* cursor, const Mem* record) {
+  BtShared* const file = cursor->uc.pCursor->pBt;
+  const u32 size_bytes = record->n + ((record->flags & MEM_Zero) ? record->u.nZero : 0);
+  if (cursor->isEphemeral || size_bytes <= file->maxLeaf) return;
+  const u32 bytes_per_page = file->usableSize - sizeof(Pgno);
+  const u32 overflow_bytes = size_bytes - file->minLeaf;
+  const u32 local_bytes = file->minLeaf + overflow_bytes % bytes_per_page;
+  const u32 overflow_count = overflow_bytes / bytes_per_page + (local_bytes > file->maxLeaf);
+  const bool splits_leaf = local_bytes <= file->maxLeaf && 2 * local_bytes > bytes_per_page;
+  enum { kFreePageCountOffset = 36 };
+  const u32 free_count = get4byte(&file->pPage1->aData[kFreePageCountOffset]);
+  Pgno page_number = 0;
+  for (u32 index = 0; index < MIN(overflow_count + splits_leaf, free_count); ++index) {
+    // Only the pages of the chain are allocated near each other.
+    if (index == overflow_count) page_number = 0;
+    if (AllocateTreePage(file, &page_number) != SQLITE_OK) return;
+  }
+}
