@@ -17,7 +17,9 @@ constexpr size_t kMinRequestCount = 64;
 constexpr size_t kMinTreeRunCount = 32;
 // With fewer runs in all trees, a tree must be within this factor of the bytes needed from it.
 constexpr size_t kMinLargeRunCount = 256;
-constexpr size_t kMaxDenseWasteFactor = 3;
+constexpr size_t kMaxSmallWasteFactor = 3;
+// Keeps a tree that is too large from being fetched group by group.
+constexpr size_t kMaxGroupWasteFactor = 5;
 
 struct LayerGroup {
   size_t GetSizeBytes() const {
@@ -88,12 +90,11 @@ void AppendWholeTrees(PageLocator& locator, size_t max_bytes, TreeDemand& demand
   const std::vector<LayerGroup> requested_groups = RecordRuns(requests, demand);
   const bool is_large = demand.run_count >= kMinLargeRunCount;
 
-  const auto append_if_cheaper = [&](TreeDemand::Reads reads,
-                                     const std::vector<LayerGroup>& groups) {
+  const auto append_if_cheaper = [&](TreeDemand::Reads reads, const std::vector<LayerGroup>& groups,
+                                     size_t max_waste_factor) {
     TreeDemand::Reads whole{.run_count = groups.size()};
     for (const LayerGroup& group : groups) whole.size_bytes += group.GetSizeBytes();
-    const bool is_dense = reads.size_bytes * kMaxDenseWasteFactor >= whole.size_bytes;
-    if (GetCost(reads) < GetCost(whole) || (!is_dense && !is_large) ||
+    if (GetCost(reads) < GetCost(whole) || whole.size_bytes / max_waste_factor > reads.size_bytes ||
         demand.whole_bytes + whole.size_bytes > max_bytes)
       return false;
     for (const LayerGroup& group : groups) {
@@ -109,12 +110,13 @@ void AppendWholeTrees(PageLocator& locator, size_t max_bytes, TreeDemand& demand
   for (const TreeId tree_id : tree_ids) {
     TreeDemand::Reads& reads = demand.trees[tree_id];
     if (reads.is_requested_whole || reads.run_count < kMinTreeRunCount) continue;
-    reads.is_requested_whole = append_if_cheaper(reads, ListGroups(locator, tree_id));
+    reads.is_requested_whole = append_if_cheaper(reads, ListGroups(locator, tree_id),
+                                                 is_large ? SIZE_MAX : kMaxSmallWasteFactor);
     if (reads.is_requested_whole) demand.whole_trees.push_back(tree_id);
   }
   if (!is_large) return;
   for (const LayerGroup& group : requested_groups)
-    append_if_cheaper(group.GetReads(demand), {group});
+    append_if_cheaper(group.GetReads(demand), {group}, kMaxGroupWasteFactor);
 }
 
 }  // namespace wakedb
