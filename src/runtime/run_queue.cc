@@ -38,6 +38,18 @@ constexpr std::array<ClassPolicy, kWorkClassCount> kPolicies{{
 }};
 
 constexpr int kAdmissionBurstCount = 64;
+// A wake that waits this long shows a backlog. Wakes then start evenly, at about the rate at which
+// the worker finishes them. Bursts would alternate with pauses in which the oldest wakes expire.
+constexpr Duration kMinBacklogWait = 40ms;
+constexpr Duration kBacklogDuration = 500ms;
+// Replaces kMaxReadyTenantCount in a backlog. The ready work must outlast a store round trip.
+constexpr size_t kMaxPacedReadyTenantCount = 16;
+// The interval between admissions without any ready work, relative to the mean time of a wake. It
+// grows by 1 up to that count.
+constexpr double kMinPacingFactor = 0.6;
+// Bounds the effect of takeovers, which use the time of wakes without an admission.
+constexpr Duration kMaxRequestTime = 250ms;
+constexpr int kRequestTimeSmoothing = 64;
 // With ready work of this many tenants, a class admits nothing. A few busy tenants cannot block it.
 constexpr size_t kMaxReadyTenantCount = 4;
 constexpr size_t kMaxRequestCount = 16384;
@@ -107,7 +119,7 @@ bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline
     PushRequest(entry, now, deadline);
     return true;
   }
-  RecordAdmission(entry.tag.work_class, now);
+  RecordAdmission(entry.tag.work_class, now, /*wait=*/{});
   entry.admission = Admission::kGranted;
   return false;
 }
@@ -118,12 +130,15 @@ RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
   if ((now >= turn_end_time_ || !has_work) && !StartTurn(now)) return nullptr;
   ClassState& state = GetState(running_class_);
   const bool has_just_admitted = std::exchange(state.has_just_admitted, false);
+  const size_t max_ready_count = running_class_ == WorkClass::kWake && HasWakeBacklog(now)
+                                     ? kMaxPacedReadyTenantCount
+                                     : kMaxReadyTenantCount;
   if (!is_turn_on_credit_ && state.CanAdmit(now) &&
-      state.ready_lanes.size() < (has_just_admitted ? 1 : kMaxReadyTenantCount)) {
+      state.ready_lanes.size() < (has_just_admitted ? 1 : max_ready_count)) {
     Entry& request = SelectLane(state.request_lanes).entries.front();
     if (request.flow_->ready.entries.empty()) {
       UnlinkRequest(request);
-      RecordAdmission(running_class_, now);
+      RecordAdmission(running_class_, now, now - request.queue_time_);
       request.admission =
           now < request.admission_deadline_ ? Admission::kGranted : Admission::kRefused;
       state.has_just_admitted = true;
@@ -142,6 +157,7 @@ RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
 void RunQueue::ChargeTimeSlice(Duration duration) {
   duration = std::min(duration, kMaxCharge);
   GetState(running_class_).virtual_time += duration / GetPolicy(running_class_).weight;
+  GetState(running_class_).used_time += duration;
   for (Lane* lane : {&running_flow_->ready, &running_flow_->requests})
     lane->debt = std::min(lane->debt + duration, kMaxCharge);
   // Time slices that started requests are repaid in the rotation of requests alone.
@@ -197,11 +213,24 @@ void RunQueue::RefuseRequest(Entry& entry) {
   entry.tag = tag;
 }
 
-void RunQueue::RecordAdmission(WorkClass work_class, TimePoint now) {
+void RunQueue::RecordAdmission(WorkClass work_class, TimePoint now, Duration wait) {
   const Duration interval = GetPolicy(work_class).admission_interval;
   if (interval == Duration::zero()) return;
-  TimePoint& next_time = GetState(work_class).next_admission_time;
-  next_time = std::max(next_time, now - (kAdmissionBurstCount - 1) * interval) + interval;
+  ClassState& state = GetState(work_class);
+  const Duration request_time = std::min(std::exchange(state.used_time, {}), kMaxRequestTime);
+  state.mean_request_time += (request_time - state.mean_request_time) / kRequestTimeSmoothing;
+  if (wait >= kMinBacklogWait || now < state.overload_end_time)
+    wake_backlog_end_time_ = now + kBacklogDuration;
+  TimePoint& next_time = state.next_admission_time;
+  if (HasWakeBacklog(now)) {
+    const double factor = kMinPacingFactor +
+                          static_cast<double>(state.ready_lanes.size()) / kMaxPacedReadyTenantCount;
+    const Duration paced_interval =
+        std::max(interval, std::chrono::round<Duration>(state.mean_request_time * factor));
+    next_time = std::max(next_time, now - 2 * paced_interval) + paced_interval;
+  } else {
+    next_time = std::max(next_time, now - (kAdmissionBurstCount - 1) * interval) + interval;
+  }
 }
 
 bool RunQueue::StartTurn(TimePoint now) {

@@ -65,6 +65,8 @@ class RunQueue {
 
   // TimePoint::min() if an entry can run now, and kNoDeadline if there is none.
   TimePoint GetNextRunTime(TimePoint now) const;
+  // Whether a recently started wake had to wait long for its admission.
+  bool HasWakeBacklog(TimePoint now) const { return now < wake_backlog_end_time_; }
 
  private:
   // A FIFO queue in a deficit round-robin. It is in its class's rotation while it has entries.
@@ -94,6 +96,9 @@ class RunQueue {
     TimePoint overload_start_time = TimePoint::min();
     TimePoint overload_end_time = TimePoint::min();
     TimePoint next_admission_time = TimePoint::min();
+    // The time that the class has used since its last admission, and the moving mean of that.
+    Duration used_time{};
+    Duration mean_request_time{};
     bool has_just_admitted = false;
 
     bool CanAdmit(TimePoint now) const { return !requests.empty() && now >= next_admission_time; }
@@ -107,7 +112,7 @@ class RunQueue {
   bool AssignFlow(Entry& entry);
   void UnlinkRequest(Entry& entry);
   void RefuseRequest(Entry& entry);
-  void RecordAdmission(WorkClass work_class, TimePoint now);
+  void RecordAdmission(WorkClass work_class, TimePoint now, Duration wait);
   // Selects the class that runs next. Returns false if none can.
   bool StartTurn(TimePoint now);
   void RefuseExpiredRequests(WorkClass work_class, TimePoint now);
@@ -124,6 +129,7 @@ class RunQueue {
   Duration virtual_time_{};
   // When the present run of entries began, or kNoDeadline while the worker has nothing to run.
   TimePoint busy_start_time_ = kNoDeadline;
+  TimePoint wake_backlog_end_time_ = TimePoint::min();
   TimePoint next_sweep_time_ = TimePoint::min();
 };
 

@@ -80,6 +80,8 @@ class Runtime {
   // Queues `task` on a new fiber of the caller's worker, which waits for admission before it starts
   // and so holds no stack meanwhile. Its first WaitForAdmission() returns the outcome at once.
   virtual void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) = 0;
+  // Whether wakes wait for the caller's worker, so that optional work would delay them.
+  virtual bool HasWakeBacklog() = 0;
   // While the caller's worker has a backlog, returns the index of an idle shared worker that should
   // take one of its connections, at a limited rate (journal/worker-balance.md).
   virtual std::optional<size_t> SelectMigrationTarget() { return std::nullopt; }

@@ -143,10 +143,11 @@ bool AttemptLimiter::TryChargeRetry() {
 bool AttemptLimiter::WasRecentlyCongested(size_t partition_index, bool includes_workers) {
   const TimePoint now = GetTime();
   const std::lock_guard lock(mutex_);
-  return (window_.WasRecentlyCongested(now) ||
-          (includes_workers && window_.WereWorkersSaturated(now)) ||
-          bucket_pool_.WasRecentlyOverrun(now) ||
-          partition_pools_[partition_index].WasRecentlyOverrun(now));
+  return (
+      window_.WasRecentlyCongested(now) ||
+      (includes_workers && (window_.WereWorkersSaturated(now) || GetRuntime().HasWakeBacklog())) ||
+      bucket_pool_.WasRecentlyOverrun(now) ||
+      partition_pools_[partition_index].WasRecentlyOverrun(now));
 }
 
 bool AttemptLimiter::IsOverloaded() {

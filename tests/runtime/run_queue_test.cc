@@ -158,6 +158,36 @@ TEST_F(RunQueueTest, PacesWakesAfterABurst) {
   EXPECT_EQ(pop_counts_[kGranted], 150);
 }
 
+TEST_F(RunQueueTest, BacklogOfWakesStartsEvenlyAndKeepsTheWorkerBusy) {
+  // Twice the capacity. The 10 ms of each wake's work become ready 50 ms after its admission.
+  std::deque<std::pair<TimePoint, uint64_t>> fetches;
+  const TimePoint start_time = now_;
+  TimePoint admission_time = now_;
+  Duration max_gap{};
+  Duration idle_time{};
+  EXPECT_FALSE(queue_.HasWakeBacklog(now_));
+  for (uint64_t step = 0; step < 5000; ++step, now_ += 1ms) {
+    if (step % 5 == 0) AddRequest(kWake, step + 1);
+    for (; !fetches.empty() && fetches.front().first <= now_; fetches.pop_front()) {
+      for (int index = 0; index < 10; ++index) AddReady(kWake, fetches.front().second);
+    }
+    const bool is_steady = now_ >= start_time + 2s;
+    const RunQueue::Entry* entry = nullptr;
+    while ((entry = queue_.PopEntry(now_)) != nullptr && entry->admission != kUndecided) {
+      if (entry->admission == kRefused) continue;
+      fetches.emplace_back(now_ + 50ms, std::to_underlying(entry->tag.tenant));
+      const Duration gap = now_ - std::exchange(admission_time, now_);
+      if (is_steady) max_gap = std::max(max_gap, gap);
+    }
+    if (entry != nullptr) queue_.ChargeTimeSlice(1ms);
+    if (entry == nullptr && is_steady) idle_time += 1ms;
+  }
+  EXPECT_LT(max_gap, 60ms);
+  EXPECT_LT(idle_time, 60ms);
+  EXPECT_TRUE(queue_.HasWakeBacklog(now_));
+  EXPECT_FALSE(queue_.HasWakeBacklog(now_ + 1s));
+}
+
 TEST_F(RunQueueTest, OneTenantCannotFillTheQueue) {
   for (int index = 0; index < 20000; ++index) AddRequest(kRead, 1);
   const auto& other = AddRequest(kRead, 2);

@@ -95,6 +95,8 @@ class RealRuntime final : public Runtime {
     return current_worker->WaitForAdmission(deadline);
   }
 
+  bool HasWakeBacklog() override { return current_worker->HasWakeBacklog(); }
+
   std::optional<size_t> SelectMigrationTarget() override {
     if (!current_worker->TryBeginMigration()) return std::nullopt;
     // A worker is thus selected in proportion to its idle time.

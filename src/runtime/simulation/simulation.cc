@@ -110,6 +110,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
     if (admission_delay_ > 0s) SleepUntil(std::min(GetTime() + admission_delay_, deadline));
     return scheduler_.WaitForAdmission(deadline);
   }
+  bool HasWakeBacklog() override { return state_.run_queue.HasWakeBacklog(GetTime()); }
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) override {
     scheduler_.SpawnFiberAfterAdmission(request, std::move(task));
   }
