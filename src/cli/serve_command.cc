@@ -151,6 +151,7 @@ Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {
       .worker_count = config.thread_count,
       .low_priority_worker_count = config.thread_count,
       .low_priority_niceness = static_cast<int>(config.isolated_niceness),
+      .low_priority_cpu_percent = static_cast<int>(config.isolated_cpu_percent),
       .has_system_worker = true,
       .trim_heap = allocator.trim_heap};
   if (!config.data_directory.empty()) {

@@ -83,6 +83,8 @@ Status CheckRanges(const ServeConfig& config) {
                                  "preallocate_memory must be auto, on or off, not {:?}", mode));
   RETURN_IF_ERROR(
       CheckCondition(config.isolated_niceness <= 20, "isolated_niceness must be at most 20"));
+  RETURN_IF_ERROR(CheckCondition(config.isolated_cpu_percent <= 100,
+                                 "isolated_cpu_percent must be at most 100"));
   RETURN_IF_ERROR(ValidateName("node", node.node_id));
   RETURN_IF_ERROR(ValidateName("region", node.region));
   RETURN_IF_ERROR(

@@ -26,6 +26,7 @@ struct ServeConfig {
   LoggingOptions logging;
   size_t thread_count = 0;
   size_t isolated_niceness = 10;
+  size_t isolated_cpu_percent = 50;
   std::string data_directory;
 
   std::string store_url;

@@ -111,6 +111,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("admission_timeout", database.admission_timeout, "How long a query waits for a saturated thread. 0 starts every query at once.", kAllowZero),
     BindSetting("isolate_tenants", database.isolate_tenants, "Run a database that is over its CPU share on separate, low-priority threads."),
     BindSetting("isolated_niceness", config.isolated_niceness, "Added to the nice value of those threads. 20 selects SCHED_IDLE.", kAllowZero),
+    BindSetting("isolated_cpu_percent", config.isolated_cpu_percent, "The share of the CPUs that those threads use while other databases have steady reads."),
     BindSetting("max_isolated_reads", database.max_isolated_reads, "Concurrent reads of one database that is over its CPU share."),
     BindSetting("max_bound_sessions", database.max_bound_sessions, "Sessions with a transaction or temporary objects."),
     BindSetting("prefetch_queued_writes", database.prefetch_queued_writes, "Release the write lock while a transaction waits for pages, so that concurrent writers fetch theirs in parallel."),

@@ -61,6 +61,7 @@ constexpr Duration kMaxCharge = 10ms;
 // For how long after being idle a worker lets running fibers start requests.
 constexpr Duration kDirectAdmissionDuration = 2ms;
 constexpr Duration kSweepInterval = 2s;
+constexpr size_t kMinSteadyReadsPerSweep = 100;
 
 const ClassPolicy& GetPolicy(WorkClass work_class) {
   return kPolicies[std::to_underlying(work_class)];
@@ -214,6 +215,7 @@ void RunQueue::RefuseRequest(Entry& entry) {
 }
 
 void RunQueue::RecordAdmission(WorkClass work_class, TimePoint now, Duration wait) {
+  if (work_class == WorkClass::kRead) ++read_count_;
   const Duration interval = GetPolicy(work_class).admission_interval;
   if (interval == Duration::zero()) return;
   ClassState& state = GetState(work_class);
@@ -237,6 +239,9 @@ bool RunQueue::StartTurn(TimePoint now) {
   if (now >= next_sweep_time_) {
     next_sweep_time_ = now + kSweepInterval;
     EraseUnusedFlows();
+    if (std::exchange(read_count_, 0) >= kMinSteadyReadsPerSweep &&
+        GetState(WorkClass::kRead).flows.size() > 1)
+      steady_reads_end_time_ = now + 2 * kSweepInterval;
   }
   for (size_t index = 0; index < kWorkClassCount && request_count_ > 0; ++index)
     RefuseExpiredRequests(static_cast<WorkClass>(index), now);

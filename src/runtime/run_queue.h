@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 
 #include "base/time.h"
@@ -65,6 +66,8 @@ class RunQueue {
 
   // TimePoint::min() if an entry can run now, and kNoDeadline if there is none.
   TimePoint GetNextRunTime(TimePoint now) const;
+  // Whether reads of several tenants have recently started at 50 or more per second. Thread-safe.
+  bool HasSteadyReads(TimePoint now) const { return now < steady_reads_end_time_.load(); }
   // Whether a recently started wake had to wait long for its admission.
   bool HasWakeBacklog(TimePoint now) const { return now < wake_backlog_end_time_; }
 
@@ -131,6 +134,9 @@ class RunQueue {
   TimePoint busy_start_time_ = kNoDeadline;
   TimePoint wake_backlog_end_time_ = TimePoint::min();
   TimePoint next_sweep_time_ = TimePoint::min();
+  // Since the last sweep.
+  size_t read_count_ = 0;
+  std::atomic<TimePoint> steady_reads_end_time_ = TimePoint::min();
 };
 
 }  // namespace wakedb

@@ -7,9 +7,11 @@
 #include <filesystem>
 #include <fstream>
 #include <latch>
+#include <thread>
 
 #include "runtime/disk.h"
 #include "runtime/real/descriptor_limits.h"
+#include "runtime/real/low_priority_policy.h"
 #include "runtime/real/signals.h"
 #include "tests/runtime/socket_pair.h"
 #include "tests/support/assertions.h"
@@ -249,6 +251,22 @@ TEST(RealRuntimeDeathTest, ReceivesSignalsSentBeforeAndDuringWait) {
     });
   };
   EXPECT_EXIT(exit_with_signal_sum(), testing::ExitedWithCode(SIGTERM + SIGINT), "");
+}
+
+TEST(LowPriorityPolicy, ConfinesAThreadToItsShareOfTheCpus) {
+  std::jthread([] {
+    const auto count_cpus = [] {
+      cpu_set_t cpus{};
+      sched_getaffinity(0, sizeof(cpus), &cpus);
+      return CPU_COUNT(&cpus);
+    };
+    const int cpu_count = count_cpus();
+    const LowPriorityPolicy policy(/*niceness=*/0, /*confined_cpu_percent=*/50);
+    policy.SetConfined(true);
+    EXPECT_EQ(count_cpus(), (cpu_count + 1) / 2);
+    policy.SetConfined(false);
+    EXPECT_EQ(count_cpus(), cpu_count);
+  }).join();
 }
 
 }  // namespace

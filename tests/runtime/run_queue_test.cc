@@ -188,6 +188,17 @@ TEST_F(RunQueueTest, BacklogOfWakesStartsEvenlyAndKeepsTheWorkerBusy) {
   EXPECT_FALSE(queue_.HasWakeBacklog(now_ + 1s));
 }
 
+TEST_F(RunQueueTest, SteadyReadsNeedSeveralTenantsAndAMinimumRate) {
+  const auto has_steady_reads = [&](uint64_t tenant_count, Duration interval) {
+    for (int64_t index = 0; index < 9s / interval; ++index, RunFor(interval))
+      AddRequest(kRead, 1 + index % tenant_count);
+    return queue_.HasSteadyReads(now_);
+  };
+  EXPECT_FALSE(has_steady_reads(1, 10ms));
+  EXPECT_TRUE(has_steady_reads(2, 10ms));
+  EXPECT_FALSE(has_steady_reads(2, 100ms));
+}
+
 TEST_F(RunQueueTest, OneTenantCannotFillTheQueue) {
   for (int index = 0; index < 20000; ++index) AddRequest(kRead, 1);
   const auto& other = AddRequest(kRead, 2);

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "runtime/real/low_priority_policy.h"
 #include "runtime/real/process_memory.h"
 #include "runtime/real/real_disk.h"
 #include "runtime/real/real_network.h"
@@ -19,11 +20,6 @@ namespace {
 
 constexpr size_t kMinBlockingThreads = 8;
 constexpr size_t kSystemBlockingThreadCount = 4;
-
-// Selects SCHED_IDLE, which removes most of the delay that computing tenants add to a point read.
-// It is not the default because a starved thread can then hold a lock for a second. Use it on nodes
-// that always have idle CPU time (journal/scheduler.md).
-constexpr int kIdleNiceness = 20;
 
 class RealRuntime final : public Runtime {
  public:
@@ -47,7 +43,7 @@ class RealRuntime final : public Runtime {
     std::vector<std::jthread> threads;
     for (size_t index = 1; index < workers_.size(); ++index) {
       threads.emplace_back([this, index] {
-        if (IsLowPriority(index)) LowerThreadPriority();
+        if (IsLowPriority(index)) low_priority_policy_.LowerPriority();
         workers_[index].RunEventLoop(*this);
       });
     }
@@ -86,7 +82,10 @@ class RealRuntime final : public Runtime {
   size_t GetWorkerIndex() override { return current_worker->GetIndex(); }
   Fiber& GetCurrentFiber() override { return current_worker->GetCurrentFiber(); }
   Duration GetFiberCpuTime() override { return current_worker->GetFiberCpuTime(); }
-  void YieldFiber() override { current_worker->YieldFiber(); }
+  void YieldFiber() override {
+    if (IsLowPriority(GetWorkerIndex())) low_priority_policy_.SetConfined(HasSteadyReads());
+    current_worker->YieldFiber();
+  }
   void PrioritizeFibers(absl::FunctionRef<void()> function) override {
     current_worker->PrioritizeFibers(function);
   }
@@ -119,7 +118,10 @@ class RealRuntime final : public Runtime {
                  : GetWorkerIndex() < options_.worker_count ? blocking_pool_
                                                             : system_pool_;
     boost::asio::post(pool, [&] {
-      if (is_low_priority) LowerThreadPriority();
+      if (is_low_priority) {
+        low_priority_policy_.LowerPriority();
+        low_priority_policy_.SetConfined(HasSteadyReads());
+      }
       task();
       finished.SetValue(true);
     });
@@ -165,17 +167,15 @@ class RealRuntime final : public Runtime {
     }
   }
 
-  // On Linux the nice value belongs to the thread.
-  void LowerThreadPriority() const {
-    setpriority(PRIO_PROCESS, 0, low_priority_nice_value_);
-    const sched_param parameters{};
-    if (options_.low_priority_niceness == kIdleNiceness)
-      sched_setscheduler(0, SCHED_IDLE, &parameters);
+  bool HasSteadyReads() const {
+    return std::any_of(
+        workers_.begin(), workers_.begin() + options_.worker_count,
+        [now = ReadBootTime()](const Worker& worker) { return worker.HasSteadyReads(now); });
   }
 
   const RealRuntimeOptions options_;
-  const int low_priority_nice_value_ =
-      getpriority(PRIO_PROCESS, 0) + options_.low_priority_niceness;
+  const LowPriorityPolicy low_priority_policy_{options_.low_priority_niceness,
+                                               options_.low_priority_cpu_percent};
   std::deque<Worker> workers_;
   std::unique_ptr<Network> network_;
   RealDisk disk_;

@@ -13,6 +13,8 @@ struct RealRuntimeOptions {
   // In addition to `worker_count`. Their nice value is `low_priority_niceness` above the caller's.
   size_t low_priority_worker_count = 0;
   int low_priority_niceness = 0;
+  // While several databases have steady reads, those workers use this share of the CPUs: 1 to 100.
+  int low_priority_cpu_percent = 100;
   // Adds the worker of Runtime::GetSystemWorkerIndex().
   bool has_system_worker = false;
   // Returns the free memory of the calling thread's heap to the operating system.

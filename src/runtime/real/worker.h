@@ -67,6 +67,8 @@ class Worker {
   bool IsIdle();
   // Returns true at most once per interval, and only while the worker has a backlog.
   bool TryBeginMigration();
+  // Any thread may call it.
+  bool HasSteadyReads(TimePoint now) const { return run_queue_.HasSteadyReads(now); }
   bool HasWakeBacklog() const { return run_queue_.HasWakeBacklog(slice_start_time_); }
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
     run_queue_.PushRequest(CreateFiber(std::move(task), request.tag), slice_start_time_,
