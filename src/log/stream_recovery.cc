@@ -223,7 +223,8 @@ class StreamSealer {
     const SlotNumber lookahead = is_end_reported_ ? 0 : mark_.window + kScanLookahead;
     const SlotNumber known_end_slot = FindEndSlot();
     SlotNumber limit = known_end_slot + lookahead;
-    StoreContext context{.deadline = context_.deadline, .is_bulk = context_.is_bulk};
+    StoreContext context{
+        .deadline = context_.deadline, .retries_refused_hedge = true, .is_bulk = context_.is_bulk};
     if (!may_seal) context.min_hedge_interval = kScanHedgeInterval;
     Status status;
     size_t in_flight_count = 0;

@@ -49,6 +49,9 @@ struct StoreContext {
   uint64_t tenant = 0;
   // Least time before each hedge. In a burst that is limited by CPU, early hedges only add to it.
   Duration min_hedge_interval{};
+  // Its last hedge is tried again if the limits refuse it. That adds load to a congested link, so
+  // it is for requests whose stall would delay many databases.
+  bool retries_refused_hedge = false;
   // Whether the caller waits for many requests at once. Early hedges of them all shorten its wait
   // least per CPU time, so these and large ones stop while the workers are saturated.
   bool is_in_wide_round = false;

@@ -64,6 +64,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr Duration kUnknownSizeTimeout = 5s;
   static constexpr double kMinBytesPerSecond = 5e6;
   static constexpr Duration kMinHedgePostponement = 5ms;
+  static constexpr Duration kMinRefusedHedgeDelay = 100ms;
   // A GET of this size is hedged by the time to its first byte, and stores only one body at a time.
   static constexpr uint64_t kMinLargeBodyBytes = 128 * kKiB;
 
@@ -150,8 +151,12 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
               GetTime() + std::max(kMinHedgePostponement, (GetTime() - start_time) / 4);
           continue;
         }
+        if (!TryStartHedge(permit) && hedge_index + 1 == hedge_delays.size() &&
+            plan_.context.retries_refused_hedge) {
+          min_hedge_time = GetTime() + std::max(kMinRefusedHedgeDelay, GetTime() - start_time);
+          continue;
+        }
         ++hedge_index;
-        TryStartHedge(permit);
         // A postponed hedge postpones the next one too.
         if (hedge_index < hedge_delays.size() && min_hedge_time > start_time)
           min_hedge_time = GetTime() + hedge_delays[hedge_index] - hedge_delays[hedge_index - 1];
@@ -181,16 +186,17 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     return std::unexpected(std::move(*error));
   }
 
-  void TryStartHedge(const AttemptPermit& original_permit) {
+  bool TryStartHedge(const AttemptPermit& original_permit) {
     std::optional<AttemptPermit> permit;
     const auto acquire_permit = [&] {
       permit = plan_.limiter->TryAcquireHedgePermit(original_permit);
       return permit.has_value();
     };
-    if (!plan_.hedge_policy->TryChargeHedge(acquire_permit)) return;
+    if (!plan_.hedge_policy->TryChargeHedge(acquire_permit)) return false;
     metrics_.hedges->Increment();
     // It must take the idle connection before another hedge counts on it.
     GetRuntime().PrioritizeFibers([&] { StartAttempt(*permit, /*is_first=*/false); });
+    return true;
   }
 
   // The attempt does not wait for the worker's other fibers. This one does, to measure their delay.

@@ -219,6 +219,26 @@ TEST(HedgingTest, LargeBodyIsStoredOnceUnlessItsTransferIsSlowOrFails) {
   }
 }
 
+TEST(HedgingTest, RefusedLastHedgeIsTriedAgain) {
+  RunWithStores(
+      [](MemoryStore& bucket, ObjectStore& store) {
+        // The other requests hold the permits until after both hedges of the stalled one were due.
+        ScriptBehaviors(bucket, {{4s}, {600ms}, {600ms}, {600ms}});
+        const TimePoint start_time = GetTime();
+        TaskGroup requests;
+        for (int i = 0; i < 4; ++i)
+          requests.SpawnTask([&] {
+            EXPECT_ERROR(
+                store.GetObject("key", {},
+                                {.deadline = GetTime() + 60s, .retries_refused_hedge = true}),
+                ErrorCode::kNotFound);
+          });
+        requests.JoinAll();
+        EXPECT_LT(GetTime() - start_time, 2s);
+      },
+      {.max_concurrency = 4});
+}
+
 TEST(HedgingTest, SteadyStateReadsSendAtMostOneAndAHalfGets) {
   RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
     ASSERT_OK(PutText(store, "key", "value"));
