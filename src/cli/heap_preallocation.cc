@@ -15,7 +15,9 @@ namespace {
 
 // SQLite connections cannot use this memory, so most of the limit must remain.
 constexpr size_t kMemoryLimitDivisor = 4;
-// Above what one thread's wakes allocate within the default idle_timeout.
+// Under a limit of 2 GiB, the pinned heap multiplied an overloaded node's refusals by 7.
+constexpr size_t kMinLimitBytes = 8 * kGiB;
+// About what one thread's wakes allocate within the default idle_timeout.
 constexpr size_t kMaxBytesPerThread = 2 * kGiB;
 constexpr size_t kStepBytes = 64 * kMiB;
 constexpr int kLowestPriorityNiceValue = 19;
@@ -32,7 +34,7 @@ size_t ComputePreallocatedBytes(const ServeConfig& config) {
   const bool is_enabled = config.preallocation_mode == "auto"
                               ? !IsLoopbackHost(config.node.http.address.host)
                               : config.preallocation_mode == "on";
-  if (!is_enabled) return 0;
+  if (!is_enabled || config.node.database.memory_limit_bytes < kMinLimitBytes) return 0;
   return std::min(config.node.database.memory_limit_bytes / kMemoryLimitDivisor,
                   config.thread_count * kMaxBytesPerThread);
 }

@@ -58,7 +58,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
 
   add_settings("Process", {
     BindSetting("huge_pages", config.huge_pages, "Use transparent huge pages while memory use is far below memory_limit. Slows wakes on a VM whose memory is backed on demand."),
-    BindSetting("preallocate_memory", config.preallocation_mode, "auto, on or off. In the background, makes a quarter of memory_limit resident as heap, at most 2 GiB per thread, so that a wake storm takes few page faults. auto is on unless listen is a loopback address."),
+    BindSetting("preallocate_memory", config.preallocation_mode, "auto, on or off. In the background, makes a quarter of memory_limit resident as heap, at most 2 GiB per thread, so that a wake storm takes few page faults. It needs a memory_limit of 8 GiB or more. auto is on unless listen is a loopback address."),
     BindSetting("start_timeout", node.start_timeout, "Limit on checking the store, and on joining the cluster."),
   });
 

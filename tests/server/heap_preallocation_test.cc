@@ -26,6 +26,9 @@ TEST(HeapPreallocationTest, SizeFollowsTheModeTheMemoryLimitAndTheThreadCount) {
   EXPECT_EQ(ComputePreallocatedBytes(config), 2 * kGiB);
   config.preallocation_mode = "off";
   EXPECT_EQ(ComputePreallocatedBytes(config), 0);
+  config.preallocation_mode = "on";
+  config.node.database.memory_limit_bytes = 8 * kGiB - 1;
+  EXPECT_EQ(ComputePreallocatedBytes(config), 0);
 }
 
 TEST(HeapPreallocationTest, KeepsTheContentAndStopsIfMemoryIsScarce) {
