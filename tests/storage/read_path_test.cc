@@ -145,6 +145,8 @@ SIMULATED_TEST(ReadPathTest, FetchesATreeWholeOnlyAfterManyScatteredPrefetches) 
       std::vector<PageNumber> page_numbers;
       for (PageNumber offset = 0; offset < 1000; offset += 10)
         page_numbers.push_back(first_page + offset);
+      // A repetition adds nothing to the demand.
+      snapshot->PrefetchPages(page_numbers, database.context);
       snapshot->PrefetchPages(page_numbers, database.context);
     }
     SleepFor(1s);

@@ -1,5 +1,7 @@
 #include "storage/layer/tree_prefetch.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <set>
 
@@ -26,7 +28,7 @@ struct LayerGroup {
     return layer->index->GetByteRange(group->first_block, GetEndBlock()).size;
   }
   uint32_t GetEndBlock() const { return group->first_block + group->block_count; }
-  TreeDemand::Reads& GetReads(TreeDemand& demand) const {
+  TreeDemand::GroupReads& GetReads(TreeDemand& demand) const {
     return demand.groups[{layer->fingerprint, group->first_block}];
   }
 
@@ -41,26 +43,24 @@ size_t GetCost(const TreeDemand::Reads& reads) {
 
 // Returns the groups of `requests`.
 std::vector<LayerGroup> RecordRuns(std::span<const BlockRequest> requests, TreeDemand& demand) {
-  const auto get_position = [](const BlockRequest* request) {
-    return std::pair(request->layer->fingerprint, request->block_number);
-  };
-  std::vector<const BlockRequest*> sorted_requests;
-  sorted_requests.reserve(requests.size());
-  for (const BlockRequest& request : requests) sorted_requests.push_back(&request);
-  std::ranges::sort(sorted_requests, {}, get_position);
-
   std::vector<LayerGroup> groups;
-  for (std::pair<uint64_t, uint32_t> previous; const BlockRequest* request : sorted_requests) {
-    const auto position = get_position(request);
-    if (position == previous) continue;
-    const bool starts_run = position != std::pair(previous.first, previous.second + 1);
-    previous = position;
-    const LayerIndex& index = *request->layer->index;
-    const LayerIndex::Group& group = index.GetGroupOfBlock(position.second);
-    if (groups.empty() || groups.back().group != &group) groups.push_back({request->layer, &group});
-    const size_t size_bytes = index.GetByteRange(position.second, position.second + 1).size;
+  absl::flat_hash_set<const LayerIndex::Group*> listed_groups;
+  for (const BlockRequest& request : requests) {
+    const LayerIndex& index = *request.layer->index;
+    const LayerGroup group{request.layer, &index.GetGroupOfBlock(request.block_number)};
+    if (listed_groups.insert(group.group).second) groups.push_back(group);
+    TreeDemand::GroupReads& group_reads = group.GetReads(demand);
+    std::vector<bool>& is_counted = group_reads.is_counted;
+    is_counted.resize(group.group->block_count);
+    const size_t offset = request.block_number - group.group->first_block;
+    if (is_counted[offset]) continue;
+    is_counted[offset] = true;
+    const bool starts_run = (offset == 0 || !is_counted[offset - 1]) &&
+                            (offset + 1 == is_counted.size() || !is_counted[offset + 1]);
+    const size_t size_bytes =
+        index.GetByteRange(request.block_number, request.block_number + 1).size;
     for (TreeDemand::Reads* reads :
-         {&demand.trees[group.tree_id], &groups.back().GetReads(demand)}) {
+         std::array<TreeDemand::Reads*, 2>{&demand.trees[group.group->tree_id], &group_reads}) {
       reads->run_count += starts_run;
       reads->size_bytes += size_bytes;
     }
