@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
-constexpr size_t kDeleteConcurrency = 64;
 constexpr size_t kListPageSize = 10000;
 
 template <typename Function>
@@ -83,8 +82,9 @@ Status StreamObjects::EraseSegment(SlotNumber slot, const StoreContext& context)
   return {};
 }
 
-Status StreamObjects::DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline) const {
-  return RunConcurrently(slots.size(), kDeleteConcurrency, [&](size_t index) {
+Status StreamObjects::DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline,
+                                  size_t concurrency) const {
+  return RunConcurrently(slots.size(), concurrency, [&](size_t index) {
     return RetryTransientErrors(deadline, [&] {
       return store_.DeleteObject(MakeSlotKey(stream_id_, slots[index]),
                                  {deadline, StorePriority::kBackground});

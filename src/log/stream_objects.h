@@ -5,6 +5,7 @@
 
 namespace wakedb {
 
+inline constexpr size_t kMaxDeleteConcurrency = 64;
 inline constexpr uint32_t kMaxWindow = 4096;
 inline constexpr Duration kMaxLeaseDuration = 24h;
 
@@ -40,7 +41,8 @@ class StreamObjects {
   // G2: replaces the segment in `slot`, which must be above `e` in a closed stream, with a seal.
   Status EraseSegment(SlotNumber slot, const StoreContext& context) const;
   // G2: all of `slots` must be below the stored trim mark.
-  Status DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline) const;
+  Status DeleteSlots(const std::vector<SlotNumber>& slots, TimePoint deadline,
+                     size_t concurrency = kMaxDeleteConcurrency) const;
   // Uses LIST, so it is only for garbage collection.
   Result<std::vector<SlotNumber>> ListSlots(TimePoint deadline) const;
 

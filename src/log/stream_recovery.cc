@@ -368,10 +368,9 @@ Result<std::shared_ptr<const ClosedStream>> SealStream(ObjectStore& store, Strea
 
 Result<ScannedStream> ScanStream(ObjectStore& store, StreamId stream_id, TimePoint deadline,
                                  const ScanOptions& options) {
-  return StreamSealer(store, stream_id,
-                      {.deadline = deadline,
-
-                       .is_bulk = !options.is_urgent})
+  return StreamSealer(
+             store, stream_id,
+             {.deadline = deadline, .retries_refused_hedge = true, .is_bulk = !options.is_urgent})
       .ScanWithoutSealing(options);
 }
 
@@ -382,8 +381,8 @@ Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId str
   const TimePoint start_time = GetTime();
   ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id,
                                                     {.deadline = deadline,
-
-                                                     .min_hedge_interval = kSealHedgeInterval})
+                                                     .min_hedge_interval = kSealHedgeInterval,
+                                                     .retries_refused_hedge = true})
                                            .CloseStream(options));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);

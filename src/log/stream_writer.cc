@@ -25,6 +25,10 @@ constexpr Duration kStoreTimeout = 30s;
 constexpr int kHedgeWindowDivisor = 4;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
 constexpr SlotNumber kDeleteBatchSize = 1024;
+// A running writer spreads a batch over this many round trips. A burst would occupy the connections
+// of its PUTs, and open others that expire before the next batch.
+constexpr size_t kMaxDeleteRoundCount = 48;
+constexpr size_t kMinDeleteConcurrency = 4;
 
 struct WriterMetrics {
   prometheus::Counter& records =
@@ -102,7 +106,7 @@ class PipelinedWriter final : public StreamWriter,
   void CloseStream(TimePoint deadline) override {
     StopStream();
     RaiseTrimMark(deadline);
-    DeleteSlotsBelow(stored_mark_, deadline);
+    DeleteSlotsBelow(stored_mark_, deadline, kMaxDeleteConcurrency);
   }
 
  private:
@@ -286,7 +290,7 @@ class PipelinedWriter final : public StreamWriter,
     while (true) {
       const SlotNumber mark = stored_mark_;
       if (WaitForStop(GetTime() + options_.delete_delay)) return;
-      DeleteSlotsBelow(mark, GetTime() + kStoreTimeout);
+      DeleteSlotsBelow(mark, GetTime() + kStoreTimeout, kMinDeleteConcurrency);
     }
   }
 
@@ -303,13 +307,14 @@ class PipelinedWriter final : public StreamWriter,
   }
 
   // G2.
-  void DeleteSlotsBelow(SlotNumber mark, TimePoint deadline) {
+  void DeleteSlotsBelow(SlotNumber mark, TimePoint deadline, size_t min_concurrency) {
     std::unique_lock lock(mutex_);
     while (first_undeleted_slot_ < mark) {
       std::vector<SlotNumber> slots(std::min(mark - first_undeleted_slot_, kDeleteBatchSize));
       std::iota(slots.begin(), slots.end(), first_undeleted_slot_);
       lock.unlock();
-      const Status status = objects_.DeleteSlots(slots, deadline);
+      const Status status = objects_.DeleteSlots(
+          slots, deadline, std::max(min_concurrency, slots.size() / kMaxDeleteRoundCount));
       if (!status) return LogTrimFailure(status.error());
       GetMetrics().deleted_slots.Increment(slots.size());
       lock.lock();

@@ -116,7 +116,6 @@ std::shared_ptr<TakeoverCoordinator::Sealing> TakeoverCoordinator::StartSealing(
     const ScannedStream* const finished = scan ? WaitForScan(scan->result, GetTime()) : nullptr;
     const bool is_scanning = scan && finished == nullptr;
     const SealOptions options{
-
         .scanned =
             is_scanning ? WaitForScan(scan->end_of_stream, GetTime() + kMaxScanWait) : finished,
         .handle_sealed = [&] {
@@ -192,7 +191,9 @@ Result<std::optional<LayerId>> TakeoverCoordinator::StoreInheritedTail(const Man
       pages.GetRecordsAfter(pages.GetBase()->commit.lsn, SIZE_MAX).value();
   if (records.empty()) return std::nullopt;
   return UploadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, records,
-                             {.deadline = deadline, .min_hedge_interval = kUploadHedgeInterval});
+                             {.deadline = deadline,
+                              .min_hedge_interval = kUploadHedgeInterval,
+                              .retries_refused_hedge = true});
 }
 
 Status TakeoverCoordinator::FlushTail(const Manifest& manifest, PageStore& pages,
