@@ -112,14 +112,18 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     const auto plan_hedges = [&](HedgeSchedule schedule) {
       return plan_.hedge_policy->PlanHedges(plan_.size_bytes, schedule);
     };
-    if (!is_congested(plan_.context.is_in_wide_round || IsLargeGet()))
-      return plan_hedges(plan_.hedge_schedule);
-    HedgeDelays delays = plan_hedges(HedgeSchedule::kCongested);
-    // Duplicates of large bodies are what fills a link, so only stalls are hedged then.
-    if (IsLargeGet() && is_congested(/*includes_workers=*/false)) {
-      for (Duration& delay : delays) delay *= 2;
+    if (!is_congested(/*includes_workers=*/true)) return plan_hedges(plan_.hedge_schedule);
+    if (is_congested(/*includes_workers=*/false)) {
+      HedgeDelays delays = plan_hedges(HedgeSchedule::kCongested);
+      // Duplicates of large bodies are what fills a link, so only their stalls are hedged.
+      for (Duration& delay : delays) delay *= IsLargeGet() ? 2 : 1;
+      return delays;
     }
-    return delays;
+    // Only the workers are saturated.
+    if (plan_.context.is_in_wide_round || IsLargeGet())
+      return plan_hedges(HedgeSchedule::kCongested);
+    return plan_hedges(plan_.hedge_schedule == HedgeSchedule::kNarrowRound ? HedgeSchedule::kCostly
+                                                                           : plan_.hedge_schedule);
   }
 
   // Sends one attempt and its hedges.

@@ -215,11 +215,11 @@ SIMULATED_TEST(WakePackTest, EvictionWaitsForReadersAndIncludesDecodedIndexes) {
   EXPECT_FALSE(cache.PeekEntry(index_key).data);
 }
 
-SIMULATED_TEST(WakePackTest, EvictedWorkingSetIsReplacedOnlyByALargerOne) {
+SIMULATED_TEST(WakePackTest, EvictedWorkingSetIsReplacedOnlyByAMuchLargerOne) {
   ModeledPageStore database;
   PackFirstPages(database);
   database.LoadPages(41, 200);
-  for (const PageNumber last_page : {102, 200}) {
+  for (const PageNumber last_page : {102, 150, 200}) {
     const auto packs = database.engine->CreateWakePacks("db");
     database.pages = database.engine->OpenPageStore(database.store, database.id,
                                                     *database.pages->GetBase(), packs);
@@ -228,7 +228,7 @@ SIMULATED_TEST(WakePackTest, EvictedWorkingSetIsReplacedOnlyByALargerOne) {
     SleepFor(1s);
     ASSERT_TRUE(packs->EvictIfIdle(GetTime()));
     EXPECT_OK(database.pages->UpdateWakePacks(database.context));
-    EXPECT_EQ(ReadPackBytes(database, kWorkingSetPack) == previous_pack, last_page == 102);
+    EXPECT_EQ(ReadPackBytes(database, kWorkingSetPack) == previous_pack, last_page < 200);
   }
 }
 

@@ -43,7 +43,7 @@ class SpeculativeHost final : public GuestHost {
 
   PassResult RunPass(const RemainingProgram& program) {
     AddCost(initial_memory_bytes_ / kCopiedBytesPerCostUnit / 2);
-    if (!reservation_.GrowTo(initial_memory_bytes_)) return std::move(result_);
+    if (!reservation_.GrowTo(initial_memory_bytes_)) return result_;
     instance_.RunFromCheckpoint(*this, [&] {
       GetState() = options_.speculation;
       GetState().is_active = true;
@@ -55,7 +55,7 @@ class SpeculativeHost final : public GuestHost {
       result_.speculation = GetState();
     });
     handle_new_pages_(new_pages_);
-    return std::move(result_);
+    return result_;
   }
 
   uint64_t HandleRequest(const HostRequest& request) override {

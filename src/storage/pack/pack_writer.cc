@@ -18,6 +18,9 @@ constexpr size_t kMaxCompressionRatio = 4;
 constexpr size_t kMaxWorkingSetExcess = 8;
 // A rewrite keeps at least one in this many bytes of a full working set pack, used or not.
 constexpr size_t kRetainedPackDivisor = 3;
+// Packs are evicted in a wake storm, when encoding a new one delays wakes. An evicted pack is
+// replaced only by a working set of this many times its pages.
+constexpr size_t kMinReplacementFactor = 2;
 // A smaller database has no interior level below its roots.
 constexpr PageNumber kMinTreePackPageCount = 64;
 constexpr size_t kPagesPerYield = 128;
@@ -66,7 +69,9 @@ Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
   }
   candidates.resize(std::min(candidates.size(), max_page_count));
   // Without the pack's data, a rewrite would hold only the pages of this period.
-  if (packs.IsEvicted(kWorkingSetPack) && candidates.size() < previous->pages.size()) return {};
+  if (packs.IsEvicted(kWorkingSetPack) &&
+      candidates.size() < kMinReplacementFactor * previous->pages.size())
+    return {};
   const size_t missing_count = std::ranges::count_if(candidates, [&](PageNumber page_number) {
     return !layers.FindCurrentPage(*previous, page_number);
   });
