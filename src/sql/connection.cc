@@ -35,6 +35,7 @@ class SqliteConnection final : public Connection {
   Status ExecuteProgram(const Program& program, ExecutionContext& context) override {
     // With many awake databases, a connection has left the CPU's caches before its next program.
     PrefetchMemory(this, sizeof(*this));
+    ++program_count_;
     if (!state_) RETURN_IF_ERROR(CreateInstance());
     state_->host.GetInstance().PrefetchHotRanges();
     if (!program.steps.empty()) state_->statements.PrefetchIndex(program.steps.front().sql);
@@ -86,6 +87,8 @@ class SqliteConnection final : public Connection {
   }
 
   bool IsReusable() const override { return !state_ || !state_->pragmas.HasReplacedLike(); }
+
+  uint64_t GetProgramCount() const override { return program_count_; }
 
   size_t GetMemoryBytes() const override {
     return state_ ? state_->host.GetInstance().GetMemoryBytes() : 0;
@@ -200,6 +203,7 @@ class SqliteConnection final : public Connection {
   const uint32_t page_size_;
   const uint64_t max_size_bytes_;
   const SqlOptions options_;
+  uint64_t program_count_ = 0;
   // Created by the next program if it is empty.
   std::optional<SqlConnectionState> state_;
 };

@@ -123,6 +123,7 @@ class Connection {
   // For an unbound connection: whether another session would observe nothing of the earlier ones.
   virtual bool IsReusable() const = 0;
 
+  virtual uint64_t GetProgramCount() const = 0;
   // Heap memory that SQLite holds for this connection.
   virtual size_t GetMemoryBytes() const = 0;
   // Adds the memory that repeating the last statement would read, apart from its B-tree pages.

@@ -29,22 +29,26 @@ ConnectionPool& ConnectionPool::SelectPool(bool is_read_only) {
   return *read_only_pool_;
 }
 
-std::unique_ptr<Connection> ConnectionPool::ConnectionStack::PopConnection() {
+std::unique_ptr<Connection> ConnectionPool::ConnectionQueue::PopConnection() {
   if (connections.empty()) return nullptr;
-  std::unique_ptr<Connection> connection = std::move(connections.back());
+  std::unique_ptr<Connection> connection = std::move(connections.back().connection);
   connections.pop_back();
   unused_count = std::min(unused_count, connections.size());
   return connection;
 }
 
-void ConnectionPool::ConnectionStack::PushConnection(std::unique_ptr<Connection>& connection) {
-  if (connection && connections.size() < kMaxIdleCount)
-    connections.push_back(std::move(connection));
+void ConnectionPool::ConnectionQueue::PushConnection(std::unique_ptr<Connection>& connection) {
+  if (!connection || connections.size() >= kMaxIdleCount) return;
+  const uint64_t program_count = connection->GetProgramCount();
+  connections.insert(
+      std::ranges::upper_bound(connections, program_count, {}, &Entry::program_count),
+      {std::move(connection), program_count});
 }
 
-void ConnectionPool::ConnectionStack::RemoveUnusedConnections(ConnectionList& output) {
+void ConnectionPool::ConnectionQueue::RemoveUnusedConnections(ConnectionList& output) {
   const auto unused_end = connections.begin() + unused_count;
-  std::move(connections.begin(), unused_end, std::back_inserter(output));
+  for (Entry& entry : std::span(connections.begin(), unused_end))
+    output.push_back(std::move(entry.connection));
   connections.erase(connections.begin(), unused_end);
   unused_count = connections.size();
 }
@@ -100,13 +104,14 @@ void ConnectionPool::ReleaseWarmConnection(std::unique_ptr<Connection> connectio
     if (!connection) return;
   }
   const std::lock_guard lock(mutex_);
-  if (!uses_slots_ &&
-      (connection.get() != listed_connection_ || shared_read_count_ % kReadsPerRangeUpdate == 0)) {
-    listed_connection_ = connection.get();
-    hot_ranges_.ClearRanges();
-    connection->ListHotRanges(hot_ranges_);
-  }
+  const Connection* const released = connection.get();
   warm_.PushConnection(connection);
+  if (uses_slots_ || released != warm_.connections.back().connection.get()) return;
+  if (std::exchange(listed_connection_, released) != released ||
+      shared_read_count_ % kReadsPerRangeUpdate == 0) {
+    hot_ranges_.ClearRanges();
+    released->ListHotRanges(hot_ranges_);
+  }
 }
 
 Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_writer) {
@@ -151,7 +156,7 @@ void ConnectionPool::TrimConnections() {
   warm_.RemoveUnusedConnections(unused);
   if (!IsBusy()) hot_ranges_.ClearRanges();
   while (!IsBusy() && !warm_.connections.empty())
-    spare_.connections.push_back(warm_.PopConnection());
+    spare_.PushConnection(unused.emplace_back(warm_.PopConnection()));
   spare_.RemoveUnusedConnections(unused);
 }
 
@@ -159,7 +164,7 @@ size_t ConnectionPool::CloseConnections() {
   size_t size_bytes = has_read_only_pool_ ? read_only_pool_->CloseConnections() : 0;
   ConnectionList closed;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
-  for (ConnectionStack* stack : {&warm_, &spare_}) {
+  for (ConnectionQueue* stack : {&warm_, &spare_}) {
     while (auto connection = stack->PopConnection()) closed.push_back(std::move(connection));
   }
   if (last_writer_) closed.push_back(std::move(last_writer_));

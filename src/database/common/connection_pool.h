@@ -57,7 +57,14 @@ class ConnectionPool {
  private:
   using ConnectionList = absl::InlinedVector<std::unique_ptr<Connection>, 4>;
 
-  struct ConnectionStack {
+  // Returns the most used connection first. The others then serve only concurrent requests, so they
+  // do not all load the working set.
+  struct ConnectionQueue {
+    struct Entry {
+      std::unique_ptr<Connection> connection;
+      uint64_t program_count;
+    };
+
     // Returns null if it is empty.
     std::unique_ptr<Connection> PopConnection();
     // Leaves `connection` unchanged if it is full.
@@ -65,7 +72,8 @@ class ConnectionPool {
     // Moves those that were not popped since the previous call to `output`.
     void RemoveUnusedConnections(ConnectionList& output);
 
-    ConnectionList connections;
+    // By ascending `program_count`.
+    absl::InlinedVector<Entry, 2> connections;
     // The lowest size of `connections` since that call.
     size_t unused_count = 0;
   };
@@ -102,8 +110,8 @@ class ConnectionPool {
   uint32_t shared_read_count_ = 0;
   uint32_t previous_read_count_ = 0;
   uint32_t busy_trim_count_ = 0;
-  ConnectionStack warm_;
-  ConnectionStack spare_;
+  ConnectionQueue warm_;
+  ConnectionQueue spare_;
   std::unique_ptr<Connection> last_writer_;
   bool has_committed_since_trim_ = false;
 };
