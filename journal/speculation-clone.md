@@ -1,0 +1,46 @@
+# Speculating on a clone
+
+## Problem
+
+A [pass](checkpoint-runahead.md) saved the instance's whole heap and restored it afterwards. These two copies were 7% of the node's CPU time in [the peak](peak-workload.md),
+about 150 µs per pass. Most of the bytes were cached pages that the pass never read, so [the cache had to stay small](instance-size.md).
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Save a cached page at its first fetch, and restore only those | A stray write of a pass could change an unsaved page, and then a real answer. Passes run SQLite in states that it was not written for. |
+| The same, with the other pages write-protected | Two `mprotect` calls per pass interrupt every other CPU and take the address space's lock. |
+| A write barrier in the translated module | A pass resumes the real statement's native frames, so every statement would pay for the barrier. |
+| **Copy the rest of the heap to another memory, and run the pass there** | The original is unreachable, so nothing is restored but a few KiB of native stack. |
+
+## Design
+
+The module addresses its memory through one base pointer, which it reloads after each call of the host. A suspended call can therefore continue in another memory.
+
+The main file's cached pages lie in slabs of 36 KiB, which the clone omits. It loads the pinned pages first, and each other page when SQLite fetches it. That needs a page cache
+that never touches a page for its bookkeeping, so the hash chains became an open-addressed table that holds the flags. The 76 KiB of constants come from one shared image.
+
+Each thread reuses its clones' memories. The host clears what it copied, the stack and any growth. A stray write into an omitted range can remain. Only another pass with a defect
+of its own could read it, and a pass returns nothing but page numbers. Clearing everything would again cost time in proportion to the page cache.
+
+## Result
+
+Both variants ran `peak` at once, with one seed, on the same 5 cores of a VM. Cells are µs of node CPU per read.
+
+| Run | Checkpoint | Clone | Copied per pass |
+|---|---|---|---|
+| 3,570 reads/s | 450 | 438 | 276 KB |
+| 4,700 reads/s | 405 | 386 | 279 KB |
+
+Copying and clearing are now 2.3% of that profile, and 0.9% of a `shop` wake.
+
+## What failed
+
+- **Two retained memories per thread.** On a saturated node many passes have yielded at a time, and each further one populated a new memory, holes included. That took 3.9% of the CPU time.
+  A thread now retains 32 MiB, and a clone touches only what it copies. Creating clones went from 5.7% to 2.1% of a saturated profile.
+- **Not yielding after a wait for the store.** The time slice has expired by then, so the fiber yields at once. Skipping that showed no gain (377 against 390 µs), and cost 15 tests a round or more:
+  the yield lets the pages that arrived at the same time enter the cache. A pass now only takes that yield before its clone exists.
+- **Preallocating instance memories** together with [the heap](get-path.md). Their page faults are 2% of a `shop` wake. Two pairs of storms gave 8.64 and 8.69 ms per wake without it, and 8.99 and 8.52 with it.
