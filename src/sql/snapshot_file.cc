@@ -26,7 +26,10 @@ void ClearWalFormat(std::span<char> first_page) {
                        kRollbackJournalVersion);
 }
 
-void SnapshotFile::PinForRead(bool may_write) { snapshot_ = context_->host.BeginRead(may_write); }
+void SnapshotFile::PinForRead(bool may_write) {
+  snapshot_ = context_->host.BeginRead(may_write);
+  guest_->snapshot_bytes = GetSizeBytes();
+}
 
 Status SnapshotFile::PinForWrite() {
   RETURN_IF_ERROR(AcquireWriteSet());
@@ -37,6 +40,7 @@ Status SnapshotFile::PinForWrite() {
 Status SnapshotFile::AcquireWriteSet() {
   ASSIGN_OR_RETURN(write_set_, context_->host.BeginWrite());
   guest_->is_writing = true;
+  guest_->snapshot_bytes = 0;
   return {};
 }
 
@@ -56,6 +60,7 @@ Status SnapshotFile::FinishTransaction() {
   write_state_ = WriteState::kUnchanged;
   ReleaseWriteSet();
   snapshot_.reset();
+  guest_->snapshot_bytes = 0;
   return status;
 }
 

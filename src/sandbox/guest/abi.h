@@ -59,7 +59,7 @@ enum : uint32_t {
   kMaxRequestedTreeCount = 8,
   kInputBufferBytes = 1024,
   // The parts of the memory that every statement uses, at the same addresses in all instances.
-  kHotRangeCount = 14,
+  kHotRangeCount = 16,
   kMaxStatementRangeCount = 20,
   kMaxPageSlabCount = 64,
   // Added to each estimated child of an outline.
@@ -112,6 +112,9 @@ struct SharedState {
   int64_t total_change_count;
   // Entries of tables and indexes that cursors have moved to. The host resets it.
   uint64_t visited_row_count;
+
+  // The size of the main file while the host has pinned a snapshot without a write set, or 0.
+  uint64_t snapshot_bytes;
 
   // As of the last call.
   uint32_t is_in_transaction;

@@ -57,6 +57,8 @@ static void OpenDatabase(void) {
   sqlite3_limit(database, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 4096);
   sqlite3_limit(database, SQLITE_LIMIT_VARIABLE_NUMBER, 32766);
   sqlite3_limit(database, SQLITE_LIMIT_ATTACHED, 1);  // For VACUUM.
+  // Otherwise the first error message would allocate it, at a different address in each instance.
+  if (database->pErr == NULL) database->pErr = sqlite3ValueNew(database);
   sqlite3_set_authorizer(database, AuthorizeAction, NULL);
   sqlite3_progress_handler(database, kInstructionsPerProgressCheck, CheckProgress, NULL);
 }
@@ -73,6 +75,8 @@ static void PublishHotRanges(void) {
       RANGE_OF(database),
       RANGE_OF(*database),
       RANGE_OF(running_statement),
+      RANGE_OF(call_faults),
+      RANGE_OF(*database->pErr),
       RANGE_OF(*database->aDb[0].pSchema),
       RANGE_OF(*database->pVfs),
       RANGE_OF(*tree),

@@ -12,8 +12,7 @@ struct CallFault {
 };
 
 enum { kMaxCallCount = 32 };
-// Null unless the functions are defined.
-static struct CallFault* call_faults;
+struct CallFault* call_faults;
 
 static volatile int64_t* GetAddress(sqlite3_value* value) {
   return (volatile int64_t*)(uintptr_t)sqlite3_value_int64(value);

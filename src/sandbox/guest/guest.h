@@ -15,6 +15,8 @@ extern sqlite3* database;
 extern bool is_configured;
 // The statement between its first step and its reset, or null. SQLite's own statements are nested.
 extern Vdbe* running_statement;
+// Null unless the fault functions are defined.
+extern struct CallFault* call_faults;
 
 // Imports. The native ones run without leaving the guest's stack.
 int64_t CallHost(enum HostCall call, uint32_t first, uint32_t second, uint32_t third,

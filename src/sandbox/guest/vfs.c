@@ -35,12 +35,18 @@ static int TruncateFile(sqlite3_file* file, sqlite3_int64 size_bytes) {
   return (int)CallFile(kHostTruncateFile, file, NULL, 0, size_bytes);
 }
 
+static bool IsPinnedSnapshot(const sqlite3_file* file) {
+  return ((const HostFile*)file)->number == kMainFile && shared_state.snapshot_bytes != 0;
+}
+
 static int GetFileSize(sqlite3_file* file, sqlite3_int64* size_bytes) {
-  *size_bytes = CallFile(kHostGetFileSize, file, NULL, 0, 0);
+  *size_bytes = IsPinnedSnapshot(file) ? (int64_t)shared_state.snapshot_bytes
+                                       : CallFile(kHostGetFileSize, file, NULL, 0, 0);
   return SQLITE_OK;
 }
 
 static int LockFile(sqlite3_file* file, int level) {
+  if (level == SQLITE_LOCK_SHARED && IsPinnedSnapshot(file)) return SQLITE_OK;
   return (int)CallHost(kHostLockFile, ((HostFile*)file)->number, level, 0, 0);
 }
 
