@@ -18,7 +18,7 @@ Synthetic rows were indistinguishable from real ones, so 2,500 lines of SQL rewr
 
 A pass copies the instance's heap and stack, sets a flag, and answers each read of a missing page with an error. Two hooks in SQLite's interpreter
 turn that error into an *unknown* value or cursor position and propagate it. The host restores the copy afterwards, so the guest's code needs no cleanup and a
-trap only ends the pass.
+trap only ends the pass. A [clone](speculation-clone.md) has since replaced the copy.
 
 - An unknown value is SQLite's internal "no change" NULL. SQLite preserves it in copies and records, so it passes through sorters and materialized subqueries.
 - A search with an unknown key reads nothing. Every other miss is a page that the real statement reads if it takes the same branches.
