@@ -10,6 +10,7 @@
 #include "cluster/format_negotiator.h"
 #include "cluster/heartbeat_reader.h"
 #include "cluster/placement_table.h"
+#include "cluster/suspect_tracker.h"
 
 namespace wakedb {
 namespace {
@@ -160,23 +161,15 @@ class HeartbeatMembership final : public Membership {
 
   void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) override {
     const std::lock_guard lock(mutex_);
-    suspect_handler_ = std::move(handler);
+    suspects_.SetHandler(std::move(handler));
     get_next_slot_ = std::move(get_next_slot);
   }
 
-  bool IsSuspect(std::string_view node_id) override {
-    if (!has_suspects_) return false;
-    const std::lock_guard lock(mutex_);
-    return suspicion_times_.contains(node_id);
-  }
+  bool IsSuspect(std::string_view node_id) override { return suspects_.IsSuspect(node_id); }
 
   bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
-    std::unique_lock lock(mutex_);
-    if (const auto entry = suspicion_times_.find(node_id); entry != suspicion_times_.end()) {
-      suspects_changed_.WaitUntil(lock,
-                                  std::min(deadline, entry->second + 2 * options_.failure_timeout),
-                                  [&] { return !suspicion_times_.contains(node_id); });
-    }
+    suspects_.WaitWhileSuspect(node_id, 2 * options_.failure_timeout, deadline);
+    const std::lock_guard lock(mutex_);
     const Member* member = detector_.FindMember(node_id);
     return member != nullptr && detector_.IsDown(*member);
   }
@@ -199,7 +192,6 @@ class HeartbeatMembership final : public Membership {
 
  private:
   using EtagMap = std::map<std::string, std::string>;
-  using SuspicionTimes = std::map<std::string, TimePoint, std::less<>>;
 
   NodeRef FindKnownNode(std::string_view node_id) {
     const std::lock_guard lock(mutex_);
@@ -219,7 +211,7 @@ class HeartbeatMembership final : public Membership {
       member.is_probed = true;
       SpawnSystemFiber([this, node = member.node] { RunProbes(node); });
     }
-    const bool have_suspects_changed = RefreshSuspects();
+    const bool have_suspects_changed = suspects_.RefreshSuspects(detector_, local_node_->region);
     std::vector<NodeStatus> view = detector_.ListNodes();
     if (view == view_ && !have_suspects_changed) return;
     ReportViewChange(view_, view);
@@ -232,41 +224,15 @@ class HeartbeatMembership final : public Membership {
     return node.GetFormatLevel() < formats_.GetLevel();
   }
 
-  // Needs mutex_.
   std::vector<NodeStatus> SelectPlaceableNodes(std::vector<NodeStatus> nodes) const {
     std::erase_if(nodes, [&](const NodeStatus& status) {
-      if (suspicion_times_.contains(status.node->id)) return true;
+      if (suspects_.IsSuspect(status.node->id)) return true;
       if (status.state != NodeState::kActive || !IsOutdated(*status.node)) return false;
       spdlog::error("node_outdated node={} format_level={}", status.node->id,
                     std::to_underlying(status.node->GetFormatLevel()));
       return true;
     });
     return nodes;
-  }
-
-  // Needs mutex_. Returns whether the set of suspects has changed.
-  bool RefreshSuspects() {
-    SuspicionTimes times;
-    bool has_changed = false;
-    for (const auto& [id, member] : detector_.GetMembers()) {
-      if (member.node->region != local_node_->region || !detector_.IsUnresponsive(member)) continue;
-      if (times.insert(suspicion_times_.extract(id)).inserted) continue;
-      times[id] = GetTime();
-      has_changed = true;
-      spdlog::info("node_suspected node={}", id);
-      if (!suspect_handler_) continue;
-      const auto next_slot =
-          member.heartbeat.stream_ids.size() == 1 ? member.next_slot : std::nullopt;
-      for (const StreamId stream_id : member.heartbeat.stream_ids)
-        SpawnFiberOnAnyWorker(std::bind_front(
-            suspect_handler_, SuspectedStream{member.node, stream_id,
-                                              member.refusal_sequence.has_value(), next_slot}));
-    }
-    if (!suspicion_times_.empty()) suspects_changed_.NotifyAll();
-    has_changed |= !suspicion_times_.empty();
-    suspicion_times_ = std::move(times);
-    has_suspects_ = !suspicion_times_.empty();
-    return has_changed;
   }
 
   void SetLocalState(NodeState state) {
@@ -334,7 +300,7 @@ class HeartbeatMembership final : public Membership {
     const Member* known = detector_.FindIncarnation(message.heartbeat.node);
     const bool is_routine = known != nullptr && known->is_verified && !known->has_stopped &&
                             known->state == message.state && !message.stopped_heartbeat &&
-                            suspicion_times_.empty();
+                            !suspects_.HasSuspects();
     if (Member* sender = detector_.RecordHeartbeat(message.heartbeat)) {
       sender->state = std::max(sender->state, message.state);
       sender->is_verified = true;
@@ -468,15 +434,11 @@ class HeartbeatMembership final : public Membership {
   HeartbeatReader reader_;
   FormatNegotiator formats_;
   PlacementTable placement_;
-  std::atomic<bool> has_suspects_ = false;
+  SuspectTracker suspects_;
 
   std::mutex mutex_;
   FailureDetector detector_;
   std::vector<NodeStatus> view_;
-  // When each suspect became one, by node id.
-  SuspicionTimes suspicion_times_;
-  ConditionVariable suspects_changed_;
-  SuspectHandler suspect_handler_;
   NextSlotSource get_next_slot_ = [] { return std::nullopt; };
   // The number of coming heartbeats to announce to all nodes.
   int announcement_count_ = 0;

@@ -149,6 +149,13 @@ TEST_F(RunQueueTest, StartedCommitsRunAheadOfTheirShareOnlyBriefly) {
   EXPECT_NEAR(used_seconds_[1] / used_seconds_[2], 16.0 / 5, 0.1);
 }
 
+TEST_F(RunQueueTest, StartedCommitsDoNotRunAheadOfTheNodeClass) {
+  AddReady(kNode, 1);
+  AddReady(kCommit, 2);
+  RunFor(10ms);
+  EXPECT_GT(used_seconds_[1], 0.008);
+}
+
 TEST_F(RunQueueTest, PacesWakesAfterABurst) {
   for (uint64_t tenant = 1; tenant <= 150; ++tenant) AddRequest(kWake, tenant);
   RunFor(20ms);
