@@ -1,0 +1,87 @@
+# One region's peak with a kill and a pause
+
+## Problem
+
+X3 had never run with [the workload that misses the cache](peak-workload.md). On one VM, writes resumed after 3.1 s and 6.2 s, and the cause of the slowest second was unknown
+([takeover-cost.md](takeover-cost.md)).
+
+## Rig
+
+Six nodes of 4 cores, two generators of 4 and a store of 8, each on its own AMD EPYC VM. `LOAD=0.15` is 18,750 reads/s, 500 writes/s and 5.2 wakes/s, at one read per request.
+**The store's VM sets that load:** its single-threaded network tunnel is 75% busy with 11,000 GETs/s, while the nodes use about 6.5 of their 24 cores. The tunnel and the VM's other system
+processes take another 0.7 cores on each node. Unless stated, each figure is one run of 1 to 3 minutes, and others changed the code between the runs.
+
+## The wake p99: whose share
+
+| Step | p50 / p99, ms | W1's p99 |
+|---|---|---|
+| Roofline of this mix | 75 / 483 | |
+| Wakes alone, on loopback (`9191dbd`) | 115 / 579 | 197 |
+| Wakes alone, on the rig (`f2cb8e4`) | 161 / 654 | 449 |
+| The same with other TCP settings | 138 / 604 | 281 |
+| With the load and a kill | 147 / 730 | 361 |
+| With hedges by round width, a kill and a pause (`c6fb182`) | 149 / 730 | 403 |
+| For comparison, `6e4964c` with the VMs' TCP settings and one generator | 185 / 864 | 436 |
+
+**We expected the faults to decide the p99, and they do not.** At `c6fb182`, 3 of the 44 wakes of 500 ms or more were on a failed or returning node. 31 were page loads of `uuid` and `chat`, which are 4% of the wakes,
+so the p99 is about their p75. They need 11 and 14 dependent rounds in five requests, several of them 20 GETs wide, and the roofline counts each round as one GET.
+The target is 1.035 times the roofline. Meeting it needs fewer dependent rounds, and so a layout or pack that has a row beside the index entry that leads to it.
+
+- **TCP.** The VMs use BBR, a 128 KiB receive buffer and 60 KB packets, and the tunnel drops bursts: the store had 7,400 retransmission timeouts in 25 minutes. All later runs set
+  `tcp_congestion_control=cubic`, a default `tcp_rmem` of 4 MiB and `tcp_slow_start_after_idle=0`, and run our processes at nice 5. The three were not measured separately.
+- **Steal.** In one run two nodes lost 38% and 23% of their time to their hosts, and the history checker shared the only generator's VM. A warm read's median was 13 ms, and the wake p99 1,426. Both VMs were replaced.
+- **Wrong guess: the connection pool.** 2% of the store requests waited 48 ms for a connection, so we suspected that spare connections expire together. Keeping them changed nothing
+  (178 waits against 37 in 60,000). A time series showed 260 waits every 5 s: the log's DELETEs, 64 at a time on the log writer's connections. They now run about 6 at a time.
+- **A suspect gets no wakes.** Placement skipped a paused node only after the verdict, so a sleeping database waited for up to 2 s behind a node that did not own it. It now skips it after 0.2 to 0.5 s of silence. The manifest decides
+  ownership, so a false suspicion costs only forwarding. At this load that is about one wake per pause, so only the simulation shows it. What a client sends to the paused node itself still waits.
+
+## Takeover
+
+Seconds until each busy database acknowledged a write: the median and the slowest of 9 to 25.
+
+| Change | Scan, s | Log GETs per survivor | Kill | Pause |
+|---|---|---|---|---|
+| `6e4964c` | 1.0–1.6 | 1,600 | 1.93 / 2.87 | 3.51 / 3.76 |
+| Summary slots; the end of the stream from a hint (on the VMs with steal) | 0.8–1.5 | 750 | 1.77 / 2.93, 1.66 / 2.08 | 3.53 / 3.87 |
+| No lookahead after a confirmed hint | 0.3–0.8, 1.0–3.0 | 470 | 1.73 / 1.87, 1.94 / **3.78** | 3.62 / 3.75 |
+| The same at `LOAD=0.08` | 0.4–0.7 | 330 | 1.65 / 1.87, 1.70 / 1.90 | 3.42 / 3.51 |
+| At 0.15 with the TCP settings | 0.4–0.8 | 320 | 1.67 / 1.75, 1.70 / 1.80 | 3.56 / 3.75 |
+
+The roofline is 1.63 and 3.48 s. The GET counts include the collector's reads of dead streams.
+
+**The unknown second was the scan.** Every survivor reads the whole stream, which took longer than the lease wait that should hide it, and five scans at once doubled the store's load.
+
+| Option | Why not |
+|---|---|
+| Every 16th slot repeats its 15 predecessors (A6) | The start of the repeated range would fall. Damage reports and F4 rely on that it never does. |
+| Every slot repeats its group so far | About 60% more log bytes for groups of 8, and only half as many GETs |
+| A summary object beside the slots | Another PUT, and another kind of object for trimming, purging and an older release to miss |
+| One survivor scans for all | A new peer protocol on the recovery path. Not tried. |
+| **Copies of the confirmed segments in a trailer** | A copy is only a cached read, an older release ignores it, and a lost slot often has a second source. It costs about 40% more log bytes (3.6 to 5.2 MB/s), and no request. |
+
+A copy omits the repeated records, so only slots below the watermark may be copied: otherwise it could hide the only stored copy of an acknowledged record. `takeover.pml` checks that rule.
+Segments above 32 KiB are not copied, so a node with more than about 1,000 of these commits a second gains little.
+
+**The seals waited 0.22 s for the search for the stream's end,** which took four rounds. Probes now carry the writer's next slot, and the search takes one. The hint also replaces the 320 GETs that look for segments behind lost slots.
+
+The 3.78 s was probably a stalled GET: the link was congested, and a hedge that the limits refuse was never tried again. The requests of a takeover now retry it.
+
+**Not built: a limit on concurrent takeovers.** A survivor takes 2 to 8 databases here, so this rig cannot show a gain. Windows in which a node returned had a warm read p99 of 19 to 60 ms, as others did.
+
+## Commits
+
+A commit that waits for no page takes 53.5 / 108 ms, which meets C1. Two thirds do wait, for 1.8 rounds, because three schemas insert a random key into an index. All commits take 86 / 264.
+
+With the writes alone (333/s on one local node), a commit cost 2.7 ms at `6e4964c`, wakes and sleeps included. Encoding it was 2% of the profile, confirming it 2%, and zstd for the log, the flush and the packs at most 10%.
+The rest is the miss: passes, GETs and sockets. 183 flushes made 7 GETs, and no database was awake long enough to compact. So the commit path was left as it is.
+
+| Option | Commit p50 / p99 | Cost |
+|---|---|---|
+| As it is | 76.5 / 218 | |
+| Hedge a write's misses at once (`steady_get_hedge_quantiles = [0, 0.9]`) | 72.4 / 180 | 57% more GETs and 9% more CPU, and C1 is still missed |
+| Fetch a leaf's siblings with it, for the split | Not built | Key order holds only within a 64 MiB layer, so siblings would cost two more GETs for every leaf, to save a round for a quarter of them. |
+
+## Replica lag (R2)
+
+Timestamps at six points showed that the publisher started 7.5 ms after a confirmation at p99, and that no other step took more than 5. Started commits may run 20 ms ahead of their share, and did so even ahead of the class that
+sends them to replicas. They no longer do, and that step takes 4.3 ms. In alternating runs on one VM, the lag's p99 above RTT / 2 was 11.2 and 10.7 ms before, and 9.4 and 6.5 after.
