@@ -40,6 +40,7 @@ With a limit of 3 GiB, one node at 420 wakes/s peaked at 2,199 MiB.
 On the survivor of a kill at the peak, page faults were 17% of the CPU time, because each wake or takeover used about 4 MB of new memory. A background thread that touched
 heap memory ahead of its use, with huge pages, showed no gain in CPU time and added 5 GB of RSS. Running it at nice 19 changed nothing, and it was reverted. Using less new
 memory works better: blocks are cached compressed, and sleeping databases give up their share of the cache first ([page-cache.md](page-cache.md)).
+Touching the memory at the start, before any load, [did help](get-path.md#preallocation).
 
 ## CPU per GET
 

@@ -108,4 +108,4 @@ Before layer format 2, `shop` at 150/s had a p99 of 346 ms, and 446 ms at correl
 ## DNS
 
 An answer is used at once, and refreshed in the background when it is over 1 s old. One that is over 30 s old waits up to 50 ms for that refresh, so that a peer's new address is normally used
-at the first attempt. A failed lookup keeps the old answer. A test stalls a lookup indefinitely; commit latency under stalls was not measured again.
+at the first attempt. A failed lookup keeps the old answer. A test stalls a lookup indefinitely, and stalls [do not affect commits](get-path.md#stalled-dns-lookups-and-w8).
