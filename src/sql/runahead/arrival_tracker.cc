@@ -24,7 +24,9 @@ void ArrivalTracker::AddRequests(BatchId batch, int64_t request_count) {
 }
 
 void ArrivalTracker::ChangePendingCount(BatchId batch, int64_t difference) {
-  if ((pending_counts_[batch] += difference) == 0) pending_counts_.erase(batch);
+  int64_t& count = pending_counts_[batch];
+  count += difference;
+  if (count == 0) pending_counts_.erase(batch);
 }
 
 void ArrivalTracker::RecordArrival(BatchId batch) {
