@@ -77,3 +77,4 @@ The last one gained no round. We kept it because it removed the state that host 
 Loops whose length depends on the data take a few more rounds than before: an `INSERT ... WHERE NOT EXISTS` over 20 rows takes 5 to 7 instead of 4. With no interior page cached, three
 write shapes of `RunaheadShapeTest` take 1 or 2 more, because a search with an unknown key no longer loads its tree's upper levels; the tree pack normally has them.
 R*Tree searches and `integrity_check` have no hooks of their own.
+[Later changes](large-cold-statements.md) restored those three bounds, and covered large writes and `integrity_check`.

@@ -44,7 +44,7 @@ struct StorageOptions {
   size_t base_layer_bytes = 64 * kMiB;
   // Reads adjacent blocks of a layer with one GET.
   bool merge_adjacent_blocks = true;
-  // Prefetches a growing share of a B-tree after serial misses that runahead did not predict.
+  // Prefetches more of a B-tree after serial misses, and all of it after many scattered ones.
   bool read_ahead = true;
   // Bound the encoded pages of the two wake packs. 0 disables a pack (journal/wake-pack.md).
   size_t working_set_pack_bytes = 1536 * kKiB;
