@@ -232,6 +232,30 @@ SIMULATED_TEST(WakePackTest, EvictedWorkingSetIsReplacedOnlyByAMuchLargerOne) {
   }
 }
 
+SIMULATED_TEST(WakePackTest, RewrittenTreePackKeepsTheIndexes) {
+  ModeledPageStore database;
+  ImportFile(database, BuildSqliteFile("PRAGMA page_size = 512"));
+  for (int rewrite = 0; rewrite < 3; ++rewrite) {
+    StoredSnapshot base = *database.pages->GetBase();
+    for (LayerInfo& layer : base.layers) layer.inline_index.clear();
+    OpenWithPacks(database, base);
+    ASSERT_OK(database.pages->UpdateWakePacks(database.context));
+    EXPECT_EQ(database.store.put_count, 1);
+    ASSERT_OK_AND_ASSIGN(const DecodedPack pack,
+                         DecodePack(ReadPackBytes(database, kTreePack), ""));
+    // A partial pack with the same indexes makes the next rewrite due.
+    PackBuilder builder(base, kMiB);
+    builder.MarkPartial();
+    for (size_t i = 0; i < base.layers.size(); ++i) {
+      const PackedLayer& layer = pack.directory.layers.at(i);
+      ASSERT_EQ(layer.index_size, base.layers[i].index_size_bytes) << "rewrite " << rewrite;
+      builder.AddIndex(i, pack.data.substr(layer.index_offset, layer.index_size));
+    }
+    ASSERT_OK(database.store.PutObject(MakePackKey(kTreePack, "db"),
+                                       ShareBytes(builder.EncodePack()), {}, {kNoDeadline}));
+  }
+}
+
 SIMULATED_TEST(WakePackTest, SlowTreePackBuildResumesFromAPartialPack) {
   StorageOptions options = MakeSmallOptions();
   options.tree_pack_bytes = 64 * kKiB;
