@@ -73,8 +73,9 @@ TEST(Deletion, KeepsTheLogTailOfAFailedOwner) {
 TEST(Deletion, SucceedsIfItsFirstRequestToTheOwnerCompletesDuringTheSecond) {
   for (int step = 0; step < 40; ++step) {
     SCOPED_TRACE(step);
+    const bool purges = step % 2 == 1;
     const auto delete_database =
-        step % 2 == 0 ? &Administration::DeleteDatabase : &Administration::DeleteAndPurgeDatabase;
+        purges ? &Administration::DeleteAndPurgeDatabase : &Administration::DeleteDatabase;
     RunWithLongRetention([&](CollectionFixture& fixture) {
       TestCluster& cluster = fixture.cluster;
       ASSERT_OK(fixture.CreateDatabase("db"));
@@ -93,7 +94,7 @@ TEST(Deletion, SucceedsIfItsFirstRequestToTheOwnerCompletesDuringTheSecond) {
       fixture.ReleaseRequests();
       group.JoinAll();
       EXPECT_ERROR(fixture.DeleteDatabase("db"), ErrorCode::kNotFound, "does not exist");
-      if (delete_database == &Administration::DeleteAndPurgeDatabase) {
+      if (purges) {
         EXPECT_EQ(fixture.ListPaths("layers/"), PathSet());
       }
     });
