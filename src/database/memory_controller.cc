@@ -24,6 +24,7 @@ constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
 // Pooled memories of the sandbox that each adjustment frees.
 constexpr size_t kRoutineUnmapCount = 4;
 constexpr size_t kUrgentUnmapCount = 256;
+constexpr Duration kRoutineUnmapDelay = 10s;
 constexpr Duration kDiskSampleInterval = 1s;
 
 // Leaves a margin for pooled memories.
@@ -52,8 +53,11 @@ void MemoryController::StartFibers() {
     for (;; SleepFor(kAdjustmentInterval)) {
       if (limit_bytes > 0) AdjustMemoryUse();
       LimitConnectionCount();
-      TrimLinearMemoryPool(budget_.IsAbove(MemoryBudget::kCacheGrowth) ? kUrgentUnmapCount
-                                                                       : kRoutineUnmapCount);
+      if (budget_.IsAbove(MemoryBudget::kCacheGrowth)) {
+        TrimLinearMemoryPool(kUrgentUnmapCount, /*min_age=*/0);
+      } else {
+        TrimLinearMemoryPool(kRoutineUnmapCount, kRoutineUnmapDelay / kAdjustmentInterval);
+      }
       if (const size_t count = primaries_.GetPrimaryCount(); count > target_count)
         SleepIdleCopies(count - target_count, /*includes_replicas=*/false);
     }

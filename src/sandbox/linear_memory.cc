@@ -7,9 +7,10 @@
 #include <atomic>
 #include <bit>
 #include <cstring>
+#include <deque>
 #include <fstream>
 #include <mutex>
-#include <vector>
+#include <optional>
 
 #include "runtime/fiber_context.h"
 
@@ -27,13 +28,21 @@ constexpr size_t kMaxPooledCount = 2048;
 constexpr size_t kMinAccessibleBytes = 4 * kMiB;
 // What a short query touches. It stays resident in the pool.
 constexpr size_t kResidentStart = kGuestStackBytes - 32 * kKiB;
-constexpr size_t kResidentEnd = kGuestStackBytes + 448 * kKiB;
+constexpr size_t kResidentEnd = kGuestStackBytes + 640 * kKiB;
 
 std::atomic<size_t> memory_count = 0;
 
+struct PooledMemory {
+  char* data;
+  size_t resident_end;
+  uint64_t initial_trim_count;
+};
+
 struct MemoryPool {
   std::mutex mutex;
-  std::vector<char*> memories ABSL_GUARDED_BY(mutex);
+  // Most recently used last.
+  std::deque<PooledMemory> memories ABSL_GUARDED_BY(mutex);
+  uint64_t trim_count ABSL_GUARDED_BY(mutex) = 0;
 };
 
 MemoryPool& GetPool() {
@@ -70,13 +79,13 @@ void UnmapMemory(char* data) {
   --memory_count;
 }
 
-char* TakePooledMemory() {
+std::optional<PooledMemory> TakePooledMemory() {
   MemoryPool& pool = GetPool();
   const std::lock_guard lock(pool.mutex);
-  if (pool.memories.empty()) return nullptr;
-  char* const data = pool.memories.back();
+  if (pool.memories.empty()) return std::nullopt;
+  const PooledMemory memory = pool.memories.back();
   pool.memories.pop_back();
-  return data;
+  return memory;
 }
 
 }  // namespace
@@ -95,18 +104,29 @@ size_t GetMaxLinearMemoryCount() {
   return max_count;
 }
 
-void TrimLinearMemoryPool(size_t count) {
-  for (; count > 0; --count) {
-    char* const data = TakePooledMemory();
-    if (data == nullptr) return;
+size_t TrimLinearMemoryPool(size_t count, uint64_t min_age) {
+  MemoryPool& pool = GetPool();
+  for (;; --count) {
+    char* data = nullptr;
+    {
+      const std::lock_guard lock(pool.mutex);
+      if (count == 0 || pool.memories.empty() ||
+          pool.trim_count - pool.memories.front().initial_trim_count < min_age) {
+        ++pool.trim_count;
+        return pool.memories.size();
+      }
+      data = pool.memories.front().data;
+      pool.memories.pop_front();
+    }
     UnmapMemory(data);
   }
 }
 
 Result<LinearMemory> LinearMemory::CreateMemory() {
-  if (char* const data = TakePooledMemory()) return LinearMemory(data);
+  if (const auto memory = TakePooledMemory())
+    return LinearMemory(memory->data, memory->resident_end);
   if (char* const data = ++memory_count <= GetMaxLinearMemoryCount() ? MapMemory() : nullptr)
-    return LinearMemory(data);
+    return LinearMemory(data, kGuestStackBytes);
   return MakeError(ErrorCode::kOverloaded,
                    "the node has no address space beyond {} SQL connections", --memory_count);
 }
@@ -115,13 +135,13 @@ LinearMemory::~LinearMemory() {
   if (data_ == nullptr) return;
   if (used_bytes_ <= kMinAccessibleBytes) {
     // A defective guest can have written any accessible byte.
-    const size_t resident_end = std::min(used_bytes_, kResidentEnd);
+    const size_t resident_end = std::clamp(used_bytes_, initial_resident_bytes_, kResidentEnd);
     ClearStack();
     std::memset(data_ + kGuestStackBytes, 0, resident_end - kGuestStackBytes);
     DiscardPages(data_, resident_end, kMinAccessibleBytes);
     MemoryPool& pool = GetPool();
     if (const std::lock_guard lock(pool.mutex); pool.memories.size() < kMaxPooledCount) {
-      pool.memories.push_back(data_);
+      pool.memories.push_back({data_, resident_end, pool.trim_count});
       return;
     }
   }
@@ -134,8 +154,9 @@ void LinearMemory::ClearStack() {
 }
 
 void LinearMemory::GrowAndPopulate(size_t size_bytes) {
-  if (size_bytes > used_bytes_ && size_bytes <= kMinAccessibleBytes)
-    madvise(data_ + used_bytes_, size_bytes - used_bytes_, MADV_POPULATE_WRITE);
+  const size_t resident_bytes = std::max(used_bytes_, initial_resident_bytes_);
+  if (size_bytes > resident_bytes && size_bytes <= kMinAccessibleBytes)
+    madvise(data_ + resident_bytes, size_bytes - resident_bytes, MADV_POPULATE_WRITE);
   GrowTo(size_bytes);
 }
 

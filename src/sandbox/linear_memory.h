@@ -22,10 +22,13 @@ class LinearMemory {
   static Result<LinearMemory> CreateMemory();
 
   LinearMemory(LinearMemory&& other) noexcept
-      : data_(std::exchange(other.data_, nullptr)), used_bytes_(other.used_bytes_) {}
+      : data_(std::exchange(other.data_, nullptr)),
+        used_bytes_(other.used_bytes_),
+        initial_resident_bytes_(other.initial_resident_bytes_) {}
   LinearMemory& operator=(LinearMemory&& other) noexcept {
     std::swap(data_, other.data_);
     std::swap(used_bytes_, other.used_bytes_);
+    std::swap(initial_resident_bytes_, other.initial_resident_bytes_);
     return *this;
   }
   ~LinearMemory();
@@ -41,10 +44,13 @@ class LinearMemory {
   void ClearStack();
 
  private:
-  explicit LinearMemory(char* data) : data_(data) {}
+  LinearMemory(char* data, size_t resident_bytes)
+      : data_(data), initial_resident_bytes_(resident_bytes) {}
 
   char* data_;
   size_t used_bytes_ = kGuestStackBytes;
+  // Growing to this size needs no new page.
+  size_t initial_resident_bytes_;
 };
 
 // The number of memories that leaves enough of `max_map_count` mappings for fiber stacks.
@@ -52,7 +58,8 @@ size_t ComputeMaxLinearMemoryCount(size_t max_map_count, bool do_stack_guards_sp
 // The limit for this machine. It includes the memories that wait for reuse.
 size_t GetMaxLinearMemoryCount();
 
-// Unmaps up to `count` of the memories that wait for reuse.
-void TrimLinearMemoryPool(size_t count);
+// Unmaps up to `count` of the memories that have waited for reuse during at least `min_age` earlier
+// calls. Returns how many memories remain.
+size_t TrimLinearMemoryPool(size_t count, uint64_t min_age);
 
 }  // namespace wakedb

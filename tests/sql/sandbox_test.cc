@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sqlite3.h>
+#include <sys/mman.h>
 
 #include "base/metrics.h"
 #include "runtime/real/real_runtime.h"
@@ -387,6 +388,22 @@ TEST(SandboxTest, SlowSpeculationEndsWithinItsBudget) {
     EXPECT_EQ(TestSession(database, {.fault_functions = true}).QueryValue(sql), Value(1));
     EXPECT_LT(GetProcessCpuTime() - start_cpu_time, 600ms);
   });
+}
+
+TEST(SandboxMappings, PoolKeepsReusedMemoriesResident) {
+  constexpr size_t kUsedBytes = kGuestStackBytes + 512 * kKiB;
+  EXPECT_EQ(TrimLinearMemoryPool(SIZE_MAX, /*min_age=*/0), 0);
+  LinearMemory::CreateMemory()->GrowAndPopulate(kUsedBytes);
+  // These uses touch no page.
+  for (int use = 0; use < 4; ++use) {
+    EXPECT_EQ(TrimLinearMemoryPool(SIZE_MAX, /*min_age=*/1), 1);
+    const LinearMemory memory = LinearMemory::CreateMemory().value();
+    unsigned char page_state = 0;
+    ASSERT_EQ(mincore(memory.GetData() + kUsedBytes - 64 * kKiB, 1, &page_state), 0);
+    EXPECT_EQ(page_state & 1, 1);
+  }
+  EXPECT_EQ(TrimLinearMemoryPool(SIZE_MAX, /*min_age=*/1), 1);
+  EXPECT_EQ(TrimLinearMemoryPool(SIZE_MAX, /*min_age=*/1), 0);
 }
 
 TEST(SandboxMappings, InstanceLimitLeavesMappingsForFiberStacks) {
