@@ -190,6 +190,11 @@ bool CommitPipeline::IsBlockingTrim() {
   return GetTime() >= trim_deadline_;
 }
 
+bool CommitPipeline::HasUnflushedCommits() {
+  const std::lock_guard lock(mutex_);
+  return appended_lsn_ > released_lsn_;
+}
+
 bool CommitPipeline::NeedsFlush() {
   const std::lock_guard lock(mutex_);
   return appender_ && confirmed_lsn_ > released_lsn_ &&

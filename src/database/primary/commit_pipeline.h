@@ -48,6 +48,7 @@ class CommitPipeline {
   void ReleaseRecords(Lsn lsn);
   // Whether the log tail's size, age or position calls for a flush.
   bool NeedsFlush();
+  bool HasUnflushedCommits();
   // Whether one record has held back the stream's trim mark for two flush intervals, which means
   // that flushes keep failing. Called periodically.
   bool IsBlockingTrim();

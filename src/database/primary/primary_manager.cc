@@ -23,8 +23,10 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
   uint64_t total_tail_bytes = 0;
   uint64_t largest_tail_bytes = 0;
   TimeSlicer slicer;
-  for (std::shared_ptr<Primary>& entry : primaries_.ListEntries()) {
-    const std::shared_ptr<Primary> primary = std::move(entry);
+  std::vector<std::shared_ptr<Primary>> primaries = primaries_.ListEntries();
+  for (size_t index = 0; index < primaries.size(); ++index) {
+    if (index + 1 < primaries.size()) PrefetchMemory(primaries[index + 1].get(), sizeof(Primary));
+    const std::shared_ptr<Primary> primary = std::move(primaries[index]);
     primary->RunMaintenance();
     if (primary->GetState() == Primary::State::kClosed) {
       primaries_.EraseEntry(primary->GetName(), primary);
@@ -33,7 +35,8 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
       SpawnFiber([this] { RotateStream(); });
     }
     if (trims_memory) primary->GetConnections().TrimConnections();
-    const uint64_t tail_bytes = primary->GetPages().GetTailBytes();
+    const uint64_t tail_bytes =
+        primary->GetPipeline().HasUnflushedCommits() ? primary->GetPages().GetTailBytes() : 0;
     total_tail_bytes += tail_bytes;
     largest_tail_bytes = std::max(largest_tail_bytes, tail_bytes);
     slicer.YieldIfDue();
