@@ -44,3 +44,14 @@ Copying and clearing are now 2.3% of that profile, and 0.9% of a `shop` wake.
 - **Not yielding after a wait for the store.** The time slice has expired by then, so the fiber yields at once. Skipping that showed no gain (377 against 390 µs), and cost 15 tests a round or more:
   the yield lets the pages that arrived at the same time enter the cache. A pass now only takes that yield before its clone exists.
 - **Preallocating instance memories** together with [the heap](get-path.md). Their page faults are 2% of a `shop` wake. Two pairs of storms gave 8.64 and 8.69 ms per wake without it, and 8.99 and 8.52 with it.
+
+## Instances in a wake storm
+
+In a `uuid` storm with sleeps, at 20 ms per wake, SQLite took 5.6% of the CPU time and clones 0.9%. Growing instances took 3.6% in that run and 0.7% in others, and the primaries' maintenance loop 2.4%.
+
+| Change, in two pairs of simultaneous storms | Share of the profile before | After |
+|---|---|---|
+| A pooled memory keeps the pages of its largest user, up to 640 KiB, and is unmapped only after 10 s without use | 1.5%, 1.5% | 0.5%, 0.7% |
+| Maintenance prefetches the next primary, and reads no tail size without unflushed commits | 1.5%, 1.8% | 0.8%, 0.9% |
+
+CPU time per wake and sleep went from 26.6 and 25.4 ms to 26.4 and 25.1, which is within the noise. The full pool can now hold 1.3 GiB instead of 1, until memory pressure frees it.
