@@ -36,3 +36,13 @@ In the `disk` case the tenant stops at 288 MiB and is logged. With 0.1.0 it took
 
 Reservations first counted towards shrinking the cache, on top of the RSS that already included them. A flood of large requests then displaced every
 database's pages. Only RSS shrinks the cache now, or the refusal of a request that is itself a quarter of all reservations.
+
+## Connections, and the limits that stay outside
+
+A client connection is charged to the first database for which it is authorized. Charging each request would take the ledger's lock twice per read behind a
+balancer that shares connections. Refusals begin at 75% of `max_connections`, so a node with one database loses only a quarter of them.
+
+The ledger refused even the first waiting query of a database once the node's limit was reached, which release 0.1.0 did not. That query is exempt again.
+
+Awake databases moved to [the admission controller](wake-admission.md). Log bytes and transfers make their callers wait, which the ledger cannot, and peer calls are counted per worker before their
+database is known. Moving them would add code, so the first two only report their refusals like the others.

@@ -68,7 +68,42 @@ Reads still miss the target of 2 times. Scans evict some of their pages, and the
 
 `SCHED_IDLE` is not the default. In 3 of 6 runs of the cold case, commit p99 exceeded 600 ms and other tenants were refused. We infer that a starved thread held a lock.
 
+## Confining the isolated threads
+
+The generator used to send the noise from the thread that measured, and was up to 669 ms late at p99 beside 20 MB messages. With a thread for each it is 1 ms late.
+Cells are the read p99 in ms alone and beside 600 connections of `cte`, on one VM with a 250 Hz kernel. Each pair is one run. The first group is an earlier commit.
+
+| Isolated threads | Alone / beside | Heavy queries answered |
+|---|---|---|
+| Nice 10, partly under `perf` | 2.1 / 11.1 | |
+| Also `SCHED_BATCH`, and `sched_yield()` after each slice | 3.1 / 17.8 | |
+| `SCHED_IDLE` | 1.1 / 2.8 | |
+| | | |
+| Nice 10 | 3.9 / 10.3; 1.0 / 4.0; 1.8 / 6.9 | 2,200; 2,519; 2,298 |
+| Nice 19 | 1.1 / 3.8 | 2,505 |
+| `SCHED_IDLE` | 0.9 / 1.5 | 2,382 |
+| Nice 10 on 3 of 4 CPUs | 1.3 / 17.2; 1.0 / 4.4 | 2,280; 2,494 |
+| **Nice 10 on 2 of 4 CPUs** | 0.9 / 1.8; 0.9 / 1.6; 2.0 / 4.1 | 2,203; 2,268; 2,049 |
+
+`SCHED_IDLE` is as good and costs the heavy tenant nothing, but other busy processes starve it, and an unprivileged thread cannot leave it. Affinity can be
+changed at any time, so it applies only while several databases have steady reads. Beside scans and bulk writes it gave 2.3 / 3.1 instead of 1.0 / 3.7, and a commit p99 of 97 instead of 169 ms,
+for 40% fewer scans.
+
+It does not help in two cases: 60 cold databases (2.8 / 25.9, against 2.6 / 27.5) and 64 memory-heavy ones under 1 GiB (2.0 / 39.7, against 1.6 / 42.3). Under 0.7% of those reads missed the cache.
+Samples within the shared workers' time slices of over 5 ms show waits for a futex, which we take for the cache's shard locks, and for the kernel's lock of the memory map, for example to create an instance.
+No other tenant was refused in the runs with confinement.
+
+The log writer now passes an isolated database's confirmations to a low-priority worker, so it waits for none of that database's locks. That gain was not measured by itself.
+
+## The cost of a refusal
+
+`wrk` with 128 connections against one thread, on a loaded machine: a warm read took 11.1 µs of user and 9.5 of system time, and a refusal 5.2 and 9.8.
+The mean request of `overload` takes about 115 µs. At 3 times the capacity, clients wait for their connections, so only 1,900 requests a second were refused, for an estimated 1.4% of two cores.
+Refusing before the body is decoded would save about 2 µs, or 0.2% of the goodput, so it was not built.
+
+Goodput in 30 s runs of `overload` was 85% on `6e4964c`, and 121%, 119% and 97% on `d11a1ad`. The capacities before and after one run differed by up to 27%, so values above 100% are noise.
+
 ## Open
 
-- One database can still hold most client connections, which belong to no database until they carry a request.
-- The log writer takes per-database mutexes that a preempted low-priority thread can hold.
+- The two cases above need locks that isolated threads do not share, and instances that are created without changing the memory map.
+- The log writer still shares its own mutex with isolated threads, for the time that they queue a record.

@@ -53,6 +53,8 @@ see it as scheduling delay, so it stops costly hedges directly. Alternating runs
 
 At those CPU times, the backlog alone lasts 2.5 to 5.3 s. The p99 exceeds it by 1.4 to 2.1 s with pacing, about one retry, and by 2.5 to 3.7 s without.
 
+The whole of W7 on `d11a1ad`, with `--previous-periods 500`, had a p99 of 266 and 214 ms without a retry. Other commits' p99 was 1.07 and 1.06 times normal.
+
 ## Open
 
 - In a lasting overload, retried wakes take every turn, so a client that never retries gets no wake.
