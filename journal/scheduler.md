@@ -70,7 +70,8 @@ Reads still miss the target of 2 times. Scans evict some of their pages, and the
 
 ## Confining the isolated threads
 
-The generator used to send the noise from the thread that measured, and was up to 669 ms late at p99 beside 20 MB messages. With a thread for each it is 1 ms late.
+The generator used to send the noise from the thread that measured. Beside 20 MB messages it was 669 ms late at p99 in a run of `6e4964c`, which also refused 4,800 requests of other tenants.
+With a thread for each, and the new [admission of wakes and writes](wake-admission.md), it is 1 ms late.
 Cells are the read p99 in ms alone and beside 600 connections of `cte`, on one VM with a 250 Hz kernel. Each pair is one run. The first group is an earlier commit.
 
 | Isolated threads | Alone / beside | Heavy queries answered |

@@ -59,3 +59,9 @@ allocator, static data and stack, and the switches to it. The rest were first ac
 The p99 of 12.8 ms at half load did not recur. In 17 separate runs it was 1.7 to 3.0 ms for 0.1.0 and 1.7 to 3.6 ms for the later builds. The published run's generator was itself 7 ms late.
 Those runs show a larger difference in throughput than the interleaved ones: with phases of 6 s, builds before change 5 served 28,000 to 31,000 reads/s per core, against 35,000 to 44,000. With 10 s and change 5 it was
 29,000 to 36,000 against 37,000 to 42,000. The likely cause is that instances still grow during the first seconds.
+
+## A missed page was read twice
+
+A lookup waits for its missing page and then runs again. The cache took the second read for a reuse and promoted every such page, which displaced the pages of writers once it was full.
+In `overload` at half load, a commit made 0.89 to 0.92 GETs instead of 0.17, and its p99 rose from 128 to 193 ms. The first hit of such a page no longer counts (`CacheRetention::kUnread`),
+which gave 0.23 and 0.24 GETs, and 136 and 138 ms. The remainder is unexplained; the warm connection's own cache may hide hits.

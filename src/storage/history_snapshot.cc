@@ -32,7 +32,9 @@ Result<PageRef> HistorySnapshot::ReadPage(PageNumber page_number, ReadContext& c
     plan.start_image = std::move(page.image);
   }
   ASSIGN_OR_RETURN(PageRef image, history_->ReconstructPage(plan));
-  history_->MaterializePage(page_number, commit_.lsn, image);
+  history_->MaterializePage(
+      page_number, commit_.lsn, image,
+      context.will_read_again ? CacheRetention::kUnread : CacheRetention::kNormal);
   return image;
 }
 

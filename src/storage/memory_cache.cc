@@ -53,8 +53,9 @@ class alignas(64) MemoryCache::Shard {
     // The caller reads the data next. Its cache miss overlaps that of the reference count.
     __builtin_prefetch(slot->second.value.data.get());
     // An unconditional store would move the slot's cache line between cores.
-    const std::atomic_ref is_referenced(slot->second.is_referenced);
-    if (mark_referenced && !is_referenced) is_referenced.store(true, std::memory_order_relaxed);
+    const std::atomic_ref reuse_count(slot->second.reuse_count);
+    if (const int16_t count = reuse_count; mark_referenced && count < 1)
+      reuse_count.store(count < 0 ? 0 : 1, std::memory_order_relaxed);
     return slot->second.value;
   }
 
@@ -69,6 +70,7 @@ class alignas(64) MemoryCache::Shard {
     if (!tenant) tenant = std::make_unique<Tenant>();
     entry = std::make_unique<Entry>();
     entry->key = key;
+    if (retention == CacheRetention::kUnread) slot.reuse_count = -1;
     if (retention == CacheRetention::kTransient) entry->segment = kTransient;
     entry->size_bytes = size_bytes + kEntryOverheadBytes;
     entry->tenant = tenant.get();
@@ -145,7 +147,8 @@ class alignas(64) MemoryCache::Shard {
 
   // Holds all that a lookup needs, so that it does not load the Entry.
   struct Slot {
-    bool is_referenced = false;
+    // At most 1. It is -1 before the first use of a CacheRetention::kUnread entry.
+    int16_t reuse_count = 0;
     CacheValue value;
     std::unique_ptr<Entry> entry;
   };
@@ -243,7 +246,7 @@ class alignas(64) MemoryCache::Shard {
   void EvictOrPromoteEntry(Entry& entry) {
     static auto& eviction_count =
         RegisterCounter("wakedb_memory_cache_evictions_total", "Entries evicted from the cache.");
-    if (std::exchange(entries_.find(entry.key)->second.is_referenced, false)) {
+    if (std::exchange(entries_.find(entry.key)->second.reuse_count, 0) > 0) {
       UnlinkEntry(entry);
       entry.segment = kProtected;
       LinkEntry(entry);

@@ -31,7 +31,8 @@ struct CacheKey {
   }
 };
 
-enum class CacheRetention : uint8_t { kNormal, kTransient };
+// kUnread is like kNormal, but the first FindEntry() does not count as a reuse.
+enum class CacheRetention : uint8_t { kNormal, kTransient, kUnread };
 
 struct CacheValue {
   // Null on a miss.

@@ -233,7 +233,8 @@ PageRef PageHistory::RedoUpToBase(PageNumber page_number, Lsn lsn, PageRef image
   return lsn == generation_->GetBaseLsn() ? image : nullptr;
 }
 
-void PageHistory::MaterializePage(PageNumber page_number, Lsn lsn, PageRef image) {
+void PageHistory::MaterializePage(PageNumber page_number, Lsn lsn, PageRef image,
+                                  CacheRetention retention) {
   const CacheKey key = MakePageKey(page_number);
   if (cache_->PeekEntry(key).data) return;
   const std::lock_guard lock(mutex_);
@@ -251,7 +252,7 @@ void PageHistory::MaterializePage(PageNumber page_number, Lsn lsn, PageRef image
   // The next reader can start from the cached block, unless a newer layer has replaced it.
   if (!precedes_base && later_changes.size() > kMaxCatchUpChanges) return;
   if (later_changes.empty()) {
-    cache_->InsertEntry(key, {std::move(image), image_lsn}, page_size_);
+    cache_->InsertEntry(key, {std::move(image), image_lsn}, page_size_, retention);
   } else {
     CacheChangedPage(std::move(image), later_changes);
   }

@@ -72,7 +72,8 @@ class PageHistory {
   // `plan.start_image` must be set. A checksum mismatch is kCorrupt.
   Result<PageRef> ReconstructPage(const PageReconstruction& plan) const;
   // Caches the visible image of the page, if it is cheap to derive from `image`, the one at `lsn`.
-  void MaterializePage(PageNumber page_number, Lsn lsn, PageRef image);
+  void MaterializePage(PageNumber page_number, Lsn lsn, PageRef image,
+                       CacheRetention retention = CacheRetention::kNormal);
   // Removes the page from the cache, and returns its visible image or null.
   PageRef TakeMaterializedPage(PageNumber page_number);
 

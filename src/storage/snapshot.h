@@ -48,6 +48,8 @@ struct ReadContext {
   std::function<void()> handle_wait;
   // A hint that the pages which only the transaction's commit needs are not worth a prefetch.
   bool is_commit_unlikely = false;
+  // The reader only waits for the page, and reads it again to use it.
+  bool will_read_again = false;
 
   // A SQL connection adds the CPU time of each program, and the pages that it loads into SQLite.
   Duration cpu_time{};

@@ -38,6 +38,18 @@ TEST_F(MemoryCacheTest, ScanEvictsNeitherHotNorNewPagesOfOtherTenants) {
   EXPECT_EQ(CountPages(2), 100);
 }
 
+TEST_F(MemoryCacheTest, OnlyTheSecondUseOfAnUnreadEntryDisplacesHotPages) {
+  InsertPages(1, 500, /*is_referenced=*/true);
+  for (const uint64_t use_count : {1, 2}) {
+    for (uint32_t position = 0; position < 5 * kCapacityEntries; ++position) {
+      const CacheKey key{.database_id = {0, 1 + use_count}, .position = position};
+      cache_.InsertEntry(key, {std::make_shared<int>()}, kEntryBytes, CacheRetention::kUnread);
+      for (uint64_t index = 0; index < use_count; ++index) cache_.FindEntry(key);
+    }
+    EXPECT_EQ(CountPages(1), use_count == 1 ? 500 : 0);
+  }
+}
+
 TEST_F(MemoryCacheTest, EvictsIdleTenants) {
   for (uint64_t tenant = 1; tenant <= 100; ++tenant) InsertPages(tenant, 50, tenant % 2 == 0);
   EXPECT_EQ(CountPages(1) + CountPages(2), 0);

@@ -77,7 +77,10 @@ Result<ConnectionPool::ReadOutcome> ConnectionPool::TryWarmRead(const Program& p
     if (!miss) return ReadOutcome::kFinished;
     if (!miss->is_lookup || miss_count == kMaxLookupMissCount) return ReadOutcome::kMissed;
     RETURN_IF_ERROR(charge.GrowTo(1));
-    RETURN_IF_ERROR(miss->snapshot->ReadPage(miss->page_number, context.read_context));
+    context.read_context.will_read_again = true;
+    const Result<PageRef> page = miss->snapshot->ReadPage(miss->page_number, context.read_context);
+    context.read_context.will_read_again = false;
+    RETURN_IF_ERROR(page);
   }
 }
 
