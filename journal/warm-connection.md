@@ -45,6 +45,9 @@ more here than three reads from the storage cache. The spare connections also re
 A statement counts as a lookup until it visits more than 3 entries, or one of its first four passes from a page without an outline finds another page. A program stops only in its first statement and time slice,
 so a restart repeats little. It never stops while SQLite compiles, because SQLite ignores errors when it loads its statistics. The same path spares a replica the connection that each miss used to destroy.
 
+Change 2 caused a regression that these runs missed, because they never filled the storage cache. A lookup read its page once to wait and again to use it, which promoted every
+such page and displaced those of writers. In `overload`, a commit made 0.90 GETs instead of 0.17, and its p99 was 193 ms instead of 128. The second read no longer counts as a reuse, which gives 0.23 GETs and 137 ms.
+
 ## R1
 
 In µs per read, the medians of three intervals in each of two runs:
