@@ -23,8 +23,10 @@ The module addresses its memory through one base pointer, which it reloads after
 The main file's cached pages lie in slabs of 36 KiB, which the clone omits. It loads the pinned pages first, and each other page when SQLite fetches it. That needs a page cache
 that never touches a page for its bookkeeping, so the hash chains became an open-addressed table that holds the flags. The 76 KiB of constants come from one shared image.
 
-Each thread reuses its clones' memories. The host clears what it copied, the stack and any growth. A stray write into an omitted range can remain. Only another pass with a defect
-of its own could read it, and a pass returns nothing but page numbers. Clearing everything would again cost time in proportion to the page cache.
+Each thread reuses its clones' memories. At first the host cleared only what it had copied, the stack and any growth. A stray write elsewhere then stayed readable by
+another database's pass, which can signal what it reads through its fetches. That breaks the sandbox's promise, as `CloneHoldsNoStrayWriteOfTheEarlierClone` showed.
+The host now clears every accessible byte. This takes time in proportion to the memory, so a clone uses the retained memory that is closest to its size.
+The figures below precede that fix.
 
 ## Result
 

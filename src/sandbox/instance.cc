@@ -210,7 +210,7 @@ void Instance::RunFromCheckpoint(GuestHost& host, absl::FunctionRef<void()> spec
   const w2c_guest saved_module = *module_;
   const uint32_t stack_pointer = module_->w2c_0x5F_stack_pointer;
   if (ViewBytes(stack_pointer, 1).empty() || is_stopped_) return;
-  Result<LinearMemory> other_memory = MemoryClone::AcquireMemory();
+  Result<LinearMemory> other_memory = MemoryClone::AcquireMemory(module_->w2c_memory.size);
   if (!other_memory) return;
   MemoryClone clone({.memory = {memory_.GetData(), module_->w2c_memory.size},
                      .constants = {GetImage().memory.data(), GetImage().constant_bytes},
@@ -228,7 +228,7 @@ void Instance::RunFromCheckpoint(GuestHost& host, absl::FunctionRef<void()> spec
   AttachMemory();
   CallGuest(kGuestEnterClone);
   speculate();
-  clone.ReleaseMemory(std::exchange(memory_, *std::move(other_memory)), module_->w2c_memory.size);
+  clone.ReleaseMemory(std::exchange(memory_, *std::move(other_memory)));
   clone_ = nullptr;
   is_stopped_ = false;
   host_ = own_host;

@@ -134,11 +134,8 @@ Result<LinearMemory> LinearMemory::CreateMemory() {
 LinearMemory::~LinearMemory() {
   if (data_ == nullptr) return;
   if (used_bytes_ <= kMinAccessibleBytes) {
-    // A defective guest can have written any accessible byte.
     const size_t resident_end = std::clamp(used_bytes_, initial_resident_bytes_, kResidentEnd);
-    ClearStack();
-    std::memset(data_ + kGuestStackBytes, 0, resident_end - kGuestStackBytes);
-    DiscardPages(data_, resident_end, kMinAccessibleBytes);
+    ClearMemory(resident_end);
     MemoryPool& pool = GetPool();
     if (const std::lock_guard lock(pool.mutex); pool.memories.size() < kMaxPooledCount) {
       pool.memories.push_back({data_, resident_end, pool.trim_count});
@@ -148,9 +145,11 @@ LinearMemory::~LinearMemory() {
   UnmapMemory(data_);
 }
 
-void LinearMemory::ClearStack() {
+// A defective guest can have written any accessible byte.
+void LinearMemory::ClearMemory(size_t resident_end) {
   DiscardPages(data_, kNullGuardBytes, kResidentStart);
-  std::memset(data_ + kResidentStart, 0, kGuestStackBytes - kResidentStart);
+  std::memset(data_ + kResidentStart, 0, resident_end - kResidentStart);
+  DiscardPages(data_, resident_end, GetAccessibleBytes(used_bytes_));
 }
 
 void LinearMemory::GrowAndPopulate(size_t size_bytes) {

@@ -41,11 +41,13 @@ class LinearMemory {
   void GrowAndPopulate(size_t size_bytes);
   // Frees the pages above `size_bytes`.
   void ShrinkTo(size_t size_bytes);
-  void ClearStack();
+  // Zeroes every accessible byte. The used pages stay resident.
+  void ClearMemory() { ClearMemory(used_bytes_); }
 
  private:
   LinearMemory(char* data, size_t resident_bytes)
       : data_(data), initial_resident_bytes_(resident_bytes) {}
+  void ClearMemory(size_t resident_end);
 
   char* data_;
   size_t used_bytes_ = kGuestStackBytes;

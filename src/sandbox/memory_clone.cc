@@ -11,19 +11,29 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxRetainedBytes = 8 * kMiB;
+// Clearing takes time in proportion to the retained size.
+constexpr size_t kMaxRetainedGrowthBytes = 1 * kMiB;
 // On a saturated thread, the fibers of many clones have yielded at a time.
 constexpr size_t kMaxRetainedBytesPerThread = 32 * kMiB;
 // SQLite's smallest page.
 constexpr size_t kMinLoadBytes = 512;
 
+// Most recently used first.
 thread_local std::vector<LinearMemory> retained_memories;
 
 }  // namespace
 
-Result<LinearMemory> MemoryClone::AcquireMemory() {
-  if (retained_memories.empty()) return LinearMemory::CreateMemory();
-  LinearMemory memory = std::move(retained_memories.back());
-  retained_memories.pop_back();
+Result<LinearMemory> MemoryClone::AcquireMemory(size_t size_bytes) {
+  size_bytes = std::min(size_bytes, kMaxRetainedBytes);
+  const auto get_size_difference = [&](const LinearMemory& memory) {
+    return std::max(memory.GetUsedBytes(), size_bytes) -
+           std::min(memory.GetUsedBytes(), size_bytes);
+  };
+  const auto closest = std::ranges::min_element(retained_memories, {}, get_size_difference);
+  if (closest == retained_memories.end() || get_size_difference(*closest) > kMaxRetainedGrowthBytes)
+    return LinearMemory::CreateMemory();
+  LinearMemory memory = std::move(*closest);
+  retained_memories.erase(closest);
   return memory;
 }
 
@@ -47,7 +57,7 @@ MemoryClone::MemoryClone(const Original& original, LinearMemory& memory)
 void MemoryClone::CopyRange(size_t start, size_t end) {
   if (start >= end) return;
   std::memcpy(data_ + start, original_.data() + start, end - start);
-  copied_ranges_.push_back({static_cast<uint32_t>(start), static_cast<uint32_t>(end - start)});
+  copied_bytes_ += end - start;
 }
 
 bool MemoryClone::LoadRange(GuestRange range) {
@@ -59,25 +69,18 @@ bool MemoryClone::LoadRange(GuestRange range) {
   return true;
 }
 
-void MemoryClone::ReleaseMemory(LinearMemory memory, size_t size_bytes) {
+void MemoryClone::ReleaseMemory(LinearMemory memory) {
   static auto& copied_byte_count = RegisterCounter(
       "wakedb_runahead_copied_bytes_total", "Memory of SQL connections copied for speculation");
-  if (memory.GetUsedBytes() > kMaxRetainedBytes) memory.ShrinkTo(kMaxRetainedBytes);
-  const auto clear_range = [&](size_t start, size_t end) {
-    end = std::min(end, memory.GetUsedBytes());
-    if (start < end) std::memset(data_ + start, 0, end - start);
-  };
-  size_t copied_bytes = 0;
-  for (const GuestRange& range : copied_ranges_) {
-    clear_range(range.address, range.address + range.size_bytes);
-    copied_bytes += range.size_bytes;
-  }
-  clear_range(original_.size(), size_bytes);
-  memory.ClearStack();
-  copied_byte_count.Increment(copied_bytes);
+  copied_byte_count.Increment(copied_bytes_);
+  const size_t max_bytes = std::min(kMaxRetainedBytes, original_.size() + kMaxRetainedGrowthBytes);
+  if (memory.GetUsedBytes() > max_bytes) memory.ShrinkTo(max_bytes);
+  memory.ClearMemory();
   size_t total_bytes = memory.GetUsedBytes();
   for (const LinearMemory& retained : retained_memories) total_bytes += retained.GetUsedBytes();
-  if (total_bytes <= kMaxRetainedBytesPerThread) retained_memories.push_back(std::move(memory));
+  for (; total_bytes > kMaxRetainedBytesPerThread; retained_memories.pop_back())
+    total_bytes -= retained_memories.back().GetUsedBytes();
+  retained_memories.insert(retained_memories.begin(), std::move(memory));
 }
 
 }  // namespace wakedb

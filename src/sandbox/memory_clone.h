@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <span>
 #include <string_view>
 
@@ -27,21 +25,21 @@ class MemoryClone {
   };
 
   // Fails like LinearMemory::CreateMemory().
-  static Result<LinearMemory> AcquireMemory();
+  static Result<LinearMemory> AcquireMemory(size_t size_bytes);
 
   MemoryClone(const Original& original, LinearMemory& memory);
 
   // Copies a part of an omitted range. Returns false if a correct guest would not ask for it.
   bool LoadRange(GuestRange range);
-  // Clears all that a correct guest can have written in the first `size_bytes` of `memory`.
-  void ReleaseMemory(LinearMemory memory, size_t size_bytes);
+  // Clears all of `memory`, because its next clone can belong to another database.
+  void ReleaseMemory(LinearMemory memory);
 
  private:
   void CopyRange(size_t start, size_t end);
 
   const std::string_view original_;
   char* const data_;
-  absl::InlinedVector<GuestRange, 128> copied_ranges_;
+  size_t copied_bytes_ = 0;
   size_t loaded_bytes_ = 0;
 };
 

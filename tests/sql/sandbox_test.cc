@@ -375,6 +375,29 @@ SQL_TEST(SandboxTest, CloneHoldsNothingOfTheEarlierClone) {
   EXPECT_EQ(trap_count.Value() - initial_trap_count, 1);
 }
 
+SQL_TEST(SandboxTest, CloneHoldsNoStrayWriteOfTheEarlierClone) {
+  const auto& trap_count =
+      RegisterCounter("wakedb_sql_traps_total", "Times that the sandbox stopped SQLite",
+                      {{"cause", "speculation"}});
+  const std::string trap_on_text = fmt::format("iif({}, fault_read(0))", kIsCachedText);
+  // In a range that the clone omits, and beyond the guest's heap.
+  for (const size_t address : {2 * kMiB, 4 * kMiB - 512}) {
+    const double initial_trap_count = trap_count.Value();
+    TestDatabase other_database({}, 4096, MakePageGranularOptions(4096));
+    TestSession other(other_database, {.fault_functions = true});
+    FillPageCache(other);
+    TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+    TestSession session(database, {.fault_functions = true});
+    FillPageCache(session);
+    VisitCloneMemory(session,
+                     fmt::format("iif(address = {}, fault_write(address, 0x5353535353535353) + {})",
+                                 address, trap_on_text));
+    EXPECT_EQ(trap_count.Value() - initial_trap_count, 1);
+    VisitCloneMemory(other, fmt::format("iif(address = {}, {})", address, trap_on_text));
+    EXPECT_EQ(trap_count.Value() - initial_trap_count, 1) << "address " << address;
+  }
+}
+
 TEST(SandboxTest, SlowSpeculationEndsWithinItsBudget) {
   RunOnRealRuntime({.worker_count = 1}, [] {
     TestDatabase database({}, 4096, MakePageGranularOptions(4096));
