@@ -10,7 +10,7 @@ At 417 wakes/s, 8 cores have 19 ms for each wake and its sleep. Only `shop` met 
 - **Real processes at half scale:** `wake-storm --rate 208 --previous-periods 200 --seed 1` on an 8-core EPYC VM (family 26). The node has 4 pinned cores. The store has the
   other 4, and shares one with the generator. Unless stated, a run has 3,500 or 4,000 wakes, so no database sleeps during it.
 
-Each row is one run. **The VMs are noisy:** one build took 10.7 to 12.9 ms per `shop` wake under nearly equal settings. Counts are reliable, and differences of
+Each row is one run. **The VMs are noisy:** one build took 10.7 to 12.9 ms per `shop` wake under nearly equal settings, and two similar builds 12.7 and 7.1 without preallocation. Counts are reliable, and differences of
 under 15% in CPU time or p99 are not. Latencies are p50 / p99 in ms.
 
 ## What a wake needs
@@ -143,8 +143,8 @@ Storms of 60 s, whose second half has as many sleeps as wakes. These and the row
 
 | Database | W1 | p99 ratio | GETs per lookup | MB per wake |
 |---|---|---|---|---|
-| 2 GB | 83 / 162 | | | 2.16 |
-| 20 GB | 98 / 187 | 1.15 | 3.7 | 4.54 |
-| 2 GB after 3 million writes in 10 minutes | 96 / 201 | **1.24** | 3.2 | 2.41 |
+| 2 GB, before and after the other runs | 83 / 162; 78 / 155 | | | 2.16; 2.20 |
+| 20 GB | 98 / 187 | 1.15; **1.21** | 3.7 | 4.54 |
+| 2 GB after 3 million writes in 10 minutes | 96 / 201 | **1.24; 1.30** | 3.2 | 2.41 |
 
 After the history, a lookup by primary key takes 3.1 GETs, probably because the grown table has outlines in place of exact pages.
