@@ -103,6 +103,8 @@ The mean request of `overload` takes about 115 µs. At 3 times the capacity, cli
 Refusing before the body is decoded would save about 2 µs, or 0.2% of the goodput, so it was not built.
 
 Goodput in 30 s runs of `overload` was 85% on `6e4964c`, and 121%, 119% and 97% on `d11a1ad`. The capacities before and after one run differed by up to 27%, so values above 100% are noise.
+After [a fix of the cache](warm-connection.md#a-missed-page-was-read-twice) it was 102% and 72%, on VMs whose capacity fell by 19% and 39% during the run; their read p99 afterwards was 10 and 2.4 times normal.
+Four 60 s runs of that code gave 96%, 93%, 80% and 102%. Their admitted commits and wakes stayed within 1.2 times normal, and the read p99 afterwards was normal. No change aimed at the goodput, and the runs show no clear gain.
 
 ## Open
 
