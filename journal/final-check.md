@@ -1,5 +1,7 @@
 # Independent check of the final code
 
+The [fifth check](#fifth-check-of-1615a32) is the latest. Each section describes the code of its own commit.
+
 Earlier fault runs predate the last fixes, so the check was repeated on a release build of commit
 6ca49f8. It found no lost write and no wrong read.
 
@@ -329,7 +331,7 @@ With 40 values changed in the reference file, the client reports wrong answers.
 ## Fourth check, of 0.2.0
 
 The last runs used a release build of 1633c00. No run on that commit found a lost write or a wrong read. **One `error-contract` violation on it
-is not explained and not fixed.** The runs on separate machines used the earlier commit 6bae9c7, and were not repeated.
+was explained and fixed only later.** The runs on separate machines used the earlier commit 6bae9c7, and were not repeated.
 
 ### Faults
 
@@ -339,11 +341,12 @@ is not explained and not fixed.** The runs on separate machines used the earlier
 | A token issued directly after a revocation was refused, 14 times. The response left exactly at a whole second, and one node's clock was 44 ms ahead of the issuer's. On one machine this cannot occur. | Histories on separate machines | Fixed by 4995449, with a margin of 250 ms. It has a unit test, but did not run on separate machines. |
 | A database that was purged during its relocation returned from its previous bucket. | Seed 23007804 on "650b4a6+", which is 650b4a6 with the change of 4995449 | The design review had fixed it in a9c7ac3. With only that change, the seed's log is identical up to the purge, and it passes. |
 | A database that had returned to its first bucket could not be undeleted, twice. | History 94241 on the same build | The symptoms match the fault that the design review fixed in 4620d0a. It did not recur. |
-| **A `DELETE` got 404 although the database had just answered a read**, and no attempt of that deletion had an unknown outcome. | History 95240 on 1633c00, once | **Open.** The history and logs were lost with their VM before they were read. |
+| **A `DELETE` got 404 although the database had just answered a read**, and no attempt of that deletion had an unknown outcome. | History 95240 on 1633c00, once | Fixed by 049b189. The history and logs were lost with their VM before they were read. |
 
-A hypothesis for the last one, from reading only: `OwnerControl::DeleteDatabase` repeats its request to the owner. If an earlier attempt completes
-meanwhile, the owner answers `kNotFound`, which the loop returns to the client instead of reading the tombstone. The database would then be deleted as requested.
-A false 404 for a live database, which would violate `existence`, is not excluded.
+`OwnerControl::DeleteDatabase` repeats its request to the owner. If an earlier attempt completed meanwhile, the owner answered `kNotFound`, which the loop
+returned to the client instead of reading the tombstone. A deletion with purge then erased nothing.
+`Deletion.SucceedsIfItsFirstRequestToTheOwnerCompletesDuringTheSecond` reproduces that in 2 of 40 timings on the old code. Without the history, it is not proven
+that this was the cause in 95240. The fifth check saw no recurrence in 1,665 deletions.
 
 The review read the code of the third and fourth faults, and missed both. Commit 4995449 overwrote the test
 `DatabaseAccess.StalenessBoundIsAtMostTheAgeOfTheToken` by mistake, and 2e36681 restores it.
@@ -420,3 +423,116 @@ By reading; no mutants were run. The tests that were removed with the old runahe
 | 50620d7 | `AdmitsTenantsRoundRobinBetweenStartedWork` is deleted | `RunQueueTest` has cases for the same subject. Only their names were read. |
 | 50620d7 | `WaiterLimit`: 6 waiters instead of 3 | Exact counts for the new policy, but the node's limit is no longer reached, so the first query of another database is not tested there. |
 | 50620d7 | `MemoryLimit`: 78% instead of 80% | As strict: the assertions are unchanged. |
+
+## Fifth check, of 1615a32
+
+Speculation, warm connections, hedges, wake packs, admission and takeover changed after 6e4964c, so the check was repeated on commit 1615a32.
+**Its 33 histories, with 8,948,432 operations, have no violation and lack no required coverage. None of 104,000 fresh simulation seeds failed.**
+Six more histories were lost unchecked with their VM, and were repeated with the same seeds.
+
+Parts of the same matrix ran on seven earlier builds while the changes were being made: 61 histories, of which the 8 below failed, and 116,000 seeds, of which none did.
+
+### What failed
+
+| Failure | Runs | Cause and state |
+|---|---|---|
+| **A busy database of 1.1 GiB was not relocated in 140 s.** | 100011 and 100012 on 8140b29 | A fault of the product, fixed by eb2c7ad. See below. |
+| A restarted node exited. | 100005, 100007 and 100013 on 8140b29 | `clock-jump` had set its clock 40 days back, so the local store's certificate was not yet valid. Two of the three logs name that. 42720fc backdates the certificate. |
+| One `error-contract` violation | 100103 on 8140b29 | After a power loss, the workload closed a driver at its own 45 s timeout, and took the resulting error for the server's. 42720fc records it as an unknown outcome, as for the other clients. |
+| The workload ended with `ENOSPC`. | 100410 and 100413 on 9191dbd | The data of the failed runs above had filled the VM's disk. |
+| The client VM was lost after about 330 of 340 s. | The first attempt of 101100 to 101105 on 1615a32 | The cause is unknown. The nodes' logs have no error and no exit. |
+
+A 20 s trial of the new clients lacked a successful move, and had no violation.
+
+**Relocation starved.** An attempt delayed new requests, and gave the running ones 1 s to end. Transactions from another region and cache misses in the old bucket
+kept the write queue 2 to 7 s long, so every attempt failed, and the misses stayed remote. The switch happened only when the load ended.
+
+| Option | Verdict |
+|---|---|
+| Release as a move does, and roll back what is open after 5 s | Not built: background work would fail clients' transactions. |
+| A fixed wait of `request_timeout` | Not built: each attempt beside a long transaction would stall reads for 10 s. |
+| **Wait while requests end and commits continue in each second, up to `request_timeout` plus 1 s** | Chosen. All 10 later relocations of 1.1 GiB under load took 51 to 68 s. Reads wait once for the whole queue. |
+
+`Relocation.WaitsForALongWriteQueue` fails on the old code. A database that always has a long transaction or a session with temporary objects open still waits.
+
+**A node took 90 s to start beside a saturated store. Not fixed.** That was in the lost attempt, where three stores, two with TLS, shared one core. The node became ready
+only after the clients had stopped. In the repetition that core had no idle time, and starts took up to 16 s. With 8 cores for the stores, every start took less than 3 s.
+Whether the nodes' reconnections prolong such a saturation was not investigated.
+
+### Promises and their checks
+
+| Promise | Checked on 1615a32 by | Not checked |
+|---|---|---|
+| Design 1 to 5, and the 19 guarantees | Histories, with power loss; simulation | Amazon S3; a suspended VM; TLS for clients and peers under faults |
+| Runahead, stops at a miss, packs and hedges change no answer | 44,003 checked cold reads and 69,418 FTS5 searches under faults; the comparison with SQLite below | The histories do not count passes. |
+| An aborted, lost or trapped transaction commits nothing | `--sessions`, with 3,567 commits of `@libsql/client`; `--traps` | Other drivers under faults; temporary tables |
+| `lifecycle`, `revocation` | `--lifecycle`. On separate machines: 958 restores, 440 undeletions, 453 writes with a token issued directly after a revocation. | Concurrent lifecycle clients of one name; timestamps; that a purge erases the objects |
+| A rolling upgrade from ba81c77 | Two histories in which all five nodes were upgraded and the format level rose to 2; `upgrade.test.js`, with its rollback; `store_compatibility.test.js` | Drivers and lifecycle clients beside old nodes |
+| Databases of gigabytes | 1.1 GiB under all faults, with 4 sleeps, 5 moves, 4 verifications and 27 acknowledged schema changes and bulk writes. Without faults: a `VACUUM` beside the clients, in 50 s, then a sleep. | 20 GB. No `VACUUM` of that size was acknowledged under faults. |
+| Relocation completes and loses nothing | 1.1 GiB under load, there and back, with and without schema changes | Its completion under faults at that size |
+| No wrong answer under overload | 600 CPU-bound clients; 40 databases on nodes of 256 MiB | A history during a storm of thousands of wakes |
+| Preallocated memory changes no answer | The default cluster on separate machines | |
+
+### Fault runner
+
+Each run had faults for at least 200 s, and those with all faults had `--overlap`, except the largest. No sanitizer reported anything, and only the runs with traps logged errors.
+
+| Variant | Seeds | Operations |
+|---|---|---|
+| Default | 101001 | 578,237 |
+| Lifecycle and sessions, `s3` over TLS | 101002, 101202 | 342,205; 304,608 |
+| Lifecycle and sessions, `short` | 101003, 101203 | 517,498; 320,289 |
+| Cold reads, FTS5 and schema changes, `short` | 101004 | 270,346 |
+| The same on `s3`, with a disk cache | 101005, 101205 | 257,305; 265,189 |
+| The same on MinIO, with traps and hostile databases | 101006, 101206 | 271,137; 262,756 |
+| Overload, 512 MiB, `s3` | 101007, 101207 | 91,330; 107,156 |
+| Upgrade, default | 101008 | 1,090,795 |
+| Upgrade, `short`, with cold reads and FTS5 | 101009 | 636,349 |
+| 1.1 GiB | 101010 | 244,234 |
+| 1.1 GiB without faults: relocation; relocation with schema changes; `VACUUM` | 101011, 101012, 101014 | 82,791; 86,214; 45,123 |
+| 40 databases, 256 MiB, `s3` | 101013 | 400,602 |
+| Cold reads, FTS5 and four kinds of fault, `tsan`; `asan` | 101015, 101016 | 47,894; 159,502 |
+
+The simulation ran seeds 40,000,000 to 40,103,999.
+
+**Comparison with SQLite.** A busy database now ends a read at its first miss with an I/O error, and reuses the connection. A virtual table could keep state from such a read.
+So 24 clients ran 20 query shapes on FTS4, FTS5, R*Tree, JSON and ordinary tables, with three page sizes, a cache of 16 MiB and a sleep every 2 s.
+All 51,535 answers equalled those of SQLite on the imported files, as did 546,596 on earlier builds.
+
+### Separate machines
+
+Five node VMs of 2 cores and two store VMs ran three clusters in two regions: default settings on `s3` over TLS, the same with 256 MiB, and `short` on `express`.
+Each cluster had one history with lifecycle clients and one with cold reads, FTS5 and schema changes, all with drivers.
+
+| Fault in 340 s | Targets |
+|---|---|
+| Power loss | Two nodes in turn; each store; all nodes and stores; an isolated node; a node and its store |
+| 30 s pause | One node, during a store's power loss |
+| Partition, 14 s | The regions; one node |
+
+| Seeds | Cores per store VM | Operations | Writes: acknowledged, refused, unknown | Violations |
+|---|---|---|---|---|
+| 101100 to 101105 | 1 | 1,235,997 | 39,747; 9,013; 20,410 | 0 |
+| 101300 to 101305 | 8 | 1,330,875 | 52,845; 15,370; 16,321 | 0 |
+
+The nodes logged 77 takeover starts, 4 fenced streams and no error. No process exited by itself. The fourth check's refused tokens did not recur.
+
+### The new clients can fail
+
+In a copy of the workload, the triggers skipped one write in 200 and the large table lacked one row in 500. The range, join, index, changed row and
+full-text reads each reported `prefix`, and the export reported `integrity`.
+
+### Review
+
+The changes to `src` since 6e4964c were read as they were made, and the review reported no fault. It missed two performance regressions that their authors then found: a rewritten tree pack
+lost its indexes (e0648cc), and repeated lookups displaced writers' pages (8e07136). It accepted as documented that a stray write could remain in a clone's memory for another database's clone. 795d407 clears it.
+
+These are all the changes to existing tests' expectations, judged by reading.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 64b5ecc | `OnlyAWorkerWithoutSpareCpuShedsWakes` has 510 ms and 250 refusals for each seed again. The test of a zero timeout on a replica is back, and `WaiterLimit` reaches the node's limit. | Stricter: it undoes what the fourth check found weaker. |
+| da38b66 | Three bounds on the rounds of writes fall from 5, 9 and 10 to 3, 8 and 9. | Stricter |
+| 2345337 | Tests that damage or delete a log slot turn summary slots off, because the copy would recover the record. | As strict: their assertions are unchanged, and a new test loses both the slot and its copy. |
+| 3a5e0ce | `CancelsOnlyLargerGetsOverTls` expects the new default of 4 MiB. | As strict |
+| 42720fc | The driver's timeout is an unknown outcome. | Made by this check, so not independently reviewed |
