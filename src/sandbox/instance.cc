@@ -204,7 +204,7 @@ size_t Instance::GetHeapBytes() const { return module_->w2c_memory.size - kGuest
 
 void Instance::ResumeCall() { RunUntilReturn(*context_, host_->HandleRequest(context_->request)); }
 
-void Instance::RunFromCheckpoint(GuestHost& host, absl::FunctionRef<void()> speculate) {
+void Instance::RunOnClone(GuestHost& host, absl::FunctionRef<void()> speculate) {
   GuestContext& context = *context_;
   const GuestContext saved_context = context;
   const w2c_guest saved_module = *module_;

@@ -67,13 +67,13 @@ class Instance {
 
   // An upper bound of the resident memory, except for a deep stack or wild writes.
   size_t GetMemoryBytes() const { return memory_.GetUsedBytes() - kGuestStackBytes; }
-  // An upper bound of what a checkpoint copies.
+  // An upper bound of what a clone copies.
   size_t GetHeapBytes() const;
 
   // Call it from GuestHost::HandleRequest(). During `speculate`, this object is a clone of the
   // instance, with `host` and with its memory and SharedState at another address. Nothing that
   // happens to the clone affects the original. Does nothing if the process has no address space.
-  void RunFromCheckpoint(GuestHost& host, absl::FunctionRef<void()> speculate);
+  void RunOnClone(GuestHost& host, absl::FunctionRef<void()> speculate);
   // For `speculate`: passes the pending request to its host, and runs the call to its end.
   void ResumeCall();
 

@@ -82,7 +82,7 @@ struct GuestValue {
   uint64_t payload;
 };
 
-// The parameters and findings of one speculative pass. The checkpoint's restoration clears them.
+// The parameters and findings of one speculative pass. Only a clone has nonzero ones.
 struct SpeculationState {
   // Set by the host.
   uint32_t is_active;

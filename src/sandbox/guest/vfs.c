@@ -106,7 +106,7 @@ static int GetFullPath(sqlite3_vfs*, const char* name, int size_bytes, char* out
   return SQLITE_OK;
 }
 
-// Seeds SQLite's generator. Its state is part of a checkpoint, so speculation predicts random keys.
+// Seeds SQLite's generator. A clone inherits its state, so speculation predicts random keys.
 static int GenerateSeed(sqlite3_vfs*, int size_bytes, char* output) {
   for (int offset = 0; offset < size_bytes; offset += sizeof(int64_t)) {
     const int64_t value = CallHost(kHostGenerateRandom, 0, 0, 0, 0);

@@ -243,7 +243,7 @@ void Runahead::FinishStatement() {
   statement_ = {};
 }
 
-// A checkpoint of a warm connection costs more than the miss itself, and gains a lookup nothing.
+// A clone of a warm connection costs more than the miss itself, and gains a lookup nothing.
 bool Runahead::ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const {
   const MissProfile* const profile = statement_.profile;
   return scheduler_ || profile == nullptr || profile->has_parallel_misses ||

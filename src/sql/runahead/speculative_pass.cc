@@ -44,7 +44,7 @@ class SpeculativeHost final : public GuestHost {
   PassResult RunPass(const RemainingProgram& program) {
     AddCost(initial_memory_bytes_ / kCopiedBytesPerCostUnit / 2);
     if (!reservation_.GrowTo(initial_memory_bytes_)) return result_;
-    instance_.RunFromCheckpoint(*this, [&] {
+    instance_.RunOnClone(*this, [&] {
       GetState() = options_.speculation;
       GetState().is_active = true;
       idle_cost_ = 0;
@@ -68,7 +68,7 @@ class SpeculativeHost final : public GuestHost {
   }
 
   bool AdmitMemory(size_t size_bytes) override {
-    // It covers the checkpoint and the growth.
+    // It covers the clone and the growth.
     if (size_bytes > initial_memory_bytes_ + kMaxHeapGrowthBytes ||
         !reservation_.GrowTo(size_bytes))
       instance_.StopGuest();

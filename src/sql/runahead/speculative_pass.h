@@ -86,7 +86,7 @@ struct PassConnection {
 using NewPageHandler = absl::FunctionRef<bool(std::span<const PageNumber>)>;
 
 // Call it while SQLite reads `page_number`. Continues the statement, and then the rest of the
-// program, from a checkpoint as if that page were missing. The pass sees cached pages only, and its
+// program, on a clone, as if that page were missing. The pass sees cached pages only, and its
 // writes are discarded. It yields, but never waits for the store.
 PassResult RunSpeculativePass(const PassConnection& connection, PageNumber page_number,
                               const RemainingProgram& program, const PassOptions& options,
