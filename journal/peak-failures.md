@@ -23,7 +23,7 @@ processes take another 0.7 cores on each node. Unless stated, each figure is one
 | With hedges by round width, a kill and a pause (`c6fb182`) | 149 / 730 | 403 |
 | For comparison, `6e4964c` with the VMs' TCP settings and one generator | 185 / 864 | 436 |
 
-**We expected the faults to decide the p99, and they do not.** At `c6fb182`, 3 of the 44 wakes of 500 ms or more were on a failed or returning node. 31 were page loads of `uuid` and `chat`, which are 4% of the wakes,
+**We expected the faults to decide the p99, and they do not.** At `c6fb182`, 3 of the 44 wakes of 500 ms or more waited for a failed or returning node. 31 were page loads of `uuid` and `chat`, which are 4% of the wakes,
 so the p99 is about their p75. They need 11 and 14 dependent rounds in five requests, several of them 20 GETs wide, and the roofline counts each round as one GET.
 The target is 1.035 times the roofline. Meeting it needs fewer dependent rounds, and so a layout or pack that has a row beside the index entry that leads to it.
 
@@ -43,7 +43,7 @@ Seconds until each busy database acknowledged a write: the median and the slowes
 |---|---|---|---|---|
 | `6e4964c` | 1.0–1.6 | 1,600 | 1.93 / 2.87 | 3.51 / 3.76 |
 | Summary slots; the end of the stream from a hint (on the VMs with steal) | 0.8–1.5 | 750 | 1.77 / 2.93, 1.66 / 2.08 | 3.53 / 3.87 |
-| No lookahead after a confirmed hint | 0.3–0.8, 1.0–3.0 | 470 | 1.73 / 1.87, 1.94 / **3.78** | 3.62 / 3.75 |
+| No lookahead after a confirmed hint | 0.3–0.8, 1.0–3.0 | 460 | 1.73 / 1.87, 1.94 / **3.78** | 3.62 / 3.75 |
 | The same at `LOAD=0.08` | 0.4–0.7 | 330 | 1.65 / 1.87, 1.70 / 1.90 | 3.42 / 3.51 |
 | At 0.15 with the TCP settings | 0.4–0.8 | 320 | 1.67 / 1.75, 1.70 / 1.80 | 3.56 / 3.75 |
 
@@ -60,13 +60,13 @@ The roofline is 1.63 and 3.48 s. The GET counts include the collector's reads of
 | **Copies of the confirmed segments in a trailer** | A copy is only a cached read, an older release ignores it, and a lost slot often has a second source. It costs about 40% more log bytes (3.6 to 5.2 MB/s), and no request. |
 
 A copy omits the repeated records, so only slots below the watermark may be copied: otherwise it could hide the only stored copy of an acknowledged record. `takeover.pml` checks that rule.
-Segments above 32 KiB are not copied, so a node with more than about 1,000 of these commits a second gains little.
+Segments above 32 KiB are not copied, so a node with more than about 750 of these commits a second gains little.
 
 **The seals waited 0.22 s for the search for the stream's end,** which took four rounds. Probes now carry the writer's next slot, and the search takes one. The hint also replaces the 320 GETs that look for segments behind lost slots.
 
 The 3.78 s was probably a stalled GET: the link was congested, and a hedge that the limits refuse was never tried again. The requests of a takeover now retry it.
 
-**Not built: a limit on concurrent takeovers.** A survivor takes 2 to 8 databases here, so this rig cannot show a gain. Windows in which a node returned had a warm read p99 of 19 to 60 ms, as others did.
+**Not built: a limit on concurrent takeovers.** A survivor takes 2 to 8 databases here, so this rig cannot show a gain. The two 10 s windows in which a node returned had a warm read p99 of 29 and 46 ms, against 16 to 37 without any event.
 
 ## Commits
 
