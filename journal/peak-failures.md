@@ -21,6 +21,7 @@ processes take another 0.7 cores on each node. Unless stated, each figure is one
 | The same with other TCP settings | 138 / 604 | 281 |
 | With the load and a kill | 147 / 730 | 361 |
 | With hedges by round width, a kill and a pause (`c6fb182`) | 149 / 730 | 403 |
+| For 10 minutes, with paced DELETEs (`fbd34de`) | 138 / 705 | 336 |
 | For comparison, `6e4964c` with the VMs' TCP settings and one generator | 185 / 864 | 436 |
 
 **We expected the faults to decide the p99, and they do not.** At `c6fb182`, 3 of the 44 wakes of 500 ms or more waited for a failed or returning node. 31 were page loads of `uuid` and `chat`, which are 4% of the wakes,
@@ -31,7 +32,7 @@ The target is 1.035 times the roofline. Meeting it needs fewer dependent rounds,
   `tcp_congestion_control=cubic`, a default `tcp_rmem` of 4 MiB and `tcp_slow_start_after_idle=0`, and run our processes at nice 5. The three were not measured separately.
 - **Steal.** In one run two nodes lost 38% and 23% of their time to their hosts, and the history checker shared the only generator's VM. A warm read's median was 13 ms, and the wake p99 1,426. Both VMs were replaced.
 - **Wrong guess: the connection pool.** 2% of the store requests waited 48 ms for a connection, so we suspected that spare connections expire together. Keeping them changed nothing
-  (178 waits against 37 in 60,000). A time series showed 260 waits every 5 s: the log's DELETEs, 64 at a time on the log writer's connections. They now run about 6 at a time.
+  (178 waits against 37 in 60,000). A time series showed 260 waits every 5 s: the log's DELETEs, 64 at a time on the log writer's connections. They now run about 6 at a time, and 0.2% of the requests wait, for 14 ms.
 - **A suspect gets no wakes.** Placement skipped a paused node only after the verdict, so a sleeping database waited for up to 2 s behind a node that did not own it. It now skips it after 0.2 to 0.5 s of silence. The manifest decides
   ownership, so a false suspicion costs only forwarding. At this load that is about one wake per pause, so only the simulation shows it. What a client sends to the paused node itself still waits.
 
@@ -85,3 +86,17 @@ The rest is the miss: passes, GETs and sockets. 183 flushes made 7 GETs, and no 
 
 Timestamps at six points showed that the publisher started 7.5 ms after a confirmation at p99, and that no other step took more than 5. Started commits may run 20 ms ahead of their share, and did so even ahead of the class that
 sends them to replicas. They no longer do, and that step takes 4.3 ms. In alternating runs on one VM, the lag's p99 above RTT / 2 was 11.2 and 10.7 ms before, and 9.4 and 6.5 after.
+
+## Rehearsals and final runs
+
+[docs/performance.md](../docs/performance.md#the-peak) has the final runs. These are the other long or large ones. None had a wrong answer or lost a write.
+
+| Build | Run | Wake | Commit | Other results |
+|---|---|---|---|---|
+| `fbd34de` | 10 minutes with both faults | 138 / 705 | 84 / 245 | The slowest database resumed after 1.79 and 3.66 s. 18 operations failed. |
+| `fbd34de` | 3 nodes for 60 s | 143 / 856 | 81 / 231 | 157 wakes |
+| `c6fb182` | A partition among 3 regions of 2 nodes, with 200 MB databases at `LOAD=0.04` | 105 / 528 | 67 / 187 | 23,470 remote reads failed, and nothing else. |
+| The final source | 18 nodes for 60 s | 172 / **3,288** | 95 / 1,007 | One store VM lost 29% of its time to its host, and all 49 wakes above 1.2 s were in its region. It was replaced before the final runs. |
+
+Unexplained: the one database that took 2.13 s after a kill in the second final run, although every scan had ended 0.4 s before the lease. The server's timing accounts for 1.17 s of it.
+Also open: when a partition ends, local reads have a p99 of 449 ms for one window, probably from the waiting clients and restarting replicas.
