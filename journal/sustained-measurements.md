@@ -7,12 +7,12 @@ ended before the first database went back to sleep. These runs measure `1615a32`
 
 ## Method
 
-The machines and CPU ranges are in [the manual](../docs/performance.md#method). A, B and C are three guests with 32 virtual cores of CPU family 25. The 14 small VMs have
-8 virtual cores of family 26 and 32 GiB. All have memory that the host backs on demand, so on A, B and C 60 GiB were written once before the first run.
+The machines and CPU ranges are in [the manual](../docs/performance.md#method). A to D are four guests with 32 virtual cores of CPU family 25. The 14 small VMs have
+8 virtual cores of family 26 and 32 GiB. All have memory that the host backs on demand, so A to D wrote 60 GiB once before the first run.
 
 The binaries are those of `WITH_BENCH=1 make tarball`. Old nodes ran with their own OpenSSL 3.0 against the newer build's store and generator. A script did what `bench/run` does, but
 killed the cluster once the report existed. Each run had a new cluster, except within W6. All runs of one name shared a small VM, except W6's histories.
-On B and C, most runs began with a copy of a bucket into which the same build had imported the dataset. A run's set-up could overlap the last 15 s of the previous storm, on other node and generator cores.
+On B to D, most runs began with a copy of a bucket into which the same build had imported the dataset. A run's set-up could overlap the last 15 s of the previous storm, on other node and generator cores.
 
 Every finished run is listed, rehearsals of earlier commits too. Times are in ms.
 
@@ -60,7 +60,7 @@ Every finished run is listed, rehearsals of earlier commits too. Times are in ms
 - The rehearsal of `03ef78e` showed a congestion collapse: after the spike, `cold-storm` never recovered and 7,564 wakes failed. With [paced wakes](wake-admission.md) in `d11a1ad`, none failed.
 - The history of `a3024ce` had its store on a disk, and 115,507 retries. The others used a tmpfs.
 - **On C, `cold-storm` with seed 102 collapsed again after its spike**, at 27 ms of CPU per wake against 18 on B. C's cores waited 436 s for the host in that round, and 128 s in the next four runs, against at most 23 s in other rounds.
-  These runs do not show whether that contention or the code caused it. It probably also slowed the third run of `8eedd37`.
+  On D, with a wait of 6 s, the same commit took 18 ms and no wake failed. That suggests the contention as the cause. It probably also slowed the third run of `8eedd37`.
 - Without a spike, the p99 of `cold-storm` at 417/s is mostly 560 to 700 until sleeps begin, and then rises to 5 s.
 - The set-up of `ba81c77` overlapped each whole storm of `8eedd37` on C. [Alone](headline.md), `8eedd37` had a p99 of 2,701.
 
@@ -116,6 +116,7 @@ In the order of their runs. CPU, GETs, MB and dollars per million are per wake; 
 | wide-417 | C | 1615a32 | 103 | 111 / 395 | 222 / 107 / 353 / 531 / 283 | 0 / 0 / 0 | 11.3 / 12.0 | 35.4 | 4.03 | 22.9 / 26.6 | 13.3 | 5.0 | 0.2 |
 | chat-417 | C | 1615a32 | 103 | 105 / 614 | 194 / 113 / 371 / 715 / 278 | 0 / 0 / 0 | 12.4 / 13.2 | 54.6 | 4.01 | 30.6 / 34.3 | 13.0 | 5.6 | 0.3 |
 | metering-417 | C | 1615a32 | 103 | 102 / 418 | 170 / 91 / 256 / 491 / 257 | 0 / 0 / 0 | 8.5 / 9.1 | 36.5 | 2.57 | 23.3 / 27.2 | 11.2 | 4.0 | 0.2 |
+| uuid-417 | D | 1615a32 | 103 | 168 / 784 | 334 / 234 / 757 / 952 / 411 | 0 / 0 / 0 | 16.3 / 17.3 | 53.8 | 3.6 | 30.2 / 33.8 | 17.7 | 5.8 | 0.4 |
 
 | Run | Machine | Build | Seed | p50 / p99 | % within 450 | Retries / failed / wrong | CPU ms | GETs | MB | Store cores | Lateness p99 | p99 by 5 s |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -123,6 +124,7 @@ In the order of their runs. CPU, GETs, MB and dollars per million are per wake; 
 | cold-spike-417 | B | d11a1ad | 102 | 7,382 / 18,119 | 28.6 | 171,244 / 0 / 0 | 18.4 | 61.5 | 1.84 | 4.7 | 0.3 | 820 554 539 1,128 13,724 18,052 18,052 19,596 19,126 19,126 18,254 17,717 |
 | cold-storm-417 | C | 1615a32 | 101 | 394 / 4,329 | 53.9 | 11,371 / 0 / 0 | 17.1 | 63.7 | 1.93 | 4.6 | 0.2 | 703 646 573 1,153 560 604 1,506 3,263 5,100 5,369 5,335 4,698 |
 | cold-spike-417 (exit 1) | C | 1615a32 | 102 | 18,321 / 60,003 | 28.5 | 559,325 / 2,111 / 0 | 27.3 | 60.6 | 1.82 | 3.5 | 2.4 | 797 526 1,124 593 60,003 60,002 60,002 60,003 60,002 60,003 60,003 60,003 |
+| cold-spike-417 | D | 1615a32 | 103 | 6,291 / 16,777 | 27.5 | 139,106 / 0 / 0 | 18.0 | 60.2 | 1.82 | 4.7 | 0.3 | 533 661 677 604 16,106 19,260 17,985 17,113 17,784 17,381 15,871 14,596 |
 
 ## R1 on 8 cores
 
@@ -225,12 +227,14 @@ On A, only the p99 at half load was recorded: 1.44 for `03ef78e` and 0.76 for `b
 | w6-after-a | ba81c77 | 18:52 | 1103 | 107 / 1,292 | 17.3 | 103 / 0 | 12.6 | 2.03 | 0.77 | 0.58 |
 | w6-after-a | 1615a32 | 19:07 | 1101 | 86.0 / 163 | 7.6 | 0 / 0 | 11.6 | 3.06 | 0.63 | 1.37 |
 | w6-after-a | 1615a32 | 19:21 | 1102 | 87.3 / 167 | 8.6 | 0 / 0 | 11.6 | 3.13 | 0.68 | 0.42 |
+| w6-after-a | 1615a32 | 19:34 | 1103 | 81.8 / 160 | 5.0 | 0 / 0 | 13.2 | 2.45 | 0.41 | 0.15 |
 | w6-after-b | a3024ce | 18:12 | 3101 | 94.1 / 179 | 11.8 | 0 / 0 | 13.4 | 2.85 | 0.69 | 1.81 |
 | w6-after-b | ba81c77 | 18:53 | 3101 | 107 / 1,829 | 17.1 | 258 / 0 | 13.4 | 2.21 | 0.75 | 2.99 |
 | w6-after-b | ba81c77 | 18:53 | 3102 | 101 / 1,262 | 14.6 | 78 / 0 | 12.5 | 2.09 | 0.63 | 1.20 |
 | w6-after-b | ba81c77 | 18:54 | 3103 | 108 / 1,720 | 18.0 | 173 / 0 | 13.1 | 2.04 | 0.78 | 1.02 |
 | w6-after-b | 1615a32 | 19:08 | 3101 | 86.5 / 161 | 6.0 | 0 / 0 | 11.6 | 3.07 | 0.53 | 0.32 |
 | w6-after-b | 1615a32 | 19:22 | 3102 | 87.6 / 168 | 7.7 | 0 / 0 | 11.6 | 3.13 | 0.65 | 0.42 |
+| w6-after-b | 1615a32 | 19:36 | 3103 | 83.6 / 163 | 5.4 | 0 / 0 | 13.2 | 2.46 | 0.43 | 0.22 |
 | w6-after-c | a3024ce | 18:14 | 5101 | 94.1 / 178 | 11.2 | 0 / 0 | 13.6 | 2.85 | 0.63 | 1.22 |
 | w6-before-a | a3024ce | 18:12 | 2101 | 81.8 / 164 | 6.9 | 0 / 0 | 11.3 | 2.40 | 0.60 | 0.83 |
 | w6-before-a | ba81c77 | 18:52 | 2101 | 84.7 / 309 | 10.4 | 3 / 0 | 11.6 | 2.08 | 0.59 | 0.36 |
@@ -238,12 +242,14 @@ On A, only the p99 at half load was recorded: 1.44 for `03ef78e` and 0.76 for `b
 | w6-before-a | ba81c77 | 18:54 | 2103 | 85.5 / 492 | 11.5 | 10 / 0 | 11.4 | 2.05 | 0.69 | 0.88 |
 | w6-before-a | 1615a32 | 19:08 | 2101 | 77.6 / 157 | 4.85 | 0 / 0 | 11.9 | 2.14 | 0.46 | 0.34 |
 | w6-before-a | 1615a32 | 19:21 | 2102 | 78.4 / 158 | 6.4 | 0 / 0 | 11.8 | 2.14 | 0.65 | 0.40 |
+| w6-before-a | 1615a32 | 19:35 | 2103 | 76.3 / 152 | 3.72 | 0 / 0 | 11.9 | 2.14 | 0.37 | 0.22 |
 | w6-before-b | a3024ce | 18:13 | 4101 | 81.3 / 166 | 6.6 | 0 / 0 | 11.3 | 2.40 | 0.58 | 1.55 |
 | w6-before-b | ba81c77 | 18:54 | 4101 | 83.9 / 332 | 9.7 | 3 / 0 | 11.4 | 2.04 | 0.60 | 0.35 |
 | w6-before-b | ba81c77 | 18:54 | 4102 | 82.3 / 312 | 10.1 | 10 / 0 | 11.9 | 2.15 | 0.57 | 0.38 |
 | w6-before-b | ba81c77 | 18:55 | 4103 | 84.7 / 285 | 11.9 | 3 / 0 | 11.8 | 2.12 | 0.65 | 1.81 |
 | w6-before-b | 1615a32 | 19:09 | 4101 | 77.9 / 153 | 5.9 | 0 / 0 | 11.8 | 2.14 | 0.58 | 1.53 |
 | w6-before-b | 1615a32 | 19:23 | 4102 | 78.4 / 155 | 6.1 | 0 / 0 | 11.9 | 2.13 | 0.58 | 0.43 |
+| w6-before-b | 1615a32 | 19:37 | 4103 | 78.1 / 155 | 4.27 | 0 / 0 | 11.9 | 2.13 | 0.33 | 0.19 |
 | w6-before-c | a3024ce | 18:15 | 6101 | 82.6 / 168 | 6.6 | 0 / 0 | 11.3 | 2.41 | 0.57 | 0.56 |
 
 ## W6's histories
@@ -256,6 +262,7 @@ On A, only the p99 at half load was recorded: 1.44 for `03ef78e` and 0.76 for `b
 | w6-write | ba81c77 | 18:42 | 103 | 2,999,617 | 148 / 1,787 | 0 / 0 | 1.41 |
 | w6-write | 1615a32 | 18:56 | 101 | 2,999,699 | 54.8 / 102 | 0 / 0 | 1.56 |
 | w6-write | 1615a32 | 19:10 | 102 | 3,002,216 | 54.1 / 123 | 1,630 / 0 | 1.56 |
+| w6-write | 1615a32 | 19:24 | 103 | 2,999,617 | 50.7 / 93.3 | 0 / 0 | 1.60 |
 
 ## W7
 
