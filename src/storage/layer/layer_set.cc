@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "runtime/time_slicer.h"
 #include "storage/layer/block_format.h"
 #include "storage/layer/read_ahead.h"
 #include "storage/layer/tree_prefetch.h"
@@ -193,22 +192,7 @@ void LayerSet::PrefetchPages(std::span<const PageNumber> page_numbers, ReadConte
 
 Result<std::vector<size_t>> LayerSet::FindSourceLayers(std::span<const PageNumber> page_numbers,
                                                        ReadContext& context) const {
-  PageLocator locator(*state_);
-  std::vector<size_t> layer_indexes(page_numbers.size());
-  TimeSlicer slicer;
-  while (true) {
-    std::optional<PageNumber> unresolved_page;
-    for (size_t i = 0; i < page_numbers.size(); ++i) {
-      if (i % 64 == 63) slicer.YieldIfDue();
-      if (const std::optional<size_t> layer_index = locator.FindSourceLayer(page_numbers[i])) {
-        layer_indexes[i] = *layer_index;
-      } else {
-        unresolved_page = page_numbers[i];
-      }
-    }
-    if (!unresolved_page) return layer_indexes;
-    RETURN_IF_ERROR(locator.LoadMissingIndexes(*unresolved_page, context));
-  }
+  return PageLocator(*state_).LocateSourceLayers(page_numbers, context);
 }
 
 Result<std::vector<TreeId>> LayerSet::FindTrees(std::span<const PageNumber> page_numbers,

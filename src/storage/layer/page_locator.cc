@@ -137,21 +137,38 @@ Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& cont
   return {};
 }
 
-Result<std::vector<BlockRequest>> PageLocator::LocatePages(std::span<const PageNumber> page_numbers,
-                                                           ReadContext& context) {
-  std::vector<BlockRequest> requests(page_numbers.size());
+template <typename T>
+Result<std::vector<T>> PageLocator::ResolvePages(
+    std::optional<T> (PageLocator::*find_page)(PageNumber),
+    std::span<const PageNumber> page_numbers, ReadContext& context) {
+  std::vector<T> results(page_numbers.size());
+  std::vector<bool> is_resolved(page_numbers.size());
   TimeSlicer slicer;
   while (true) {
     std::optional<PageNumber> unresolved_page;
-    for (size_t i = 0; i < requests.size(); ++i) {
-      if (requests[i].layer) continue;
+    for (size_t i = 0; i < page_numbers.size(); ++i) {
+      if (is_resolved[i]) continue;
       if (i % 64 == 63) slicer.YieldIfDue();
-      requests[i] = FindPage(page_numbers[i]).value_or(BlockRequest());
-      if (!requests[i].layer) unresolved_page = page_numbers[i];
+      if (std::optional<T> result = (this->*find_page)(page_numbers[i])) {
+        results[i] = *std::move(result);
+        is_resolved[i] = true;
+      } else {
+        unresolved_page = page_numbers[i];
+      }
     }
-    if (!unresolved_page) return requests;
+    if (!unresolved_page) return results;
     RETURN_IF_ERROR(LoadMissingIndexes(*unresolved_page, context));
   }
+}
+
+Result<std::vector<BlockRequest>> PageLocator::LocatePages(std::span<const PageNumber> page_numbers,
+                                                           ReadContext& context) {
+  return ResolvePages(&PageLocator::FindPage, page_numbers, context);
+}
+
+Result<std::vector<size_t>> PageLocator::LocateSourceLayers(
+    std::span<const PageNumber> page_numbers, ReadContext& context) {
+  return ResolvePages(&PageLocator::FindSourceLayer, page_numbers, context);
 }
 
 Status WaitForBlocks(FetchQueue& queue, std::span<BlockRequest> requests, CachePolicy policy,

@@ -75,8 +75,6 @@ class PageLocator {
 
   // Returns nothing if an index is not in memory or no layer holds the page. Never suspends.
   std::optional<BlockRequest> FindPage(PageNumber page_number);
-  // The same for the page's layer alone, which needs no index of a dense layer.
-  std::optional<size_t> FindSourceLayer(PageNumber page_number);
   // Fetches, in one round, every index that FindPage() has lacked, the last time for `page_number`.
   // `pending_pack_count` is as in FetchQueue::WaitForFetch().
   Status LoadMissingIndexes(PageNumber page_number, ReadContext& context,
@@ -84,8 +82,18 @@ class PageLocator {
   // Combines the two. The results are in the order of `page_numbers`.
   Result<std::vector<BlockRequest>> LocatePages(std::span<const PageNumber> page_numbers,
                                                 ReadContext& context);
+  // The same for the pages' layers alone, which needs no index of a dense layer.
+  Result<std::vector<size_t>> LocateSourceLayers(std::span<const PageNumber> page_numbers,
+                                                 ReadContext& context);
 
  private:
+  std::optional<size_t> FindSourceLayer(PageNumber page_number);
+  // Calls `find_page` for each page, and fetches missing indexes until all calls have succeeded.
+  template <typename T>
+  Result<std::vector<T>> ResolvePages(std::optional<T> (PageLocator::*find_page)(PageNumber),
+                                      std::span<const PageNumber> page_numbers,
+                                      ReadContext& context);
+
   const OpenSnapshot& snapshot_;
   // The first layer needs no allocation.
   LayerHandle first_layer_;
