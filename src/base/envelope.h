@@ -32,18 +32,20 @@ Result<VersionedPayload> DecodeVersionedEnvelope(const ObjectFormat& format, uin
                                                  std::string_view bytes, std::string_view key);
 
 // Encodes a struct that declares WAKEDB_FIELDS and a static ObjectFormat kFormat. The version is
-// one above that of kFormat if the payload has a trailer of WAKEDB_FIELDS_V2 fields.
+// one above that of kFormat if the payload's last trailer is of level 2, and two above for level 3.
 template <typename T>
 std::string EncodeObject(const T& value) {
   ObjectFormat format = T::kFormat;
   std::string payload = SerializeValue(value, FormatLevel::kV1);
-  if (internal::AppendV2Trailer(payload, value)) ++format.version;
+  format.version +=
+      std::to_underlying(internal::AppendTrailers(payload, FormatLevel::kNewest, value)) - 1;
   return EncodeEnvelope(format, payload);
 }
 
 template <typename T>
 Result<T> DecodeObject(std::string_view bytes, std::string_view key) {
-  constexpr uint16_t kMaxVersion = T::kFormat.version + (internal::kHasV2Fields<T> ? 1 : 0);
+  constexpr uint16_t kMaxVersion =
+      T::kFormat.version + std::to_underlying(internal::kHighestLevel<T>) - 1;
   ASSIGN_OR_RETURN(const VersionedPayload payload,
                    DecodeVersionedEnvelope(T::kFormat, kMaxVersion, bytes, key));
   return DeserializeValue<T>(payload.bytes, key);

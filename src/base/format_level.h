@@ -10,7 +10,8 @@ namespace wakedb {
 enum class FormatLevel : uint8_t {
   kV1 = 1,  // Release 0.1.0.
   kV2 = 2,  // Release 0.2.0.
-  kNewest = kV2,
+  kV3 = 3,  // Release 0.3.0.
+  kNewest = kV3,
 };
 
 // Returns the highest level that every node of the cluster reads. Thread-safe; never suspends.

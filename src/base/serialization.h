@@ -13,6 +13,10 @@
 // A struct at any depth lists the fields that format level 2 added with WAKEDB_FIELDS_V2. They are
 // written in a trailer after the outermost value, in depth-first order. The trailer is omitted if
 // all of them have their defaults, which gives the encoding of level 1.
+//
+// WAKEDB_FIELDS_V3 fields form a second trailer, which is omitted likewise and otherwise requires
+// the first. It has one string for each struct: the encoding of its level 3 fields, with their own
+// trailers, or an empty string for the defaults.
 
 #include <chrono>
 #include <limits>
@@ -33,11 +37,20 @@
   auto TieV2Fields() { return std::tie(__VA_ARGS__); } \
   auto TieV2Fields() const { return std::tie(__VA_ARGS__); }
 
+#define WAKEDB_FIELDS_V3(...)                          \
+  auto TieV3Fields() { return std::tie(__VA_ARGS__); } \
+  auto TieV3Fields() const { return std::tie(__VA_ARGS__); }
+
 namespace wakedb {
 
 // Specializations provide Write(std::string&, const T&) and Read(ByteReader&, T&).
 template <typename T>
 struct Codec;
+
+template <typename... T>
+void WriteFinalFields(std::string& output, const T&... values);
+template <typename... T>
+void ReadFinalFields(ByteReader& reader, T&... values);
 
 namespace internal {
 
@@ -51,33 +64,52 @@ void ReadV1Fields(ByteReader& reader, T&... values) {
   (Codec<T>::Read(reader, values), ...);
 }
 
-// Whether T or a type within it declares WAKEDB_FIELDS_V2.
-template <typename T>
-constexpr bool kHasV2Fields = false;
+// Whether T itself declares the fields that `Level` added.
+template <FormatLevel Level, typename T>
+concept DeclaresFields =
+    (Level == FormatLevel::kV2 && requires(T value) { value.TieV2Fields(); }) ||
+    (Level == FormatLevel::kV3 && requires(T value) { value.TieV3Fields(); });
 
 template <typename T>
+auto TieFieldsUpToV2(T& value) {
+  if constexpr (DeclaresFields<FormatLevel::kV2, T>) {
+    return std::tuple_cat(value.TieFields(), value.TieV2Fields());
+  } else {
+    return value.TieFields();
+  }
+}
+
+// Whether T or a type within its fields of levels 1 and 2 declares the fields that `Level` added.
+template <FormatLevel Level, typename T>
+constexpr bool kHasFields = false;
+
+template <FormatLevel Level, typename T>
   requires requires(T value) { value.TieFields(); }
-constexpr bool kHasV2Fields<T> = requires(T value) { value.TieV2Fields(); } ||
-                                 kHasV2Fields<decltype(std::declval<T&>().TieFields())>;
+constexpr bool kHasFields<Level, T> =
+    DeclaresFields<Level, T> || kHasFields<Level, decltype(TieFieldsUpToV2(std::declval<T&>()))>;
 
-template <template <typename...> typename Container, typename... T>
+template <FormatLevel Level, template <typename...> typename Container, typename... T>
   requires(!requires(Container<T...> value) { value.TieFields(); })
-constexpr bool kHasV2Fields<Container<T...>> =
-    std::disjunction_v<std::bool_constant<kHasV2Fields<std::remove_cvref_t<T>>>...>;
+constexpr bool kHasFields<Level, Container<T...>> =
+    std::disjunction_v<std::bool_constant<kHasFields<Level, std::remove_cvref_t<T>>>...>;
 
-// Calls `visit` for each struct within `value` that declares WAKEDB_FIELDS_V2, parents first.
-template <typename T, typename Visitor>
-void VisitV2Structs(T& value, const Visitor& visit) {
+// The highest level that adds a field to T, at any depth.
+template <typename T>
+constexpr FormatLevel kHighestLevel = kHasFields<FormatLevel::kV3, T>   ? FormatLevel::kV3
+                                      : kHasFields<FormatLevel::kV2, T> ? FormatLevel::kV2
+                                                                        : FormatLevel::kV1;
+
+// Calls `visit` for each struct within `value` that declares fields of `Level`, parents first.
+template <FormatLevel Level, typename T, typename Visitor>
+void VisitStructs(T& value, const Visitor& visit) {
   [[maybe_unused]] const auto descend = [&](auto&... parts) {
-    (VisitV2Structs(parts, visit), ...);
+    (VisitStructs<Level>(parts, visit), ...);
   };
-  if constexpr (!kHasV2Fields<std::remove_const_t<T>>) {
+  if constexpr (!kHasFields<Level, std::remove_const_t<T>>) {
     return;
-  } else if constexpr (requires { value.TieV2Fields(); }) {
-    visit(value);
-    std::apply(descend, std::tuple_cat(value.TieFields(), value.TieV2Fields()));
   } else if constexpr (requires { value.TieFields(); }) {
-    std::apply(descend, value.TieFields());
+    if constexpr (DeclaresFields<Level, T>) visit(value);
+    std::apply(descend, TieFieldsUpToV2(value));
   } else if constexpr (requires { value.begin(); }) {
     for (auto& element : value) descend(element);
   } else if constexpr (requires { value.has_value(); }) {
@@ -89,59 +121,94 @@ void VisitV2Structs(T& value, const Visitor& visit) {
   }
 }
 
-template <typename T>
-std::string EncodeV2Fields(const T& value) {
+template <FormatLevel Level, typename T>
+std::string EncodeAddedFields(const T& value) {
   std::string output;
-  std::apply([&](const auto&... fields) { WriteV1Fields(output, fields...); }, value.TieV2Fields());
+  if constexpr (Level == FormatLevel::kV2) {
+    std::apply([&](const auto&... fields) { WriteV1Fields(output, fields...); },
+               value.TieV2Fields());
+  } else {
+    std::apply([&](const auto&... fields) { WriteFinalFields(output, fields...); },
+               value.TieV3Fields());
+  }
   return output;
 }
 
-// Appends nothing and returns false if every level 2 field has its default.
-template <typename... T>
-bool AppendV2Trailer(std::string& output, const T&... values) {
-  const size_t v1_size = output.size();
+// Returns false if every field of `Level` has its default.
+template <FormatLevel Level, typename... T>
+bool AppendTrailer(std::string& output, const T&... values) {
   bool is_needed = false;
   const auto append_fields = [&]<typename Struct>(const Struct& value) {
-    static const std::string kDefaultBytes = EncodeV2Fields(Struct{});
-    const std::string bytes = EncodeV2Fields(value);
-    is_needed |= bytes != kDefaultBytes;
-    output += bytes;
+    static const std::string kDefaultBytes = EncodeAddedFields<Level>(Struct{});
+    const std::string bytes = EncodeAddedFields<Level>(value);
+    const bool is_default = bytes == kDefaultBytes;
+    is_needed |= !is_default;
+    if constexpr (Level == FormatLevel::kV2) {
+      output += bytes;
+    } else {
+      AppendLengthPrefixed(output, is_default ? std::string_view() : bytes);
+    }
   };
-  (VisitV2Structs(values, append_fields), ...);
-  if (!is_needed) output.resize(v1_size);
+  (VisitStructs<Level>(values, append_fields), ...);
   return is_needed;
+}
+
+// Appends the trailers up to `max_level` that `values` need. Returns the level of the encoding.
+template <typename... T>
+FormatLevel AppendTrailers(std::string& output, FormatLevel max_level, const T&... values) {
+  FormatLevel level = FormatLevel::kV1;
+  size_t size = output.size();
+  if (max_level >= FormatLevel::kV2 && AppendTrailer<FormatLevel::kV2>(output, values...)) {
+    level = FormatLevel::kV2;
+    size = output.size();
+  }
+  if (max_level >= FormatLevel::kV3 && AppendTrailer<FormatLevel::kV3>(output, values...))
+    return FormatLevel::kV3;
+  output.resize(size);
+  return level;
 }
 
 }  // namespace internal
 
 template <typename... T>
 void WriteFields(std::string& output, const T&... values) {
-  static_assert(!(internal::kHasV2Fields<T> || ...), "use WriteFinalFields or SerializeValue");
+  static_assert(((internal::kHighestLevel<T> == FormatLevel::kV1) && ...),
+                "use WriteFinalFields or SerializeValue");
   internal::WriteV1Fields(output, values...);
 }
 
 template <typename... T>
 void ReadFields(ByteReader& reader, T&... values) {
-  static_assert(!(internal::kHasV2Fields<T> || ...), "use ReadFinalFields or DeserializeValue");
+  static_assert(((internal::kHighestLevel<T> == FormatLevel::kV1) && ...),
+                "use ReadFinalFields or DeserializeValue");
   internal::ReadV1Fields(reader, values...);
 }
 
-// Writes `values` with their trailer. Nothing may follow them in `output`.
+// Writes `values` with their trailers. Nothing may follow them in `output`.
 template <typename... T>
 void WriteFinalFields(std::string& output, const T&... values) {
   internal::WriteV1Fields(output, values...);
-  internal::AppendV2Trailer(output, values...);
+  internal::AppendTrailers(output, FormatLevel::kNewest, values...);
 }
 
 template <typename... T>
 void ReadFinalFields(ByteReader& reader, T&... values) {
   internal::ReadV1Fields(reader, values...);
   if (reader.IsAtEnd()) return;
-  const auto read_fields = [&](auto& value) {
+  const auto read_v2_fields = [&](auto& value) {
     std::apply([&](auto&... fields) { internal::ReadV1Fields(reader, fields...); },
                value.TieV2Fields());
   };
-  (internal::VisitV2Structs(values, read_fields), ...);
+  (internal::VisitStructs<FormatLevel::kV2>(values, read_v2_fields), ...);
+  if (reader.IsAtEnd()) return;
+  const auto read_v3_fields = [&](auto& value) {
+    ByteReader field_reader(reader.ReadLengthPrefixed());
+    if (field_reader.IsAtEnd()) return;
+    std::apply([&](auto&... fields) { ReadFinalFields(field_reader, fields...); },
+               value.TieV3Fields());
+    if (field_reader.HasFailed() || !field_reader.IsAtEnd()) reader.MarkFailed();
+  };
+  (internal::VisitStructs<FormatLevel::kV3>(values, read_v3_fields), ...);
 }
 
 // Omits the fields above `level`, which the reader then sees with their defaults.
@@ -149,7 +216,7 @@ template <typename T>
 std::string SerializeValue(const T& value, FormatLevel level = FormatLevel::kNewest) {
   std::string output;
   internal::WriteV1Fields(output, value);
-  if (level >= FormatLevel::kV2) internal::AppendV2Trailer(output, value);
+  internal::AppendTrailers(output, level, value);
   return output;
 }
 

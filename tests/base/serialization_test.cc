@@ -115,6 +115,59 @@ TEST(V2Fields, RoundTripAtEveryDepth) {
   }));
 }
 
+struct V3Child {
+  uint32_t number = 0;
+  uint32_t added_number = 7;
+  std::vector<V2Child> v3_children;
+
+  bool operator==(const V3Child&) const = default;
+  WAKEDB_FIELDS(number)
+  WAKEDB_FIELDS_V2(added_number)
+  WAKEDB_FIELDS_V3(v3_children)
+};
+
+struct V3Root {
+  Parent<V3Child> parent;
+  std::vector<V3Child> v2_children;
+  std::vector<V3Child> v3_children;
+
+  bool operator==(const V3Root&) const = default;
+  WAKEDB_FIELDS(parent)
+  WAKEDB_FIELDS_V2(v2_children)
+  WAKEDB_FIELDS_V3(v3_children)
+};
+
+TEST(V3Fields, DefaultsGiveTheEncodingOfEarlierVersions) {
+  for (const uint32_t added_number : {7, 8}) {
+    const Parent<V2Child> v2_parent{{{1, added_number}}};
+    const Parent<V3Child> v3_parent{{{1, added_number}}};
+    EXPECT_EQ(EncodeObject(v3_parent), EncodeObject(v2_parent));
+    EXPECT_EQ(DecodeObject<Parent<V3Child>>(EncodeObject(v2_parent), "key").value(), v3_parent);
+  }
+}
+
+TEST(V3Fields, Version2ReaderRefusesOtherValuesUnlessTheyAreOmitted) {
+  const Parent<V3Child> parent{{{1, 8, {{2}}}}};
+  EXPECT_EQ(DecodeObject<Parent<V3Child>>(EncodeObject(parent), "key").value(), parent);
+  EXPECT_ERROR(DecodeObject<Parent<V2Child>>(EncodeObject(parent), "key"), ErrorCode::kCorrupt,
+               "format version 3");
+  EXPECT_ERROR(DeserializeValue<Parent<V2Child>>(SerializeValue(parent), "message"),
+               ErrorCode::kCorrupt);
+  EXPECT_EQ(SerializeValue(parent, FormatLevel::kV2), SerializeValue(Parent<V2Child>{{{1, 8}}}));
+}
+
+TEST(V3Fields, RoundTripAtEveryDepth) {
+  EXPECT_TRUE(rc::check([] {
+    const auto number = rc::gen::element(7U, 7U, 0U, 300U);
+    const auto v2_children = rc::gen::resize(
+        1, rc::gen::container<std::vector<V2Child>>(rc::gen::construct<V2Child>(number, number)));
+    const auto child = rc::gen::construct<V3Child>(number, number, v2_children);
+    const auto children = rc::gen::resize(2, rc::gen::container<std::vector<V3Child>>(child));
+    const V3Root root{{*children, std::pair("a", *child)}, *children, *children};
+    RC_ASSERT(DeserializeValue<V3Root>(SerializeValue(root), "root").value() == root);
+  }));
+}
+
 TEST(Compression, RoundTripsWithinTheSizeLimit) {
   const std::string bytes(1000, 'x');
   EXPECT_EQ(DecompressBytes(CompressBytes(bytes), 1000).value(), bytes);

@@ -21,11 +21,13 @@ struct NodeContext {
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }
   FormatLevel GetFormatLevel() const { return membership.GetFormatLevel(); }
 
-  // Fails with a retryable error while a node of the previous release may be running.
-  Status RequireUpgradedCluster(std::string_view operation) const {
-    if (GetFormatLevel() >= FormatLevel::kV2) return {};
+  // Fails with a retryable error while a node below `level` may be running.
+  Status RequireUpgradedCluster(std::string_view operation,
+                                FormatLevel level = FormatLevel::kV2) const {
+    if (GetFormatLevel() >= level) return {};
     return MakeError(ErrorCode::kUnavailable,
-                     "{} needs format level 2 (release 0.2.0) on every node", operation);
+                     "{0} needs format level {1} (release 0.{1}.0) on every node", operation,
+                     std::to_underlying(level));
   }
 };
 
