@@ -7,7 +7,7 @@ export PRESET ?= release
 export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
-.PHONY: build configure run tarball package typescript ctest test sanitize lint
+.PHONY: build configure run tarball package typescript ctest test releases test-slow sanitize lint
 
 build: configure
 	cmake --build build/$(PRESET) -j $(JOBS) --target wakedb
@@ -52,6 +52,12 @@ ctest: configure typescript
 # --ignore-scripts skips the hook that would rebuild the TypeScript while other tests use it.
 test: ctest
 	npm test --ignore-scripts
+
+releases: configure
+	scripts/build-releases
+
+test-slow: build typescript releases
+	npm run test:slow
 
 sanitize:
 	$(MAKE) ctest PRESET=asan

@@ -1,0 +1,4 @@
+import { registerScripts } from "./support/runner.js";
+
+registerScripts("slow");
+registerScripts("open", { expectsFailure: true });
