@@ -6,20 +6,18 @@
 #include "cli/heap_preallocation.h"
 #include "cli/process_metrics.h"
 #include "cli/serve_config.h"
+#include "cli/serve_stores.h"
 #include "runtime/disk.h"
 #include "runtime/real/memory_teardown.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/signals.h"
 #include "runtime/sync.h"
-#include "store/conditional_write_check.h"
-#include "store/delayed_store.h"
 
 namespace wakedb {
 namespace {
 
 constexpr Duration kHeapTuningInterval = 200ms;
 constexpr Duration kCredentialsRenewalInterval = 5s;
-constexpr Duration kCatalogCheckTimeout = 3s;
 
 struct ServeCommand {
   ServeConfig config;
@@ -47,65 +45,6 @@ Status LoadSettings(const ServeCommand& command) {
   return {};
 }
 
-std::string GetBucketLocation(const S3StoreOptions& bucket) {
-  return fmt::format("{}/{}/{}", bucket.endpoint, bucket.bucket, bucket.prefix);
-}
-
-// Returns the simulated round trip to the nearest region that has the bucket at `location`.
-Duration GetBucketRoundTrip(const ServeConfig& config, const BucketConfig& buckets,
-                            std::string_view location) {
-  std::optional<Duration> shortest;
-  const auto& round_trips = config.node.peers.simulated_round_trips;
-  for (const auto& [region, bucket] : buckets.buckets_by_region) {
-    if (GetBucketLocation(bucket) != location) continue;
-    const auto entry = round_trips.find(region);
-    shortest = std::min(shortest.value_or(Duration::max()),
-                        entry == round_trips.end() ? Duration::zero() : entry->second);
-  }
-  return shortest.value_or(Duration::zero());
-}
-
-Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig& buckets) {
-  std::map<std::string, std::shared_ptr<ObjectStore>> stores_by_location;
-  const auto connection_budget = std::make_shared<ConnectionBudget>(config.store_max_connections);
-  const auto open_store =
-      [&](const S3StoreOptions& bucket) -> Result<std::shared_ptr<ObjectStore>> {
-    const std::string location = GetBucketLocation(bucket);
-    std::shared_ptr<ObjectStore>& store = stores_by_location[location];
-    if (store) return store;
-    ASSIGN_OR_RETURN(store, CreateS3Store(bucket, connection_budget));
-    const Duration round_trip = GetBucketRoundTrip(config, buckets, location);
-    if (round_trip > Duration::zero()) store = CreateDelayedStore(store, round_trip);
-    return store = CreateScheduledStore(store, config.scheduler);
-  };
-  RegionalStores stores;
-  ASSIGN_OR_RETURN(stores.default_store, open_store(buckets.default_bucket));
-  for (const auto& [region, bucket] : buckets.buckets_by_region) {
-    ASSIGN_OR_RETURN(stores.stores_by_region[region], open_store(bucket));
-  }
-  return stores;
-}
-
-// A node serves its own region's databases without the catalog, so only a bucket that answers
-// wrongly prevents the start.
-Status CheckCatalogStore(ObjectStore& store) {
-  Status status = CheckConditionalWrites(store, GetTime() + kCatalogCheckTimeout);
-  if (status || !(IsRetryable(status.error().code) || status.HasError(ErrorCode::kOutcomeUnknown)))
-    return status;
-  spdlog::warn("catalog_unreachable error={:?}", status.error().message);
-  return {};
-}
-
-// Other regions' buckets are checked by their own nodes, so that an outage there blocks no start.
-Status CheckStores(const RegionalStores& stores, const NodeOptions& node) {
-  ObjectStore& local_store = stores.GetStore(node.region);
-  const size_t count = &local_store == stores.default_store.get() ? 1 : 2;
-  return RunConcurrently(count, count, [&](size_t index) {
-    return index == 0 ? CheckConditionalWrites(local_store, GetTime() + node.start_timeout)
-                      : CheckCatalogStore(*stores.default_store);
-  });
-}
-
 // After an error, the previous credentials stay in use.
 void RenewCredentialsPeriodically(const BucketConfig& buckets) {
   while (true) {
@@ -130,8 +69,7 @@ void TuneHeapPeriodically(const ServeConfig& config, const AllocatorHooks& alloc
 Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) {
   RETURN_IF_ERROR(GetRuntime().GetDisk().CreateTemporaryFile());  // Checks data_dir.
   if (!buckets.credentials_path.empty()) SpawnFiber([&] { RenewCredentialsPeriodically(buckets); });
-  ASSIGN_OR_RETURN(RegionalStores stores, OpenStores(config, buckets));
-  RETURN_IF_ERROR(CheckStores(stores, config.node));
+  ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets));
   ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(config.node, std::move(stores)));
   WaitForTerminationSignal();
   node->DrainNode();

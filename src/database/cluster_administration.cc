@@ -385,6 +385,11 @@ class ClusterAdministration final : public Administration {
   Status ValidateSettings(const DatabaseSettings& settings) {
     if (!settings.primary_region) return {};
     const std::string& region = *settings.primary_region;
+    RETURN_IF_ERROR(ValidatePrimaryRegion(region));
+    return node_.stores.RegisterRegion(region, {MakeDeadline()});
+  }
+
+  Status ValidatePrimaryRegion(const std::string& region) {
     RETURN_IF_ERROR(ValidateName("region", region));
     const auto is_in_region = [&](const NodeStatus& status) {
       return status.node->region == region;

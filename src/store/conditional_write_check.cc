@@ -1,15 +1,20 @@
 #include "store/conditional_write_check.h"
 
-#include "runtime/runtime.h"
+#include "runtime/sync.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
 namespace {
 
+// MinIO with two equal server pools accepts both of two concurrent PUTs for a quarter of the keys.
+constexpr size_t kRaceCount = 32;
+constexpr size_t kWritersPerRace = 4;
+constexpr size_t kMaxConcurrentRaces = 8;
+
 std::unexpected<Error> MakeUnsupportedError(std::string_view defect, std::string_view key) {
   return MakeError(ErrorCode::kPreconditionFailed,
                    "the object store {} (key {}), so it cannot fence writers: use a store with "
-                   "conditional writes, such as Amazon S3 or MinIO",
+                   "conditional writes, such as Amazon S3 or MinIO with one server pool",
                    defect, key);
 }
 
@@ -39,15 +44,51 @@ Status CheckKey(ObjectStore& store, const std::string& key, const StoreContext& 
   return check_refusal(PutCondition::RequireEtag(etag), "ignores If-Match");
 }
 
-}  // namespace
+// A store can evaluate conditions without making them atomic with the write.
+Status CheckConcurrentCreation(ObjectStore& store, const std::string& key,
+                               const StoreContext& context) {
+  size_t success_count = 0;
+  Status failure;
+  TaskGroup writers;
+  for (size_t index = 0; index < kWritersPerRace; ++index) {
+    writers.SpawnTask([&, index] {
+      const Result<std::string> etag = store.PutObject(key, ShareBytes(std::to_string(index)),
+                                                       PutCondition::RequireAbsent(), context);
+      if (etag) {
+        ++success_count;
+      } else if (!etag.HasError(ErrorCode::kPreconditionFailed)) {
+        failure = std::unexpected(etag.error());
+      }
+    });
+  }
+  writers.JoinAll();
+  if (success_count == 0) return failure;
+  if (success_count == 1) return {};
+  return MakeUnsupportedError("accepts several concurrent PUTs with If-None-Match", key);
+}
 
-Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline) {
+Status CheckTemporaryKey(decltype(CheckKey)& check, ObjectStore& store, TimePoint deadline) {
   const StoreContext context{deadline, StorePriority::kCommit};
   const std::string key = MakePartitionedKey("checks/" + GenerateUniqueId().ToString());
-  Status status = CheckKey(store, key, context);
+  Status status = check(store, key, context);
   // An object that is left behind costs a few bytes, which is no reason to refuse to start.
   std::ignore = store.DeleteObject(key, context);
   return status;
+}
+
+}  // namespace
+
+Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline) {
+  Status race_status;
+  TaskGroup races;
+  races.SpawnTask([&] {
+    race_status = RunConcurrently(kRaceCount, kMaxConcurrentRaces, [&](size_t) {
+      return CheckTemporaryKey(CheckConcurrentCreation, store, deadline);
+    });
+  });
+  const Status status = CheckTemporaryKey(CheckKey, store, deadline);
+  races.JoinAll();
+  return status ? race_status : status;
 }
 
 }  // namespace wakedb

@@ -6,7 +6,7 @@ namespace wakedb {
 
 // Fencing depends on conditional writes, and some S3-compatible servers silently ignore them. Run
 // this at start, on a scheduled store so that transient faults are retried. It writes and deletes
-// one object with a random name. It fails with kPreconditionFailed if the store mishandles
+// a few objects with random names. It fails with kPreconditionFailed if the store mishandles
 // If-None-Match or If-Match, and with the store's error if the bucket is unusable.
 Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline);
 

@@ -101,6 +101,25 @@ struct ManifestLookup {
     }
     return MakeError(ErrorCode::kUnavailable, "timed out locating database {}", name);
   }
+
+  // If the live manifest is in another bucket after the damaged local object was read, that object
+  // is a tombstone, and is replaced.
+  Result<VersionedManifest> BypassDamagedHint(const Error& damage) const {
+    ObjectStore& store = node.GetLocalStore();
+    const std::string key = MakeManifestKey(name);
+    const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
+    Result<VersionedManifest> stored = FollowCatalogEntry();
+    // The object may be a live manifest whose catalog entry was lost.
+    if (stored.HasError(ErrorCode::kNotFound)) return std::unexpected(damage);
+    if (!stored || !object || DecodeObject<Manifest>(object->bytes, key)) return stored;
+    VersionedManifest tombstone{{.is_tombstone = true}, object->etag};
+    // Exceeds the lost revision, which must not be reused (G5).
+    tombstone.manifest.revision = GetWallTime().time_since_epoch().count();
+    if (node.GetFormatLevel() >= FormatLevel::kV2)
+      tombstone.manifest.location_hint = stored->manifest.GetLocation();
+    std::ignore = SwapManifest(store, name, std::move(tombstone), context);
+    return stored;
+  }
 };
 
 }  // namespace
@@ -135,10 +154,13 @@ Result<std::optional<VersionedManifest>> Catalog::FindManifestOrHint(
   }
   ObjectStore& local_store = node_.GetLocalStore();
   lookup.CountRound(local_store);
-  ASSIGN_OR_RETURN(VersionedManifest local, ReadManifestOrTombstone(local_store, name, context));
+  Result<VersionedManifest> local_result = ReadManifestOrTombstone(local_store, name, context);
+  if (local_result.HasError(ErrorCode::kCorrupt)) {
+    ASSIGN_OR_RETURN(VersionedManifest stored, lookup.BypassDamagedHint(local_result.error()));
+    return stored;
+  }
+  ASSIGN_OR_RETURN(VersionedManifest local, std::move(local_result));
   if (local.manifest.IsLive()) return local;
-  if (!local.etag.empty() && node_.stores.GetDistinctStores().size() == 1)
-    return lookup.MakeNotFoundError();
 
   // Returns the bucket of `location` if it is remote.
   const auto cache_home = [&](const LocationHint& location) -> ObjectStore* {
@@ -233,6 +255,7 @@ Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std
 Result<Relocation> Catalog::BeginRelocation(const std::string& name, const Manifest& manifest,
                                             const StoreContext& context) {
   const RegionalStores& stores = node_.stores;
+  RETURN_IF_ERROR(stores.VerifyRegion(manifest.primary_region, context));
   ObjectStore& source = stores.GetStore(manifest.home_region);
   ObjectStore& target = stores.GetStore(manifest.primary_region);
   ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));

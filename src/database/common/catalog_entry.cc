@@ -33,11 +33,13 @@ std::unexpected<Error> MakeMissingEntryError(std::string_view name) {
 
 Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::string& name,
                                       const StoreContext& context) {
+  RETURN_IF_ERROR(stores.VerifyDefaultStore(context));
   const std::string key = MakeCatalogKey(name);
   const auto object = stores.default_store->GetObject(key, std::nullopt, context);
   if (object.HasError(ErrorCode::kNotFound)) return CatalogEntry();
   RETURN_IF_ERROR(object);
   ASSIGN_OR_RETURN(const auto entry, DecodeObject<StoredEntry>(object->bytes, key));
+  RETURN_IF_ERROR(stores.VerifyRegion(entry.home_region, context));
   return CatalogEntry{&stores.GetStore(entry.home_region), object->etag};
 }
 

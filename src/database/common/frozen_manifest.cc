@@ -8,6 +8,7 @@ namespace wakedb {
 Result<bool> CommitRelocation(const RegionalStores& stores, const std::string& name,
                               const Manifest& frozen, const StoreContext& context) {
   const Relocation& relocation = *frozen.relocation;
+  RETURN_IF_ERROR(stores.VerifyRegion(relocation.target_region, context));
   ObjectStore& target = stores.GetStore(relocation.target_region);
   ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifestOrTombstone(target, name, context));
   if (stored.etag.empty()) return MakeMissingManifestError(name);

@@ -7,21 +7,10 @@ const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const usNode = await cluster.addNode("us-1", "us", {
   settings: IS_CONTROL ? {} : { region_store: [] },
 });
-let euNode;
-try {
-  euNode = await cluster.addNode("eu-1", "eu");
-} catch (error) {
-  if (IS_CONTROL) throw error;
-  reportVerdict(
-    false,
-    `eu-1 does not join beside a node with another region_store table: ${error.message}`,
-  );
-}
+const euNode = await cluster.addNode("eu-1", "eu");
 await sleep(1500);
 
-const creation = await cluster.sendAdmin(euNode, "PUT", "/databases/shop", {});
-if (creation.status !== 201 && !IS_CONTROL)
-  reportVerdict(false, `the creation is refused while the tables differ: ${creation.text}`);
+await cluster.requireAdmin(euNode, "PUT", "/databases/shop", {});
 await cluster.requireSql(euNode, "shop", [
   "CREATE TABLE orders(region)",
   "INSERT INTO orders VALUES ('eu')",
@@ -58,8 +47,10 @@ for (const node of [usNode, euNode]) {
     `linearizable read through ${node.id}: [${results.at(-1)}] ${headers.get("wakedb-served-by")}`,
   );
 }
-const isMissing = status.status === 404 || firstRead.status === 404;
+const hasWrongStatus =
+  [firstRead.status, status.status, secondCreation.status].join() !==
+  (IS_CONTROL ? "200,200,409" : "503,503,503");
 reportVerdict(
-  isMissing || results.some((result) => result !== "eu,us"),
+  hasWrongStatus || results.some((result) => result !== "eu,us"),
   `status=${status.status} second_creation=${secondCreation.status} rows_through_us=[${results[0]}] rows_through_eu=[${results[1]}], expected [eu,us] through both`,
 );

@@ -23,7 +23,8 @@ const verification = await cluster.runCli(usNode, "verify", "shop");
 let response;
 for (let index = 0; index < 3; ++index, await sleep(1000))
   response = await cluster.runSql(euNode, "shop", "SELECT * FROM orders");
+const isRepaired = !bytes.equals(Buffer.from(await (await fetch(url)).arrayBuffer()));
 reportVerdict(
-  response.status !== 200,
-  `verify through us: exit code ${verification.exitCode}; query through eu: ${response.status} ${response.status === 200 ? "" : response.text}`,
+  response.status !== 200 || !isRepaired,
+  `hint repaired: ${isRepaired}; verify through us: exit code ${verification.exitCode}; query through eu: ${response.status} ${response.status === 200 ? "" : response.text}`,
 );

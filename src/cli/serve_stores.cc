@@ -1,0 +1,118 @@
+#include "cli/serve_stores.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/heartbeat_reader.h"
+#include "runtime/sync.h"
+#include "store/conditional_write_check.h"
+#include "store/delayed_store.h"
+#include "store/region_registry.h"
+#include "store/s3_location.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kRemoteCheckTimeout = 3s;
+constexpr size_t kMaxConcurrentChecks = 64;
+
+Result<std::string> GetBucketLocation(const S3StoreOptions& bucket) {
+  ASSIGN_OR_RETURN(const S3Location location, ResolveS3Location(bucket));
+  return fmt::format("{}{}/{}", absl::AsciiStrToLower(location.host_header), location.bucket_path,
+                     bucket.prefix);
+}
+
+// Returns the simulated round trip to the nearest region that has the bucket at `location`.
+Duration GetBucketRoundTrip(const ServeConfig& config, const BucketConfig& buckets,
+                            std::string_view location) {
+  std::optional<Duration> shortest;
+  const auto& round_trips = config.node.peers.simulated_round_trips;
+  for (const auto& [region, bucket] : buckets.buckets_by_region) {
+    if (GetBucketLocation(bucket).value_or("") != location) continue;
+    const auto entry = round_trips.find(region);
+    shortest = std::min(shortest.value_or(Duration::max()),
+                        entry == round_trips.end() ? Duration::zero() : entry->second);
+  }
+  return shortest.value_or(Duration::zero());
+}
+
+Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig& buckets) {
+  std::map<std::string, std::shared_ptr<ObjectStore>> stores_by_location;
+  const auto connection_budget = std::make_shared<ConnectionBudget>(config.store_max_connections);
+  const auto open_store =
+      [&](const S3StoreOptions& bucket) -> Result<std::shared_ptr<ObjectStore>> {
+    ASSIGN_OR_RETURN(const std::string location, GetBucketLocation(bucket));
+    std::shared_ptr<ObjectStore>& store = stores_by_location[location];
+    if (store) return store;
+    ASSIGN_OR_RETURN(store, CreateS3Store(bucket, connection_budget));
+    const Duration round_trip = GetBucketRoundTrip(config, buckets, location);
+    if (round_trip > Duration::zero()) store = CreateDelayedStore(store, round_trip);
+    return store = CreateScheduledStore(store, config.scheduler);
+  };
+  RegionalStores stores;
+  ASSIGN_OR_RETURN(stores.default_store, open_store(buckets.default_bucket));
+  for (const auto& [region, bucket] : buckets.buckets_by_region) {
+    ASSIGN_OR_RETURN(stores.stores_by_region[region], open_store(bucket));
+  }
+  return stores;
+}
+
+// A node serves its own region's databases without the other buckets, so only one that answers
+// wrongly prevents the start. The registry repeats its part when the bucket is needed.
+Status IgnoreCatalogOutage(Status status) {
+  if (status || !(IsRetryable(status.error().code) || status.HasError(ErrorCode::kOutcomeUnknown)))
+    return status;
+  spdlog::warn("catalog_unreachable error={:?}", status.error().message);
+  return {};
+}
+
+Status CheckLocalRegion(const RegionalStores& stores, const NodeOptions& node) {
+  const TimePoint deadline = GetTime() + node.start_timeout;
+  ObjectStore& store = stores.GetStore(node.region);
+  RETURN_IF_ERROR(CheckConditionalWrites(store, deadline));
+  // Without the default bucket, only an earlier node's heartbeat shows that `store` is right.
+  ASSIGN_OR_RETURN(const bool has_heartbeat, HasRegionHeartbeat(stores, node.region, deadline));
+  if (has_heartbeat && &store != stores.default_store.get()) return {};
+  return stores.registry->RegisterRegion(node.region, {deadline});
+}
+
+Status CheckTableEntry(const RegionalStores& stores, const std::string& region,
+                       TimePoint deadline) {
+  RETURN_IF_ERROR(stores.registry->VerifyRegion(region, {deadline}));
+  RETURN_IF_ERROR(stores.registry->VerifyBucket(stores.GetStore(region), {deadline}));
+  // Releases before 0.3.0 used regions without recording them.
+  ASSIGN_OR_RETURN(const bool has_heartbeat, HasRegionHeartbeat(stores, region, deadline));
+  return has_heartbeat ? stores.registry->RegisterRegion(region, {deadline}) : Status();
+}
+
+Status CheckTable(const RegionalStores& stores, TimePoint deadline) {
+  ASSIGN_OR_RETURN(std::vector<std::string> regions, stores.registry->ListRegions({deadline}));
+  for (const auto& [region, store] : stores.stores_by_region) {
+    if (std::ranges::count(regions, region) == 0) regions.push_back(region);
+  }
+  return RunConcurrently(regions.size(), kMaxConcurrentChecks, [&](size_t index) {
+    const Status status = CheckTableEntry(stores, regions[index], deadline);
+    return status.HasError(ErrorCode::kInvalidArgument) ? status : Status();
+  });
+}
+
+}  // namespace
+
+Result<RegionalStores> OpenCheckedStores(const ServeConfig& config, const BucketConfig& buckets) {
+  ASSIGN_OR_RETURN(RegionalStores stores, OpenStores(config, buckets));
+  stores.registry = std::make_shared<RegionRegistry>(stores, config.node.region);
+  const TimePoint deadline = GetTime() + kRemoteCheckTimeout;
+  std::vector<std::function<Status()>> checks = {
+      [&] { return CheckLocalRegion(stores, config.node); },
+      [&] { return IgnoreCatalogOutage(CheckTable(stores, deadline)); }};
+  if (&stores.GetStore(config.node.region) != stores.default_store.get()) {
+    checks.emplace_back([&] {
+      return IgnoreCatalogOutage(CheckConditionalWrites(*stores.default_store, deadline));
+    });
+  }
+  RETURN_IF_ERROR(
+      RunConcurrently(checks.size(), checks.size(), [&](size_t index) { return checks[index](); }));
+  return stores;
+}
+
+}  // namespace wakedb
