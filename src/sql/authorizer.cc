@@ -26,11 +26,6 @@ int SqlAuthorizer::AuthorizeAction(int action, Argument first, Argument second, 
         return DenyAction(fmt::format("pragma_{0}, unlike PRAGMA {0},", *first));
       }
       return AuthorizePragma(first.value_or(""), second, is_temporary);
-    case SQLITE_READ:
-      if (const Token table{first.value_or("")};
-          table == "PRAGMA_INTEGRITY_CHECK" || table == "PRAGMA_QUICK_CHECK")
-        checks_integrity_ = true;
-      return SQLITE_OK;
     case SQLITE_ATTACH:
       // VACUUM attaches an unnamed temporary database.
       if (kind_ == StatementKind::kVacuum && first == "") return SQLITE_OK;
@@ -62,7 +57,6 @@ int SqlAuthorizer::AuthorizePragma(std::string_view name, Argument argument, boo
     intercepted_pragma_ = {rule};
     return SQLITE_IGNORE;
   }
-  if (rule->name == "integrity_check" || rule->name == "quick_check") checks_integrity_ = true;
   if (!argument) return SQLITE_OK;
   switch (rule->policy) {
     case kRead:

@@ -29,7 +29,6 @@ class SqlAuthorizer {
   void StartStatement(StatementKind kind) {
     kind_ = kind;
     intercepted_pragma_.rule = nullptr;
-    checks_integrity_ = false;
     dropped_table_.reset();
   }
 
@@ -45,8 +44,6 @@ class SqlAuthorizer {
   const InterceptedPragma& GetInterceptedPragma() const { return intercepted_pragma_; }
   // Returns and clears the reason for the last denial.
   std::optional<SqlError> TakeDenial() { return std::exchange(denial_, std::nullopt); }
-  // Whether the compiled statement uses integrity_check or quick_check.
-  bool ChecksIntegrity() const { return checks_integrity_; }
   // The table that the compiled statement drops, or null.
   const DroppedTable* GetDroppedTable() const { return dropped_table_.get(); }
   bool HasCreatedTemporaryObject() const { return has_created_temporary_object_; }
@@ -57,7 +54,6 @@ class SqlAuthorizer {
 
   StatementKind kind_ = StatementKind::kEmpty;
   bool is_trusted_ = false;
-  bool checks_integrity_ = false;
   bool has_created_temporary_object_ = false;
   InterceptedPragma intercepted_pragma_;
   std::unique_ptr<DroppedTable> dropped_table_;

@@ -52,6 +52,7 @@ class SqliteConnection final : public Connection {
     }
     RETURN_IF_ERROR(state_->governor.AdmitConnection());
     state_->governor.StartProgram(context);
+    state_->reuse.RecordAccess(context.is_read_only);
     const bool was_in_transaction = IsInTransaction();
     const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
     const Status status = RunSteps(program, context);
@@ -86,7 +87,11 @@ class SqliteConnection final : public Connection {
            state_->authorizer.HasCreatedTemporaryObject() || state_->has_assigned_auto_vacuum;
   }
 
-  bool IsReusable() const override { return !state_ || !state_->pragmas.HasReplacedLike(); }
+  bool IsReusable() const override {
+    if (!state_) return true;
+    return state_->governor.GetFatalStatus() && state_->reuse.IsReusable() &&
+           !state_->pragmas.HasReplacedLike() && state_->guest.has_temporary_database == 0;
+  }
 
   uint64_t GetProgramCount() const override { return program_count_; }
 
@@ -191,6 +196,14 @@ class SqliteConnection final : public Connection {
     auto& [code, message] = status.error();
     if (code == "SQLITE_FULL") {
       message += fmt::format(" (the database size limit is {} bytes)", max_size_bytes_);
+    } else if (code == "SQLITE_BUSY" && state_->file.HasOutdatedSnapshot()) {
+      // SQLite drops the extended code if the transaction's reads have used no table.
+      code = "SQLITE_BUSY_SNAPSHOT";
+    } else if (code == "SQLITE_CORRUPT" && state_->pragmas.HasReplacedLike() &&
+               message.contains("non-deterministic functions prohibited")) {
+      code = "SQLITE_ERROR";
+      message =
+          "an index or generated column uses LIKE, so case_sensitive_like must be OFF: " + message;
     } else if (code == "SQLITE_TOOBIG") {
       const SqlOptions& options = state_->governor.GetOptions();
       message +=

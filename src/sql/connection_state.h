@@ -2,6 +2,7 @@
 
 #include "sql/authorizer.h"
 #include "sql/resource_governor.h"
+#include "sql/reuse_tracker.h"
 #include "sql/runahead/runahead.h"
 #include "sql/snapshot_file.h"
 #include "sql/statement_cache.h"
@@ -23,6 +24,7 @@ struct SqlConnectionState {
   SqlAuthorizer authorizer;
   SessionPragmas pragmas;
   TransactionTracker transaction;
+  ReuseTracker reuse;
   SnapshotFile file;
   SqliteHost host;
   SharedState& guest;
@@ -33,6 +35,8 @@ struct SqlConnectionState {
   bool is_transaction_read_only = false;
   // SQLite keeps the assigned mode for the next VACUUM, and it cannot be read or reset.
   bool has_assigned_auto_vacuum = false;
+  // Whether SQLite has kept part of a finished transaction, and so must not get another snapshot.
+  bool has_retained_file = false;
   // When an oversized instance is replaced.
   TimePoint expiry_time = kNoDeadline;
 

@@ -110,7 +110,14 @@ bool SessionPragmas::UsesDefaultForeignKeys() const {
 
 SqlStatus SessionPragmas::AssignValue(Instance& instance, const PragmaRule& rule,
                                       std::string_view value) {
-  has_replaced_like_ |= rule.name == "case_sensitive_like";
+  if (rule.name == "case_sensitive_like") {
+    has_replaced_like_ = true;
+    // A savepoint makes the virtual tables write their buffered changes.
+    if (instance.GetSharedState().is_in_transaction != 0)
+      RETURN_IF_ERROR(QueryText(instance, "SAVEPOINT wakedb_flush; RELEASE wakedb_flush"));
+    // SQLite rejects an index that uses the replaced function only when it parses the schema.
+    instance.CallGuest(kGuestDiscardSchema);
+  }
   RETURN_IF_ERROR(AssignPragma(instance, rule, value));
   if (rule.name == kForeignKeys && instance.GetSharedState().is_in_transaction != 0) {
     // SQLite ignores it in a transaction, but an attempt to turn it off withdraws an earlier ON.

@@ -55,6 +55,7 @@ class ResourceGovernor {
   // in one long operation.
   void EnforceDeadline(bool is_stalled);
 
+  bool HasLimitError() const { return limit_error_.has_value(); }
   // Returns and clears the description of the limit that was last exceeded.
   std::optional<SqlError> TakeLimitError() { return std::exchange(limit_error_, std::nullopt); }
 

@@ -50,6 +50,7 @@ void SnapshotFile::ReleaseWriteSet() {
 }
 
 Status SnapshotFile::FinishTransaction() {
+  if (write_state_ == WriteState::kCommitted) CheckPageCache();
   Status status = governor_.GetFatalStatus();
   if (status && write_state_ == WriteState::kCommitted) {
     page_cache_lsn_ = schema_lsn_ = GetLsn() + 1;
@@ -73,7 +74,8 @@ int SnapshotFile::AcquireLock(int level) {
     if (const Status status = AcquireWriteSet(); !status) {
       return governor_.RecordFatalError(status.error());
     }
-    if (write_set_->GetBase()->GetCommit().lsn != GetLsn()) {
+    has_outdated_snapshot_ = write_set_->GetBase()->GetCommit().lsn != GetLsn();
+    if (has_outdated_snapshot_) {
       ReleaseWriteSet();
       return SQLITE_BUSY_SNAPSHOT;
     }
@@ -102,6 +104,15 @@ std::optional<SnapshotDifference> SnapshotFile::FindStalePages(std::optional<Lsn
   page_cache_expiry_time_ =
       now + (page_cache_expiry_time_ == TimePoint() ? kInitialPageCacheAge : kMaxPageCacheAge);
   return std::nullopt;
+}
+
+bool SnapshotFile::CheckPageCache() {
+  const Lsn base_lsn = write_set_ ? write_set_->GetBase()->GetCommit().lsn : GetLsn();
+  if (page_cache_lsn_ == base_lsn && GetLsn() == base_lsn) return true;
+  governor_.RecordFatalError(
+      {ErrorCode::kInternal,
+       fmt::format("SQLite's cached pages do not belong to the snapshot at LSN {}", base_lsn)});
+  return false;
 }
 
 // SQLite starts each transaction with this read, and clears its page cache if the bytes differ from
@@ -166,7 +177,7 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   }
   const uint32_t page_size = snapshot_->GetPageSize();
   if (offset % page_size + buffer.size() > page_size) return SQLITE_CORRUPT;
-  if (context_->miss) return SQLITE_IOERR_READ;
+  if (context_->miss || !CheckPageCache()) return SQLITE_IOERR_READ;
   const Duration initial_wait_time = context_->read_context.wait_time;
   const Result<PageRef> page = LoadPage(offset / page_size + 1);
   if (context_->read_context.wait_time != initial_wait_time || context_->miss) {

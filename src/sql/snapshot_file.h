@@ -39,9 +39,14 @@ class SnapshotFile final : public VfsFile {
   // Hands the write set to the host if SQLite committed changes, and drops the pins.
   Status FinishTransaction();
 
-  // Whether SQLite may hold the schema of another snapshot than the pinned one.
-  bool NeedsSchemaCheck() const { return schema_lsn_ != GetLsn(); }
+  bool HasChanges() const { return write_state_ != WriteState::kUnchanged; }
+  // Whether the last attempt to upgrade a read transaction found a later commit.
+  bool HasOutdatedSnapshot() const { return has_outdated_snapshot_; }
+
+  // Whether SQLite may hold the schema or virtual tables of another state than the pinned one.
+  bool NeedsSchemaCheck() const { return schema_lsn_ != GetLsn() || guest_->is_schema_loaded == 0; }
   void MarkSchemaChecked() { schema_lsn_ = GetLsn(); }
+  void RequireSchemaCheck() { schema_lsn_ = std::nullopt; }
 
   int ReadAt(uint64_t offset, std::span<char> buffer) override;
   int WriteAt(uint64_t offset, std::string_view bytes) override;
@@ -57,6 +62,9 @@ class SnapshotFile final : public VfsFile {
   void ReleaseWriteSet();
   // Returns nothing if SQLite must drop all its cached pages.
   std::optional<SnapshotDifference> FindStalePages(std::optional<Lsn> cached_lsn);
+  // Records a fatal error unless SQLite's cached pages belong to the pinned snapshot, and that is
+  // the base of the write set.
+  bool CheckPageCache();
   void ReadFileVersion(std::span<char> buffer);
   // Every page that SQLite reads comes through here: the only call that waits for the store.
   Result<PageRef> LoadPage(PageNumber page_number);
@@ -68,6 +76,7 @@ class SnapshotFile final : public VfsFile {
   ExecutionContext* context_ = nullptr;
   Runahead* runahead_ = nullptr;
   bool is_writable_ = false;
+  bool has_outdated_snapshot_ = false;
   LookupProfile* stoppable_statement_ = nullptr;
   SnapshotRef snapshot_;
   std::shared_ptr<WriteSet> write_set_;

@@ -8,8 +8,27 @@ namespace {
 
 using enum StatementKind;
 
-StatementKind ClassifyDataKeyword(Token token) {
-  if (token == "SELECT" || token == "VALUES") return kQuery;
+// Whether the rest of the statement uses FTS3's optimize() or pragma_optimize, which write.
+bool CallsOptimize(std::string_view sql) {
+  // Most queries need no tokenizing. The first test ends at the next statement of a script.
+  if (!sql.contains(';') && !sql.contains('z') && !sql.contains('Z')) return false;
+  Tokenizer tokenizer(sql);
+  bool expects_table = false;
+  bool is_function_name = false;
+  for (Token token = tokenizer.ReadToken(); !token.EndsStatement(); token = tokenizer.ReadToken()) {
+    const Token name{token.GetUnquotedText()};
+    if ((is_function_name && token == "(") || (expects_table && name == "PRAGMA_OPTIMIZE"))
+      return true;
+    is_function_name = !expects_table && name == "OPTIMIZE";
+    expects_table = token == "FROM" || token == "JOIN";
+  }
+  return false;
+}
+
+// `remaining_sql` follows `token`.
+StatementKind ClassifyDataKeyword(Token token, std::string_view remaining_sql) {
+  if (token == "SELECT" || token == "VALUES")
+    return CallsOptimize(remaining_sql) ? kOtherWrite : kQuery;
   if (token == "INSERT" || token == "REPLACE") return kInsert;
   if (token == "UPDATE" || token == "DELETE") return kUpdateOrDelete;
   return kUnknown;
@@ -21,7 +40,9 @@ StatementKind ClassifyWith(Tokenizer& tokenizer) {
   Token previous;
   for (Token token = tokenizer.ReadToken(); !token.EndsStatement(); token = tokenizer.ReadToken()) {
     if (depth == 0 && previous == ")") {
-      if (const StatementKind kind = ClassifyDataKeyword(token); kind != kUnknown) return kind;
+      if (const StatementKind kind = ClassifyDataKeyword(token, tokenizer.GetRemaining());
+          kind != kUnknown)
+        return kind;
     }
     if (token == "(") ++depth;
     if (token == ")") --depth;
@@ -75,7 +96,9 @@ StatementKind ClassifyStatement(std::string_view sql) {
   Tokenizer tokenizer(sql);
   const Token token = tokenizer.ReadFirstToken();
   if (token.EndsStatement()) return kEmpty;
-  if (const StatementKind kind = ClassifyDataKeyword(token); kind != kUnknown) return kind;
+  if (const StatementKind kind = ClassifyDataKeyword(token, tokenizer.GetRemaining());
+      kind != kUnknown)
+    return kind;
   if (token == "WITH") return ClassifyWith(tokenizer);
   if (token == "BEGIN") return ClassifyBegin(tokenizer);
   if (token == "COMMIT" || token == "END" || token == "ROLLBACK") {

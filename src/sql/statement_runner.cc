@@ -17,19 +17,6 @@ bool IsCacheable(StatementKind kind) {
          kind == StatementKind::kEndTransaction;
 }
 
-// FTS5 validates its cached index structure when a cursor opens, but not in an integrity check,
-// which then reports corruption after a commit by another connection (seen in SQLite 3.53).
-SqlStatus RefreshFullTextIndexes(Instance& instance) {
-  constexpr const char* kSql = R"sql(
-      SELECT group_concat(printf('SELECT 1 FROM main."%w" LIMIT 1', name), ';')
-      FROM main.sqlite_master WHERE type = 'table' AND rootpage = 0 AND instr(lower(sql), 'fts5')
-  )sql";
-  ASSIGN_OR_RETURN(const std::optional<std::string> queries, QueryText(instance, kSql));
-  // The integrity check itself reports a table that cannot be read.
-  if (queries) std::ignore = QueryText(instance, *queries);
-  return {};
-}
-
 }  // namespace
 
 StatementRunner::StatementRunner(SqlConnectionState& connection, const Program& program,
@@ -74,16 +61,22 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   remaining_.step_index = step_index_;
   remaining_.sql_offset = sql_offset_;
   remaining_.is_in_transaction = was_in_transaction;
-  const std::string_view sql = GetStep().kind == Step::Kind::kDescribe ? "" : GetRemainingSql();
+  const bool was_pinned = file_.IsPinned();
+  const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
+  const std::string_view sql = is_describe ? "" : GetRemainingSql();
   SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
                          ? RunAfterAbort(kind, summary)
                          : PrepareAndRun(kind, summary);
   connection_.statements.TrimTo(kMaxStatementCacheBytes);
+  RecordOutcome(is_describe ? StatementKind::kExplain : kind, sql, status);
   if (!connection_.IsInTransaction()) {
     if (was_in_transaction) transaction.RecordTransactionEnd(sql, status);
     connection_.is_transaction_read_only = false;
     // A failed statement can commit too: INSERT OR FAIL keeps its earlier rows.
-    RETURN_IF_ERROR(CheckFatalError(file_.FinishTransaction()));
+    RETURN_IF_ERROR(CheckFatalError(ReleaseSnapshot()));
+  } else if (is_describe) {
+    // As in SQLite, compiling a statement does not start the transaction's reads.
+    if (!was_pinned) RETURN_IF_ERROR(CheckFatalError(ReleaseSnapshot()));
   } else if (status && kind == StatementKind::kBeginReadOnly) {
     connection_.is_transaction_read_only = true;
   }
@@ -144,6 +137,7 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
   }
   if (NeedsSnapshot(kind) && !file_.IsPinned()) RETURN_IF_ERROR(CheckFatalError(PinSnapshot(kind)));
   file_.SetWritable(IsWrite(kind));
+  connection_.guest.rejects_writes = NeedsSnapshot(kind) && IsReadOnly();
   governor_.SetDatabaseSize(file_.GetSizeBytes());
   connection_.authorizer.StartStatement(kind);
 
@@ -155,10 +149,13 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
 }
 
 Status StatementRunner::PinSnapshot(StatementKind kind) {
+  if (connection_.has_retained_file)
+    return MakeError(ErrorCode::kInternal, "SQLite has not released its previous snapshot");
   if (IsWrite(kind)) return file_.PinForWrite();
   bool may_write = connection_.IsInTransaction() && !IsReadOnly();
   if (may_write) {
-    if (lookahead_.FindsWrite(step_index_, sql_offset_)) return file_.PinForWrite();
+    if (GetStep().kind != Step::Kind::kDescribe && lookahead_.FindsWrite(step_index_, sql_offset_))
+      return file_.PinForWrite();
     if (!is_stateless_read_) is_stateless_read_ = IsStatelessRead(program_);
     may_write = !*is_stateless_read_;
   }
@@ -166,19 +163,33 @@ Status StatementRunner::PinSnapshot(StatementKind kind) {
   return {};
 }
 
-// SQLite compiles against its cached schema and validates it only when a statement runs. Running
-// this one first keeps compile errors, descriptions and PRAGMA results from being stale.
+// SQLite compiles against its cached schema and validates it only when a statement uses a table.
 SqlStatus StatementRunner::CheckSchema() {
-  constexpr const char* kSql = "SELECT 1 FROM main.sqlite_master WHERE 0";
-  PreparedStatement* prepared = connection_.statements.FindStatement(kSql);
-  if (prepared == nullptr) {
-    ASSIGN_OR_RETURN(CompiledStatement compiled, CompileStatement(instance_, kSql));
-    prepared = connection_.statements.AddStatement(kSql, {std::move(compiled)});
-  }
-  prepared->compiled.CallGuest(kGuestStep);
-  if (prepared->compiled.CallGuest(kGuestReset) != SQLITE_OK) return GetLastSqlError(instance_);
+  if (instance_.CallGuest(kGuestRefreshSchema) != SQLITE_OK) return GetLastSqlError(instance_);
   file_.MarkSchemaChecked();
   return {};
+}
+
+void StatementRunner::RecordOutcome(StatementKind kind, std::string_view sql,
+                                    const SqlStatus& status) {
+  ReuseTracker& reuse = connection_.reuse;
+  context_.miss ? reuse.RecordMiss() : reuse.RecordStatement(kind, sql, status);
+  if (governor_.HasLimitError()) reuse.RecordAbnormalError();
+  // The parsed schema can include the change that the file no longer has.
+  if (!status && kind == StatementKind::kOtherWrite) file_.RequireSchemaCheck();
+}
+
+Status StatementRunner::ReleaseSnapshot() {
+  using enum ReuseTracker::Cleanup;
+  if (file_.IsPinned() && instance_.CallGuest(kGuestReleaseFile) == 0) {
+    connection_.has_retained_file = true;
+    connection_.reuse.RecordAbnormalError();
+  }
+  const ReuseTracker::Cleanup cleanup = connection_.reuse.FinishTransaction(file_.HasChanges());
+  if (cleanup == kSchema) instance_.CallGuest(kGuestDiscardSchema);
+  const Status status = file_.FinishTransaction();
+  if (cleanup != kNone) file_.RequireSchemaCheck();
+  return status;
 }
 
 SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKind kind,
@@ -210,12 +221,7 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
     const std::string sql = fmt::format("SELECT {} AS data_version", file_.GetLsn());
     ASSIGN_OR_RETURN(owner.compiled, CompileStatement(instance_, sql));
   }
-  if (connection_.authorizer.ChecksIntegrity()) {
-    RETURN_IF_ERROR(RefreshFullTextIndexes(instance_));
-  } else if (is_cacheable) {
-    return connection_.statements.AddStatement(step.sql, std::move(owner));
-  }
-  return &owner;
+  return is_cacheable ? connection_.statements.AddStatement(step.sql, std::move(owner)) : &owner;
 }
 
 SqlStatus StatementRunner::SkipCurrentStatement() {

@@ -34,6 +34,9 @@ class StatementRunner {
   SqlStatus EnterStatement(StatementKind kind);
   Status PinSnapshot(StatementKind kind);
   SqlStatus CheckSchema();
+  void RecordOutcome(StatementKind kind, std::string_view sql, const SqlStatus& status);
+  // Commits the write set, if SQLite has committed changes to it.
+  Status ReleaseSnapshot();
 
   // Advances past the statement, which is owned by the cache or else by `owner`.
   SqlResult<PreparedStatement*> PrepareNextStatement(StatementKind kind, PreparedStatement& owner);

@@ -24,6 +24,9 @@ enum GuestCall : uint32_t {
   kGuestGetColumnName,       // (statement, index) -> address of text
   kGuestGetColumnType,       // (statement, index) -> address of text
   kGuestGetParameterName,    // (statement, number) -> address of text
+  kGuestRefreshSchema,       // () -> code; also disconnects the virtual tables
+  kGuestDiscardSchema,       // (); no virtual table may have buffered changes
+  kGuestReleaseFile,         // () -> whether SQLite holds nothing of a transaction any more
   kGuestSpeculateStatement,  // (statement); only in speculation
   kGuestSpeculateCommit,     // (); only in speculation
   kGuestEnableFaults,        // (); defines the SQL functions of fault_functions.c
@@ -116,8 +119,14 @@ struct SharedState {
   // The size of the main file while the host has pinned a snapshot without a write set, or 0.
   uint64_t snapshot_bytes;
 
+  // Whether a function that writes, such as optimize(), fails also for a temporary table and in a
+  // write transaction. The host sets it before a statement.
+  uint32_t rejects_writes;
+
   // As of the last call.
   uint32_t is_in_transaction;
+  uint32_t is_schema_loaded;
+  uint32_t has_temporary_database;
   // As of the last read of the main file: the page size less the reserved bytes.
   uint32_t usable_page_bytes;
   // As of that read: whether SQLite was loading the schema or compiling a statement.

@@ -143,6 +143,13 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
       return (uintptr_t)sqlite3_column_decltype(statement, value);
     case kGuestGetParameterName:
       return (uintptr_t)sqlite3_bind_parameter_name(statement, value);
+    case kGuestRefreshSchema:
+      return RefreshSchema();
+    case kGuestDiscardSchema:
+      DiscardSchema();
+      return 0;
+    case kGuestReleaseFile:
+      return ReleaseFile();
     case kGuestSpeculateStatement:
       SpeculateStatement(statement);
       return 0;
@@ -163,6 +170,6 @@ __attribute__((export_name("DispatchCall"))) uint32_t DispatchCall(enum GuestCal
                                                                    uint32_t first, uint32_t second,
                                                                    uint32_t third) {
   const uint32_t result = ExecuteCall(call, first, second, third);
-  shared_state.is_in_transaction = !database->autoCommit;
+  PublishConnectionState();
   return ApplyCallFault(call, result);
 }

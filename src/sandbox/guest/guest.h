@@ -44,6 +44,13 @@ void DefineFaultFunctions(void);
 // Returns `result` unless a fault function has replaced it.
 uint32_t ApplyCallFault(enum GuestCall call, uint32_t result);
 
+// Call it before a statement starts, and after one is compiled.
+void ExpireOutdatedStatements(void);
+int RefreshSchema(void);
+void DiscardSchema(void);
+bool ReleaseFile(void);
+void PublishConnectionState(void);
+
 int PrepareStatement(const char* sql);
 int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count);
 int StepStatement(sqlite3_stmt* statement, bool describes_row);

@@ -39,3 +39,23 @@ s/rc = balance_nonroot\(pParent, iIdx,/if (LoadSiblings(pParent, iIdx, pCur->hin
 
 # An integrity check would end after 100 missing pages.
 /^static void checkAppendMsg\($/,/^}/ s/^  checkProgress\(pCheck\);/& if (IgnoreIntegrityError()) return;/
+
+# A statement that is compiled again can depend on more of its arguments than before.
+s/^  pB->expmask = pA->expmask;/  pB->expmask |= pA->expmask;/
+
+# The statements that load the schema or connect a virtual table must not end defer_foreign_keys.
+s/^          (db->flags &= ~\(u64\)SQLITE_DeferFKs;)/if (!db->pParse \&\& !db->init.busy) \1/
+
+# Other connections load the statistics only with the schema, so ANALYZE changes its cookie.
+s/^    sqlite3VdbeAddOp1\(v, OP_LoadAnalysis, iDb\);/sqlite3ChangeCookie(pParse, iDb); &/
+
+# After case_sensitive_like = OFF, an index may use LIKE again.
+/^SQLITE_PRIVATE void sqlite3RegisterLikeFunctions\(.*\{$/,/^}/ s/^    pDef->funcFlags \|= flags;/& if (!caseSensitive) pDef->funcFlags |= SQLITE_FUNC_CONSTANT;/
+
+# PRAGMA optimize and module_list would depend on the connection's earlier statements.
+s/^        \}else if\( opMask & 0x10000 \)\{/} else if (true \/* every table *\/) {/
+s/^      sqlite3VdbeMultiLoad\(v, 1, "s", pMod->zName\);/if (sqlite3_strnicmp(pMod->zName, "pragma_", 7) \&\& sqlite3_strnicmp(pMod->zName, "json", 4)) &/
+
+# Unlike PRAGMA query_only, this expires no statement.
+/^  if\( pOp->p2 && \(db->flags & \(SQLITE_QueryOnly/ i\
+  if (pOp->p2 && shared_state.rejects_writes) { rc = SQLITE_READONLY; goto abort_due_to_error; }

@@ -22,6 +22,8 @@ int PrepareStatement(const char* sql) {
   shared_state.statement = (uintptr_t)statement;
   shared_state.consumed_sql_bytes = tail - sql;
   if (statement == NULL) return code;
+  ExpireOutdatedStatements();
+  ((Vdbe*)statement)->expired = 0;
   shared_state.statement_bytes = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_MEMUSED, 0);
   shared_state.parameter_count = sqlite3_bind_parameter_count(statement);
   shared_state.is_explain = sqlite3_stmt_isexplain(statement);
@@ -144,6 +146,7 @@ int StepStatement(sqlite3_stmt* statement, bool describes_row) {
     database->nChange = shared_state.change_count;
     database->nTotalChange = shared_state.total_change_count;
   }
+  if (machine->eVdbeState != VDBE_RUN_STATE) ExpireOutdatedStatements();
   running_statement = machine;
   const int code = sqlite3_step(statement);
   shared_state.compilation_count = machine->aCounter[SQLITE_STMTSTATUS_REPREPARE];
@@ -158,6 +161,8 @@ int ResetStatement(sqlite3_stmt* statement) {
     // Resetting a statement between its RETURNING rows would commit it.
     sqlite3_interrupt(database);
     sqlite3_step(statement);
+    // SQLite would keep the flag while a virtual table has an open blob handle.
+    AtomicStore(&database->u1.isInterrupted, 0);
   }
   const int code = sqlite3_reset(statement);
   // The host binds every parameter each time, so only references to its buffer and large copies are

@@ -1,0 +1,83 @@
+// What one statement or session leaves in a connection for the next.
+
+#include "tests/sql/test_database.h"
+
+namespace wakedb {
+namespace {
+
+SQL_TEST(SessionStateTest, DescribeDoesNotAffectTheTransaction) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript("CREATE TABLE t(a); BEGIN");
+  session.RunStep({Step::Kind::kDescribe, "SELECT * FROM t"});
+  session.RunStep({Step::Kind::kDescribe, "BEGIN READONLY"});
+  TestSession(database).RunScript("INSERT INTO t VALUES (1)");
+  session.RunScript("INSERT INTO t VALUES (2); COMMIT");
+  EXPECT_EQ(session.QueryValue("SELECT group_concat(a) FROM t"), Value("1,2"));
+}
+
+SQL_TEST(SessionStateTest, CachedDeleteRestrictsAfterDeferredTransaction) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"sql(
+      CREATE TABLE parent(id INTEGER PRIMARY KEY);
+      CREATE TABLE child(id REFERENCES parent ON DELETE RESTRICT DEFERRABLE INITIALLY DEFERRED);
+      BEGIN; PRAGMA defer_foreign_keys = ON)sql");
+  session.QueryValue("DELETE FROM parent");
+  session.RunScript("INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1); COMMIT; BEGIN");
+  EXPECT_STEP_ERROR(session.RunSql("DELETE FROM parent"), "SQLITE_CONSTRAINT");
+}
+
+SQL_TEST(SessionStateTest, ReadOnlyAccessCannotWriteInAWriteTransaction) {
+  TestDatabase database;
+  TestSession(database).RunScript(
+      "CREATE VIRTUAL TABLE t USING fts4; INSERT INTO t VALUES ('a'); INSERT INTO t VALUES ('b')");
+  TestSession session(database);
+  session.RunScript("BEGIN IMMEDIATE");
+  session.is_read_only = true;
+  const std::string sql = "WITH c AS (SELECT optimize(t) FROM t LIMIT 1) SELECT * FROM c";
+  EXPECT_STEP_ERROR(session.RunSql(sql), "SQLITE_READONLY");
+  session.RunScript("COMMIT");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t_segdir"), Value(2));
+  EXPECT_FALSE(session.connection->IsReusable());
+}
+
+// Each limit stops SQLite at another point: in the schema load, the statement or FTS5's commit.
+SQL_TEST(SessionStateTest, ConnectionIsNotReusedAfterExceedingItsMemory) {
+  TestDatabase database;
+  TestSession observer(database);
+  observer.RunScript("CREATE VIRTUAL TABLE t USING fts5(a)");
+  for (int index = 0; index < 20; ++index)
+    observer.RunScript(fmt::format("CREATE VIEW v{} AS SELECT '{:20000}'", index, ""));
+  int64_t success_count = 0;
+  int64_t failure_count = 0;
+  for (size_t limit_bytes = 512 * kKiB; limit_bytes < 4 * kMiB; limit_bytes += 64 * kKiB) {
+    TestSession session(database, {.max_connection_memory_bytes = limit_bytes});
+    const StepResult result = session.RunSql(
+        "WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 3000) "
+        "INSERT INTO t SELECT 'common ' || group_concat('word' || n, ' ') FROM s");
+    ++(result.error_code.empty() ? success_count : failure_count);
+    if (!result.error_code.empty()) {
+      EXPECT_STEP_ERROR(result, "SQLITE_NOMEM");
+      EXPECT_FALSE(session.connection->IsReusable());
+    }
+    EXPECT_EQ(observer.QueryValue("SELECT count(*) FROM t('common')"), Value(success_count));
+  }
+  EXPECT_GT(success_count, 0);
+  EXPECT_GT(failure_count, 5);
+  EXPECT_EQ(observer.QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+SQL_TEST(SessionStateTest, ConnectionIsReusedOnlyAfterOrdinaryErrors) {
+  TestDatabase database;
+  TestSession session(database, {.read_statement_timeout = 10ms});
+  EXPECT_STEP_ERROR(session.RunSql("SELECT * FROM absent"), "SQLITE_ERROR");
+  EXPECT_TRUE(session.connection->IsReusable());
+  EXPECT_STEP_ERROR(
+      session.RunSql("WITH s(n) AS (VALUES (1) UNION ALL SELECT n FROM s) SELECT count(*) FROM s"),
+      "SQLITE_INTERRUPT");
+  EXPECT_FALSE(session.connection->IsReusable());
+}
+
+}  // namespace
+}  // namespace wakedb
