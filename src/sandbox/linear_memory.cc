@@ -50,8 +50,10 @@ MemoryPool& GetPool() {
   return *pool;
 }
 
+// A defective guest can make all of it resident, but only `used_bytes` is charged.
 size_t GetAccessibleBytes(size_t used_bytes) {
-  return std::max(kMinAccessibleBytes, std::bit_ceil(used_bytes));
+  const size_t step_bytes = std::max<size_t>(1 * kMiB, std::bit_floor(used_bytes) / 16);
+  return std::max(kMinAccessibleBytes, (used_bytes + step_bytes - 1) / step_bytes * step_bytes);
 }
 
 void AllowAccess(char* data, size_t start, size_t end) {

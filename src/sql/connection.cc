@@ -16,6 +16,7 @@ constexpr Duration kMaxOversizeDuration = 2s;
 constexpr size_t kTypicalStepResultBytes = 384;
 // A message can quote a value, and errors are exempt from the result size limit.
 constexpr size_t kMaxErrorMessageBytes = 1 * kKiB;
+constexpr size_t kMaxErrorMessageBytesPastLimit = 96;
 
 prometheus::Gauge& GetConnectionGauge() {
   static prometheus::Gauge& gauge =
@@ -156,6 +157,8 @@ class SqliteConnection final : public Connection {
                                          IsAutocommitForCondition(program.steps[index])));
       if (!is_enabled) continue;
       if (index > 0) state_->governor.YieldIfDue();
+      // Covers the errors and columns of the earlier steps.
+      if (!state_->governor.ReserveMemory()) return state_->governor.GetFatalStatus();
       writer.VisitStepBegin(index);
       const size_t initial_result_size = context.results.size();
       StepSummary summary;
@@ -180,7 +183,10 @@ class SqliteConnection final : public Connection {
       } else {
         const auto& [code, message] = status.error();
         if (code == kResponseTooLargeCode) context.results.resize(initial_result_size);
-        writer.VisitStepError(code, std::string_view(message).substr(0, kMaxErrorMessageBytes));
+        const size_t max_bytes = context.results.size() > options_.max_result_bytes
+                                     ? kMaxErrorMessageBytesPastLimit
+                                     : kMaxErrorMessageBytes;
+        writer.VisitStepError(code, std::string_view(message).substr(0, max_bytes));
       }
     }
     return {};
@@ -196,9 +202,6 @@ class SqliteConnection final : public Connection {
     auto& [code, message] = status.error();
     if (code == "SQLITE_FULL") {
       message += fmt::format(" (the database size limit is {} bytes)", max_size_bytes_);
-    } else if (code == "SQLITE_BUSY" && state_->file.HasOutdatedSnapshot()) {
-      // SQLite drops the extended code if the transaction's reads have used no table.
-      code = "SQLITE_BUSY_SNAPSHOT";
     } else if (code == "SQLITE_CORRUPT" && state_->pragmas.HasReplacedLike() &&
                message.contains("non-deterministic functions prohibited")) {
       code = "SQLITE_ERROR";

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/authorizer.h"
+#include "sql/read_log.h"
 #include "sql/resource_governor.h"
 #include "sql/reuse_tracker.h"
 #include "sql/runahead/runahead.h"
@@ -25,6 +26,7 @@ struct SqlConnectionState {
   SessionPragmas pragmas;
   TransactionTracker transaction;
   ReuseTracker reuse;
+  ReadLog read_log;
   SnapshotFile file;
   SqliteHost host;
   SharedState& guest;

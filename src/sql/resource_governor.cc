@@ -32,19 +32,24 @@ Status ResourceGovernor::AdmitConnection() {
 void ResourceGovernor::StartProgram(ExecutionContext& context) {
   context_ = &context;
   initial_heap_bytes_ = heap_bytes_;
+  initial_charged_bytes_ = memory_charge_.GetAmount();
   buffered_bytes_ = 0;
   has_yielded_ = false;
 }
 
 void ResourceGovernor::FinishProgram(bool is_in_transaction) {
   uncommitted_bytes_ = is_in_transaction ? uncommitted_bytes_ + buffered_bytes_ : 0;
+  buffered_bytes_ = 0;
   context_ = nullptr;
   reservation_.ReleaseAll();
   // Rounding up keeps most programs away from the ledger's lock.
   constexpr size_t kUnitBytes = MemoryReservation::kExemptBytes;
-  const size_t held_bytes =
-      heap_bytes_ + scratch_buffer_bytes_ + std::min(uncommitted_bytes_, kMaxBufferedBytes);
-  memory_charge_.SetAmount((held_bytes / kUnitBytes + 1) * kUnitBytes);
+  memory_charge_.SetAmount((GetHeldBytes() / kUnitBytes + 1) * kUnitBytes);
+}
+
+size_t ResourceGovernor::GetHeldBytes() const {
+  return heap_bytes_ + scratch_buffer_bytes_ +
+         std::min(uncommitted_bytes_ + buffered_bytes_, kMaxBufferedBytes);
 }
 
 bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {
@@ -52,7 +57,10 @@ bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {
   const size_t size_bytes = heap_bytes_ - std::min(heap_bytes_, initial_heap_bytes_) +
                             buffered_bytes_ + scratch_buffer_bytes_ +
                             kResultCopyCount * (context_->results.size() + added_result_bytes);
-  const Status status = reservation_.GrowTo(size_bytes);
+  Status status = reservation_.GrowTo(size_bytes);
+  // The connection keeps the bytes that a reservation exempts, so they add up over its programs.
+  if (status && GetHeldBytes() > initial_charged_bytes_)
+    status = memory_charge_.GrowTo(initial_charged_bytes_ + MemoryReservation::kExemptBytes);
   if (!status) RecordFatalError(status.error());
   return status.has_value();
 }

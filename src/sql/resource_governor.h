@@ -64,6 +64,8 @@ class ResourceGovernor {
   const Status& GetFatalStatus() const { return fatal_status_; }
 
  private:
+  size_t GetHeldBytes() const;
+
   const SqlOptions options_;
   size_t heap_bytes_ = 0;
   // Null outside a program.
@@ -73,6 +75,7 @@ class ResourceGovernor {
   ResourceCharge memory_charge_{Resource::kMemory};
   MemoryReservation reservation_;
   size_t initial_heap_bytes_ = 0;
+  size_t initial_charged_bytes_ = 0;
   size_t buffered_bytes_ = 0;
   // What earlier programs of the open transaction have buffered.
   size_t uncommitted_bytes_ = 0;

@@ -38,10 +38,29 @@ Status SnapshotFile::PinForWrite() {
 }
 
 Status SnapshotFile::AcquireWriteSet() {
-  ASSIGN_OR_RETURN(write_set_, context_->host.BeginWrite());
+  ASSIGN_OR_RETURN(std::shared_ptr<WriteSet> write_set, context_->host.BeginWrite());
+  AttachWriteSet(std::move(write_set));
+  return {};
+}
+
+void SnapshotFile::AttachWriteSet(std::shared_ptr<WriteSet> write_set) {
+  write_set_ = std::move(write_set);
   guest_->is_writing = true;
   guest_->snapshot_bytes = 0;
-  return {};
+}
+
+bool SnapshotFile::TryMoveToHead(std::shared_ptr<WriteSet> write_set,
+                                 absl::FunctionRef<bool()> verify) {
+  SnapshotRef previous = std::exchange(snapshot_, write_set->GetBase());
+  AttachWriteSet(std::move(write_set));
+  if (verify()) {
+    // The host's commit token must cover the head from now on.
+    context_->host.BeginRead(/*may_write=*/true);
+    return true;
+  }
+  ReleaseWriteSet();
+  snapshot_ = std::move(previous);
+  return false;
 }
 
 void SnapshotFile::ReleaseWriteSet() {
@@ -70,12 +89,13 @@ int SnapshotFile::AcquireLock(int level) {
   if (level == SQLITE_LOCK_SHARED) return SQLITE_OK;
   // SQLite takes RESERVED before EXCLUSIVE, and COMMIT takes only the latter.
   if ((level == SQLITE_LOCK_RESERVED || !write_set_) && !is_writable_) return SQLITE_READONLY;
+  if (head_write_set_) return SQLITE_BUSY_SNAPSHOT;
   if (!write_set_) {
     if (const Status status = AcquireWriteSet(); !status) {
       return governor_.RecordFatalError(status.error());
     }
-    has_outdated_snapshot_ = write_set_->GetBase()->GetCommit().lsn != GetLsn();
-    if (has_outdated_snapshot_) {
+    if (write_set_->GetBase()->GetCommit().lsn != GetLsn()) {
+      head_write_set_ = write_set_;
       ReleaseWriteSet();
       return SQLITE_BUSY_SNAPSHOT;
     }

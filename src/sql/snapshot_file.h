@@ -40,8 +40,14 @@ class SnapshotFile final : public VfsFile {
   Status FinishTransaction();
 
   bool HasChanges() const { return write_state_ != WriteState::kUnchanged; }
-  // Whether the last attempt to upgrade a read transaction found a later commit.
-  bool HasOutdatedSnapshot() const { return has_outdated_snapshot_; }
+  bool IsPinnedForRead() const { return IsPinned() && !write_set_; }
+
+  // After a statement has failed to upgrade an outdated snapshot, returns the write set that still
+  // holds the write lock. Call it after every statement.
+  std::shared_ptr<WriteSet> TakeHeadWriteSet() { return std::move(head_write_set_); }
+  // Replaces the pinned snapshot by the base of `write_set`, and reverts that unless `verify`
+  // returns true. SQLite must hold no lock before and after `verify`.
+  bool TryMoveToHead(std::shared_ptr<WriteSet> write_set, absl::FunctionRef<bool()> verify);
 
   // Whether SQLite may hold the schema or virtual tables of another state than the pinned one.
   bool NeedsSchemaCheck() const { return schema_lsn_ != GetLsn() || guest_->is_schema_loaded == 0; }
@@ -59,6 +65,7 @@ class SnapshotFile final : public VfsFile {
   enum class WriteState : uint8_t { kUnchanged, kUncommitted, kCommitted };
 
   Status AcquireWriteSet();
+  void AttachWriteSet(std::shared_ptr<WriteSet> write_set);
   void ReleaseWriteSet();
   // Returns nothing if SQLite must drop all its cached pages.
   std::optional<SnapshotDifference> FindStalePages(std::optional<Lsn> cached_lsn);
@@ -76,10 +83,10 @@ class SnapshotFile final : public VfsFile {
   ExecutionContext* context_ = nullptr;
   Runahead* runahead_ = nullptr;
   bool is_writable_ = false;
-  bool has_outdated_snapshot_ = false;
   LookupProfile* stoppable_statement_ = nullptr;
   SnapshotRef snapshot_;
   std::shared_ptr<WriteSet> write_set_;
+  std::shared_ptr<WriteSet> head_write_set_;
   WriteState write_state_ = WriteState::kUnchanged;
 
   // The states that SQLite's page cache and parsed schema belong to.

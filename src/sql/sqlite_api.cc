@@ -1,5 +1,6 @@
 #include "sql/sqlite_api.h"
 
+#include "runtime/memory_budget.h"
 #include "sql/statement_values.h"
 
 namespace wakedb {
@@ -38,7 +39,8 @@ std::string_view GetResultCodeName(int extended_code) {
 namespace {
 
 constexpr uint32_t kMaxParameterCount = 32766;
-// These queries read the schema or one value.
+// A message can quote a value of any size.
+constexpr size_t kMaxMessageBytes = 4 * kKiB;
 constexpr size_t kMaxQueryResultBytes = 64 * kMiB;
 
 std::optional<std::string> FormatValue(const ValueView& value) {
@@ -49,13 +51,20 @@ std::optional<std::string> FormatValue(const ValueView& value) {
   return std::nullopt;
 }
 
+}  // namespace
+
 SqlStatus VisitRows(const CompiledStatement& statement, RowVisitor visit_row) {
   size_t total_bytes = 0;
+  MemoryReservation reservation;
   const auto check_size = [&](size_t size_bytes) -> SqlStatus {
     total_bytes += sizeof(TextRow) + size_bytes;
-    if (total_bytes <= kMaxQueryResultBytes) return {};
-    return MakeSqlError("SQLITE_NOMEM", "schema query exceeds the limit of {} bytes",
-                        kMaxQueryResultBytes);
+    if (total_bytes > kMaxQueryResultBytes) {
+      return MakeSqlError("SQLITE_NOMEM", "schema query exceeds the limit of {} bytes",
+                          kMaxQueryResultBytes);
+    }
+    if (const Status status = reservation.GrowTo(total_bytes); !status)
+      return MakeSqlError("SQLITE_NOMEM", "{}", status.error().message);
+    return {};
   };
   while (true) {
     const uint32_t code = statement.CallGuest(kGuestStep, /*second=*/true);
@@ -65,12 +74,11 @@ SqlStatus VisitRows(const CompiledStatement& statement, RowVisitor visit_row) {
   }
 }
 
-}  // namespace
-
 std::unexpected<SqlError> GetLastSqlError(Instance& instance) {
   const std::string_view code = GetResultCodeName(instance.CallGuest(kGuestGetErrorCode));
   const auto message = instance.ViewText(instance.CallGuest(kGuestGetErrorMessage));
-  return std::unexpected(SqlError{code, std::string(message.value_or(""))});
+  return std::unexpected(
+      SqlError{code, std::string(message.value_or("").substr(0, kMaxMessageBytes))});
 }
 
 SqlResult<GuestBuffer> AllocateGuestBuffer(Instance& instance, size_t size_bytes) {
@@ -96,7 +104,8 @@ SqlResult<CompiledStatement> GuestScript::CompileStatement(size_t& offset) {
                            state.statement_bytes,
                            std::min(state.parameter_count, kMaxParameterCount),
                            state.is_explain != 0,
-                           state.is_read_only != 0};
+                           state.is_read_only != 0,
+                           state.column_count > 0};
 }
 
 SqlResult<CompiledStatement> CompileStatement(Instance& instance, std::string_view sql) {

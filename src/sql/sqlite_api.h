@@ -48,6 +48,7 @@ struct CompiledStatement : GuestObject<kGuestFinalize> {
   uint32_t parameter_count = 0;
   bool is_explain = false;
   bool is_read_only = false;
+  bool has_columns = false;
 };
 
 // The failure of one step. The connection stays usable.

@@ -66,7 +66,7 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   const std::string_view sql = is_describe ? "" : GetRemainingSql();
   SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
                          ? RunAfterAbort(kind, summary)
-                         : PrepareAndRun(kind, summary);
+                         : RunWithUpgrade(kind, summary);
   connection_.statements.TrimTo(kMaxStatementCacheBytes);
   RecordOutcome(is_describe ? StatementKind::kExplain : kind, sql, status);
   if (!connection_.IsInTransaction()) {
@@ -96,7 +96,58 @@ SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summar
   }
   connection_.transaction = std::move(updated);
   RETURN_IF_ERROR(action);
-  return *action == kExecute ? PrepareAndRun(kind, summary) : SqlStatus();
+  return *action == kExecute ? RunWithUpgrade(kind, summary) : SqlStatus();
+}
+
+SqlStatus StatementRunner::RunWithUpgrade(StatementKind kind, StepSummary& summary) {
+  const size_t initial_sql_offset = sql_offset_;
+  const int64_t initial_change_count = context_.state.change_count;
+  ReadLog& read_log = connection_.read_log;
+  result_checksum_.reset();
+  SqlStatus status = PrepareAndRun(kind, summary);
+  if (std::shared_ptr<WriteSet> write_set = file_.TakeHeadWriteSet(); write_set && !status) {
+    // A write asks for the lock before it has any effect, unlike a query that calls optimize().
+    if (connection_.guest.is_read_only == 0 && connection_.IsInTransaction() &&
+        read_log.IsComplete() && instance_.CallGuest(kGuestReleaseFile) != 0) {
+      context_.state.change_count = initial_change_count;
+      if (file_.TryMoveToHead(std::move(write_set), [&] { return VerifyReadLog(); })) {
+        sql_offset_ = initial_sql_offset;
+        return PrepareAndRun(kind, summary);
+      }
+    }
+    // SQLite drops the extended code if the transaction's reads have used no table.
+    if (status.error().code == "SQLITE_BUSY") status.error().code = "SQLITE_BUSY_SNAPSHOT";
+  }
+  if (status && result_checksum_) {
+    read_log.AddQuery(GetStep(), *result_checksum_);
+  } else if (file_.IsPinnedForRead() && kind != StatementKind::kOtherTransactionControl &&
+             GetStep().kind != Step::Kind::kDescribe) {
+    read_log.MarkIncomplete();
+  }
+  return status;
+}
+
+bool StatementRunner::VerifyReadLog() {
+  LoadSessionCounters();
+  const bool is_verified =
+      EnterStatement(StatementKind::kQuery) && connection_.read_log.VerifyResults(instance_);
+  if (instance_.CallGuest(kGuestReleaseFile) != 0) return is_verified;
+  governor_.RecordFatalError({ErrorCode::kInternal, "SQLite has not released the head snapshot"});
+  return false;
+}
+
+void StatementRunner::LoadSessionCounters() {
+  const PortableState& session = context_.state;
+  SharedState& guest = connection_.guest;
+  guest.last_insert_rowid = session.last_insert_rowid;
+  guest.change_count = session.change_count;
+  guest.total_change_count = session.total_change_count;
+}
+
+void StatementRunner::UpdateResultChecksum(size_t offset) {
+  if (!result_checksum_) return;
+  result_checksum_ =
+      ComputeChecksum(std::string_view(context_.results).substr(offset), *result_checksum_);
 }
 
 SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summary) {
@@ -187,6 +238,7 @@ Status StatementRunner::ReleaseSnapshot() {
   }
   const ReuseTracker::Cleanup cleanup = connection_.reuse.FinishTransaction(file_.HasChanges());
   if (cleanup == kSchema) instance_.CallGuest(kGuestDiscardSchema);
+  connection_.read_log = {};
   const Status status = file_.FinishTransaction();
   if (cleanup != kNone) file_.RequireSchemaCheck();
   return status;
@@ -275,10 +327,13 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
 
   PortableState& session = context_.state;
   SharedState& guest = connection_.guest;
-  guest.last_insert_rowid = session.last_insert_rowid;
-  guest.change_count = session.change_count;
-  guest.total_change_count = session.total_change_count;
+  LoadSessionCounters();
   guest.visited_row_count = 0;
+  if (kind == StatementKind::kQuery && GetStep().kind == Step::Kind::kExecute &&
+      GetStep().returns_rows && connection_.IsInTransaction() && file_.IsPinnedForRead() &&
+      !IsReadOnly() && !is_stateless_read_.value_or(false)) {
+    result_checksum_ = 0;
+  }
   remaining_.sql_offset =
       GetStep().kind == Step::Kind::kExecute ? GetStep().sql.size() : sql_offset_;
   connection_.runahead.StartStatement(prepared.miss_profile);
@@ -310,11 +365,17 @@ SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
   const CompiledStatement& statement = prepared.compiled;
   const bool writes_columns = GetStep().kind == Step::Kind::kExecute;
   const bool writes_rows = writes_columns && GetStep().returns_rows;
+  // The columns of a write without rows are added after it has taken effect, and cannot fail then.
+  if (writes_columns && statement.has_columns) RETURN_IF_ERROR(AdmitResults(0));
   for (uint64_t row_count = 0;; ++row_count) {
     const uint32_t code = statement.CallGuest(kGuestStep, writes_rows);
     if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(instance_);
     // The first step compiles the statement again after a schema change.
-    if (row_count == 0 && writes_columns) RETURN_IF_ERROR(WriteCachedColumns(prepared));
+    if (row_count == 0 && writes_columns) {
+      const size_t offset = context_.results.size();
+      RETURN_IF_ERROR(WriteCachedColumns(prepared));
+      UpdateResultChecksum(offset);
+    }
     if (code == SQLITE_DONE) {
       // A statement that has taken effect must not fail on the result size limit.
       const bool is_query =
@@ -324,9 +385,11 @@ SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
     }
     if (row_count > 0) governor_.YieldIfDue();
     if (writes_rows) {
+      const size_t offset = context_.results.size();
       RETURN_IF_ERROR(VisitCurrentRow(
           instance_, [&](size_t size_bytes) { return AdmitRow(size_bytes); },
           [&](std::span<const ValueView> values) { writer_.VisitRow(values); }));
+      UpdateResultChecksum(offset);
     }
     RETURN_IF_ERROR(DrainResults());
   }

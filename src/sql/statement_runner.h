@@ -29,6 +29,12 @@ class StatementRunner {
 
   SqlStatus RunNextStatement(StatementKind kind, StepSummary& summary);
   SqlStatus RunAfterAbort(StatementKind kind, StepSummary& summary);
+  // Runs the statement again if it needs a newer snapshot that the transaction can move to.
+  SqlStatus RunWithUpgrade(StatementKind kind, StepSummary& summary);
+  bool VerifyReadLog();
+  void LoadSessionCounters();
+  // Adds the results from `offset` on to `result_checksum_`, if that is present.
+  void UpdateResultChecksum(size_t offset);
   SqlStatus PrepareAndRun(StatementKind kind, StepSummary& summary);
   SqlStatus RunAlterColumn(const AlterColumnStatement& statement);
   SqlStatus EnterStatement(StatementKind kind);
@@ -72,6 +78,8 @@ class StatementRunner {
   size_t step_index_ = 0;
   size_t sql_offset_ = 0;
   std::optional<GuestScript> script_;
+  // Present if the current statement belongs in the ReadLog.
+  std::optional<uint64_t> result_checksum_;
   // What runahead may run after the current call of SQLite.
   RemainingProgram remaining_;
 };

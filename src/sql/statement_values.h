@@ -25,6 +25,9 @@ using RowSizeCheck = absl::FunctionRef<SqlStatus(size_t size_bytes)>;
 // the guest's memory limit does not bound that size.
 SqlStatus VisitCurrentRow(Instance& instance, RowSizeCheck check_size, RowVisitor visit_row);
 
+// Runs a statement whose rows no client receives. Their total size is limited.
+SqlStatus VisitRows(const CompiledStatement& statement, RowVisitor visit_row);
+
 StatementDescription DescribeStatement(const CompiledStatement& statement);
 
 }  // namespace wakedb

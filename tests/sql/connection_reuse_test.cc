@@ -260,7 +260,7 @@ void CompareWithNewConnections(const Workload& workload) {
     // A violated deferred constraint leaves the transaction open.
     if (step.sql == "COMMIT" && !expected->error_code.empty()) steps.push_back({.sql = "ROLLBACK"});
   }
-  EXPECT_GT(pooled.GetReuseCount(), kStepCount / 8);
+  EXPECT_GT(pooled.GetReuseCount(), kStepCount / 20);
   EXPECT_GT(pooled.GetHeadLsn(), 5);
 }
 

@@ -35,6 +35,23 @@ SQL_TEST(LimitsTest, TimesOutAndYields) {
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
 }
 
+SQL_TEST(LimitsTest, BoundsTheColumnsOfWritesAndTheErrors) {
+  constexpr size_t kStepCount = 100;
+  TestDatabase database;
+  TestSession session(database, {.max_result_bytes = 10 * kKiB});
+  session.RunScript(fmt::format("CREATE TABLE t({0:a<2000}); INSERT INTO t VALUES (1)", ""));
+  std::vector<std::string> statements(kStepCount, "DELETE FROM t WHERE 0 RETURNING *");
+  statements.emplace_back("DELETE FROM t RETURNING *");
+  statements.emplace_back("INSERT INTO t VALUES (2)");
+  statements.push_back(fmt::format("SELECT {0:b<2000}", ""));
+  const std::vector<StepResult> results = session.RunProgram(MakeProgram(statements));
+  EXPECT_EQ(results.at(0).error_code, "");
+  EXPECT_STEP_ERROR(results.at(6), "RESPONSE_TOO_LARGE");
+  EXPECT_STEP_ERROR(results.back(), "SQLITE_ERROR", "no such column");
+  EXPECT_LT(results.back().error_message.size(), 100);
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(2));
+}
+
 SQL_TEST(LimitsTest, LocalTimeIsUtc) {
   TestDatabase database;
   EXPECT_EQ(

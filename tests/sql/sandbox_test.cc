@@ -429,6 +429,13 @@ TEST(SandboxMappings, PoolKeepsReusedMemoriesResident) {
   EXPECT_EQ(TrimLinearMemoryPool(SIZE_MAX, /*min_age=*/1), 0);
 }
 
+TEST(SandboxMappings, LittleMoreThanTheUsedMemoryIsAccessible) {
+  LinearMemory memory = LinearMemory::CreateMemory().value();
+  memory.GrowTo(65 * kMiB);
+  EXPECT_EQ(madvise(memory.GetData() + 64 * kMiB, 1 * kMiB, MADV_POPULATE_WRITE), 0);
+  EXPECT_EQ(madvise(memory.GetData() + 68 * kMiB, 64 * kKiB, MADV_POPULATE_WRITE), -1);
+}
+
 TEST(SandboxMappings, InstanceLimitLeavesMappingsForFiberStacks) {
   constexpr size_t kDefaultMaxMapCount = 65'530;
   EXPECT_EQ(ComputeMaxLinearMemoryCount(kDefaultMaxMapCount, false), 24'000);

@@ -1,0 +1,23 @@
+# Leads in SQL execution
+
+| Lead | Result |
+|---|---|
+| A `DELETE` cached under `defer_foreign_keys` skips `RESTRICT` | Fixed with [sql-07](bug-sql-07-failed-insert-commits-after-defer.md). Test: `CachedDeleteRestrictsAfterDeferredTransaction`. |
+| A bound connection changes pools with its token | Fixed: a connection that has served both kinds of access is not reused, and [read-only access cannot write](bug-sql-13-select-that-writes.md) in a write transaction. Test: `ReadOnlyAccessCannotWriteInAWriteTransaction`. |
+| `SQLITE_NOMEM` or an interrupt in a schema load or FTS commit, then reuse | No wrong answer was reproduced. `ReuseTracker` now allows reuse only after a listed, ordinary error, and never after a limit was reached, even if SQLite ignored it. Test: `ConnectionIsNotReusedAfterExceedingItsMemory`. |
+| A replica's history is replaced at an equal LSN | Ruled out by reading. A replica applies confirmed commits (F3 of docs/protocol.md) or a gapless prefix of the stored log (F4), which a takeover keeps, and committed LSNs are never reused (F5). `AdvanceBase` replaces the history only for another checksum at the same LSN, or for a base beyond the head. |
+| Reads of virtual tables that stop at a miss | No wrong answer was reproduced. A stop now disconnects the virtual tables. `ConnectionReuseTest` tries each stateless read that way first, with dropped caches, through the call that replicas use. |
+
+## K9: a memory error inside an instance
+
+Open. Fewer connections are reused now, but a memory error that causes no failure leaves no trace that the node could check. A new
+instance for every transaction would confine it to one stream, at the cost of parsing the schema for each request. It would still
+not stop that transaction from committing damaged pages, because SQLite computes them.
+
+## K12: memory of a defective guest
+
+Fixed: the accessible memory exceeds the charged size by at most 1 MiB or a sixteenth, above its minimum of 4 MiB. The node copies
+at most 4 KiB of an error message, and reserves the rows of its own queries while it reads them.
+
+Open: that minimum, of which an idle connection is charged 1 MiB; one copy of a statement's column names, which is reserved only after it is
+made; and a write far beyond the end of the file, which commits zeros at little CPU cost.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "sql/program.h"
+#include "sql/sqlite_api.h"
+
+namespace wakedb {
+
+// The queries of a transaction that has not written yet. If all of them give the same results on a
+// newer snapshot, the transaction is serializable there, and can write although its own snapshot is
+// outdated (journal/bug-user-04-deferred-transaction-retries-starve.md).
+class ReadLog {
+ public:
+  // `result_checksum` chains ComputeChecksum() over the columns event and each row event.
+  void AddQuery(const Step& step, uint64_t result_checksum);
+  // For a statement whose result or effect the log cannot represent.
+  void MarkIncomplete();
+  bool IsComplete() const { return is_complete_; }
+
+  // Runs the queries on the pinned snapshot. Returns whether all give their recorded results.
+  bool VerifyResults(Instance& instance) const;
+
+ private:
+  struct Entry {
+    Step step;
+    uint64_t result_checksum;
+  };
+
+  std::vector<Entry> entries_;
+  size_t size_bytes_ = 0;
+  bool is_complete_ = true;
+};
+
+}  // namespace wakedb
