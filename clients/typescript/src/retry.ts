@@ -15,10 +15,13 @@ export class OutcomeUnknownError extends LibsqlError {
   }
 }
 
-/**
- * Returns undefined unless `response` is a refusal, which had no effect. wakedb's refusals have
- * Retry-After. A 503 without it can come from a proxy that had already forwarded the request.
- */
+/** The codes of wakedb's own 5xx responses that had no effect. A proxy's 5xx promises nothing. */
+const DEFINITE_ERROR_CODES: Record<number, unknown[] | undefined> = {
+  500: ["CORRUPT", "INTERNAL"],
+  503: ["UNAVAILABLE", "TIMEOUT", "FENCED"],
+};
+
+/** Returns undefined unless `response`, whose outcome is known, is a refusal to be retried. */
 function getRetryDelayMs(response: Response): number | undefined {
   const header = response.headers.get("Retry-After");
   if (!header || (response.status !== 429 && response.status !== 503)) return undefined;
@@ -26,10 +29,13 @@ function getRetryDelayMs(response: Response): number | undefined {
   return Number.isNaN(delayMs) ? undefined : delayMs;
 }
 
-function isOutcomeKnown(response: Response): boolean {
-  // wakedb's own 500, such as CORRUPT, commits nothing.
-  if (response.status === 500) return response.headers.get("Content-Type") === "application/json";
-  return response.status < 500 || getRetryDelayMs(response) !== undefined;
+async function isOutcomeKnown(response: Response): Promise<boolean> {
+  if (response.status < 500) return true;
+  const body = (await response
+    .clone()
+    .json()
+    .catch(() => null)) as { code?: unknown } | null;
+  return DEFINITE_ERROR_CODES[response.status]?.includes(body?.code) ?? false;
 }
 
 /** Wraps `sendRequest` so that it throws OutcomeUnknownError unless it gets a definite response. */
@@ -43,7 +49,7 @@ export function addOutcomeCheck(sendRequest: Fetch): Fetch {
     } catch (error) {
       throw new OutcomeUnknownError(String(error), error);
     }
-    if (isOutcomeKnown(response)) return response;
+    if (await isOutcomeKnown(response)) return response;
     const body = await response.text();
     throw new OutcomeUnknownError(`HTTP status ${response.status} ${body.slice(0, 500)}`);
   };

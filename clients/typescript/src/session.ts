@@ -17,8 +17,8 @@ export class Session {
 
   /** Advances the session to `token`. An older token has no effect. */
   importToken(token: string): void {
-    if (!TOKEN_PATTERN.test(token)) {
-      throw new RangeError(`malformed session token ${JSON.stringify(token.slice(0, 64))}`);
+    if (typeof token !== "string" || !TOKEN_PATTERN.test(token)) {
+      throw new RangeError(`malformed session token ${JSON.stringify(String(token).slice(0, 64))}`);
     }
     this.#token ??= token;
     if (getDatabaseId(token) !== getDatabaseId(this.#token)) {

@@ -79,6 +79,9 @@ for (const [description, reply] of Object.entries({
   "a 504": replyWithError(504, "OUTCOME_UNKNOWN", "0"),
   "a proxy's 500": (response) => response.writeHead(500).end(),
   "a proxy's 503": (response) => response.writeHead(503).end("upstream reset"),
+  "a proxy's JSON 500": replyWithError(500),
+  "a proxy's JSON 500 with its own code": replyWithError(500, "INTERNAL_SERVER_ERROR"),
+  "a proxy's 503 with Retry-After": replyWithError(503, undefined, "0"),
   "a closed connection": (response) => response.destroy(),
   "a truncated body": (response) => response.write("{", () => response.destroy()),
 })) {
@@ -147,4 +150,12 @@ test("rejects invalid options", () => {
   ]) {
     assert.throws(() => createClient({ url: "http://127.0.0.1/db/test/", ...config }), RangeError);
   }
+});
+
+test("importToken() throws RangeError for a value that is not a string", () => {
+  const { session } = createClient({ url: "http://127.0.0.1/db/test/" });
+  for (const token of [undefined, null, 1, [formatToken(1)]]) {
+    assert.throws(() => session.importToken(token), RangeError);
+  }
+  assert.equal(session.exportToken(), undefined);
 });
