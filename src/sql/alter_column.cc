@@ -4,6 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
+#include <map>
+
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -15,6 +17,9 @@ struct ColumnInfo {
   std::string default_value;
   bool is_generated = false;
 };
+
+// By child table and parent table: the count of rows that violate a foreign key.
+using OrphanCounts = std::map<std::pair<std::string, std::string>, int64_t>;
 
 class ColumnAlteration {
  public:
@@ -48,6 +53,7 @@ class ColumnAlteration {
     ASSIGN_OR_RETURN(const std::vector<ColumnInfo> columns, ValidateCreateSql(new_sql));
     if (columns.size() != old_columns.size()) return MakeSchemaError();
     const ColumnInfo& column = columns[column_index];
+    ASSIGN_OR_RETURN(OrphanCounts old_orphan_counts, CountOrphanRows());
 
     // A row older than its ADD COLUMN stores no value, and would take the new default.
     const bool changes_type = !absl::EqualsIgnoreCase(column.type, old_column->type);
@@ -61,9 +67,13 @@ class ColumnAlteration {
                                {table_, new_sql}));
     if (changes_type || column.is_generated || HasKeyword(old_definition, "COLLATE") ||
         HasKeyword(statement_.definition, "COLLATE")) {
+      // The UPDATE must find the old index entries, and skips an index of no assigned column.
       RETURN_IF_ERROR(RunSql("REINDEX {}", qualified_table_));
     }
-    return column.is_generated ? RewriteValues(columns) : RewriteValues({&column, 1});
+    RETURN_IF_ERROR(column.is_generated ? RewriteValues(columns) : RewriteValues({&column, 1}));
+    if (column.is_generated) RETURN_IF_ERROR(RunSql("REINDEX {}", qualified_table_));
+    RETURN_IF_ERROR(CheckIntegrity());
+    return CheckForeignKeys(std::move(old_orphan_counts));
   }
 
  private:
@@ -196,13 +206,79 @@ class ColumnAlteration {
       return MakeSqlError(updated.error().code, "cannot apply ALTER COLUMN to the rows of {}: {}",
                           table_, updated.error().message);
     }
-    if (instance_.GetSharedState().total_change_count - initial_change_count ==
-        instance_.GetSharedState().change_count)
-      return {};
+    const int64_t change_count = instance_.GetSharedState().change_count;
+    if (instance_.GetSharedState().total_change_count - initial_change_count == change_count)
+      return CheckEveryRowChanged(change_count);
     return MakeSqlError("SQLITE_CONSTRAINT",
                         "ALTER COLUMN {}.{} would change other rows through an ON UPDATE action or "
                         "a temporary trigger: turn foreign keys off, or drop the trigger",
                         table_, statement_.column);
+  }
+
+  // In a WITHOUT ROWID table, an UPDATE looks each key up with its new affinity, and skips the row
+  // if that changes the key.
+  SqlStatus CheckEveryRowChanged(int64_t change_count) {
+    ASSIGN_OR_RETURN(
+        const auto row_count,
+        QueryText(instance_, fmt::format("SELECT count(*) FROM {} NOT INDEXED", qualified_table_)));
+    if (row_count == std::to_string(change_count)) return {};
+    return MakeSqlError("SQLITE_ERROR",
+                        "ALTER COLUMN cannot convert the values of {}.{}, which is in the primary "
+                        "key of a WITHOUT ROWID table: rebuild the table",
+                        table_, statement_.column);
+  }
+
+  // An UPDATE evaluates only the constraints that depend on an assigned column.
+  SqlStatus CheckIntegrity() {
+    const auto result = QueryText(
+        instance_, fmt::format("PRAGMA {}.integrity_check({})", schema_, QuoteIdentifier(table_)));
+    if (!result) return std::unexpected(result.error());
+    const std::string message = result->value_or("");
+    if (message == "ok") return {};
+    return MakeSqlError("SQLITE_CONSTRAINT", "cannot apply ALTER COLUMN to the rows of {}: {}",
+                        table_, message);
+  }
+
+  // Covers the table and those that reference it. It is empty if foreign keys are off.
+  SqlResult<OrphanCounts> CountOrphanRows() {
+    static constexpr char kTablesSql[] = R"sql(
+        SELECT DISTINCT child.name
+        FROM {}.sqlite_master child, pragma_foreign_key_list(child.name, ?2) key
+        WHERE child.type = 'table' AND ?1 COLLATE NOCASE IN (child.name, key."table"))sql";
+    OrphanCounts counts;
+    ASSIGN_OR_RETURN(const auto has_foreign_keys, QueryText(instance_, "PRAGMA foreign_keys"));
+    if (has_foreign_keys == "0") return counts;
+    ASSIGN_OR_RETURN(const TextRows tables,
+                     QueryRows(instance_, fmt::format(kTablesSql, schema_), {table_, schema_}));
+    for (const TextRow& table : tables) {
+      const SqlResult<TextRows> rows = QueryRows(
+          instance_, "SELECT parent, count(*) FROM pragma_foreign_key_check(?, ?) GROUP BY parent",
+          {table[0], schema_});
+      // SQLite cannot check a key whose parent has no unique index, and ALTER COLUMN can repair it.
+      if (!rows && rows.error().message.starts_with("foreign key mismatch")) {
+        counts[{table[0], ""}] = 1;
+        continue;
+      }
+      RETURN_IF_ERROR(rows);
+      for (const TextRow& row : *rows) {
+        if (!absl::SimpleAtoi(row[1], &counts[{table[0], row[0]}])) return MakeSchemaError();
+      }
+    }
+    return counts;
+  }
+
+  // SQLite's own counter cancels an updated row's old violation against its new one, and misses
+  // those that a parent key's new collation or affinity causes.
+  SqlStatus CheckForeignKeys(OrphanCounts old_counts) {
+    ASSIGN_OR_RETURN(const OrphanCounts counts, CountOrphanRows());
+    for (const auto& [tables, count] : counts) {
+      if (count <= old_counts[tables]) continue;
+      return MakeSqlError(
+          "SQLITE_CONSTRAINT",
+          "cannot apply ALTER COLUMN to the rows of {}: FOREIGN KEY constraint failed in table {}",
+          table_, tables.first);
+    }
+    return {};
   }
 
   Instance& instance_;

@@ -140,6 +140,53 @@ SQL_TEST(AlterColumnTest, FailureChangesNothing) {
   EXPECT_EQ(TestSession(database).QueryValue("PRAGMA integrity_check"), Value("ok"));
 }
 
+SQL_TEST(AlterColumnTest, RefusesViolationsThatAnUpdateDoesNotDetect) {
+  const std::tuple<const char*, const char*, const char*> cases[] = {
+      {"CREATE TABLE t(c INT PRIMARY KEY) WITHOUT ROWID; INSERT INTO t VALUES (1)",
+       "TEXT PRIMARY KEY", "WITHOUT ROWID"},
+      {"CREATE TABLE t(a, c TEXT, PRIMARY KEY (a, c)) WITHOUT ROWID; INSERT INTO t VALUES (1, 1)",
+       "INT", "WITHOUT ROWID"},
+      {"CREATE TABLE t(a, c); INSERT INTO t VALUES (1, 1)", "CHECK (a > 1)", "CHECK constraint"},
+      {"CREATE TABLE t(c UNIQUE COLLATE NOCASE); CREATE TABLE child(c REFERENCES t(c));"
+       "INSERT INTO t VALUES ('a'); INSERT INTO child VALUES ('A')",
+       "UNIQUE", "FOREIGN KEY"},
+      {"CREATE TABLE t(c INT UNIQUE); CREATE TABLE child(c REFERENCES t(c));"
+       "INSERT INTO t VALUES (1); INSERT INTO child VALUES ('01')",
+       "BLOB UNIQUE", "FOREIGN KEY"},
+      {"CREATE TABLE t(id INTEGER PRIMARY KEY, c); INSERT INTO t VALUES (1, 8), (2, 9); BEGIN",
+       "REFERENCES t DEFERRABLE INITIALLY DEFERRED", "FOREIGN KEY"},
+  };
+  for (const auto& [script, definition, message] : cases) {
+    SCOPED_TRACE(script);
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(script);
+    const Value old_definition = session.QueryValue(kDefinitionSql);
+    EXPECT_THAT(session.RunSql(fmt::format("ALTER TABLE t ALTER COLUMN c TO c {}", definition))
+                    .error_message,
+                testing::HasSubstr(message));
+    EXPECT_EQ(session.QueryValue(kDefinitionSql), old_definition);
+    EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+  }
+}
+
+SQL_TEST(AlterColumnTest, AllowsExistingOrphansAndUnchangedKeys) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE t(id INT PRIMARY KEY, c) WITHOUT ROWID;
+      CREATE TABLE child(id REFERENCES t);
+      CREATE TABLE mismatched(c REFERENCES t(c));
+      PRAGMA foreign_keys = OFF;
+      INSERT INTO t VALUES (1, 2);
+      INSERT INTO child VALUES (1), (5);
+      PRAGMA foreign_keys = ON;
+      ALTER TABLE mismatched ALTER COLUMN c TO c REFERENCES t;
+      ALTER TABLE t ALTER COLUMN id TO id BIGINT PRIMARY KEY;
+      ALTER TABLE t ALTER COLUMN c TO c TEXT)");
+  EXPECT_EQ(session.QueryValue("SELECT c FROM t WHERE id = 1"), Value("2"));
+}
+
 SQL_TEST(AlterColumnTest, RollbackDropsTheParsedSchema) {
   TestDatabase database;
   TestSession session(database);
