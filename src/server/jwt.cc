@@ -184,17 +184,31 @@ PemKeyPair GenerateKeyPair() {
 Result<std::vector<PublicKey>> ParsePublicKeys(std::string_view text) {
   constexpr std::string_view kPemMarker = "-----BEGIN";
   std::vector<PublicKey> keys;
-  for (size_t begin = text.find(kPemMarker); begin != std::string_view::npos;) {
-    const size_t end = text.find(kPemMarker, begin + kPemMarker.size());
-    ASSIGN_OR_RETURN(keys.emplace_back(), ParsePemPublicKey(text.substr(begin, end - begin)));
-    begin = end;
+  constexpr std::string_view kPemEndMarker = "-----END PUBLIC KEY-----";
+  std::string raw_text;
+  while (text.contains(kPemMarker)) {
+    const size_t begin = text.find(kPemMarker);
+    const size_t end = std::min(text.find(kPemMarker, begin + kPemMarker.size()), text.size());
+    std::string_view block = text.substr(begin, end - begin);
+    if (block.contains(kPemEndMarker))
+      block = block.substr(0, block.find(kPemEndMarker) + kPemEndMarker.size());
+    ASSIGN_OR_RETURN(keys.emplace_back(), ParsePemPublicKey(block));
+    raw_text.append(text.substr(0, begin)).append("\n");
+    text.remove_prefix(begin + block.size());
   }
-  if (!keys.empty()) return keys;
+  // PEM permits explanatory text around its blocks. There, only a whole line is a key, so that a
+  // comment cannot activate the key that it mentions.
+  const bool allows_other_text = !keys.empty();
   bool is_valid = true;
-  for (const absl::string_view word :
-       absl::StrSplit(ToAbslView(text), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty())) {
-    std::string& bytes = keys.emplace_back().bytes;
-    is_valid &= absl::WebSafeBase64Unescape(word, &bytes) && bytes.size() == kPublicKeySize;
+  for (const absl::string_view word : absl::StrSplit(
+           raw_text, absl::ByAnyChar(allows_other_text ? "\r\n" : " \t\r\n"), absl::SkipEmpty())) {
+    std::string bytes;
+    if (absl::WebSafeBase64Unescape(absl::StripAsciiWhitespace(word), &bytes) &&
+        bytes.size() == kPublicKeySize) {
+      keys.emplace_back().bytes = std::move(bytes);
+    } else {
+      is_valid &= allows_other_text;
+    }
   }
   if (is_valid && !keys.empty()) return keys;
   return MakeError(ErrorCode::kInvalidArgument,

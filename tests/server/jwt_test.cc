@@ -108,6 +108,15 @@ TEST_F(JwtTest, AcceptsTheSignatureOfThePublishedExample) {
       ErrorCode::kUnauthenticated, "malformed claims");
 }
 
+TEST_F(JwtTest, ReadsRawKeysBesidePemKeys) {
+  const std::string pem = GenerateKeyPair().public_key;
+  const std::string raw = absl::WebSafeBase64Escape(public_keys[0].bytes);
+  const std::string token = SignPayload("{}");
+  EXPECT_OK(VerifyJwt(token, ParsePublicKeys(raw + pem).value()));
+  EXPECT_OK(VerifyJwt(token, ParsePublicKeys(pem + raw + "\r\n" + pem).value()));
+  EXPECT_EQ(ParsePublicKeys("# retired: " + raw + "\n" + pem).value().size(), 1U);
+}
+
 TEST_F(JwtTest, AcceptsAnyConfiguredKey) {
   const std::string other_key = GenerateKeyPair().public_key;
   const std::string token = SignPayload("{}");
