@@ -15,15 +15,17 @@ struct ShellOptions {
   std::string sql;
   SqlSession::State state;
   bool prints_json = false;
+  bool is_migration = false;
 };
 
 Status RunShell(SqlSession& session, const ShellOptions& options, bool has_sql_argument) {
   Shell shell(session, options.prints_json);
   if (has_sql_argument) {
     std::istringstream input(options.sql);
-    return shell.RunScript(input);
+    return shell.RunScript(input, options.is_migration);
   }
-  if (isatty(STDIN_FILENO) == 0) return shell.RunScript(std::cin);
+  if (options.is_migration || isatty(STDIN_FILENO) == 0)
+    return shell.RunScript(std::cin, options.is_migration);
   // Reports a wrong URL, token or name before the first prompt.
   RETURN_IF_ERROR(session.ExecuteStatement("SELECT 1"));
   shell.RunPrompt(options.database_name);
@@ -39,6 +41,8 @@ void AddShellCommand(CLI::App& app) {
   const CLI::Option* const sql =
       command.add_option("sql", options->sql, "SQL to run instead of reading stdin.");
   command.add_flag("--json", options->prints_json, "Print each result as one line of JSON.");
+  command.add_flag("--migration", options->is_migration,
+                   "Run the script as one transaction, and check foreign keys only at its end.");
   command
       .add_option("--max-staleness-ms", options->state.max_staleness_ms,
                   "Allow reads that are this stale.")

@@ -71,7 +71,11 @@ test("an invalid dump creates nothing", async (context) => {
   const create = "CREATE TABLE t (x);\n";
   for (const [dump, expectedError] of [
     ["", /creates no table/],
-    [`BEGIN;\n${create}ROLLBACK; -- due to errors`, /creates no table/],
+    [`BEGIN;\n${create}ROLLBACK; -- due to errors`, /line 3: ROLLBACK/],
+    [`${create}BEGIN;\nCREATE TABLE u (x);\nROLLBACK;`, /line 4: ROLLBACK/],
+    [`${create}ATTACH '' AS other;`, /line 2: .* other files/],
+    [`${create}-- rows\rINSERT INTO t VALUES (1);\r`, /line 2: .* line ends/],
+    [`${create}-- rows\rINSERT INTO t VALUES (1);\n;`, /line 2: .* line ends/],
     [`\nBEGIN;\n${create}`, /line 2: the transaction has no COMMIT/],
     [`${create}DELETE FROM t`, /line 2: .* truncated/],
     [`${create}-- comment\nINSERT INTO absent VALUES (1);`, /line 3: no such table: absent/],

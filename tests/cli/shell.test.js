@@ -1,4 +1,8 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -75,4 +79,77 @@ test("the prompt edits lines, survives errors and keeps a transaction open", asy
   await exchangeText("\x04", /\n/); // Ctrl-D.
   assert.equal((await exited)[0], 0);
   assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), [{ x: "é" }, { x: "é" }]);
+});
+
+test("a script accepts CRLF, and refuses a CR that hides statements", async (context) => {
+  const cli = await startWithTable(context);
+  cli.runWakedb("shell shop", "-- rows\r\nINSERT INTO t VALUES ('--\ra'); -- end\r\n");
+  cli.expectFailure("shell shop", /line ends/, "DELETE FROM t -- none\rWHERE 0;");
+  cli.expectFailure("shell shop", /must end with LF/, ".schema t\rDELETE FROM t;");
+  assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), [{ x: "--\ra" }]);
+});
+
+test("at the prompt, nothing commits after a BEGIN that failed or was skipped", async (context) => {
+  const cli = await startWithTable(context);
+  const { exchangeText } = cli.startOnTerminal("shell shop");
+  await exchangeText("", /shop> $/);
+  for (const begin of ["BEGIN IMEDIATE;", "SELECT absent; BEGIN;", "SELECT absent; BEGIN\n;"]) {
+    await exchangeText(`${begin}\n`, /Error[^]*shop\*> $/);
+    await exchangeText("INSERT INTO t VALUES (1);\n", /until ROLLBACK[^]*shop\*> $/);
+    await exchangeText("COMMIT;\n", /nothing was committed[^]*shop> $/);
+  }
+  await exchangeText("INSERT INTO t VALUES (2);\n", /\nshop> $/);
+  assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), [{ x: 2 }]);
+});
+
+test("a migration keeps child rows, and changes nothing if it fails", async (context) => {
+  const cli = await startWithTable(context);
+  cli.runWakedb(
+    "shell shop",
+    `CREATE TABLE shelf (id INTEGER PRIMARY KEY);
+     CREATE TABLE book (id REFERENCES shelf ON DELETE CASCADE);
+     INSERT INTO shelf VALUES (1); INSERT INTO book VALUES (1);`,
+  );
+  const rebuild = `CREATE TABLE new_shelf (id INTEGER PRIMARY KEY, label DEFAULT 'new');
+    INSERT INTO new_shelf (id) SELECT id FROM shelf; DROP TABLE shelf;`;
+  const rename = "ALTER TABLE new_shelf RENAME TO shelf;";
+  const schema = cli.runWakedb("shell shop", ".schema");
+  for (const [script, expectedError] of [
+    [`${rebuild} SELECT absent;`, /line 2: .*no such column/],
+    [`${rebuild} COMMIT TRANSACTION early;`, /one transaction/],
+    [`${rebuild} ${rename} DELETE FROM shelf;`, /"book" references a missing row/],
+  ]) {
+    cli.expectFailure("shell shop --migration", expectedError, script);
+    cli.expectFailure("shell shop", /wakedb: /, `-- RedefineTables\n${script}`);
+    assert.equal(cli.runWakedb("shell shop", ".schema"), schema);
+  }
+  cli.runWakedb("shell shop --migration", rebuild + rename);
+  assert.deepEqual(cli.runJson("shell shop", "SELECT * FROM book JOIN shelf USING (id)"), [
+    { id: 1, label: "new" },
+  ]);
+});
+
+test("a refused script exits with 75 only if it has committed nothing", async (context) => {
+  const cli = await startWithTable(context);
+  const proxy = createServer(async (request, response) => {
+    const body = await text(request);
+    if (body.includes("refused")) {
+      response.writeHead(429).end('{"code":"OVERLOADED","message":"injected"}');
+      return;
+    }
+    const reply = await fetch(cli.cluster.nodes[0].url + request.url, { method: "POST", body });
+    response.writeHead(reply.status).end(await reply.text());
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close());
+  const url = `http://127.0.0.1:${proxy.address().port}`;
+  for (const [flags, expectedExitCode, expectedRows] of [
+    [["--migration"], 75, []],
+    [[], 1, [{ x: 1 }]],
+  ]) {
+    const sql = "INSERT INTO t VALUES (1); SELECT 'refused'";
+    const shell = spawn(cli.executable, ["shell", "shop", sql, "--url", url, ...flags]);
+    assert.equal((await once(shell, "exit"))[0], expectedExitCode);
+    assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), expectedRows);
+  }
 });

@@ -168,7 +168,7 @@ Status ImportSource::CheckIsUnchanged() const {
   struct stat status{};
   fstat(fileno(file_.get()), &status);
   if (get_version(status) == get_version(initial_status_)) return {};
-  return MakeError(ErrorCode::kPreconditionFailed,
+  return MakeError(ErrorCode::kUnavailable,
                    "the database file changed while it was read: retry the import");
 }
 

@@ -62,7 +62,11 @@ Result<HttpResponse> NodeClient::SendRequest(HttpRequest request, RetryPolicy re
     // The node bounds each request, and a transfer or statement can rightly take an hour.
     Result<HttpResponse> response = http_->SendRequest(request, kNoDeadline);
     if (!response) {
-      return MakeError(response.error().code, "request to {} failed: {}{}", url_.address.ToString(),
+      // A GET has no effect, so it can be repeated after a broken exchange.
+      const bool is_repeatable =
+          request.method == "GET" && response.HasError(ErrorCode::kOutcomeUnknown);
+      return MakeError(is_repeatable ? ErrorCode::kUnavailable : response.error().code,
+                       "request to {} failed: {}{}", url_.address.ToString(),
                        response.error().message,
                        response.HasError(ErrorCode::kUnavailable)
                            ? " (check --url or WAKEDB_URL, or start `wakedb dev`)"

@@ -9,6 +9,8 @@
 #include "cli/client/line_editor.h"
 #include "cli/client/local_file.h"
 #include "cli/client/terminal_output.h"
+#include "sql/statement_kind.h"
+#include "sql/tokenizer.h"
 
 namespace wakedb {
 namespace {
@@ -74,9 +76,40 @@ std::string FormatResultAsJson(const Json& result) {
   return fmt::format("[{}]\n", fmt::join(rows, ","));
 }
 
+// Prisma copies, drops and renames tables in this step, and generates no transaction around it.
+bool StartsPrismaRedefinition(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  for (auto comment = tokenizer.ReadComment(); !comment.empty();
+       comment = tokenizer.ReadComment()) {
+    if (comment.starts_with("-- RedefineTables")) return true;
+  }
+  return false;
+}
+
+// Unlike StatementKind::kEndTransaction, this includes statements with a transaction name.
+bool MayEndTransaction(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  Token token = tokenizer.ReadFirstToken();
+  if (token != "ROLLBACK") return token == "COMMIT" || token == "END";
+  while (!token.EndsStatement() && token != "TO") token = tokenizer.ReadToken();
+  return token.EndsStatement();
+}
+
 }  // namespace
 
-Status Shell::RunScript(std::istream& input) {
+Status Shell::RunScript(std::istream& input, bool is_migration) {
+  is_script_ = true;
+  Status status = is_migration ? BeginMigration() : Status();
+  if (status) status = RunLines(input);
+  if (status && is_in_migration_) status = CommitMigration();
+  // A retry would repeat the statements that took effect.
+  if (!status && session_.MayHaveCommitted()) status.error().code = ErrorCode::kInvalidArgument;
+  if (!status || !session_.IsInTransaction()) return status;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the input ended without COMMIT: the transaction was rolled back");
+}
+
+Status Shell::RunLines(std::istream& input) {
   Status status;
   for (std::string line; status && !has_quit_ && std::getline(input, line);) {
     status = ProcessLine(line + '\n');
@@ -84,22 +117,36 @@ Status Shell::RunScript(std::istream& input) {
   if (const ScriptStatement last = splitter_.TakeRemainder(); status && last.line_number != 0) {
     status = RunStatement(last);
   }
-  if (!status) {
-    // Never a retryable code: the earlier statements took effect.
-    return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", command_line_number_,
-                     status.error().message);
+  if (status) return {};
+  return MakeError(status.error().code, "line {}: {}", command_line_number_,
+                   status.error().message);
+}
+
+Status Shell::BeginMigration() {
+  RETURN_IF_ERROR(session_.ExecuteStatement("PRAGMA foreign_keys = OFF"));
+  RETURN_IF_ERROR(session_.ExecuteStatement("BEGIN IMMEDIATE"));
+  is_in_migration_ = true;
+  return {};
+}
+
+Status Shell::CommitMigration() {
+  ASSIGN_OR_RETURN(
+      const Json violations,
+      session_.ExecuteStatement(R"(SELECT "table", parent FROM pragma_foreign_key_check LIMIT 1)"));
+  if (const Json& rows = violations.at("rows"); !rows.empty()) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "a row of table {:?} references a missing row of table {:?}: the migration was rolled back",
+        FormatTableValue(rows.at(0).at(0)), FormatTableValue(rows.at(0).at(1)));
   }
-  if (!session_.IsInTransaction()) return {};
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "the input ended without COMMIT: the transaction was rolled back");
+  RETURN_IF_ERROR(session_.ExecuteStatement("COMMIT"));
+  return {};
 }
 
 void Shell::RunPrompt(const std::string& database_name) {
-  Status keep_alive_status;
   LineEditor editor([&](Duration idle_time) {
-    if (!keep_alive_status) return;
-    if (session_.IsInTransaction() && idle_time > kIdleTransactionTimeout) return;
-    keep_alive_status = session_.SendKeepAlive();
+    if (!session_.IsInTransaction() || idle_time <= kIdleTransactionTimeout)
+      session_.SendKeepAlive();
   });
   fmt::print(stderr, "Connected to {}. Enter .help for the commands.\n", database_name);
   while (!has_quit_) {
@@ -110,15 +157,11 @@ void Shell::RunPrompt(const std::string& database_name) {
     if (outcome != LineEditor::Outcome::kLine) {
       fmt::print(stderr, "\n");
       has_quit_ = outcome == LineEditor::Outcome::kEndOfInput;
-    } else if (const Status lost = std::exchange(keep_alive_status, {}); !lost) {
-      // The line was typed for a transaction or session state that no longer exists.
-      fmt::print(stderr, "Error: {}. The line was not run.\n", lost.error().message);
+      splitter_.TakeRemainder();
+      skips_next_statement_ = false;
     } else if (const Status status = ProcessLine(line); !status) {
       fmt::print(stderr, "Error: {}\n", status.error().message);
-    } else {
-      continue;
     }
-    splitter_.TakeRemainder();
   }
   if (session_.IsInTransaction()) fmt::print(stderr, "The open transaction was rolled back.\n");
 }
@@ -128,16 +171,39 @@ Status Shell::ProcessLine(const std::string& line) {
   if (const std::string command(absl::StripAsciiWhitespace(line));
       !splitter_.IsIncomplete() && command.starts_with('.')) {
     splitter_.AppendText("\n");  // Keeps its line numbers right.
+    if (command.contains('\r'))
+      return MakeError(ErrorCode::kInvalidArgument, "a dot command must end with LF or CRLF");
     return RunDotCommand(command);
   }
+  Status status;
   for (const ScriptStatement& statement : splitter_.AppendText(line)) {
-    RETURN_IF_ERROR(RunStatement(statement));
+    if (std::exchange(skips_next_statement_, false)) {
+      status = MakeError(ErrorCode::kInvalidArgument,
+                         "the statement was not run: it starts on the line of a failed statement");
+    }
+    if (status) {
+      status = RunStatement(statement);
+    } else {
+      session_.RecordSkippedStatement(statement.sql);
+    }
   }
-  return {};
+  if (!status) skips_next_statement_ = splitter_.IsIncomplete();
+  return status;
 }
 
 Status Shell::RunStatement(const ScriptStatement& statement) {
   command_line_number_ = statement.line_number;
+  if (Status status = ValidateLineEnds(statement); !status) {
+    session_.RecordSkippedStatement(statement.sql);
+    return status;
+  }
+  if (is_script_ && !session_.IsInTransaction() && StartsPrismaRedefinition(statement.sql))
+    RETURN_IF_ERROR(BeginMigration());
+  if (is_in_migration_ &&
+      (IsBegin(ClassifyStatement(statement.sql)) || MayEndTransaction(statement.sql))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a migration runs as one transaction: remove its BEGIN, COMMIT and ROLLBACK");
+  }
   Result<Json> executed = session_.ExecuteStatement(statement.sql);
   // A dump creates its virtual tables, such as those of FTS5, by writing to sqlite_schema.
   if (!executed && executed.error().message.contains("writable_schema"))

@@ -12,13 +12,18 @@ class Shell {
  public:
   Shell(SqlSession& session, bool prints_json) : session_(session), prints_json_(prints_json) {}
 
-  // Stops at the first error, which names its line. Ending inside a transaction is an error.
-  Status RunScript(std::istream& input);
+  // Stops at the first error, which names its line. Ending inside a transaction is an error. With
+  // `is_migration`, or from Prisma's RedefineTables step on, the script is one transaction whose
+  // foreign keys run no actions and are checked at its end.
+  Status RunScript(std::istream& input, bool is_migration);
 
   // Reads from the terminal, and continues after errors.
   void RunPrompt(const std::string& database_name);
 
  private:
+  Status RunLines(std::istream& input);
+  Status BeginMigration();
+  Status CommitMigration();
   // `line` includes its newline.
   Status ProcessLine(const std::string& line);
   Status RunStatement(const ScriptStatement& statement);
@@ -29,6 +34,10 @@ class Shell {
   SqlSession& session_;
   bool prints_json_;
   bool has_quit_ = false;
+  bool is_script_ = false;
+  bool is_in_migration_ = false;
+  // The incomplete statement started on a line after a statement that failed.
+  bool skips_next_statement_ = false;
   StatementSplitter splitter_;
   size_t line_count_ = 0;
   // Where the last statement or dot command started.

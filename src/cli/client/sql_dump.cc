@@ -4,23 +4,35 @@
 #include <sqlite3.h>
 
 #include "cli/client/statement_splitter.h"
+#include "sql/statement_kind.h"
 
 namespace wakedb {
 namespace {
 
-// `created_name` is a std::string that receives the name of the first table or index created.
-int AuthorizeAction(void* created_name, int action, const char* first, const char* second,
+// What AuthorizeAction() knows and learns about the running statement.
+struct StatementContext {
+  bool is_vacuum = false;
+  bool is_rollback = false;
+  // The first table or index that it creates.
+  std::string created_name;
+};
+
+int AuthorizeAction(void* statement_context, int action, const char* first, const char* second,
                     const char* /*schema*/, const char* /*trigger*/) {
+  auto& context = *static_cast<StatementContext*>(statement_context);
   const auto is_named = [](const char* name, const char* expected) {
     return name != nullptr && sqlite3_stricmp(name, expected) == 0;
   };
   switch (action) {
     case SQLITE_ATTACH:  // VACUUM attaches an unnamed temporary file, and VACUUM INTO a named one.
-      return is_named(first, "") ? SQLITE_OK : SQLITE_DENY;
+      return context.is_vacuum && is_named(first, "") ? SQLITE_OK : SQLITE_DENY;
+    case SQLITE_TRANSACTION:
+      context.is_rollback = is_named(first, "ROLLBACK");
+      return context.is_rollback ? SQLITE_DENY : SQLITE_OK;
     case SQLITE_CREATE_INDEX:
     case SQLITE_CREATE_TABLE:
     case SQLITE_CREATE_VTABLE:
-      if (auto& name = *static_cast<std::string*>(created_name); name.empty()) name = first;
+      if (context.created_name.empty()) context.created_name = first;
       return SQLITE_OK;
     case SQLITE_FUNCTION:
       return is_named(second, "load_extension") || is_named(second, "fts3_tokenizer") ? SQLITE_DENY
@@ -33,18 +45,28 @@ int AuthorizeAction(void* created_name, int action, const char* first, const cha
   }
 }
 
+Status ValidateStatement(const ScriptStatement& statement) {
+  Status status = ValidateLineEnds(statement);
+  if (status) status = ValidateSqlText(statement.sql);
+  if (status) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", statement.line_number,
+                   status.error().message);
+}
+
 Status ExecuteStatement(sqlite3* database, const ScriptStatement& statement,
-                        std::string& created_name) {
-  std::string cause;
-  if (const Status status = ValidateSqlText(statement.sql); !status) {
-    cause = status.error().message;
-  } else {
-    created_name.clear();
-    const int code = sqlite3_exec(database, statement.sql.c_str(), nullptr, nullptr, nullptr);
-    if (code == SQLITE_OK) return {};
-    cause = code == SQLITE_AUTH ? "a dump cannot access other files" : sqlite3_errmsg(database);
-    if (!created_name.empty()) cause += fmt::format(" (while creating {:?})", created_name);
+                        StatementContext& context) {
+  RETURN_IF_ERROR(ValidateStatement(statement));
+  context = {.is_vacuum = ClassifyStatement(statement.sql) == StatementKind::kVacuum};
+  const int code = sqlite3_exec(database, statement.sql.c_str(), nullptr, nullptr, nullptr);
+  if (code == SQLITE_OK) return {};
+  std::string cause = sqlite3_errmsg(database);
+  if (code == SQLITE_AUTH) {
+    cause = context.is_rollback
+                ? "ROLLBACK discards a part of the dump: sqlite3 writes it if its source is damaged"
+                : "a dump cannot access other files";
   }
+  if (!context.created_name.empty())
+    cause += fmt::format(" (while creating {:?})", context.created_name);
   return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", statement.line_number, cause);
 }
 
@@ -61,14 +83,14 @@ Status CheckSchema(sqlite3* database) {
   }
   if (has_schema) return {};
   return MakeError(ErrorCode::kInvalidArgument,
-                   "the dump creates no table: it is empty, truncated or ends with ROLLBACK");
+                   "the dump creates no table: it is empty or truncated");
 }
 
 }  // namespace
 
 Status LoadSqlDump(const ByteSource& source, sqlite3* database) {
-  std::string created_name;
-  sqlite3_set_authorizer(database, AuthorizeAction, &created_name);
+  StatementContext context;
+  sqlite3_set_authorizer(database, AuthorizeAction, &context);
   const absl::Cleanup remove_authorizer = [&] {
     sqlite3_set_authorizer(database, nullptr, nullptr);
   };
@@ -86,13 +108,14 @@ Status LoadSqlDump(const ByteSource& source, sqlite3* database) {
     }
     for (const ScriptStatement& statement : splitter.AppendText(text)) {
       if (sqlite3_get_autocommit(database) != 0) transaction_line_number = statement.line_number;
-      RETURN_IF_ERROR(ExecuteStatement(database, statement, created_name));
+      RETURN_IF_ERROR(ExecuteStatement(database, statement, context));
     }
   }
-  if (const size_t line_number = splitter.TakeRemainder().line_number; line_number != 0) {
+  if (const ScriptStatement last = splitter.TakeRemainder(); last.line_number != 0) {
+    if (last.has_ambiguous_comment) return ValidateStatement(last);
     return MakeError(ErrorCode::kInvalidArgument,
                      "line {}: the statement has no closing semicolon: the dump may be truncated",
-                     line_number);
+                     last.line_number);
   }
   if (sqlite3_get_autocommit(database) == 0) {
     return MakeError(ErrorCode::kInvalidArgument,

@@ -3,12 +3,52 @@
 #include <absl/strings/str_replace.h>
 
 #include "cli/client/statement_splitter.h"
+#include "sql/statement_kind.h"
+#include "sql/tokenizer.h"
 
 namespace wakedb {
+namespace {
+
+bool BeginsTransaction(std::string_view sql) {
+  const Token keyword = Tokenizer(sql).ReadFirstToken();
+  return keyword == "BEGIN" || keyword == "SAVEPOINT";
+}
+
+}  // namespace
 
 using Json = NodeClient::Json;
 
 Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& arguments) {
+  const StatementKind kind = ClassifyStatement(sql);
+  const bool ends_transaction = kind == StatementKind::kEndTransaction;
+  if (is_transaction_aborted_) {
+    const Status cause = std::exchange(keep_alive_status_, {});
+    is_transaction_aborted_ = !ends_transaction;
+    if (ends_transaction && Tokenizer(sql).ReadFirstToken() == "ROLLBACK")
+      return Json{{"cols", Json::array()}, {"rows", Json::array()}};
+    return MakeError(
+        ErrorCode::kInvalidArgument, "{}the transaction was rolled back; {}",
+        cause ? "" : cause.error().message + ": ",
+        ends_transaction ? "nothing was committed" : "no statement runs until ROLLBACK");
+  }
+  const bool was_in_transaction = is_in_transaction_;
+  Result<Json> result = SendStatement(sql, arguments);
+  if (is_in_transaction_) return result;
+  if (result) {
+    may_have_committed_ |= was_in_transaction || IsWrite(kind);
+  } else {
+    is_transaction_aborted_ = was_in_transaction ? !ends_transaction : BeginsTransaction(sql);
+  }
+  return result;
+}
+
+void SqlSession::RecordSkippedStatement(std::string_view sql) {
+  is_transaction_aborted_ |= !is_in_transaction_ && BeginsTransaction(sql);
+}
+
+Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& arguments) {
+  // The statement was written for session state that no longer exists.
+  RETURN_IF_ERROR(std::exchange(keep_alive_status_, {}));
   RETURN_IF_ERROR(ValidateSqlText(sql));
   const Json execute = {{"type", "execute"}, {"stmt", {{"sql", sql}, {"args", arguments}}}};
   ASSIGN_OR_RETURN(Json results,
@@ -23,15 +63,18 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
                    was_in_transaction && !is_in_transaction_ ? "; the transaction has ended" : "");
 }
 
-Status SqlSession::SendKeepAlive() {
-  if (baton_.is_null()) return {};
-  // Only a statement reaches the primary. Outside a transaction it would keep the database awake.
-  // Its result is ignored, because it fails in an aborted transaction.
-  const Json request = is_in_transaction_
-                           ? Json{{"type", "execute"}, {"stmt", {{"sql", "SELECT 1"}}}}
-                           : Json{{"type", "get_autocommit"}};
-  RETURN_IF_ERROR(SendPipeline(Json::array({request})));
-  return {};
+void SqlSession::SendKeepAlive() {
+  if (baton_.is_null()) return;
+  // A query would pin the snapshot of a deferred transaction, and a single get_autocommit would let
+  // BEGIN end an aborted one.
+  const Json request = {{"type", "get_autocommit"}};
+  const bool was_in_transaction = is_in_transaction_;
+  const Result<Json> results =
+      SendPipeline(was_in_transaction ? Json::array({request, request}) : Json::array({request}));
+  if (results) return;
+  keep_alive_status_ =
+      MakeError(results.error().code, "the statement was not run: {}", results.error().message);
+  is_transaction_aborted_ |= was_in_transaction;
 }
 
 void SqlSession::CloseStream() {

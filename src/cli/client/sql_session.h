@@ -5,7 +5,8 @@
 namespace wakedb {
 
 // One Hrana stream over HTTP. After a failed request it continues on a new stream, and still never
-// reads an older state.
+// reads an older state. After a failed BEGIN, or a failed request in a transaction, it refuses
+// every statement until ROLLBACK or COMMIT, so that none of them commits alone.
 class SqlSession {
  public:
   struct State {
@@ -27,16 +28,23 @@ class SqlSession {
   Result<NodeClient::Json> ExecuteStatement(
       const std::string& sql, const NodeClient::Json& arguments = NodeClient::Json::array());
 
-  // Restarts the node's idle timeouts of the stream and of its transaction.
-  Status SendKeepAlive();
+  // Records that the caller omits `sql`. An omitted BEGIN counts as a failed one.
+  void RecordSkippedStatement(std::string_view sql);
+
+  // Restarts the node's idle timeouts of the stream and of its transaction. The next statement
+  // fails with the error of a failed call.
+  void SendKeepAlive();
 
   // Rolls back an open transaction.
   void CloseStream();
 
-  bool IsInTransaction() const { return is_in_transaction_; }
+  bool IsInTransaction() const { return is_in_transaction_ || is_transaction_aborted_; }
+  // Whether a successful statement may have committed a change.
+  bool MayHaveCommitted() const { return may_have_committed_; }
   State& GetState() { return state_; }
 
  private:
+  Result<NodeClient::Json> SendStatement(const std::string& sql, const NodeClient::Json& arguments);
   Result<NodeClient::Json> SendPipeline(NodeClient::Json requests);
 
   NodeClient& client_;
@@ -44,6 +52,10 @@ class SqlSession {
   State state_;
   NodeClient::Json baton_;
   bool is_in_transaction_ = false;
+  // The caller has not ended a transaction that the stream does not have.
+  bool is_transaction_aborted_ = false;
+  bool may_have_committed_ = false;
+  Status keep_alive_status_;
 };
 
 }  // namespace wakedb

@@ -30,6 +30,18 @@ ScriptStatement StatementSplitter::TakeRemainder() {
 bool StatementSplitter::ScanCharacter(char character) {
   const char characters[] = {std::exchange(previous_character_, character), character};
   const std::string_view pair(characters, 2);
+  if (terminator_ == "\n") {
+    comment_has_carriage_return_ |= character == '\r';
+    if (comment_has_carriage_return_ && !absl::ascii_isspace(character)) {
+      current_.has_ambiguous_comment = true;
+      if (current_.line_number == 0) {
+        current_.line_number = line_number_;
+        first_token_offset_ = current_.sql.size() - 1;
+      }
+    }
+  } else {
+    comment_has_carriage_return_ = false;
+  }
   if (!terminator_.empty()) {
     if (pair.ends_with(terminator_)) {
       terminator_.clear();
@@ -56,6 +68,13 @@ bool StatementSplitter::ScanCharacter(char character) {
   if (character == '\'' || character == '"' || character == '`') terminator_ = character;
   if (character == '[') terminator_ = "]";
   return false;
+}
+
+Status ValidateLineEnds(const ScriptStatement& statement) {
+  if (!statement.has_ambiguous_comment) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "a -- comment continues after a CR without LF: convert the line ends to LF or CRLF");
 }
 
 Status ValidateSqlText(std::string_view sql) {

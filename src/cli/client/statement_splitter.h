@@ -12,6 +12,8 @@ struct ScriptStatement {
   std::string sql;
   // Of its first token, starting at 1.
   size_t line_number = 0;
+  // Whether text follows a CR in a "--" comment, which SQLite ends only at LF.
+  bool has_ambiguous_comment = false;
 };
 
 // Splits SQL text that arrives in pieces. It holds only the current statement in memory.
@@ -38,7 +40,11 @@ class StatementSplitter {
   std::string terminator_;
   // 0 if the previous character cannot start a two-character delimiter.
   char previous_character_ = 0;
+  bool comment_has_carriage_return_ = false;
 };
+
+// Fails if `statement` has an ambiguous comment, which can hide the rest of a script.
+Status ValidateLineEnds(const ScriptStatement& statement);
 
 // Requires UTF-8 without NUL bytes.
 Status ValidateSqlText(std::string_view sql);
