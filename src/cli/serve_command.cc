@@ -8,6 +8,7 @@
 #include "cli/serve_config.h"
 #include "cli/serve_stores.h"
 #include "runtime/disk.h"
+#include "runtime/real/descriptor_limits.h"
 #include "runtime/real/memory_teardown.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/signals.h"
@@ -68,6 +69,8 @@ void TuneHeapPeriodically(const ServeConfig& config, const AllocatorHooks& alloc
 
 Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) {
   RETURN_IF_ERROR(GetRuntime().GetDisk().CreateTemporaryFile());  // Checks data_dir.
+  GetRuntime().GetLedger()->SetCapacity(Resource::kTemporaryFiles,
+                                        ReadDescriptorLimits().temporary_file_count);
   if (!buckets.credentials_path.empty()) SpawnFiber([&] { RenewCredentialsPeriodically(buckets); });
   ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets));
   ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(config.node, std::move(stores)));

@@ -9,7 +9,8 @@ namespace {
 
 class ChargedFile final : public TemporaryFile {
  public:
-  explicit ChargedFile(std::unique_ptr<TemporaryFile> file) : file_(std::move(file)) {}
+  ChargedFile(ResourceCharge descriptor_charge, std::unique_ptr<TemporaryFile> file)
+      : descriptor_charge_(std::move(descriptor_charge)), file_(std::move(file)) {}
 
   Status ReadAt(uint64_t offset, std::span<char> buffer) override {
     return file_->ReadAt(offset, buffer);
@@ -24,6 +25,7 @@ class ChargedFile final : public TemporaryFile {
   }
 
  private:
+  const ResourceCharge descriptor_charge_;
   const std::unique_ptr<TemporaryFile> file_;
   ResourceCharge charge_{Resource::kTemporaryDisk};
 };
@@ -31,8 +33,10 @@ class ChargedFile final : public TemporaryFile {
 }  // namespace
 
 Result<std::unique_ptr<TemporaryFile>> Disk::CreateChargedFile() {
+  ResourceCharge descriptor_charge(Resource::kTemporaryFiles);
+  RETURN_IF_ERROR(descriptor_charge.GrowTo(1));
   ASSIGN_OR_RETURN(auto file, CreateTemporaryFile());
-  return std::make_unique<ChargedFile>(std::move(file));
+  return std::make_unique<ChargedFile>(std::move(descriptor_charge), std::move(file));
 }
 
 }  // namespace wakedb

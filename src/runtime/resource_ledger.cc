@@ -30,6 +30,7 @@ ResourcePolicy& GetPolicy(Resource resource) {
       {"streams without a close request (max_streams)", 1, 1024, RefusalReporter("streams")},
       {"waiting queries (max_waiting_queries)", 1, UINT64_MAX, RefusalReporter("waiting_queries")},
       {"client connections (max_connections)", 1, 64, RefusalReporter("client_connections")},
+      {"temporary files (the open file limit)", 2, 1024, RefusalReporter("temporary_files")},
   }};
   return policies[std::to_underlying(resource)];
 }

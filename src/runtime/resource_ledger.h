@@ -25,8 +25,9 @@ enum class Resource : uint8_t {
   kStreams,         // Hrana streams over HTTP.
   kWaitingQueries,  // For a wake, a hand-off, a takeover, the write lock or a low-priority thread.
   kClientConnections,
+  kTemporaryFiles,
 };
-inline constexpr size_t kResourceCount = 8;
+inline constexpr size_t kResourceCount = 9;
 
 // Records what each database holds, and refuses the largest holder first: a database gets more only
 // while it holds at most a fixed multiple of what remains free, and the last tenth is reserved for

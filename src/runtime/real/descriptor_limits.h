@@ -9,8 +9,8 @@
 
 namespace wakedb {
 
-// The shares of the open file limit for the uses that grow under overload. They leave 5% for peers,
-// commits, heartbeats and files.
+// The shares of the open file limit for the uses that grow under overload. They leave 4% for peers,
+// commits, heartbeats and the disk cache.
 struct DescriptorLimits {
   size_t client_count;
   // Connections past `client_count` that are being sent a 503.
@@ -20,6 +20,8 @@ struct DescriptorLimits {
   size_t pending_accept_count;
   // Closed sockets that wait for the end of their input.
   size_t lingering_count;
+  // Journals, sort files, temporary tables and spilled write sets.
+  size_t temporary_file_count;
 };
 
 // Raises the open file limit to its maximum, and grows the kernel's descriptor table to match. Call
@@ -43,7 +45,8 @@ inline DescriptorLimits ReadDescriptorLimits() {
           .refused_client_count = limit.rlim_cur / 32,
           .store_count = limit.rlim_cur / 5,
           .pending_accept_count = limit.rlim_cur / 64 + 1,
-          .lingering_count = limit.rlim_cur / 32};
+          .lingering_count = limit.rlim_cur / 32,
+          .temporary_file_count = limit.rlim_cur / 64};
 }
 
 }  // namespace wakedb
