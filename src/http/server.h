@@ -41,6 +41,9 @@ class HttpExchange {
   static constexpr size_t kBodyPadding = 64;
   // Streams the body instead. Returns 0 at its end, and an error if the client stopped early.
   virtual Result<size_t> ReadBodyChunk(std::span<char> buffer) = 0;
+  // For a refused request, whose body ReadBody() has not returned: the start of that body. Waits
+  // only briefly for `size` bytes, and can return more.
+  virtual std::string_view PeekBody(size_t /*size*/) { return {}; }
 
   // Adds Content-Length. A write failure closes the connection. A small response is written when
   // the handler returns.

@@ -147,6 +147,18 @@ Result<size_t> ServerExchange::ReadBodyChunk(std::span<char> buffer) {
   return RecordRead(connection_.reader.ReadBodyChunk(buffer, GetIoDeadline()));
 }
 
+std::string_view ServerExchange::PeekBody(size_t size) {
+  constexpr Duration kPeekTimeout = 250ms;
+  const TimePoint deadline = GetTime() + kPeekTimeout;
+  while (large_body_.size() < size && !IsClientAwaitingContinue()) {
+    std::array<char, 512> buffer{};
+    const size_t count = RecordRead(connection_.reader.ReadBodyChunk(buffer, deadline)).value_or(0);
+    if (count == 0) break;
+    large_body_.append(buffer.data(), count);
+  }
+  return large_body_;
+}
+
 Status ServerExchange::ChargeConnection(std::string_view database_name) {
   if (!connection_.is_near_limit) connection_.charge.SetAmount(1, database_name);
   Status status = connection_.charge.GrowTo(1, database_name);

@@ -8,6 +8,7 @@
 #include "base/decimal.h"
 #include "server/json_writer.h"
 #include "server/text.h"
+#include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -50,13 +51,25 @@ Status ParseHintComment(std::string_view text, FreshnessHints& hints) {
   return {};
 }
 
+// Other comments also start with "/*+": boxes, and the optimizer hints of other databases. A
+// misspelled field is an error if it is a leading name=value, or if the comment has a known name.
+bool IsHintComment(std::string_view comment) {
+  if (!comment.starts_with("/*+")) return false;
+  const std::string text = absl::AsciiStrToLower(ToAbslView(comment.substr(3)));
+  if (text.contains("staleness") || text.contains("min_token")) return true;
+  const size_t name_begin = text.find_first_not_of(", \t\n\f\r");
+  const size_t name_end =
+      text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-", name_begin);
+  return name_end != text.npos && absl::ascii_isalpha(text[name_begin]) && text[name_end] == '=';
+}
+
 // Adds the hints before the first token of the statement to `hints`, and returns that token.
 Result<Token> ReadLeadingHints(std::string_view sql, FreshnessHints& hints) {
   for (Tokenizer tokenizer(sql);;) {
     const std::string_view comment = tokenizer.ReadComment();
     if (comment.empty()) {
       if (const Token token = tokenizer.ReadToken(); token != ";") return token;
-    } else if (comment.starts_with("/*+")) {
+    } else if (IsHintComment(comment)) {
       if (!comment.ends_with("*/"))
         return MakeError(ErrorCode::kInvalidArgument, "hint comment lacks */");
       RETURN_IF_ERROR(ParseHintComment(comment.substr(3, comment.size() - 5), hints));
@@ -95,21 +108,23 @@ Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints&
   Freshness freshness{.max_staleness = std::nullopt};
   for (const Step& step : program.steps) {
     if (step.kind == Step::Kind::kGetAutocommit) continue;
-    FreshnessHints hints;
-    ASSIGN_OR_RETURN(const Token keyword, ReadLeadingHints(step.sql, hints));
-    const bool has_hints = hints.max_staleness || hints.min_token;
-    if (!has_hints && step.kind == Step::Kind::kExecute && IsTransactionControl(keyword)) continue;
-    if (!hints.max_staleness) hints.max_staleness = defaults.max_staleness;
-    if (!hints.min_token) hints.min_token = defaults.min_token;
-    RETURN_IF_ERROR(TightenFreshness(freshness, hints));
+    std::string_view sql = step.sql;
+    do {
+      FreshnessHints hints;
+      ASSIGN_OR_RETURN(const Token keyword, ReadLeadingHints(sql, hints));
+      sql = step.kind == Step::Kind::kSequence ? SkipStatement(sql) : std::string_view();
+      const bool has_hints = hints.max_staleness || hints.min_token;
+      if (!has_hints && (keyword.EndsStatement() || IsTransactionControl(keyword))) continue;
+      if (defaults.max_staleness) {
+        hints.max_staleness =
+            std::min(*defaults.max_staleness, hints.max_staleness.value_or(Duration::max()));
+      }
+      RETURN_IF_ERROR(MergeToken(hints.min_token, defaults.min_token));
+      RETURN_IF_ERROR(TightenFreshness(freshness, hints));
+    } while (!sql.empty());
   }
   if (!freshness.max_staleness && !freshness.min_token) {
     RETURN_IF_ERROR(TightenFreshness(freshness, defaults));
-  }
-  if (defaults.min_token) {
-    // An overridden token must still belong to the same database.
-    RETURN_IF_ERROR(
-        MergeToken(freshness.min_token, CommitToken{defaults.min_token->database_id, 0}));
   }
   return freshness;
 }

@@ -112,6 +112,11 @@ class NodeImpl final : public Node {
   }
 
   void HandleRequest(HttpExchange& exchange) {
+    // A refused ROLLBACK would leave its transaction open on the node of its stream.
+    const HttpRequestHead& head = exchange.GetRequest();
+    const bool may_have_baton = head.path.ends_with("/pipeline") || head.path.ends_with("/cursor");
+    const TimePoint deadline = head.arrival_time + options_.start_timeout;
+    while (may_have_baton && !is_started_ && GetTime() < deadline) SleepFor(10ms);
     if (is_started_) return router_->HandleRequest(exchange);
     SendErrorResponse(exchange, {ErrorCode::kUnavailable, "the node is starting"});
   }

@@ -171,12 +171,6 @@ class SqliteConnection final : public Connection {
       const TimePoint end_time = GetTime();
       summary.duration = end_time - std::exchange(start_time, end_time);
       summary.is_autocommit = !IsInTransaction();
-      // A driver that appends get_autocommit to each statement must still send its ROLLBACK.
-      if (state_->transaction.IsAborted() && program.steps.size() == 1 &&
-          program.steps[0].kind == Step::Kind::kGetAutocommit) {
-        summary.is_autocommit = true;
-        state_->transaction.RecordDisclosure();
-      }
       outcomes[index] = status ? StepOutcome::kSucceeded : StepOutcome::kFailed;
       if (status) {
         writer.VisitStepEnd(summary);

@@ -64,6 +64,11 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   const bool was_pinned = file_.IsPinned();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   const std::string_view sql = is_describe ? "" : GetRemainingSql();
+  if (has_failed_begin_ && !sql.empty()) {
+    has_failed_begin_ = !IsBegin(kind) && kind != StatementKind::kEndTransaction;
+    if (has_failed_begin_ && GetStep().condition.empty())
+      return MakeSqlError("SQLITE_ABORT", "the BEGIN of this statement's transaction failed");
+  }
   SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
                          ? RunAfterAbort(kind, summary)
                          : RunWithUpgrade(kind, summary);
@@ -71,6 +76,7 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   RecordOutcome(is_describe ? StatementKind::kExplain : kind, sql, status);
   if (!connection_.IsInTransaction()) {
     if (was_in_transaction) transaction.RecordTransactionEnd(sql, status);
+    has_failed_begin_ |= IsBegin(kind) && !sql.empty() && !transaction.IsAborted();
     connection_.is_transaction_read_only = false;
     // A failed statement can commit too: INSERT OR FAIL keeps its earlier rows.
     RETURN_IF_ERROR(CheckFatalError(ReleaseSnapshot()));

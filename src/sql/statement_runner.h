@@ -75,6 +75,8 @@ class StatementRunner {
   // Computed when a transaction first needs it.
   std::optional<bool> is_stateless_read_;
 
+  // The rest of that transaction in this program would autocommit.
+  bool has_failed_begin_ = false;
   size_t step_index_ = 0;
   size_t sql_offset_ = 0;
   std::optional<GuestScript> script_;

@@ -42,7 +42,7 @@ struct Token {
   std::string_view text;
 };
 
-// Splits SQL into words, quoted strings and single characters.
+// Splits SQL into words, named parameters, quoted strings and single characters.
 class Tokenizer {
  public:
   explicit Tokenizer(std::string_view sql) : remaining_(sql) {}
@@ -71,6 +71,7 @@ class Tokenizer {
     const char first = remaining_[0];
     if (first == '[') return {ConsumeThrough("]", 1)};
     if (first == '\'' || first == '"' || first == '`') return {ConsumeQuoted(first)};
+    if (first == '$' || first == '@' || first == ':' || first == '#') return {ConsumeParameter()};
     const size_t word_size =
         std::ranges::find_if_not(remaining_, IsWordCharacter) - remaining_.begin();
     return {ConsumeBytes(std::max<size_t>(word_size, 1))};
@@ -99,6 +100,26 @@ class Tokenizer {
   std::string_view ConsumeThrough(std::string_view terminator, size_t start_index) {
     const size_t index = std::min(remaining_.find(terminator, start_index), remaining_.size());
     return ConsumeBytes(index + terminator.size());
+  }
+
+  // As in SQLite, a name can contain "::", and can end with any text in parentheses.
+  std::string_view ConsumeParameter() {
+    size_t size = 1;
+    bool has_name = false;
+    while (size < remaining_.size()) {
+      if (IsWordCharacter(remaining_[size])) {
+        has_name = true;
+        ++size;
+      } else if (remaining_.substr(size).starts_with("::")) {
+        size += 2;
+      } else if (has_name && remaining_[size] == '(') {
+        const size_t end = remaining_.find_first_of(") \t\n\v\f\r", size);
+        return ConsumeBytes(std::min(end, remaining_.size()) + 1);
+      } else {
+        break;
+      }
+    }
+    return ConsumeBytes(size);
   }
 
   std::string_view ConsumeQuoted(char quote) {

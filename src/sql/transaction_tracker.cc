@@ -50,8 +50,7 @@ bool HaveSameSavepoint(const ControlStatement& statement, std::string_view savep
 
 SqlResult<TransactionTracker::Action> TransactionTracker::InterceptStatement(std::string_view sql) {
   const ControlStatement statement = ParseControlStatement(sql);
-  if (statement.kind == Kind::kRollback || state_ == State::kCommitFailed ||
-      (is_disclosed_ && IsBegin(ClassifyStatement(sql)))) {
+  if (statement.kind == Kind::kRollback || state_ == State::kCommitFailed) {
     state_ = State::kNormal;
     return statement.kind == Kind::kRollback ? Action::kSkip : Action::kExecute;
   }
@@ -86,7 +85,6 @@ void TransactionTracker::RecordTransactionEnd(std::string_view sql, const SqlSta
   if (kind == Kind::kCommit || kind == Kind::kRollback || (status && kind == Kind::kRelease))
     return;
   state_ = State::kAborted;
-  is_disclosed_ = false;
   cause_ = status ? "an earlier statement"
                   : fmt::format("an earlier error ({}: {})", status.error().code,
                                 status.error().message.substr(0, kMaxCauseBytes));

@@ -28,9 +28,6 @@ class TransactionTracker {
   // Call it when SQLite's transaction ends. `sql` is empty if the statement was only compiled.
   void RecordTransactionEnd(std::string_view sql, const SqlStatus& status);
 
-  // Call it when the client is told that the aborted transaction is over, so that BEGIN ends it
-  // too.
-  void RecordDisclosure() { is_disclosed_ = true; }
   // Stops accepting the ROLLBACK that can follow the failed COMMIT of an aborted transaction.
   void ClearFailedCommit();
 
@@ -40,7 +37,6 @@ class TransactionTracker {
   enum class State : uint8_t { kNormal, kAborted, kCommitFailed };
 
   State state_ = State::kNormal;
-  bool is_disclosed_ = false;
   // The error that aborted the transaction.
   std::string cause_;
   // The SAVEPOINT statement that began the transaction. Empty if BEGIN did, or if a nested

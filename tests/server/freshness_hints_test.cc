@@ -22,15 +22,15 @@ Result<Freshness> ComputeForStatements(const std::vector<std::string>& statement
   return ComputeFreshness(program, defaults);
 }
 
-TEST(FreshnessHintsTest, CommentOverridesOnlyItsOwnField) {
+TEST(FreshnessHintsTest, CommentCannotLowerAHeader) {
   const FreshnessHints defaults{100ms, MakeToken(9)};
   Freshness freshness =
       ComputeForStatements({"-- a\n/* b */ /*+max_staleness_ms=500*/ SELECT 1"}, defaults).value();
-  EXPECT_EQ(freshness.max_staleness, 500ms);
+  EXPECT_EQ(freshness.max_staleness, 100ms);
   EXPECT_EQ(freshness.min_token, MakeToken(9));
   freshness = ComputeForStatements({MakeTokenQuery(MakeToken(3))}, defaults).value();
   EXPECT_EQ(freshness.max_staleness, 100ms);
-  EXPECT_EQ(freshness.min_token, MakeToken(3));
+  EXPECT_EQ(freshness.min_token, MakeToken(9));
 }
 
 TEST(FreshnessHintsTest, TransactionControlIsNeutral) {
@@ -53,8 +53,9 @@ TEST(FreshnessHintsTest, FindsAHintAfterAnythingThatSqliteSkips) {
 }
 
 TEST(FreshnessHintsTest, IgnoresHintsThatDoNotLead) {
-  for (const char* sql : {"SELECT '/*+ max_staleness_ms=5 */'", "-- /*+ max_staleness_ms=5 */",
-                          "/**/", "/*/", "/*+*/"}) {
+  for (const char* sql :
+       {"SELECT '/*+ max_staleness_ms=5 */'", "-- /*+ max_staleness_ms=5 */", "/**/", "/*/",
+        "/*+*/", "/*+---+ box +---+*/ SELECT 1", "/*+ INDEX(t i) */ SELECT 1"}) {
     EXPECT_EQ(ComputeForStatements({sql}).value().max_staleness, 0ms) << sql;
   }
 }

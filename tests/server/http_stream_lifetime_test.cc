@@ -54,6 +54,52 @@ class HttpStreamLifetimeTest : public NodeFixture {
   Json baton;
 };
 
+TEST_F(HttpStreamLifetimeTest, RefusedStatementLosesItsTransaction) {
+  RunWithNodes([&] {
+    const std::string valid_token = token;
+    const std::function<void()> refusals[] = {
+        [&] { token = "expired"; }, [&] { extra_headers = {{"Wakedb-Min-Token", "malformed"}}; }};
+    for (const size_t refusing_index : {0, 1}) {
+      for (const auto& prepare_refusal : refusals) {
+        ExpectSuccess({"BEGIN", kInsert});
+        node_index = refusing_index;
+        prepare_refusal();
+        EXPECT_EQ(ContinueStream(kInsert).status / 100, 4);
+        node_index = 0;
+        token = valid_token;
+        extra_headers.clear();
+        ExpectExpiry({kInsert, "COMMIT", "ROLLBACK; SELECT 1", kInsert});
+        ExpectSuccess({"ROLLBACK"});
+      }
+    }
+    EXPECT_EQ(CountRows(), 0);
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, RefusedCursorInATransactionGetsANewBaton) {
+  options.hrana.max_request_bytes = 64 * kKiB;
+  RunWithNodes([&] {
+    const std::string batches[] = {"7", MakeBatch({"/*+ min_token=x */ SELECT 1"}).dump(),
+                                   MakeBatch({std::string(100 * kKiB, ' ')}).dump()};
+    for (const size_t refusing_index : {0, 1}) {
+      for (const std::string& batch : batches) {
+        ExpectSuccess({"BEGIN", kInsert});
+        node_index = refusing_index;
+        const HttpResponse response =
+            SendRequest("POST", base_path + "v3/cursor",
+                        fmt::format(R"({{"baton":{},"batch":{}}})", baton.dump(), batch));
+        ASSERT_EQ(response.status, 200) << response.body;
+        EXPECT_TRUE(response.body.contains(R"({"type":"error")"));
+        baton = Json::parse(response.body.substr(0, response.body.find('\n'))).at("baton");
+        node_index = 0;
+        ExpectExpiry({kInsert, "COMMIT"});
+        ExpectSuccess({"ROLLBACK"});
+      }
+    }
+    EXPECT_EQ(CountRows(), 0);
+  });
+}
+
 TEST_F(HttpStreamLifetimeTest, StatelessStreamSurvivesIdlenessAndTheLossOfItsNode) {
   const std::function<void()> faults[] = {[&] { SleepFor(options.hrana.stream_idle_timeout + 5s); },
                                           [&] { nodes[0].process->Kill(); },

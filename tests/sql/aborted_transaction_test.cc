@@ -56,7 +56,7 @@ SQL_TEST(AbortedTransactionTest, CommitFailsAndEndsIt) {
   }
 }
 
-SQL_TEST(AbortedTransactionTest, ExplicitGetAutocommitAllowsOnlyANewTransaction) {
+SQL_TEST(AbortedTransactionTest, GetAutocommitIsFalseUntilRollback) {
   TestDatabase database;
   TestSession session(database);
   session.RunScript(kSchema);
@@ -64,9 +64,21 @@ SQL_TEST(AbortedTransactionTest, ExplicitGetAutocommitAllowsOnlyANewTransaction)
   EXPECT_FALSE(session.RunProgram({{{.sql = "BEGIN"}, {.sql = kAbortingSql}, get_autocommit}})
                    .at(2)
                    .summary.is_autocommit);
-  EXPECT_TRUE(session.RunStep(get_autocommit).summary.is_autocommit);
+  EXPECT_FALSE(session.RunStep(get_autocommit).summary.is_autocommit);
   EXPECT_STEP_ERROR(session.RunSql("INSERT INTO t VALUES (1)"), "SQLITE_ABORT");
-  session.RunScript("BEGIN; INSERT INTO t VALUES (2); COMMIT");
+  EXPECT_STEP_ERROR(session.RunSql("BEGIN"), "SQLITE_ABORT");
+  session.RunScript("ROLLBACK; BEGIN; INSERT INTO t VALUES (2); COMMIT");
+  EXPECT_TRUE(session.RunStep(get_autocommit).summary.is_autocommit);
+  EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2));
+}
+
+SQL_TEST(AbortedTransactionTest, StatementsBehindAFailedBeginDoNotAutocommit) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kSchema);
+  const auto results = session.RunProgram(MakeProgram(
+      {"BEGIN CONCURRENT", "INSERT INTO t VALUES (1)", "ROLLBACK", "INSERT INTO t VALUES (2)"}));
+  EXPECT_STEP_ERROR(results[1], "SQLITE_ABORT", "BEGIN");
   EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2));
 }
 

@@ -66,6 +66,9 @@ struct QueryResponse {
   bool is_replica = false;
   QueryTiming timing;
 
+  // False if a session that has seen no state answered without its database.
+  bool HasToken() const { return token.database_id != CommitToken().database_id; }
+
   WAKEDB_FIELDS(results, token, is_in_transaction, node_id, region, is_replica, timing)
 };
 
@@ -107,12 +110,20 @@ class Session {
   virtual Result<QueryResponse> ExecuteQuery(const QueryRequest& request,
                                              const ResultSink* result_sink) = 0;
 
+  // For a request that failed without a call of ExecuteQuery(). Rolls back the transaction that is
+  // open, or that the request would have begun. Later calls fail as after an error of that
+  // function.
+  virtual void AbortTransaction() = 0;
+
+  // Also true for a lost transaction that the client has not rolled back yet.
+  virtual bool IsInTransaction() const = 0;
+
   // Whether `program` would be a stateless read now: IsStatelessRead() holds, and the session has
   // neither a transaction nor temporary objects.
   virtual bool RunsAsStatelessRead(const Program& program) const = 0;
 
-  // Returns nothing if the session has or has lost temporary objects. The result sink of a
-  // stateless read may call it too.
+  // Returns nothing if the session has or has lost temporary objects. A result sink may call it
+  // too, and gets the state before the program, with the token of the result's head.
   virtual std::optional<SessionCheckpoint> CreateCheckpoint() const = 0;
   // Rolls back the open transaction. The session must have no temporary objects.
   virtual void RestoreCheckpoint(SessionCheckpoint checkpoint) = 0;

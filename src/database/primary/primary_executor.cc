@@ -25,13 +25,15 @@ class PrimaryExecution final : public TransactionHost {
     // Proven first, so that the read stays valid if the database is released while it runs.
     is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease();
     observed_lsn_ = GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
-    if (query_.result_sink && query_.envelope.is_stateless_read) {
-      streamed_snapshot_ = BeginRead(/*may_write=*/false);
-    }
 
     QueryAnswer answer{.session = {query_.envelope.session.portable}};
     const ByteSink validating_sink = [this](std::string_view events) -> Status {
       primary_.RecordUse(GetTime());
+      // Later reads must not be newer than the head, even if no step has read yet.
+      if (!has_streamed_ && !cursor_snapshot_ && binding_.pinned_snapshot.expired() &&
+          binding_.write_set.expired()) {
+        BeginRead(/*may_write=*/false);
+      }
       RETURN_IF_ERROR(WaitUntilResultsAreValid());
       if (!std::exchange(has_streamed_, true)) {
         RETURN_IF_ERROR(
@@ -72,11 +74,12 @@ class PrimaryExecution final : public TransactionHost {
   }
 
   SnapshotRef BeginRead(bool may_write) override {
-    if (streamed_snapshot_) return streamed_snapshot_;
     PageStore& pages = primary_.GetPages();
     // The head has this program's own commits, and is the only state that can be upgraded.
     const bool needs_head = may_write || observed_lsn_ > primary_.GetPipeline().GetConfirmedLsn();
-    SnapshotRef snapshot = needs_head ? pages.GetHeadSnapshot() : pages.GetVisibleSnapshot();
+    SnapshotRef snapshot = may_write ? nullptr : cursor_snapshot_;
+    if (!snapshot) snapshot = needs_head ? pages.GetHeadSnapshot() : pages.GetVisibleSnapshot();
+    if (query_.result_sink) cursor_snapshot_ = snapshot;
     observed_lsn_ = std::max(observed_lsn_, snapshot->GetCommit().lsn);
     if (query_.envelope.is_stateless_read) return snapshot;
     // A reference count of its own shows when the transaction releases the snapshot.
@@ -86,6 +89,10 @@ class PrimaryExecution final : public TransactionHost {
   }
 
   Result<std::shared_ptr<WriteSet>> BeginWrite() override {
+    // Its errors promise that nothing took effect, and it may be repeated.
+    if (query_.envelope.is_stateless_read)
+      return MakeError(ErrorCode::kInvalidArgument, "a request that was routed as a read writes");
+    cursor_snapshot_.reset();
     const std::stop_token& stop_token = query_.request.stop_token;
     ASSIGN_OR_RETURN(
         const std::shared_ptr<WriteTransaction> transaction,
@@ -317,8 +324,8 @@ class PrimaryExecution final : public TransactionHost {
   // The newest state whose pages the program could read.
   Lsn observed_lsn_ = 0;
   Lsn write_base_lsn_ = 0;
-  // All statements of a streamed stateless read use it, so that its token is known from the start.
-  SnapshotRef streamed_snapshot_;
+  // A streamed program's reads share it until the next write, so that one token covers them.
+  SnapshotRef cursor_snapshot_;
   bool has_streamed_ = false;
   bool has_committed_ = false;
   bool is_fresh_ = false;

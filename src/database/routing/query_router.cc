@@ -135,11 +135,17 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
                                                                 query.deadline - GetTime()},
       level);
   if (query.result_sink && level == FormatLevel::kV1) message += kHeadMarker;
-  const ByteSink chunk_sink = [&query](std::string_view chunk) -> Status {
+  const auto write_chunk = [&query](std::string_view chunk) -> Status {
     if (!chunk.starts_with(kHeadMarker)) return query.result_sink->write_events(chunk);
     chunk.remove_prefix(kHeadMarker.size());
     ASSIGN_OR_RETURN(auto head, DeserializeValue<QueryResponse>(chunk, "result head"));
     return query.result_sink->write_head(std::move(head));
+  };
+  const ByteSink chunk_sink = [&](std::string_view chunk) {
+    Status status = write_chunk(chunk);
+    // The target runs ahead of the sink, so it may have committed.
+    if (!status && !query.IsIdempotent()) status.error().code = ErrorCode::kOutcomeUnknown;
+    return status;
   };
   // The target enforces the statement timeouts, and the connection detects its failure.
   ASSIGN_OR_RETURN(const std::string reply,

@@ -40,6 +40,9 @@ class QueryRouter {
   void InvalidateRoute(const std::string& name) { remote_primaries_.EraseHint(name); }
   ReadSpreader& GetReadSpreader() { return read_spreader_; }
 
+  // Names this node as the origin of `response`.
+  void SetLocalOrigin(QueryResponse& response) const;
+
  private:
   Result<QueryAnswer> RouteWithRetries(QueryEnvelope& envelope, const QueryRequest& request,
                                        const ResultSink* result_sink, TimePoint now);
@@ -50,7 +53,6 @@ class QueryRouter {
   Result<QueryOutcome> DispatchAdmittedQuery(const ActiveQuery& query);
   Result<QueryOutcome> DispatchByManifest(const ActiveQuery& query, bool may_use_replica);
   Result<QueryOutcome> MakeLocalOutcome(Result<QueryAnswer> answer) const;
-  void SetLocalOrigin(QueryResponse& response) const;
 
   const NodeContext& node_;
   Catalog& catalog_;

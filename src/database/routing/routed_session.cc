@@ -1,24 +1,17 @@
 #include "database/routing/routed_session.h"
 
-#include "sql/statement_kind.h"
-#include "sql/tokenizer.h"
+#include "sql/program_effects.h"
 
 namespace wakedb {
 namespace {
 
-// Returns an empty text unless the first step is certain to execute its SQL.
-std::string_view GetFirstSql(const Program& program) {
-  if (program.steps.empty()) return {};
-  const Step& step = program.steps.front();
-  const bool executes_sql = step.kind == Step::Kind::kExecute || step.kind == Step::Kind::kSequence;
-  return executes_sql && step.condition.empty() ? step.sql : std::string_view();
+bool HasOnlySteps(const Program& program, std::initializer_list<Step::Kind> kinds) {
+  return std::ranges::all_of(program.steps, [&](const Step& step) {
+    return std::ranges::find(kinds, step.kind) != kinds.end();
+  });
 }
 
-bool IsRollback(std::string_view sql) {
-  return ClassifyStatement(sql) == StatementKind::kEndTransaction &&
-         Tokenizer(sql).ReadToken() == "ROLLBACK";
-}
-
+// The authority on whether the client of a stream has a transaction, on every transport.
 class RoutedSession final : public Session {
  public:
   RoutedSession(QueryRouter& router, std::string database_name)
@@ -28,17 +21,24 @@ class RoutedSession final : public Session {
 
   Result<QueryResponse> ExecuteQuery(const QueryRequest& request,
                                      const ResultSink* result_sink) override {
-    if (!is_expired_) {
-      const bool was_in_transaction = is_in_transaction_;
-      Result<QueryResponse> response = ExecuteProgram(request, result_sink);
-      // A sink's own kStreamExpired comes from a program that has started.
-      if (!was_in_transaction || has_streamed_ || !response.HasError(ErrorCode::kStreamExpired) ||
-          has_temporary_objects_ || !IsRollback(GetFirstSql(request.program))) {
-        return response;
-      }
-    }
-    return ExecuteAfterExpiry(request, result_sink);
+    if (is_expired_) return ExecuteAfterExpiry(request, result_sink);
+    const bool was_bound = envelope_.session.binding.has_value();
+    Result<QueryResponse> response = ExecuteProgram(request, result_sink);
+    if (response || !was_bound || has_temporary_objects_) return response;
+    // The error has rolled the transaction back. A sink's own kStreamExpired comes from a program
+    // that has started.
+    const bool is_unstarted = !has_streamed_ && response.HasError(ErrorCode::kStreamExpired);
+    if (is_unstarted ? StartsWithRollback(request.program) : IsRollbackOnly(request.program))
+      return ExecuteAfterExpiry(request, result_sink);
+    return response;
   }
+
+  void AbortTransaction() override {
+    if (std::exchange(is_in_transaction_, false)) CloseBinding();
+    is_expired_ = true;
+  }
+
+  bool IsInTransaction() const override { return is_in_transaction_ || is_expired_; }
 
   bool RunsAsStatelessRead(const Program& program) const override {
     return !envelope_.session.binding && IsStatelessRead(program);
@@ -46,7 +46,7 @@ class RoutedSession final : public Session {
 
   std::optional<SessionCheckpoint> CreateCheckpoint() const override {
     if (has_temporary_objects_) return std::nullopt;
-    return SessionCheckpoint{envelope_.session.portable, token_, is_in_transaction_ || is_expired_};
+    return SessionCheckpoint{envelope_.session.portable, token_, IsInTransaction()};
   }
 
   void RestoreCheckpoint(SessionCheckpoint checkpoint) override {
@@ -59,26 +59,37 @@ class RoutedSession final : public Session {
 
  private:
   Result<QueryResponse> ExecuteAfterExpiry(QueryRequest request, const ResultSink* result_sink) {
-    const std::string_view sql = GetFirstSql(request.program);
-    const bool is_rollback = IsRollback(sql);
-    // A driver may describe its ROLLBACK before it executes it.
-    const bool only_describes = std::ranges::all_of(
-        request.program.steps, [](const Step& step) { return step.kind == Step::Kind::kDescribe; });
-    if (has_temporary_objects_ || (!is_rollback && !only_describes)) {
+    if (has_temporary_objects_ && !envelope_.session.binding) {
+      return MakeError(ErrorCode::kStreamExpired,
+                       "the stream has lost its temporary objects: open a new stream");
+    }
+    using enum Step::Kind;
+    Program& program = request.program;
+    // These need no primary, so that a client can end its transaction during an outage.
+    if (IsRollbackOnly(program)) {
+      is_expired_ = false;
+      return MakeLocalResponse(program);
+    }
+    if (HasOnlySteps(program, {kGetAutocommit})) return MakeLocalResponse(program);
+    if (StartsWithRollback(program)) {
+      // SQLite refuses a ROLLBACK outside a transaction.
+      program.steps.front().kind = kSequence;
+      program.steps.front().sql.insert(0, "BEGIN;");
+      is_expired_ = false;
+    } else if (!HasOnlySteps(program, {kDescribe, kGetAutocommit})) {
+      // kDescribe is allowed because a driver may describe its ROLLBACK before it executes it.
       return MakeError(ErrorCode::kStreamExpired,
                        "an earlier request of this stream failed, or its transaction was rolled "
-                       "back: {}open a new stream",
-                       has_temporary_objects_ ? "" : "send ROLLBACK or ");
+                       "back: send ROLLBACK or open a new stream");
     }
-    if (is_rollback) {
-      // SQLite refuses a ROLLBACK outside a transaction.
-      Step& step = request.program.steps.front();
-      if (ClassifyStatement(SkipStatement(sql)) == StatementKind::kEmpty)
-        step.kind = Step::Kind::kSequence;
-      step.sql.insert(0, "BEGIN;");
-    }
-    is_expired_ = !is_rollback;
     return ExecuteProgram(request, result_sink);
+  }
+
+  QueryResponse MakeLocalResponse(const Program& program) const {
+    QueryResponse response{.results = EncodeEmptyResults(program.steps.size(), !is_expired_),
+                           .token = token_.value_or(CommitToken())};
+    router_.SetLocalOrigin(response);
+    return response;
   }
 
   Result<QueryResponse> ExecuteProgram(const QueryRequest& request, const ResultSink* result_sink) {
@@ -93,8 +104,10 @@ class RoutedSession final : public Session {
                         }};
     }
     Result<QueryAnswer> answer = RouteQuery(request, recording_sink ? &*recording_sink : nullptr);
-    is_in_transaction_ = answer && answer->response.is_in_transaction;
+    const bool was_in_transaction =
+        std::exchange(is_in_transaction_, answer && answer->response.is_in_transaction);
     if (!answer) {
+      if (was_in_transaction) ResolveUnknownOutcome(request.program, answer.error());
       // A client may have pipelined statements behind a failed BEGIN. They must not autocommit.
       is_expired_ |= !envelope_.is_stateless_read;
       CloseBinding();
@@ -107,7 +120,9 @@ class RoutedSession final : public Session {
       return std::unexpected(std::move(answer).error());
     }
     envelope_.session = std::move(answer->session);
-    if (!is_in_transaction_) has_temporary_objects_ = envelope_.session.binding.has_value();
+    has_temporary_objects_ =
+        envelope_.session.binding &&
+        (has_temporary_objects_ || AnalyzeEffects(request.program).may_create_temporary_state);
     RecordToken(answer->response.token);
     return std::move(answer->response);
   }
@@ -149,7 +164,7 @@ class RoutedSession final : public Session {
   // The newest state that the session has seen.
   std::optional<CommitToken> token_;
   bool is_in_transaction_ = false;
-  // As of the last response outside a transaction.
+  // Stays true if the binding is lost.
   bool has_temporary_objects_ = false;
   // Whether the latest program has used its result sink.
   bool has_streamed_ = false;

@@ -7,6 +7,10 @@ namespace {
 
 // The remote node limits each statement, and the peer network detects a dead node.
 constexpr Duration kForwardTimeout = 24h;
+// Far below the size limit of a peer message.
+constexpr size_t kMaxChunkBytes = 8 * kMiB;
+// The path of ReportLostResponse(), whose body is the baton. Release 0.2.0 refuses that body.
+constexpr std::string_view kLostResponsePath = "lost-response";
 
 struct ForwardedRequest {
   std::string database_name;
@@ -65,13 +69,19 @@ class ForwardedExchange final : public HttpExchange {
     return std::string_view(padded_body_).substr(0, *head_.content_length);
   }
 
+  std::string_view PeekBody(size_t size) override { return *ReadBody(size); }
+
   Result<size_t> ReadBodyChunk(std::span<char>) override {
     return MakeError(ErrorCode::kInternal, "the body of a forwarded request cannot be streamed");
   }
 
   void SendResponse(int status, std::span<const HttpHeaderView> headers,
                     std::string_view body) override {
-    response_ = EncodeResponse(status, headers, body);
+    if (body.size() <= kMaxChunkBytes) {
+      response_ = EncodeResponse(status, headers, body);
+    } else if (BeginResponse(status, headers, body.size()) && WriteResponseChunk(body)) {
+      response_.emplace();
+    }
   }
 
   Status BeginResponse(int status, std::span<const HttpHeaderView> headers,
@@ -79,7 +89,11 @@ class ForwardedExchange final : public HttpExchange {
     return chunk_sink_(EncodeResponse(status, headers, ""));
   }
 
-  Status WriteResponseChunk(std::string_view bytes) override { return chunk_sink_(bytes); }
+  Status WriteResponseChunk(std::string_view bytes) override {
+    for (size_t offset = 0; offset < bytes.size(); offset += kMaxChunkBytes)
+      RETURN_IF_ERROR(chunk_sink_(bytes.substr(offset, kMaxChunkBytes)));
+    return {};
+  }
 
   Status FinishResponse() override {
     response_.emplace();
@@ -139,13 +153,31 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
   return Result<Status>(std::in_place);
 }
 
-void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler) {
+Status ReportLostResponse(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
+                          std::string_view baton, TimePoint deadline) {
+  const ForwardedRequest request{.database_name = std::string(database_name),
+                                 .path = std::string(kLostResponsePath),
+                                 .body = std::string(baton),
+                                 .accepts_error_field = true};
+  RETURN_IF_ERROR(peers.CallPeer(node, PeerMethod::kForwardHranaRequest,
+                                 SerializeValue(request, node.GetFormatLevel()), deadline, nullptr,
+                                 {}));
+  return {};
+}
+
+void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler,
+                                LostResponseHandler lost_response_handler) {
   peers.SetCancellableCallHandler(
       PeerMethod::kForwardHranaRequest,
-      [handler = std::move(handler)](std::string_view bytes, const ByteSink& chunk_sink,
-                                     const std::stop_token& stop_token) -> Result<std::string> {
+      [handler = std::move(handler), lost_response_handler = std::move(lost_response_handler)](
+          std::string_view bytes, const ByteSink& chunk_sink,
+          const std::stop_token& stop_token) -> Result<std::string> {
         ASSIGN_OR_RETURN(auto request,
                          DeserializeValue<ForwardedRequest>(bytes, "forwarded request"));
+        if (request.path == kLostResponsePath) {
+          RETURN_IF_ERROR(lost_response_handler(request.body, request.database_name));
+          return std::string();
+        }
         ForwardedExchange exchange(request, chunk_sink, stop_token);
         const Status status = handler(exchange, request.database_name);
         if (!status && request.accepts_error_field)

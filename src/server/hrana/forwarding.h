@@ -16,6 +16,14 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
                                    std::string_view database_name, std::string_view body,
                                    bool is_idempotent, HttpExchange& exchange);
 
-void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler);
+// Tells `node` that the response to the request with `baton` has not reached the client.
+Status ReportLostResponse(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
+                          std::string_view baton, TimePoint deadline);
+
+using LostResponseHandler =
+    std::function<Status(std::string_view baton, std::string_view database_name)>;
+
+void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler,
+                                LostResponseHandler lost_response_handler);
 
 }  // namespace wakedb

@@ -1,17 +1,26 @@
 #include "server/hrana/http_endpoint.h"
 
+#include "runtime/backoff.h"
 #include "server/hrana/forwarding.h"
 #include "server/hrana/request_decoder.h"
+#include "sql/program_effects.h"
 
 namespace wakedb {
 namespace {
 
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kFindNodeTimeout = 5s;
+// How long the error for a lost response waits until its baton is valid again.
+constexpr Duration kReinstateWaitTimeout = 500ms;
+constexpr size_t kMaxBatonPrefixBytes = 2 * kKiB;
 
 static_assert(HttpExchange::kBodyPadding >= kJsonPadding);
 
 std::unexpected<Error> MakeNodeStoppedError(const Baton& baton) {
+  if (baton.incarnation == UniqueId()) {
+    return MakeError(ErrorCode::kStreamExpired,
+                     "the stream expired when an earlier request failed: open a new stream");
+  }
   return MakeError(ErrorCode::kStreamExpired, "the stream expired because node {} stopped",
                    baton.node_id);
 }
@@ -22,25 +31,29 @@ bool IsNodeDown(Membership& membership, std::string_view node_id) {
   });
 }
 
-// False if a step refers to stored SQL, whose text is unknown here.
-bool IsStatelessRead(const Pipeline& pipeline) {
-  const auto has_own_sql = [](const HranaRequest& request) {
-    return request.sql_references.empty();
-  };
-  return std::ranges::all_of(pipeline.requests, has_own_sql) && IsStatelessRead(pipeline.program);
+// Finds the baton in the start of a body that cannot be decoded. Drivers send it as the first
+// field.
+std::optional<std::string> FindLeadingBaton(std::string_view body) {
+  constexpr std::string_view kPrefix = R"({"baton":")";
+  const size_t end = body.find('"', kPrefix.size());
+  if (!body.starts_with(kPrefix) || end > kMaxBatonPrefixBytes) return std::nullopt;
+  return std::string(body.substr(kPrefix.size(), end - kPrefix.size()));
 }
 
-// Prepares `session` for another request with the baton of a failed one. Returns false if the
-// stream must be closed instead.
-bool RecoverSession(Session& session, bool was_in_transaction, const Error& error) {
-  std::optional<SessionCheckpoint> checkpoint = session.CreateCheckpoint();
-  // A refusal that did not reach the session leaves its transaction and temporary objects intact.
-  if (IsRetryable(error.code) && (was_in_transaction || !checkpoint)) return true;
-  if (!checkpoint) return false;
-  // Over HTTP, no statement can have been pipelined behind a BEGIN of the failed request.
-  checkpoint->is_in_transaction = was_in_transaction;
-  session.RestoreCheckpoint(*std::move(checkpoint));
-  return true;
+bool IsAccessError(const Error& error) {
+  return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kPermissionDenied;
+}
+
+// Gives `session` the state that its client assumes after a failed request.
+void RecoverSession(Session& session, bool was_in_transaction) {
+  if (was_in_transaction) return session.AbortTransaction();
+  if (std::optional<SessionCheckpoint> checkpoint = session.CreateCheckpoint()) {
+    // Over HTTP, no statement can have been pipelined behind a BEGIN of the failed request.
+    checkpoint->is_in_transaction = false;
+    session.RestoreCheckpoint(*std::move(checkpoint));
+  } else if (session.IsInTransaction()) {
+    session.AbortTransaction();
+  }
 }
 
 }  // namespace
@@ -52,9 +65,16 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
       membership_(membership),
       cluster_secret_(std::move(cluster_secret)),
       streams_(context.options) {
-  SetForwardedRequestHandler(peers, [this](HttpExchange& exchange, std::string_view database_name) {
-    return DispatchRequest(exchange, database_name, /*is_forwarded=*/true);
-  });
+  SetForwardedRequestHandler(
+      peers,
+      [this](HttpExchange& exchange, std::string_view database_name) {
+        return DispatchRequest(exchange, database_name, /*is_forwarded=*/true);
+      },
+      [this](std::string_view text, std::string_view database_name) -> Status {
+        ASSIGN_OR_RETURN(const Baton baton, VerifyBaton(text, database_name, cluster_secret_));
+        if (baton.incarnation != peers_.GetLocalNode()->incarnation) return {};
+        return streams_.ReinstateBaton(baton);
+      });
   SpawnFiberOnAnyWorker([this] {
     while (true) {
       SleepFor(kExpiryInterval);
@@ -63,20 +83,62 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
   });
 }
 
+// @tursodatabase/serverless drops its baton after any other status, and sends its next statement on
+// a new stream. Each of its requests is a cursor, or ends with get_autocommit.
+bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
+  const bool has_state =
+      !checkpoint || checkpoint->is_in_transaction || !checkpoint->portable.pragmas.empty();
+  if (!has_state || error.code == ErrorCode::kOutcomeUnknown || IsAccessError(error)) return false;
+  if (!is_decoded) return is_version_3;
+  return is_cursor || (!pipeline.requests.empty() &&
+                       pipeline.requests.back().type == RequestType::kGetAutocommit);
+}
+
+void HranaHttpEndpoint::DecodeRefusedBody(std::string_view prefix, Request& request) {
+  request.pipeline.baton = FindLeadingBaton(prefix);
+  if (prefix.size() > kMaxBatonPrefixBytes) return;
+  std::string padded(prefix);
+  padded.append(kJsonPadding, '\0');
+  const std::string_view body(padded.data(), prefix.size());
+  if (auto pipeline = request.is_cursor ? DecodeCursorBody(body) : DecodePipelineBody(body)) {
+    request.pipeline = *std::move(pipeline);
+    request.is_decoded = true;
+  }
+}
+
+Status HranaHttpEndpoint::ReadRequest(HttpExchange& exchange, Request& request,
+                                      std::string_view& body) {
+  const HttpRequestHead& head = exchange.GetRequest();
+  ASSIGN_OR_RETURN(request.access, context_.authenticator.AuthorizeDatabase(
+                                       FindBearerToken(head.headers), request.database_name));
+  RETURN_IF_ERROR(exchange.ChargeConnection(request.database_name));
+  const WorkScope scope({current_work_tag.work_class, MakeTenantId(request.database_name)});
+  ASSIGN_OR_RETURN(body, exchange.ReadBody(context_.options.max_request_bytes));
+  ASSIGN_OR_RETURN(request.pipeline,
+                   request.is_cursor ? DecodeCursorBody(body) : DecodePipelineBody(body));
+  request.is_decoded = true;
+  ASSIGN_OR_RETURN(request.hints, ParseFreshnessHeaders(head.headers));
+  return {};
+}
+
 Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_view database_name,
                                           bool is_forwarded) {
   const HttpRequestHead& head = exchange.GetRequest();
-  Request request{.database_name = database_name, .is_cursor = head.path.ends_with("cursor")};
-  ASSIGN_OR_RETURN(request.access, context_.authenticator.AuthorizeDatabase(
-                                       FindBearerToken(head.headers), database_name));
-  RETURN_IF_ERROR(exchange.ChargeConnection(database_name));
-  const WorkScope scope({current_work_tag.work_class, MakeTenantId(database_name)});
-  ASSIGN_OR_RETURN(const std::string_view body,
-                   exchange.ReadBody(context_.options.max_request_bytes));
-  ASSIGN_OR_RETURN(request.hints, ParseFreshnessHeaders(head.headers));
-  ASSIGN_OR_RETURN(request.pipeline,
-                   request.is_cursor ? DecodeCursorBody(body) : DecodePipelineBody(body));
+  Request request{.database_name = database_name,
+                  .is_cursor = head.path.ends_with("cursor"),
+                  .is_version_3 = !head.path.ends_with("v2/pipeline")};
+  std::string_view body;
+  request.refusal = ReadRequest(exchange, request, body);
+  if (!request.refusal) {
+    if (body.empty()) body = exchange.PeekBody(kMaxBatonPrefixBytes);
+    if (!request.is_decoded) DecodeRefusedBody(body, request);
+    if (!request.pipeline.baton || (request.is_decoded && request.pipeline.program.steps.empty()) ||
+        !VerifyBaton(*request.pipeline.baton, database_name, cluster_secret_)) {
+      return request.refusal;
+    }
+  }
 
+  const WorkScope scope({current_work_tag.work_class, MakeTenantId(database_name)});
   if (!request.pipeline.baton && request.pipeline.EndsWithClose()) {
     // The stream ends with its first request, so it needs neither the shared table nor a baton.
     HttpStream stream{.session = context_.databases.OpenSession(std::string(database_name))};
@@ -94,9 +156,18 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     ASSIGN_OR_RETURN(request.checkpoint,
                      DeserializeValue<SessionCheckpoint>(baton.checkpoint, "baton"));
   }
-  if (baton.incarnation == peers_.GetLocalNode()->incarnation) {
-    ASSIGN_OR_RETURN(HttpStream* const stream, streams_.AcquireStream(baton, database_name));
-    return ServeOnStream(request, *stream, exchange);
+  const bool is_local = baton.incarnation == peers_.GetLocalNode()->incarnation;
+  if (!request.refusal) {
+    const Error& error = request.refusal.error();
+    // The stream learns of the refusal if it may have a transaction. Its node repeats the checks.
+    const bool is_stateless = request.checkpoint && !request.checkpoint->is_in_transaction;
+    const bool is_complete = request.is_decoded || body.size() == head.content_length;
+    if (is_stateless || (!is_local && !is_complete)) return DetachStream(request, error, exchange);
+  }
+  if (is_local) {
+    const Result<HttpStream*> stream = streams_.AcquireStream(baton, database_name);
+    return stream ? ServeOnStream(request, **stream, exchange)
+                  : DetachStream(request, stream.error(), exchange);
   }
   return is_forwarded ? ResumeStream(request, baton, exchange)
                       : ForwardRequest(request, baton, body, exchange);
@@ -111,8 +182,8 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
       (is_stateless && (!node || membership_.IsSuspect(baton.node_id)))) {
     return ResumeStream(request, baton, exchange);
   }
-  RETURN_IF_ERROR(node);
-  const bool is_idempotent = is_stateless && IsStatelessRead(request.pipeline);
+  if (!node) return DetachStream(request, node.error(), exchange);
+  const bool is_idempotent = is_stateless && request.pipeline.IsKnownStatelessRead();
   Result<Status> forwarded =
       ForwardHranaRequest(peers_, **node, request.database_name, body, is_idempotent, exchange);
   if (forwarded) return *forwarded;
@@ -120,18 +191,70 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
   if (code == ErrorCode::kUnavailable && (is_stateless || IsNodeDown(membership_, baton.node_id))) {
     return ResumeStream(request, baton, exchange);
   }
-  if (code == ErrorCode::kOutcomeUnknown && is_idempotent) code = ErrorCode::kUnavailable;
-  return std::unexpected(std::move(forwarded).error());
+  if (code == ErrorCode::kOutcomeUnknown) {
+    ReinstateBaton(request, *node);
+    if (is_idempotent) code = ErrorCode::kUnavailable;
+  }
+  return DetachStream(request, std::move(forwarded).error(), exchange);
+}
+
+void HranaHttpEndpoint::ReinstateBaton(const Request& request, const NodeRef& node) {
+  const std::stop_source finished;
+  SpawnFiber([this, node, finished, name = std::string(request.database_name),
+              baton = *request.pipeline.baton] {
+    // By then the stream has expired, which has the same effect.
+    const TimePoint deadline = GetTime() + context_.options.stream_idle_timeout;
+    Backoff backoff;
+    while (!ReportLostResponse(peers_, *node, name, baton, deadline) &&
+           !IsNodeDown(membership_, node->id) && backoff.WaitBeforeRetry(deadline)) {
+    }
+    finished.request_stop();
+  });
+  Future<std::monostate>().WaitForValue(GetTime() + kReinstateWaitTimeout, finished.get_token());
+}
+
+Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchange& exchange) {
+  const Pipeline& pipeline = request.pipeline;
+  std::optional<SessionCheckpoint>& checkpoint = request.checkpoint;
+  const bool loses_transaction = checkpoint && checkpoint->is_in_transaction &&
+                                 !pipeline.UsesStoredSql() && !IsAccessError(error);
+  const bool is_rollback = loses_transaction && IsRollbackOnly(pipeline.program);
+  Error resolved_error = error;
+  if (loses_transaction) ResolveUnknownOutcome(pipeline.program, resolved_error);
+  if (!is_rollback && !request.ReportsInResults(resolved_error))
+    return std::unexpected(std::move(error));
+
+  // No process has the zero incarnation, so the next node resumes the stream from the checkpoint.
+  // Nothing can commit the old stream's transaction, which times out.
+  const NodeInfo& node = *peers_.GetLocalNode();
+  if (is_rollback) checkpoint->is_in_transaction = false;
+  const std::string baton = SignBaton({.node_id = node.id,
+                                       .region = node.region,
+                                       .checkpoint = checkpoint ? SerializeValue(*checkpoint) : ""},
+                                      request.database_name, cluster_secret_);
+  QueryResponse response{.node_id = node.id, .region = node.region};
+  if (checkpoint && checkpoint->token) response.token = *checkpoint->token;
+  HttpStream stream{.last_response = response};
+  HttpResponder responder(exchange, stream);
+  if (is_rollback) {
+    response.results = EncodeEmptyResults(pipeline.program.steps.size(), /*is_autocommit=*/true);
+    RETURN_IF_ERROR(responder.SetResults(std::move(response), request.is_cursor, pipeline, baton));
+  } else {
+    responder.SetErrorResults(resolved_error, request.is_cursor, pipeline.requests.size(), baton);
+  }
+  return responder.FinishResponse({});
 }
 
 Status HranaHttpEndpoint::ResumeStream(Request& request, const Baton& baton,
                                        HttpExchange& exchange) {
-  if (!request.checkpoint) return MakeNodeStoppedError(baton);
-  ASSIGN_OR_RETURN(HttpStream* const stream, streams_.OpenStream(request.database_name));
-  return ServeOnStream(request, *stream, exchange);
+  const Result<HttpStream*> stream =
+      request.checkpoint ? streams_.OpenStream(request.database_name) : MakeNodeStoppedError(baton);
+  return stream ? ServeOnStream(request, **stream, exchange)
+                : DetachStream(request, stream.error(), exchange);
 }
 
 Result<NodeRef> HranaHttpEndpoint::FindStreamNode(const Baton& baton) {
+  if (baton.incarnation == UniqueId()) return MakeNodeStoppedError(baton);
   Result<NodeRef> node =
       membership_.FindNode(baton.region, baton.node_id, GetTime() + kFindNodeTimeout);
   if (node.HasError(ErrorCode::kNotFound) || (node && (*node)->incarnation != baton.incarnation)) {
@@ -148,13 +271,18 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
     stream.session = context_.databases.OpenSession(std::string(request.database_name));
     if (request.checkpoint) stream.session->RestoreCheckpoint(*request.checkpoint);
   }
-  const std::optional<SessionCheckpoint> checkpoint = stream.session->CreateCheckpoint();
-  const bool was_in_transaction = checkpoint && checkpoint->is_in_transaction;
+  const bool was_in_transaction = stream.session->IsInTransaction();
   Status status = ExecuteRequest(request, stream, responder);
+  if (!status && !responder.HasSentBaton()) RecoverSession(*stream.session, was_in_transaction);
   if (status ? !request.pipeline.EndsWithClose() : responder.HasSentBaton()) {
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
-  } else if (!status && stream.sequence_number > 0 &&
-             RecoverSession(*stream.session, was_in_transaction, status.error())) {
+  } else if (!status && request.pipeline.baton && request.ReportsInResults(status.error())) {
+    stream.sql_store = std::move(previous_sql_store);
+    responder.SetErrorResults(status.error(), request.is_cursor, request.pipeline.requests.size(),
+                              CreateBaton(request, stream, /*has_checkpoint=*/true));
+    status = {};
+    streams_.ReleaseStream(stream, /*consumes_baton=*/true);
+  } else if (!status && stream.sequence_number > 0) {
     // The client has no other baton for this stream.
     stream.sql_store = std::move(previous_sql_store);
     streams_.ReleaseStream(stream, /*consumes_baton=*/false);
@@ -167,6 +295,9 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
 Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
                                          HttpResponder& responder) {
   Pipeline& pipeline = request.pipeline;
+  // A ROLLBACK releases resources, so an overload does not refuse it.
+  if (!request.refusal.HasError(ErrorCode::kOverloaded) || !IsRollbackOnly(pipeline.program))
+    RETURN_IF_ERROR(request.refusal);
   QueryRequest query{.closes_session = pipeline.EndsWithClose()};
   RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
       pipeline, query.closes_session ? std::string_view() : request.database_name));
@@ -175,18 +306,23 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   request.access.RestrictQuery(query);
 
   const auto create_baton = [&](bool has_checkpoint) {
-    const NodeInfo& node = *peers_.GetLocalNode();
-    Baton baton{node.id, node.region, node.incarnation, stream.stream_number,
-                stream.sequence_number + 1};
-    if (has_checkpoint && stream.sql_store.IsEmpty() &&
-        membership_.GetFormatLevel() >= FormatLevel::kV2) {
-      if (const auto checkpoint = stream.session->CreateCheckpoint())
-        baton.checkpoint = SerializeValue(*checkpoint);
-    }
-    return SignBaton(baton, request.database_name, cluster_secret_);
+    return CreateBaton(request, stream, has_checkpoint);
   };
   return request.is_cursor ? responder.ExecuteCursor(query, create_baton)
                            : responder.ExecutePipeline(query, pipeline.requests, create_baton);
+}
+
+std::string HranaHttpEndpoint::CreateBaton(const Request& request, const HttpStream& stream,
+                                           bool has_checkpoint) {
+  const NodeInfo& node = *peers_.GetLocalNode();
+  Baton baton{node.id, node.region, node.incarnation, stream.stream_number,
+              stream.sequence_number + 1};
+  if (has_checkpoint && stream.sql_store.IsEmpty() &&
+      membership_.GetFormatLevel() >= FormatLevel::kV2) {
+    if (const auto checkpoint = stream.session->CreateCheckpoint())
+      baton.checkpoint = SerializeValue(*checkpoint);
+  }
+  return SignBaton(baton, request.database_name, cluster_secret_);
 }
 
 }  // namespace wakedb

@@ -25,14 +25,30 @@ class HranaHttpEndpoint {
   struct Request {
     std::string_view database_name;
     bool is_cursor = false;
+    bool is_version_3 = false;
     DatabaseAccess access;
     FreshnessHints hints;
     Pipeline pipeline;
+    // An error that was found before the request reached its stream.
+    Status refusal;
+    bool is_decoded = false;
     // From the baton.
     std::optional<SessionCheckpoint> checkpoint;
+
+    // For a request with a baton: whether `error` is sent with status 200 and a new baton.
+    bool ReportsInResults(const Error& error) const;
   };
 
   Status DispatchRequest(HttpExchange& exchange, std::string_view database_name, bool is_forwarded);
+  // Sets `body` if all of it was read.
+  Status ReadRequest(HttpExchange& exchange, Request& request, std::string_view& body);
+  // Decodes a small body, or else only its baton. `prefix` can be incomplete or malformed.
+  static void DecodeRefusedBody(std::string_view prefix, Request& request);
+  // For a request that has not reached its stream, or whose response was lost. If the client can be
+  // given a new baton, it is one that no longer names that stream. Otherwise returns `error`.
+  Status DetachStream(Request& request, Error error, HttpExchange& exchange);
+  // Makes the baton of a request valid again whose response from `node` was lost.
+  void ReinstateBaton(const Request& request, const NodeRef& node);
   // Passes the request to the baton's node, or resumes its stream here if that node is unreachable.
   Status ForwardRequest(Request& request, const Baton& baton, std::string_view body,
                         HttpExchange& exchange);
@@ -41,6 +57,7 @@ class HranaHttpEndpoint {
   // Serves the request on an acquired stream of `streams_`, and releases or closes it.
   Status ServeOnStream(Request& request, HttpStream& stream, HttpExchange& exchange);
   Status ExecuteRequest(Request& request, HttpStream& stream, HttpResponder& responder);
+  std::string CreateBaton(const Request& request, const HttpStream& stream, bool has_checkpoint);
 
   HranaContext& context_;
   PeerNetwork& peers_;

@@ -1,18 +1,22 @@
 #include "server/hrana/http_responder.h"
 
+#include "server/json_writer.h"
 #include "server/responses.h"
+#include "sql/program_effects.h"
 #include "sql/statement_kind.h"
 
 namespace wakedb {
 namespace {
 
 // The headers can name a commit only if they wait for it.
-constexpr size_t kMaxBytesBeforeCommit = 32 * kMiB;
+constexpr size_t kMaxBytesBeforeCommit = 256 * kMiB;
 
-bool MayCommit(const Program& program) {
-  return std::ranges::any_of(program.steps, [](const Step& step) {
+// Whether a step from `first_index` on can commit, or can replace the snapshot of a cursor's reads.
+bool MayAdvanceToken(const Program& program, size_t first_index) {
+  return std::ranges::any_of(std::span(program.steps).subspan(first_index), [](const Step& step) {
     const StatementKind kind = ClassifyStatement(step.sql);
-    return kind != StatementKind::kQuery && !IsBegin(kind);
+    return IsWrite(kind) || IsBegin(kind) || kind == StatementKind::kEndTransaction ||
+           kind == StatementKind::kOtherTransactionControl;
   });
 }
 
@@ -42,7 +46,7 @@ std::string FormatServerTiming(const QueryTiming& timing) {
 
 template <typename Send>
 auto HttpResponder::CallWithHeaders(Send send) const {
-  if (!response_) return send(std::span(&kJsonContentType, 1));
+  if (!response_ || !response_->HasToken()) return send(std::span(&kJsonContentType, 1));
   const std::string token = response_->token.ToString();
   const std::string served_by = FormatServedBy(*response_);
   const std::string timing = FormatServerTiming(response_->timing);
@@ -83,7 +87,13 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
 
 Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_baton) {
   const bool is_stateless_read = stream_.session->RunsAsStatelessRead(query.program);
-  const bool may_commit = !is_stateless_read && MayCommit(query.program);
+  const ProgramEffects effects = AnalyzeEffects(query.program);
+  const bool has_one_snapshot = stream_.session->IsInTransaction() ? !effects.may_end_transaction
+                                                                   : IsStatelessRead(query.program);
+  const bool keeps_checkpoint =
+      has_one_snapshot && !effects.may_assign_pragma && !effects.may_create_temporary_state;
+  // Decided at the first chunk, whose head has the token for the headers.
+  std::optional<bool> is_withheld;
   std::stop_source stop_source;
   query.stop_token = stop_source.get_token();
   // A client that has the baton closes a cursor by disconnecting, and then continues its stream.
@@ -100,12 +110,13 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   const auto write_events = [&](std::string_view events) -> Status {
     if (is_disconnected) return CheckNotCancelled(query.stop_token);
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
-    const bool waits_for_commit = may_commit && !is_streaming_ &&
-                                  body_.size() <= kMaxBytesBeforeCommit &&
-                                  body_reservation_.GrowTo(body_.capacity());
-    if (waits_for_commit) return {};
+    if (!is_withheld.has_value()) {
+      const size_t step_index = std::min(encoder.GetStepIndex(), query.program.steps.size());
+      is_withheld = !has_one_snapshot && MayAdvanceToken(query.program, step_index);
+    }
+    if (*is_withheld) return ReserveWithheldBody();
     const Status sent =
-        is_streaming_ ? SendCursorEntries() : BeginCursorResponse(create_baton(is_stateless_read));
+        is_streaming_ ? SendCursorEntries() : BeginCursorResponse(create_baton(keeps_checkpoint));
     if (!sent) handle_disconnect();
     return {};
   };
@@ -122,10 +133,63 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
     return MakeError(ErrorCode::kOutcomeUnknown, "the cursor's client disconnected");
   RETURN_IF_ERROR(encoder.EncodeEvents(response_->results));
   if (!is_streaming_) PrependBatonLine(create_baton(/*has_checkpoint=*/true));
-  // A step can see a newer state after the headers have been sent.
+  AppendFinalToken();
+  return {};
+}
+
+Status HttpResponder::ReserveWithheldBody() {
+  if (body_.size() > kMaxBytesBeforeCommit) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "a cursor that can commit after its first rows is limited to {} bytes: send "
+                     "the query and the commit in separate requests",
+                     kMaxBytesBeforeCommit);
+  }
+  if (body_reservation_.GrowTo(body_.capacity())) return {};
+  return MakeError(ErrorCode::kOverloaded,
+                   "no memory to withhold {} bytes of a cursor until its commit", body_.size());
+}
+
+void HttpResponder::AppendFinalToken() {
   body_.resize(body_.rfind('}'));
   AppendTokenFields(body_, *response_);
   body_ += "}\n";
+}
+
+void HttpResponder::SetErrorResults(const Error& error, bool is_cursor, size_t request_count,
+                                    const std::string& baton) {
+  response_ = stream_.last_response;
+  std::string error_field = R"("error":)";
+  AppendJsonError(error_field, error);
+  if (is_cursor) {
+    // The libsql driver reports the code and message only of a step's error.
+    body_ = R"({"type":"step_error","step":0,)" + error_field + "}\n";
+    CursorEncoder(body_).EncodeError(error);
+    return PrependBatonLine(baton);
+  }
+  body_ = "{";
+  AppendBatonFields(body_, baton);
+  body_ += R"(,"results":[)";
+  for (size_t index = 0; index < std::max<size_t>(request_count, 1); ++index) {
+    if (index > 0) body_ += ',';
+    body_.append(R"({"type":"error",)").append(error_field) += '}';
+  }
+  body_ += "]}";
+}
+
+Status HttpResponder::SetResults(QueryResponse response, bool is_cursor, const Pipeline& pipeline,
+                                 const std::string& baton) {
+  response_ = std::move(response);
+  body_.clear();
+  if (is_cursor) {
+    RETURN_IF_ERROR(CursorEncoder(body_).EncodeEvents(response_->results));
+    PrependBatonLine(baton);
+    AppendFinalToken();
+    return {};
+  }
+  ResponseEncoder encoder;
+  RETURN_IF_ERROR(encoder.EncodeEvents(response_->results, pipeline.program.steps.size()));
+  body_ = encoder.FormatPipelineBody(
+      pipeline.requests, pipeline.EndsWithClose() ? std::nullopt : std::optional(baton));
   return {};
 }
 

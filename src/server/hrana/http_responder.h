@@ -22,6 +22,13 @@ class HttpResponder {
   // Starts sending the response if the results exceed one chunk.
   Status ExecuteCursor(QueryRequest& query, BatonFactory create_baton);
 
+  // These replace the response, of which nothing must have been sent, by one with status 200.
+  // The first reports `error` as the result of each request, or as the entries of a cursor.
+  void SetErrorResults(const Error& error, bool is_cursor, size_t request_count,
+                       const std::string& baton);
+  Status SetResults(QueryResponse response, bool is_cursor, const Pipeline& pipeline,
+                    const std::string& baton);
+
   bool HasSentBaton() const { return is_streaming_; }
 
   // Sends the rest of the response. If `status` is an error and nothing has been sent, returns it
@@ -30,6 +37,8 @@ class HttpResponder {
 
  private:
   void PrependBatonLine(const std::string& baton);
+  Status ReserveWithheldBody();
+  void AppendFinalToken();
   Status BeginCursorResponse(const std::string& baton);
   Status SendCursorEntries();
   Status ExecuteProgram(const QueryRequest& query, const ResultSink* sink);

@@ -2,6 +2,7 @@
 
 // Decoded Hrana requests, shared by HTTP and WebSocket.
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -59,6 +60,15 @@ struct Pipeline {
   std::optional<std::string> baton;
   std::vector<HranaRequest> requests;
   Program program;
+
+  bool UsesStoredSql() const {
+    return std::ranges::any_of(requests, [](const HranaRequest& request) {
+      return !request.sql_references.empty() || request.type == RequestType::kStoreSql;
+    });
+  }
+
+  // Valid before stored SQL is resolved.
+  bool IsKnownStatelessRead() const { return !UsesStoredSql() && IsStatelessRead(program); }
 
   bool EndsWithClose() const {
     return !requests.empty() && requests.back().type == RequestType::kClose;

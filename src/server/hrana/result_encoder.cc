@@ -297,6 +297,7 @@ void AppendBatonFields(std::string& output, const std::optional<std::string>& ba
 }
 
 void AppendTokenFields(std::string& output, const QueryResponse& response) {
+  if (!response.HasToken()) return;
   output += R"(,"commit_token":)";
   AppendJsonString(output, response.token.ToString());
   output += R"(,"served_by":)";

@@ -72,6 +72,9 @@ class CursorEncoder final : private ResultVisitor {
   // Call it for each chunk of events, in order.
   Status EncodeEvents(std::string_view events) { return DecodeResults(events, *this); }
 
+  // The step of the latest event.
+  size_t GetStepIndex() const { return step_index_; }
+
   // Appends the entry that ends a cursor whose program failed.
   void EncodeError(const Error& error);
 

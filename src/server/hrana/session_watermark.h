@@ -12,7 +12,8 @@ class SessionWatermark {
   // Makes `query` include the watermark. Returns the argument for RecordResponse().
   uint64_t RaiseFreshness(QueryRequest& query, bool is_in_transaction) const {
     query.observed_token = token_;
-    // A cursor shows rows before their token is known. Only a linearizable read covers them.
+    // On a primary, a cursor's later rows can be newer than the token of its head. A linearizable
+    // read covers them.
     if (covered_chunk_count_ < chunk_count_) query.freshness.max_staleness = Duration::zero();
     // An open transaction keeps its older snapshot, so its token covers nothing new.
     return is_in_transaction ? covered_chunk_count_ : chunk_count_;
@@ -25,9 +26,13 @@ class SessionWatermark {
 
   void RecordCursorChunk() { ++chunk_count_; }
 
-  void RecordResponse(const CommitToken& token, uint64_t covered_chunk_count) {
+  void RecordToken(const CommitToken& token) {
     // The ids differ if the database was deleted and created again.
     if (!MergeToken(token_, token)) token_ = token;
+  }
+
+  void RecordResponse(const CommitToken& token, uint64_t covered_chunk_count) {
+    RecordToken(token);
     covered_chunk_count_ = std::max(covered_chunk_count_, covered_chunk_count);
   }
 

@@ -77,6 +77,19 @@ void StreamTable::CloseStream(const HttpStream& stream) {
   released_.NotifyAll();
 }
 
+Status StreamTable::ReinstateBaton(const Baton& baton) {
+  EntryList removed;
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_by_number_.find(baton.stream_number);
+  if (found == entries_by_number_.end()) return {};
+  const EntryList::iterator entry = found->second;
+  if (entry->is_acquired && entry->stream.sequence_number == baton.sequence_number)
+    return MakeError(ErrorCode::kUnavailable, "the baton's request is still running");
+  if (!entry->is_acquired && entry->stream.sequence_number == baton.sequence_number + 1)
+    RemoveEntry(entry, removed);
+  return {};
+}
+
 void StreamTable::RemoveOldestTombstone() {
   closed_stream_numbers_.erase(tombstones_.front().second);
   tombstones_.pop_front();

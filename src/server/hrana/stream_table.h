@@ -47,6 +47,9 @@ class StreamTable {
   // Without `consumes_baton`, the same baton can be presented again.
   void ReleaseStream(const HttpStream& stream, bool consumes_baton);
   void CloseStream(const HttpStream& stream);
+  // Expires the stream if `baton` was the last one used, so that its checkpoint opens the stream
+  // again. Fails with kUnavailable while a request has the stream.
+  Status ReinstateBaton(const Baton& baton);
 
   void CloseExpiredStreams();
 

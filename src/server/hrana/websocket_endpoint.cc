@@ -11,6 +11,7 @@
 #include "server/hrana/session_watermark.h"
 #include "server/json_writer.h"
 #include "server/websocket.h"
+#include "sql/program_effects.h"
 
 namespace wakedb {
 namespace {
@@ -30,9 +31,21 @@ struct PendingRequest {
   TimePoint start_time;
   size_t size_bytes = 0;
   DatabaseAccess access;
+  Freshness freshness;
+  // An error that was found on arrival. It is reported in the order of the request's stream.
+  Status refusal;
 
   const HranaRequest& GetRequest() const { return pipeline.requests.front(); }
 };
+
+// What a refused request does to its stream, so that those pipelined behind it neither autocommit
+// nor commit an incomplete transaction.
+enum class RefusalEffect : uint8_t { kNone, kAbortIfInTransaction, kAbort };
+
+RefusalEffect GetRefusalEffect(const PendingRequest& pending) {
+  return pending.pipeline.IsKnownStatelessRead() ? RefusalEffect::kAbortIfInTransaction
+                                                 : RefusalEffect::kAbort;
+}
 
 struct Cursor {
   // Lines of CursorEncoder that the client has not fetched.
@@ -42,6 +55,8 @@ struct Cursor {
   std::optional<QueryResponse> response;
   bool is_finished = false;
   bool is_closed = false;
+  // Of the requests that its stream refused while it was open. Applied when it has finished.
+  RefusalEffect refused_effect = RefusalEffect::kNone;
   // Stopped when the cursor or its connection is closed.
   std::stop_source close_source;
 };
@@ -54,6 +69,13 @@ struct Stream {
   bool is_running = false;
   bool is_in_transaction = false;
 };
+
+void ApplyRefusal(Stream& stream, RefusalEffect effect) {
+  if (effect == RefusalEffect::kNone) return;
+  if (effect == RefusalEffect::kAbort || stream.session->IsInTransaction())
+    stream.session->AbortTransaction();
+  stream.is_in_transaction = false;
+}
 
 // One fiber receives messages, and each stream with queued requests has a fiber that executes them.
 class HranaConnection {
@@ -141,7 +163,13 @@ class HranaConnection {
     }
     ++pending_count_;
     pending_bytes_ += pending.size_bytes;
-    const Status status = prepared ? DispatchRequest(pending) : prepared;
+    const HranaRequest& request = pending.GetRequest();
+    // A client assumes that these have succeeded, and they need no access.
+    const bool is_closing =
+        request.type == RequestType::kCloseStream || request.type == RequestType::kCloseCursor;
+    if (!is_closing) pending.refusal = prepared;
+    const Status status =
+        pending.refusal || request.step_count > 0 ? DispatchRequest(pending) : prepared;
     if (!status) SendError(pending, status.error());
   }
 
@@ -171,6 +199,7 @@ class HranaConnection {
     ASSIGN_OR_RETURN(const size_t sql_bytes,
                      sql_store_.ResolveSqlTexts(pending.pipeline, database_name_));
     pending.size_bytes += sql_bytes;
+    ASSIGN_OR_RETURN(pending.freshness, ComputeFreshness(pending.pipeline.program, default_hints_));
     return {};
   }
 
@@ -217,6 +246,7 @@ class HranaConnection {
     const HranaRequest& request = pending.GetRequest();
     const auto entry = streams_.find(*request.stream_id);
     if (entry == streams_.end()) {
+      RETURN_IF_ERROR(pending.refusal);
       return MakeError(ErrorCode::kInvalidArgument, "stream_id {} is not open", *request.stream_id);
     }
     const std::shared_ptr<Stream> stream = entry->second;
@@ -228,15 +258,20 @@ class HranaConnection {
         std::erase_if(cursors_, [](const auto& item) { return item.second->is_closed; });
       }
     } else if (HasOpenCursor(*stream)) {
+      // The client may await this error before it fetches, so it cannot wait for the cursor.
+      stream->last_cursor->refused_effect =
+          std::max(stream->last_cursor->refused_effect, GetRefusalEffect(pending));
+      if (stream->last_cursor->is_finished)
+        ApplyRefusal(*stream, stream->last_cursor->refused_effect);
       return MakeError(ErrorCode::kInvalidArgument, "stream_id {} has an open cursor",
                        *request.stream_id);
-    } else if (request.type == RequestType::kOpenCursor) {
-      cursor = std::make_shared<Cursor>();
-      if (!cursors_.emplace(*request.cursor_id, cursor).second) {
-        return MakeError(ErrorCode::kInvalidArgument, "cursor_id {} is already in use",
-                         *request.cursor_id);
+    } else if (request.type == RequestType::kOpenCursor && pending.refusal) {
+      if (cursors_.contains(*request.cursor_id)) {
+        pending.refusal = MakeError(ErrorCode::kInvalidArgument, "cursor_id {} is already in use",
+                                    *request.cursor_id);
+      } else {
+        stream->last_cursor = cursors_[*request.cursor_id] = cursor = std::make_shared<Cursor>();
       }
-      stream->last_cursor = cursor;
     }
     stream->queue.emplace_back(std::move(pending), std::move(cursor));
     if (!std::exchange(stream->is_running, true)) {
@@ -250,7 +285,10 @@ class HranaConnection {
       websocket_.WaitForSendCapacity();
       auto [pending, cursor] = std::move(stream.queue.front());
       stream.queue.pop_front();
-      if (cursor) {
+      if (!pending.refusal) {
+        ApplyRefusal(stream, GetRefusalEffect(pending));
+        SendError(pending, pending.refusal.error());
+      } else if (cursor) {
         SendResponse(pending, ResponseEncoder(), nullptr);
         ExecuteCursor(stream, pending, *cursor);
       } else if (const Status status = ExecuteRequest(stream, pending); !status) {
@@ -279,16 +317,21 @@ class HranaConnection {
                                        const ResultSink* sink,
                                        const std::stop_source& stop_source) {
     QueryRequest query{.program = std::move(pending.pipeline.program),
+                       .freshness = pending.freshness,
                        .stop_token = stop_source.get_token()};
-    ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, default_hints_));
-    const uint64_t covered_chunk_count = watermark_.RaiseFreshness(query, stream.is_in_transaction);
+    const uint64_t covered_chunk_count =
+        watermark_.RaiseFreshness(query, stream.session->IsInTransaction());
     pending.access.RestrictQuery(query);
     Result<QueryResponse> response = stream.session->ExecuteQuery(query, sink);
     // No later request of this session can succeed, and a driver reconnects only after a close.
     if (!response && watermark_.IsDatabaseReplaced(response.error(), database_name_))
       Close(CloseCode::kGoingAway, "the database was deleted and its name was reused");
     stream.is_in_transaction = response && response->is_in_transaction;
-    if (response) watermark_.RecordResponse(response->token, covered_chunk_count);
+    if (!response) return response;
+    if (response->HasToken()) watermark_.RecordResponse(response->token, covered_chunk_count);
+    // A BEGIN can also fail with an SQL error.
+    if (!response->is_in_transaction && AnalyzeEffects(query.program).leaves_transaction_open)
+      ApplyRefusal(stream, RefusalEffect::kAbort);
     return response;
   }
 
@@ -311,7 +354,10 @@ class HranaConnection {
       return MakeError(ErrorCode::kStreamExpired, "the cursor was not fetched for {} s",
                        ToSeconds(timeout));
     };
-    const ResultSink sink{write_events};
+    const ResultSink sink{write_events, [&](const QueryResponse& head) {
+                            watermark_.RecordToken(head.token);
+                            return Status();
+                          }};
     Result<QueryResponse> response =
         ExecuteProgram(stream, pending, &sink, is_cancellable ? cursor.close_source : stop_source_);
     const Status status =
@@ -321,6 +367,7 @@ class HranaConnection {
     } else {
       encoder.EncodeError(status.error());
     }
+    ApplyRefusal(stream, cursor.refused_effect);
     cursor.is_finished = true;
     AnswerFetches(cursor);
   }

@@ -1,0 +1,104 @@
+#include "sql/program_effects.h"
+
+#include "sql/result_writer.h"
+#include "sql/statement_kind.h"
+#include "sql/tokenizer.h"
+
+namespace wakedb {
+namespace {
+
+bool HasName(Token token, std::string_view name) { return Token{token.GetUnquotedText()} == name; }
+
+// `tokenizer` is positioned after CREATE.
+bool CreatesTemporaryObject(Tokenizer& tokenizer) {
+  // The longest prefix is VIRTUAL TABLE IF NOT EXISTS schema.
+  constexpr int kMaxPrefixTokenCount = 6;
+  Token token = tokenizer.ReadToken();
+  if (token == "TEMP" || token == "TEMPORARY") return true;
+  for (int index = 0; index < kMaxPrefixTokenCount; ++index) {
+    const Token previous = std::exchange(token, tokenizer.ReadToken());
+    if (token == ".") return HasName(previous, "TEMP");
+  }
+  return false;
+}
+
+// `tokenizer` is positioned after PRAGMA.
+bool AssignsAutoVacuum(Tokenizer& tokenizer) {
+  Token name = tokenizer.ReadToken();
+  Token next = tokenizer.ReadToken();
+  if (next == ".") {
+    name = tokenizer.ReadToken();
+    next = tokenizer.ReadToken();
+  }
+  return HasName(name, "AUTO_VACUUM") && !next.EndsStatement();
+}
+
+void AddStatementEffects(std::string_view sql, bool is_conditional, ProgramEffects& effects) {
+  Tokenizer tokenizer(sql);
+  const Token keyword = tokenizer.ReadFirstToken();
+  if (keyword == "BEGIN" || keyword == "SAVEPOINT") {
+    effects.leaves_transaction_open |= !is_conditional;
+  } else if (keyword == "COMMIT" || keyword == "END" || keyword == "RELEASE" ||
+             (keyword == "ROLLBACK" && tokenizer.ReadToken() != "TO")) {
+    effects.may_end_transaction = true;
+    effects.leaves_transaction_open = false;
+  } else if (keyword == "CREATE") {
+    effects.may_create_temporary_state |= CreatesTemporaryObject(tokenizer);
+  } else if (keyword == "PRAGMA") {
+    effects.may_assign_pragma |= ClassifyStatement(sql) == StatementKind::kSessionPragmaAssignment;
+    effects.may_create_temporary_state |= AssignsAutoVacuum(tokenizer);
+  }
+}
+
+bool HasOneStatement(const Step& step) {
+  return ClassifyStatement(SkipStatement(step.sql)) == StatementKind::kEmpty;
+}
+
+}  // namespace
+
+ProgramEffects AnalyzeEffects(const Program& program) {
+  ProgramEffects effects;
+  for (const Step& step : program.steps) {
+    if (step.kind == Step::Kind::kExecute) {
+      AddStatementEffects(step.sql, !step.condition.empty(), effects);
+    } else if (step.kind == Step::Kind::kSequence) {
+      for (std::string_view sql = step.sql; !sql.empty(); sql = SkipStatement(sql))
+        AddStatementEffects(sql, !step.condition.empty(), effects);
+    }
+  }
+  return effects;
+}
+
+void ResolveUnknownOutcome(const Program& program, Error& error) {
+  if (error.code == ErrorCode::kOutcomeUnknown && !AnalyzeEffects(program).may_end_transaction)
+    error = {ErrorCode::kStreamExpired, "the transaction was rolled back: " + error.message};
+}
+
+bool StartsWithRollback(const Program& program) {
+  if (program.steps.empty()) return false;
+  const Step& step = program.steps.front();
+  if (!step.condition.empty() || Tokenizer(step.sql).ReadFirstToken() != "ROLLBACK" ||
+      ClassifyStatement(step.sql) != StatementKind::kEndTransaction || step.sql.contains('\0')) {
+    return false;
+  }
+  return step.kind == Step::Kind::kSequence ||
+         (step.kind == Step::Kind::kExecute && HasOneStatement(step));
+}
+
+bool IsRollbackOnly(const Program& program) {
+  return StartsWithRollback(program) && HasOneStatement(program.steps.front()) &&
+         std::all_of(program.steps.begin() + 1, program.steps.end(),
+                     [](const Step& step) { return step.kind == Step::Kind::kGetAutocommit; });
+}
+
+std::string EncodeEmptyResults(size_t step_count, bool is_autocommit) {
+  std::string results;
+  ResultWriter writer(results);
+  for (size_t index = 0; index < step_count; ++index) {
+    writer.VisitStepBegin(index);
+    writer.VisitStepEnd({.is_autocommit = is_autocommit});
+  }
+  return results;
+}
+
+}  // namespace wakedb

@@ -1,0 +1,35 @@
+#pragma once
+
+// What the SQL text of a program shows about its effects on a session.
+
+#include "sql/program.h"
+
+namespace wakedb {
+
+// Each `may_` field ignores conditions and failures, so only its false value is certain.
+struct ProgramEffects {
+  // COMMIT, END, RELEASE, or a ROLLBACK without TO.
+  bool may_end_transaction = false;
+  bool may_assign_pragma = false;
+  // State that cannot move to another connection: a temporary object or an auto_vacuum assignment.
+  bool may_create_temporary_state = false;
+  // The last transaction control statement is an unconditional BEGIN or SAVEPOINT.
+  bool leaves_transaction_open = false;
+};
+
+ProgramEffects AnalyzeEffects(const Program& program);
+
+// For `error` of a `program` that started in a transaction, which is now lost: replaces
+// kOutcomeUnknown by kStreamExpired if the program has no statement that could have committed.
+void ResolveUnknownOutcome(const Program& program, Error& error);
+
+// Whether the first statement of `program` is a ROLLBACK that is certain to run.
+bool StartsWithRollback(const Program& program);
+
+// Whether `program` is one such ROLLBACK, followed only by kGetAutocommit steps.
+bool IsRollbackOnly(const Program& program);
+
+// Returns the events (sql/results.h) of `step_count` steps that succeed without rows.
+std::string EncodeEmptyResults(size_t step_count, bool is_autocommit);
+
+}  // namespace wakedb
