@@ -1,5 +1,7 @@
 #include "server/api_router.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
@@ -20,16 +22,17 @@ bool IsPipelinePath(std::string_view path) {
   return path == "v2/pipeline" || path == "v3/pipeline";
 }
 
-std::optional<std::string_view> FindDatabaseInHeaders(std::span<const HttpHeaderView> headers) {
-  if (const auto name = FindHeader(headers, "x-namespace")) return name;
+std::optional<std::string> FindDatabaseInHeaders(std::span<const HttpHeaderView> headers) {
+  if (const auto name = FindHeader(headers, "x-namespace")) return std::string(*name);
   const std::string_view host = RemovePort(FindHeader(headers, "Host").value_or(""));
   const bool is_address = host.contains(':') || host.find_first_not_of("0123456789.") == host.npos;
   if (is_address || !host.contains('.')) return std::nullopt;
-  return host.substr(0, host.find('.'));
+  // RFC 9110, section 4.2.3: a host is case-insensitive.
+  return absl::AsciiStrToLower(std::string(host.substr(0, host.find('.'))));
 }
 
 struct SqlTarget {
-  std::optional<std::string_view> database_name;
+  std::optional<std::string> database_name;
   // The part after the name, without a leading slash.
   std::string_view path;
 };
@@ -77,8 +80,8 @@ ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership&
       http_endpoint_(context_, peers, membership, std::move(cluster_secret)),
       websocket_endpoint_(context_) {}
 
-std::optional<std::string_view> ApiRouter::FindDatabaseOfNewStream(const HttpRequestHead& head,
-                                                                   std::string_view body) {
+std::optional<std::string> ApiRouter::FindDatabaseOfNewStream(const HttpRequestHead& head,
+                                                              std::string_view body) {
   const auto [database_name, path] = ParseSqlTarget(head);
   if (!database_name || (!IsPipelinePath(path) && path != kCursorPath) || MayHaveBaton(body))
     return std::nullopt;

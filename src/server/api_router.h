@@ -21,8 +21,8 @@ class ApiRouter {
 
   // Returns the database of an authorized pipeline or cursor request without a baton. Such a
   // request holds no lock, so it can wait for admission before it is decoded. Never suspends.
-  std::optional<std::string_view> FindDatabaseOfNewStream(const HttpRequestHead& head,
-                                                          std::string_view body);
+  std::optional<std::string> FindDatabaseOfNewStream(const HttpRequestHead& head,
+                                                     std::string_view body);
   void HandleRequest(HttpExchange& exchange);
 
   // Makes /readyz fail from now on.
