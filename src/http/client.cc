@@ -58,11 +58,33 @@ class ClientExchange {
   bool IsConnectionReusable() const { return is_reusable_; }
 
  private:
-  Status WriteRequest(std::string_view head) {
-    if (!request_.body_source) {
-      const std::string_view buffers[] = {head, request_.body};
-      return socket_.WriteBuffers(buffers, deadline_);
+  Status WriteBufferedRequest(std::string_view head) {
+    const bool extends_deadline =
+        request_.progress != nullptr && request_.progress->extends_deadline_by_upload;
+    std::string_view body = request_.body;
+    do {
+      const TimePoint start_time = GetTime();
+      const std::string_view part = extends_deadline ? body.substr(0, kStreamBufferSize) : body;
+      const std::string_view buffers[] = {std::exchange(head, {}), part};
+      RETURN_IF_ERROR(socket_.WriteBuffers(buffers, deadline_));
+      body.remove_prefix(part.size());
+      // The factor leaves time for the bytes that are still in the buffers of a slow link.
+      if (extends_deadline) deadline_ += 2 * (GetTime() - start_time);
+    } while (!body.empty());
+    return {};
+  }
+
+  // The upload may postpone the deadline during the wait.
+  Status ReadResponseHead() {
+    while (true) {
+      const TimePoint deadline = deadline_;
+      Status status = reader_.ReadHead(deadline, std::nullopt);
+      if (!status.HasError(ErrorCode::kTimeout) || deadline == deadline_) return status;
     }
+  }
+
+  Status WriteRequest(std::string_view head) {
+    if (!request_.body_source) return WriteBufferedRequest(head);
     RETURN_IF_ERROR(socket_.WriteBytes(head, deadline_));
     const bool is_chunked = !request_.body_source_size;
     std::vector<char> buffer(kStreamBufferSize);
@@ -91,7 +113,7 @@ class ClientExchange {
   Result<HttpResponse> ReadResponse(size_t max_response_bytes) {
     const MessageHead& head = reader_.GetHead();
     do {
-      RETURN_IF_ERROR(reader_.ReadHead(deadline_, std::nullopt));
+      RETURN_IF_ERROR(ReadResponseHead());
     } while (head.status < 200);
     has_response_head_ = true;
     HttpResponse response{head.status, HttpHeaders(head.headers.begin(), head.headers.end())};
@@ -151,7 +173,7 @@ class ClientExchange {
   Socket& socket_;
   MessageReader& reader_;
   const HttpRequest& request_;
-  const TimePoint deadline_;
+  TimePoint deadline_;
   Status source_status_;
   bool is_request_sent_ = false;
   bool has_response_head_ = false;

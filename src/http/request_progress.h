@@ -11,6 +11,8 @@ struct RequestProgress {
   bool is_waiting_for_connection = false;
   // The total duration of the waits that have ended.
   Duration connection_wait{};
+  // Whether each part of the request's body that is sent postpones the deadline.
+  bool extends_deadline_by_upload = false;
   // If set, it is called when a successful response of known size starts. If it returns false, the
   // body is received without being stored, and the caller must ignore the response.
   std::function<bool(uint64_t body_bytes)> accept_body;

@@ -26,6 +26,9 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   bool SubscribeToWakePacks(const std::function<void()>& handle_arrival) const override;
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
+  uint64_t GetPrefetchDropCount() const override {
+    return generation_->GetLayers().GetPrefetchDropCount();
+  }
   std::optional<SnapshotDifference> FindDifference(Lsn other_lsn,
                                                    size_t max_page_count) const override {
     const auto [older_lsn, newer_lsn] = std::minmax(commit_.lsn, other_lsn);

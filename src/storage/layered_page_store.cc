@@ -211,6 +211,7 @@ class LayeredPageStore final : public PageStore {
     const LayerSet layers(fetch_queue_, std::move(base));
     const std::shared_ptr<PageHistory>& history = previous_head->GetHistory();
     RefreshSnapshots(history->AdvanceBase(layers) ? history : CreateHistory(layers));
+    fetch_queue_->DropPrefetches();
   }
 
   bool NeedsCompaction() override { return needs_compaction_; }

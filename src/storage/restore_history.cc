@@ -10,6 +10,7 @@
 #include "storage/layer_key.h"
 #include "storage/page.h"
 #include "storage/relocation_record.h"
+#include "storage/transfer_limits.h"
 
 namespace wakedb {
 namespace {
@@ -76,7 +77,8 @@ Status UploadHistoryParts(ObjectStore& store, LayerId id, std::span<const Record
     RunBlocking([&] { bytes = EncodeRecordsSection(parts[index]); });
     LayerId part_id = id;
     part_id.nonce += index;
-    return PutImmutableObject(store, MakeLayerPath(part_id), std::move(bytes), context);
+    return PutImmutableObject(store, MakeLayerPath(part_id), std::move(bytes),
+                              MakeUploadContext(context));
   });
 }
 

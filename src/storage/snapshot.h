@@ -96,6 +96,8 @@ class Snapshot {
   // Starts the same requests without waiting. A later ReadPage() joins them.
   virtual void PrefetchPages(std::span<const PageNumber> page_numbers,
                              ReadContext& context) const = 0;
+  // When it changes, the pages of earlier PrefetchPages() calls must be requested again.
+  virtual uint64_t GetPrefetchDropCount() const { return 0; }
 
   // Compares with an older or newer commit. Returns nothing if the records in between are not in
   // memory or list more than `max_page_count` pages. Never suspends.

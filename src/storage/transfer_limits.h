@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "runtime/refusal.h"
 #include "runtime/sync.h"
+#include "store/object_store.h"
 
 namespace wakedb {
 
@@ -38,6 +39,14 @@ inline Result<TransferPermit> AcquireTransferPermit(Semaphore& semaphore, uint64
   static RefusalReporter reporter("transfers");
   return reporter.RefuseRequest(/*database_name=*/{},
                                 "the node is at its limit of concurrent large transfers");
+}
+
+// Returns the context of one PUT of a transfer. It fails early if the store makes no progress.
+inline StoreContext MakeUploadContext(StoreContext transfer_context) {
+  constexpr Duration kRetryTimeout = 120s;
+  transfer_context.upload_deadline = transfer_context.deadline;
+  transfer_context.deadline = std::min(transfer_context.deadline, GetTime() + kRetryTimeout);
+  return transfer_context;
 }
 
 }  // namespace wakedb

@@ -136,6 +136,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     size_t hedge_index = 0;
     TimePoint min_hedge_time = start_time;
     std::optional<Error> error;
+    const TimePoint deadline = std::max(plan_.context.deadline, plan_.context.upload_deadline);
     StartFirstAttempt(permit);
     while (pending_count_ > 0) {
       const auto get_hedge_time = [&] {
@@ -144,9 +145,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
                          min_hedge_time, transfer_due_time_});
       };
       std::optional<Completion> completion =
-          WaitForCompletion(std::min(get_hedge_time(), plan_.context.deadline));
+          WaitForCompletion(std::min(get_hedge_time(), deadline));
       if (!completion) {
-        if (GetTime() >= plan_.context.deadline) return MakeTimeoutError();
+        if (GetTime() >= deadline) return MakeTimeoutError();
         if (GetTime() < get_hedge_time()) continue;
         // A hedge that waited for a connection would only delay first attempts.
         if (first_progress_.is_waiting_for_connection ||
@@ -245,6 +246,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
     // must keep its permit, and its connection stays reusable.
     context.deadline = start_time + attempt_timeout_;
+    progress.extends_deadline_by_upload = plan_.context.upload_deadline > plan_.context.deadline;
     context.progress = &progress;
     context.stop_token = stop_source_.get_token();
     Transfer transfer;

@@ -180,6 +180,32 @@ TEST(HttpClient, ResendsOnlyReadsOnReusedConnection) {
       });
 }
 
+TEST(HttpClient, OnlyAnUploadThatMakesProgressPostponesItsDeadline) {
+  const auto read_slowly = [](HttpExchange& exchange) {
+    std::vector<char> buffer(64 * kKiB);
+    if (exchange.GetRequest().path == "/stall") SleepFor(1min);
+    while (const size_t size = exchange.ReadBodyChunk(buffer).value_or(0))
+      SleepFor(Duration(1us) * static_cast<int64_t>(size));
+    exchange.SendResponse(200, {}, "");
+  };
+  RunWithServer(
+      [](HttpServer&) {
+        const std::string body(32 * kMiB, 'x');
+        const auto upload_body = [&](const char* target, bool extends_deadline) {
+          RequestProgress progress{.extends_deadline_by_upload = extends_deadline};
+          return CreateClient()->SendRequest(
+              {.method = "PUT", .target = target, .body = body, .progress = &progress},
+              GetTime() + 2s);
+        };
+        EXPECT_OK(upload_body("/", true));
+        const TimePoint start_time = GetTime();
+        EXPECT_TRUE(upload_body("/", false).HasError(ErrorCode::kOutcomeUnknown));
+        EXPECT_TRUE(upload_body("/stall", true).HasError(ErrorCode::kOutcomeUnknown));
+        EXPECT_LT(GetTime() - start_time, 5s);
+      },
+      {}, read_slowly);
+}
+
 TEST(HttpClient, StopsUploadAtEarlyResponse) {
   RunWithServer([](HttpServer&) {
     size_t sent_size = 0;

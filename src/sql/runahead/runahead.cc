@@ -55,8 +55,14 @@ constexpr PassCost kInitialIdleCost = 300'000;
 // Decides when to run a pass, and how far it goes.
 class Runahead::PassScheduler {
  public:
-  explicit PassScheduler(Runahead& runahead)
-      : runahead_(runahead), statement_(runahead.statement_) {}
+  PassScheduler(Runahead& runahead, const Snapshot& snapshot)
+      : runahead_(runahead),
+        statement_(runahead.statement_),
+        prefetch_drop_count_(snapshot.GetPrefetchDropCount()) {}
+
+  bool HasLostPrefetches(const Snapshot& snapshot) const {
+    return snapshot.GetPrefetchDropCount() != prefetch_drop_count_;
+  }
 
   bool RunSinglePass(PageNumber page_number, const PassConnection& connection,
                      ReadContext& context) {
@@ -211,6 +217,7 @@ class Runahead::PassScheduler {
 
   Runahead& runahead_;
   StatementProgress& statement_;
+  const uint64_t prefetch_drop_count_;
   const TimePoint pack_deadline_ = GetTime() + kMaxWakePackWait;
   const std::shared_ptr<ArrivalTracker> arrivals_ = std::make_shared<ArrivalTracker>();
   ArrivalTracker::BatchId batch_{};
@@ -254,9 +261,10 @@ bool Runahead::ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot)
 
 bool Runahead::PrefetchAfterMiss(PageNumber page_number, const PageOutline* outline,
                                  const Snapshot& snapshot, ReadContext& context) {
-  return PassScheduler(*this).RunSinglePass(
-      page_number, {host_, governor_, statements_, snapshot, /*write_set=*/nullptr, outline},
-      context);
+  return PassScheduler(*this, snapshot)
+      .RunSinglePass(page_number,
+                     {host_, governor_, statements_, snapshot, /*write_set=*/nullptr, outline},
+                     context);
 }
 
 Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snapshot,
@@ -278,7 +286,11 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   }
   ++statement_.miss_count;
   if (!ShouldSpeculate(page_number, snapshot)) return snapshot.ReadPage(page_number, context);
-  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this);
+  if (scheduler_ && scheduler_->HasLostPrefetches(snapshot)) {
+    scheduler_.reset();
+    context.tree_demand.reset();
+  }
+  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, snapshot);
   return scheduler_->HandleMiss(page_number, connection, context);
 }
 

@@ -293,6 +293,22 @@ bool FetchQueue::IsFull() {
   return GetLane(CachePolicy::kFill).queue.size() >= kMaxQueuedCount;
 }
 
+void FetchQueue::DropPrefetches() {
+  const std::lock_guard lock(mutex_);
+  Lane& lane = GetLane(CachePolicy::kFill);
+  std::erase_if(lane.queue, [&](const FetchRef& fetch) {
+    // The queue has one reference, and `fetches_` has one for each block.
+    const bool has_reader = fetch.use_count() > 1 + fetch->end_block - fetch->first_block;
+    if (fetch->is_started || has_reader) return false;
+    std::vector<FetchRef> replacements;
+    UnregisterFetch(*fetch, replacements);
+    return true;
+  });
+  lane.unclaimed_bytes = 0;
+  StartQueuedFetches(lane);
+  ++drop_count_;
+}
+
 void FetchQueue::StartQueuedFetches(Lane& lane) {
   const size_t max_unclaimed_bytes =
       &lane == &GetLane(CachePolicy::kFill) ? max_unclaimed_bytes_ : SIZE_MAX;

@@ -50,6 +50,10 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
   bool IsPrefetching(PageNumber page_number);
   // Whether so many fetches are queued that prefetches must be dropped.
   bool IsFull();
+  // Drops the queued fetches that no reader holds, without calling their completion handlers. After
+  // a change of the layers nobody may claim them, and they would block the queue.
+  void DropPrefetches();
+  uint64_t GetDropCount() const { return drop_count_; }
 
   // Starts `fetch` even if the budget is spent. Returns false at `deadline`, and true if the fetch
   // is complete or fewer than `pending_pack_count` wake packs are in flight.
@@ -87,6 +91,7 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
   const bool allows_read_ahead_;
   const size_t max_unclaimed_bytes_;
   const TimePoint creation_time_ = GetTime();
+  std::atomic<uint64_t> drop_count_ = 0;
 
   std::mutex mutex_;
   // The incomplete fetches that readers may join.

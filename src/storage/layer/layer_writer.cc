@@ -11,7 +11,6 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxInlineIndexBytes = 2 * kKiB;
-constexpr Duration kUploadTimeout = 120s;
 constexpr Duration kDeleteTimeout = 10s;
 constexpr size_t kDeleteConcurrency = 16;
 
@@ -80,8 +79,8 @@ void LayerWriter::UploadLayer(const LayerId& id, SharedBytes bytes) {
   static auto& byte_count =
       RegisterCounter("wakedb_layer_written_bytes_total", "Bytes of layers uploaded.");
   // The name is new (G4), so the PUT needs no condition.
-  const Result<std::string> etag =
-      store_.PutObject(MakeLayerKey(id), bytes, {}, MakeStoreContext(kUploadTimeout));
+  const Result<std::string> etag = store_.PutObject(
+      MakeLayerKey(id), bytes, {}, MakeUploadContext(MakeStoreContext(kNoDeadline)));
   if (etag) {
     layer_count.Increment();
     byte_count.Increment(bytes->size());
@@ -108,7 +107,8 @@ Result<std::vector<LayerInfo>> LayerWriter::FinishLayers() {
 void LayerWriter::DeleteObjects(std::span<const LayerInfo> layers) {
   uploads_.JoinAll();
   const Status status = RunConcurrently(layers.size(), kDeleteConcurrency, [&](size_t i) {
-    return store_.DeleteObject(MakeLayerKey(layers[i].id), MakeStoreContext(kDeleteTimeout));
+    return store_.DeleteObject(MakeLayerKey(layers[i].id),
+                               MakeStoreContext(GetTime() + kDeleteTimeout));
   });
   if (!status) {
     spdlog::warn("layer_cleanup_failed database_id={} error={:?}",
@@ -116,8 +116,8 @@ void LayerWriter::DeleteObjects(std::span<const LayerInfo> layers) {
   }
 }
 
-StoreContext LayerWriter::MakeStoreContext(Duration timeout) const {
-  return {.deadline = std::min(parameters_.deadline, GetTime() + timeout),
+StoreContext LayerWriter::MakeStoreContext(TimePoint deadline) const {
+  return {.deadline = std::min(parameters_.deadline, deadline),
           .priority = parameters_.priority,
           .tenant = parameters_.database_id.low};
 }

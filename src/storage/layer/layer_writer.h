@@ -53,7 +53,7 @@ class LayerWriter {
   LayerId GenerateLayerId() const;
   void EndLayer();
   void UploadLayer(const LayerId& id, SharedBytes bytes);
-  StoreContext MakeStoreContext(Duration timeout) const;
+  StoreContext MakeStoreContext(TimePoint deadline) const;
 
   ObjectStore& store_;
   TransferLimits& limits_;
