@@ -31,14 +31,20 @@ class DelayQueue {
     if (!std::exchange(closed_, true)) AppendSegment("");
   }
 
-  Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) {
+  bool WaitForInput(TimePoint deadline) {
     std::unique_lock lock(mutex_);
     while (GetTime() < GetDueTime()) {
-      if (GetTime() >= deadline) {
-        return MakeError(ErrorCode::kTimeout, "socket read failed: deadline exceeded");
-      }
+      if (GetTime() >= deadline) return false;
       changed_.WaitForNotification(lock, std::min(deadline, GetDueTime()));
     }
+    return true;
+  }
+
+  // There is one reader, so input that is due stays due.
+  Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) {
+    if (!WaitForInput(deadline))
+      return MakeError(ErrorCode::kTimeout, "socket read failed: deadline exceeded");
+    const std::lock_guard lock(mutex_);
     Segment& segment = segments_.front();
     const size_t size = segment.bytes.copy(buffer.data(), buffer.size(), segment.offset);
     segment.offset += size;
@@ -98,6 +104,8 @@ class DelayedSocket final : public Socket {
   Result<size_t> ReadSome(std::span<char> buffer, TimePoint deadline) override {
     return input_->ReadSome(buffer, deadline);
   }
+
+  bool WaitForInput(TimePoint deadline) override { return input_->WaitForInput(deadline); }
 
   Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override {
     for (const std::string_view bytes : buffers) {

@@ -70,6 +70,7 @@ void FailureDetector::RecordAnswer(Member& member) const {
     member.first_read_time.reset();
   }
   member.answer_silence = 0s;
+  member.needs_answer = false;
 }
 
 bool FailureDetector::RecordRead(std::string_view node_id, const Result<Heartbeat>& result,
@@ -157,7 +158,8 @@ std::vector<NodeRef> FailureDetector::TakeDueReads() {
 bool FailureDetector::NeedsProbes(const Member& member) const {
   if (member.node == local_node_ || member.HasEnded()) return false;
   const uint64_t pair_hash = ComputeChecksum(member.node->id, ComputeChecksum(local_node_->id));
-  return !member.is_verified || IsSilent(member) || member.node->region == local_node_->region ||
+  return !member.is_verified || member.needs_answer || IsSilent(member) ||
+         member.node->region == local_node_->region ||
          pair_hash / kRemoteProberCount <= UINT64_MAX / members_.size() ||
          // Its report must not count against another node after it was withdrawn.
          !member.heartbeat.reachability.silent_nodes.empty() ||

@@ -30,6 +30,8 @@ struct Member {
   // It wrote `heartbeat` long after its last answer.
   bool is_partitioned = false;
   bool is_probed = false;
+  // A failed connection or a listing suggests that it has ended, so it is probed until it answers.
+  bool needs_answer = false;
   // Since its last answer and its last probe. They grow by ticks and not by the clock, so that a
   // pause of this process is not attributed to the member.
   Duration answer_silence{};

@@ -63,6 +63,11 @@ void FormatNegotiator::StartNegotiation(TimePoint deadline) {
       spdlog::info("format_level_held reason={:?}", logged_reason);
     }
     StoreLocalCopy(GetTime() + kAttemptTimeout);
+    // The reads at start may have failed, or preceded a rise that this node did not hold back.
+    while (level_ == local_level_ && local_level_ < FormatLevel::kNewest) {
+      SleepFor(AddJitter(kMaxRetryInterval));
+      std::ignore = ReadLevel(GetTime() + kAttemptTimeout);
+    }
   });
 }
 

@@ -30,7 +30,7 @@ Status HeartbeatWriter::WriteFirstHeartbeat(TimePoint deadline) {
   }
 }
 
-void HeartbeatWriter::WriteHeartbeats() {
+bool HeartbeatWriter::WriteHeartbeats() {
   static auto& failures =
       RegisterCounter("wakedb_heartbeat_failures_total", "Failed attempts to write a heartbeat.");
   TimePoint start_time = GetTime();
@@ -53,6 +53,7 @@ void HeartbeatWriter::WriteHeartbeats() {
     ended_ = is_replaced || confirmed_heartbeat_.state == NodeState::kDown;
   }
   changed_.NotifyAll();
+  return confirmed_heartbeat_.state == NodeState::kDown;
 }
 
 void HeartbeatWriter::SetReachability(ReachabilityReport report) {
@@ -117,6 +118,7 @@ Status HeartbeatWriter::ReadCondition() {
     ConfirmHeartbeat(stored);
   } else if (confirmed_heartbeat_.sequence == 0) {
     generation_ = std::max(generation_, stored.generation + 1);
+    predecessor_ = stored;
   } else if (stored.generation > generation_) {
     return MakeError(ErrorCode::kFenced, "a newer process at {} uses node id {}",
                      stored.node.peer_address.ToString(), stored.node.id);

@@ -55,8 +55,10 @@ class HeartbeatWriter {
 
   // Replaces the heartbeat of any earlier incarnation.
   Status WriteFirstHeartbeat(TimePoint deadline);
-  // Returns after kDown is stored or a newer incarnation has replaced this one.
-  void WriteHeartbeats();
+  // The heartbeat that WriteFirstHeartbeat() replaced.
+  const std::optional<Heartbeat>& GetPredecessor() const { return predecessor_; }
+  // Returns true after kDown is stored, or false after a newer incarnation has replaced this one.
+  bool WriteHeartbeats();
 
   void SetReachability(ReachabilityReport report);
   // Applies `change` and waits until the store has it. kFenced means that writing has ended.
@@ -78,6 +80,7 @@ class HeartbeatWriter {
   std::optional<PutCondition> condition_;
   Duration request_timeout_;
   uint64_t generation_ = 0;
+  std::optional<Heartbeat> predecessor_;
 
   std::mutex mutex_;
   ConditionVariable changed_;

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/metrics.h"
+#include "cluster/eviction.h"
 #include "cluster/failure_detector.h"
 #include "cluster/format_negotiator.h"
 #include "cluster/heartbeat_reader.h"
@@ -19,6 +20,8 @@ namespace {
 constexpr Duration kMaxListInterval = 30s;
 constexpr Duration kListTimeout = 5s;
 constexpr Duration kMaxListedAge = 1min;
+// Less than the time that a peer waits for a step of its handshake.
+constexpr Duration kPeerCheckTimeout = 750ms;
 constexpr size_t kMaxConcurrentReads = 64;
 
 // The request and the response of PeerMethod::kMembership: a probe, or an announcement to all.
@@ -77,13 +80,15 @@ class HeartbeatMembership final : public Membership {
     // From here on fibers refer to this object, so the join must not fail. An unreachable bucket
     // only delays the discovery of its nodes.
     peers_.SetRefusalHandler(std::bind_front(&HeartbeatMembership::HandleRefusal, this));
+    peers_.SetPeerFilter({std::bind_front(&HeartbeatMembership::CheckConnection, this),
+                          std::bind_front(&HeartbeatMembership::CheckCall, this)});
     peers_.SetCallHandler(PeerMethod::kMembership,
                           [this](std::string_view request, const ByteSink&) -> Result<std::string> {
                             RETURN_IF_ERROR(HandleMessage(request, /*is_answer=*/false));
                             return EncodeMessage();
                           });
     SpawnFiber([this] {
-      writer_.WriteHeartbeats();
+      if (!writer_.WriteHeartbeats()) is_superseded_ = true;
       SetLocalState(NodeState::kDown);
     });
     SpawnFiber([this] { RunTicks(); });
@@ -146,11 +151,14 @@ class HeartbeatMembership final : public Membership {
                          TimePoint deadline) override {
     std::unique_lock lock(mutex_);
     const Member* member = detector_.FindMember(node_id);
-    if (node_id == local_node_->id) return !member->HasEnded() && !HasStream(*member, stream_id);
+    if (node_id == local_node_->id)
+      return !member->HasEnded() && !is_superseded_ && !HasStream(*member, stream_id);
     if (member != nullptr && IsStreamLive(*member, stream_id)) return false;
     lock.unlock();
     // Even a node that the view shows as down may have resumed.
     const Status status = reader_.ReadSharedHeartbeat(region, node_id, deadline);
+    if (status.HasError(ErrorCode::kNotFound) && !stores_.VerifyRegion(region, {deadline}))
+      return false;
     lock.lock();
     member = detector_.FindMember(node_id);
     if (status.HasError(ErrorCode::kNotFound) || status.HasError(ErrorCode::kCorrupt)) {
@@ -177,6 +185,34 @@ class HeartbeatMembership final : public Membership {
   Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) override {
     return writer_.PublishChange(
         [&](Heartbeat& heartbeat) { heartbeat.stream_ids = std::move(stream_ids); }, deadline);
+  }
+
+  bool IsEvicted() override { return is_superseded_ || IsOutdated(*local_node_); }
+
+  Status ConfirmIncarnation(TimePoint deadline) override {
+    return writer_.PublishChange([](Heartbeat&) {}, deadline);
+  }
+
+  std::vector<SuspectedStream> EvictOutdatedNodes(TimePoint deadline) override {
+    std::vector<SuspectedStream> streams;
+    const auto add_streams = [&](const Heartbeat& heartbeat) {
+      for (const StreamId stream_id : heartbeat.stream_ids)
+        streams.push_back({std::make_shared<const NodeInfo>(heartbeat.node), stream_id});
+    };
+    // It no longer holds the level back, but it may still run.
+    if (const auto& predecessor = writer_.GetPredecessor();
+        predecessor && predecessor->state != NodeState::kDown && IsOutdated(predecessor->node) &&
+        !std::exchange(is_predecessor_evicted_, true)) {
+      add_streams(*predecessor);
+    }
+    for (const auto& [node, state] : ListNodes()) {
+      if (state == NodeState::kDown || node == local_node_ || !IsOutdated(*node)) continue;
+      const auto heartbeat = FenceHeartbeat(stores_.GetStore(node->region), *node, deadline);
+      if (!heartbeat) continue;
+      HandleRead(node->id, heartbeat, GetTime());
+      add_streams(*heartbeat);
+    }
+    return streams;
   }
 
   Status PublishState(NodeState state, TimePoint deadline) override {
@@ -262,10 +298,37 @@ class HeartbeatMembership final : public Membership {
     AnnounceToAll();
   }
 
-  void HandleRefusal(const NodeInfo& node) {
-    if (node.region != local_node_->region) return;  // Only its own region reports on a node.
+  // `peer` has found this incarnation in its own store, which may be a copy of this cluster's. An
+  // outage of the peer's bucket must not isolate it, so only an answer of that bucket refuses it.
+  Status CheckConnection(const NodeInfo& peer) {
+    const auto is_member = [&] {
+      const std::lock_guard lock(mutex_);
+      return detector_.FindIncarnation(peer) != nullptr;
+    };
+    if (is_member()) return {};
+    const Status status =
+        reader_.ReadSharedHeartbeat(peer.region, peer.id, GetTime() + kPeerCheckTimeout);
+    if (is_member() || (!status && !status.HasError(ErrorCode::kNotFound))) return {};
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the store of node {} has no current heartbeat of the process at {}: it has "
+                     "another store or region_store, or a newer process uses node id {}",
+                     local_node_->id, peer.peer_address.ToString(), peer.id);
+  }
+
+  // The requests of an outdated node lack fields that the cluster relies on, such as a token's
+  // issue time.
+  Status CheckCall(const NodeInfo& peer, PeerMethod method) const {
+    if (method == PeerMethod::kMembership || !IsOutdated(peer)) return {};
+    return MakeError(ErrorCode::kUnavailable, "node {} is below the cluster's format level {}",
+                     peer.id, std::to_underlying(formats_.GetLevel()));
+  }
+
+  void HandleRefusal(const NodeInfo& node, const Error& error) {
     std::unique_lock lock(mutex_);
     Member* member = detector_.FindIncarnation(node);
+    if (member != nullptr) member->needs_answer = true;
+    // Only its own region reports on a node.
+    if (node.region != local_node_->region || !IsConnectionRefused(error)) return;
     // Only a later probe withdraws the report.
     if (member == nullptr || !member->is_probed || member->refusal_sequence) return;
     member->refusal_sequence = member->heartbeat.sequence;
@@ -277,6 +340,12 @@ class HeartbeatMembership final : public Membership {
 
   void HandleRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time) {
     const std::lock_guard lock(mutex_);
+    // A process of another region writes another key, so no CAS of the local writer fails.
+    if (result && node_id == local_node_->id && result->node.region != local_node_->region &&
+        result->generation > detector_.GetLocalMember().heartbeat.generation &&
+        !is_superseded_.exchange(true)) {
+      spdlog::error("node_id_reused node={} region={}", node_id, result->node.region);
+    }
     if (detector_.RecordRead(node_id, result, start_time)) {
       AnnounceToAll(detector_.FindMember(node_id)->heartbeat);
     }
@@ -403,6 +472,10 @@ class HeartbeatMembership final : public Membership {
   Status DiscoverNodes(ObjectStore& store, EtagMap& etags, TimePoint deadline) {
     ASSIGN_OR_RETURN(const auto listing, ListHeartbeats(store, kMaxListedAge, deadline));
     EtagMap previous_etags = std::exchange(etags, {});
+    for (const ListedHeartbeat& listed : listing) {
+      if (listed.node_id == local_node_->id && listed.region != local_node_->region)
+        std::ignore = reader_.ReadSharedHeartbeat(listed.region, listed.node_id, GetTime());
+    }
     std::vector<const ListedHeartbeat*> unread;
     std::unique_lock lock(mutex_);
     for (const ListedHeartbeat& listed : listing) {
@@ -415,6 +488,11 @@ class HeartbeatMembership final : public Membership {
       } else if (!has_changed && !member->is_probed) {
         member->is_verified = false;  // The announcement that it stopped was lost.
       }
+    }
+    // The listing omits a heartbeat that stopped over kMaxListedAge ago.
+    for (auto& [id, member] : detector_.GetMembers()) {
+      if (&stores_.GetStore(member.node->region) == &store && !etags.contains(id))
+        member.needs_answer = true;
     }
     lock.unlock();
     Status last_error;
@@ -435,6 +513,8 @@ class HeartbeatMembership final : public Membership {
   FormatNegotiator formats_;
   PlacementTable placement_;
   SuspectTracker suspects_;
+  std::atomic<bool> is_superseded_ = false;
+  bool is_predecessor_evicted_ = false;
 
   std::mutex mutex_;
   FailureDetector detector_;

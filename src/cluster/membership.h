@@ -97,6 +97,15 @@ class Membership {
   // Names this node's live streams in its heartbeat, and waits until the store has it.
   virtual Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) = 0;
 
+  // Whether a newer process has taken this node's id, or the cluster's format level has passed this
+  // node's. That is final. Lock-free.
+  virtual bool IsEvicted() = 0;
+  // Succeeds if a heartbeat that is written during this call shows that this process has the id.
+  virtual Status ConfirmIncarnation(TimePoint deadline) = 0;
+  // Ends the heartbeats of the processes below the cluster's format level, so that they can open no
+  // further stream. Returns their streams, which the caller must close. Not reentrant.
+  virtual std::vector<SuspectedStream> EvictOutdatedNodes(TimePoint deadline) = 0;
+
   // Announces a graceful shutdown: kDraining removes this node from placement, and kDown is final.
   virtual Status PublishState(NodeState state, TimePoint deadline) = 0;
 };

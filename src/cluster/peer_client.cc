@@ -175,7 +175,7 @@ class PeerClient::Link {
         if (cause.code == ErrorCode::kTimeout) MarkUnreachable(cause);
       } else {
         MarkUnreachable(socket.error());
-        if (IsConnectionRefused(socket.error())) handle_refusal(peer_);
+        handle_refusal(peer_, socket.error());
         attempt->SetValue(std::unexpected(socket.error()));
         SleepUntil(retry_time);
       }

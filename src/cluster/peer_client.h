@@ -32,7 +32,7 @@ class PeerClient {
 
   const NodeInfo& local_node_;
   const PeerNetworkOptions& options_;
-  PeerNetwork::RefusalHandler handle_refusal_ = [](const NodeInfo&) {};
+  PeerNetwork::RefusalHandler handle_refusal_ = [](const NodeInfo&, const Error&) {};
   std::vector<std::map<PeerKey, std::shared_ptr<Link>, std::less<>>> links_by_worker_;
   std::mutex mutex_;
   std::map<PeerKey, std::weak_ptr<Reachability>> reachability_by_peer_;

@@ -97,6 +97,11 @@ Result<AuthenticatedSocket> RunClientHandshake(Hello client_hello, const NodeInf
     return MakeError(ErrorCode::kUnavailable, "address {} belongs to node {:?}",
                      peer.peer_address.ToString(), server_hello.node.id);
   }
+  // The process may be of another cluster. If it is a successor, its heartbeat introduces it.
+  if (server_hello.node.incarnation != peer.incarnation) {
+    return MakeError(ErrorCode::kUnavailable, "address {} belongs to another process with that id",
+                     peer.peer_address.ToString());
+  }
 
   if (client_hello.kind == ConnectionKind::kSystemCalls &&
       server_hello.node.GetFormatLevel() < FormatLevel::kV2) {
@@ -130,7 +135,7 @@ Result<AuthenticatedSocket> ConnectToPeer(const NodeInfo& local_node, const Node
 
 Result<AuthenticatedSocket> AcceptPeer(
     const NodeInfo& local_node, std::unique_ptr<Socket> socket, const PeerNetworkOptions& options,
-    const std::function<Status(ConnectionKind)>& admit_connection) {
+    const std::function<Status(const NodeInfo&, ConnectionKind)>& admit_connection) {
   const TimePoint deadline = GetTime() + kAcceptTimeout;
   if (options.tls) {
     ASSIGN_OR_RETURN(socket, options.tls->HandshakeAsServer(std::move(socket), deadline));
@@ -143,7 +148,7 @@ Result<AuthenticatedSocket> AcceptPeer(
 
   const std::string& secret = options.cluster_secret;
   Status admission = VerifyProof(proof, ComputeMac(secret, "client", server_hello, client_hello));
-  if (admission) admission = admit_connection(client_hello.kind);
+  if (admission) admission = admit_connection(client_hello.node, client_hello.kind);
   const Proof reply = admission ? Proof{ComputeMac(secret, "server", server_hello, client_hello)}
                                 : Proof{.refusal = admission.error().message};
   RETURN_IF_ERROR(WriteMessage(*socket, reply, deadline));

@@ -29,6 +29,7 @@ struct AuthenticatedSocket {
   Duration round_trip{};
 };
 
+// Connects only to the incarnation that `peer` names.
 // Every failure is kUnavailable. Each step is limited to the liveness timeout.
 Result<AuthenticatedSocket> ConnectToPeer(const NodeInfo& local_node, const NodeInfo& peer,
                                           ConnectionKind kind, const PeerNetworkOptions& options,
@@ -37,6 +38,6 @@ Result<AuthenticatedSocket> ConnectToPeer(const NodeInfo& local_node, const Node
 // `admit_connection` runs once the client is authenticated. Its error is sent as the refusal.
 Result<AuthenticatedSocket> AcceptPeer(
     const NodeInfo& local_node, std::unique_ptr<Socket> socket, const PeerNetworkOptions& options,
-    const std::function<Status(ConnectionKind)>& admit_connection);
+    const std::function<Status(const NodeInfo&, ConnectionKind)>& admit_connection);
 
 }  // namespace wakedb

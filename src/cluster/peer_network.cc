@@ -33,6 +33,8 @@ class TcpPeerNetwork final : public PeerNetwork {
     client_.SetRefusalHandler(std::move(handler));
   }
 
+  void SetPeerFilter(PeerFilter filter) override { server_.SetPeerFilter(std::move(filter)); }
+
   Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method, std::string_view request,
                                TimePoint deadline, const ByteSink* chunk_sink,
                                const CallOptions& options) override {

@@ -73,8 +73,15 @@ class PeerNetwork {
       std::string_view request, const ByteSink& chunk_sink, const std::stop_token& stop_token)>;
   // Runs on its own fiber for each channel that a peer opens.
   using ChannelHandler = std::function<void(std::shared_ptr<PeerChannel>)>;
-  // Runs on any worker after each refused attempt to connect to `node`. It must not suspend.
-  using RefusalHandler = std::function<void(const NodeInfo& node)>;
+  // Runs on any worker after each failed attempt to connect to `node`. It must not suspend.
+  using RefusalHandler = std::function<void(const NodeInfo& node, const Error& error)>;
+  // An error refuses an authenticated peer. Both run on any worker.
+  struct PeerFilter {
+    // Runs during the handshake, and may suspend.
+    std::function<Status(const NodeInfo&)> check_connection;
+    // Must not suspend.
+    std::function<Status(const NodeInfo&, PeerMethod)> check_call;
+  };
 
   virtual ~PeerNetwork() = default;
 
@@ -92,6 +99,8 @@ class PeerNetwork {
   // A connection in use is opened again as soon as it closes, so `handler` learns of the end of a
   // peer's process within a round trip. Set it before the first call.
   virtual void SetRefusalHandler(RefusalHandler handler) = 0;
+  // Set it at most once, before the handlers.
+  virtual void SetPeerFilter(PeerFilter filter) = 0;
 
   // Returns the handler's response or error. A transport failure or timeout is kUnavailable if the
   // handler did not and will not run, and otherwise kOutcomeUnknown. Never sends a request twice.

@@ -63,11 +63,12 @@ void PeerServer::ServeSocket(const NodeInfo& local_node, std::unique_ptr<Socket>
   }
   ++handshake_count;
   bool is_counted = false;
-  auto accepted = AcceptPeer(local_node, std::move(socket), options_, [&](ConnectionKind kind) {
-    Status status = AdmitConnection(kind);
-    is_counted = status && kind != ConnectionKind::kChannel;
-    return status;
-  });
+  auto accepted = AcceptPeer(local_node, std::move(socket), options_,
+                             [&](const NodeInfo& peer, ConnectionKind kind) {
+                               Status status = AdmitConnection(peer, kind);
+                               is_counted = status && kind != ConnectionKind::kChannel;
+                               return status;
+                             });
   --handshake_count;
 
   if (!accepted) {
@@ -88,7 +89,8 @@ void PeerServer::ServeSocket(const NodeInfo& local_node, std::unique_ptr<Socket>
   if (is_counted && --call_connection_count_ == 0) connection_ended_.NotifyAll();
 }
 
-Status PeerServer::AdmitConnection(ConnectionKind kind) {
+Status PeerServer::AdmitConnection(const NodeInfo& peer, ConnectionKind kind) {
+  if (has_filter_) RETURN_IF_ERROR(filter_.check_connection(peer));
   const std::lock_guard lock(mutex_);
   if (draining_) return MakeError(ErrorCode::kUnavailable, "the node is shutting down");
   if (kind != ConnectionKind::kChannel) {
@@ -135,6 +137,8 @@ Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const F
   if (handler == nullptr) {
     return MakeError(ErrorCode::kUnavailable, "peer method {} has no handler", frame.method);
   }
+  if (has_filter_)
+    RETURN_IF_ERROR(filter_.check_call(calls->connection.GetPeer(), PeerMethod{frame.method}));
   WorkerLoad& load = load_by_worker_[GetRuntime().GetWorkerIndex()];
   // An overloaded node still answers membership probes, or its region would take over from it.
   if (frame.method != std::to_underlying(PeerMethod::kMembership) &&
@@ -170,6 +174,11 @@ void PeerServer::SetCallHandler(PeerMethod method, PeerNetwork::CancellableCallH
 void PeerServer::SetChannelHandler(PeerNetwork::ChannelHandler handler) {
   const std::lock_guard lock(mutex_);
   channel_handler_ = std::move(handler);
+}
+
+void PeerServer::SetPeerFilter(PeerNetwork::PeerFilter filter) {
+  filter_ = std::move(filter);
+  has_filter_ = true;
 }
 
 PeerNetwork::ChannelHandler PeerServer::GetChannelHandler() {

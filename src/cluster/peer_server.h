@@ -18,6 +18,7 @@ class PeerServer {
 
   void SetCallHandler(PeerMethod method, PeerNetwork::CancellableCallHandler handler);
   void SetChannelHandler(PeerNetwork::ChannelHandler handler);
+  void SetPeerFilter(PeerNetwork::PeerFilter filter);
   void DrainCalls(TimePoint deadline);
 
  private:
@@ -30,7 +31,7 @@ class PeerServer {
     size_t request_size = 0;
   };
 
-  Status AdmitConnection(ConnectionKind kind);
+  Status AdmitConnection(const NodeInfo& peer, ConnectionKind kind);
   PeerNetwork::ChannelHandler GetChannelHandler();
   void ServeCalls(AuthenticatedSocket socket);
   Status HandleFrame(const std::shared_ptr<InboundCalls>& calls, const Frame& frame);
@@ -42,6 +43,9 @@ class PeerServer {
   std::array<std::atomic<const PeerNetwork::CancellableCallHandler*>, UINT8_MAX + 1>
       call_handlers_{};
   std::atomic<bool> draining_ = false;
+  // Immutable once `has_filter_` is set.
+  PeerNetwork::PeerFilter filter_;
+  std::atomic<bool> has_filter_ = false;
 
   std::mutex mutex_;
   std::list<PeerNetwork::CancellableCallHandler> call_handler_storage_;

@@ -102,13 +102,15 @@ SlotContent DecodeSlot(std::string bytes, StreamId stream_id, SlotNumber slot) {
   ByteReader reader(bytes);
   Result<SlotHeader> header = DecodeHeader(reader.ReadLengthPrefixed(), stream_id, slot);
   if (!header) return {.kind = SlotKind::kDamaged, .damage_description = header.error().message};
-  bytes.erase(0, bytes.size() - reader.GetRemaining().size());
+  const uint64_t body_offset = bytes.size() - reader.GetRemaining().size();
+  bytes.erase(0, body_offset);
   SummaryTrailer trailer = DecodeTrailer(*header, bytes);
   return {.kind = header->is_seal ? SlotKind::kSeal : SlotKind::kSegment,
           .header = std::move(*header),
           .chunk_bytes = std::move(bytes),
           .repeated_slot_count = trailer.repeated_slot_count,
-          .segment_copies = std::move(trailer.segment_copies)};
+          .segment_copies = std::move(trailer.segment_copies),
+          .body_offset = body_offset};
 }
 
 std::vector<SlotContent> TakeSegmentCopies(SlotContent& segment) {
@@ -116,25 +118,30 @@ std::vector<SlotContent> TakeSegmentCopies(SlotContent& segment) {
   for (auto& [slot, bytes] : std::exchange(segment.segment_copies, {})) {
     if (slot >= segment.header.confirmed_watermark) continue;
     SlotContent copy = DecodeSlot(std::move(bytes), segment.header.stream_id, slot);
+    copy.body_offset = 0;
     if (copy.kind == SlotKind::kSegment) copies.push_back(std::move(copy));
   }
   return copies;
 }
 
 Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index) {
-  const RecordRange& range = segment.header.directory[index];
   const ChunkInfo& chunk = segment.header.chunks[index];
+  return DecodeChunkFrame(segment.header, index,
+                          SliceBytes(segment.chunk_bytes, {chunk.offset, chunk.size}));
+}
+
+Result<std::vector<RecordRef>> DecodeChunkFrame(const SlotHeader& header, size_t index,
+                                                std::string_view frame) {
+  const RecordRange& range = header.directory[index];
+  const ChunkInfo& chunk = header.chunks[index];
   const auto make_error = [&](std::string_view cause) {
     return MakeError(ErrorCode::kCorrupt,
                      "object {} is damaged at LSNs {} to {} of database {}: {}",
-                     MakeSlotKey(segment.header.stream_id, segment.header.slot), range.first_lsn,
-                     range.last_lsn, range.database_id.ToString(), cause);
+                     MakeSlotKey(header.stream_id, header.slot), range.first_lsn, range.last_lsn,
+                     range.database_id.ToString(), cause);
   };
 
-  ByteReader chunk_reader(segment.chunk_bytes);
-  chunk_reader.ReadBytes(chunk.offset);
-  const std::string_view frame = chunk_reader.ReadBytes(chunk.size);
-  if (chunk_reader.HasFailed()) return make_error("the object is truncated");
+  if (frame.size() < chunk.size) return make_error("the object is truncated");
   if (ComputeChecksum(frame) != chunk.checksum) return make_error("checksum mismatch");
   const Result<std::string> serialized = DecompressBytes(frame, kMaxChunkBytes);
   if (!serialized) return make_error(serialized.error().message);

@@ -81,6 +81,8 @@ struct SlotContent {
   SegmentCopies segment_copies;
   // For kDamaged: why the header is unreadable. It names the object.
   std::string damage_description;
+  // Where the chunks start in the slot's object. 0 for a copy, which has another layout.
+  uint64_t body_offset = 0;
 
   bool MayHoldSegment() const { return kind == SlotKind::kSegment || kind == SlotKind::kDamaged; }
 };
@@ -114,5 +116,8 @@ std::vector<SlotContent> TakeSegmentCopies(SlotContent& segment);
 
 // Returns the records of `segment.header.directory[index]`, or kCorrupt naming the object.
 Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index);
+// The same for a chunk whose stored bytes are `frame`.
+Result<std::vector<RecordRef>> DecodeChunkFrame(const SlotHeader& header, size_t index,
+                                                std::string_view frame);
 
 }  // namespace wakedb

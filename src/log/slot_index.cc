@@ -9,28 +9,47 @@
 namespace wakedb {
 
 void SlotIndex::AddSlot(SlotNumber slot, SlotContent content) {
+  struct ReservedContent : SlotContent {
+    ChunkBudget::Reservation reservation;
+  };
+
   if (slots_.contains(slot)) return;
   content.segment_copies.clear();
-  const auto stored = std::make_shared<SlotContent>(std::move(content));
-  slots_[slot] = stored;
+  const auto stored = std::make_shared<ReservedContent>(ReservedContent{std::move(content)});
   if (stored->kind != SlotKind::kSegment) {
+    slots_[slot] = stored;
     non_segment_slots_.insert(slot);
     return;
   }
-  confirmed_watermark_ = std::max(confirmed_watermark_, stored->header.confirmed_watermark);
+  SlotHeader& header = stored->header;
+  const auto make_key = [&](size_t index) {
+    const RecordRange& range = header.directory[index];
+    return ChunkKey{range.database_id, range.epoch, range.last_lsn};
+  };
+  // Empty unless the whole chunk was read.
+  const auto get_frame = [&](const ChunkInfo& chunk) {
+    const std::string_view frame = SliceBytes(stored->chunk_bytes, {chunk.offset, chunk.size});
+    return frame.size() == chunk.size ? frame : std::string_view();
+  };
   // Keeps the bytes of a repeated chunk (A6) only once.
-  std::string new_bytes;
-  for (size_t index = 0; index < stored->header.chunks.size(); ++index) {
-    const RecordRange& range = stored->header.directory[index];
-    const ChunkKey key{range.database_id, range.epoch, range.last_lsn};
-    if (!chunks_.try_emplace(key, ChunkLocation{stored.get(), index}).second) continue;
-    ChunkInfo& chunk = stored->header.chunks[index];
-    const ByteRange byte_range{std::exchange(chunk.offset, new_bytes.size()), chunk.size};
-    // A crafted header could list overlapping chunks.
-    if (new_bytes.size() < stored->chunk_bytes.size())
-      new_bytes += SliceBytes(stored->chunk_bytes, byte_range);
+  size_t new_size = 0;
+  for (size_t index = 0; index < header.chunks.size(); ++index) {
+    if (!chunks_.contains(make_key(index))) new_size += get_frame(header.chunks[index]).size();
   }
-  new_bytes.shrink_to_fit();
+  stored->reservation = budget_->TryReserveBytes(new_size);
+  if (!stored->reservation && stored->body_offset == 0) return;
+
+  slots_[slot] = stored;
+  confirmed_watermark_ = std::max(confirmed_watermark_, header.confirmed_watermark);
+  std::string new_bytes;
+  if (stored->reservation) new_bytes.reserve(new_size);
+  for (uint32_t index = 0; index < header.chunks.size(); ++index) {
+    const std::string_view frame = get_frame(header.chunks[index]);
+    const ChunkLocation location{stored.get(), index, stored->reservation && !frame.empty()};
+    if (!chunks_.try_emplace(make_key(index), location).second || !location.is_in_memory) continue;
+    header.chunks[index].offset = new_bytes.size();
+    new_bytes += frame;
+  }
   stored->chunk_bytes.swap(new_bytes);
 }
 
@@ -80,9 +99,8 @@ std::unexpected<Error> SlotIndex::MakeUnreadableError(SlotNumber slot) const {
                    MakeSlotKey(stream_id_, slot));
 }
 
-Result<std::vector<RecordRef>> SlotIndex::CollectRecords(DatabaseId database_id, Epoch epoch,
-                                                         SlotNumber start_slot,
-                                                         Lsn after_lsn) const {
+Result<ChunkRun> SlotIndex::FindChunks(DatabaseId database_id, Epoch epoch, SlotNumber start_slot,
+                                       Lsn after_lsn) const {
   const auto first_chunk = chunks_.lower_bound({database_id, epoch, 0});
   const auto end_chunk = chunks_.upper_bound({database_id, epoch, std::numeric_limits<Lsn>::max()});
   auto chunk = chunks_.upper_bound({database_id, epoch, after_lsn});
@@ -91,17 +109,15 @@ Result<std::vector<RecordRef>> SlotIndex::CollectRecords(DatabaseId database_id,
   // `next_lsn` can only be in [start_slot, end_slot).
   Lsn next_lsn = after_lsn + 1;
   SlotNumber end_slot = std::numeric_limits<SlotNumber>::max();
-  std::vector<RecordRef> records;
+  ChunkRun run{after_lsn};
   for (; chunk != end_chunk; ++chunk) {
-    const auto& [segment, index] = chunk->second;
+    const auto& [segment, index, is_in_memory] = chunk->second;
     const RecordRange& range = segment->header.directory[index];
     if (range.first_lsn > next_lsn) {
       end_slot = segment->header.slot;
       break;
     }
-    ASSIGN_OR_RETURN(std::vector<RecordRef> decoded, DecodeChunk(*segment, index));
-    std::move(decoded.begin() + (next_lsn - range.first_lsn), decoded.end(),
-              std::back_inserter(records));
+    run.chunks.push_back({slots_.at(segment->header.slot), index, is_in_memory});
     next_lsn = range.last_lsn + 1;
   }
   if (chunk != first_chunk) {
@@ -119,7 +135,16 @@ Result<std::vector<RecordRef>> SlotIndex::CollectRecords(DatabaseId database_id,
       return MakeUnreadableError(*slot);
     }
   }
-  return records;
+  return run;
+}
+
+uint64_t SlotIndex::GetStoredSize(DatabaseId database_id, Epoch epoch, Lsn after_lsn) const {
+  const auto end_chunk = chunks_.upper_bound({database_id, epoch, std::numeric_limits<Lsn>::max()});
+  uint64_t size = 0;
+  for (auto chunk = chunks_.upper_bound({database_id, epoch, after_lsn}); chunk != end_chunk;
+       ++chunk)
+    size += chunk->second.segment->header.chunks[chunk->second.index].size;
+  return size;
 }
 
 Result<std::vector<RecordRange>> SlotIndex::ListRecordRanges() const {

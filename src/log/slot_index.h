@@ -4,17 +4,23 @@
 #include <set>
 #include <tuple>
 
-#include "log/segment.h"
+#include "log/chunk_run.h"
 
 namespace wakedb {
 
 // The slots that a reader has fetched from one stream, kept compressed and indexed by database.
+// Chunks that `budget` has no room for stay in the store.
 // Const methods may run concurrently. Copies share the contents of the slots.
 class SlotIndex {
  public:
-  explicit SlotIndex(StreamId stream_id) : stream_id_(stream_id) {}
+  explicit SlotIndex(StreamId stream_id,
+                     std::shared_ptr<ChunkBudget> budget = std::make_shared<ChunkBudget>())
+      : stream_id_(stream_id), budget_(std::move(budget)) {}
+
+  ChunkBudget& GetBudget() const { return *budget_; }
 
   // The first content of a slot wins. Add an empty slot only if it is known to have been deleted.
+  // A copy that exceeds the budget is ignored.
   void AddSlot(SlotNumber slot, SlotContent content);
   // Also drops the later copies of those slots' records. Unless a slot below `slot` is added again,
   // the index then never holds a record without every later one that it has held (F4).
@@ -28,11 +34,13 @@ class SlotIndex {
   // The writer confirmed every slot below the returned one.
   SlotNumber GetConfirmedWatermark() const { return confirmed_watermark_; }
 
-  // Returns the gapless run of the database's records in `epoch` after `after_lsn`. Fails with
+  // Returns the gapless run of the database's chunks in `epoch` after `after_lsn`. Fails with
   // kCorrupt if an unreadable slot from `start_slot` on may continue the run. `start_slot` must be
   // at least a trim mark that was read after all slots, or trimmed slots appear to be lost.
-  Result<std::vector<RecordRef>> CollectRecords(DatabaseId database_id, Epoch epoch,
-                                                SlotNumber start_slot, Lsn after_lsn) const;
+  Result<ChunkRun> FindChunks(DatabaseId database_id, Epoch epoch, SlotNumber start_slot,
+                              Lsn after_lsn) const;
+
+  uint64_t GetStoredSize(DatabaseId database_id, Epoch epoch, Lsn after_lsn) const;
 
   // Returns the lowest and highest LSN of each database and epoch, or kCorrupt if the directory of
   // an unreadable slot is unknown.
@@ -43,7 +51,8 @@ class SlotIndex {
   using ChunkKey = std::tuple<DatabaseId, Epoch, Lsn>;
   struct ChunkLocation {
     const SlotContent* segment;
-    size_t index;
+    uint32_t index;
+    bool is_in_memory;
   };
 
   // For a slot in `non_segment_slots_`: the ranges that were lost with it, or null if unknown.
@@ -51,6 +60,7 @@ class SlotIndex {
   std::unexpected<Error> MakeUnreadableError(SlotNumber slot) const;
 
   StreamId stream_id_;
+  std::shared_ptr<ChunkBudget> budget_;
   SlotNumber confirmed_watermark_ = 0;
   std::map<SlotNumber, std::shared_ptr<const SlotContent>> slots_;
   std::set<SlotNumber> non_segment_slots_;

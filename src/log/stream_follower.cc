@@ -8,12 +8,34 @@ namespace wakedb {
 namespace {
 
 constexpr SlotNumber kSweepConcurrency = 512;
+constexpr size_t kMaxRecordBytesPerRead = 16 * kMiB;
 
 }  // namespace
 
 Result<FollowedRecords> StreamFollower::ReadRecords(DatabaseId database_id, Epoch epoch,
                                                     SlotNumber start_slot, Lsn applied_lsn,
                                                     TimePoint min_sweep_time, TimePoint deadline) {
+  ASSIGN_OR_RETURN(const auto found, FindChunks(database_id, epoch, start_slot, applied_lsn,
+                                                min_sweep_time, deadline));
+  const auto& [run, sweep_time] = found;
+  const StoreContext context{.deadline = deadline, .is_bulk = true};
+  auto records = run.ReadRecords(objects_, context, kMaxRecordBytesPerRead);
+  if (records.HasError(ErrorCode::kCorrupt)) {
+    // The chunk may have been trimmed since the sweep. A later sweep drops it.
+    ASSIGN_OR_RETURN(const TrimMark mark, objects_.ReadTrimMark(context));
+    const auto is_trimmed = [&](const ChunkRun::Chunk& chunk) {
+      return chunk.segment->header.slot < mark.first_retained_slot;
+    };
+    if (std::ranges::any_of(run.chunks, is_trimmed)) return FollowedRecords{{}, TimePoint::min()};
+  }
+  RETURN_IF_ERROR(records);
+  const bool is_complete = applied_lsn + records->size() == run.GetLastLsn();
+  return FollowedRecords{*std::move(records), is_complete ? sweep_time : TimePoint::min()};
+}
+
+Result<std::pair<ChunkRun, TimePoint>> StreamFollower::FindChunks(
+    DatabaseId database_id, Epoch epoch, SlotNumber start_slot, Lsn applied_lsn,
+    TimePoint min_sweep_time, TimePoint deadline) {
   if (!access_.AcquirePermit(deadline)) {
     return MakeError(ErrorCode::kTimeout, "timed out waiting for a sweep of stream {}",
                      objects_.GetId().ToString());
@@ -23,9 +45,8 @@ Result<FollowedRecords> StreamFollower::ReadRecords(DatabaseId database_id, Epoc
     RETURN_IF_ERROR(SweepStream({.deadline = deadline, .is_bulk = true}));
   }
   start_slot = std::max(start_slot, mark_->first_retained_slot);
-  ASSIGN_OR_RETURN(auto records,
-                   index_.CollectRecords(database_id, epoch, start_slot, applied_lsn));
-  return FollowedRecords{std::move(records), *sweep_time_};
+  ASSIGN_OR_RETURN(ChunkRun run, index_.FindChunks(database_id, epoch, start_slot, applied_lsn));
+  return std::pair(std::move(run), *sweep_time_);
 }
 
 Status StreamFollower::SweepStream(const StoreContext& context) {
@@ -76,7 +97,9 @@ Status StreamFollower::ReadSlots(SlotNumber first_slot, SlotNumber end_slot,
   return RunConcurrently(end_slot - first_slot, kSweepConcurrency, [&](size_t index) -> Status {
     const SlotNumber slot = first_slot + index;
     if (index_.FindSlot(slot) != nullptr) return {};
-    ASSIGN_OR_RETURN(SlotContent content, objects_.ReadSlot(slot, context));
+    ASSIGN_OR_RETURN(
+        SlotContent content,
+        objects_.ReadSlotPrefix(slot, index_.GetBudget(), /*expects_copies=*/false, context));
     if (content.kind != SlotKind::kEmpty) index_.AddSlot(slot, std::move(content));
     return {};
   });

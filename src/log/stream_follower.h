@@ -13,7 +13,7 @@ struct FollowedRecords {
   // The gapless run after `applied_lsn`. The records are committed, but the owner may not have
   // shown them yet.
   std::vector<RecordRef> records;
-  // When the sweep began.
+  // When the sweep began, or TimePoint::min() if `records` is only the start of the run.
   TimePoint complete_as_of;
 };
 
@@ -21,8 +21,9 @@ struct FollowedRecords {
 // of the stream share one follower and its sweeps. Thread-safe. `store` must outlive it.
 class StreamFollower {
  public:
-  StreamFollower(ObjectStore& store, StreamId stream_id)
-      : objects_(store, stream_id), index_(stream_id) {}
+  StreamFollower(ObjectStore& store, StreamId stream_id,
+                 std::shared_ptr<ChunkBudget> budget = std::make_shared<ChunkBudget>())
+      : objects_(store, stream_id), index_(stream_id, std::move(budget)) {}
 
   // Returns the database's records from a sweep that began at or after `min_sweep_time`, which must
   // not be in the future. It sweeps only if the last sweep is older. A sweep that the trim mark
@@ -35,6 +36,10 @@ class StreamFollower {
                                       TimePoint deadline);
 
  private:
+  // Returns the chunks and the time of their sweep.
+  Result<std::pair<ChunkRun, TimePoint>> FindChunks(DatabaseId database_id, Epoch epoch,
+                                                    SlotNumber start_slot, Lsn applied_lsn,
+                                                    TimePoint min_sweep_time, TimePoint deadline);
   Status SweepStream(const StoreContext& context);
   // Reads through one window past the first empty slot, and returns that slot.
   Result<SlotNumber> ReadPastFirstEmptySlot(const StoreContext& context);

@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 constexpr size_t kListPageSize = 10000;
+// Needs no reservation.
+constexpr uint64_t kMinPrefixBytes = 64 * kKiB;
+constexpr uint64_t kMaxPrefixBytes = 1 * kMiB;
+constexpr uint64_t kSummaryPrefixBytes = 512 * kKiB;
 
 template <typename Function>
 auto RetryTransientErrors(TimePoint deadline, const Function& function) {
@@ -32,10 +36,10 @@ std::string MakeTrimMarkKey(StreamId stream_id) {
   return MakePartitionedKey("streams/" + stream_id.ToString());
 }
 
-Result<std::optional<StoredObject>> StreamObjects::ReadObject(const std::string& key,
-                                                              const StoreContext& context) const {
-  Result<StoredObject> object = RetryTransientErrors(
-      context.deadline, [&] { return store_.GetObject(key, std::nullopt, context); });
+Result<std::optional<StoredObject>> StreamObjects::ReadObject(
+    const std::string& key, const StoreContext& context, std::optional<ByteRange> range) const {
+  Result<StoredObject> object =
+      RetryTransientErrors(context.deadline, [&] { return store_.GetObject(key, range, context); });
   if (object) return std::move(*object);
   if (object.HasError(ErrorCode::kNotFound)) return std::nullopt;
   return std::unexpected(std::move(object).error());
@@ -64,6 +68,45 @@ Result<std::optional<std::string>> StreamObjects::CreateObject(const std::string
 Result<SlotContent> StreamObjects::ReadSlot(SlotNumber slot, const StoreContext& context) const {
   ASSIGN_OR_RETURN(auto object, ReadObject(MakeSlotKey(stream_id_, slot), context));
   return object ? DecodeSlot(std::move(object->bytes), stream_id_, slot) : SlotContent{};
+}
+
+Result<SlotContent> StreamObjects::ReadSlotPrefix(SlotNumber slot, ChunkBudget& budget,
+                                                  bool expects_copies,
+                                                  const StoreContext& context) const {
+  ChunkBudget::Reservation reservation =
+      expects_copies ? budget.TryReserveBytes(kSummaryPrefixBytes) : nullptr;
+  for (uint64_t size = reservation ? kSummaryPrefixBytes : kMinPrefixBytes;;) {
+    ASSIGN_OR_RETURN(auto object,
+                     ReadObject(MakeSlotKey(stream_id_, slot), context, ByteRange{0, size}));
+    if (!object) return SlotContent{};
+    const bool is_complete = object->bytes.size() < size;
+    SlotContent content = DecodeSlot(std::move(object->bytes), stream_id_, slot);
+    if (is_complete) return content;
+    if (content.kind == SlotKind::kDamaged) {
+      size *= 4;  // The header may be longer than the prefix.
+      continue;
+    }
+    if (content.header.chunks.empty()) return content;
+    const ChunkInfo& last_chunk = content.header.chunks.back();
+    const uint64_t end_offset = content.body_offset + last_chunk.offset + last_chunk.size;
+    if (end_offset <= size || end_offset > kMaxPrefixBytes) return content;
+    size = end_offset;
+    reservation = budget.TryReserveBytes(size);
+    if (!reservation) return content;
+  }
+}
+
+Result<std::vector<RecordRef>> StreamObjects::FetchChunk(const SlotContent& segment, size_t index,
+                                                         const StoreContext& context) const {
+  const SlotHeader& header = segment.header;
+  const std::string key = MakeSlotKey(stream_id_, header.slot);
+  const ChunkInfo& chunk = header.chunks[index];
+  ASSIGN_OR_RETURN(
+      const auto object,
+      ReadObject(key, context, ByteRange{segment.body_offset + chunk.offset, chunk.size}));
+  if (!object)
+    return MakeError(ErrorCode::kCorrupt, "object {} held a log segment that is lost", key);
+  return DecodeChunkFrame(header, index, object->bytes);
 }
 
 Result<std::optional<SlotContent>> StreamObjects::CreateSlot(SlotNumber slot,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/chunk_budget.h"
 #include "log/segment.h"
 #include "store/object_store.h"
 
@@ -34,6 +35,13 @@ class StreamObjects {
   StreamId GetId() const { return stream_id_; }
 
   Result<SlotContent> ReadSlot(SlotNumber slot, const StoreContext& context) const;
+  // Reads the header and, within `budget`, the chunks of a small segment. Any suffix of the chunks
+  // and the trailer may be absent. `expects_copies` makes a summary's trailer likely to be present.
+  Result<SlotContent> ReadSlotPrefix(SlotNumber slot, ChunkBudget& budget, bool expects_copies,
+                                     const StoreContext& context) const;
+  // Returns the records of one chunk of `segment` from the store. A missing object is kCorrupt.
+  Result<std::vector<RecordRef>> FetchChunk(const SlotContent& segment, size_t index,
+                                            const StoreContext& context) const;
   // A2: creates `slot` unless it exists. Returns nothing if the slot then holds `bytes`, and
   // otherwise the content that it holds instead.
   Result<std::optional<SlotContent>> CreateSlot(SlotNumber slot, const SharedBytes& bytes,
@@ -55,7 +63,8 @@ class StreamObjects {
  private:
   // Returns nothing for a missing key.
   Result<std::optional<StoredObject>> ReadObject(const std::string& key,
-                                                 const StoreContext& context) const;
+                                                 const StoreContext& context,
+                                                 std::optional<ByteRange> range = {}) const;
   // Returns the bytes of `key` if they differ from `bytes`.
   Result<std::optional<std::string>> CreateObject(const std::string& key, const SharedBytes& bytes,
                                                   const StoreContext& context) const;

@@ -37,18 +37,24 @@ constexpr Duration kScanHedgeInterval = 100ms;
 
 class IndexedClosedStream final : public ClosedStream {
  public:
-  IndexedClosedStream(StreamId stream_id, SlotIndex index, SlotNumber first_retained_slot,
+  IndexedClosedStream(const StreamObjects& objects, SlotIndex index, SlotNumber first_retained_slot,
                       SlotNumber end_slot)
-      : stream_id_(stream_id),
+      : objects_(objects),
         index_(std::move(index)),
         first_retained_slot_(first_retained_slot),
         end_slot_(end_slot) {}
 
   Result<std::vector<RecordRef>> CollectCommittedRecords(DatabaseId database_id, Epoch epoch,
-                                                         SlotNumber start_slot,
-                                                         Lsn snapshot_lsn) const override {
-    return index_.CollectRecords(database_id, epoch, std::max(start_slot, first_retained_slot_),
-                                 snapshot_lsn);
+                                                         SlotNumber start_slot, Lsn snapshot_lsn,
+                                                         TimePoint deadline) const override {
+    start_slot = std::max(start_slot, first_retained_slot_);
+    ASSIGN_OR_RETURN(const ChunkRun run,
+                     index_.FindChunks(database_id, epoch, start_slot, snapshot_lsn));
+    return run.ReadRecords(objects_, {deadline});
+  }
+
+  uint64_t GetStoredSize(DatabaseId database_id, Epoch epoch, Lsn snapshot_lsn) const override {
+    return index_.GetStoredSize(database_id, epoch, snapshot_lsn);
   }
 
   Result<std::vector<RecordRange>> ListRecordRanges() const override {
@@ -56,7 +62,7 @@ class IndexedClosedStream final : public ClosedStream {
   }
 
   Status TrimSegments(ObjectStore& store, TimePoint deadline) const override {
-    const StreamObjects objects(store, stream_id_);
+    const StreamObjects objects(store, objects_.GetId());
     RETURN_IF_ERROR(objects.RaiseTrimMark(end_slot_, {deadline, StorePriority::kBackground}));
     // LIST also finds slots below the old mark: not yet deleted, or re-created by a late PUT.
     ASSIGN_OR_RETURN(std::vector<SlotNumber> slots, objects.ListSlots(deadline));
@@ -70,7 +76,7 @@ class IndexedClosedStream final : public ClosedStream {
   }
 
  private:
-  StreamId stream_id_;
+  StreamObjects objects_;
   SlotIndex index_;
   SlotNumber first_retained_slot_;
   SlotNumber end_slot_;
@@ -87,8 +93,11 @@ auto SendFromAnyWorker(const Request& request) {
 // One run of T1 to T4. Only fibers on the caller's worker change its members, so they need no lock.
 class StreamSealer {
  public:
-  StreamSealer(ObjectStore& store, StreamId stream_id, StoreContext context)
-      : objects_(store, stream_id), context_(std::move(context)), index_(stream_id) {}
+  StreamSealer(ObjectStore& store, StreamId stream_id, StoreContext context,
+               std::shared_ptr<ChunkBudget> budget)
+      : objects_(store, stream_id),
+        context_(std::move(context)),
+        index_(stream_id, std::move(budget)) {}
 
   Result<ScannedStream> ScanWithoutSealing(const ScanOptions& options) {
     RETURN_IF_ERROR(options.end_slot_hint ? ProbeNearHint(*options.end_slot_hint)
@@ -117,7 +126,7 @@ class StreamSealer {
         RETURN_IF_ERROR(RefreshTrimMark());  // T3
         if (mark_.first_retained_slot <= *end_slot) {
           return SealedStream{
-              std::make_shared<const IndexedClosedStream>(objects_.GetId(), std::move(index_),
+              std::make_shared<const IndexedClosedStream>(objects_, std::move(index_),
                                                           mark_.first_retained_slot, *end_slot),
               seal_time + mark_.lease_duration * (100 + kClockRateMarginPercent) / 100};
         }
@@ -154,7 +163,10 @@ class StreamSealer {
   }
 
   Result<SlotContent> ReadSlot(SlotNumber slot, const StoreContext& context) const {
-    return SendFromAnyWorker([&] { return objects_.ReadSlot(slot, context); });
+    const bool is_summary = slot % kSlotGroupSize == kSlotGroupSize - 1;
+    ChunkBudget& budget = index_.GetBudget();
+    return SendFromAnyWorker(
+        [&] { return objects_.ReadSlotPrefix(slot, budget, is_summary, context); });
   }
 
   // A copy counts as a read of its slot at the time when the summary slot was attempted.
@@ -370,7 +382,8 @@ Result<ScannedStream> ScanStream(ObjectStore& store, StreamId stream_id, TimePoi
                                  const ScanOptions& options) {
   return StreamSealer(
              store, stream_id,
-             {.deadline = deadline, .retries_refused_hedge = true, .is_bulk = !options.is_urgent})
+             {.deadline = deadline, .retries_refused_hedge = true, .is_bulk = !options.is_urgent},
+             options.budget)
       .ScanWithoutSealing(options);
 }
 
@@ -382,7 +395,8 @@ Result<SealedStream> SealStreamWithoutLeaseWait(ObjectStore& store, StreamId str
   ASSIGN_OR_RETURN(auto closed_stream, StreamSealer(store, stream_id,
                                                     {.deadline = deadline,
                                                      .min_hedge_interval = kSealHedgeInterval,
-                                                     .retries_refused_hedge = true})
+                                                     .retries_refused_hedge = true},
+                                                    options.budget)
                                            .CloseStream(options));
   const double elapsed_seconds = ToSeconds(GetTime() - start_time);
   seal_latency.Observe(elapsed_seconds);

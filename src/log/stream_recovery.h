@@ -20,10 +20,14 @@ class ClosedStream {
 
   // T5: returns the gapless run of the database's records in `epoch` after `snapshot_lsn`.
   // Fails with kCorrupt, naming the object, if a damaged or lost slot from `start_slot` on may hold
-  // a record of that run.
+  // a record of that run, or if the run was trimmed because its manifest has changed.
   virtual Result<std::vector<RecordRef>> CollectCommittedRecords(DatabaseId database_id,
                                                                  Epoch epoch, SlotNumber start_slot,
-                                                                 Lsn snapshot_lsn) const = 0;
+                                                                 Lsn snapshot_lsn,
+                                                                 TimePoint deadline) const = 0;
+
+  // Returns the compressed size of the database's retained records in `epoch` after `snapshot_lsn`.
+  virtual uint64_t GetStoredSize(DatabaseId database_id, Epoch epoch, Lsn snapshot_lsn) const = 0;
 
   // Returns the lowest and highest retained LSN of each database and epoch, uncommitted records
   // included. Fails with kCorrupt if the databases of a damaged or lost slot are unknown.
@@ -61,6 +65,7 @@ struct ScanOptions {
   std::optional<SlotNumber> end_slot_hint;
   // If set, it receives the few slots that show the end of the stream, before the others are read.
   std::function<void(ScannedStream)> handle_end_found;
+  std::shared_ptr<ChunkBudget> budget = std::make_shared<ChunkBudget>();
 };
 
 // Reads the retained slots of a stream and writes nothing, so a live writer is not disturbed.
@@ -72,6 +77,7 @@ struct SealOptions {
   const ScannedStream* scanned = nullptr;
   // If set, it is called after the first T2. It returns null, or a replacement for `scanned`.
   std::function<const ScannedStream*()> handle_sealed;
+  std::shared_ptr<ChunkBudget> budget = std::make_shared<ChunkBudget>();
 };
 
 // T1 to T3, for a caller that has work to do during T4.

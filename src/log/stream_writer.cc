@@ -88,7 +88,11 @@ class PipelinedWriter final : public StreamWriter,
     return CheckRunning();
   }
 
-  bool HasLease() override { return GetTime() < lease_expiry_.load() && !stopped_; }
+  // A hypervisor may hide a pause from the monotonic clock, and correct only the wall clock.
+  bool HasLease() override {
+    return GetTime() < lease_expiry_.load() && GetWallTime() < lease_wall_expiry_.load() &&
+           !stopped_;
+  }
 
   Status WaitForLease(TimePoint deadline) override {
     if (HasLease()) return {};
@@ -208,6 +212,7 @@ class PipelinedWriter final : public StreamWriter,
   // A2: sends identical bytes until the slot is decided or the stream stops.
   void WriteSlot(SlotNumber slot, const SharedBytes& bytes, Duration min_hedge_interval) {
     const TimePoint first_attempt_time = GetTime();
+    const WallTime wall_time = GetWallTime();
     while (!stopped_) {
       const auto other_content = objects_.CreateSlot(slot, bytes,
                                                      {.deadline = GetTime() + kStoreTimeout,
@@ -217,7 +222,7 @@ class PipelinedWriter final : public StreamWriter,
         // Damaged bytes may be a seal's, and this slot can never be confirmed in either case.
         if (other_content->has_value()) return HandleSeal(slot);
         GetMetrics().segment_bytes.Increment(bytes->size());
-        return ConfirmSlot(slot, first_attempt_time);
+        return ConfirmSlot(slot, first_attempt_time, wall_time);
       }
       spdlog::warn("log_slot_retry stream={} slot={} error={:?}", GetId().ToString(), slot,
                    other_content.error().message);
@@ -225,7 +230,7 @@ class PipelinedWriter final : public StreamWriter,
     }
   }
 
-  void ConfirmSlot(SlotNumber slot, TimePoint first_attempt_time) {
+  void ConfirmSlot(SlotNumber slot, TimePoint first_attempt_time, WallTime wall_time) {
     const Duration latency = GetTime() - first_attempt_time;
     GetMetrics().slot_latency.Observe(ToSeconds(latency));
     std::vector<Confirmation> confirmations;
@@ -237,14 +242,18 @@ class PipelinedWriter final : public StreamWriter,
           (std::min(latency, 4 * options_.batch_interval) - mean_slot_latency_) / kLatencySmoothing;
       if (!pipeline_.IsWindowOpen()) batch_ready_.NotifyAll();
       confirmations = pipeline_.ConfirmSlot(slot);
-      ExtendLeaseLocked(first_attempt_time);
+      ExtendLeaseLocked(first_attempt_time, wall_time);
     }
     for (const auto& [appender, lsn] : confirmations) appender->on_confirmed(lsn);
   }
 
-  void ExtendLeaseLocked(TimePoint start_time) {
+  void ExtendLeaseLocked(TimePoint start_time, WallTime wall_time) {
     const TimePoint old_expiry = lease_expiry_;
-    lease_expiry_ = std::max(old_expiry, start_time + options_.lease_duration);
+    if (start_time + options_.lease_duration > old_expiry) {
+      lease_wall_expiry_ =
+          wall_time + std::chrono::floor<WallTime::duration>(options_.lease_duration);
+      lease_expiry_ = start_time + options_.lease_duration;
+    }
     if (old_expiry != TimePoint::min() && old_expiry <= GetTime() && HasLease()) {
       GetMetrics().lease_lapses.Increment();
     }
@@ -260,20 +269,19 @@ class PipelinedWriter final : public StreamWriter,
       const TimePoint now = GetTime();
       if (pipeline_.IsWindowOpen() &&
           lease_expiry_.load() <= now + options_.lease_duration - interval) {
-        SpawnFiber([self = shared_from_this(), slot = pipeline_.GetNextSlot(), now] {
-          self->ProbeSlot(slot, now);
-        });
+        SpawnFiber([self = shared_from_this(), slot = pipeline_.GetNextSlot(), now,
+                    wall_time = GetWallTime()] { self->ProbeSlot(slot, now, wall_time); });
       }
     } while (!WaitForStop(GetTime() + interval));
   }
 
-  void ProbeSlot(SlotNumber slot, TimePoint start_time) {
+  void ProbeSlot(SlotNumber slot, TimePoint start_time, WallTime wall_time) {
     const Result<SlotContent> content =
         objects_.ReadSlot(slot, {start_time + options_.lease_duration, StorePriority::kCommit});
     if (!content) return;
     if (content->kind == SlotKind::kEmpty) {
       const std::lock_guard lock(mutex_);
-      ExtendLeaseLocked(start_time);
+      ExtendLeaseLocked(start_time, wall_time);
     } else if (content->kind != SlotKind::kSegment) {
       HandleSeal(slot);
     }
@@ -342,6 +350,7 @@ class PipelinedWriter final : public StreamWriter,
   std::atomic<SlotNumber> stored_mark_ = 0;
   std::atomic<bool> stopped_ = false;
   std::atomic<TimePoint> lease_expiry_ = TimePoint::min();
+  std::atomic<WallTime> lease_wall_expiry_ = WallTime::min();
 };
 
 Status ValidateOptions(const StreamOptions& options) {

@@ -127,6 +127,35 @@ TEST(FormatLevel, OldNodeThatJoinsAfterTheUpgradeGetsNoDatabase) {
   });
 }
 
+TEST(FormatLevel, NodeThatMissedTheLevelAtStartEvictsItself) {
+  RunCluster([](TestCluster& cluster) {
+    EXPECT_OK(cluster.StartNode("a", "us", FormatLevel::kV2));
+    ObjectStore& store = *cluster.stores.default_store;
+    const std::string key(kFormatLevelKey);
+    const StoredObject level = store.GetObject(key, std::nullopt, {GetTime() + 5s}).value();
+    EXPECT_OK(store.DeleteObject(key, {GetTime() + 5s}));
+    const TestNode node = cluster.StartNode("b", "us", FormatLevel::kV1).value();
+    EXPECT_FALSE(node.membership->IsEvicted());
+    EXPECT_OK(store.PutObject(key, ShareBytes(level.bytes), {}, {GetTime() + 5s}));
+    SleepFor(20s);
+    EXPECT_TRUE(node.membership->IsEvicted());
+  });
+}
+
+TEST(FormatLevel, OutdatedPredecessorIsEvictedOnce) {
+  RunCluster([](TestCluster& cluster) {
+    const Heartbeat predecessor{.node = {"a", "us", GenerateUniqueId()},
+                                .stream_ids = {GenerateUniqueId()}};
+    EXPECT_OK(cluster.stores.default_store->PutObject(
+        MakeHeartbeatKey("us", "a"), ShareBytes(EncodeObject(predecessor)), {}, {GetTime() + 5s}));
+    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV2).value();
+    const auto streams = node.membership->EvictOutdatedNodes(kNoDeadline);
+    ASSERT_EQ(streams.size(), 1);
+    EXPECT_EQ(streams[0].stream_id, predecessor.stream_ids[0]);
+    EXPECT_TRUE(node.membership->EvictOutdatedNodes(kNoDeadline).empty());
+  });
+}
+
 TEST(FormatLevel, DamagedObjectIsReplaced) {
   RunCluster([](TestCluster& cluster) {
     EXPECT_OK(cluster.stores.default_store->PutObject(std::string(kFormatLevelKey),

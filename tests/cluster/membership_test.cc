@@ -145,6 +145,12 @@ void RunSeeds(std::string_view regions, const std::function<void(TestCluster&)>&
   }
 }
 
+// A late write of the observer's own heartbeat doubles its timeout, so a test of the normal timeout
+// must not depend on a seed that happens to draw no stall.
+void RemoveStall(const InterceptedRequest&, RequestBehavior& behavior) {
+  behavior.first_byte_delay = std::min<Duration>(behavior.first_byte_delay, 200ms);
+}
+
 TEST(Membership, AnnouncesJoinDrainAndExit) {
   RunSeeds("ab", [](TestCluster& cluster) {
     const TestNode& observer = cluster.nodes[0];
@@ -172,10 +178,15 @@ TEST(Membership, KilledNodeIsAbandonedEarlyWhenItsRegionAgrees) {
 }
 
 TEST(Membership, KilledOnlyNodeOfRegionIsAbandonedAfterTimeout) {
-  RunSeeds("ab", [](TestCluster& cluster) {
-    cluster.nodes[0].process->Kill();
-    EXPECT_NEAR(cluster.nodes[1].WaitUntilAbandoned(cluster.nodes[0]), 2.0, 0.3);
-  });
+  RunSeeds(
+      "ab",
+      [](TestCluster& cluster) {
+        cluster.store->SetInterceptor(RemoveStall);
+        SleepFor(3s);
+        cluster.nodes[0].process->Kill();
+        EXPECT_NEAR(cluster.nodes[1].WaitUntilAbandoned(cluster.nodes[0]), 2.0, 0.3);
+      },
+      100);
 }
 
 TEST(Membership, PausedNodeIsAbandonedAndRejoinsWithoutSuspectingOthers) {
@@ -275,17 +286,25 @@ TEST(Membership, NodeThatPartOfItsRegionReachesIsNotAbandoned) {
 }
 
 TEST(Membership, ReachableNodeThatCannotWriteIsAbandoned) {
-  RunSeeds("aa", [](TestCluster& cluster) {
-    cluster.store->SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
-      if (IsWrite(request.operation) && request.key.ends_with("node0")) SleepUntil(kNoDeadline);
-    });
-    EXPECT_LT(cluster.nodes[1].WaitUntilAbandoned(cluster.nodes[0]), 5);
-    cluster.ExpectNoTakeover(5s, &cluster.nodes[0]);
-    for (const TestNode& node : cluster.nodes) EXPECT_FALSE(node.IsActive(cluster.nodes[0]));
-    cluster.store->SetInterceptor(nullptr);
-    SleepFor(3s);
-    cluster.ExpectAllActive();
-  });
+  RunSeeds(
+      "aa",
+      [](TestCluster& cluster) {
+        cluster.store->SetInterceptor(RemoveStall);
+        SleepFor(3s);
+        cluster.store->SetInterceptor(
+            [](const InterceptedRequest& request, RequestBehavior& behavior) {
+              RemoveStall(request, behavior);
+              if (IsWrite(request.operation) && request.key.ends_with("node0"))
+                SleepUntil(kNoDeadline);
+            });
+        EXPECT_LT(cluster.nodes[1].WaitUntilAbandoned(cluster.nodes[0]), 5);
+        cluster.ExpectNoTakeover(5s, &cluster.nodes[0]);
+        for (const TestNode& node : cluster.nodes) EXPECT_FALSE(node.IsActive(cluster.nodes[0]));
+        cluster.store->SetInterceptor(nullptr);
+        SleepFor(3s);
+        cluster.ExpectAllActive();
+      },
+      100);
 }
 
 TEST(Membership, ConcurrentQueriesShareRequests) {
@@ -327,6 +346,20 @@ TEST(Membership, LongDeadNodeNeverEntersPlacementAndItsHeartbeatIsDeleted) {
     EXPECT_LT(observer.WaitUntilAbandoned(cluster.nodes[1]), 2.3);
     EXPECT_EQ(observer.membership->GetPlacement("a", "database"), nullptr);
   });
+}
+
+TEST(Membership, NodesThatStopDuringALongPauseLeaveThePausedNodesView) {
+  const auto test = [](TestCluster& cluster) {
+    const TestNode& observer = cluster.nodes[0];
+    const auto stopped_nodes = std::span(cluster.nodes).subspan(1, 16);
+    observer.process->SetPaused(true);
+    for (const TestNode& node : stopped_nodes) node.process->Kill();
+    SleepFor(70s);
+    observer.process->SetPaused(false);
+    SleepFor(50s);
+    for (const TestNode& node : stopped_nodes) EXPECT_FALSE(observer.IsActive(node));
+  };
+  RunSeeds("a" + std::string(47, 'b'), test, 1);
 }
 
 TEST(Membership, RequestRateIsLinearAndEveryNodeLearnsOfFailure) {

@@ -17,8 +17,14 @@ void RunWithInheritedTail(
     ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.ExecuteSql("db", kInsertItem));
     ASSERT_OK(fixture.ExecuteSql("db", kInsertItem));
     fixture.cluster.KillNode("us-0");
+    // A collector that still sees the failed owner puts the database to sleep, which flushes it.
+    const auto takeover = std::make_shared<Future<bool>>();
+    fixture.cluster.GetBucket("us").SetInterceptor([takeover](const auto& request, auto&) {
+      if (request.priority == StorePriority::kBackground) takeover->WaitForValue();
+    });
     fixture.cluster.StartNode("us-0");
     ASSERT_OK(fixture.ExecuteSql("db", kCountItems));
+    takeover->SetValue(true);
     ASSERT_TRUE(fixture.GetManifest("db").inherited_tail);
     test(fixture, token);
   };

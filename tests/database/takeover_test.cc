@@ -137,6 +137,41 @@ std::string CreateWithInheritedTail(TestCluster& cluster) {
   return ReplaceOwner(cluster, 1);
 }
 
+TEST(Takeover, FinishesWhenItsTransfersTakeMinutes) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    ASSERT_OK(cluster.ExecuteSql(owner, {kInsertItem}));
+    const std::string stream_name = ReadStoredManifest(cluster).owner.value().stream_id.ToString();
+    cluster.GetBucket("us").SetInterceptor([=](const auto& request, RequestBehavior& behavior) {
+      if (request.bytes && (request.key.contains(stream_name) || request.key.contains("layers/")))
+        behavior.first_byte_delay = 70s;
+    });
+    cluster.KillNode(owner);
+    const std::string other = cluster.GetOtherNodeId(owner);
+    for (const TimePoint deadline = GetTime() + 30min; !cluster.ExecuteSql(other, {kCountItems});)
+      ASSERT_LT(GetTime(), deadline);
+    EXPECT_EQ(cluster.ExecuteSql(other, {kCountItems}).value().GetInteger(), 1);
+  });
+}
+
+TEST(Takeover, ExceedsMaxOpenDatabases) {
+  TestClusterOptions options;
+  options.nodes_per_region = 1;
+  options.database.max_open_databases = 1;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, "other",
+                                         DatabaseSettings()));
+    SleepFor(10s);
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    cluster.KillNode("us-0");
+    ASSERT_TRUE(ReadStoredManifest(cluster).owner);
+    cluster.StartNode("us-0");
+    TestCluster::Client client(cluster, "us-0", "other");
+    ASSERT_OK(client.ExecuteSql({"BEGIN IMMEDIATE"}));
+    EXPECT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
+  });
+}
+
 TEST(Takeover, SealsSoonAfterAKillAndStillWaitsForTheLease) {
   for (const size_t node_count : {2, 3}) {
     RunWithCluster(

@@ -57,7 +57,7 @@ struct LoggedDatabase {
   }
 
   Result<std::vector<RecordRef>> CollectRecords(const ClosedStream& stream) const {
-    return stream.CollectCommittedRecords(id, kEpoch, start_slot, snapshot_lsn);
+    return stream.CollectCommittedRecords(id, kEpoch, start_slot, snapshot_lsn, MakeDeadline());
   }
 
   Lsn RecoverLsn(const ClosedStream& stream) const {

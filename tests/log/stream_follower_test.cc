@@ -101,7 +101,7 @@ TEST(StreamFollowerTest, F4IndexDropsOnlyAPrefixOfTheRecordsThatItHasHeld) {
     SlotNumber trim_mark = 0;
     std::set<Lsn> seen_lsns;
     const auto holds_record = [&](Lsn lsn) {
-      return !index.CollectRecords(kDatabaseId, kEpoch, trim_mark, lsn - 1).value().empty();
+      return !index.FindChunks(kDatabaseId, kEpoch, trim_mark, lsn - 1).value().chunks.empty();
     };
     for (const uint8_t step : steps) {
       if (const SlotNumber slot = step % (kSlotCount + 2); slot >= kSlotCount) {

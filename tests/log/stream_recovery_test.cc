@@ -181,7 +181,9 @@ TEST(StreamRecoveryTest, T5CollectsPastSealsButNotPastAGapInLsns) {
         const auto stream = log.TakeOverStream();
         EXPECT_EQ(interrupted.RecoverLsn(*stream), 1);
         EXPECT_EQ(other.RecoverLsn(*stream), 2);
-        EXPECT_TRUE(stream->CollectCommittedRecords(other.id, kEpoch + 1, 0, 0).value().empty());
+        EXPECT_TRUE(stream->CollectCommittedRecords(other.id, kEpoch + 1, 0, 0, MakeDeadline())
+                        .value()
+                        .empty());
       },
       {.window = 4, .max_repeated_bytes = 0});
 }
@@ -353,7 +355,8 @@ void ExpectConfinedDamage(const std::function<void(LogHarness&, std::string& byt
           EXPECT_EQ(earlier.RecoverLsn(*stream), 1);
           EXPECT_EQ(later.RecoverLsn(*stream), 20);
           EXPECT_ERROR(affected.CollectRecords(*stream), ErrorCode::kCorrupt, log.GetKey(1));
-          EXPECT_OK(stream->CollectCommittedRecords(affected.id, kEpoch, 0, /*snapshot_lsn=*/1));
+          EXPECT_OK(stream->CollectCommittedRecords(affected.id, kEpoch, 0, /*snapshot_lsn=*/1,
+                                                    MakeDeadline()));
           EXPECT_EQ(stream->ListRecordRanges().value().size(), 3);
         }
       },

@@ -19,7 +19,12 @@ class TakeoverRace {
 
   // Returns whether the writer held its lease after a taker had finished.
   bool RunRace() {
-    StartPausingProcess("writer", [this] { RunWriter(); }).SetClockRate(writer_clock_rate_);
+    SimulatedProcess& writer = StartPausingProcess("writer", [this] { RunWriter(); });
+    writer.SetClockRate(writer_clock_rate_);
+    // A correct wall clock would end the lease in time at any rate.
+    SpawnFiber([&writer, lag = Duration(int64_t(10e6 * (1 - writer_clock_rate_)))] {
+      for (;; SleepFor(10ms)) writer.ShiftWallClock(-lag);
+    });
     while (databases_.empty() || databases_[0].confirmed_lsn == 0) SleepFor(10ms);
     StartPausingProcess("follower", [this] { RunFollower(); });
     SleepFor(DrawDuration(5s));
@@ -34,9 +39,11 @@ class TakeoverRace {
     const SlotIndex all_slots = ReadAllSlots(objects);
     const SlotNumber trim_slot = objects.ReadTrimMark({MakeDeadline()}).value().first_retained_slot;
     for (const LoggedDatabase& database : databases_) {
-      const Lsn stored_lsn = VerifyRecords(
-          all_slots.CollectRecords(database.id, kEpoch, trim_slot, database.snapshot_lsn),
-          database.id, database.snapshot_lsn);
+      const Lsn stored_lsn =
+          VerifyRecords(all_slots.FindChunks(database.id, kEpoch, trim_slot, database.snapshot_lsn)
+                            .value()
+                            .ReadRecords(objects, {MakeDeadline()}),
+                        database.id, database.snapshot_lsn);
       for (const auto& stream : closed_streams_) {
         EXPECT_GE(database.RecoverLsn(*stream), database.confirmed_lsn);
         EXPECT_EQ(database.RecoverLsn(*stream), stored_lsn);

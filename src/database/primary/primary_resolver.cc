@@ -186,23 +186,29 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   // Until here the work stays in the class of its query, so that refused wakes delay no admitted
   // one.
   const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
-  RETURN_IF_ERROR(admission_.WaitForPrimaryCapacity(name, wake->arrival_time,
-                                                    [&] { return primaries_.GetPrimaryCount(); }));
+  if (owner) {
+    deadline = GetTime() + kTakeoverTimeout;
+  } else {
+    RETURN_IF_ERROR(admission_.WaitForPrimaryCapacity(
+        name, wake->arrival_time, [&] { return primaries_.GetPrimaryCount(); }));
+  }
 
   ASSIGN_OR_RETURN(RecoveredPages recovered,
                    takeovers_.RecoverPages(manifest, has_other_owner, wake->packs, deadline));
   if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
-  ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(deadline));
+  ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(GetTime() + kResolutionTimeout));
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages),
                                            std::move(stream), owner ? TimePoint::min() : read_time);
   primaries_.AddPrimary(primary);
   if (wake_handler_) wake_handler_(name, manifest);
   // A wake has no tail, so only a takeover copies the manifest.
   SpawnFiber([this, primary, deadline, lease_expiry_time = recovered.lease_expiry_time,
-              previous = owner ? std::optional(manifest) : std::nullopt] {
+              previous = owner ? std::optional(manifest) : std::nullopt,
+              tail_permit = std::move(recovered.tail_permit)]() mutable {
     Result<std::optional<LayerId>> inherited_tail;
     if (previous)
       inherited_tail = takeovers_.StoreInheritedTail(*previous, primary->GetPages(), deadline);
+    tail_permit.reset();
     const TimePoint start_time = std::max(GetTime(), lease_expiry_time);
     SleepUntil(start_time);  // T4
     primary->ClaimOwnership(inherited_tail);

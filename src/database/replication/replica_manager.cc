@@ -151,8 +151,8 @@ std::shared_ptr<StreamFollower> ReplicaManager::GetFollower(const Owner& owner) 
   std::erase_if(followers_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<StreamFollower> follower = followers_[owner.stream_id].lock();
   if (!follower) {
-    follower =
-        std::make_shared<StreamFollower>(node_.stores.GetStore(owner.region), owner.stream_id);
+    follower = std::make_shared<StreamFollower>(node_.stores.GetStore(owner.region),
+                                                owner.stream_id, chunk_budget_);
     followers_[owner.stream_id] = follower;
   }
   return follower;

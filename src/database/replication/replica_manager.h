@@ -54,6 +54,8 @@ class ReplicaManager {
   NameTable<Feed> feeds_;
   NameTable<Replica> replicas_;
 
+  const std::shared_ptr<ChunkBudget> chunk_budget_ =
+      CreateChunkBudget(node_.options.memory_limit_bytes);
   std::mutex mutex_;
   std::map<StreamId, std::weak_ptr<StreamFollower>> followers_;
 };

@@ -9,7 +9,7 @@
 namespace wakedb {
 namespace {
 
-constexpr Duration kSealTimeout = 60s;
+constexpr uint64_t kMinLargeTailBytes = 1 * kMiB;
 constexpr Duration kClosedStreamRetention = 2min;
 constexpr size_t kMaxCachedTailPageCount = 1024;
 // Also the least time between two scans of the stream of a node that is suspected repeatedly.
@@ -71,8 +71,19 @@ Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& recor
 
 bool TakeoverCoordinator::MayTakeOver(const Owner& owner, TimePoint deadline) {
   if (const std::lock_guard lock(mutex_); streams_.contains(owner.stream_id)) return true;
-  return owner.node_id == node_.GetLocalNode().id ||
-         node_.membership.IsStreamAbandoned(owner.region, owner.node_id, owner.stream_id, deadline);
+  // The stream may be that of a process that has replaced this one.
+  if (owner.node_id == node_.GetLocalNode().id)
+    return node_.membership.ConfirmIncarnation(deadline).has_value();
+  return node_.membership.IsStreamAbandoned(owner.region, owner.node_id, owner.stream_id, deadline);
+}
+
+void TakeoverCoordinator::FenceOutdatedNodes() {
+  const auto make_deadline = [&] { return GetTime() + node_.options.request_timeout; };
+  for (const SuspectedStream& stream : node_.membership.EvictOutdatedNodes(make_deadline())) {
+    const Owner owner{
+        .node_id = stream.node->id, .region = stream.node->region, .stream_id = stream.stream_id};
+    StartSealing(owner);
+  }
 }
 
 void TakeoverCoordinator::PrefetchStream(const SuspectedStream& suspect) {
@@ -94,7 +105,8 @@ void TakeoverCoordinator::PrefetchStream(const SuspectedStream& suspect) {
       ScanStream(node_.stores.GetStore(suspect.node->region), stream_id, GetTime() + kBurstDuration,
                  {.is_urgent = suspect.refuses_connections,
                   .end_slot_hint = suspect.next_slot,
-                  .handle_end_found = handle_end_found});
+                  .handle_end_found = handle_end_found,
+                  .budget = chunk_budget_});
   if (!scanned) scan->end_of_stream.SetValue(scanned);
   scan->result.SetValue(std::move(scanned));
 }
@@ -118,17 +130,20 @@ std::shared_ptr<TakeoverCoordinator::Sealing> TakeoverCoordinator::StartSealing(
     const SealOptions options{
         .scanned =
             is_scanning ? WaitForScan(scan->end_of_stream, GetTime() + kMaxScanWait) : finished,
-        .handle_sealed = [&] {
-          sealing->seals_written.SetValue({});
-          if (scan) scan->seals_written.SetValue({});
-          return is_scanning ? WaitForScan(scan->result, kNoDeadline) : nullptr;
-        }};
+        .handle_sealed =
+            [&] {
+              sealing->seals_written.SetValue({});
+              if (scan) scan->seals_written.SetValue({});
+              return is_scanning ? WaitForScan(scan->result, kNoDeadline) : nullptr;
+            },
+        .budget = chunk_budget_};
     auto stream = SealStreamWithoutLeaseWait(node_.stores.GetStore(owner.region), owner.stream_id,
-                                             GetTime() + kSealTimeout, options);
+                                             GetTime() + kTakeoverTimeout, options);
     if (!stream) {
       const std::lock_guard failure_lock(mutex_);
       streams_.erase(owner.stream_id);
     }
+    sealing->is_running = false;
     sealing->result.SetValue(std::move(stream));
     sealing->seals_written.SetValue({});
   });
@@ -173,9 +188,15 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
     ASSIGN_OR_RETURN(const SealedStream sealed,
                      WaitUntilSealed(*sealing, *manifest.owner, deadline));
     recovered.lease_expiry_time = sealed.lease_expiry_time;
+    const Lsn head_lsn = pages.GetHeadSnapshot()->GetCommit().lsn;
+    if (sealed.stream->GetStoredSize(manifest.database_id, manifest.epoch, head_lsn) >=
+        kMinLargeTailBytes) {
+      large_tail_permits_.AcquirePermit();
+      recovered.tail_permit = {this, [this](void*) { large_tail_permits_.ReleasePermit(); }};
+    }
     ASSIGN_OR_RETURN(records, sealed.stream->CollectCommittedRecords(
                                   manifest.database_id, manifest.epoch, manifest.owner->start_slot,
-                                  pages.GetHeadSnapshot()->GetCommit().lsn));
+                                  head_lsn, deadline));
     RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
   }
   // A node of format level 1 would not find an inherited tail.
@@ -212,6 +233,9 @@ Status TakeoverCoordinator::FlushTail(const Manifest& manifest, PageStore& pages
 
 void TakeoverCoordinator::EvictUnusedStreams() {
   std::unique_lock lock(mutex_);
+  for (auto& [stream_id, cached] : streams_) {
+    if (cached.value->is_running) cached.expiry_time = GetTime() + kClosedStreamRetention;
+  }
   const auto expired_scans = ExtractExpiredEntries(scans_);
   const auto expired_streams = ExtractExpiredEntries(streams_);
   lock.unlock();

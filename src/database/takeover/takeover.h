@@ -12,6 +12,10 @@
 
 namespace wakedb {
 
+// A takeover that times out starts over, so this must suffice on the slowest link. Requests wait
+// only until their own deadlines.
+inline constexpr Duration kTakeoverTimeout = 24h;
+
 // Applies those of the committed `records` that follow the head of `pages`, and makes them visible.
 Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& records);
 
@@ -20,6 +24,8 @@ struct RecoveredPages {
   std::shared_ptr<PageStore> pages;
   // T4: the claim must not be sent earlier. All other work of a takeover overlaps this wait.
   TimePoint lease_expiry_time = TimePoint::min();
+  // Limits the large tails in memory. Keep it until the tail is uploaded.
+  std::shared_ptr<void> tail_permit;
 };
 
 // Recovers databases from the streams of failed owners (T1 to T5). Thread-safe.
@@ -33,6 +39,9 @@ class TakeoverCoordinator {
   // Closes the owner's stream, once for all its databases.
   Result<std::shared_ptr<const ClosedStream>> CloseOwnerStream(const Owner& owner,
                                                                TimePoint deadline);
+
+  // Deposes the processes below the cluster's format level, which makes them fail /readyz.
+  void FenceOutdatedNodes();
 
   // Opens the pages of `manifest` for a claim of the next epoch. With `has_failed_owner`, it closes
   // that owner's stream and adds the database's committed records.
@@ -57,11 +66,14 @@ class TakeoverCoordinator {
  private:
   // On a saturated link, a limit makes databases finish in sequence instead of all at the end.
   static constexpr size_t kMaxConcurrentUploads = 128;
+  // The largest tail, with its serialized and compressed copies.
+  static constexpr size_t kMemoryBytesPerLargeTail = 512 * kMiB;
 
   struct Sealing {
     // Set after T2, or after a failure.
     Future<std::monostate> seals_written;
     Future<Result<SealedStream>> result;
+    std::atomic<bool> is_running = true;
   };
   struct Scan {
     Future<Result<ScannedStream>> end_of_stream;
@@ -83,6 +95,12 @@ class TakeoverCoordinator {
 
   const NodeContext& node_;
   Semaphore upload_permits_{kMaxConcurrentUploads};
+  Semaphore large_tail_permits_{
+      node_.options.memory_limit_bytes == 0
+          ? kMaxConcurrentUploads
+          : std::max<size_t>(1, node_.options.memory_limit_bytes / 2 / kMemoryBytesPerLargeTail)};
+  const std::shared_ptr<ChunkBudget> chunk_budget_ =
+      CreateChunkBudget(node_.options.memory_limit_bytes);
   std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
   std::mutex mutex_;
   std::map<StreamId, CacheEntry<Scan>> scans_ ABSL_GUARDED_BY(mutex_);

@@ -168,8 +168,9 @@ void MeasureRecovery(const char* profile, bool is_writer_active) {
 
       const auto collect_start_time = std::chrono::steady_clock::now();
       for (size_t index = 0; index < load.databases.size(); ++index) {
-        WAKEDB_CHECK(stream->CollectCommittedRecords({1, index}, 0, 0, 0).value().size() >=
-                     load.databases[index].confirmed_lsn);
+        WAKEDB_CHECK(
+            stream->CollectCommittedRecords({1, index}, 0, 0, 0, kNoDeadline).value().size() >=
+            load.databases[index].confirmed_lsn);
       }
       collect_seconds.push_back(ToSeconds(std::chrono::steady_clock::now() - collect_start_time));
     });

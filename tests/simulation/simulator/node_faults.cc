@@ -99,6 +99,13 @@ class FaultyMembership final : public Membership {
   Status PublishStreams(std::vector<StreamId> stream_ids, TimePoint deadline) override {
     return backend_->PublishStreams(std::move(stream_ids), deadline);
   }
+  bool IsEvicted() override { return backend_->IsEvicted(); }
+  Status ConfirmIncarnation(TimePoint deadline) override {
+    return backend_->ConfirmIncarnation(deadline);
+  }
+  std::vector<SuspectedStream> EvictOutdatedNodes(TimePoint deadline) override {
+    return backend_->EvictOutdatedNodes(deadline);
+  }
   Status PublishState(NodeState state, TimePoint deadline) override {
     return backend_->PublishState(state, deadline);
   }
