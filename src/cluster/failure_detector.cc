@@ -96,7 +96,8 @@ bool FailureDetector::RecordRead(std::string_view node_id, const Result<Heartbea
 }
 
 TimePoint FailureDetector::GetStopTime(const Member& member) const {
-  const Duration timeout = options_.failure_timeout;
+  // The member may write less often than this node does.
+  const Duration timeout = std::max(options_.failure_timeout, member.failure_timeout);
   const TimePoint first_read_time = *member.first_read_time;
   // Whatever delays this node's own writes may delay the member's too.
   if (GetLocalWriteAge() > timeout) return GetTime() + timeout;

@@ -15,6 +15,8 @@ struct Member {
   // The announced state, which can be ahead of the stored one.
   NodeState state = NodeState::kActive;
   NodeLoad load;
+  // Its own setting, once a message has carried it.
+  Duration failure_timeout{};
   std::optional<SlotNumber> next_slot;
   // False while only an old heartbeat shows that the node exists.
   bool is_verified = false;

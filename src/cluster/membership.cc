@@ -33,9 +33,11 @@ struct MembershipMessage {
   std::optional<Heartbeat> stopped_heartbeat;
   NodeLoad load;
   std::optional<SlotNumber> next_slot;
+  Duration failure_timeout{};
 
   WAKEDB_FIELDS(heartbeat, state, stopped_heartbeat, load)
   WAKEDB_FIELDS_V2(next_slot)
+  WAKEDB_FIELDS_V3(failure_timeout)
 };
 
 bool HasStream(const Member& member, StreamId stream_id) {
@@ -357,9 +359,10 @@ class HeartbeatMembership final : public Membership {
     const Member& member = detector_.GetLocalMember();
     const bool has_outdated_member = std::ranges::any_of(
         detector_.GetMembers(), [&](const auto& entry) { return IsOutdated(*entry.second.node); });
-    return SerializeValue(MembershipMessage{member.heartbeat, member.state, stopped_heartbeat,
-                                            member.load, get_next_slot_()},
-                          has_outdated_member ? FormatLevel::kV1 : formats_.GetLevel());
+    return SerializeValue(
+        MembershipMessage{member.heartbeat, member.state, stopped_heartbeat, member.load,
+                          get_next_slot_(), options_.failure_timeout},
+        has_outdated_member ? FormatLevel::kV1 : formats_.GetLevel());
   }
 
   Status HandleMessage(std::string_view bytes, bool is_answer) {
@@ -375,6 +378,7 @@ class HeartbeatMembership final : public Membership {
       sender->is_verified = true;
       sender->load = message.load;
       sender->next_slot = message.next_slot;
+      sender->failure_timeout = std::max(sender->failure_timeout, message.failure_timeout);
       if (is_answer) {
         detector_.RecordAnswer(*sender);
       } else {

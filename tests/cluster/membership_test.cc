@@ -79,7 +79,7 @@ struct TestCluster {
     SleepFor(AddJitter(2s));
   }
 
-  TestNode StartNode(size_t index, char region) {
+  TestNode StartNode(size_t index, char region, const MembershipOptions& options = {}) {
     const std::string id = fmt::format("node{}", index);
     TestNode node{{id, {region}, MakeIncarnation(GenerateUniqueId()), {id, 7000}},
                   GenerateUniqueId()};
@@ -88,7 +88,7 @@ struct TestCluster {
       const RegionalStores stores{std::make_shared<GetCountingStore>(
           CreateScheduledStore(store, scheduler_options), requested_get_count)};
       const auto peers = StartPeerNetwork(node.info, {node.info.peer_address, "secret"}).value();
-      const auto membership = JoinCluster(stores, *peers, {}, GetTime() + 1min).value();
+      const auto membership = JoinCluster(stores, *peers, options, GetTime() + 1min).value();
       node.runtime = &GetRuntime();
       node.membership = membership.get();
       published.SetValue(membership->PublishStreams({node.stream_id}, kNoDeadline));
@@ -305,6 +305,14 @@ TEST(Membership, ReachableNodeThatCannotWriteIsAbandoned) {
         cluster.ExpectAllActive();
       },
       100);
+}
+
+TEST(Membership, NodeWithALongerHeartbeatIntervalIsNotAbandoned) {
+  RunSeeds("a", [](TestCluster& cluster) {
+    cluster.nodes.push_back(cluster.StartNode(1, 'a', {10s, 30s}));
+    cluster.ExpectNoTakeover(40s);
+    cluster.ExpectAllActive();
+  });
 }
 
 TEST(Membership, ConcurrentQueriesShareRequests) {

@@ -33,6 +33,22 @@ TEST(HostResolverTest, StalledOrFailedRefreshKeepsTheCachedAnswer) {
   });
 }
 
+TEST(HostResolverTest, RemovedNameLosesItsCachedAnswer) {
+  RunOnRealRuntime({}, [] {
+    std::atomic<uint32_t> lookup_count = 0;
+    const auto look_up_host = [&](const std::string&) -> Result<IpAddresses> {
+      if (++lookup_count == 1) return MakeAddresses(1);
+      return MakeError(ErrorCode::kNotFound, "no such host");
+    };
+    HostResolver resolver({look_up_host, /*refresh_age=*/0s});
+    EXPECT_OK(resolver.ResolveHost("store", kNoDeadline));
+    for (; lookup_count < 3; SleepFor(1ms))
+      std::ignore = resolver.ResolveHost("store", kNoDeadline);
+    EXPECT_ERROR(resolver.ResolveHost("store", kNoDeadline), ErrorCode::kUnavailable,
+                 "no such host");
+  });
+}
+
 TEST(HostResolverTest, CachesAnswersButNotFailures) {
   RunOnRealRuntime({}, [] {
     std::atomic<uint32_t> lookup_count = 0;

@@ -20,8 +20,9 @@ Result<IpAddresses> LookUpHost(const std::string& host) {
        tcp::resolver(context).resolve(host, "0", tcp::resolver::numeric_service, error))
     addresses.push_back(result.endpoint().address());
   if (!addresses.empty()) return addresses;
-  return MakeError(ErrorCode::kUnavailable, "resolving host {:?} failed: {}", host,
-                   error.message());
+  const ErrorCode code =
+      error == boost::asio::error::host_not_found ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
+  return MakeError(code, "resolving host {:?} failed: {}", host, error.message());
 }
 
 Result<IpAddresses> HostResolver::ResolveHost(const std::string& host, TimePoint deadline) {
@@ -60,6 +61,9 @@ void HostResolver::StartLookup(const std::string& host, Entry& entry) {
     if (result) {
       entry.addresses = *result;
       entry.answer_time = entry.lookup_start_time;
+    } else if (result.HasError(ErrorCode::kNotFound)) {
+      entry.addresses.clear();  // They may have a new owner.
+      result.error().code = ErrorCode::kUnavailable;
     }
     std::exchange(entry.lookup, nullptr)->SetValue(std::move(result));
   });

@@ -15,7 +15,8 @@ namespace wakedb {
 
 using IpAddresses = std::vector<boost::asio::ip::address>;
 
-// Calls getaddrinfo, which blocks the thread and cannot be interrupted.
+// Calls getaddrinfo, which blocks the thread and cannot be interrupted. kNotFound means that the
+// name does not exist.
 Result<IpAddresses> LookUpHost(const std::string& host);
 
 struct HostResolverOptions {
@@ -29,7 +30,7 @@ struct HostResolverOptions {
 };
 
 // A DNS cache. Once a host has been resolved, a slow or failing name server no longer delays or
-// fails connections to it. Thread-safe.
+// fails connections to it, unless it answers that the name no longer exists. Thread-safe.
 class HostResolver {
  public:
   explicit HostResolver(HostResolverOptions options = {}) : options_(std::move(options)) {}
