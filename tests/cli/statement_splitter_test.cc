@@ -28,8 +28,8 @@ TEST(StatementSplitterTest, FindsStatementsAndLinesForAnyChunkSize) {
     std::vector<std::pair<std::string, size_t>> actual;
     const auto chunk_size = *rc::gen::inRange<size_t>(1, 50);
     for (size_t offset = 0; offset < script.size(); offset += chunk_size) {
-      for (const auto& [sql, line_number] : splitter.AppendText(script.substr(offset, chunk_size)))
-        actual.emplace_back(sql, line_number);
+      for (const auto& statement : splitter.AppendText(script.substr(offset, chunk_size)))
+        actual.emplace_back(statement.sql, statement.line_number);
     }
     RC_ASSERT(actual == expected);
     RC_ASSERT(!splitter.IsIncomplete());
