@@ -18,6 +18,21 @@ constexpr size_t kMaxDiscardedBodySize = 256 * kKiB;
 constexpr size_t kMaxBufferedBodySize = 16 * kKiB;
 // An idle connection keeps no larger response buffer.
 constexpr size_t kMaxRetainedBufferSize = 4 * kKiB;
+// Each write of up to this size has its own timeout, so that only a stalled download fails.
+constexpr size_t kMaxWriteSize = 256 * kKiB;
+
+std::unexpected<Error> MakeNotWritableError() {
+  return MakeError(ErrorCode::kUnavailable, "the HTTP response is not open for writing");
+}
+
+Status WriteInParts(std::string_view bytes, const auto& write_part) {
+  do {
+    const std::string_view part = bytes.substr(0, kMaxWriteSize);
+    RETURN_IF_ERROR(write_part(part));
+    bytes.remove_prefix(part.size());
+  } while (!bytes.empty());
+  return {};
+}
 
 // Returns `prefix` before the bytes of `socket`.
 class PrefixedSocket final : public Socket {
@@ -168,7 +183,6 @@ Status ServerExchange::ChargeConnection(std::string_view database_name) {
 
 void ServerExchange::PrepareResponse(int status, std::span<const HttpHeaderView> headers,
                                      std::optional<uint64_t> content_length) {
-  WAKEDB_CHECK(response_state_ == ResponseState::kNotStarted);
   const bool is_http_1_0 = connection_.reader.GetHead().is_http_1_0;
   if (is_draining_ ||
       (connection_.should_close && connection_.should_close(++connection_.request_count, status)) ||
@@ -198,6 +212,8 @@ Status ServerExchange::RecordWrite(Status status, ResponseState state_on_success
 
 void ServerExchange::SendResponse(int status, std::span<const HttpHeaderView> headers,
                                   std::string_view body) {
+  // A handler may report the error of a response that has begun. The connection is then closed.
+  if (response_state_ != ResponseState::kNotStarted) return;
   PrepareResponse(status, headers, body.size());
   if (!response_has_body_) body = {};
   if (body.size() > kMaxBufferedBodySize) return WriteResponse(body);
@@ -212,14 +228,17 @@ void ServerExchange::SendBufferedResponse() {
 }
 
 void ServerExchange::WriteResponse(std::string_view body) {
-  const std::string_view buffers[] = {connection_.response_head, body};
-  std::ignore = RecordWrite(
-      connection_.socket->WriteBuffers({buffers, body.empty() ? 1U : 2U}, GetIoDeadline()),
-      ResponseState::kComplete);
+  std::string_view head = connection_.response_head;
+  const auto write_part = [&](std::string_view part) {
+    const std::string_view buffers[] = {std::exchange(head, {}), part};
+    return connection_.socket->WriteBuffers({buffers, part.empty() ? 1U : 2U}, GetIoDeadline());
+  };
+  std::ignore = RecordWrite(WriteInParts(body, write_part), ResponseState::kComplete);
 }
 
 Status ServerExchange::BeginResponse(int status, std::span<const HttpHeaderView> headers,
                                      std::optional<uint64_t> content_length) {
+  if (response_state_ != ResponseState::kNotStarted) return MakeNotWritableError();
   PrepareResponse(status, headers, content_length);
   return RecordWrite(connection_.socket->WriteBytes(connection_.response_head, GetIoDeadline()),
                      ResponseState::kStreaming);
@@ -227,7 +246,7 @@ Status ServerExchange::BeginResponse(int status, std::span<const HttpHeaderView>
 
 Status ServerExchange::CheckStreaming() const {
   if (response_state_ == ResponseState::kStreaming) return {};
-  return MakeError(ErrorCode::kUnavailable, "the HTTP response is not open for writing");
+  return MakeNotWritableError();
 }
 
 Status ServerExchange::WriteResponseChunk(std::string_view bytes) {
@@ -241,9 +260,11 @@ Status ServerExchange::WriteResponseChunk(std::string_view bytes) {
     *remaining_response_size_ -= bytes.size();
   }
   Socket& socket = *connection_.socket;
-  return RecordWrite(is_response_chunked_ ? WriteChunk(socket, bytes, GetIoDeadline())
-                                          : socket.WriteBytes(bytes, GetIoDeadline()),
-                     ResponseState::kStreaming);
+  const auto write_part = [&](std::string_view part) {
+    return is_response_chunked_ ? WriteChunk(socket, part, GetIoDeadline())
+                                : socket.WriteBytes(part, GetIoDeadline());
+  };
+  return RecordWrite(WriteInParts(bytes, write_part), ResponseState::kStreaming);
 }
 
 Status ServerExchange::FinishResponse() {
@@ -261,7 +282,7 @@ Status ServerExchange::FinishResponse() {
 
 Result<std::unique_ptr<Socket>> ServerExchange::UpgradeConnection(
     std::span<const HttpHeaderView> headers) {
-  WAKEDB_CHECK(response_state_ == ResponseState::kNotStarted);
+  if (response_state_ != ResponseState::kNotStarted) return MakeNotWritableError();
   response_state_ = ResponseState::kAborted;
   FormatResponseHead(connection_.response_head, 101, headers);
   connection_.response_head.append("\r\n");

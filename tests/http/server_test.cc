@@ -191,6 +191,21 @@ TEST(HttpServer, OmitsBodyForHeadAndClosesForHttp10) {
   });
 }
 
+TEST(HttpServer, ClosesTheConnectionIfAnErrorFollowsTheStartOfAResponse) {
+  RunWithServer(
+      [](HttpServer&) {
+        EXPECT_THAT(ExchangeBytes("GET / HTTP/1.1\r\nHost: h\r\n\r\n"),
+                    AllOf(StartsWith("HTTP/1.1 200"), EndsWith("chunked\r\n\r\n<EOF>")));
+      },
+      {},
+      [](HttpExchange& exchange) {
+        EXPECT_OK(exchange.BeginResponse(200, {}, std::nullopt));
+        EXPECT_FALSE(exchange.BeginResponse(500, {}, std::nullopt));
+        EXPECT_FALSE(exchange.UpgradeConnection({}));
+        exchange.SendResponse(500, {}, "error");
+      });
+}
+
 TEST(HttpServer, IgnoresUpgradeFromHttp10) {
   RunWithServer(
       [](HttpServer&) {
