@@ -11,6 +11,7 @@
 #include "database/common/retry.h"
 #include "database/stored_schema.h"
 #include "storage/database_file.h"
+#include "storage/deleted_manifest.h"
 #include "storage/pack/wake_packs.h"
 #include "storage/verification.h"
 
@@ -40,6 +41,7 @@ DatabaseStatus DescribeManifest(const NodeContext& node, const std::string& name
                         .layer_count = snapshot.layers.size(),
                         .revocation_time = manifest.revocation_time};
   status.usage = manifest.usage;
+  status.has_current_token = !manifest.owner;
   if (manifest.owner) status.owner_node_id = manifest.owner->node_id;
   for (const LayerInfo& layer : snapshot.layers) status.layer_bytes += layer.size_bytes;
   return status;
@@ -48,6 +50,12 @@ DatabaseStatus DescribeManifest(const NodeContext& node, const std::string& name
 void ApplySettings(const DatabaseSettings& settings, Manifest& manifest) {
   manifest.primary_region = settings.primary_region.value_or(manifest.primary_region);
   manifest.max_size_bytes = settings.max_size_bytes.value_or(manifest.max_size_bytes);
+}
+
+// Whether no commit after `snapshot` can be the one that `source` selects.
+bool ContainsTarget(const StoredSnapshot& snapshot, const ForkSource& source) {
+  return source.token ? source.token->lsn <= snapshot.commit.lsn
+                      : source.timestamp && *source.timestamp < snapshot.commit.commit_time;
 }
 
 class ClusterAdministration final : public Administration {
@@ -62,10 +70,17 @@ class ClusterAdministration final : public Administration {
         usage_sampler_(usage_sampler),
         restores_(restores) {}
 
+  std::unique_ptr<Administration> BindConditions(RequestConditions conditions) override {
+    auto view = std::make_unique<ClusterAdministration>(*this);
+    view->conditions_ = std::move(conditions);
+    return view;
+  }
+
   Result<DatabaseStatus> CreateDatabase(const std::string& name,
                                         const DatabaseSettings& settings) override {
     ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
-    manifest.snapshot = {node_.options.default_page_size, {.commit_time = GetWallTime()}};
+    manifest.snapshot = {node_.options.default_page_size,
+                         {.commit_time = node_.clock.GetCommitTime()}};
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
     return RegisterDatabase(record, manifest);
@@ -76,9 +91,14 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(ValidateName("database", source.database_name));
     for (const TimePoint deadline = MakeDeadline();;) {
       ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
-      ASSIGN_OR_RETURN(const VersionedManifest parent,
-                       control_.FlushDatabase(source.database_name, MakeDeadline()));
-      auto fork = CreateFork(name, std::move(manifest), settings, source, parent.manifest);
+      const WallTime start_time = node_.clock.GetCommitTime();
+      ASSIGN_OR_RETURN(VersionedManifest parent, FindManifest(source.database_name));
+      // An earlier state must stay reachable if damage prevents the flush.
+      if (parent.manifest.owner && !ContainsTarget(parent.manifest.snapshot, source)) {
+        ASSIGN_OR_RETURN(parent, control_.FlushDatabase(source.database_name, MakeDeadline()));
+      }
+      auto fork =
+          CreateFork(name, std::move(manifest), settings, source, parent.manifest, start_time);
       if (!fork.HasError(ErrorCode::kUnavailable) || GetTime() >= deadline) return fork;
       // A relocation of the source invalidates the pin.
       const auto current = FindManifest(source.database_name);
@@ -155,6 +175,11 @@ class ClusterAdministration final : public Administration {
       status.log_tail_bytes = owner->log_tail_bytes;
       status.replicas = std::move(owner->replicas);
       status.usage = owner->usage.value_or(status.usage);
+      status.has_current_token = true;
+    } else if (stored.manifest.owner) {
+      // The owner may have just released the database.
+      ASSIGN_OR_RETURN(const VersionedManifest current, FindManifest(name));
+      return DescribeManifest(node_, name, current.manifest);
     }
     return status;
   }
@@ -166,7 +191,10 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(
         RunConcurrently(page.names.size(), kListConcurrency, [&](size_t index) -> Status {
           const auto stored = FindManifest(page.names[index]);
-          if (stored.HasError(ErrorCode::kNotFound)) return {};
+          if (stored.HasError(ErrorCode::kNotFound)) {
+            // A restorable database that this listing omits must be in that of the deleted ones.
+            return catalog_.FinishPendingChange(page.names[index], {MakeDeadline()});
+          }
           // One damaged manifest must not hide the other databases. Inspecting it names the damage.
           listing.databases[index].name = page.names[index];
           if (stored.HasError(ErrorCode::kCorrupt)) return {};
@@ -206,7 +234,7 @@ class ClusterAdministration final : public Administration {
   }
 
   Result<RestoreReport> RestoreDatabase(const ForkSource& target) override {
-    return restores_.RestoreDatabase(target, MakeDeadline());
+    return restores_.RestoreDatabase(target, MakeDeadline(), conditions_.stop_token);
   }
 
   Result<DatabaseStatus> RevokeTokens(const std::string& name) override {
@@ -222,12 +250,11 @@ class ClusterAdministration final : public Administration {
   }
 
   Status DeleteDatabase(const std::string& name) override {
-    // The garbage collection of an older release ignores deleted manifests.
-    RETURN_IF_ERROR(WriteTombstone(name, node_.GetFormatLevel() >= FormatLevel::kV2
-                                             ? DeletionMode::kRestorable
-                                             : DeletionMode::kPermanent));
-    // After a failure, garbage collection or the next operation on the name does this.
-    std::ignore = catalog_.FinishPendingChange(name, {MakeDeadline()});
+    const Result<Manifest> deleted = WriteTombstone(name, DeletionMode::kRestorable);
+    // An earlier request may have failed before it archived its tombstone.
+    if (deleted.HasError(ErrorCode::kNotFound))
+      RETURN_IF_ERROR(catalog_.FinishPendingChange(name, {MakeDeadline()}));
+    RETURN_IF_ERROR(deleted);
     return {};
   }
 
@@ -250,7 +277,8 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(
         const Manifest deleted,
         FindRestorableManifest(node_, deleted_name, request.database_id, {MakeDeadline()}));
-    return CreateFork(name, std::move(manifest), {}, request.source, deleted);
+    return CreateFork(name, std::move(manifest), {}, request.source, deleted,
+                      node_.clock.GetCommitTime());
   }
 
   Status PurgeDeletedDatabases(const std::string& name,
@@ -262,19 +290,20 @@ class ClusterAdministration final : public Administration {
   Status DeleteAndPurgeDatabase(const std::string& name) override {
     const Result<Manifest> deleted = WriteTombstone(name, DeletionMode::kPermanent);
     if (!deleted.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(deleted);
-    return PurgeDatabases(name, std::nullopt, deleted ? &*deleted : nullptr);
+    return PurgeDatabases(name, conditions_.database_id, deleted ? &*deleted : nullptr);
   }
 
  private:
   Result<DatabaseStatus> CreateFork(const std::string& name, Manifest manifest,
                                     const DatabaseSettings& settings, const ForkSource& source,
-                                    const Manifest& parent) {
+                                    const Manifest& parent, WallTime flush_start_time) {
     manifest.home_region = parent.home_region;
     ApplySettings({parent.primary_region, parent.max_size_bytes}, manifest);
     ApplySettings(settings, manifest);
 
     ObjectStore& store = node_.stores.GetStore(manifest.home_region);
-    ASSIGN_OR_RETURN(const ForkPoint point, FindForkPoint(node_, parent, source, {MakeDeadline()}));
+    ASSIGN_OR_RETURN(const ForkPoint point,
+                     FindForkPoint(node_, parent, source, flush_start_time, {MakeDeadline()}));
     const StorageId source_id = parent.GetStorageId();
     const uint64_t version = point.base.lineage.version;
     ASSIGN_OR_RETURN(const auto record,
@@ -303,12 +332,14 @@ class ClusterAdministration final : public Administration {
     const TimePoint deadline = MakeDeadline();
     const auto update_settings = [&]() -> Result<VersionedManifest> {
       ASSIGN_OR_RETURN(VersionedManifest stored, FindManifest(name));
+      RETURN_IF_ERROR(CheckNotCancelled(conditions_.stop_token));
       update(stored.manifest);
       return SwapManifest(node_.stores.GetStore(stored.manifest.home_region), name, stored,
                           {deadline});
     };
     ASSIGN_OR_RETURN(const auto updated,
-                     RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings));
+                     RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings,
+                                        conditions_.stop_token));
     // Settings apply from the next wake.
     return control_.ReleaseDatabase(name, updated.manifest, deadline);
   }
@@ -321,13 +352,37 @@ class ClusterAdministration final : public Administration {
   // Returns a manifest of the database that it deleted.
   Result<Manifest> WriteTombstone(const std::string& name, DeletionMode mode) {
     ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
+    const DatabaseId database_id = stored.manifest.database_id;
+    if (conditions_.database_id.value_or(database_id) != database_id) {
+      return MakeError(ErrorCode::kNotFound, "database {} has id {}, not {}", name,
+                       database_id.ToString(), conditions_.database_id->ToString());
+    }
+    // The garbage collection of release 0.1.0 ignores deleted manifests.
+    if (mode == DeletionMode::kRestorable)
+      RETURN_IF_ERROR(node_.RequireUpgradedCluster("a deletion without purge"));
+    RETURN_IF_ERROR(CheckNotCancelled(conditions_.stop_token));
     RETURN_IF_ERROR(
-        control_.DeleteDatabase(name, stored.manifest.database_id, mode, MakeDeadline()));
+        control_.DeleteDatabase(name, database_id, mode, MakeDeadline(), conditions_.stop_token));
+    const Status archived =
+        mode == DeletionMode::kRestorable ? ArchiveDeletion(name, stored.manifest) : Status();
     // A node that these miss sees the tombstone itself.
     const auto hint_removal = catalog_.PublishLocation(name, std::nullopt);
     std::ignore = control_.DropCaches(name, stored.manifest.database_id, MakeDeadline());
     hint_removal->WaitForValue(GetTime() + kHintRemovalTimeout);
+    RETURN_IF_ERROR(archived);
     return stored.manifest;
+  }
+
+  // D1. It needs the catalog only if the database was relocated since `manifest` was read.
+  Status ArchiveDeletion(const std::string& name, const Manifest& manifest) {
+    ObjectStore& store = node_.stores.GetStore(manifest.home_region);
+    const StoreContext context{MakeDeadline()};
+    return RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, [&]() -> Status {
+      ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifest(store, name, context));
+      if (!stored.manifest.is_restorable) return catalog_.FinishPendingChange(name, context);
+      RETURN_IF_ERROR(ArchiveTombstone(store, name, std::move(stored), context));
+      return {};
+    });
   }
 
   // Fails with kNotFound if nothing was purged. `just_deleted` has no deleted manifest.
@@ -339,9 +394,11 @@ class ClusterAdministration final : public Administration {
       if (just_deleted != nullptr)
         RETURN_IF_ERROR(PurgeDatabaseObjects(node_, name, *just_deleted, context));
       RETURN_IF_ERROR(catalog_.FinishPendingChange(name, context));
-      return PurgeDeletedManifests(node_, name, database_id, has_match, context);
+      return PurgeDeletedManifests(node_, name, database_id, conditions_.stop_token, has_match,
+                                   context);
     };
-    RETURN_IF_ERROR(RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge));
+    RETURN_IF_ERROR(RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge,
+                                       conditions_.stop_token));
     if (has_match) return {};
     return MakeError(ErrorCode::kNotFound, "no deleted database {}{} is stored", name,
                      database_id ? " with id " + database_id->ToString() : "");
@@ -428,6 +485,7 @@ class ClusterAdministration final : public Administration {
   RelocationService& relocations_;
   UsageSampler& usage_sampler_;
   RestoreService& restores_;
+  RequestConditions conditions_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "database/balancing/load_balancer.h"
 #include "database/cluster_administration.h"
+#include "database/collection/collection_context.h"
 #include "database/collection/collector.h"
 #include "database/memory_controller.h"
 #include "database/replication/publisher.h"
@@ -26,7 +27,9 @@ class NodeDatabaseService final : public DatabaseService {
         node_{stores, peers, membership, *storage_, options} {}
 
   Status StartService(TimePoint deadline) {
+    RETURN_IF_ERROR(ReadStoreClock(node_, {deadline}));
     RETURN_IF_ERROR(streams_.OpenStream(deadline));
+    SpawnFiberOnAnyWorker([this] { RunClockSynchronization(node_); });
     const auto request_relocation =
         std::bind_front(&RelocationService::RequestRelocation, &relocations_);
     resolver_.SetWakeHandler(request_relocation);
@@ -36,18 +39,20 @@ class NodeDatabaseService final : public DatabaseService {
                                });
     node_.peers.SetCancellableCallHandler(PeerMethod::kExecuteProgram,
                                           std::bind_front(&QueryRouter::HandlePeerQuery, &router_));
-    node_.peers.SetCallHandler(PeerMethod::kControlDatabase,
-                               [this](std::string_view message, const ByteSink&) {
-                                 return control_.HandlePeerRequest(message);
-                               });
+    node_.peers.SetCancellableCallHandler(
+        PeerMethod::kControlDatabase,
+        [this](std::string_view message, const ByteSink&, const std::stop_token& stop_token) {
+          return control_.HandlePeerRequest(message, stop_token);
+        });
     node_.peers.SetCallHandler(PeerMethod::kSampleUsage,
                                [this](std::string_view message, const auto&...) {
                                  return usage_sampler_.HandlePeerRequest(message);
                                });
-    node_.peers.SetCallHandler(PeerMethod::kRestoreDatabase,
-                               [this](std::string_view message, const ByteSink&) {
-                                 return restores_.HandlePeerRequest(message);
-                               });
+    node_.peers.SetCancellableCallHandler(
+        PeerMethod::kRestoreDatabase,
+        [this](std::string_view message, const ByteSink&, const std::stop_token& stop_token) {
+          return restores_.HandlePeerRequest(message, stop_token);
+        });
     node_.peers.SetChannelHandler([this](std::shared_ptr<PeerChannel> channel) {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });

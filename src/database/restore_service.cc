@@ -22,12 +22,16 @@ struct RestoreService::Request {
   // A retry must not restore a later database of the same name.
   DatabaseId database_id;
   ForkSource target;
+  // The epoch of the manifest that the caller read.
+  std::optional<Epoch> observed_epoch;
 
   WAKEDB_FIELDS(database_id, target)
+  WAKEDB_FIELDS_V3(observed_epoch)
 };
 
 Result<RestoreReport> RestoreService::RestoreDatabase(const ForkSource& target,
-                                                      TimePoint retry_deadline) {
+                                                      TimePoint retry_deadline,
+                                                      const std::stop_token& stop_token) {
   RETURN_IF_ERROR(ValidateName("database", target.database_name));
   if (target.token.has_value() == target.timestamp.has_value())
     return MakeError(ErrorCode::kInvalidArgument, "a restore needs either a token or a timestamp");
@@ -35,27 +39,31 @@ Result<RestoreReport> RestoreService::RestoreDatabase(const ForkSource& target,
   ASSIGN_OR_RETURN(const VersionedManifest stored,
                    catalog_.FindManifest(target.database_name, {retry_deadline}));
   for (Backoff backoff(500ms);;) {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     Result<RestoreReport> report =
-        SendToPrimary({stored.manifest.database_id, target}, retry_deadline);
+        SendToPrimary({stored.manifest.database_id, target}, retry_deadline, stop_token);
     if (report || !IsRetryable(report.error().code) || !backoff.WaitBeforeRetry(retry_deadline))
       return report;
   }
 }
 
-Result<RestoreReport> RestoreService::SendToPrimary(const Request& request, TimePoint deadline) {
+Result<RestoreReport> RestoreService::SendToPrimary(const Request& request, TimePoint deadline,
+                                                    const std::stop_token& stop_token) {
   const std::string& name = request.target.database_name;
   ASSIGN_OR_RETURN(const VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
   ASSIGN_OR_RETURN(const NodeRef first_node,
                    FindPrimaryNode(node_, name, stored.manifest, deadline));
-  const std::string message = SerializeValue(request);
   NodeInfo peer = *first_node;
   for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+    const std::string message = SerializeValue(
+        Request{request.database_id, request.target, stored.manifest.epoch}, peer.GetFormatLevel());
     // The peer enforces the timeouts, and the connection detects its failure.
     ASSIGN_OR_RETURN(const std::string bytes,
                      peer.id == node_.GetLocalNode().id
-                         ? HandlePeerRequest(message)
+                         ? HandlePeerRequest(message, stop_token)
                          : node_.peers.CallPeer(peer, PeerMethod::kRestoreDatabase, message,
-                                                kNoDeadline, nullptr));
+                                                kNoDeadline, nullptr, {stop_token}));
     ASSIGN_OR_RETURN(const Reply reply, DeserializeValue<Reply>(bytes, "restore reply"));
     if (const auto* const report = std::get_if<RestoreReport>(&reply)) return *report;
     peer = std::get<NodeInfo>(reply);
@@ -63,7 +71,8 @@ Result<RestoreReport> RestoreService::SendToPrimary(const Request& request, Time
   return MakeError(ErrorCode::kUnavailable, "no node accepted the restore of database {}", name);
 }
 
-Result<std::string> RestoreService::HandlePeerRequest(std::string_view message) {
+Result<std::string> RestoreService::HandlePeerRequest(std::string_view message,
+                                                      const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const auto request, DeserializeValue<Request>(message, "restore request"));
   const std::string& name = request.target.database_name;
   ASSIGN_OR_RETURN(PrimaryLocation location,
@@ -74,19 +83,21 @@ Result<std::string> RestoreService::HandlePeerRequest(std::string_view message) 
   RETURN_IF_ERROR(primary.WaitForLease(GetTime() + node_.options.request_timeout));
   if (primary.GetId() != request.database_id)
     return MakeError(ErrorCode::kNotFound, "database {} was deleted during the restore", name);
-  ASSIGN_OR_RETURN(const RestoreReport report, CommitRestore(primary, request.target));
+  RETURN_IF_ERROR(primary.CheckObservedEpoch(request.observed_epoch));
+  ASSIGN_OR_RETURN(const RestoreReport report, CommitRestore(primary, request.target, stop_token));
   return SerializeValue(Reply(report));
 }
 
-Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const ForkSource& target) {
+Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const ForkSource& target,
+                                                    const std::stop_token& stop_token) {
   const std::shared_ptr<void> activity = primary.BeginActivity();
   if (!activity) return MakeNotOwnerError(primary);
   primary.RecordUse(GetTime());
-  ASSIGN_OR_RETURN(auto transaction, primary.BeginWrite(/*stop_token=*/{}));
+  ASSIGN_OR_RETURN(auto transaction, primary.BeginWrite(stop_token));
   WriteSet& write_set = transaction->GetWriteSet();
   const Lsn previous_lsn = write_set.GetBase()->GetCommit().lsn;
   ReadContext context{GetTime() + node_.options.sql.write_statement_timeout, StorePriority::kFlush};
-  const Result<Lsn> target_lsn = FillWriteSet(primary, target, write_set, context);
+  const Result<Lsn> target_lsn = FillWriteSet(primary, target, write_set, context, stop_token);
   Status appended =
       target_lsn ? primary.CommitWrite(write_set, context) : std::unexpected(target_lsn.error());
   transaction.reset();
@@ -107,7 +118,8 @@ Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const Fork
 }
 
 Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& target,
-                                         WriteSet& write_set, ReadContext& context) {
+                                         WriteSet& write_set, ReadContext& context,
+                                         const std::stop_token& stop_token) {
   // Under the write lock, this puts the whole history into the manifest.
   RETURN_IF_ERROR(primary.FlushTail());
   const auto make_context = [&] { return StoreContext{GetTime() + node_.options.request_timeout}; };
@@ -117,7 +129,9 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
   if (manifest.database_id != primary.GetId() ||
       manifest.snapshot.commit != write_set.GetBase()->GetCommit())
     return MakeNotOwnerError(primary);
-  ASSIGN_OR_RETURN(const ForkPoint point, FindForkPoint(node_, manifest, target, make_context()));
+  ASSIGN_OR_RETURN(
+      const ForkPoint point,
+      FindForkPoint(node_, manifest, target, node_.clock.GetCommitTime(), make_context()));
 
   // An id of its own keeps the target's pages apart from the primary's in the cache.
   const DatabaseId cache_id = GenerateUniqueId();
@@ -132,7 +146,8 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
                      "the restored state has {} bytes, which exceeds max_size_bytes={}", size_bytes,
                      manifest.max_size_bytes);
   }
-  const Status restored = RestorePages(*snapshot, write_set, context, [&] {
+  const Status restored = RestorePages(*snapshot, write_set, context, [&]() -> Status {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     return primary.GetState() <= Primary::State::kQuiescing ? Status() : MakeNotOwnerError(primary);
   });
   // The pages are copied, so the target needs no pin. A collected layer only fails the attempt.
@@ -141,6 +156,7 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
                                            point.base.lineage.version, make_context()));
   }
   RETURN_IF_ERROR(restored);
+  RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   return snapshot->GetCommit().lsn;
 }
 

@@ -15,22 +15,27 @@ class RestoreService {
       : node_(node), catalog_(catalog), resolver_(resolver) {}
 
   // Implements Administration::RestoreDatabase(). Repeats only attempts that had no effect, and
-  // starts none after `retry_deadline`.
-  Result<RestoreReport> RestoreDatabase(const ForkSource& target, TimePoint retry_deadline);
+  // starts none after `retry_deadline`. The primary commits nothing once it has seen `stop_token`
+  // stopped.
+  Result<RestoreReport> RestoreDatabase(const ForkSource& target, TimePoint retry_deadline,
+                                        const std::stop_token& stop_token);
 
   // For PeerMethod::kRestoreDatabase.
-  Result<std::string> HandlePeerRequest(std::string_view message);
+  Result<std::string> HandlePeerRequest(std::string_view message,
+                                        const std::stop_token& stop_token);
 
  private:
   struct Request;
   // A node that cannot become the primary names the one to ask.
   using Reply = std::variant<RestoreReport, NodeInfo>;
 
-  Result<RestoreReport> SendToPrimary(const Request& request, TimePoint deadline);
-  Result<RestoreReport> CommitRestore(Primary& primary, const ForkSource& target);
+  Result<RestoreReport> SendToPrimary(const Request& request, TimePoint deadline,
+                                      const std::stop_token& stop_token);
+  Result<RestoreReport> CommitRestore(Primary& primary, const ForkSource& target,
+                                      const std::stop_token& stop_token);
   // Returns the LSN of the target commit.
   Result<Lsn> FillWriteSet(Primary& primary, const ForkSource& target, WriteSet& write_set,
-                           ReadContext& context);
+                           ReadContext& context, const std::stop_token& stop_token);
 
   const NodeContext& node_;
   Catalog& catalog_;

@@ -30,6 +30,8 @@ class HttpExchange {
   virtual const HttpRequestHead& GetRequest() const = 0;
   // Stopped once the client has disconnected. Its callbacks run on a fiber of the handler's worker.
   virtual std::stop_token GetStopToken() const = 0;
+  // The same without `cancellation_delay`. Its callbacks can only resume fibers.
+  virtual std::stop_token GetDisconnectToken() { return GetStopToken(); }
   // Call it once the client is authorized for `database_name`. A connection counts against the
   // first such database. If that holds too many, the call fails and the response closes the
   // connection.

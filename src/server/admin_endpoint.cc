@@ -48,6 +48,16 @@ struct AdminRequest {
                      QuoteExcerpt(*text));
   }
 
+  Status ReadEmptyBody() const {
+    ASSIGN_OR_RETURN(const std::string_view body, exchange.ReadBody(kMaxBodySize));
+    return ParseEmptyBody(body);
+  }
+
+  // A request can wait in the socket of a paused node, so `cancellation_delay` must not apply.
+  std::unique_ptr<Administration> BindClient(std::optional<DatabaseId> database_id = {}) const {
+    return administration.BindConditions({exchange.GetDisconnectToken(), database_id});
+  }
+
   Status SendDatabaseStatus(int http_status, const Result<DatabaseStatus>& status) const {
     if (!status) return std::unexpected(status.error());
     SendJsonResponse(exchange, http_status, FormatDatabaseStatus(*status));
@@ -95,30 +105,32 @@ Status UpdateDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const DatabaseSettings settings, ParseUpdateBody(body));
   return request.SendDatabaseStatus(
-      200, request.administration.UpdateDatabase(request.database_name, settings));
+      200, request.BindClient()->UpdateDatabase(request.database_name, settings));
 }
 
 Status RestoreDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const ForkSource target, ParseRestoreBody(request.database_name, body));
-  ASSIGN_OR_RETURN(const RestoreReport report, request.administration.RestoreDatabase(target));
+  ASSIGN_OR_RETURN(const RestoreReport report, request.BindClient()->RestoreDatabase(target));
   SendJsonResponse(request.exchange, 200, FormatRestoreReport(request.database_name, report));
   return {};
 }
 
 Status RevokeTokens(const AdminRequest& request) {
-  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
-  RETURN_IF_ERROR(ParseEmptyBody(body));
+  RETURN_IF_ERROR(request.ReadEmptyBody());
   ASSIGN_OR_RETURN(const DatabaseStatus status,
-                   request.administration.RevokeTokens(request.database_name));
+                   request.BindClient()->RevokeTokens(request.database_name));
   SleepFor(request.authenticator.GetReissueDelay());
   return request.SendDatabaseStatus(200, status);
 }
 
 Status DeleteDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const bool purges, request.GetBooleanParameter("purge", false));
-  RETURN_IF_ERROR(purges ? request.administration.DeleteAndPurgeDatabase(request.database_name)
-                         : request.administration.DeleteDatabase(request.database_name));
+  RETURN_IF_ERROR(request.ReadEmptyBody());
+  ASSIGN_OR_RETURN(const auto database_id, ParseDatabaseId(request.FindParameter("id")));
+  const auto administration = request.BindClient(database_id);
+  RETURN_IF_ERROR(purges ? administration->DeleteAndPurgeDatabase(request.database_name)
+                         : administration->DeleteDatabase(request.database_name));
   SleepFor(request.authenticator.GetReissueDelay());
   SendJsonResponse(request.exchange, 200, "{}");
   return {};
@@ -144,7 +156,7 @@ Status UndeleteDatabase(const AdminRequest& request) {
 Status PurgeDeletedDatabases(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const std::optional<DatabaseId> database_id, ParsePurgeBody(body));
-  RETURN_IF_ERROR(request.administration.PurgeDeletedDatabases(request.database_name, database_id));
+  RETURN_IF_ERROR(request.BindClient()->PurgeDeletedDatabases(request.database_name, database_id));
   SendJsonResponse(request.exchange, 200, "{}");
   return {};
 }
@@ -210,6 +222,7 @@ Status ExportDatabase(const AdminRequest& request) {
 }
 
 Status VerifyDatabase(const AdminRequest& request) {
+  RETURN_IF_ERROR(request.ReadEmptyBody());
   ASSIGN_OR_RETURN(const bool includes_history, request.GetBooleanParameter("history", true));
   ASSIGN_OR_RETURN(const VerificationReport report,
                    request.administration.VerifyDatabase(request.database_name, includes_history));
@@ -232,7 +245,7 @@ constexpr Route kRoutes[] = {
     {"GET", "databases/*", InspectDatabase},
     {"PUT", "databases/*", CreateDatabase},
     {"PATCH", "databases/*", UpdateDatabase},
-    {"DELETE", "databases/*", DeleteDatabase, {"purge"}},
+    {"DELETE", "databases/*", DeleteDatabase, {"purge", "id"}},
     {"GET", "deleted-databases", ListDeletedDatabases, {"name", "cursor", "limit"}},
     {"POST", "databases/*/undelete", UndeleteDatabase},
     {"POST", "databases/*/purge", PurgeDeletedDatabases},

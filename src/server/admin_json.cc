@@ -100,10 +100,7 @@ Result<ForkSource> ReadForkSource(const Json& object) {
 Result<std::optional<DatabaseId>> ReadDatabaseId(const Json& object) {
   std::optional<std::string> text;
   RETURN_IF_ERROR(ReadField(object, "id", text));
-  if (!text) return std::nullopt;
-  if (const std::optional<DatabaseId> database_id = DatabaseId::ParseHex(*text)) return database_id;
-  return MakeError(ErrorCode::kInvalidArgument, "id {} must be 32 lowercase hexadecimal digits",
-                   QuoteExcerpt(*text));
+  return ParseDatabaseId(text);
 }
 
 // Zero becomes null.
@@ -131,22 +128,24 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
                         {"applied_token", replica.applied_token.ToString()},
                         {"lag_ms", ToMilliseconds(replica.lag)}});
   }
-  return {{"name", status.name},
-          {"state", status.owner_node_id ? "awake" : "sleeping"},
-          {"primary_region", status.primary_region},
-          {"data_region", status.data_region},
-          {"owner", ConvertToJson(status.owner_node_id)},
-          {"epoch", status.epoch},
-          {"token", status.token.ToString()},
-          {"page_size", status.page_size},
-          {"size_bytes", status.size_bytes},
-          {"max_size_bytes", status.max_size_bytes},
-          {"layer_count", status.layer_count},
-          {"layer_bytes", status.layer_bytes},
-          {"tokens_revoked_at", ConvertToJson(status.revocation_time)},
-          {"log_tail_bytes", status.log_tail_bytes},
-          {"usage", ConvertToJson(status.usage)},
-          {"replicas", std::move(replicas)}};
+  return {
+      {"name", status.name},
+      {"id", status.token.database_id.ToString()},
+      {"state", status.owner_node_id ? "awake" : "sleeping"},
+      {"primary_region", status.primary_region},
+      {"data_region", status.data_region},
+      {"owner", ConvertToJson(status.owner_node_id)},
+      {"epoch", status.epoch},
+      {"token", status.has_current_token ? OrderedJson(status.token.ToString()) : OrderedJson()},
+      {"page_size", status.page_size},
+      {"size_bytes", status.size_bytes},
+      {"max_size_bytes", status.max_size_bytes},
+      {"layer_count", status.layer_count},
+      {"layer_bytes", status.layer_bytes},
+      {"tokens_revoked_at", ConvertToJson(status.revocation_time)},
+      {"log_tail_bytes", status.log_tail_bytes},
+      {"usage", ConvertToJson(status.usage)},
+      {"replicas", std::move(replicas)}};
 }
 
 std::string FormatJson(const OrderedJson& json) {
@@ -154,6 +153,13 @@ std::string FormatJson(const OrderedJson& json) {
 }
 
 }  // namespace
+
+Result<std::optional<DatabaseId>> ParseDatabaseId(const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  if (const std::optional<DatabaseId> database_id = DatabaseId::ParseHex(*text)) return database_id;
+  return MakeError(ErrorCode::kInvalidArgument, "id {} must be 32 lowercase hexadecimal digits",
+                   QuoteExcerpt(*text));
+}
 
 Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
   Json object;

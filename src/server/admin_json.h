@@ -22,6 +22,7 @@ Result<UndeleteRequest> ParseUndeleteBody(const std::string& database_name, std:
 // Returns the value of "id".
 Result<std::optional<DatabaseId>> ParsePurgeBody(std::string_view body);
 Status ParseEmptyBody(std::string_view body);
+Result<std::optional<DatabaseId>> ParseDatabaseId(const std::optional<std::string>& text);
 
 std::string FormatDatabaseStatus(const DatabaseStatus& status);
 std::string FormatDatabaseListing(const DatabaseListing& listing);

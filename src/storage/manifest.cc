@@ -5,14 +5,14 @@
 
 namespace wakedb {
 
-void ConvertToTombstone(Manifest& manifest, DeletionMode mode) {
+void ConvertToTombstone(Manifest& manifest, DeletionMode mode, WallTime deletion_time) {
   manifest.is_tombstone = true;
   manifest.owner.reset();
   manifest.inherited_tail.reset();
   manifest.is_restorable = mode == DeletionMode::kRestorable;
   if (!manifest.is_restorable)
     manifest.snapshot = {.lineage = {.storage_id = manifest.snapshot.lineage.storage_id}};
-  manifest.snapshot.lineage.RecordDrop(GetWallTime());
+  manifest.snapshot.lineage.RecordDrop(deletion_time);
 }
 
 std::string MakeManifestKey(std::string_view database_name) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/envelope.h"
+#include "runtime/runtime.h"
 #include "storage/stored_snapshot.h"
 #include "storage/usage.h"
 #include "store/object_store.h"
@@ -106,7 +107,8 @@ struct VersionedManifest {
 enum class DeletionMode : uint8_t { kRestorable, kPermanent };
 
 // Marks the database as deleted. The epoch stays, so a later database of that name continues it.
-void ConvertToTombstone(Manifest& manifest, DeletionMode mode);
+void ConvertToTombstone(Manifest& manifest, DeletionMode mode,
+                        WallTime deletion_time = GetWallTime());
 
 std::string MakeManifestKey(std::string_view database_name);
 

@@ -21,6 +21,8 @@ struct PageCommit {
   Lsn batch_start_lsn = std::numeric_limits<Lsn>::max();
   // What the record adds to TailSize::image_bytes.
   size_t image_bytes = 0;
+  // Set by EncodeCommit(). It points into `record`, which gets its final time when it is appended.
+  WallTime* commit_time = nullptr;
 };
 
 // Of the records after the base.

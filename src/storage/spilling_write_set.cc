@@ -239,9 +239,11 @@ Result<PageCommit> SpillingWriteSet::EncodeCommit(DatabaseId database_id, Epoch 
   }
   if (encoder.GetImageBytes() >= kMinLargeCommitImageBytes)
     commit.image_bytes = encoder.GetImageBytes();
-  commit.record = std::make_shared<const LogRecord>(
+  auto record = std::make_shared<LogRecord>(
       LogRecord{database_id, epoch, MakeCommitInfo(unchanged_checksum ^ changed_checksum),
                 RecordKind::kPageChanges, encoder.TakePayload()});
+  commit.commit_time = &record->commit.commit_time;
+  commit.record = std::move(record);
   return commit;
 }
 

@@ -84,7 +84,9 @@ TEST(Revocation, MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens) {
     const WallTime issue_time = GetWallTime();
     EXPECT_ERROR(cluster.CallAdministration("us-1", &Administration::RevokeTokens, "db"),
                  ErrorCode::kUnavailable, "every node");
-    ASSERT_OK(cluster.CallAdministration("us-1", &Administration::DeleteDatabase, "db"));
+    EXPECT_ERROR(cluster.CallAdministration("us-1", &Administration::DeleteDatabase, "db"),
+                 ErrorCode::kUnavailable, "every node");
+    ASSERT_OK(cluster.CallAdministration("us-1", &Administration::DeleteAndPurgeDatabase, "db"));
     const TimePoint start_time = GetTime();
     EXPECT_ERROR(cluster.CreateItemsDatabase("us-1"), ErrorCode::kUnavailable, "every node");
     EXPECT_LT(ToSeconds(GetTime() - start_time), 1);

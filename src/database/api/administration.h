@@ -2,7 +2,9 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -75,6 +77,9 @@ struct DatabaseStatus {
   // See Manifest::revocation_time.
   WallTime revocation_time;
   Usage usage;
+  // False if the database has an owner that was not asked or did not answer. `token` and
+  // `size_bytes` are then those of the last flush.
+  bool has_current_token = true;
 };
 
 // The usage during one interval, of the databases that had any.
@@ -113,6 +118,14 @@ struct DeletedDatabaseListing {
   std::optional<std::string> next_cursor;
 };
 
+// Keeps a request that is executed late from acting on a later state or a later database.
+struct RequestConditions {
+  // A deletion, purge, restore or change of settings tests it after reading the state to replace.
+  std::stop_token stop_token;
+  // A deletion acts only on this database.
+  std::optional<DatabaseId> database_id;
+};
+
 // Operations on any database of the cluster. Thread-safe. An unknown database is kNotFound, and a
 // name in use is kAlreadyExists.
 class Administration {
@@ -121,6 +134,9 @@ class Administration {
   using ExportStartHandler = std::function<Status(uint64_t size_bytes, const CommitToken& token)>;
 
   virtual ~Administration() = default;
+
+  // Returns a view whose operations obey `conditions`.
+  virtual std::unique_ptr<Administration> BindConditions(RequestConditions conditions) = 0;
 
   virtual Result<DatabaseStatus> CreateDatabase(const std::string& name,
                                                 const DatabaseSettings& settings) = 0;

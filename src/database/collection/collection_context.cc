@@ -7,13 +7,28 @@
 
 namespace wakedb {
 
-Result<WallTime> ReadRetentionClock(const NodeContext& node, const StoreContext& context) {
+Result<WallTime> ReadStoreClock(const NodeContext& node, const StoreContext& context) {
   // The time at which the store received this node's heartbeat is a recent reading of its clock.
   const std::string key = MakeHeartbeatKey(node.GetLocalNode().region, node.GetLocalNode().id);
   ASSIGN_OR_RETURN(const auto listing, node.GetLocalStore().ListObjects(key, "", 1, context));
   if (listing.objects.empty())
     return MakeError(ErrorCode::kUnavailable, "heartbeat {} is missing", key);
-  return std::min(listing.objects.front().modified_time, GetWallTime());
+  node.clock.RecordStoreTime(listing.objects.front().modified_time);
+  return listing.objects.front().modified_time;
+}
+
+void RunClockSynchronization(const NodeContext& node) {
+  constexpr Duration kReadInterval = 1min;
+  while (true) {
+    SleepFor(kReadInterval);
+    // After a failure, the monotonic clock advances the previous reading.
+    std::ignore = ReadStoreClock(node, {GetTime() + kReadInterval, StorePriority::kBackground});
+  }
+}
+
+Result<WallTime> ReadRetentionClock(const NodeContext& node, const StoreContext& context) {
+  ASSIGN_OR_RETURN(const WallTime store_time, ReadStoreClock(node, context));
+  return std::min(store_time, GetWallTime());
 }
 
 Result<WallTime> ReadRetentionStart(const NodeContext& node, const StoreContext& context) {

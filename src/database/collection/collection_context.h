@@ -6,6 +6,11 @@
 
 namespace wakedb {
 
+// Returns a recent time of the store's clock, and records it in `node.clock`. It takes one LIST.
+Result<WallTime> ReadStoreClock(const NodeContext& node, const StoreContext& context);
+// Repeats that forever.
+void RunClockSynchronization(const NodeContext& node);
+
 // Returns the earlier of the node's and the store's wall clock, so that one clock that jumps
 // forward expires nothing. It takes one LIST.
 Result<WallTime> ReadRetentionClock(const NodeContext& node, const StoreContext& context);

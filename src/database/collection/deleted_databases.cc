@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "database/collection/layer_collection.h"
+#include "database/common/catalog_entry.h"
 #include "database/common/frozen_manifest.h"
 #include "runtime/sync.h"
 #include "storage/deleted_manifest.h"
@@ -87,6 +89,26 @@ Status VisitManifests(const NodeContext& node, const std::string& name,
   return {};
 }
 
+// A permanent deletion stores no deleted manifest. Returns the name's tombstone unless its database
+// is retired.
+Result<std::optional<Manifest>> FindUnpurgedTombstone(const NodeContext& node,
+                                                      const std::string& name,
+                                                      const StoreContext& context) {
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, name, context));
+  if (entry.home == nullptr) return std::nullopt;
+  ASSIGN_OR_RETURN(const VersionedManifest stored,
+                   ReadManifestOrTombstone(*entry.home, name, context));
+  const Manifest& manifest = stored.manifest;
+  if (!manifest.is_tombstone || manifest.database_id == DatabaseId()) return std::nullopt;
+  ASSIGN_OR_RETURN(const bool is_retired,
+                   IsDatabaseRetired(*entry.home, manifest.GetStorageId(), context));
+  if (is_retired) return std::nullopt;
+  // N5: a relocation leaves a tombstone too, after it has changed the entry.
+  ASSIGN_OR_RETURN(const CatalogEntry later_entry, ReadCatalogEntry(node.stores, name, context));
+  if (later_entry.etag == entry.etag && !manifest.is_restorable) return manifest;
+  return MakeError(ErrorCode::kPreconditionFailed, "database {} changed during the purge", name);
+}
+
 Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::string& name,
                        std::span<const StorageId> storage_ids, const StoreContext& context) {
   // A later database of that name may not have replaced them yet.
@@ -167,7 +189,8 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
 }
 
 Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
-                             std::optional<DatabaseId> database_id, bool& has_match,
+                             std::optional<DatabaseId> database_id,
+                             const std::stop_token& stop_token, bool& has_match,
                              const StoreContext& context) {
   std::multimap<WallTime, Manifest, std::greater<>> manifests;
   RETURN_IF_ERROR(
@@ -176,6 +199,13 @@ Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
         manifests.emplace(entry.manifest.GetRevocationTime(), entry.manifest)->second.snapshot = {};
         return Status();
       }));
+  ASSIGN_OR_RETURN(const auto tombstone, FindUnpurgedTombstone(node, name, context));
+  if (tombstone && database_id.value_or(tombstone->database_id) == tombstone->database_id &&
+      std::ranges::count(manifests | std::views::values, tombstone->database_id,
+                         &Manifest::database_id) == 0) {
+    manifests.emplace(tombstone->GetRevocationTime(), *tombstone);
+  }
+  RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   has_match |= !manifests.empty();
   // The newest first: an undeleted database pins the layers of its predecessor.
   for (const auto& [time, manifest] : manifests)

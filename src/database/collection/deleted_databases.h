@@ -22,9 +22,11 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
                                         const StoreContext& context);
 
 // Purges `database_id`, or else every database deleted under `name`. Sets `has_match` if there is
-// one, also on failure: garbage collection can finish the purge before a retry.
+// one, also on failure: garbage collection can finish the purge before a retry. It purges nothing
+// if `stop_token` is stopped when it has found them.
 Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
-                             std::optional<DatabaseId> database_id, bool& has_match,
+                             std::optional<DatabaseId> database_id,
+                             const std::stop_token& stop_token, bool& has_match,
                              const StoreContext& context);
 
 // Deletes the wake packs of a deleted database, and its layers that no fork pins.

@@ -14,7 +14,8 @@ std::unexpected<Error> MakeTargetError(const ForkSource& source, std::string_vie
                    source.database_name);
 }
 
-Status ValidateTarget(const Manifest& manifest, const ForkSource& source) {
+Status ValidateTarget(const Manifest& manifest, const ForkSource& source,
+                      WallTime flush_start_time) {
   if (source.token && source.timestamp) {
     return MakeError(ErrorCode::kInvalidArgument, "a fork takes a token or a timestamp, not both");
   }
@@ -25,7 +26,7 @@ Status ValidateTarget(const Manifest& manifest, const ForkSource& source) {
     return MakeTargetError(source, "is beyond the last commit of");
   }
   // This node's clock may be behind the primary's.
-  if (source.timestamp > std::max(GetWallTime(), manifest.snapshot.commit.commit_time)) {
+  if (source.timestamp > std::max(flush_start_time, manifest.snapshot.commit.commit_time)) {
     return MakeTargetError(source, "is in the future of");
   }
   if (source.timestamp && *source.timestamp < manifest.creation_time) {
@@ -37,8 +38,9 @@ Status ValidateTarget(const Manifest& manifest, const ForkSource& source) {
 }  // namespace
 
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
-                                const ForkSource& source, const StoreContext& context) {
-  RETURN_IF_ERROR(ValidateTarget(manifest, source));
+                                const ForkSource& source, WallTime flush_start_time,
+                                const StoreContext& context) {
+  RETURN_IF_ERROR(ValidateTarget(manifest, source, flush_start_time));
   ObjectStore& store = node.stores.GetStore(manifest.home_region);
   const auto is_after_target = [&](Lsn lsn, WallTime commit_time) {
     return source.token ? lsn > source.token->lsn

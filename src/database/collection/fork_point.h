@@ -14,9 +14,11 @@ struct ForkPoint {
 };
 
 // Finds the commit that `source` selects in the history of `manifest`. A token or timestamp that
-// selects no retained commit is kInvalidArgument.
+// selects no retained commit is kInvalidArgument. So is a timestamp after both the snapshot's
+// commit and `flush_start_time`, because `manifest` may lack the commits up to it.
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
-                                const ForkSource& source, const StoreContext& context);
+                                const ForkSource& source, WallTime flush_start_time,
+                                const StoreContext& context);
 
 // Returns a page store whose visible snapshot is that commit. `database_id` names its cache
 // entries.

@@ -6,6 +6,7 @@
 #include "database/common/retry.h"
 #include "storage/deleted_manifest.h"
 #include "storage/layer_key.h"
+#include "storage/relocation_record.h"
 #include "storage/restore_history.h"
 #include "store/partitioned_keys.h"
 
@@ -50,6 +51,24 @@ Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const Datab
   if (releases_pin && std::ranges::none_of(pinned, is_inherited)) paths.push_back(record.pin_path);
   RETURN_IF_ERROR(context.DeletePaths(paths));
   return pinned.empty();
+}
+
+// A database that returns to this bucket replaces the tombstone with the time at which it left.
+// The record of its next storage id here was stored after that time.
+Result<bool> HasReturnedWithinGracePeriod(const CollectionContext& context,
+                                          const DatabaseState& state) {
+  const Manifest& manifest = state.stored.manifest;
+  if (manifest.GetStorageId() == manifest.database_id) return false;
+  ASSIGN_OR_RETURN(const auto record,
+                   ReadRelocationRecord(context.store, manifest.database_id, context.request));
+  if (!record) return false;
+  auto next_id = std::ranges::find(record->storage_ids, state.record.database_id);
+  if (next_id == record->storage_ids.end() || ++next_id == record->storage_ids.end()) return false;
+  ASSIGN_OR_RETURN(const ObjectListing listing,
+                   context.store.ListObjects(MakePartitionedKey(MakeDatabaseRecordPath(*next_id)),
+                                             "", 1, context.request));
+  return !listing.objects.empty() &&
+         !context.HasElapsed(listing.objects.front().modified_time, context.options.grace_period);
 }
 
 }  // namespace
@@ -132,6 +151,8 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
       !context.HasElapsed(manifest.GetDeletionTime(), options.grace_period)) {
     return {};
   }
+  ASSIGN_OR_RETURN(const bool has_returned, HasReturnedWithinGracePeriod(context, state));
+  if (has_returned) return {};
   ASSIGN_OR_RETURN(
       const std::optional<Manifest> deleted,
       ReadDeletedManifest(context.store, MakeDeletedManifestPath(record.name, record.database_id),

@@ -2,6 +2,7 @@
 
 #include "cluster/membership.h"
 #include "database/api/options.h"
+#include "database/common/commit_clock.h"
 #include "database/common/cpu_budget.h"
 #include "runtime/runtime.h"
 
@@ -16,6 +17,7 @@ struct NodeContext {
   DatabaseOptions options;
   // What the long programs of all databases together may use of the shared workers.
   mutable CpuBudget long_program_budget{0.2 * GetRuntime().GetSharedWorkerCount()};
+  mutable CommitClock clock;
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }

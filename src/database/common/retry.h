@@ -1,13 +1,17 @@
 #pragma once
 
+#include <stop_token>
+
 #include "runtime/backoff.h"
 
 namespace wakedb {
 
 // Repeats `attempt`, which must be idempotent, while it fails with a retryable error, a conflict or
-// an unknown outcome. At `deadline`, returns the last error with `timeout_code`.
+// an unknown outcome. At `deadline`, returns the last error with `timeout_code`. A stopped
+// `stop_token` has the effect of the deadline.
 template <typename Attempt>
-auto RetryUntilDeadline(TimePoint deadline, ErrorCode timeout_code, Attempt attempt) {
+auto RetryUntilDeadline(TimePoint deadline, ErrorCode timeout_code, Attempt attempt,
+                        const std::stop_token& stop_token = {}) {
   for (Backoff backoff(500ms);;) {
     auto result = attempt();
     if (result) return result;
@@ -16,7 +20,7 @@ auto RetryUntilDeadline(TimePoint deadline, ErrorCode timeout_code, Attempt atte
         code != ErrorCode::kOutcomeUnknown) {
       return result;
     }
-    if (!backoff.WaitBeforeRetry(deadline)) {
+    if (stop_token.stop_requested() || !backoff.WaitBeforeRetry(deadline)) {
       code = timeout_code;
       return result;
     }

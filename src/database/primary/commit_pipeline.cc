@@ -78,7 +78,8 @@ bool CommitPipeline::FitsInTail(const PageCommit& commit) const {
          tail.total_bytes + commit.record->payload.size() <= options_.max_tail_bytes + exempt_bytes;
 }
 
-Status CommitPipeline::AppendPageCommit(PageCommit commit, TimePoint deadline) {
+Status CommitPipeline::AppendPageCommit(PageCommit commit, const CommitClock& clock,
+                                        TimePoint deadline) {
   RETURN_IF_ERROR(stream_.WaitForCapacity(deadline));
   RecordRef record = commit.record;
   std::unique_lock lock(mutex_);
@@ -94,6 +95,8 @@ Status CommitPipeline::AppendPageCommit(PageCommit commit, TimePoint deadline) {
                      "the log tail is full: {} bytes, {} unconfirmed commits",
                      pages_.GetTailBytes(), appended_lsn_ - confirmed_lsn_);
   }
+  // After every wait, so that a flush includes each commit dated before its start.
+  *commit.commit_time = std::max(*commit.commit_time, clock.GetCommitTime());
   ASSIGN_OR_RETURN(commit.batch_start_lsn, AppendRecordLocked(std::move(record)));
   // The record is in the log, so the head must follow. It was encoded against this very head.
   WAKEDB_CHECK(pages_.AppendCommit(std::move(commit)));

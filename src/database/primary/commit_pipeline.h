@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "database/api/options.h"
+#include "database/common/commit_clock.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -31,7 +32,7 @@ class CommitPipeline {
   void ReleaseWriteLock() { write_lock_.ReleasePermit(); }
 
   // Both need the write lock. After an error nothing was appended.
-  Status AppendPageCommit(PageCommit commit, TimePoint deadline);
+  Status AppendPageCommit(PageCommit commit, const CommitClock& clock, TimePoint deadline);
   Status AppendBulkCommit(RecordRef record, StoredSnapshot snapshot);
 
   // Shows the commits up to `lsn` to readers (A3). ResumeConfirmedWaiters() must follow.

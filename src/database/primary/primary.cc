@@ -189,6 +189,12 @@ Status Primary::FlushTail() {
   return {};
 }
 
+Status Primary::CheckObservedEpoch(std::optional<Epoch> observed_epoch) const {
+  if (!observed_epoch || snapshots_.GetEpoch() - 1 <= *observed_epoch) return {};
+  return MakeError(ErrorCode::kFenced, "the request is for epoch {}, but database {} has epoch {}",
+                   *observed_epoch, GetName(), snapshots_.GetEpoch());
+}
+
 void Primary::AdvanceState(State state) {
   // First, so that a commit waiting for a failed claim finds the pipeline closed.
   if (state == State::kClosed) pipeline_.AbandonCommits();
@@ -271,7 +277,7 @@ Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context) {
                    GetPages().EncodeCommit(write_set, snapshots_.GetEpoch(), context));
   const TimePoint deadline = GetTime() + timeout;
   RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
-  return pipeline_.AppendPageCommit(std::move(commit), deadline);
+  return pipeline_.AppendPageCommit(std::move(commit), GetNode().clock, deadline);
 }
 
 void Primary::AddObserver(std::weak_ptr<PrimaryObserver> observer) {

@@ -60,6 +60,10 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Starts a flush, compaction or idle release if one is due. Never suspends.
   void RunMaintenance();
 
+  // Refuses a request that was sent for an earlier state of the database. The request itself may
+  // have started the epoch after `observed_epoch`. A node below format level 3 sends none.
+  Status CheckObservedEpoch(std::optional<Epoch> observed_epoch) const;
+
   State GetState() const { return state_; }
   bool IsClosedForDeletion() const {
     return release_mode_ != ReleaseMode::kSleep && state_ == State::kClosed;

@@ -10,6 +10,14 @@ namespace {
 constexpr Duration kCompactionTimeout = 30min;
 constexpr Duration kPackUpdateTimeout = 8s;
 
+// The transaction commits when its record is appended, which follows the upload of its layers.
+void SetBulkCommitTime(WallTime time, StoredSnapshot& snapshot) {
+  SnapshotLineage& lineage = snapshot.lineage;
+  snapshot.commit.commit_time = std::max(snapshot.commit.commit_time, time);
+  lineage.history.back().end_time = snapshot.commit.commit_time;
+  if (lineage.drop_version == lineage.version) lineage.RecordDrop(time);
+}
+
 }  // namespace
 
 SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& database,
@@ -64,7 +72,7 @@ Status SnapshotWriter::CompactLayers() {
   StoredSnapshot snapshot = *pages.GetBase();
   if (!ApplyCompaction(compaction, snapshot)) return {};
   ++snapshot.lineage.version;
-  snapshot.lineage.RecordDrop(GetWallTime());
+  snapshot.lineage.RecordDrop(node_.clock.GetCommitTime());
   // Compactions are serial and the lock excludes flushes, so no other upload is in progress.
   snapshot.lineage.floor = {epoch_, snapshot.commit.lsn};
   return StoreSnapshotLocked(std::move(snapshot));
@@ -82,6 +90,7 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
   RETURN_IF_ERROR(FlushTailLocked());
   ASSIGN_OR_RETURN(StoredSnapshot snapshot,
                    database_.GetPages().UploadBulkCommit(write_set, epoch_, context));
+  SetBulkCommitTime(node_.clock.GetCommitTime(), snapshot);
   const auto record = std::make_shared<const LogRecord>(LogRecord{
       database_.GetId(), epoch_, snapshot.commit, RecordKind::kSnapshot, SerializeValue(snapshot)});
   RETURN_IF_ERROR(pipeline_.AppendBulkCommit(record, std::move(snapshot)));
@@ -138,7 +147,7 @@ Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<voi
   end_lease();
   return UpdateManifestLocked([&](Manifest& manifest) {
     manifest.snapshot = snapshot;
-    ConvertToTombstone(manifest, mode);
+    ConvertToTombstone(manifest, mode, node_.clock.GetCommitTime());
   });
 }
 

@@ -7,6 +7,7 @@
 #include "storage/pack/pack_format.h"
 #include "storage/relocation_record.h"
 #include "storage/restore_history.h"
+#include "storage/verification.h"
 
 namespace wakedb {
 namespace {
@@ -54,7 +55,7 @@ Result<uint64_t> ObjectCopier::CopyLayers(const Manifest& manifest, StorePriorit
     if (!is_copied(layer.id))
       return MakeError(ErrorCode::kCorrupt, "layer {} is missing", MakeLayerKey(layer.id));
   }
-  RETURN_IF_ERROR(VerifyCopies(manifest.snapshot));
+  RETURN_IF_ERROR(VerifyCopies(manifest));
   copied_version_ = manifest.snapshot.lineage.version;
   return copied_bytes;
 }
@@ -107,13 +108,19 @@ Result<bool> ObjectCopier::CopyLayer(const LayerId& layer_id, uint64_t size_byte
   });
 }
 
-Status ObjectCopier::VerifyCopies(StoredSnapshot snapshot) {
+Status ObjectCopier::VerifyCopies(const Manifest& manifest) {
+  StoredSnapshot snapshot = manifest.snapshot;
   RenameSnapshotObjects(storage_id_, snapshot);
   std::erase_if(snapshot.layers,
                 [&](const LayerInfo& layer) { return verified_ids_.contains(layer.id); });
   RETURN_IF_ERROR(VerifyLayers(target_, snapshot));
   for (const LayerInfo& layer : snapshot.layers) verified_ids_.insert(layer.id);
-  return {};
+  const uint64_t min_version =
+      std::max(copied_version_.value_or(GetOldestVersion()), manifest.min_retained_version);
+  HistoryCursor cursor{std::move(snapshot)};
+  // The number of relocations is bounded, and their last round must not wait for exports.
+  TransferLimits limits;
+  return VerifyHistory(target_, WallTime::min(), min_version, limits, cursor);
 }
 
 // A pack identifies layers by their fingerprints, which a relocation keeps.

@@ -14,7 +14,7 @@ class ObjectCopier {
   ObjectCopier(const NodeContext& node, const Manifest& manifest, const Relocation& relocation,
                Semaphore& large_copies);
 
-  // Copies every retained snapshot up to that of `manifest`, and verifies the copy of that one. A
+  // Copies every retained snapshot up to that of `manifest`, and verifies the copies. A
   // snapshot that a later manifest does not retain can be incomplete. Returns the bytes copied.
   Result<uint64_t> CopyLayers(const Manifest& manifest, StorePriority priority);
   Status CopyWakePacks(const std::string& name);
@@ -28,7 +28,7 @@ class ObjectCopier {
   Result<LayerSizes> ListNeededObjects(const Manifest& manifest, StorePriority priority);
   // Returns false if the source does not exist.
   Result<bool> CopyLayer(const LayerId& layer_id, uint64_t size_bytes, StorePriority priority);
-  Status VerifyCopies(StoredSnapshot snapshot);
+  Status VerifyCopies(const Manifest& manifest);
 
   const NodeContext& node_;
   ObjectStore& source_;

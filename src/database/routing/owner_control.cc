@@ -13,8 +13,11 @@ struct OwnerControl::Request {
   ControlOperation operation = ControlOperation::kInspect;
   std::string database_name;
   DatabaseId database_id;
+  // The epoch of the manifest that the caller read.
+  std::optional<Epoch> observed_epoch;
 
   WAKEDB_FIELDS(operation, database_name, database_id)
+  WAKEDB_FIELDS_V3(observed_epoch)
 };
 
 Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, TimePoint deadline) {
@@ -53,13 +56,16 @@ void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifes
 }
 
 Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database_id,
-                                    DeletionMode mode, TimePoint deadline) {
-  return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&]() -> Status {
+                                    DeletionMode mode, TimePoint deadline,
+                                    const std::stop_token& stop_token) {
+  const auto delete_database = [&]() -> Status {
     Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline});
     if (stored.HasError(ErrorCode::kNotFound)) return {};
     RETURN_IF_ERROR(stored);
     Manifest& manifest = stored->manifest;
     if (manifest.database_id != database_id) return {};
+    // After the read, so that the caller was still waiting while the manifest was current.
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     if (manifest.owner) {
       // A permanent deletion needs no log tail, so a database that cannot be recovered can go.
       const bool is_permanent = mode == DeletionMode::kPermanent;
@@ -70,7 +76,7 @@ Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database
         Status sent = SendToOwner(name, manifest,
                                   is_permanent ? ControlOperation::kDeletePermanently
                                                : ControlOperation::kDeleteRestorably,
-                                  deadline);
+                                  deadline, stop_token);
         if (sent.HasError(ErrorCode::kCorrupt))
           sent.error().message += " (a deletion with purge does not read the database)";
         // An earlier attempt can have deleted the database since the manifest was read.
@@ -80,11 +86,12 @@ Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database
                          name);
       }
     }
-    ConvertToTombstone(manifest, mode);
+    ConvertToTombstone(manifest, mode, node_.clock.GetCommitTime());
     RETURN_IF_ERROR(
         SwapManifest(node_.stores.GetStore(manifest.home_region), name, *stored, {deadline}));
     return {};
-  });
+  };
+  return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, delete_database, stop_token);
 }
 
 std::optional<OwnerStatus> OwnerControl::InspectOwner(const std::string& name,
@@ -112,20 +119,25 @@ Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
 }
 
 Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manifest,
-                                 ControlOperation operation, TimePoint deadline) {
+                                 ControlOperation operation, TimePoint deadline,
+                                 const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const NodeRef target, FindPrimaryNode(node_, name, manifest, deadline));
-  RETURN_IF_ERROR(SendRequest(*target, {operation, name, manifest.database_id}, deadline));
+  RETURN_IF_ERROR(SendRequest(*target, {operation, name, manifest.database_id, manifest.epoch},
+                              deadline, stop_token));
   return {};
 }
 
 Result<std::string> OwnerControl::SendRequest(const NodeInfo& target, const Request& request,
-                                              TimePoint deadline) {
-  const std::string message = SerializeValue(request);
-  if (target.id == node_.GetLocalNode().id) return HandlePeerRequest(message);
-  return node_.peers.CallPeer(target, PeerMethod::kControlDatabase, message, deadline, nullptr);
+                                              TimePoint deadline,
+                                              const std::stop_token& stop_token) {
+  const std::string message = SerializeValue(request, target.GetFormatLevel());
+  if (target.id == node_.GetLocalNode().id) return HandlePeerRequest(message, stop_token);
+  return node_.peers.CallPeer(target, PeerMethod::kControlDatabase, message, deadline, nullptr,
+                              {stop_token});
 }
 
-Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message) {
+Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
+                                                    const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const auto request, DeserializeValue<Request>(message, "control request"));
   const std::string& name = request.database_name;
   if (request.operation == ControlOperation::kInspect) {
@@ -146,12 +158,12 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message) {
     router_.InvalidateRoute(name);
     catalog_.InvalidateLocation(name);
   } else {
-    RETURN_IF_ERROR(ControlPrimary(request));
+    RETURN_IF_ERROR(ControlPrimary(request, stop_token));
   }
   return std::string();
 }
 
-Status OwnerControl::ControlPrimary(const Request& request) {
+Status OwnerControl::ControlPrimary(const Request& request, const std::stop_token& stop_token) {
   const TimePoint deadline = GetTime() + node_.options.request_timeout;
   ASSIGN_OR_RETURN(const PrimaryLocation location,
                    resolver_.ResolvePrimary(request.database_name,
@@ -162,6 +174,7 @@ Status OwnerControl::ControlPrimary(const Request& request) {
                      request.database_name);
   }
   if (request.operation == ControlOperation::kFlush) return primary->FlushTail();
+  RETURN_IF_ERROR(primary->CheckObservedEpoch(request.observed_epoch));
   Primary::ReleaseMode mode = Primary::ReleaseMode::kSleep;
   if (request.operation == ControlOperation::kDeleteRestorably) {
     // A tail that cannot be flushed fails the request, instead of leaving the release in a loop.
@@ -170,6 +183,7 @@ Status OwnerControl::ControlPrimary(const Request& request) {
   } else if (request.operation == ControlOperation::kDeletePermanently) {
     mode = Primary::ReleaseMode::kDeletePermanently;
   }
+  RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   primary->StartRelease(mode);
   RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, deadline));
   primary->WaitForWakePacks(deadline);

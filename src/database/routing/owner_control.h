@@ -47,8 +47,9 @@ class OwnerControl {
   // Ends the epoch of `manifest`, and returns a later manifest.
   Result<VersionedManifest> ReleaseDatabase(const std::string& name, const Manifest& manifest,
                                             TimePoint deadline);
+  // Starts no attempt once `stop_token` is stopped.
   Status DeleteDatabase(const std::string& name, DatabaseId database_id, DeletionMode mode,
-                        TimePoint deadline);
+                        TimePoint deadline, const std::stop_token& stop_token);
 
   // A wake answers reads before its claim is stored, so `manifest` can lack an owner although a
   // primary exists. Releases that primary if it is on the node that placement selects and answers.
@@ -60,16 +61,17 @@ class OwnerControl {
   // Drops the replicas and cached data of the database on every live node.
   Status DropCaches(const std::string& name, DatabaseId database_id, TimePoint deadline);
 
-  Result<std::string> HandlePeerRequest(std::string_view message);
+  Result<std::string> HandlePeerRequest(std::string_view message,
+                                        const std::stop_token& stop_token);
 
  private:
   struct Request;
 
   Result<std::string> SendRequest(const NodeInfo& target, const Request& request,
-                                  TimePoint deadline);
+                                  TimePoint deadline, const std::stop_token& stop_token = {});
   Status SendToOwner(const std::string& name, const Manifest& manifest, ControlOperation operation,
-                     TimePoint deadline);
-  Status ControlPrimary(const Request& request);
+                     TimePoint deadline, const std::stop_token& stop_token = {});
+  Status ControlPrimary(const Request& request, const std::stop_token& stop_token);
 
   const NodeContext& node_;
   Catalog& catalog_;
