@@ -1,5 +1,7 @@
 #include "database/database_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "database/balancing/load_balancer.h"
 #include "database/cluster_administration.h"
 #include "database/collection/collection_context.h"
@@ -11,6 +13,7 @@
 namespace wakedb {
 namespace {
 
+constexpr Duration kEvictionInterval = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr uint64_t kMaintenanceRoundsPerTrim = 8;
 
@@ -60,6 +63,7 @@ class NodeDatabaseService final : public DatabaseService {
         std::bind_front(&TakeoverCoordinator::PrefetchStream, &takeovers_),
         std::bind_front(&StreamManager::GetNextSlot, &streams_));
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
+    SpawnFiberOnAnyWorker([this] { RunEvictions(); });
     memory_controller_.StartFibers();
     StartGarbageCollection(node_, catalog_, control_, request_relocation);
     StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader());
@@ -91,6 +95,14 @@ class NodeDatabaseService final : public DatabaseService {
   }
 
  private:
+  // An evicted process does not exit: restarted by its supervisor, it would evict its successor.
+  void RunEvictions() {
+    for (; !node_.membership.IsEvicted(); SleepFor(kEvictionInterval))
+      takeovers_.FenceOutdatedNodes();
+    spdlog::error("node_evicted node={}", node_.GetLocalNode().id);
+    DrainDatabases(GetTime() + node_.options.request_timeout);
+  }
+
   void RunMaintenance() {
     for (uint64_t round = 1;; ++round) {
       SleepFor(kMaintenanceInterval);
