@@ -196,6 +196,7 @@ Result<std::vector<PublicKey>> ParsePublicKeys(std::string_view text) {
     raw_text.append(text.substr(0, begin)).append("\n");
     text.remove_prefix(begin + block.size());
   }
+  raw_text.append(text);
   // PEM permits explanatory text around its blocks. There, only a whole line is a key, so that a
   // comment cannot activate the key that it mentions.
   const bool allows_other_text = !keys.empty();

@@ -113,6 +113,7 @@ TEST_F(JwtTest, ReadsRawKeysBesidePemKeys) {
   const std::string raw = absl::WebSafeBase64Escape(public_keys[0].bytes);
   const std::string token = SignPayload("{}");
   EXPECT_OK(VerifyJwt(token, ParsePublicKeys(raw + pem).value()));
+  EXPECT_OK(VerifyJwt(token, ParsePublicKeys(pem + raw).value()));
   EXPECT_OK(VerifyJwt(token, ParsePublicKeys(pem + raw + "\r\n" + pem).value()));
   EXPECT_EQ(ParsePublicKeys("# retired: " + raw + "\n" + pem).value().size(), 1U);
 }
