@@ -14,3 +14,4 @@ The independent checks listed these from reading, without a script.
 | K31: a cached DNS answer survives NXDOMAIN | Real. That answer now removes it (`HostResolverTest.RemovedNameLosesItsCachedAnswer`). A name server that fails or is silent still leaves it in use, so that its outage is not the store's. |
 | MinIO ignores conditions without a read quorum | Open, and not reproduced. [Its report](https://github.com/minio/minio/issues/21603) was closed by a change of October 2025. A healthy store shows no sign of it, so no check at start can. |
 | K23: an eventually consistent store | Open. A probe that reads a current value proves nothing about later reads, and a node sees only its own region's replica. Consistency stays an assumption. |
+| One blocked worker of a peer silences the probes (stress-06) | Real. A probe now uses its own connection while that works, whatever other workers have seen. `RealPeerNetwork.FailureOfAnotherWorkersConnectionDoesNotSilenceProbes` shows it. |

@@ -183,8 +183,10 @@ class PeerClient::Link {
     reachability_->SetStatus({});  // No attempt of this link would correct it any more.
   }
 
-  Result<std::shared_ptr<OutboundCalls>> WaitForConnection(TimePoint deadline) {
+  Result<std::shared_ptr<OutboundCalls>> WaitForConnection(PeerMethod method, TimePoint deadline) {
     last_use_time_ = GetTime();
+    // One blocked worker of the peer must not silence the probes, or the peer would be fenced.
+    if (calls_ && method == PeerMethod::kMembership) return calls_;
     RETURN_IF_ERROR(reachability_->GetStatus());
     if (calls_) return calls_;
     const auto attempt = next_attempt_;
@@ -215,7 +217,7 @@ PeerClient::PeerClient(const NodeInfo& local_node, const PeerNetworkOptions& opt
 Result<std::string> PeerClient::CallPeer(const NodeInfo& node, PeerMethod method,
                                          std::string_view request, TimePoint deadline,
                                          const ByteSink* chunk_sink, const CallOptions& options) {
-  ASSIGN_OR_RETURN(const auto calls, GetLink(node)->WaitForConnection(deadline));
+  ASSIGN_OR_RETURN(const auto calls, GetLink(node)->WaitForConnection(method, deadline));
   return calls->CallPeer(method, request, deadline, chunk_sink, options);
 }
 

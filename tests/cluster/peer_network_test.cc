@@ -260,6 +260,26 @@ TEST_F(PeerNetworkTest, DrainLeavesNoUnknownOutcome) {
   EXPECT_GT(success_count, 0);
 }
 
+TEST(RealPeerNetwork, FailureOfAnotherWorkersConnectionDoesNotSilenceProbes) {
+  std::unique_ptr<PeerNetwork> network;
+  RunOnRealRuntime({.worker_count = 2}, [&] {
+    const Address address{"127.0.0.1", 0};
+    network = StartPeerNetwork({.id = "a", .peer_address = address}, {address, "secret"}).value();
+    network->SetCallHandler(PeerMethod::kMembership, [](auto, const auto&) { return ""; });
+    const auto call_from_worker = [&](size_t worker_index, PeerMethod method) {
+      return RunOnWorker(worker_index, {}, [&] {
+        return network->CallPeer(*network->GetLocalNode(), method, "", kNoDeadline, nullptr);
+      });
+    };
+    EXPECT_OK(call_from_worker(0, PeerMethod::kMembership));
+    network->SetPeerFilter(
+        {[](const NodeInfo&) -> Status { return MakeError(ErrorCode::kUnavailable, "injected"); },
+         [](const NodeInfo&, PeerMethod) { return Status(); }});
+    EXPECT_ERROR(call_from_worker(1, kMethod), ErrorCode::kUnavailable, "injected");
+    EXPECT_OK(call_from_worker(0, PeerMethod::kMembership));
+  });
+}
+
 TEST(RealPeerNetwork, ServesCallsAndChannelFromEveryWorker) {
   constexpr size_t kWorkerCount = 3;
   std::unique_ptr<PeerNetwork> network;
