@@ -51,7 +51,9 @@ class NodeImpl final : public Node {
     ASSIGN_OR_RETURN(membership_, JoinCluster(stores_, *peers_, options_.membership, deadline));
     ASSIGN_OR_RETURN(databases_, StartDatabaseService(stores_, *peers_, *membership_,
                                                       options_.database, deadline));
-    router_.emplace(*databases_, *peers_, *membership_, options_.hrana, options_.authentication,
+    HranaOptions hrana_options = options_.hrana;
+    hrana_options.idle_transaction_timeout = options_.database.idle_transaction_timeout;
+    router_.emplace(*databases_, *peers_, *membership_, hrana_options, options_.authentication,
                     options_.peers.cluster_secret);
     is_started_ = true;
     const NodeInfo& node = *peers_->GetLocalNode();

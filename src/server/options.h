@@ -11,6 +11,8 @@ struct HranaOptions {
 
   // An HTTP stream without requests for this long is closed.
   Duration stream_idle_timeout = 60s;
+  // The node copies it from DatabaseOptions.
+  Duration idle_transaction_timeout = 5s;
   // Limits on open HTTP streams.
   size_t max_streams = 100000;
   // Limit on the stored SQL of all streams and WebSocket connections together.

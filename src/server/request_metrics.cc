@@ -62,6 +62,8 @@ void RequestMetrics::RecordRequest(Endpoint endpoint, TimePoint start_time, cons
   latencies.total_seconds += seconds;
 }
 
+void RequestMetrics::RecordFailure(const Error& error) { RecordError(error); }
+
 void RequestMetrics::PublishCounts() {
   for (size_t index = 0; index < std::size(kEndpointNames); ++index) {
     prometheus::Histogram& histogram = GetLatencyHistogram(index);

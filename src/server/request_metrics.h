@@ -26,6 +26,8 @@ class RequestMetrics {
 
   // Also logs the errors on which an operator must act.
   void RecordRequest(Endpoint endpoint, TimePoint start_time, const Status& status);
+  // For an error that is sent with status 200.
+  static void RecordFailure(const Error& error);
 
   // Adds the workers' counts to the process's metrics. Call it before a scrape.
   void PublishCounts();

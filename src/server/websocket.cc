@@ -16,6 +16,7 @@ constexpr size_t kReadBufferSize = 16 * kKiB;
 constexpr size_t kMaxQueuedBytes = 1 * kMiB;
 constexpr size_t kMaxCopiedBytes = 64 * kKiB;
 constexpr Duration kWriteTimeout = 30s;
+constexpr size_t kBytesPerWriteTimeout = 256 * kKiB;
 constexpr Duration kPingInterval = 30s;
 constexpr Duration kSilenceTimeout = 120s;
 constexpr Duration kLingerTimeout = 1s;
@@ -233,9 +234,11 @@ void WebSocket::WriteFrames() {
     const std::vector<std::string> buffers = std::exchange(output_, {});
     output_bytes_ = 0;
     capacity_available_.NotifyAll();
-    const TimePoint deadline = GetTime() + kWriteTimeout;
-    for (const std::string& buffer : buffers) {
-      if (!socket_->WriteBytes(buffer, deadline)) return Disconnect();
+    for (const std::string_view buffer : buffers) {
+      for (size_t offset = 0; offset < buffer.size(); offset += kBytesPerWriteTimeout) {
+        const std::string_view part = buffer.substr(offset, kBytesPerWriteTimeout);
+        if (!socket_->WriteBytes(part, GetTime() + kWriteTimeout)) return Disconnect();
+      }
     }
   }
 }

@@ -54,6 +54,18 @@ bool HasOneStatement(const Step& step) {
   return ClassifyStatement(SkipStatement(step.sql)) == StatementKind::kEmpty;
 }
 
+bool HasRollbackText(const Step& step) {
+  return Tokenizer(step.sql).ReadFirstToken() == "ROLLBACK" &&
+         ClassifyStatement(step.sql) == StatementKind::kEndTransaction && !step.sql.contains('\0');
+}
+
+// `program` must have a step.
+bool HasOneStatement(const Program& program) {
+  return HasOneStatement(program.steps.front()) &&
+         std::all_of(program.steps.begin() + 1, program.steps.end(),
+                     [](const Step& step) { return step.kind == Step::Kind::kGetAutocommit; });
+}
+
 }  // namespace
 
 ProgramEffects AnalyzeEffects(const Program& program) {
@@ -77,25 +89,27 @@ void ResolveUnknownOutcome(const Program& program, Error& error) {
 bool StartsWithRollback(const Program& program) {
   if (program.steps.empty()) return false;
   const Step& step = program.steps.front();
-  if (!step.condition.empty() || Tokenizer(step.sql).ReadFirstToken() != "ROLLBACK" ||
-      ClassifyStatement(step.sql) != StatementKind::kEndTransaction || step.sql.contains('\0')) {
-    return false;
-  }
+  if (!step.condition.empty() || !HasRollbackText(step)) return false;
   return step.kind == Step::Kind::kSequence ||
          (step.kind == Step::Kind::kExecute && HasOneStatement(step));
 }
 
 bool IsRollbackOnly(const Program& program) {
-  return StartsWithRollback(program) && HasOneStatement(program.steps.front()) &&
-         std::all_of(program.steps.begin() + 1, program.steps.end(),
-                     [](const Step& step) { return step.kind == Step::Kind::kGetAutocommit; });
+  return StartsWithRollback(program) && HasOneStatement(program);
 }
 
-std::string EncodeEmptyResults(size_t step_count, bool is_autocommit) {
+bool DescribesRollbackOnly(const Program& program) {
+  return !program.steps.empty() && program.steps.front().kind == Step::Kind::kDescribe &&
+         HasRollbackText(program.steps.front()) && HasOneStatement(program);
+}
+
+std::string EncodeEmptyResults(const Program& program, bool is_autocommit) {
   std::string results;
   ResultWriter writer(results);
-  for (size_t index = 0; index < step_count; ++index) {
+  for (size_t index = 0; index < program.steps.size(); ++index) {
     writer.VisitStepBegin(index);
+    if (program.steps[index].kind == Step::Kind::kDescribe)
+      writer.VisitDescription({.is_read_only = true});
     writer.VisitStepEnd({.is_autocommit = is_autocommit});
   }
   return results;

@@ -29,7 +29,10 @@ bool StartsWithRollback(const Program& program);
 // Whether `program` is one such ROLLBACK, followed only by kGetAutocommit steps.
 bool IsRollbackOnly(const Program& program);
 
-// Returns the events (sql/results.h) of `step_count` steps that succeed without rows.
-std::string EncodeEmptyResults(size_t step_count, bool is_autocommit);
+// Like IsRollbackOnly(), for a first step of kind kDescribe.
+bool DescribesRollbackOnly(const Program& program);
+
+// Returns the events (sql/results.h) of `program` if each step succeeds without columns.
+std::string EncodeEmptyResults(const Program& program, bool is_autocommit);
 
 }  // namespace wakedb

@@ -26,6 +26,17 @@ Result<std::shared_ptr<void>> ChargeWaitingQuery(std::string_view database_name)
 // Starts the chunk that holds a result head; no event starts with it. A node of format level 1
 // sends that chunk only if the forwarded query ends with this marker.
 constexpr std::string_view kHeadMarker = "\xff";
+// From format level 3, a large chunk of events is sent in fragments. Each starts with the first
+// marker, except for the last.
+constexpr char kFragmentMarker = '\xfe';
+constexpr char kLastFragmentMarker = '\xfd';
+constexpr size_t kMaxFragmentBytes = 8 * kMiB;
+
+Status SendFragments(std::string_view events, const ByteSink& chunk_sink) {
+  for (; events.size() > kMaxFragmentBytes; events.remove_prefix(kMaxFragmentBytes))
+    RETURN_IF_ERROR(chunk_sink(kFragmentMarker + std::string(events.substr(0, kMaxFragmentBytes))));
+  return chunk_sink(kLastFragmentMarker + std::string(events));
+}
 
 // The sender's instance has references.
 template <typename Envelope = QueryEnvelope, typename Request = QueryRequest>
@@ -135,7 +146,16 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
                                                                 query.deadline - GetTime()},
       level);
   if (query.result_sink && level == FormatLevel::kV1) message += kHeadMarker;
-  const auto write_chunk = [&query](std::string_view chunk) -> Status {
+  std::string fragments;
+  MemoryReservation fragment_reservation;
+  const auto write_chunk = [&](std::string_view chunk) -> Status {
+    if (chunk.starts_with(kFragmentMarker) || chunk.starts_with(kLastFragmentMarker)) {
+      if (const size_t size = fragments.size() + chunk.size(); !fragment_reservation.GrowTo(size))
+        return MakeError(ErrorCode::kOverloaded, "no memory for a result row of {} bytes", size);
+      fragments += chunk.substr(1);
+      if (chunk.starts_with(kFragmentMarker)) return {};
+      return query.result_sink->write_events(std::exchange(fragments, {}));
+    }
     if (!chunk.starts_with(kHeadMarker)) return query.result_sink->write_events(chunk);
     chunk.remove_prefix(kHeadMarker.size());
     ASSIGN_OR_RETURN(auto head, DeserializeValue<QueryResponse>(chunk, "result head"));
@@ -179,7 +199,12 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   const WorkScope scope(ClassifyQuery(envelope));
   std::optional<ResultSink> sink;
   if (envelope.streams_results) {
-    sink = {chunk_sink, [&](QueryResponse head) -> Status {
+    const auto write_events = [&](std::string_view events) {
+      return events.size() > kMaxFragmentBytes && node_.GetFormatLevel() >= FormatLevel::kV3
+                 ? SendFragments(events, chunk_sink)
+                 : chunk_sink(events);
+    };
+    sink = {write_events, [&](QueryResponse head) -> Status {
               SetLocalOrigin(head);
               return chunk_sink(std::string(kHeadMarker) + SerializeValue(head));
             }};

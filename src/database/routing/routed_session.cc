@@ -5,10 +5,8 @@
 namespace wakedb {
 namespace {
 
-bool HasOnlySteps(const Program& program, std::initializer_list<Step::Kind> kinds) {
-  return std::ranges::all_of(program.steps, [&](const Step& step) {
-    return std::ranges::find(kinds, step.kind) != kinds.end();
-  });
+bool HasOnlySteps(const Program& program, Step::Kind kind) {
+  return std::ranges::all_of(program.steps, [&](const Step& step) { return step.kind == kind; });
 }
 
 // The authority on whether the client of a stream has a transaction, on every transport.
@@ -28,8 +26,10 @@ class RoutedSession final : public Session {
     // The error has rolled the transaction back. A sink's own kStreamExpired comes from a program
     // that has started.
     const bool is_unstarted = !has_streamed_ && response.HasError(ErrorCode::kStreamExpired);
-    if (is_unstarted ? StartsWithRollback(request.program) : IsRollbackOnly(request.program))
+    if (IsRollbackOnly(request.program) || DescribesRollbackOnly(request.program) ||
+        (is_unstarted && StartsWithRollback(request.program))) {
       return ExecuteAfterExpiry(request, result_sink);
+    }
     return response;
   }
 
@@ -70,14 +70,14 @@ class RoutedSession final : public Session {
       is_expired_ = false;
       return MakeLocalResponse(program);
     }
-    if (HasOnlySteps(program, {kGetAutocommit})) return MakeLocalResponse(program);
+    if (HasOnlySteps(program, kGetAutocommit) || DescribesRollbackOnly(program))
+      return MakeLocalResponse(program);
     if (StartsWithRollback(program)) {
       // SQLite refuses a ROLLBACK outside a transaction.
       program.steps.front().kind = kSequence;
       program.steps.front().sql.insert(0, "BEGIN;");
       is_expired_ = false;
-    } else if (!HasOnlySteps(program, {kDescribe, kGetAutocommit})) {
-      // kDescribe is allowed because a driver may describe its ROLLBACK before it executes it.
+    } else if (!HasOnlySteps(program, kDescribe)) {
       return MakeError(ErrorCode::kStreamExpired,
                        "an earlier request of this stream failed, or its transaction was rolled "
                        "back: send ROLLBACK or open a new stream");
@@ -86,7 +86,7 @@ class RoutedSession final : public Session {
   }
 
   QueryResponse MakeLocalResponse(const Program& program) const {
-    QueryResponse response{.results = EncodeEmptyResults(program.steps.size(), !is_expired_),
+    QueryResponse response{.results = EncodeEmptyResults(program, !is_expired_),
                            .token = token_.value_or(CommitToken())};
     router_.SetLocalOrigin(response);
     return response;

@@ -1,6 +1,7 @@
 #include "server/hrana/forwarding.h"
 
 #include "runtime/runtime.h"
+#include "server/json_writer.h"
 
 namespace wakedb {
 namespace {
@@ -150,6 +151,24 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
   ASSIGN_OR_RETURN(const ForwardedResponse response, decode_response(*reply));
   if (response.error) return Result<Status>(std::in_place, std::unexpected(*response.error));
   exchange.SendResponse(response.status, MakeHeaderViews(response.headers), response.body);
+  return Result<Status>(std::in_place);
+}
+
+Result<Status> CloseRemoteStream(PeerNetwork& peers, const NodeInfo& node,
+                                 std::string_view database_name, const HttpRequestHead& head,
+                                 std::string_view baton) {
+  ForwardedRequest request{std::string(database_name), "/v2/pipeline",
+                           HttpHeaders(head.headers.begin(), head.headers.end()), R"({"baton":)",
+                           /*accepts_error_field=*/true};
+  AppendJsonString(request.body, baton);
+  request.body += R"(,"requests":[{"type":"close"}]})";
+  ASSIGN_OR_RETURN(const std::string reply,
+                   peers.CallPeer(node, PeerMethod::kForwardHranaRequest,
+                                  SerializeValue(request, node.GetFormatLevel()),
+                                  GetTime() + kForwardTimeout, nullptr, {}));
+  ASSIGN_OR_RETURN(const auto response,
+                   DeserializeValue<ForwardedResponse>(reply, "forwarded response"));
+  if (response.error) return Result<Status>(std::in_place, std::unexpected(*response.error));
   return Result<Status>(std::in_place);
 }
 

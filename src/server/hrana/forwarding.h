@@ -16,6 +16,11 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
                                    std::string_view database_name, std::string_view body,
                                    bool is_idempotent, HttpExchange& exchange);
 
+// Closes the stream of `baton` on `node`, with the credentials in `head`. Returns like the above.
+Result<Status> CloseRemoteStream(PeerNetwork& peers, const NodeInfo& node,
+                                 std::string_view database_name, const HttpRequestHead& head,
+                                 std::string_view baton);
+
 // Tells `node` that the response to the request with `baton` has not reached the client.
 Status ReportLostResponse(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
                           std::string_view baton, TimePoint deadline);

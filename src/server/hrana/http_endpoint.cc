@@ -44,6 +44,23 @@ bool IsAccessError(const Error& error) {
   return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kPermissionDenied;
 }
 
+// The libsql driver appends get_autocommit and close to a statement if it assumes autocommit mode.
+// If that rolled back a transaction silently, the rest of the transaction would autocommit.
+Status CheckCloseKeepsTransaction(const Pipeline& pipeline, const Session& session) {
+  const std::vector<HranaRequest>& requests = pipeline.requests;
+  if (requests.size() != 3 || requests[0].type != RequestType::kBatch ||
+      requests[1].type != RequestType::kGetAutocommit || !pipeline.EndsWithClose()) {
+    return {};
+  }
+  const ProgramEffects effects = AnalyzeEffects(pipeline.program);
+  if (effects.may_end_transaction ||
+      (!session.IsInTransaction() && !effects.leaves_transaction_open))
+    return {};
+  return MakeError(ErrorCode::kStreamExpired,
+                   "the request closes its stream inside a transaction, which is rolled back: send "
+                   "ROLLBACK. With libsql, use exec(\"BEGIN\") and prepare statements after it");
+}
+
 // Gives `session` the state that its client assumes after a failed request.
 void RecoverSession(Session& session, bool was_in_transaction) {
   if (was_in_transaction) return session.AbortTransaction();
@@ -184,6 +201,8 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
   }
   if (!node) return DetachStream(request, node.error(), exchange);
   const bool is_idempotent = is_stateless && request.pipeline.IsKnownStatelessRead();
+  // A paused node could execute a forwarded write after the stream's later writes elsewhere.
+  if (is_stateless && !is_idempotent) return MoveStream(request, baton, *node, exchange);
   Result<Status> forwarded =
       ForwardHranaRequest(peers_, **node, request.database_name, body, is_idempotent, exchange);
   if (forwarded) return *forwarded;
@@ -196,6 +215,16 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
     if (is_idempotent) code = ErrorCode::kUnavailable;
   }
   return DetachStream(request, std::move(forwarded).error(), exchange);
+}
+
+Status HranaHttpEndpoint::MoveStream(Request& request, const Baton& baton, const NodeRef& node,
+                                     HttpExchange& exchange) {
+  const Result<Status> closed = CloseRemoteStream(peers_, *node, request.database_name,
+                                                  exchange.GetRequest(), *request.pipeline.baton);
+  if (closed) RETURN_IF_ERROR(*closed);
+  Status status = ResumeStream(request, baton, exchange);
+  if (!status) ReinstateBaton(request, node);
+  return status;
 }
 
 void HranaHttpEndpoint::ReinstateBaton(const Request& request, const NodeRef& node) {
@@ -237,9 +266,10 @@ Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchan
   HttpStream stream{.last_response = response};
   HttpResponder responder(exchange, stream);
   if (is_rollback) {
-    response.results = EncodeEmptyResults(pipeline.program.steps.size(), /*is_autocommit=*/true);
+    response.results = EncodeEmptyResults(pipeline.program, /*is_autocommit=*/true);
     RETURN_IF_ERROR(responder.SetResults(std::move(response), request.is_cursor, pipeline, baton));
   } else {
+    RequestMetrics::RecordFailure(resolved_error);
     responder.SetErrorResults(resolved_error, request.is_cursor, pipeline.requests.size(), baton);
   }
   return responder.FinishResponse({});
@@ -278,6 +308,7 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
   } else if (!status && request.pipeline.baton && request.ReportsInResults(status.error())) {
     stream.sql_store = std::move(previous_sql_store);
+    RequestMetrics::RecordFailure(status.error());
     responder.SetErrorResults(status.error(), request.is_cursor, request.pipeline.requests.size(),
                               CreateBaton(request, stream, /*has_checkpoint=*/true));
     status = {};
@@ -301,6 +332,7 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   QueryRequest query{.closes_session = pipeline.EndsWithClose()};
   RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
       pipeline, query.closes_session ? std::string_view() : request.database_name));
+  RETURN_IF_ERROR(CheckCloseKeepsTransaction(pipeline, *stream.session));
   query.program = std::move(pipeline.program);
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
   request.access.RestrictQuery(query);

@@ -47,11 +47,15 @@ class HranaHttpEndpoint {
   // For a request that has not reached its stream, or whose response was lost. If the client can be
   // given a new baton, it is one that no longer names that stream. Otherwise returns `error`.
   Status DetachStream(Request& request, Error error, HttpExchange& exchange);
-  // Makes the baton of a request valid again whose response from `node` was lost.
+  // Makes the baton of a request valid again that `node` may have consumed without a response for
+  // the client.
   void ReinstateBaton(const Request& request, const NodeRef& node);
   // Passes the request to the baton's node, or resumes its stream here if that node is unreachable.
   Status ForwardRequest(Request& request, const Baton& baton, std::string_view body,
                         HttpExchange& exchange);
+  // Closes a stream without a transaction on `node`, and resumes it here.
+  Status MoveStream(Request& request, const Baton& baton, const NodeRef& node,
+                    HttpExchange& exchange);
   Status ResumeStream(Request& request, const Baton& baton, HttpExchange& exchange);
   Result<NodeRef> FindStreamNode(const Baton& baton);
   // Serves the request on an acquired stream of `streams_`, and releases or closes it.

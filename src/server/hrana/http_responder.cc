@@ -107,6 +107,8 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   };
   const std::stop_callback on_disconnect(exchange_.GetStopToken(), handle_disconnect);
   CursorEncoder encoder(body_);
+  // A driver that reads only the first row would take the write for a success.
+  encoder.DiscardFailedWrites(&query.program);
   const auto write_events = [&](std::string_view events) -> Status {
     if (is_disconnected) return CheckNotCancelled(query.stop_token);
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
@@ -115,6 +117,7 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
       is_withheld = !has_one_snapshot && MayAdvanceToken(query.program, step_index);
     }
     if (*is_withheld) return ReserveWithheldBody();
+    encoder.DiscardFailedWrites(nullptr);
     const Status sent =
         is_streaming_ ? SendCursorEntries() : BeginCursorResponse(create_baton(keeps_checkpoint));
     if (!sent) handle_disconnect();

@@ -6,6 +6,7 @@
 #include "runtime/runtime.h"
 #include "server/json_writer.h"
 #include "server/text.h"
+#include "sql/statement_kind.h"
 
 namespace wakedb {
 namespace {
@@ -257,6 +258,7 @@ void CursorEncoder::EncodeError(const Error& error) {
 void CursorEncoder::VisitStepBegin(uint32_t step_index) {
   step_index_ = step_index;
   has_columns_ = false;
+  step_offset_ = output_.size();
 }
 
 void CursorEncoder::VisitColumns(std::span<const ColumnView> columns) {
@@ -282,6 +284,10 @@ void CursorEncoder::VisitStepEnd(const StepSummary& summary) {
 }
 
 void CursorEncoder::VisitStepError(std::string_view code, std::string_view message) {
+  if (program_ != nullptr && step_index_ < program_->steps.size() &&
+      IsWrite(ClassifyStatement(program_->steps[step_index_].sql))) {
+    output_.resize(step_offset_);
+  }
   output_ += R"({"type":"step_error","step":)";
   AppendJsonInteger(output_, step_index_);
   output_ += R"(,"error":)";

@@ -72,6 +72,10 @@ class CursorEncoder final : private ResultVisitor {
   // Call it for each chunk of events, in order.
   Status EncodeEvents(std::string_view events) { return DecodeResults(events, *this); }
 
+  // While `program` is not null, the output must only grow, and the entries of a write step that
+  // fails are removed from it.
+  void DiscardFailedWrites(const Program* program) { program_ = program; }
+
   // The step of the latest event.
   size_t GetStepIndex() const { return step_index_; }
 
@@ -89,6 +93,8 @@ class CursorEncoder final : private ResultVisitor {
   std::string& output_;
   uint32_t step_index_ = 0;
   bool has_columns_ = false;
+  const Program* program_ = nullptr;
+  size_t step_offset_ = 0;
 };
 
 // Appends the "baton" and "base_url" fields of an HTTP response.

@@ -81,7 +81,10 @@ Status StreamTable::ReinstateBaton(const Baton& baton) {
   EntryList removed;
   const std::lock_guard lock(mutex_);
   const auto found = entries_by_number_.find(baton.stream_number);
-  if (found == entries_by_number_.end()) return {};
+  if (found == entries_by_number_.end()) {
+    closed_stream_numbers_.erase(baton.stream_number);
+    return {};
+  }
   const EntryList::iterator entry = found->second;
   if (entry->is_acquired && entry->stream.sequence_number == baton.sequence_number)
     return MakeError(ErrorCode::kUnavailable, "the baton's request is still running");

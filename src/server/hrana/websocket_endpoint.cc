@@ -21,6 +21,7 @@ constexpr Duration kHelloTimeout = 10s;
 constexpr Duration kExistenceCheckTimeout = 2s;
 // How often an idle connection checks for a drain and for the expiry of its token.
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kBackpressureTimeout = 1s;
 
 static_assert(WebSocket::kMessagePadding >= kJsonPadding);
 
@@ -67,14 +68,15 @@ struct Stream {
   std::deque<std::pair<PendingRequest, std::shared_ptr<Cursor>>> queue;
   std::shared_ptr<Cursor> last_cursor;
   bool is_running = false;
-  bool is_in_transaction = false;
+  // When the primary rolls back the open transaction, if there is one.
+  TimePoint transaction_expiry_time = TimePoint::min();
 };
 
 void ApplyRefusal(Stream& stream, RefusalEffect effect) {
   if (effect == RefusalEffect::kNone) return;
   if (effect == RefusalEffect::kAbort || stream.session->IsInTransaction())
     stream.session->AbortTransaction();
-  stream.is_in_transaction = false;
+  stream.transaction_expiry_time = TimePoint::min();
 }
 
 // One fiber receives messages, and each stream with queued requests has a fiber that executes them.
@@ -104,11 +106,7 @@ class HranaConnection {
         return Close(CloseCode::kGoingAway, "the node is shutting down");
       if (!token_ && GetTime() >= hello_deadline)
         return Close(CloseCode::kPolicyViolation, "timeout before hello");
-      const auto has_capacity = [&] {
-        return pending_count_ < context_.options.max_websocket_requests &&
-               pending_bytes_ < context_.options.max_request_bytes;
-      };
-      if (!state_changed_.WaitUntil(has_capacity, kNoDeadline, disconnect_token_)) return;
+      if (!WaitForReceiveCapacity()) return;
       websocket_.WaitForSendCapacity();
       const Result<std::string> text = websocket_.ReceiveMessage(GetTime() + kPollInterval);
       if (text) {
@@ -128,16 +126,39 @@ class HranaConnection {
     websocket_.Close(code, reason);
   }
 
+  bool HasCapacity(size_t limit_factor = 1) const {
+    return pending_count_ < limit_factor * context_.options.max_websocket_requests &&
+           pending_bytes_ < limit_factor * context_.options.max_request_bytes;
+  }
+
+  // The pending requests may wait for a transaction or cursor whose next message is still unread.
+  // After kBackpressureTimeout, messages are therefore read up to twice the limits, and those of
+  // other streams are refused. Returns false if the client has disconnected.
+  bool WaitForReceiveCapacity() {
+    TimePoint deadline = last_capacity_time_ + kBackpressureTimeout;
+    while (!state_changed_.WaitUntil([&] { return HasCapacity(); }, deadline, disconnect_token_)) {
+      if (disconnect_token_.stop_requested()) return false;
+      if (HasCapacity(/*limit_factor=*/2) && NeedsMoreMessages()) return true;
+      deadline = GetTime() + kPollInterval;
+    }
+    return true;
+  }
+
+  bool NeedsMoreMessages() const {
+    return std::ranges::any_of(streams_, [now = GetTime()](const auto& entry) {
+      const Stream& stream = *entry.second;
+      return now < stream.transaction_expiry_time ||
+             (HasOpenCursor(stream) &&
+              (!stream.last_cursor->is_finished ||
+               (stream.last_cursor->response && !stream.last_cursor->entries.empty())));
+    });
+  }
+
   // Returns whether closing now would interrupt nothing.
   bool WaitUntilIdle() {
-    const auto needs_more_messages = [&] {
-      return std::ranges::any_of(streams_, [](const auto& entry) {
-        return entry.second->is_in_transaction || HasOpenCursor(*entry.second);
-      });
-    };
-    state_changed_.WaitUntil([&] { return pending_count_ == 0 || needs_more_messages(); },
+    state_changed_.WaitUntil([&] { return pending_count_ == 0 || NeedsMoreMessages(); },
                              kNoDeadline, disconnect_token_);
-    return !needs_more_messages();
+    return disconnect_token_.stop_requested() || (pending_count_ == 0 && !NeedsMoreMessages());
   }
 
   static bool HasOpenCursor(const Stream& stream) {
@@ -200,6 +221,16 @@ class HranaConnection {
                      sql_store_.ResolveSqlTexts(pending.pipeline, database_name_));
     pending.size_bytes += sql_bytes;
     ASSIGN_OR_RETURN(pending.freshness, ComputeFreshness(pending.pipeline.program, default_hints_));
+    if (HasCapacity()) {
+      last_capacity_time_ = pending.start_time;
+    } else if (pending.GetRequest().step_count > 0) {
+      const auto entry = streams_.find(*pending.GetRequest().stream_id);
+      if (entry != streams_.end() && GetTime() >= entry->second->transaction_expiry_time) {
+        return MakeError(ErrorCode::kOverloaded,
+                         "the connection has {} unanswered requests of {} bytes", pending_count_,
+                         pending_bytes_);
+      }
+    }
     return {};
   }
 
@@ -326,7 +357,9 @@ class HranaConnection {
     // No later request of this session can succeed, and a driver reconnects only after a close.
     if (!response && watermark_.IsDatabaseReplaced(response.error(), database_name_))
       Close(CloseCode::kGoingAway, "the database was deleted and its name was reused");
-    stream.is_in_transaction = response && response->is_in_transaction;
+    stream.transaction_expiry_time = response && response->is_in_transaction
+                                         ? GetTime() + context_.options.idle_transaction_timeout
+                                         : TimePoint::min();
     if (!response) return response;
     if (response->HasToken()) watermark_.RecordResponse(response->token, covered_chunk_count);
     // A BEGIN can also fail with an SQL error.
@@ -338,6 +371,11 @@ class HranaConnection {
   void ExecuteCursor(Stream& stream, PendingRequest& pending, Cursor& cursor) {
     // Stopping any other program would leave a batch half executed or lose the session's state.
     const bool is_cancellable = stream.session->RunsAsStatelessRead(pending.pipeline.program);
+    const bool may_hold_lock =
+        stream.session->IsInTransaction() || !IsStatelessRead(pending.pipeline.program);
+    const Duration fetch_timeout =
+        std::min(context_.options.stream_idle_timeout,
+                 may_hold_lock ? context_.options.idle_transaction_timeout : Duration::max());
     CursorEncoder encoder(cursor.entries);
     const auto write_events = [&](std::string_view events) -> Status {
       if (is_closed_ || (cursor.is_closed && is_cancellable)) {
@@ -348,11 +386,15 @@ class HranaConnection {
       RETURN_IF_ERROR(encoder.EncodeEvents(events));
       AnswerFetches(cursor);
       websocket_.WaitForSendCapacity();
-      const Duration timeout = context_.options.stream_idle_timeout;
-      const auto is_consumed = [&] { return cursor.entries.empty() || is_closed_; };
-      if (state_changed_.WaitUntil(is_consumed, GetTime() + timeout)) return {};
-      return MakeError(ErrorCode::kStreamExpired, "the cursor was not fetched for {} s",
-                       ToSeconds(timeout));
+      while (!cursor.entries.empty() && !is_closed_) {
+        const auto is_fetched = [&, size = cursor.entries.size()] {
+          return cursor.entries.size() < size || is_closed_;
+        };
+        if (state_changed_.WaitUntil(is_fetched, GetTime() + fetch_timeout)) continue;
+        return MakeError(ErrorCode::kStreamExpired, "the cursor was not fetched for {} s",
+                         ToSeconds(fetch_timeout));
+      }
+      return {};
     };
     const ResultSink sink{write_events, [&](const QueryResponse& head) {
                             watermark_.RecordToken(head.token);
@@ -461,6 +503,8 @@ class HranaConnection {
   SessionWatermark watermark_;
   std::map<int32_t, std::shared_ptr<Stream>> streams_;
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
+  // The arrival of the latest request within the limits on pending requests.
+  TimePoint last_capacity_time_ = GetTime();
   size_t pending_count_ = 0;
   size_t pending_bytes_ = 0;
   bool is_closed_ = false;
