@@ -1,0 +1,14 @@
+# Leads about streams
+
+| Lead | Outcome |
+|---|---|
+| A `BEGIN` that fails with `SQLITE_NOMEM` | Fixed for any error of `BEGIN`. `StatementsBehindAFailedBeginDoNotAutocommit` uses a syntax error. |
+| An `execute` of `ROLLBACK; X` clears the expired state | Fixed: it is not a `ROLLBACK` (`RefusedStatementLosesItsTransaction`). |
+| A stream resumes elsewhere after its name was reused | From reading: its checkpoint keeps the old token, so each statement gets `STREAM_EXPIRED` until the client opens a new stream. Nothing runs on the new database. |
+| 732 anomalies of `libsql` in one history | Not traced, and the history was not repeated. client-16 and client-17 are possible causes. |
+
+## What no server can fix
+
+- `libsql` keeps its baton after an error, and sends one `ROLLBACK`. If no node receives it, the cluster sees `BEGIN`, `INSERT`, `INSERT`
+  with valid batons. Those are the requests of a transaction that continues, so it must acknowledge the second `INSERT` without a commit.
+- `@tursodatabase/serverless` drops its baton after a broken connection. Its next statement is identical to a new client's autocommit write.
