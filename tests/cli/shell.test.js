@@ -153,3 +153,15 @@ test("a refused script exits with 75 only if it has committed nothing", async (c
     assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), expectedRows);
   }
 });
+
+test("the prompt keeps pasted tabs, and refuses input that is not UTF-8", async (context) => {
+  const cli = await startWithTable(context);
+  const { exchangeText } = cli.startOnTerminal("shell shop");
+  await exchangeText("", /shop> $/);
+  await exchangeText(
+    Buffer.from("INSERT INTO t VALUES ('café');\n", "latin1"),
+    /not UTF-8[^]*shop> $/,
+  );
+  await exchangeText("INSERT\tINTO t VALUES ('a\tb');\n", /\nshop> $/);
+  assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), [{ x: "a\tb" }]);
+});

@@ -1,5 +1,6 @@
 #include "cli/client/line_editor.h"
 
+#include <absl/strings/str_replace.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 #include <clocale>
 #include <csignal>
 #include <cwchar>
+#include <utility>
 
 namespace wakedb {
 namespace {
@@ -35,6 +37,7 @@ LineEditor::LineEditor(std::function<void(Duration)> on_tick)
   el_set(editor_, EL_HIST, history, history_);
   el_set(editor_, EL_PROMPT, GetPrompt);
   el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
+  el_set(editor_, EL_BIND, "^I", "ed-insert", nullptr);
   el_wset(editor_, EL_GETCFN, ReadCharacter);
 }
 
@@ -46,6 +49,7 @@ LineEditor::~LineEditor() {
 LineEditor::Outcome LineEditor::ReadLine(std::string prompt, std::string& line) {
   prompt_ = std::move(prompt);
   is_interrupted = false;
+  has_invalid_utf8_ = false;
   const auto previous_handler = signal(SIGINT, [](int) { is_interrupted = true; });
   int length = 0;
   const char* const text = el_gets(editor_, &length);
@@ -53,6 +57,10 @@ LineEditor::Outcome LineEditor::ReadLine(std::string prompt, std::string& line) 
   if (is_interrupted) return Outcome::kInterrupted;
   if (text == nullptr) return Outcome::kEndOfInput;
   line = text;
+  if (has_invalid_utf8_) {
+    absl::StrReplaceAll({{"\ufffd", "\xff"}}, &line);
+    return Outcome::kLine;
+  }
   HistEvent event;
   if (line != "\n") history(history_, &event, H_ENTER, text);
   return Outcome::kLine;
@@ -68,12 +76,19 @@ char* LineEditor::GetPrompt(EditLine* editor) { return GetInstance(editor).promp
 
 int LineEditor::ReadCharacter(EditLine* editor, wchar_t* character) {
   std::mbstate_t state{};
-  while (GetInstance(editor).WaitForInput()) {
-    char byte = 0;
-    if (read(STDIN_FILENO, &byte, 1) != 1) return 0;
+  LineEditor& instance = GetInstance(editor);
+  for (bool is_first_byte = true; instance.pending_byte_ != 0 || instance.WaitForInput();
+       is_first_byte = false) {
+    char byte = std::exchange(instance.pending_byte_, 0);
+    if (byte == 0 && read(STDIN_FILENO, &byte, 1) != 1) return 0;
     const size_t length = std::mbrtowc(character, &byte, 1, &state);
     if (length <= 1) return 1;
-    if (length == static_cast<size_t>(-1)) state = {};  // Invalid UTF-8.
+    if (length == static_cast<size_t>(-1)) {
+      instance.has_invalid_utf8_ = true;
+      if (!is_first_byte) instance.pending_byte_ = byte;
+      *character = L'\ufffd';
+      return 1;
+    }
   }
   return -1;
 }

@@ -21,7 +21,7 @@ class LineEditor {
   LineEditor& operator=(const LineEditor&) = delete;
   ~LineEditor();
 
-  // `line` includes its newline.
+  // `line` includes its newline. Input that is not UTF-8 stays invalid in it.
   Outcome ReadLine(std::string prompt, std::string& line);
 
  private:
@@ -35,6 +35,9 @@ class LineEditor {
   std::function<void(Duration)> on_tick_;
   std::chrono::steady_clock::time_point next_tick_time_;
   std::string prompt_;
+  bool has_invalid_utf8_ = false;
+  // The byte after an incomplete UTF-8 sequence, or 0.
+  char pending_byte_ = 0;
   History* history_;
   EditLine* editor_;
 };
