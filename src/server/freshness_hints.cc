@@ -72,7 +72,14 @@ Result<Token> ReadLeadingHints(std::string_view sql, FreshnessHints& hints) {
     } else if (IsHintComment(comment)) {
       if (!comment.ends_with("*/"))
         return MakeError(ErrorCode::kInvalidArgument, "hint comment lacks */");
-      RETURN_IF_ERROR(ParseHintComment(comment.substr(3, comment.size() - 5), hints));
+      // A client library can prepend its own comment. The stricter requirement applies.
+      FreshnessHints added;
+      RETURN_IF_ERROR(ParseHintComment(comment.substr(3, comment.size() - 5), added));
+      RETURN_IF_ERROR(MergeToken(hints.min_token, added.min_token));
+      if (added.max_staleness) {
+        hints.max_staleness =
+            std::min(*added.max_staleness, hints.max_staleness.value_or(Duration::max()));
+      }
     }
   }
 }

@@ -118,5 +118,12 @@ TEST(SessionWatermarkTest, CursorRowsForceLinearizableReadsUntilOneCoversThem) {
   EXPECT_EQ(freshness.min_token, MakeToken(8));
 }
 
+TEST(FreshnessHintsTest, UsesTheStricterBoundOfTwoComments) {
+  for (const char* sql : {"/*+ max_staleness_ms=5 */ /*+ max_staleness_ms=9 */ SELECT 1",
+                          "/*+ max_staleness_ms=9 */ /*+ max_staleness_ms=5 */ SELECT 1"}) {
+    EXPECT_EQ(ComputeForStatements({sql}, {}).value().max_staleness, 5ms);
+  }
+}
+
 }  // namespace
 }  // namespace wakedb
