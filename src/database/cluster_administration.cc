@@ -118,14 +118,16 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
     const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
-    auto snapshot = ImportDatabaseFile(node_.stores.GetStore(manifest.home_region),
-                                       manifest.database_id, file, manifest.max_size_bytes,
-                                       node_.options.storage, &node_.storage.GetTransferLimits());
+    bool is_export = false;
+    auto snapshot =
+        ImportDatabaseFile(node_.stores.GetStore(manifest.home_region), manifest.database_id,
+                           PrepareImportSource(file, is_export), manifest.max_size_bytes,
+                           node_.options.storage, &node_.storage.GetTransferLimits());
     // An unconfirmed layer upload creates no database.
     if (snapshot.HasError(ErrorCode::kOutcomeUnknown))
       snapshot.error().code = ErrorCode::kUnavailable;
     ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
-    RETURN_IF_ERROR(CheckImportedSchema(node_, manifest));
+    RETURN_IF_ERROR(CheckImportedSchema(node_, manifest, is_export));
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
     // After a failure, the first sleep builds the pack.
     ReadContext context{MakeDeadline(), StorePriority::kBackground};
@@ -145,8 +147,9 @@ class ClusterAdministration final : public Administration {
         RETURN_IF_ERROR(on_start(snapshot.page_size, token));
         return sink(MakeEmptyDatabaseFile(snapshot.page_size));
       }
+      ASSIGN_OR_RETURN(const ByteSink file_sink, PrepareExportSink(node_, manifest, sink));
       RETURN_IF_ERROR(on_start(snapshot.GetSizeBytes(), token));
-      return ExportDatabaseFile(store, snapshot, sink, &node_.storage.GetTransferLimits());
+      return ExportDatabaseFile(store, snapshot, file_sink, &node_.storage.GetTransferLimits());
     });
   }
 

@@ -1,6 +1,7 @@
 #include "database/stored_schema.h"
 
 #include "database/common/database_copy.h"
+#include "sandbox/guest/abi.h"
 #include "sql/schema_check.h"
 #include "storage/layer_key.h"
 
@@ -36,12 +37,14 @@ class SnapshotHost final : public TransactionHost {
   const TimePoint start_time_ = GetTime();
 };
 
-Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaCheckScope scope) {
+Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaCheckScope scope,
+                   bool checks_indexes) {
   const std::shared_ptr<PageStore> pages = OpenManifestPages(node, manifest, nullptr);
   SnapshotHost host(pages->GetVisibleSnapshot(), node.options.sql.write_statement_timeout);
-  ASSIGN_OR_RETURN(
-      const auto connection,
-      OpenConnection(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql));
+  SqlOptions options = node.options.sql;
+  options.read_statement_timeout = options.write_statement_timeout;
+  ASSIGN_OR_RETURN(const auto connection,
+                   OpenConnection(manifest.snapshot.page_size, manifest.max_size_bytes, options));
   PortableState state;
   const auto execute = [&](const Program& program) -> Result<std::string> {
     YieldFiber();
@@ -53,14 +56,52 @@ Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaChec
     return results;
   };
   Status status = CheckSchemaIsSupported(execute, scope);
+  if (status && checks_indexes) status = CheckComputedIndexes(execute);
   if (status.HasError(ErrorCode::kTimeout)) status.error().code = ErrorCode::kUnavailable;
   return status;
 }
 
+// Returns the index of the function revision among `size` bytes at `offset` of a file.
+std::optional<size_t> FindFunctionRevision(uint64_t offset, size_t size) {
+  if (offset > kFunctionRevisionOffset || offset + size <= kFunctionRevisionOffset)
+    return std::nullopt;
+  return kFunctionRevisionOffset - offset;
+}
+
 }  // namespace
 
-Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest) {
-  Status status = CheckSchema(node, manifest, SchemaCheckScope::kAllObjects);
+ByteSource PrepareImportSource(const ByteSource& file, bool& is_export) {
+  return
+      [&file, &is_export, offset = uint64_t{0}](std::span<char> buffer) mutable -> Result<size_t> {
+        ASSIGN_OR_RETURN(const size_t size, file(buffer));
+        if (const auto index = FindFunctionRevision(offset, size))
+          is_export = std::exchange(buffer[*index], char{kFunctionRevision}) != 0;
+        offset += size;
+        return size;
+      };
+}
+
+Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& manifest,
+                                   const ByteSink& sink) {
+  const Status status =
+      CheckSchema(node, manifest, SchemaCheckScope::kAllObjects, /*checks_indexes=*/false);
+  // The export itself reports damage, and must not depend on a schema that SQLite can load.
+  if (!status && IsRetryable(status.error().code)) return std::unexpected(status.error());
+  const char marker = status.HasError(ErrorCode::kInvalidArgument) ? char{kFunctionRevision} : '\0';
+  return [&sink, marker, offset = uint64_t{0}](std::string_view bytes) mutable {
+    const auto index = FindFunctionRevision(offset, bytes.size());
+    offset += bytes.size();
+    if (!index) return sink(bytes);
+    std::string copy(bytes);
+    copy[*index] = marker;
+    return sink(copy);
+  };
+}
+
+Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest, bool is_export) {
+  Status status = CheckSchema(
+      node, manifest, is_export ? SchemaCheckScope::kStoredData : SchemaCheckScope::kAllObjects,
+      /*checks_indexes=*/true);
   if (status) return {};
   node.storage.DropCachedData(manifest.database_id);
   const std::vector<LayerInfo>& layers = manifest.snapshot.layers;
@@ -74,7 +115,8 @@ Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest) {
 }
 
 Status VerifyStoredSchema(const NodeContext& node, const Manifest& manifest) {
-  Status status = CheckSchema(node, manifest, SchemaCheckScope::kStoredData);
+  Status status =
+      CheckSchema(node, manifest, SchemaCheckScope::kStoredData, /*checks_indexes=*/true);
   if (status.HasError(ErrorCode::kInvalidArgument)) status.error().code = ErrorCode::kCorrupt;
   return status;
 }

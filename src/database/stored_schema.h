@@ -5,11 +5,22 @@
 
 namespace wakedb {
 
-// Checks the schema of an uploaded file that is not registered yet. One that this node cannot use
-// is kInvalidArgument. After any failure, the layers of `manifest` are deleted.
-Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest);
+// Returns `file` with kFunctionRevision in its header, which CheckImportedSchema() then justifies.
+// Reading the header sets `is_export` if PrepareExportSink() has marked the file.
+ByteSource PrepareImportSource(const ByteSource& file, bool& is_export);
 
-// Fails with kCorrupt if this node cannot read a table or an index of the stored snapshot.
+// Checks the schema and the computed indexes of an uploaded file that is not registered yet. One
+// that this node cannot use is kInvalidArgument. With `is_export`, only its tables and indexes must
+// be usable. After any failure, the layers of `manifest` are deleted.
+Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest, bool is_export);
+
+// Returns a sink that passes the file of `manifest` to `sink` without kFunctionRevision. If an
+// import would refuse its schema, that byte marks the file instead, so that it can be restored.
+Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& manifest,
+                                   const ByteSink& sink);
+
+// Fails with kCorrupt if this node cannot read a table or an index of the stored snapshot, or
+// computes other entries for an index.
 Status VerifyStoredSchema(const NodeContext& node, const Manifest& manifest);
 
 }  // namespace wakedb

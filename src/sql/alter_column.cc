@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "sql/savepoint.h"
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -293,24 +294,8 @@ class ColumnAlteration {
 }  // namespace
 
 SqlStatus AlterColumn(SqlConnectionState& connection, const AlterColumnStatement& statement) {
-  Instance& instance = connection.host.GetInstance();
-  const bool was_in_transaction = connection.IsInTransaction();
-  RETURN_IF_ERROR(QueryText(instance, "SAVEPOINT wakedb_alter_column"));
-  SqlStatus status = [&]() -> SqlStatus {
-    RETURN_IF_ERROR(ColumnAlteration(connection, statement).ApplyChanges());
-    RETURN_IF_ERROR(QueryText(instance, "RELEASE wakedb_alter_column"));
-    return {};
-  }();
-  if (status || !connection.IsInTransaction()) return status;
-  const auto rolled_back = QueryText(
-      instance, was_in_transaction ? "ROLLBACK TO wakedb_alter_column; RELEASE wakedb_alter_column"
-                                   : "ROLLBACK");
-  if (!rolled_back) {
-    connection.governor.RecordFatalError(
-        {ErrorCode::kInternal,
-         "cannot roll back a failed ALTER COLUMN: " + rolled_back.error().message});
-  }
-  return status;
+  return RunInSavepoint(connection,
+                        [&] { return ColumnAlteration(connection, statement).ApplyChanges(); });
 }
 
 }  // namespace wakedb

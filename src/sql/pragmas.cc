@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "sql/tokenizer.h"
-
 namespace wakedb {
 namespace {
 
@@ -79,11 +77,6 @@ constexpr PragmaRule kRules[] = {
     {"writable_schema", kProtected},
 };
 
-bool IsEnablingValue(std::string_view value) {
-  const Token token{value};
-  return token == "1" || token == "ON" || token == "TRUE" || token == "YES";
-}
-
 }  // namespace
 
 const PragmaRule* FindPragmaRule(std::string_view name) {
@@ -103,9 +96,10 @@ SqlStatus AssignPragma(Instance& instance, const PragmaRule& rule, std::string_v
   return {};
 }
 
-bool SessionPragmas::UsesDefaultForeignKeys() const {
-  return std::ranges::none_of(values_,
-                              [](const auto& entry) { return entry.first == kForeignKeys; });
+bool SessionPragmas::EnforcesForeignKeys() const {
+  return std::ranges::none_of(values_, [](const auto& entry) {
+    return entry.first == kForeignKeys && entry.second == "0";
+  });
 }
 
 SqlStatus SessionPragmas::AssignValue(Instance& instance, const PragmaRule& rule,
@@ -119,11 +113,6 @@ SqlStatus SessionPragmas::AssignValue(Instance& instance, const PragmaRule& rule
     instance.CallGuest(kGuestDiscardSchema);
   }
   RETURN_IF_ERROR(AssignPragma(instance, rule, value));
-  if (rule.name == kForeignKeys && instance.GetSharedState().is_in_transaction != 0) {
-    // SQLite ignores it in a transaction, but an attempt to turn it off withdraws an earlier ON.
-    if (!IsEnablingValue(value)) std::erase(values_, Values::value_type(kForeignKeys, "1"));
-    return {};
-  }
   return RecordValue(instance, rule, value);
 }
 
@@ -151,7 +140,7 @@ SqlStatus SessionPragmas::ReplaceValues(Instance& instance, const Values& values
 
 SqlStatus SessionPragmas::RefreshValues(Instance& instance) {
   for (const auto& [name, value] : Values(values_)) {
-    if (name != kForeignKeys) RETURN_IF_ERROR(RecordValue(instance, *FindPragmaRule(name), value));
+    RETURN_IF_ERROR(RecordValue(instance, *FindPragmaRule(name), value));
   }
   return {};
 }
@@ -164,8 +153,7 @@ SqlStatus SessionPragmas::RecordValue(Instance& instance, const PragmaRule& rule
   const std::string_view value = current_value && *current_value ? **current_value : assigned_value;
   if (value.size() > kMaxValueBytes) instance.RejectGuest("oversized PRAGMA value");
   std::erase_if(values_, [&](const auto& entry) { return entry.first == rule.name; });
-  if (value != rule.default_value || rule.name == kForeignKeys)
-    values_.emplace_back(rule.name, value);
+  if (value != rule.default_value) values_.emplace_back(rule.name, value);
   if (!current_value) return std::unexpected(current_value.error());
   return {};
 }

@@ -38,15 +38,14 @@ const PragmaRule* FindPragmaRule(std::string_view name);
 
 SqlStatus AssignPragma(Instance& instance, const PragmaRule& rule, std::string_view value);
 
-// The kSession PRAGMAs of one connection that differ from their defaults, and foreign_keys once the
-// session has set it. The functions run SQL that the caller must exempt from the authorizer.
+// The kSession PRAGMAs of one connection that differ from their defaults.
+// The functions run SQL that the caller must exempt from the authorizer.
 class SessionPragmas {
  public:
   using Values = std::vector<std::pair<std::string, std::string>>;
 
   const Values& GetValues() const { return values_; }
-  // Whether foreign keys are on only because that is the default.
-  bool UsesDefaultForeignKeys() const;
+  bool EnforcesForeignKeys() const;
   // Setting case_sensitive_like makes LIKE non-deterministic for the rest of the connection's life.
   bool HasReplacedLike() const { return has_replaced_like_; }
 

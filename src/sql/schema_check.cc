@@ -1,5 +1,6 @@
 #include "sql/schema_check.h"
 
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include "sql/results.h"
@@ -7,6 +8,8 @@
 
 namespace wakedb {
 namespace {
+
+constexpr size_t kMaxNameBytes = 256;
 
 // The text values or the error of one step.
 struct ProbeResult final : ResultVisitor {
@@ -47,9 +50,24 @@ std::optional<std::string_view> FindMissingName(std::string_view error) {
   return std::nullopt;
 }
 
+// Whether `sql` uses `name` as a table-valued function.
+bool CallsTableFunction(std::string_view sql, const std::string& name) {
+  Tokenizer tokenizer(sql);
+  Token previous;
+  for (Token token = tokenizer.ReadToken(); !token.text.empty();
+       previous = std::exchange(token, tokenizer.ReadToken())) {
+    if ((previous == "FROM" || previous == "JOIN" || previous == "IN" || previous == "," ||
+         previous == ".") &&
+        absl::EqualsIgnoreCase(token.GetIdentifier(), name) &&
+        Tokenizer(tokenizer).ReadToken() == "(") {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::unexpected<Error> MakeObjectError(std::string_view type, std::string_view name,
                                        std::string_view cause) {
-  constexpr size_t kMaxNameBytes = 256;
   return MakeError(ErrorCode::kInvalidArgument, "{} {:?} is not supported: {}; drop or replace it",
                    type, name.substr(0, kMaxNameBytes), cause);
 }
@@ -82,6 +100,33 @@ class SchemaChecker {
     return {};
   }
 
+  Status CheckComputedIndexes() {
+    RETURN_IF_ERROR(RunStep({.sql = "PRAGMA ignore_check_constraints = ON"}));
+    ASSIGN_OR_RETURN(const ProbeResult tables, RunStep({.sql = R"sql(
+        SELECT DISTINCT owner.name
+        FROM main.sqlite_master owner, pragma_index_list(owner.name, 'main') list,
+          pragma_index_xinfo(list.name, 'main') key
+        WHERE lower(owner.type) = 'table' AND key.key AND (
+          list.partial OR key.cid = -2 OR upper(key.coll) != 'BINARY' OR
+          key.cid IN (SELECT cid FROM pragma_table_xinfo(owner.name, 'main') WHERE hidden = 2)))sql"}));
+    if (!tables.error.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "SQLite cannot list the indexes: {}",
+                       tables.error);
+    }
+    for (const auto& table : tables.rows) {
+      ASSIGN_OR_RETURN(const ProbeResult result,
+                       RunStep({.sql = fmt::format("PRAGMA main.integrity_check({})",
+                                                   QuoteIdentifier(table[0]))}));
+      const std::string& message = result.rows.empty() ? result.error : result.rows[0][0];
+      if (message == "ok") continue;
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "table {:?} fails integrity_check: {:?}; if another SQLite version or an "
+                       "extension computed an index, drop it and create it again in wakedb",
+                       table[0].substr(0, kMaxNameBytes), message.substr(0, 2 * kMaxNameBytes));
+    }
+    return {};
+  }
+
  private:
   Result<ProbeResult> RunStep(Step step) {
     ASSIGN_OR_RETURN(const std::string events, execute_({{std::move(step)}}));
@@ -89,6 +134,42 @@ class SchemaChecker {
     RETURN_IF_ERROR(DecodeResults(events, result));
     if (result.is_interrupted) return MakeError(ErrorCode::kTimeout, "{}", result.error);
     return result;
+  }
+
+  // SQLite reports a missing table-valued function like a dropped table.
+  Status CheckTableFunction(const std::string& error) {
+    constexpr std::string_view kPrefix = "no such table: ";
+    if (!error.starts_with(kPrefix)) return {};
+    std::string name = error.substr(kPrefix.size());
+    if (name.starts_with("main.")) name.erase(0, name.find('.') + 1);
+    for (const char* type : {"view", "trigger"}) {
+      ASSIGN_OR_RETURN(const ProbeResult objects,
+                       RunStep({.sql = "SELECT name, sql FROM main.sqlite_master WHERE type = ? "
+                                       "AND instr(lower(sql), lower(?))",
+                                .positional_arguments = {std::string(type), name}}));
+      for (const auto& object : objects.rows) {
+        if (CallsTableFunction(object[1], name)) return MakeObjectError(type, object[0], error);
+      }
+    }
+    return {};
+  }
+
+  // FTS4 resolves these functions only when it reads or writes a row.
+  Status CheckCompressionFunctions(const std::string& name) {
+    ASSIGN_OR_RETURN(const ProbeResult definition,
+                     RunStep({.sql = "SELECT sql FROM main.sqlite_master WHERE type = 'table' AND "
+                                     "name = ? AND instr(lower(sql), 'fts4')",
+                              .positional_arguments = {name}}));
+    if (definition.rows.empty()) return {};
+    Tokenizer tokenizer(definition.rows[0][0]);
+    for (Token token = tokenizer.ReadToken(); !token.text.empty(); token = tokenizer.ReadToken()) {
+      if ((token != "COMPRESS" && token != "UNCOMPRESS") || tokenizer.ReadToken() != "=") continue;
+      const std::string function = QuoteIdentifier(tokenizer.ReadToken().GetIdentifier());
+      ASSIGN_OR_RETURN(const ProbeResult call,
+                       RunStep({Step::Kind::kDescribe, fmt::format("SELECT {}(0)", function)}));
+      if (FindMissingName(call.error)) return MakeObjectError("virtual table", name, call.error);
+    }
+    return {};
   }
 
   Status CheckReads(std::string_view type, const std::string& name) {
@@ -101,10 +182,16 @@ class SchemaChecker {
              type == "index"
                  ? "REINDEX main." + quoted
                  : fmt::format("SELECT * FROM main.{0} UNION SELECT * FROM main.{0}", quoted)}));
+    if (type == "view" && result.error.empty()) {
+      // In a UNION, SQLite omits the view's ORDER BY.
+      ASSIGN_OR_RETURN(result, RunStep({Step::Kind::kDescribe, "SELECT * FROM main." + quoted}));
+    }
+    if (type == "view") RETURN_IF_ERROR(CheckTableFunction(result.error));
     // A view or a full-text index can outlive its table, and then fails in any SQLite.
     if (type == "virtual table" && result.error.starts_with("no such table")) return {};
     bool is_supported = type == "view" ? !FindMissingName(result.error) : result.error.empty();
     if (is_supported && type == "virtual table") {
+      RETURN_IF_ERROR(CheckCompressionFunctions(name));
       // FTS5 loads its tokenizer on first use.
       ASSIGN_OR_RETURN(
           result, RunStep({.sql = fmt::format("SELECT 1 FROM main.{0} WHERE {0} MATCH 'a' LIMIT 1",
@@ -128,8 +215,10 @@ class SchemaChecker {
     for (const std::string& sql :
          {fmt::format("INSERT INTO {} DEFAULT VALUES", table),
           fmt::format("UPDATE {} SET {}", table, fmt::join(assignments, ", ")),
+          fmt::format("UPDATE {} SET rowid = 0, oid = 0, _rowid_ = 0", table),
           fmt::format("DELETE FROM {}", table)}) {
       ASSIGN_OR_RETURN(const ProbeResult result, RunStep({Step::Kind::kDescribe, sql}));
+      RETURN_IF_ERROR(CheckTableFunction(result.error));
       const std::optional<std::string_view> missing_name = FindMissingName(result.error);
       if (!missing_name) continue;
       // SQLite's message does not name the trigger.
@@ -148,6 +237,10 @@ class SchemaChecker {
 };
 
 }  // namespace
+
+Status CheckComputedIndexes(ProgramExecutor execute) {
+  return SchemaChecker(execute).CheckComputedIndexes();
+}
 
 Status CheckSchemaIsSupported(ProgramExecutor execute, SchemaCheckScope scope) {
   return SchemaChecker(execute).CheckObjects(scope);

@@ -23,4 +23,8 @@ using ProgramExecutor = absl::FunctionRef<Result<std::string>(const Program&)>;
 // count.
 Status CheckSchemaIsSupported(ProgramExecutor execute, SchemaCheckScope scope);
 
+// Fails with kInvalidArgument if an index whose entries depend on a function or a collation differs
+// from what this SQLite computes. It reads the tables that have such an index, with their indexes.
+Status CheckComputedIndexes(ProgramExecutor execute);
+
 }  // namespace wakedb

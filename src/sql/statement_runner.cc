@@ -1,7 +1,9 @@
 #include "sql/statement_runner.h"
 
 #include "runtime/runtime.h"
+#include "sql/stale_indexes.h"
 #include "sql/statement_values.h"
+#include "sql/tokenizer.h"
 
 namespace wakedb {
 namespace {
@@ -161,6 +163,8 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   const bool was_in_transaction = connection_.IsInTransaction();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   RETURN_IF_ERROR(EnterStatement(is_describe ? StatementKind::kExplain : kind));
+  if (connection_.guest.has_other_function_revision != 0 && IsWrite(kind) && !is_describe)
+    RETURN_IF_ERROR(RebuildIndexesForWrite(kind, sql));
   if (kind == StatementKind::kOtherWrite) {
     if (const auto alteration = ParseAlterColumn(sql)) return RunAlterColumn(*alteration);
   }
@@ -203,6 +207,16 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
   governor_.StartTimeout(is_read ? options.read_statement_timeout
                                  : options.write_statement_timeout);
   return NeedsSnapshot(kind) && file_.NeedsSchemaCheck() ? CheckSchema() : SqlStatus();
+}
+
+SqlStatus StatementRunner::RebuildIndexesForWrite(StatementKind kind, std::string_view sql) {
+  // DROP is the remedy for an index that cannot be rebuilt.
+  if (Tokenizer(sql).ReadFirstToken() == "DROP") return {};
+  ASSIGN_OR_RETURN(const bool has_rebuilt, RebuildStaleIndexes(connection_));
+  if (!has_rebuilt) return {};
+  // With its own commit, the rebuild is not repeated if the statement fails.
+  if (!connection_.IsInTransaction()) RETURN_IF_ERROR(CheckFatalError(ReleaseSnapshot()));
+  return EnterStatement(kind);
 }
 
 Status StatementRunner::PinSnapshot(StatementKind kind) {
@@ -327,7 +341,7 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
   }
   if (kind != StatementKind::kExplain) RETURN_IF_ERROR(ApplyInterceptedPragma());
   if (const DroppedTable* table = connection_.authorizer.GetDroppedTable();
-      table != nullptr && IsWrite(kind) && connection_.pragmas.UsesDefaultForeignKeys()) {
+      table != nullptr && IsWrite(kind) && connection_.pragmas.EnforcesForeignKeys()) {
     RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance_, *table));
   }
 

@@ -38,6 +38,8 @@ class StatementRunner {
   SqlStatus PrepareAndRun(StatementKind kind, StepSummary& summary);
   SqlStatus RunAlterColumn(const AlterColumnStatement& statement);
   SqlStatus EnterStatement(StatementKind kind);
+  // Precedes the write `sql`, so that it maintains and enforces current indexes.
+  SqlStatus RebuildIndexesForWrite(StatementKind kind, std::string_view sql);
   Status PinSnapshot(StatementKind kind);
   SqlStatus CheckSchema();
   void RecordOutcome(StatementKind kind, std::string_view sql, const SqlStatus& status);

@@ -32,8 +32,10 @@ SQL_TEST(DropTableGuardTest, RefusesEveryActionThatChangesRows) {
 SQL_TEST(DropTableGuardTest, FollowsOnlyAnEffectivePragmaOfTheSession) {
   const std::tuple<const char*, const char*, int> cases[] = {
       {"PRAGMA foreign_keys = OFF", "", 1},
-      {"PRAGMA foreign_keys = ON", "", 0},
-      {"PRAGMA foreign_keys = ON; BEGIN; PRAGMA foreign_keys = on", "", 0},
+      {"PRAGMA foreign_keys = ON", "SQLITE_CONSTRAINT", 1},
+      {"PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON; BEGIN", "SQLITE_CONSTRAINT", 1},
+      {"PRAGMA foreign_keys = OFF; BEGIN; PRAGMA foreign_keys = ON", "", 1},
+      {"PRAGMA foreign_keys = ON; BEGIN; PRAGMA foreign_keys = on", "SQLITE_CONSTRAINT", 1},
       {"BEGIN; PRAGMA foreign_keys = OFF", "SQLITE_CONSTRAINT", 1},
       {"BEGIN; PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON", "SQLITE_CONSTRAINT", 1},
       {"PRAGMA foreign_keys = ON; BEGIN; PRAGMA foreign_keys = OFF", "SQLITE_CONSTRAINT", 1},
@@ -53,7 +55,7 @@ SQL_TEST(DropTableGuardTest, ExplicitSettingBelongsToTheSessionAndNotTheConnecti
   TestSession first(database);
   TestSession second(database);
   CreateTables(first, "CASCADE");
-  first.RunScript("PRAGMA foreign_keys = ON");
+  first.RunScript("PRAGMA foreign_keys = OFF");
   std::swap(first.state, second.state);
   EXPECT_STEP_ERROR(first.RunSql("DROP TABLE shelf"), "SQLITE_CONSTRAINT");
   second.RunScript("DROP TABLE shelf");
@@ -67,6 +69,10 @@ SQL_TEST(DropTableGuardTest, AllowsASelfReferenceUnlessItFiresTriggers) {
       INSERT INTO tree VALUES (1, NULL), (2, 1);
       CREATE TABLE notes AS SELECT 2 id;
       CREATE TRIGGER cleanup AFTER DELETE ON tree BEGIN DELETE FROM notes WHERE id = old.id; END)");
+  EXPECT_STEP_ERROR(session.RunSql("DROP TABLE tree"), "SQLITE_CONSTRAINT");
+  session.RunScript(R"(
+      DROP TRIGGER cleanup;
+      CREATE TEMP TRIGGER cleanup AFTER DELETE ON tree BEGIN DELETE FROM notes; END)");
   EXPECT_STEP_ERROR(session.RunSql("DROP TABLE tree"), "SQLITE_CONSTRAINT");
   session.RunScript("DROP TRIGGER cleanup; DROP TABLE tree");
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM notes"), Value(1));

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "bench/cold/reference_database.h"
+#include "sandbox/guest/abi.h"
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
 
@@ -338,6 +339,12 @@ std::string BuildFile(const KeyType& type) {
   return reference.SerializeFile();
 }
 
+// As an import does. Otherwise the first write would rebuild the expression index.
+std::string AddFunctionRevision(std::string file) {
+  file.at(kFunctionRevisionOffset) = kFunctionRevision;
+  return file;
+}
+
 std::pair<std::vector<StepResult>, Cost> RunCold(TestDatabase& database, const Program& program,
                                                  bool runahead) {
   database.DropCache();
@@ -361,7 +368,7 @@ TEST_P(RunaheadApplicationTest, StaysWithinRoundsAndRequests) {
     const std::string path = fmt::format("{}runahead-{}.db", testing::TempDir(), getpid());
     std::ofstream(path) << file;
     const auto reference = bench::ReferenceDatabase::LoadFile(path).value();
-    TestDatabase database(file, kPageSize, MakePageGranularOptions(kPageSize));
+    TestDatabase database(AddFunctionRevision(file), kPageSize, MakePageGranularOptions(kPageSize));
     database.StoreWakePacks();
     for (const Shape& shape : kShapes) {
       SCOPED_TRACE(shape.name);
@@ -395,7 +402,8 @@ TEST_P(RunaheadApplicationTest, StaysWithinRoundsAndRequests) {
 // A pass draws the same random keys as the real statement, if both insert the same rows.
 SQL_TEST(RunaheadTest, PrefetchesAllRowsOfAnInsertWithRandomKeys) {
   const KeyType& type = kKeyTypes[1];
-  TestDatabase database(BuildFile(type), kPageSize, MakePageGranularOptions(kPageSize));
+  TestDatabase database(AddFunctionRevision(BuildFile(type)), kPageSize,
+                        MakePageGranularOptions(kPageSize));
   database.StoreWakePacks();
   const std::string sql =
       "INSERT INTO comments SELECT lower(hex(randomblob(16))), id, author, 1, '' FROM issues WHERE "

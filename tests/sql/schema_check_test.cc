@@ -69,6 +69,9 @@ SQL_TEST(SchemaCheckTest, NamesOtherObjectsOnlyInTheFullScope) {
       {"CREATE VIEW x AS SELECT abs(a) FROM t", "abs", "view \"x\""},
       {"CREATE TRIGGER x AFTER INSERT ON t BEGIN SELECT abs(1); END", "abs", "trigger \"x\""},
       {"CREATE TRIGGER x AFTER UPDATE OF b ON t BEGIN SELECT abs(1); END", "abs", "trigger \"x\""},
+      {"CREATE TRIGGER x AFTER UPDATE OF rowid ON t BEGIN SELECT abs(1); END", "abs",
+       "trigger \"x\""},
+      {"CREATE VIEW x AS SELECT 1 FROM t, json_each (a)", "json_each", "view \"x\""},
       {"CREATE TRIGGER x AFTER DELETE ON t WHEN abs(1) BEGIN SELECT 1; END", "abs",
        "trigger \"x\""},
   };
@@ -98,6 +101,7 @@ SQL_TEST(SchemaCheckTest, AcceptsBuiltInFeaturesAndReferencesToDroppedTables) {
       DROP TABLE dropped;
       CREATE VIEW stale_view AS SELECT * FROM dropped;
       CREATE TRIGGER stale_trigger AFTER INSERT ON t BEGIN DELETE FROM dropped; END;
+      CREATE TRIGGER stale_insert AFTER DELETE ON t BEGIN INSERT INTO dropped(a) VALUES (1); END;
       ANALYZE)",
                               "", SchemaCheckScope::kAllObjects));
 }

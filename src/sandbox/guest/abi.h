@@ -20,17 +20,19 @@ enum GuestCall : uint32_t {
   kGuestStep,        // (statement, whether to fill `row_address`) -> code
   kGuestReset,       // (statement) -> code; aborts it if it has not finished
   kGuestGetErrorCode,
-  kGuestGetErrorMessage,     // () -> address of text
-  kGuestGetColumnName,       // (statement, index) -> address of text
-  kGuestGetColumnType,       // (statement, index) -> address of text
-  kGuestGetParameterName,    // (statement, number) -> address of text
-  kGuestRefreshSchema,       // () -> code; also disconnects the virtual tables
-  kGuestDiscardSchema,       // (); no virtual table may have buffered changes
-  kGuestReleaseFile,         // () -> whether SQLite holds nothing of a transaction any more
-  kGuestSpeculateStatement,  // (statement); only in speculation
-  kGuestSpeculateCommit,     // (); only in speculation
-  kGuestEnableFaults,        // (); defines the SQL functions of fault_functions.c
-  kGuestEnterClone,          // (); the first call of a clone, which lacks the `page_slabs`
+  kGuestGetErrorMessage,        // () -> address of text
+  kGuestGetColumnName,          // (statement, index) -> address of text
+  kGuestGetColumnType,          // (statement, index) -> address of text
+  kGuestGetParameterName,       // (statement, number) -> address of text
+  kGuestRefreshSchema,          // () -> code; also disconnects the virtual tables
+  kGuestDiscardSchema,          // (); no virtual table may have buffered changes
+  kGuestReleaseFile,            // () -> whether SQLite holds nothing of a transaction any more
+  kGuestGetStaleIndexName,      // (count of stale indexes to skip) -> address of text, or 0
+  kGuestStoreFunctionRevision,  // () -> code; no effect outside a write transaction
+  kGuestSpeculateStatement,     // (statement); only in speculation
+  kGuestSpeculateCommit,        // (); only in speculation
+  kGuestEnableFaults,           // (); defines the SQL functions of fault_functions.c
+  kGuestEnterClone,             // (); the first call of a clone, which lacks the `page_slabs`
 };
 
 // Calls of the guest.
@@ -70,6 +72,10 @@ enum : uint32_t {
   // An outline has this count of fragmented bytes, which no valid page has.
   kOutlineMarker = 0xff,
   kOutlineMarkerOffset = 7,
+  // Identifies the results of this build's SQL functions. The file header has it in the high byte
+  // of SQLite's version number, which every other build clears when it commits.
+  kFunctionRevision = 1,
+  kFunctionRevisionOffset = 96,
 };
 
 struct GuestRange {
@@ -127,6 +133,8 @@ struct SharedState {
   uint32_t is_in_transaction;
   uint32_t is_schema_loaded;
   uint32_t has_temporary_database;
+  // Whether the header of the main file lacks kFunctionRevision.
+  uint32_t has_other_function_revision;
   // As of the last read of the main file: the page size less the reserved bytes.
   uint32_t usable_page_bytes;
   // As of that read: whether SQLite was loading the schema or compiling a statement.

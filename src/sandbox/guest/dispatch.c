@@ -150,6 +150,10 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
       return 0;
     case kGuestReleaseFile:
       return ReleaseFile();
+    case kGuestGetStaleIndexName:
+      return (uintptr_t)GetStaleIndexName(first);
+    case kGuestStoreFunctionRevision:
+      return StoreFunctionRevision();
     case kGuestSpeculateStatement:
       SpeculateStatement(statement);
       return 0;

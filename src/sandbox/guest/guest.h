@@ -51,6 +51,9 @@ void DiscardSchema(void);
 bool ReleaseFile(void);
 void PublishConnectionState(void);
 
+const char* GetStaleIndexName(uint32_t skipped_count);
+int StoreFunctionRevision(void);
+
 int PrepareStatement(const char* sql);
 int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count);
 int StepStatement(sqlite3_stmt* statement, bool describes_row);

@@ -10,7 +10,9 @@ extern struct SharedState shared_state;
 
 struct BtCursor;
 struct BtShared;
+struct Index;
 struct MemPage;
+struct Table;
 struct Vdbe;
 struct VdbeOp;
 
@@ -24,6 +26,15 @@ struct VdbeOp* RecoverInstruction(struct Vdbe* machine, struct VdbeOp* instructi
 
 // Reads the pages that balancing a child of `parent` needs. Returns false if speculation lacks one.
 bool LoadSiblings(struct MemPage* parent, int child_index, int is_bulk_load);
+
+// Whether queries must not use `index`.
+bool IsStaleIndex(const struct Index* index);
+void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);
+// Stores kFunctionRevision unless an index is stale. Returns a SQLite result code.
+int AdoptFunctionRevision(void);
+
+// Whether the virtual table `table` has no shadow table with `suffix`, although its module can.
+bool IsUnusedShadowName(const struct Table* table, const char* suffix);
 
 // hooks.sed defines these, to export static functions of SQLite.
 int AllocateTreePage(struct BtShared* file, uint32_t* nearby_page_number);

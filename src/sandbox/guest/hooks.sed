@@ -59,3 +59,21 @@ s/^      sqlite3VdbeMultiLoad\(v, 1, "s", pMod->zName\);/if (sqlite3_strnicmp(pM
 # Unlike PRAGMA query_only, this expires no statement.
 /^  if\( pOp->p2 && \(db->flags & \(SQLITE_QueryOnly/ i\
   if (pOp->p2 && shared_state.rejects_writes) { rc = SQLITE_READONLY; goto abort_due_to_error; }
+
+# The file header keeps kFunctionRevision, and the query planner ignores stale indexes.
+s/^  put32bits\(\(\(char\*\)pPg->pData\)\+96, SQLITE_VERSION_NUMBER/& | (u32)((u8*)pPg->pData)[kFunctionRevisionOffset] << 24/
+s/^  memset\(&data\[24\], 0, 100-24\);/& data[kFunctionRevisionOffset] = kFunctionRevision;/
+/^static int lockBtree\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pBt->pPage1);/
+/^static void btreeSetNPage\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pPage1);/
+s/^  rc = sqlite3BtreeCreateTable\(pDb->pBt, &pgno, pOp->p3\);/& if (rc == SQLITE_OK) rc = AdoptFunctionRevision();/
+s/^    if\( pProbe->bNoQuery /&|| IsStaleIndex(pProbe)/
+s/^            if\( pIdx->bUnordered==0$/& \&\& !IsStaleIndex(pIdx)/
+s/^          if\( pIdx->pPartIdxWhere!=0 \) continue;/& if (IsStaleIndex(pIdx)) continue; \/* stale IN *\//
+s/^    if\( pIdx->pPartIdxWhere \) continue;/& if (IsStaleIndex(pIdx)) continue; \/* stale DISTINCT *\//
+s/^       \|\| pIdx->pPartIdxWhere!=0$/& || IsStaleIndex(pIdx)/
+/^  pFrom->u2.pIBIndex = pIdx;/ i\
+  if (IsStaleIndex(pIdx)) { sqlite3DbFree(pParse->db, zIndexedBy); pFrom->u1.zIndexedBy = 0; pFrom->fg.isIndexedBy = 0; return SQLITE_OK; }
+
+# A full-text index with external content, or with none, does not own the table NAME_content.
+s/^  return pMod->pModule->xShadowName\(zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, zName+nName+1)/
+s/^     && pMod->pModule->xShadowName\(pOther->zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, pOther->zName+nName+1)/

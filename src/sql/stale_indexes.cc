@@ -1,0 +1,45 @@
+#include "sql/stale_indexes.h"
+
+#include "sql/savepoint.h"
+#include "sql/tokenizer.h"
+
+namespace wakedb {
+namespace {
+
+SqlStatus RebuildIndex(Instance& instance, const std::string& name) {
+  const std::string sql = "REINDEX main." + QuoteIdentifier(name);
+  // An index that needs a missing function or collation must not stop writes to other tables.
+  if (const auto compiled = CompileStatement(instance, sql);
+      !compiled && compiled.error().code.starts_with("SQLITE_ERROR"))
+    return {};
+  const auto rebuilt = QueryText(instance, sql);
+  if (rebuilt) return {};
+  return MakeSqlError(rebuilt.error().code,
+                      "cannot rebuild index {}, which another SQLite build computed: {}; drop the "
+                      "index to enable writes",
+                      name, rebuilt.error().message);
+}
+
+}  // namespace
+
+SqlResult<bool> RebuildStaleIndexes(SqlConnectionState& connection) {
+  Instance& instance = connection.host.GetInstance();
+  if (connection.guest.is_schema_loaded == 0 &&
+      instance.CallGuest(kGuestRefreshSchema) != SQLITE_OK)
+    return GetLastSqlError(instance);
+  if (instance.CallGuest(kGuestGetStaleIndexName, 0) == 0) return false;
+  RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
+    for (uint32_t index = 0;
+         const uint32_t name_address = instance.CallGuest(kGuestGetStaleIndexName, index);
+         ++index) {
+      RETURN_IF_ERROR(
+          RebuildIndex(instance, std::string(instance.ViewText(name_address).value_or(""))));
+    }
+    const auto code = static_cast<int>(instance.CallGuest(kGuestStoreFunctionRevision));
+    if (code == SQLITE_OK) return {};
+    return MakeSqlError(GetResultCodeName(code), "cannot record that the indexes were rebuilt");
+  }));
+  return true;
+}
+
+}  // namespace wakedb
