@@ -20,6 +20,7 @@ constexpr size_t kMaxBufferedBodySize = 16 * kKiB;
 constexpr size_t kMaxRetainedBufferSize = 4 * kKiB;
 // Each write of up to this size has its own timeout, so that only a stalled download fails.
 constexpr size_t kMaxWriteSize = 256 * kKiB;
+constexpr size_t kMaxDeferredBodySize = 32 * kMiB;
 
 std::unexpected<Error> MakeNotWritableError() {
   return MakeError(ErrorCode::kUnavailable, "the HTTP response is not open for writing");
@@ -78,6 +79,10 @@ std::string_view GetDateHeaderLine() {
 }
 
 }  // namespace
+
+std::string FormatErrorBody(ErrorCode code, std::string_view message) {
+  return fmt::format(R"({{"code":"{}","message":"{}"}})", GetErrorCodeName(code), message);
+}
 
 void FormatResponseHead(std::string& head, int status, std::span<const HttpHeaderView> headers) {
   const auto reason = obsolete_reason(boost::beast::http::int_to_status(status));
@@ -239,6 +244,13 @@ void ServerExchange::WriteResponse(std::string_view body) {
 Status ServerExchange::BeginResponse(int status, std::span<const HttpHeaderView> headers,
                                      std::optional<uint64_t> content_length) {
   if (response_state_ != ResponseState::kNotStarted) return MakeNotWritableError();
+  if (!content_length && connection_.reader.GetHead().is_http_1_0) {
+    deferred_response_ = std::make_unique<DeferredResponse>();
+    deferred_response_->status = status;
+    deferred_response_->headers = HttpHeaders(headers.begin(), headers.end());
+    response_state_ = ResponseState::kStreaming;
+    return {};
+  }
   PrepareResponse(status, headers, content_length);
   return RecordWrite(connection_.socket->WriteBytes(connection_.response_head, GetIoDeadline()),
                      ResponseState::kStreaming);
@@ -249,8 +261,35 @@ Status ServerExchange::CheckStreaming() const {
   return MakeNotWritableError();
 }
 
+Status ServerExchange::AppendDeferredChunk(std::string_view bytes) {
+  DeferredResponse& response = *deferred_response_;
+  const size_t size = response.body.size() + bytes.size();
+  // A string's capacity doubles.
+  if (size <= kMaxDeferredBodySize && response.reservation.GrowTo(2 * size)) {
+    response.body += bytes;
+    return {};
+  }
+  // The request may have taken effect.
+  constexpr ErrorCode kCode = ErrorCode::kOutcomeUnknown;
+  constexpr std::string_view kMessage =
+      "the response is too large for HTTP/1.0: the client or its proxy must use HTTP/1.1";
+  response.status = 504;
+  response.headers = {{"Content-Type", "application/json"}};
+  response.body = FormatErrorBody(kCode, kMessage);
+  SendDeferredResponse();
+  return MakeError(kCode, "{}", kMessage);
+}
+
+void ServerExchange::SendDeferredResponse() {
+  const std::unique_ptr<DeferredResponse> response = std::move(deferred_response_);
+  const std::vector<HttpHeaderView> headers(response->headers.begin(), response->headers.end());
+  response_state_ = ResponseState::kNotStarted;
+  SendResponse(response->status, headers, response->body);
+}
+
 Status ServerExchange::WriteResponseChunk(std::string_view bytes) {
   RETURN_IF_ERROR(CheckStreaming());
+  if (deferred_response_) return AppendDeferredChunk(bytes);
   if (bytes.empty() || !response_has_body_) return {};
   if (remaining_response_size_) {
     if (bytes.size() > *remaining_response_size_) {
@@ -269,6 +308,10 @@ Status ServerExchange::WriteResponseChunk(std::string_view bytes) {
 
 Status ServerExchange::FinishResponse() {
   RETURN_IF_ERROR(CheckStreaming());
+  if (deferred_response_) {
+    SendDeferredResponse();
+    return {};
+  }
   Status status;
   if (remaining_response_size_ > 0) {
     status =

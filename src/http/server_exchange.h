@@ -33,6 +33,9 @@ struct ServerConnection {
   std::stop_source stop_source;
 };
 
+// `message` is never client text, so it needs no JSON escaping.
+std::string FormatErrorBody(ErrorCode code, std::string_view message);
+
 // Replaces `head` with the status line, Date and `headers`, without the final empty line.
 void FormatResponseHead(std::string& head, int status, std::span<const HttpHeaderView> headers);
 
@@ -67,6 +70,15 @@ class ServerExchange final : public HttpExchange {
  private:
   enum class ResponseState : uint8_t { kNotStarted, kBuffered, kStreaming, kComplete, kAborted };
 
+  // HTTP/1.0 has no chunks, so its client could not tell a streamed body from a truncated one. The
+  // response is therefore sent when it is complete.
+  struct DeferredResponse {
+    int status = 0;
+    HttpHeaders headers;
+    std::string body;
+    MemoryReservation reservation;
+  };
+
   TimePoint GetIoDeadline() const;
   bool IsClientAwaitingContinue() const;
   Status BeginBodyRead();
@@ -77,6 +89,8 @@ class ServerExchange final : public HttpExchange {
   Status RecordWrite(Status status, ResponseState state_on_success);
   void WriteResponse(std::string_view body);
   Status CheckStreaming() const;
+  Status AppendDeferredChunk(std::string_view bytes);
+  void SendDeferredResponse();
 
   ServerConnection& connection_;
   const std::atomic<bool>& is_draining_;
@@ -92,6 +106,7 @@ class ServerExchange final : public HttpExchange {
   bool response_has_body_ = false;
   bool is_response_chunked_ = false;
   std::optional<uint64_t> remaining_response_size_;
+  std::unique_ptr<DeferredResponse> deferred_response_;
 };
 
 }  // namespace wakedb

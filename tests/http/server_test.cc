@@ -206,6 +206,25 @@ TEST(HttpServer, ClosesTheConnectionIfAnErrorFollowsTheStartOfAResponse) {
       });
 }
 
+TEST(HttpServer, SendsOnlyCompleteBodiesToHttp10) {
+  RunWithServer([](HttpServer&) {
+    EXPECT_THAT(ExchangeBytes("PUT /stream HTTP/1.0\r\nContent-Length: 2\r\n\r\nab"),
+                HasSubstr("Content-Length: 2\r\n"));
+    EXPECT_EQ(ExchangeBytes("PUT /truncate HTTP/1.0\r\nContent-Length: 2\r\n\r\nab"), "<EOF>");
+  });
+  RunWithServer(
+      [](HttpServer&) {
+        EXPECT_THAT(ExchangeBytes("GET / HTTP/1.0\r\n\r\n"),
+                    AllOf(StartsWith("HTTP/1.1 504"), HasSubstr("must use HTTP/1.1")));
+      },
+      {},
+      [](HttpExchange& exchange) {
+        EXPECT_OK(exchange.BeginResponse(200, {}, std::nullopt));
+        EXPECT_FALSE(exchange.WriteResponseChunk(std::string(33 * kMiB, 'x')));
+        EXPECT_FALSE(exchange.FinishResponse());
+      });
+}
+
 TEST(HttpServer, IgnoresUpgradeFromHttp10) {
   RunWithServer(
       [](HttpServer&) {
