@@ -31,12 +31,12 @@ bool OptimisticExecution::TryStartUnlocked() {
 }
 
 Result<std::shared_ptr<WriteTransaction>> OptimisticExecution::BeginWrite(
-    const std::stop_token& stop_token) {
+    const std::stop_token& stop_token, TimePoint deadline) {
   std::shared_ptr<WriteTransaction> transaction;
   if (IsUnlocked()) {
     transaction = primary_.BeginUnlockedWrite();
   } else {
-    ASSIGN_OR_RETURN(transaction, primary_.BeginWrite(stop_token));
+    ASSIGN_OR_RETURN(transaction, primary_.BeginWrite(stop_token, deadline));
   }
   transaction_ = transaction;
   return transaction;

@@ -20,7 +20,8 @@ class OptimisticExecution {
   // `turn` is released together with the lock.
   void SetTurn(WriteQueue::Turn& turn) { turn_ = &turn; }
 
-  Result<std::shared_ptr<WriteTransaction>> BeginWrite(const std::stop_token& stop_token);
+  Result<std::shared_ptr<WriteTransaction>> BeginWrite(const std::stop_token& stop_token,
+                                                       TimePoint deadline);
   void HandlePageMiss();
   // Keeps the lock for the rest of the program. Returns false after a conflict.
   bool RetainWriteLock();

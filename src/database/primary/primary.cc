@@ -255,9 +255,10 @@ std::shared_ptr<void> Primary::BeginActivity() {
           }};
 }
 
-Result<std::shared_ptr<WriteTransaction>> Primary::BeginWrite(const std::stop_token& stop_token) {
-  RETURN_IF_ERROR(
-      pipeline_.AcquireWriteLock(GetTime() + GetNode().options.request_timeout, stop_token));
+Result<std::shared_ptr<WriteTransaction>> Primary::BeginWrite(const std::stop_token& stop_token,
+                                                              TimePoint deadline) {
+  RETURN_IF_ERROR(pipeline_.AcquireWriteLock(
+      std::min(deadline, GetTime() + GetNode().options.request_timeout), stop_token));
   return CreateTransaction(true);
 }
 
@@ -267,8 +268,8 @@ std::shared_ptr<WriteTransaction> Primary::CreateTransaction(bool is_locked) {
       is_locked);
 }
 
-Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context) {
-  const Duration timeout = GetNode().options.request_timeout;
+Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration max_wait_time) {
+  const Duration timeout = std::min(max_wait_time, GetNode().options.request_timeout);
   if (write_set.IsBulk()) {
     RETURN_IF_ERROR(WaitForLease(GetTime() + timeout));
     return snapshots_.CommitBulkWrite(write_set, context);

@@ -94,10 +94,12 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::shared_ptr<void> BeginActivity();
 
   // Both start on the head snapshot. The first waits for the write lock.
-  Result<std::shared_ptr<WriteTransaction>> BeginWrite(const std::stop_token& stop_token);
+  Result<std::shared_ptr<WriteTransaction>> BeginWrite(const std::stop_token& stop_token,
+                                                       TimePoint deadline = kNoDeadline);
   std::shared_ptr<WriteTransaction> BeginUnlockedWrite() { return CreateTransaction(false); }
   // Needs the write lock. After an error the commit did not and will not take effect.
-  Status CommitWrite(WriteSet& write_set, ReadContext& context);
+  Status CommitWrite(WriteSet& write_set, ReadContext& context,
+                     Duration max_wait_time = Duration::max());
   WriteQueue& GetWriteQueue() { return *write_queue_; }
   UnlockPolicy& GetUnlockPolicy() { return unlock_policy_; }
   CommitPipeline& GetPipeline() { return pipeline_; }

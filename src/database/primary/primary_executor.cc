@@ -22,6 +22,8 @@ class PrimaryExecution final : public TransactionHost {
 
   Result<QueryAnswer> RunProgram() {
     RETURN_IF_ERROR(CheckToken());
+    RETURN_IF_ERROR(CheckSnapshotAge());
+    FinishWait(query_.deadline);
     // Proven first, so that the read stays valid if the database is released while it runs.
     is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease();
     observed_lsn_ = GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
@@ -75,6 +77,7 @@ class PrimaryExecution final : public TransactionHost {
 
   SnapshotRef BeginRead(bool may_write) override {
     PageStore& pages = primary_.GetPages();
+    binding_.snapshot_fresh_time = query_.arrival_time;
     // The head has this program's own commits, and is the only state that can be upgraded.
     const bool needs_head = may_write || observed_lsn_ > primary_.GetPipeline().GetConfirmedLsn();
     SnapshotRef snapshot = may_write ? nullptr : cursor_snapshot_;
@@ -94,9 +97,11 @@ class PrimaryExecution final : public TransactionHost {
       return MakeError(ErrorCode::kInvalidArgument, "a request that was routed as a read writes");
     cursor_snapshot_.reset();
     const std::stop_token& stop_token = query_.request.stop_token;
-    ASSIGN_OR_RETURN(
-        const std::shared_ptr<WriteTransaction> transaction,
-        optimistic_ ? optimistic_->BeginWrite(stop_token) : primary_.BeginWrite(stop_token));
+    const TimePoint deadline = GetWaitDeadline();
+    ASSIGN_OR_RETURN(const std::shared_ptr<WriteTransaction> transaction,
+                     optimistic_ ? optimistic_->BeginWrite(stop_token, deadline)
+                                 : primary_.BeginWrite(stop_token, deadline));
+    FinishWait(deadline);
     std::shared_ptr<WriteSet> write_set(transaction, &transaction->GetWriteSet());
     binding_.write_set = write_set;
     write_base_lsn_ = write_set->GetBase()->GetCommit().lsn;
@@ -118,7 +123,8 @@ class PrimaryExecution final : public TransactionHost {
     if (!RetainWriteLock()) return MakeConflictError();
     const Lsn lsn = write_set.GetBase()->GetCommit().lsn + 1;
     read_context_.deadline = GetTime() + options_.sql.write_statement_timeout;
-    if (Status committed = primary_.CommitWrite(write_set, read_context_); !committed) {
+    if (Status committed = primary_.CommitWrite(write_set, read_context_, remaining_wait_time_);
+        !committed) {
       // An unconfirmed layer upload commits nothing.
       if (committed.HasError(ErrorCode::kOutcomeUnknown))
         committed.error().code = ErrorCode::kUnavailable;
@@ -126,6 +132,7 @@ class PrimaryExecution final : public TransactionHost {
     }
     observed_lsn_ = lsn;
     has_committed_ = true;
+    remaining_wait_time_ = options_.request_timeout;
     // The program's next statement must see this commit, and a bulk commit reaches the head only
     // when it is confirmed.
     if (!write_set.IsBulk()) return {};
@@ -204,9 +211,11 @@ class PrimaryExecution final : public TransactionHost {
     if (!IsUnboundWrite() || !HoldsWriteLockThroughout(query_.request.program)) return execute();
     has_started_unlocked_ = optimistic_ && optimistic_->TryStartUnlocked();
     if (has_started_unlocked_) return execute();
+    const TimePoint deadline = GetWaitDeadline();
     return primary_.GetWriteQueue().RunInOrder(
-        GetTime() + options_.request_timeout,
+        deadline,
         [&](WriteQueue::Turn& turn) {
+          FinishWait(deadline);
           if (optimistic_) optimistic_->SetTurn(turn);
           Status status = execute();
           // Otherwise the lock would wait for two thread switches per transaction.
@@ -261,7 +270,25 @@ class PrimaryExecution final : public TransactionHost {
     return pinned ? std::optional(pinned->GetCommit().lsn) : std::nullopt;
   }
 
-  Status WaitForLease() { return primary_.WaitForLease(GetTime() + options_.request_timeout); }
+  TimePoint GetWaitDeadline() const { return GetTime() + remaining_wait_time_; }
+  void FinishWait(TimePoint deadline) { remaining_wait_time_ = deadline - GetTime(); }
+
+  Status WaitForLease() { return primary_.WaitForLease(GetWaitDeadline()); }
+
+  // An open transaction keeps its snapshot, so it must refuse a read whose bound that exceeds.
+  Status CheckSnapshotAge() {
+    const std::optional<Lsn> pinned_lsn = GetPinnedLsn();
+    if (!pinned_lsn) return {};
+    if (*pinned_lsn >= primary_.GetPipeline().GetShownLsn())
+      binding_.snapshot_fresh_time = query_.arrival_time;
+    if (query_.IsLinearizable() || query_.AcceptsFreshTime(binding_.snapshot_fresh_time) ||
+        !ReadsInOpenTransaction(query_.request.program)) {
+      return {};
+    }
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the snapshot of the open transaction is older than max_staleness_ms={}",
+                     *query_.envelope.freshness.max_staleness / 1ms);
+  }
 
   // F5.
   Status CheckToken() {
@@ -330,6 +357,9 @@ class PrimaryExecution final : public TransactionHost {
   bool has_committed_ = false;
   bool is_fresh_ = false;
   Duration commit_wait_time_{};
+  // What routing, the write queue and the lock have left of request_timeout. Executing statements
+  // does not use it, and a commit renews it.
+  Duration remaining_wait_time_{};
 };
 
 // Thousands of one client's sessions can end together, and each unmaps its memory.

@@ -16,6 +16,8 @@ struct SessionBinding {
   std::unique_ptr<Connection> connection;
   // The snapshot of the open transaction, if it has one.
   std::weak_ptr<const Snapshot> pinned_snapshot;
+  // No commit after `pinned_snapshot` was acknowledged before this time.
+  TimePoint snapshot_fresh_time;
   // Expired unless the connection holds the write lock.
   std::weak_ptr<WriteSet> write_set;
   TimePoint expiry_time;
