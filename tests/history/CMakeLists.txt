@@ -59,7 +59,7 @@ add_planted_bug(no_seal FAULT isolate VIOLATES single-writer
   REPLACEMENT "Result<std::optional<SlotContent>>()")
 add_planted_bug(no_lease_check FAULT isolate VIOLATES linearizability
   FILE log/stream_writer.cc
-  ORIGINAL "GetTime() < lease_expiry_.load()"
+  ORIGINAL "GetTime() < lease_expiry_.load() && GetWallTime() < lease_wall_expiry_.load()"
   REPLACEMENT "true")
 add_planted_bug(ignored_token FAULT partition-regions VIOLATES min-token
   FILE database/replication/replica.cc
