@@ -51,8 +51,9 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual Result<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() = 0;
-  // The same, but its size is charged to the database of the fiber that first writes it. Writes
-  // must not overlap in time, and fail with kOverloaded beyond that database's share.
+  // The same, but its written blocks are charged to the database of the fiber that first writes it.
+  // Concurrent writes must be on one worker. They fail with kOverloaded beyond that database's
+  // share.
   Result<std::unique_ptr<TemporaryFile>> CreateChargedFile();
   virtual Result<uint64_t> ReadFreeBytes() = 0;
 };

@@ -18,16 +18,17 @@ Status MemoryBudget::RefuseRequest(Threshold threshold, std::string_view databas
 }
 
 Status MemoryReservation::ReserveBytes(size_t size_bytes) {
-  constexpr size_t kStepBytes = 256 * kKiB;
+  const size_t step_bytes = exempt_bytes_ / 4;
   budget_ = &GetRuntime().GetMemoryBudget();
   const size_t previous_bytes = charge_.GetAmount();
   // Keeps two workers from taking the same free bytes.
   const std::lock_guard lock(budget_->reservation_mutex_);
-  if (Status status = charge_.GrowTo(size_bytes - kExemptBytes + kStepBytes); !status) {
+  if (Status status = charge_.GrowTo(size_bytes - exempt_bytes_ + step_bytes); !status) {
     // Many concurrent requests can take turns instead of displacing the cache of all databases.
     if (4 * size_bytes >= budget_->reserved_bytes_) budget_->has_refused_ = true;
     return status;
   }
+  reserved_bytes_ += charge_.GetAmount() - previous_bytes;
   budget_->reserved_bytes_ += charge_.GetAmount() - previous_bytes;
   return {};
 }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -63,6 +65,8 @@ class MemoryReservation {
   static constexpr size_t kExemptBytes = 1 * kMiB;
 
   MemoryReservation() = default;
+  // For memory that each of thousands of connections can hold.
+  explicit MemoryReservation(size_t exempt_bytes) : exempt_bytes_(exempt_bytes) {}
   MemoryReservation(const MemoryReservation&) = delete;
   ~MemoryReservation() { ReleaseAll(); }
 
@@ -71,19 +75,29 @@ class MemoryReservation {
     return CoversSize(size_bytes) ? Status() : ReserveBytes(size_bytes);
   }
   bool CoversSize(size_t size_bytes) const {
-    return size_bytes <= kExemptBytes + charge_.GetAmount();
+    return size_bytes <= exempt_bytes_ + charge_.GetAmount();
+  }
+
+  // Reports that `size_bytes` in total have been written. They stay charged to the database, but
+  // count in the budget only as part of the resident set.
+  void MarkResident(size_t size_bytes = SIZE_MAX) {
+    const size_t remaining_bytes = charge_.GetAmount() - std::min(charge_.GetAmount(), size_bytes);
+    if (remaining_bytes >= reserved_bytes_) return;
+    budget_->reserved_bytes_ -= std::exchange(reserved_bytes_, remaining_bytes) - remaining_bytes;
   }
 
   void ReleaseAll() {
-    if (charge_.GetAmount() == 0) return;
-    budget_->reserved_bytes_ -= charge_.GetAmount();
+    MarkResident();
     charge_.SetAmount(0);
   }
 
  private:
   Status ReserveBytes(size_t size_bytes);
 
+  const size_t exempt_bytes_ = kExemptBytes;
   MemoryBudget* budget_ = nullptr;
+  // The part of `charge_` that counts in `budget_`.
+  size_t reserved_bytes_ = 0;
   ResourceCharge charge_{Resource::kMemory};
 };
 

@@ -40,13 +40,40 @@ TEST(ResourceLedger, TemporaryFilesOfOneDatabaseLeaveSpaceForOthers) {
     const auto write_file = [&](std::string_view database_name) {
       const WorkScope scope({WorkClass::kRead, MakeTenantId(database_name)});
       files.push_back(GetRuntime().GetDisk().CreateChargedFile().value());
-      return files.back()->WriteAt(kMiB - 1, "x");
+      return files.back()->WriteAt(0, std::string(kMiB, 'x'));
     };
     for (int index = 0; index < 7; ++index) ASSERT_OK(write_file("large"));
     EXPECT_ERROR(write_file("large"), ErrorCode::kOverloaded, "bytes of temporary files");
     EXPECT_OK(write_file("small"));
     files.clear();
     EXPECT_OK(write_file("large"));
+  });
+}
+
+TEST(ResourceLedger, SparseFileIsChargedOnceForEachWrittenBlock) {
+  RunSimulation(1, [](Simulation&) {
+    ResourceLedger& ledger = *GetRuntime().GetLedger();
+    ledger.SetCapacity(Resource::kTemporaryDisk, kMiB);
+    const auto file = GetRuntime().GetDisk().CreateChargedFile().value();
+    for (int index = 0; index < 2; ++index) ASSERT_OK(file->WriteAt(2 * kMiB - 1, "xy"));
+    EXPECT_EQ(ledger.GetTotal(Resource::kTemporaryDisk), 8 * kKiB);
+    EXPECT_ERROR(file->WriteAt(0, std::string(kMiB, 'x')), ErrorCode::kOverloaded, "temporary");
+    ASSERT_OK(file->WriteAt(0, "x"));
+    EXPECT_EQ(ledger.GetTotal(Resource::kTemporaryDisk), 12 * kKiB);
+  });
+}
+
+TEST(ResourceLedger, ResidentPartOfReservationStaysCharged) {
+  RunSimulation(1, [](Simulation&) {
+    const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
+    MemoryReservation reservation(/*exempt_bytes=*/0);
+    ASSERT_OK(reservation.GrowTo(4 * kMiB));
+    reservation.MarkResident(kMiB);
+    EXPECT_EQ(budget.GetReservedBytes(), 3 * kMiB);
+    EXPECT_EQ(GetRuntime().GetLedger()->GetTotal(Resource::kMemory), 4 * kMiB);
+    reservation.ReleaseAll();
+    EXPECT_EQ(budget.GetReservedBytes(), 0);
+    EXPECT_EQ(GetRuntime().GetLedger()->GetTotal(Resource::kMemory), 0);
   });
 }
 
