@@ -31,6 +31,8 @@ ResourcePolicy& GetPolicy(Resource resource) {
       {"waiting queries (max_waiting_queries)", 1, UINT64_MAX, RefusalReporter("waiting_queries")},
       {"client connections (max_connections)", 1, 64, RefusalReporter("client_connections")},
       {"temporary files (the open file limit)", 2, 1024, RefusalReporter("temporary_files")},
+      {"running WebSocket or forwarded requests", 1, 1024, RefusalReporter("request_fibers")},
+      {"reads that warm a replica", 1, 128, RefusalReporter("warming_reads")},
   }};
   return policies[std::to_underlying(resource)];
 }

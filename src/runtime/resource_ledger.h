@@ -26,8 +26,10 @@ enum class Resource : uint8_t {
   kWaitingQueries,  // For a wake, a hand-off, a takeover, the write lock or a low-priority thread.
   kClientConnections,
   kTemporaryFiles,
+  kRequestFibers,  // Of requests that share a connection: from a WebSocket or another node.
+  kWarmingReads,
 };
-inline constexpr size_t kResourceCount = 9;
+inline constexpr size_t kResourceCount = 11;
 
 // Records what each database holds, and refuses the largest holder first: a database gets more only
 // while it holds at most a fixed multiple of what remains free, and the last tenth is reserved for

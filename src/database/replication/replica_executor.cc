@@ -9,8 +9,6 @@ std::unexpected<Error> MakeMissError() {
   return MakeError(ErrorCode::kUnavailable, "the replica has not cached the page");
 }
 
-constexpr size_t kMaxWarmingCount = 512;
-
 prometheus::Counter& RegisterForwardCounter(const std::string& reason) {
   return RegisterCounter("wakedb_replica_forwards_total", "Reads that a replica could not serve.",
                          {{"reason", reason}});
@@ -68,11 +66,13 @@ class CachedSnapshot final : public Snapshot {
 
 class SnapshotHost final : public TransactionHost {
  public:
-  explicit SnapshotHost(SnapshotRef snapshot) : snapshot_(std::move(snapshot)) {}
+  SnapshotHost(SnapshotRef snapshot, absl::FunctionRef<Status()> check_progress)
+      : snapshot_(std::move(snapshot)), check_progress_(check_progress) {}
 
   SnapshotRef BeginRead(bool /*may_write*/) override { return snapshot_; }
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return MakeWriteError(); }
   Status CommitWrite(WriteSet& /*write_set*/) override { return MakeWriteError(); }
+  Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override { return check_progress_(); }
 
  private:
   static std::unexpected<Error> MakeWriteError() {
@@ -80,12 +80,15 @@ class SnapshotHost final : public TransactionHost {
   }
 
   const SnapshotRef snapshot_;
+  const absl::FunctionRef<Status()> check_progress_;
 };
 
+// An error of `check_progress`, which runs after each time slice, stops the program.
 Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snapshot,
                                       const QueryRequest& request, const SessionState& session,
-                                      const ByteSink* result_sink, StorePriority priority) {
-  SnapshotHost host(snapshot);
+                                      const ByteSink* result_sink, StorePriority priority,
+                                      absl::FunctionRef<Status()> check_progress) {
+  SnapshotHost host(snapshot, check_progress);
   ReadContext read_context{.priority = priority};
   QueryAnswer answer{{.token = {replica.GetId(), snapshot->GetCommit().lsn}, .is_replica = true},
                      session};
@@ -144,9 +147,9 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     return query.result_sink->write_events(events);
   };
   const ByteSink sink = std::cref(write_events);
-  Result<QueryAnswer> answer =
-      ExecuteOnSnapshot(*replica, snapshot, query.request, query.envelope.session,
-                        query.result_sink ? &sink : nullptr, StorePriority::kQuery);
+  Result<QueryAnswer> answer = ExecuteOnSnapshot(
+      *replica, snapshot, query.request, query.envelope.session,
+      query.result_sink ? &sink : nullptr, StorePriority::kQuery, [] { return Status(); });
   // A program that broke its connection would do the same on the primary.
   const bool is_program_at_fault =
       answer.HasError(ErrorCode::kLimitExceeded) || answer.HasError(ErrorCode::kInternal);
@@ -161,15 +164,24 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
 
 void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
                                    const ActiveQuery& query) {
-  if (warming_count_ >= kMaxWarmingCount) return;
-  ++warming_count_;
-  SpawnFiber([this, replica, request = query.request, session = query.envelope.session]() mutable {
+  const std::string& name = query.envelope.database_name;
+  auto count_charge = ResourceCharge::AcquireAmount(Resource::kWarmingReads, name);
+  if (!count_charge) return;
+  auto memory_charge = ResourceCharge::AcquireAmount(Resource::kMemory, name,
+                                                     SerializeValue(query.request.program).size());
+  if (!memory_charge) return;
+  SpawnFiber([replica, request = query.request, session = query.envelope.session,
+              deadline = GetTime() + node_.options.request_timeout,
+              charges = std::pair(*std::move(count_charge), *std::move(memory_charge))]() mutable {
+    const auto check_progress = [&]() -> Status {
+      if (!replica->IsClosed() && GetTime() < deadline) return {};
+      return MakeError(ErrorCode::kUnavailable, "the replica closed or request_timeout passed");
+    };
     request.stop_token = {};  // Its client may disconnect as soon as the primary has answered.
     const ByteSink discard = [](std::string_view) { return Status(); };
     // After a failure the next read misses again and repeats this.
     std::ignore = ExecuteOnSnapshot(*replica, replica->GetPages().GetVisibleSnapshot(), request,
-                                    session, &discard, StorePriority::kPrefetch);
-    --warming_count_;
+                                    session, &discard, StorePriority::kPrefetch, check_progress);
   });
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 
@@ -25,7 +24,6 @@ class ReplicaExecutor {
   void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);
 
   const NodeContext& node_;
-  std::atomic<size_t> warming_count_ = 0;
 };
 
 }  // namespace wakedb
