@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "runtime/disk.h"
+#include "runtime/fiber_context.h"
 #include "runtime/time_slicer.h"
 #include "sandbox/linear_memory.h"
 
@@ -26,6 +27,9 @@ constexpr size_t kRoutineUnmapCount = 4;
 constexpr size_t kUrgentUnmapCount = 256;
 constexpr Duration kRoutineUnmapDelay = 10s;
 constexpr Duration kDiskSampleInterval = 1s;
+// One database's share is below the default of peer_max_calls_per_worker.
+constexpr size_t kMaxRequestFiberCount = 16'000;
+constexpr size_t kMaxWarmingReadCount = 512;
 
 // Leaves a margin for pooled memories.
 size_t GetMaxSqlConnectionCount() { return GetMaxLinearMemoryCount() * 23 / 24; }
@@ -39,6 +43,9 @@ void MemoryController::StartFibers() {
   ledger_.SetCapacity(Resource::kSqlConnections, GetMaxSqlConnectionCount());
   ledger_.SetCapacity(Resource::kSessions, node_.options.max_bound_sessions);
   ledger_.SetCapacity(Resource::kWaitingQueries, node_.options.max_waiting_queries);
+  ledger_.SetCapacity(Resource::kRequestFibers,
+                      std::min(kMaxRequestFiberCount, GetMaxStackCount() / 6));
+  ledger_.SetCapacity(Resource::kWarmingReads, kMaxWarmingReadCount);
   SpawnFiberOnAnyWorker([this] {
     for (;; SleepFor(kDiskSampleInterval)) SampleDiskCapacity();
   });

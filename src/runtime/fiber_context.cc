@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <fstream>
 #include <vector>
 
 #include "base/bytes.h"
@@ -36,8 +37,22 @@ constexpr size_t kStacksPerMapping = 64;
 constexpr size_t kMinPoolCapacity = 2 * kStacksPerMapping;
 // For all threads together, because pooled stacks count towards vm.max_map_count.
 constexpr size_t kMaxSharedCapacity = 12'288;
+constexpr size_t kMaxSplitSharedCapacity = 1024;
 // MADV_GUARD_INSTALL, from Linux 6.13.
 constexpr int kInstallGuardAdvice = 102;
+
+// Frees the pages of an unused stack below its top 64 KiB, if a call has written there.
+[[gnu::no_sanitize("address", "thread")]] void DiscardDeepPages(char* stack) {
+  constexpr size_t kDeepBytes = kFiberStackBytes - 64 * kKiB;
+  // Larger than the frame of a recursive function, so it includes a return address.
+  constexpr size_t kProbeBytes = 4 * kKiB;
+  char written_bits = 0;
+  for (size_t offset = kDeepBytes - kProbeBytes; offset < kDeepBytes; ++offset)
+    written_bits |= stack[offset];
+  if (written_bits != 0) madvise(stack, kDeepBytes, MADV_DONTNEED);
+}
+
+std::atomic<size_t> mapped_stack_count = 0;
 
 class StackPool {
  public:
@@ -45,6 +60,8 @@ class StackPool {
     for (char* stack : stacks_) UnmapStack(stack);
     shared_capacity_ -= capacity_ - kMinPoolCapacity;
   }
+
+  bool HasSpareStacks() const { return stacks_.size() > kStacksPerMapping; }
 
   // Returns the lowest usable address.
   char* AcquireStack() {
@@ -60,7 +77,9 @@ class StackPool {
 
   void ReleaseStack(char* stack) {
     if (stacks_.size() == capacity_) {
-      if (shared_capacity_ >= kMaxSharedCapacity) return UnmapStack(stack);
+      static const size_t max_capacity =
+          DoStackGuardsSplitMappings() ? kMaxSplitSharedCapacity : kMaxSharedCapacity;
+      if (shared_capacity_ >= max_capacity) return UnmapStack(stack);
       shared_capacity_ += kStacksPerMapping;
       capacity_ += kStacksPerMapping;
     }
@@ -70,6 +89,7 @@ class StackPool {
   // Unmaps a bounded number of the least recently used stacks. munmap can wait for a preempted
   // thread, so it does not run on the worker.
   void TrimStacks() {
+    std::ranges::for_each(stacks_, DiscardDeepPages);
     if (stacks_.size() < kMinPoolCapacity) return;
     const auto end = stacks_.begin() + kStacksPerMapping;
     const std::vector<char*> unused_stacks(stacks_.begin(), end);
@@ -83,6 +103,7 @@ class StackPool {
                          PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
     WAKEDB_CHECK(mapping != MAP_FAILED && "cannot map a fiber stack: check vm.max_map_count");
+    mapped_stack_count += kStacksPerMapping;
     for (size_t index = 0; index < kStacksPerMapping; ++index) {
       char* const guard =
           static_cast<char*>(mapping) + index * (kFiberGuardBytes + kFiberStackBytes);
@@ -95,6 +116,7 @@ class StackPool {
   }
 
   static void UnmapStack(char* stack) {
+    --mapped_stack_count;
     munmap(stack - kFiberGuardBytes, kFiberGuardBytes + kFiberStackBytes);
   }
 
@@ -114,6 +136,23 @@ void TrimStackPool() { stack_pool.TrimStacks(); }
 // With a length of 0, madvise only validates the advice.
 bool DoStackGuardsSplitMappings() { return madvise(nullptr, 0, kInstallGuardAdvice) != 0; }
 
+size_t ReadMaxMapCount() {
+  size_t max_map_count = 65'530;
+  std::ifstream("/proc/sys/vm/max_map_count") >> max_map_count;
+  return max_map_count;
+}
+
+size_t GetMaxStackCount() {
+  // The sandbox gets a quarter of the mappings, and a stack with its guard takes two.
+  static const size_t max_count =
+      DoStackGuardsSplitMappings() ? ReadMaxMapCount() / 4 * 3 / 2 : SIZE_MAX;
+  return max_count;
+}
+
+bool HasStackCapacity() {
+  return mapped_stack_count < GetMaxStackCount() / 6 * 5 || stack_pool.HasSpareStacks();
+}
+
 AbandonableTask::~AbandonableTask() {
   if (!function) return;
   [[maybe_unused]] const Task* abandoned_task = new (std::nothrow) Task(std::move(function));
@@ -132,6 +171,7 @@ FiberContext::~FiberContext() {
 bool FiberContext::SwitchIn() {
   if (stack_ == nullptr) {
     stack_ = stack_pool.AcquireStack();
+    DiscardDeepPages(stack_);  // The fiber may keep its stack for hours.
     suspended_context_ =
         fcontext::make_fcontext(stack_ + kFiberStackBytes, kFiberStackBytes, &RunTask);
     finished_ = false;

@@ -65,9 +65,15 @@ class FiberContext {
 // Returns the lowest address of a stack of kFiberStackBytes, from the calling thread's pool.
 char* AcquireFiberStack();
 void ReleaseFiberStack(char* stack);
-// Frees some of the stacks that the calling thread keeps for later fibers.
+// Frees some of the stacks that the calling thread keeps for later fibers, and the deep pages of
+// all.
 void TrimStackPool();
 // True before Linux 6.13, where each stack and its guard count towards vm.max_map_count.
 bool DoStackGuardsSplitMappings();
+size_t ReadMaxMapCount();
+// The number of stacks that vm.max_map_count allows the process.
+size_t GetMaxStackCount();
+// False if the remaining stacks must be left to the work that has already started.
+bool HasStackCapacity();
 
 }  // namespace wakedb

@@ -8,7 +8,6 @@
 #include <bit>
 #include <cstring>
 #include <deque>
-#include <fstream>
 #include <mutex>
 #include <optional>
 
@@ -98,11 +97,8 @@ size_t ComputeMaxLinearMemoryCount(size_t max_map_count, bool do_stack_guards_sp
 }
 
 size_t GetMaxLinearMemoryCount() {
-  static const size_t max_count = [] {
-    size_t max_map_count = 65'530;
-    std::ifstream("/proc/sys/vm/max_map_count") >> max_map_count;
-    return ComputeMaxLinearMemoryCount(max_map_count, DoStackGuardsSplitMappings());
-  }();
+  static const size_t max_count =
+      ComputeMaxLinearMemoryCount(ReadMaxMapCount(), DoStackGuardsSplitMappings());
   return max_count;
 }
 
