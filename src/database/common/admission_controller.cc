@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/backoff.h"
+#include "runtime/fiber_context.h"
 #include "runtime/refusal.h"
 #include "runtime/sync.h"
 
@@ -16,6 +17,9 @@ constexpr Duration kMinWakeWait = 30ms;
 constexpr Duration kPollInterval = 20ms;
 // A client that follows Retry-After returns well within this time.
 constexpr Duration kRefusedWakeLifetime = 5s;
+// After this many retried wakes, one first attempt precedes the other retries.
+constexpr int kRetriesPerFirstAttempt = 4;
+constexpr int kMaxRetryCredit = 8 * kRetriesPerFirstAttempt;
 
 bool HasDrainingNeighbor(const NodeContext& node) {
   return std::ranges::any_of(node.membership.ListNodes(), [&](const NodeStatus& status) {
@@ -35,6 +39,10 @@ bool PollForCapacity(TimePoint arrival_time, absl::FunctionRef<bool()> has_capac
 
 Status AdmissionController::AdmitQuery(std::string_view database_name, TimePoint deadline,
                                        const std::stop_token& stop_token) const {
+  if (!HasStackCapacity()) {
+    static RefusalReporter reporter("stacks");
+    return reporter.RefuseRequest(database_name, "the node's stacks are near vm.max_map_count");
+  }
   if (!WaitForTurn(deadline)) {
     static RefusalReporter reporter("query_cpu");
     return reporter.RefuseRequest(database_name, "the node has no CPU time for the query");
@@ -46,13 +54,18 @@ Status AdmissionController::AdmitQuery(std::string_view database_name, TimePoint
 void AdmissionController::RequestWake(const std::string& database_name, TimePoint arrival_time,
                                       WakeHandler handler) {
   const WorkTag tag{WorkClass::kWake, MakeTenantId(database_name)};
-  Task task = [this, database_name, arrival_time, handler = std::move(handler)]() mutable {
+  TimePoint order_time = FindFirstArrivalTime(database_name, arrival_time);
+  const bool is_retry = order_time != arrival_time;
+  if (!is_retry && TakeFirstAttemptTurn()) order_time = TimePoint::min();
+  Task task = [this, database_name, arrival_time, is_retry,
+               handler = std::move(handler)]() mutable {
     static RefusalReporter reporter("wake_cpu");
     Status status =
         WaitForTurn(kNoDeadline)
             ? GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake, database_name)
             : reporter.RefuseRequest(database_name, "the node has no CPU time for another wake");
     if (!status) RecordRefusedWake(database_name, arrival_time);
+    if (status && is_retry && retry_credit_ < kMaxRetryCredit) ++retry_credit_;
     handler(std::move(status));
   };
   const Duration timeout = node_.options.admission_timeout;
@@ -60,8 +73,13 @@ void AdmissionController::RequestWake(const std::string& database_name, TimePoin
   // A query that has used up its time elsewhere still gets a turn that is free.
   const TimePoint deadline =
       std::max(arrival_time + std::min(timeout, kMaxWakeWait), GetTime() + kMinWakeWait);
-  GetRuntime().SpawnFiberAfterAdmission(
-      {tag, deadline, FindFirstArrivalTime(database_name, arrival_time)}, std::move(task));
+  GetRuntime().SpawnFiberAfterAdmission({tag, deadline, order_time}, std::move(task));
+}
+
+bool AdmissionController::TakeFirstAttemptTurn() {
+  int credit = retry_credit_;
+  return credit >= kRetriesPerFirstAttempt &&
+         retry_credit_.compare_exchange_strong(credit, credit - kRetriesPerFirstAttempt);
 }
 
 Status AdmissionController::WaitForStoreCapacity(const std::string& database_name,

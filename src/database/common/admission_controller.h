@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <stop_token>
 
@@ -23,7 +24,8 @@ class AdmissionController {
                     const std::stop_token& stop_token) const;
   // The same for the wake of a sleeping database, whose query arrived at `arrival_time`. `handler`
   // gets the outcome on a new fiber of the caller's worker. A wake that was refused before keeps
-  // its position, so that a storm is served in the order of first attempts. Never suspends.
+  // its position, so that a storm is served in the order of first attempts. A fifth of the turns
+  // remains for new wakes, whose clients may never retry. Never suspends.
   void RequestWake(const std::string& database_name, TimePoint arrival_time, WakeHandler handler);
   // Precedes a wake's first store request.
   Status WaitForStoreCapacity(const std::string& database_name, TimePoint arrival_time);
@@ -38,11 +40,14 @@ class AdmissionController {
   };
 
   bool WaitForTurn(TimePoint deadline) const;
+  bool TakeFirstAttemptTurn();
   TimePoint FindFirstArrivalTime(const std::string& database_name, TimePoint arrival_time);
   void RecordRefusedWake(const std::string& database_name, TimePoint arrival_time);
 
   const NodeContext& node_;
   HintCache<RefusedWake> refused_wakes_;
+  // Admitted retries for which no first attempt has had a turn yet.
+  std::atomic<int> retry_credit_ = 0;
 };
 
 // For what only speeds up other work, such as a new replica. Never suspends.
