@@ -205,7 +205,13 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
                                            .page_size = header.page_size,
                                            .database_page_count = header.page_count,
                                            .is_whole_database = true};
-  TransferPermit permit;
+  // ImportPages() takes the permit if the header understates the size.
+  const uint64_t size_bytes = uint64_t{header.page_count} * header.page_size;
+  ASSIGN_OR_RETURN(TransferPermit permit,
+                   AcquireTransferPermit(limits.imports, size_bytes, GetTime() + kPermitTimeout));
+  MemoryReservation reservation;
+  // Nothing limits the number of small imports. Each holds its pages and their layer.
+  if (node_limits && !permit) RETURN_IF_ERROR(reservation.GrowTo(3 * size_bytes));
   LayerWriter first_writer(store, limits, options, parameters);
   LayerWriter::Parameters second_parameters = parameters;
   second_parameters.is_whole_database = false;

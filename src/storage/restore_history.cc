@@ -124,13 +124,19 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
 }
 
 Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const HistoryLink& link,
-                                                  const StoreContext& context) {
+                                                  const StoreContext& context,
+                                                  const IsAfterTarget& is_after_target) {
   const ByteRange range{link.offset + link.base_size_bytes, link.records_size_bytes};
   using Records = std::vector<LogRecord>;
   ASSIGN_OR_RETURN(Records records,
                    ReadSection<Records>(store, link.object_id, range, kRecordsFormat, context));
   LayerId part_id = link.object_id;
   for (uint32_t index = 0; index < link.part_count; ++index) {
+    if (is_after_target && !records.empty() &&
+        is_after_target(records.back().commit.lsn, records.back().commit.commit_time)) {
+      break;
+    }
+    RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
     part_id.nonce = link.first_part_nonce + index;
     ASSIGN_OR_RETURN(Records part,
                      ReadSection<Records>(store, part_id, std::nullopt, kRecordsFormat, context));

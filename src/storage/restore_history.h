@@ -41,8 +41,10 @@ struct HistoryCursor {
 Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uint64_t min_version,
                    const StoreContext& context, HistoryCursor& cursor);
 
-// The entry of a bulk commit has no record.
+// The entry of a bulk commit has no record. The records end with the first part that passes
+// `is_after_target`. Fails with kOverloaded if the node has no memory for another part.
 Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const HistoryLink& link,
-                                                  const StoreContext& context);
+                                                  const StoreContext& context,
+                                                  const IsAfterTarget& is_after_target = nullptr);
 
 }  // namespace wakedb

@@ -21,6 +21,8 @@ struct TransferLimits {
   Semaphore compactions{2};
   Semaphore imports{4};
   Semaphore exports{4};
+  // Forks and restores that hold the log records of a history entry.
+  Semaphore history_reads{4};
   Semaphore tree_packs{4};
   // Finished layers whose PUT runs while their writer builds the next one.
   Semaphore background_uploads{16};

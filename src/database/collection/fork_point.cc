@@ -8,6 +8,8 @@
 namespace wakedb {
 namespace {
 
+constexpr size_t kMaxBytesWithoutPermit = 64 * kKiB;
+
 std::unexpected<Error> MakeTargetError(const ForkSource& source, std::string_view relation) {
   return MakeError(ErrorCode::kInvalidArgument, "{} {} database {}",
                    source.token ? "token " + source.token->ToString() : "the timestamp", relation,
@@ -47,11 +49,15 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
                         : source.timestamp && commit_time > *source.timestamp;
   };
   HistoryCursor cursor{manifest.snapshot};
+  TransferPermit permit;
   const auto read_records = [&]() -> Result<std::vector<LogRecord>> {
     RETURN_IF_ERROR(
         SeekHistory(store, is_after_target, manifest.min_retained_version, context, cursor));
     if (!cursor.link) return {};
-    return ReadHistoryRecords(store, *cursor.link, context);
+    // The link has only the compressed size.
+    ASSIGN_OR_RETURN(permit, AcquireTransferPermit(node.storage.GetTransferLimits().history_reads,
+                                                   /*size_bytes=*/UINT64_MAX, context.deadline));
+    return ReadHistoryRecords(store, *cursor.link, context, is_after_target);
   };
   Result<std::vector<LogRecord>> records = read_records();
   if (records.HasError(ErrorCode::kCorrupt) && cursor.link) {
@@ -59,7 +65,9 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
                                            cursor.link->base_version, context));
   }
   ForkPoint point{std::move(cursor.snapshot)};
-  ASSIGN_OR_RETURN(point.records, std::move(records));
+  RETURN_IF_ERROR(records);
+  for (LogRecord& record : *records)
+    point.records.push_back(std::make_shared<const LogRecord>(std::move(record)));
 
   constexpr std::string_view kExpired = "is outside the retention period of";
   if (is_after_target(point.base.commit.lsn, point.base.commit.commit_time)) {
@@ -70,13 +78,16 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
   // A commit is retained while the commit that replaced it is within the period.
   WallTime replacement_time = cursor.link->end_time;
   while (!point.records.empty()) {
-    const CommitInfo& commit = point.records.back().commit;
+    const CommitInfo& commit = point.records.back()->commit;
     if (!is_after_target(commit.lsn, commit.commit_time)) break;
     replacement_time = commit.commit_time;
     point.records.pop_back();
   }
   ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
   if (replacement_time < retention_start) return MakeTargetError(source, kExpired);
+  size_t size_bytes = 0;
+  for (const RecordRef& record : point.records) size_bytes += record->payload.size();
+  if (size_bytes > kMaxBytesWithoutPermit) point.permit = std::move(permit);
   return point;
 }
 
@@ -86,8 +97,8 @@ Result<std::shared_ptr<PageStore>> OpenForkPoint(StorageEngine& storage, ObjectS
   StoredSnapshot base = point.base;
   base.lineage.storage_id = {};
   std::shared_ptr<PageStore> pages = storage.OpenPageStore(store, database_id, std::move(base));
-  for (const LogRecord& record : point.records) {
-    RETURN_IF_ERROR(ApplyMissingRecords(*pages, {std::make_shared<const LogRecord>(record)}));
+  for (const RecordRef& record : point.records) {
+    RETURN_IF_ERROR(ApplyMissingRecords(*pages, {record}));
   }
   return pages;
 }

@@ -4,13 +4,16 @@
 #include "database/common/node_context.h"
 #include "storage/manifest.h"
 #include "storage/storage_engine.h"
+#include "storage/transfer_limits.h"
 
 namespace wakedb {
 
 // One commit of a database: a stored snapshot and the records to apply to it.
 struct ForkPoint {
   StoredSnapshot base;
-  std::vector<LogRecord> records;
+  // Null if `records` are small.
+  TransferPermit permit;
+  std::vector<RecordRef> records;
 };
 
 // Finds the commit that `source` selects in the history of `manifest`. A token or timestamp that
