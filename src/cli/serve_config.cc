@@ -7,6 +7,8 @@
 #include <cstring>
 #include <fstream>
 
+#include "cluster/peer_frame.h"
+#include "runtime/fiber_context.h"
 #include "runtime/real/descriptor_limits.h"
 #include "runtime/real/process_memory.h"
 #include "server/json_writer.h"
@@ -61,11 +63,14 @@ void FillDerivedDefaults(ServeConfig& config) {
   // Clients must not take the descriptors of the store and the peers, or the memory of the cache. A
   // connection with a queued request uses about a quarter of this.
   constexpr size_t kMemoryBytesPerConnection = 256 * kKiB;
+  // A WebSocket has three fibers, and a quarter of the stacks remains for other work.
+  constexpr size_t kStacksPerConnection = 4;
   const DescriptorLimits limits = ReadDescriptorLimits();
   HttpServerOptions& http = config.node.http;
   http.max_connection_count =
       std::min<size_t>({http.max_connection_count, limits.client_count,
-                        database.memory_limit_bytes / kMemoryBytesPerConnection});
+                        database.memory_limit_bytes / kMemoryBytesPerConnection,
+                        GetMaxStackCount() / kStacksPerConnection});
   database.max_waiting_queries =
       std::min(database.max_waiting_queries, http.max_connection_count / 2 + 1);
   http.max_refused_connection_count =
@@ -75,6 +80,14 @@ void FillDerivedDefaults(ServeConfig& config) {
 
 Status CheckRanges(const ServeConfig& config) {
   const NodeOptions& node = config.node;
+  // A forwarded request or its results must fit into one message, with their envelope.
+  constexpr size_t kMaxForwardedBytes = kMaxFramePayloadSize - kMiB;
+  RETURN_IF_ERROR(CheckCondition(node.hrana.max_request_bytes <= kMaxForwardedBytes,
+                                 "max_request_bytes must be at most {} MiB",
+                                 kMaxForwardedBytes / kMiB));
+  RETURN_IF_ERROR(CheckCondition(node.database.sql.max_result_bytes <= kMaxForwardedBytes,
+                                 "max_result_bytes must be at most {} MiB",
+                                 kMaxForwardedBytes / kMiB));
   RETURN_IF_ERROR(CheckCondition(node.database.memory_limit_bytes >= kMinMemoryLimitBytes,
                                  "memory_limit must be at least {} MiB",
                                  kMinMemoryLimitBytes / kMiB));

@@ -10,6 +10,13 @@ namespace {
 
 constexpr size_t kMaxHandshakesPerWorker = 1024;
 constexpr size_t kMaxRequestSizePerWorker = 256 * kMiB;
+// Smaller calls are limited only by their number.
+constexpr size_t kMinLargeRequestSize = 32 * kKiB;
+
+// The handlers of these methods charge a request to its database.
+bool IsChargedToDatabase(PeerMethod method) {
+  return method == PeerMethod::kExecuteProgram || method == PeerMethod::kForwardHranaRequest;
+}
 
 void SendResult(PeerConnection& connection, uint64_t stream_number, Result<std::string> result) {
   if (const Status status = ValidatePayloadSize(result ? result->size() : 0); !status) {
@@ -143,7 +150,8 @@ Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const F
   // An overloaded node still answers membership probes, or its region would take over from it.
   if (frame.method != std::to_underlying(PeerMethod::kMembership) &&
       (load.call_count >= options_.max_calls_per_worker ||
-       load.request_size >= kMaxRequestSizePerWorker)) {
+       (load.request_size >= kMaxRequestSizePerWorker &&
+        frame.payload.size() >= kMinLargeRequestSize))) {
     return MakeError(ErrorCode::kOverloaded, "the peer is already serving {} calls of {} bytes",
                      load.call_count, load.request_size);
   }
@@ -152,7 +160,10 @@ Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const F
   if (!is_new) return MakeError(ErrorCode::kCorrupt, "stream {} is in use", frame.stream_number);
   ++load.call_count;
   load.request_size += frame.payload.size();
-  SpawnFiber([calls, entry, handler, &load, request = std::string(frame.payload)] {
+  SpawnFiber([calls, entry, handler, &load,
+              is_charged = IsChargedToDatabase(PeerMethod{frame.method}),
+              request = std::string(frame.payload)] {
+    if (is_charged) load.request_size -= request.size();
     calls->connection.FlushPongs();  // For CallOptions::is_idempotent.
     InboundCall& call = entry->second;
     const ByteSink sink = [&](std::string_view chunk) { return call.chunks.SendMessage(chunk); };
@@ -160,7 +171,7 @@ Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const F
                (*handler)(request, sink, call.stop_source.get_token()));
     calls->streams.erase(entry);
     --load.call_count;
-    load.request_size -= request.size();
+    if (!is_charged) load.request_size -= request.size();
   });
   return {};
 }
