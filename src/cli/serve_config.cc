@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cstring>
 #include <fstream>
 
@@ -60,6 +61,9 @@ void FillDerivedDefaults(ServeConfig& config) {
   if (database.memory_limit_bytes == 0) database.memory_limit_bytes = ComputeDefaultMemoryLimit();
   if (database.storage.memory_cache_bytes == 0)
     database.storage.memory_cache_bytes = database.memory_limit_bytes / 2;
+  // Each import, compaction and large commit buffers several layers.
+  database.storage.base_layer_bytes =
+      std::min(database.storage.base_layer_bytes, std::bit_floor(database.memory_limit_bytes / 64));
   // Clients must not take the descriptors of the store and the peers, or the memory of the cache. A
   // connection with a queued request uses about a quarter of this.
   constexpr size_t kMemoryBytesPerConnection = 256 * kKiB;
