@@ -197,6 +197,12 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   auto& [envelope, request, timeout] = *forwarded;
   request.stop_token = stop_token;
   const WorkScope scope(ClassifyQuery(envelope));
+  ResourceCharge fiber_charge(Resource::kRequestFibers);
+  if (!envelope.session.binding) RETURN_IF_ERROR(fiber_charge.GrowTo(1, envelope.database_name));
+  // For the message and its decoded copy.
+  MemoryReservation reservation(/*exempt_bytes=*/32 * kKiB);
+  RETURN_IF_ERROR(reservation.GrowTo(2 * message.size()));
+  reservation.MarkResident();
   std::optional<ResultSink> sink;
   if (envelope.streams_results) {
     const auto write_events = [&](std::string_view events) {

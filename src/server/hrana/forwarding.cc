@@ -1,5 +1,6 @@
 #include "server/hrana/forwarding.h"
 
+#include "cluster/message_stream.h"
 #include "runtime/runtime.h"
 #include "server/json_writer.h"
 
@@ -8,8 +9,8 @@ namespace {
 
 // The remote node limits each statement, and the peer network detects a dead node.
 constexpr Duration kForwardTimeout = 24h;
-// Far below the size limit of a peer message.
-constexpr size_t kMaxChunkBytes = 8 * kMiB;
+// The forwarding node holds a chunk until its client has read it.
+constexpr size_t kMaxChunkBytes = 1 * kMiB;
 // The path of ReportLostResponse(), whose body is the baton. Release 0.2.0 refuses that body.
 constexpr std::string_view kLostResponsePath = "lost-response";
 
@@ -66,11 +67,15 @@ class ForwardedExchange final : public HttpExchange {
   std::stop_token GetStopToken() const override { return stop_token_; }
 
   // The forwarding node has applied the size limit.
-  Result<std::string_view> ReadBody(size_t) override {
-    return std::string_view(padded_body_).substr(0, *head_.content_length);
+  Result<std::string_view> ReadBody(size_t max_bytes) override {
+    RETURN_IF_ERROR(fiber_charge_.GrowTo(1));
+    RETURN_IF_ERROR(ReserveRequestMemory(reservation_, *head_.content_length));
+    return PeekBody(max_bytes);
   }
 
-  std::string_view PeekBody(size_t size) override { return *ReadBody(size); }
+  std::string_view PeekBody(size_t) override {
+    return std::string_view(padded_body_).substr(0, *head_.content_length);
+  }
 
   Result<size_t> ReadBodyChunk(std::span<char>) override {
     return MakeError(ErrorCode::kInternal, "the body of a forwarded request cannot be streamed");
@@ -116,6 +121,8 @@ class ForwardedExchange final : public HttpExchange {
   const std::vector<HttpHeaderView> headers_;
   const HttpRequestHead head_;
   std::string padded_body_;
+  ResourceCharge fiber_charge_{Resource::kRequestFibers};
+  MemoryReservation reservation_;
   std::optional<std::string> response_;
 };
 
@@ -134,8 +141,12 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
     return DeserializeValue<ForwardedResponse>(bytes, "forwarded response");
   };
   bool is_streaming = false;
+  ResourceCharge response_charge(Resource::kMemory);
+  // Refuses a database whose unsent responses exceed its share.
+  if (is_idempotent) RETURN_IF_ERROR(response_charge.GrowTo(1, database_name));
   const ByteSink chunk_sink = [&](std::string_view chunk) -> Status {
     if (std::exchange(is_streaming, true)) return exchange.WriteResponseChunk(chunk);
+    response_charge.SetAmount(MessageStream::kCallWindowSize + kMaxChunkBytes, database_name);
     ASSIGN_OR_RETURN(const ForwardedResponse response, decode_response(chunk));
     return exchange.BeginResponse(response.status, MakeHeaderViews(response.headers), std::nullopt);
   };
@@ -150,6 +161,7 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
   if (!reply) return std::unexpected(reply.error());
   ASSIGN_OR_RETURN(const ForwardedResponse response, decode_response(*reply));
   if (response.error) return Result<Status>(std::in_place, std::unexpected(*response.error));
+  response_charge.SetAmount(2 * reply->size(), database_name);
   exchange.SendResponse(response.status, MakeHeaderViews(response.headers), response.body);
   return Result<Status>(std::in_place);
 }
