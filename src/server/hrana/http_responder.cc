@@ -71,15 +71,14 @@ Status HttpResponder::ExecuteProgram(const QueryRequest& query, const ResultSink
 Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                                       BatonFactory create_baton) {
   query.stop_token = exchange_.GetStopToken();
-  ResponseEncoder encoder;
   if (query.program.steps.empty() && stream_.last_response) {
     // Closing a stream must work without a round trip to the primary.
     response_ = stream_.last_response;
   } else {
     RETURN_IF_ERROR(ExecuteProgram(query, nullptr));
-    RETURN_IF_ERROR(encoder.EncodeEvents(response_->results, query.program.steps.size()));
+    RETURN_IF_ERROR(pipeline_encoder_.EncodeResults(std::move(response_->results), query.program));
   }
-  body_ = encoder.FormatPipelineBody(
+  body_ = pipeline_encoder_.FormatPipelineBody(
       requests,
       query.closes_session ? std::nullopt : std::optional(create_baton(/*has_checkpoint=*/true)));
   return {};
@@ -111,12 +110,14 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   encoder.DiscardFailedWrites(&query.program);
   const auto write_events = [&](std::string_view events) -> Status {
     if (is_disconnected) return CheckNotCancelled(query.stop_token);
+    RETURN_IF_ERROR(body_reservation_.GrowTo(GetAppendBytes(body_, events)));
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
+    body_reservation_.MarkResident();
     if (!is_withheld.has_value()) {
       const size_t step_index = std::min(encoder.GetStepIndex(), query.program.steps.size());
       is_withheld = !has_one_snapshot && MayAdvanceToken(query.program, step_index);
     }
-    if (*is_withheld) return ReserveWithheldBody();
+    if (*is_withheld) return CheckWithheldBody();
     encoder.DiscardFailedWrites(nullptr);
     const Status sent =
         is_streaming_ ? SendCursorEntries() : BeginCursorResponse(create_baton(keeps_checkpoint));
@@ -134,22 +135,23 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   // A client that closed only its output must not take the remaining entries for the whole result.
   if (is_disconnected)
     return MakeError(ErrorCode::kOutcomeUnknown, "the cursor's client disconnected");
+  RETURN_IF_ERROR(ReserveResponseMemory(body_reservation_,
+                                        GetAppendBytes(body_, response_->results), query.program));
   RETURN_IF_ERROR(encoder.EncodeEvents(response_->results));
+  body_reservation_.MarkResident();
   if (!is_streaming_) PrependBatonLine(create_baton(/*has_checkpoint=*/true));
   AppendFinalToken();
   return {};
 }
 
-Status HttpResponder::ReserveWithheldBody() {
+Status HttpResponder::CheckWithheldBody() const {
   if (body_.size() > kMaxBytesBeforeCommit) {
     return MakeError(ErrorCode::kLimitExceeded,
                      "a cursor that can commit after its first rows is limited to {} bytes: send "
                      "the query and the commit in separate requests",
                      kMaxBytesBeforeCommit);
   }
-  if (body_reservation_.GrowTo(body_.capacity())) return {};
-  return MakeError(ErrorCode::kOverloaded,
-                   "no memory to withhold {} bytes of a cursor until its commit", body_.size());
+  return {};
 }
 
 void HttpResponder::AppendFinalToken() {

@@ -37,7 +37,7 @@ class HttpResponder {
 
  private:
   void PrependBatonLine(const std::string& baton);
-  Status ReserveWithheldBody();
+  Status CheckWithheldBody() const;
   void AppendFinalToken();
   Status BeginCursorResponse(const std::string& baton);
   Status SendCursorEntries();
@@ -53,7 +53,9 @@ class HttpResponder {
   std::optional<QueryResponse> response_;
   // The part that has not been sent.
   std::string body_;
-  MemoryReservation body_reservation_;
+  // These hold the memory of `body_`, for a pipeline and for a cursor.
+  ResponseEncoder pipeline_encoder_;
+  MemoryReservation body_reservation_{kExemptResponseBytes};
   bool is_streaming_ = false;
 };
 

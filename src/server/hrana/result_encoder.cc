@@ -100,9 +100,19 @@ void AppendSummary(std::string& json, const StepSummary& summary) {
 
 Status ResponseEncoder::EncodeEvents(std::string_view events, size_t step_count) {
   steps_.resize(step_count);
-  // Regrowing a large buffer costs more than reserving memory that is never touched.
-  json_.reserve(512 + 4 * events.size());
   return DecodeResults(events, *this);
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): it frees `events`.
+Status ResponseEncoder::EncodeResults(std::string events, const Program& program) {
+  // For the baton, the token, and the responses of requests without results.
+  const size_t envelope_bytes = 2 * kKiB + 64 * program.steps.size();
+  const size_t json_bytes = EstimateJsonBytes(events) + envelope_bytes;
+  // BuildMessage() copies all steps but one.
+  const size_t copy_count = program.steps.size() > 1 ? 2 : 1;
+  RETURN_IF_ERROR(ReserveResponseMemory(reservation_, copy_count * json_bytes, program));
+  json_.reserve(json_bytes);
+  return EncodeEvents(events, program.steps.size());
 }
 
 std::optional<std::string_view> ResponseEncoder::FindError(const HranaRequest& request) const {
@@ -119,6 +129,7 @@ std::string ResponseEncoder::BuildMessage(absl::FunctionRef<void(std::string&)> 
   std::string message;
   message.reserve(json_.size() + 384 + 64 * steps_.size());
   append_message(message);
+  reservation_.MarkResident();
   if (omitted_step_ == nullptr) return message;
   json_.resize(omitted_step_->offset + omitted_step_->size);
   json_.replace(0, omitted_step_->offset, message, 0, omitted_offset_);
@@ -189,6 +200,7 @@ void ResponseEncoder::VisitRow(std::span<const ValueView> values) {
   if (json_.ends_with(']')) json_ += ',';
   const size_t previous_size = json_.size();
   AppendRow(json_, values);
+  reservation_.MarkResident(json_.size());
   if (json_.size() / kBytesPerYield != previous_size / kBytesPerYield) YieldFiber();
 }
 

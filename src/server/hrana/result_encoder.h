@@ -7,6 +7,7 @@
 
 #include "database/api/session.h"
 #include "server/hrana/request.h"
+#include "server/hrana/response_memory.h"
 #include "sql/results.h"
 
 namespace wakedb {
@@ -16,6 +17,9 @@ class ResponseEncoder final : private ResultVisitor {
  public:
   // Call it once, with all the events of the pipeline's program.
   Status EncodeEvents(std::string_view events, size_t step_count);
+  // The same, but it frees `events`, and first reserves memory for the message until destruction.
+  // Fails like ReserveResponseMemory().
+  Status EncodeResults(std::string events, const Program& program);
 
   // Returns the JSON error if the request failed. A batch reports its errors inside its response.
   std::optional<std::string_view> FindError(const HranaRequest& request) const;
@@ -53,6 +57,7 @@ class ResponseEncoder final : private ResultVisitor {
   // Appends an array with the JSON of each step that has `outcome`, and null for the others.
   void AppendBatchArray(std::string& output, const HranaRequest& request, Outcome outcome);
 
+  MemoryReservation reservation_{kExemptResponseBytes};
   std::string json_;
   absl::InlinedVector<EncodedStep, 8> steps_;
   // The large step that AppendStepJson() left out, and its offset in the message.
