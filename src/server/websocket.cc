@@ -229,10 +229,11 @@ void WebSocket::EncodeControlFrames() {
 
 void WebSocket::WriteFrames() {
   while (true) {
+    writing_bytes_ = 0;
     output_available_.WaitUntil([&] { return !output_.empty() || is_destroying_; });
     if (output_.empty()) return;
     const std::vector<std::string> buffers = std::exchange(output_, {});
-    output_bytes_ = 0;
+    writing_bytes_ = std::exchange(output_bytes_, 0);
     capacity_available_.NotifyAll();
     for (const std::string_view buffer : buffers) {
       for (size_t offset = 0; offset < buffer.size(); offset += kBytesPerWriteTimeout) {

@@ -47,6 +47,7 @@ class WebSocket {
   void SendMessage(std::string text);
   // Suspends while the client is behind on reading. Call it before producing a message.
   void WaitForSendCapacity();
+  size_t GetUnsentBytes() const { return output_bytes_ + writing_bytes_; }
 
   // Queues a close frame behind the messages. `reason` is UTF-8.
   void Close(CloseCode code, std::string_view reason);
@@ -79,6 +80,8 @@ class WebSocket {
   // Encoded frames. Small ones are appended to the last buffer, and a large payload has its own.
   std::vector<std::string> output_;
   size_t output_bytes_ = 0;
+  // Of the buffers that the writer has taken from `output_`.
+  size_t writing_bytes_ = 0;
   bool is_disconnected_ = false;
   bool is_destroying_ = false;
   WorkerCondition output_available_;

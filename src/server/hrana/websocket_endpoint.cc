@@ -22,6 +22,12 @@ constexpr Duration kExistenceCheckTimeout = 2s;
 // How often an idle connection checks for a drain and for the expiry of its token.
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kBackpressureTimeout = 1s;
+// The memory of an idle stream, of a queued request without its text, and of a fiber's stack.
+constexpr size_t kStreamBytes = 2 * kKiB;
+constexpr size_t kRequestBytes = 1 * kKiB;
+constexpr size_t kFiberBytes = 24 * kKiB;
+// A connection is charged in whole units, which keeps most requests away from the ledger's lock.
+constexpr size_t kChargeUnitBytes = 64 * kKiB;
 
 static_assert(WebSocket::kMessagePadding >= kJsonPadding);
 
@@ -51,6 +57,7 @@ RefusalEffect GetRefusalEffect(const PendingRequest& pending) {
 struct Cursor {
   // Lines of CursorEncoder that the client has not fetched.
   std::string entries;
+  MemoryReservation reservation{/*exempt_bytes=*/kStreamBytes};
   std::deque<PendingRequest> fetches;
   // Set when the program has succeeded.
   std::optional<QueryResponse> response;
@@ -61,6 +68,11 @@ struct Cursor {
   // Stopped when the cursor or its connection is closed.
   std::stop_source close_source;
 };
+
+void FreeEntries(Cursor& cursor) {
+  std::string().swap(cursor.entries);
+  cursor.reservation.ReleaseAll();
+}
 
 struct Stream {
   std::unique_ptr<Session> session;
@@ -106,6 +118,7 @@ class HranaConnection {
         return Close(CloseCode::kGoingAway, "the node is shutting down");
       if (!token_ && GetTime() >= hello_deadline)
         return Close(CloseCode::kPolicyViolation, "timeout before hello");
+      if (token_) memory_charge_.SetAmount(GetChargedBytes(), database_name_);
       if (!WaitForReceiveCapacity()) return;
       websocket_.WaitForSendCapacity();
       const Result<std::string> text = websocket_.ReceiveMessage(GetTime() + kPollInterval);
@@ -124,6 +137,23 @@ class HranaConnection {
   void Close(CloseCode code, std::string_view reason) {
     is_closed_ = true;
     websocket_.Close(code, reason);
+  }
+
+  size_t GetChargedBytes(size_t added_bytes = 0) const {
+    const size_t size_bytes = added_bytes + streams_.size() * kStreamBytes +
+                              pending_count_ * kRequestBytes + pending_bytes_ +
+                              fiber_charge_.GetAmount() * kFiberBytes + websocket_.GetUnsentBytes();
+    return size_bytes / kChargeUnitBytes * kChargeUnitBytes;
+  }
+
+  // Refuses no request that frees memory.
+  Status ChargeRequest(const PendingRequest& pending) {
+    const HranaRequest& request = pending.GetRequest();
+    if (request.step_count == 0 && request.type != RequestType::kOpenStream) return {};
+    Status status =
+        memory_charge_.GrowTo(GetChargedBytes(pending.size_bytes + kFiberBytes), database_name_);
+    return !status && request.step_count > 0 && IsRollbackOnly(pending.pipeline.program) ? Status()
+                                                                                         : status;
   }
 
   bool HasCapacity(size_t limit_factor = 1) const {
@@ -231,7 +261,7 @@ class HranaConnection {
                          pending_bytes_);
       }
     }
-    return {};
+    return ChargeRequest(pending);
   }
 
   // Answers or takes `pending`, unless it fails.
@@ -268,6 +298,7 @@ class HranaConnection {
       return MakeError(ErrorCode::kLimitExceeded,
                        "the connection has max_websocket_streams={} open streams", streams_.size());
     }
+    RETURN_IF_ERROR(stream_charge_.GrowTo(streams_.size() + 1, database_name_));
     streams_.emplace(stream_id, std::make_shared<Stream>()).first->second->session =
         context_.databases.OpenSession(database_name_);
     return {};
@@ -284,6 +315,7 @@ class HranaConnection {
     std::shared_ptr<Cursor> cursor;
     if (request.type == RequestType::kCloseStream) {
       streams_.erase(entry);
+      stream_charge_.SetAmount(streams_.size());
       if (HasOpenCursor(*stream)) {
         CloseCursor(*stream->last_cursor);
         std::erase_if(cursors_, [](const auto& item) { return item.second->is_closed; });
@@ -305,10 +337,31 @@ class HranaConnection {
       }
     }
     stream->queue.emplace_back(std::move(pending), std::move(cursor));
-    if (!std::exchange(stream->is_running, true)) {
-      stream_tasks_.SpawnTask([this, stream] { ExecuteQueue(*stream); });
-    }
+    if (!std::exchange(stream->is_running, true)) StartQueue(stream);
     return {};
+  }
+
+  // The queue of `stream` has one request.
+  void StartQueue(const std::shared_ptr<Stream>& stream) {
+    auto& [pending, cursor] = stream->queue.front();
+    if (!pending.refusal || (!cursor && pending.GetRequest().step_count == 0))
+      return ExecuteQueue(*stream);
+    const uint64_t fiber_count = fiber_charge_.GetAmount() + 1;
+    if (GetTime() < stream->transaction_expiry_time) {
+      // The other fibers may be waiting for this transaction.
+      fiber_charge_.SetAmount(fiber_count, database_name_);
+    } else if (pending.refusal = fiber_charge_.GrowTo(fiber_count, database_name_);
+               !pending.refusal) {
+      if (cursor) {
+        cursors_.erase(*pending.GetRequest().cursor_id);
+        stream->last_cursor.reset();
+      }
+      return ExecuteQueue(*stream);
+    }
+    stream_tasks_.SpawnTask([this, stream] {
+      ExecuteQueue(*stream);
+      fiber_charge_.SetAmount(fiber_charge_.GetAmount() - 1);
+    });
   }
 
   void ExecuteQueue(Stream& stream) {
@@ -337,9 +390,14 @@ class HranaConnection {
       SendResponse(pending, std::move(encoder), nullptr);
       return {};
     }
-    ASSIGN_OR_RETURN(const QueryResponse response,
+    ASSIGN_OR_RETURN(QueryResponse response,
                      ExecuteProgram(stream, pending, nullptr, stop_source_));
-    RETURN_IF_ERROR(encoder.EncodeEvents(response.results, request.step_count));
+    if (Status status =
+            encoder.EncodeResults(std::move(response.results), pending.pipeline.program);
+        !status) {
+      ApplyRefusal(stream, GetRefusalEffect(pending));
+      return status;
+    }
     SendResponse(pending, std::move(encoder), &response);
     return {};
   }
@@ -354,6 +412,7 @@ class HranaConnection {
         watermark_.RaiseFreshness(query, stream.session->IsInTransaction());
     pending.access.RestrictQuery(query);
     Result<QueryResponse> response = stream.session->ExecuteQuery(query, sink);
+    pending.pipeline.program = std::move(query.program);
     // No later request of this session can succeed, and a driver reconnects only after a close.
     if (!response && watermark_.IsDatabaseReplaced(response.error(), database_name_))
       Close(CloseCode::kGoingAway, "the database was deleted and its name was reused");
@@ -363,7 +422,8 @@ class HranaConnection {
     if (!response) return response;
     if (response->HasToken()) watermark_.RecordResponse(response->token, covered_chunk_count);
     // A BEGIN can also fail with an SQL error.
-    if (!response->is_in_transaction && AnalyzeEffects(query.program).leaves_transaction_open)
+    if (!response->is_in_transaction &&
+        AnalyzeEffects(pending.pipeline.program).leaves_transaction_open)
       ApplyRefusal(stream, RefusalEffect::kAbort);
     return response;
   }
@@ -377,13 +437,24 @@ class HranaConnection {
         std::min(context_.options.stream_idle_timeout,
                  may_hold_lock ? context_.options.idle_transaction_timeout : Duration::max());
     CursorEncoder encoder(cursor.entries);
+    const auto encode_last_events = [&](std::string_view events) -> Status {
+      if (cursor.is_closed) return {};
+      Status status = ReserveResponseMemory(
+          cursor.reservation, GetAppendBytes(cursor.entries, events), pending.pipeline.program);
+      if (status) return encoder.EncodeEvents(events);
+      ApplyRefusal(stream, GetRefusalEffect(pending));
+      return status;
+    };
     const auto write_events = [&](std::string_view events) -> Status {
       if (is_closed_ || (cursor.is_closed && is_cancellable)) {
         return MakeError(ErrorCode::kStreamExpired, "the cursor was closed");
       }
       if (cursor.is_closed) return {};
       watermark_.RecordCursorChunk();
+      RETURN_IF_ERROR(cursor.reservation.GrowTo(GetAppendBytes(cursor.entries, events)));
       RETURN_IF_ERROR(encoder.EncodeEvents(events));
+      cursor.reservation.MarkResident();
+      if (cursor.is_closed) FreeEntries(cursor);
       AnswerFetches(cursor);
       websocket_.WaitForSendCapacity();
       while (!cursor.entries.empty() && !is_closed_) {
@@ -402,8 +473,8 @@ class HranaConnection {
                           }};
     Result<QueryResponse> response =
         ExecuteProgram(stream, pending, &sink, is_cancellable ? cursor.close_source : stop_source_);
-    const Status status =
-        response ? encoder.EncodeEvents(response->results) : std::unexpected(response.error());
+    const Status status = response ? encode_last_events(std::exchange(response->results, {}))
+                                   : std::unexpected(response.error());
     if (status) {
       cursor.response = std::move(*response);
     } else {
@@ -411,6 +482,8 @@ class HranaConnection {
     }
     ApplyRefusal(stream, cursor.refused_effect);
     cursor.is_finished = true;
+    cursor.reservation.MarkResident();
+    if (cursor.is_closed) FreeEntries(cursor);
     AnswerFetches(cursor);
   }
 
@@ -428,6 +501,7 @@ class HranaConnection {
     cursor.is_closed = true;
     cursor.close_source.request_stop();
     cursor.entries.clear();
+    if (cursor.is_finished) FreeEntries(cursor);
     // These must not report "done", which would pass a truncated result off as complete.
     for (const PendingRequest& fetch : std::exchange(cursor.fetches, {})) {
       SendError(fetch, {ErrorCode::kStreamExpired, "the cursor was closed"});
@@ -451,6 +525,7 @@ class HranaConnection {
       cursor.entries.erase(0, size);
       const bool is_done = cursor.is_finished && cursor.entries.empty();
       message += is_done ? R"(],"done":true})" : R"(],"done":false})";
+      if (is_done) FreeEntries(cursor);
       if (is_done && cursor.response) AppendTokenFields(message, *cursor.response);
       FinishRequest(fetch, std::move(message), {});
     }
@@ -486,6 +561,7 @@ class HranaConnection {
     context_.metrics.RecordRequest(Endpoint::kWebSocket, pending.start_time, status);
     --pending_count_;
     pending_bytes_ -= pending.size_bytes;
+    memory_charge_.SetAmount(GetChargedBytes(), database_name_);
     state_changed_.NotifyAll();
   }
 
@@ -507,6 +583,9 @@ class HranaConnection {
   TimePoint last_capacity_time_ = GetTime();
   size_t pending_count_ = 0;
   size_t pending_bytes_ = 0;
+  ResourceCharge memory_charge_{Resource::kMemory};
+  ResourceCharge stream_charge_{Resource::kStreams};
+  ResourceCharge fiber_charge_{Resource::kRequestFibers};
   bool is_closed_ = false;
   WorkerCondition state_changed_;
   TaskGroup stream_tasks_;
