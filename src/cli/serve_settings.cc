@@ -87,9 +87,9 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_header_bytes", node.http.max_head_bytes, "Size of a request line and its headers."),
     BindSetting("http_idle_timeout", node.http.idle_timeout, "An HTTP connection without requests for this long is closed."),
     BindSetting("http_io_timeout", node.http.io_timeout, "Limit on each read or write inside a request."),
-    BindSetting("max_request_bytes", hrana.max_request_bytes, "Size of a SQL request body or WebSocket message."),
+    BindSetting("max_request_bytes", hrana.max_request_bytes, "Size of a SQL request body or WebSocket message. At most 63MiB."),
     BindSetting("stream_idle_timeout", hrana.stream_idle_timeout, "An HTTP stream or WebSocket cursor unused for this long is closed."),
-    BindSetting("max_streams", hrana.max_streams, "Open HTTP streams."),
+    BindSetting("max_streams", hrana.max_streams, "Open HTTP and WebSocket streams."),
     BindSetting("max_stored_sql_bytes", hrana.max_stored_sql_bytes, "Stored SQL of all streams and connections."),
     BindSetting("max_websocket_streams", hrana.max_websocket_streams, "Open streams of one WebSocket connection."),
     BindSetting("max_websocket_requests", hrana.max_websocket_requests, "Unanswered requests at which a WebSocket is no longer read."),
@@ -130,7 +130,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
   });
 
   add_settings("SQL", {
-    BindSetting("max_result_bytes", sql.max_result_bytes, "Size of the results of a request, except a cursor's."),
+    BindSetting("max_result_bytes", sql.max_result_bytes, "Size of the results of a request, except a cursor's. At most 63MiB."),
     BindSetting("max_sql_bytes", sql.max_sql_bytes, "Size of the text of one statement."),
     BindSetting("max_value_bytes", sql.max_value_bytes, "Size of one value or stored row."),
     BindSetting("max_connection_memory_bytes", sql.max_connection_memory_bytes, "Heap memory of one SQLite connection."),
@@ -162,7 +162,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("block_bytes", storage.block_bytes, "Uncompressed size of the smallest unit that a ranged GET reads. A large database uses up to 4 times as much."),
     BindEnumSetting("layer_order", storage.layer_order, {"page", "tree", "key"}, "Order of the pages in new layers: page (smallest indexes), tree (scans fetch only their B-tree) or key (ranges and overflow chains are contiguous too)."),
     BindSetting("layer_index_bytes", storage.layer_index_bytes, "Target for the layer indexes of one database, which every wake transfers. It limits layer_order in a large database."),
-    BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer."),
+    BindSetting("base_layer_bytes", storage.base_layer_bytes, "Uncompressed size of one base layer. A node lowers it to at most 1/64 of its memory limit."),
     BindSetting("working_set_pack_bytes", storage.working_set_pack_bytes, "Size of the wake pack of recently used pages. 0 disables it.", kAllowZero),
     BindSetting("wake_pack_growth_bytes", storage.wake_pack_growth_bytes, "Bytes per second by which wake packs may grow the heap. Beyond that, new packs evict unused ones, which are fetched again on demand."),
     BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. Its last third is only for outlines. 0 disables it.", kAllowZero),

@@ -22,7 +22,7 @@ enum class Resource : uint8_t {
   kStoredSql,      // Bytes.
   kSqlConnections,
   kSessions,        // Those with a transaction or temporary objects.
-  kStreams,         // Hrana streams over HTTP.
+  kStreams,         // Hrana streams.
   kWaitingQueries,  // For a wake, a hand-off, a takeover, the write lock or a low-priority thread.
   kClientConnections,
   kTemporaryFiles,
