@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxPendingWrites = 64;
 // Bounds the index in memory to about 2% of the capacity.
 constexpr size_t kMinExtentBytes = 8 * kKiB;
+constexpr Duration kReadTimeout = 1s;
 constexpr Duration kMinRecoveryDelay = 1min;
 constexpr Duration kMaxRecoveryDelay = 1h;
 
@@ -23,14 +24,23 @@ bool DiskCache::ReadBlock(const CacheKey& key, std::string& output) {
       RegisterCounter("wakedb_disk_cache_hits_total", "Blocks found in the disk cache.");
   std::unique_lock lock(mutex_);
   const auto entry = extents_.find(key);
-  if (entry == extents_.end() || !entry->second.is_written) return false;
+  if (entry == extents_.end() || !entry->second.is_written || stalled_read_count_ > 0) return false;
   const uint64_t offset = entry->second.position % capacity_bytes_;
   const size_t size = entry->second.size;
   const std::shared_ptr<TemporaryFile> file = file_;
   lock.unlock();
   hit_count.Increment();
-  output.resize(output.size() + size);
-  return file->ReadAt(offset, std::span(output).last(size)).has_value();
+  // A disk read cannot be cancelled, so it has its own fiber and buffer.
+  const auto block = std::make_shared<Future<std::string>>();
+  SpawnFiber([self = shared_from_this(), file, block, offset, size] {
+    std::string bytes(size, '\0');
+    if (!file->ReadAt(offset, bytes)) bytes.clear();
+    if (!block->SetValue(std::move(bytes))) --self->stalled_read_count_;
+  });
+  if (!block->WaitForValue(GetTime() + kReadTimeout) && block->SetValue({})) ++stalled_read_count_;
+  const std::string& bytes = *block->WaitForValue();
+  output += bytes;
+  return bytes.size() == size;
 }
 
 void DiskCache::InsertBlock(const CacheKey& key, std::string_view bytes) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -17,7 +18,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   explicit DiskCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   // Appends the block to `output`. A miss returns false without suspending. The bytes may be
-  // damaged or overwritten, so the caller verifies the block's checksum.
+  // damaged or overwritten, so the caller verifies the block's checksum. A read that times out is a
+  // miss, and so is every other read until it has ended.
   bool ReadBlock(const CacheKey& key, std::string& output);
   // Writes in the background, or drops the block if the disk is slow. Never suspends.
   // A failed write empties the cache and halves it, because transactions spill to the same disk.
@@ -40,6 +42,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
 
   const uint64_t capacity_bytes_;
   FiberMutex write_mutex_;
+  // Reads that have timed out and are still running.
+  std::atomic<int> stalled_read_count_ = 0;
 
   std::mutex mutex_;
   // Until `recovery_time_`, the ring wraps at this offset.

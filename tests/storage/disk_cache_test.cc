@@ -45,6 +45,22 @@ SIMULATED_TEST(DiskCacheTest, ServesBlocksUntilErasedDamagedOrEvicted) {
   EXPECT_EQ(CountGets(database, cache), 1);
 }
 
+SIMULATED_TEST(DiskCacheTest, BypassesAStalledDiskUntilItAnswers) {
+  ModeledPageStore database;
+  database.LoadPages(1, 8);
+  const auto cache = std::make_shared<DiskCache>(kMiB);
+  EXPECT_EQ(CountGets(database, cache), 1);
+  auto& node = dynamic_cast<SimulatedProcess&>(GetRuntime());
+  node.SetDiskReadDelay(1min);
+  const TimePoint start_time = GetTime();
+  for (int index = 0; index < 5; ++index) EXPECT_EQ(CountGets(database, cache), 1);
+  // CountGets() sleeps for 1 s, and only the first read waits for the disk.
+  EXPECT_LT(ToSeconds(GetTime() - start_time), 7);
+  node.SetDiskReadDelay(0s);
+  SleepFor(1min);
+  EXPECT_EQ(CountGets(database, cache), 0);
+}
+
 SIMULATED_TEST(DiskCacheTest, ReleasesAFullDiskAndContinuesAtHalfTheSize) {
   ModeledPageStore database;
   database.LoadPages(1, 8);

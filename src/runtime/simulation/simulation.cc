@@ -15,10 +15,12 @@ constexpr WallTime kInitialWallTime = std::chrono::sys_days(std::chrono::year(20
 
 class SimulatedFile final : public TemporaryFile {
  public:
-  explicit SimulatedFile(const bool& disk_full) : disk_full_(disk_full) {}
+  SimulatedFile(const bool& disk_full, const Duration& read_delay)
+      : disk_full_(disk_full), read_delay_(read_delay) {}
 
   Status ReadAt(uint64_t offset, std::span<char> buffer) override {
     YieldFiber();
+    if (read_delay_ > 0s) SleepFor(read_delay_);
     while (!buffer.empty()) {
       const std::span<char> range = GetBlockRange(offset, buffer.size());
       std::ranges::copy(range, buffer.begin());
@@ -53,6 +55,7 @@ class SimulatedFile final : public TemporaryFile {
   }
 
   const bool& disk_full_;
+  const Duration& read_delay_;
   std::map<uint64_t, std::array<char, kBlockSize>> blocks_;
 };
 
@@ -86,6 +89,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   }
   void ShiftWallClock(Duration offset) override { wall_clock_offset_ += offset; }
   void SetDiskFull(bool full) override { disk_full_ = full; }
+  void SetDiskReadDelay(Duration delay) override { disk_read_delay_ = delay; }
   void SetResidentBytes(size_t size_bytes) override { resident_bytes_ = size_bytes; }
   void SetTimeSliceCost(Duration cost) override { state_.time_slice_cost = cost; }
   void SetAdmissionDelay(Duration delay) override { admission_delay_ = delay; }
@@ -127,7 +131,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
 
   Result<uint64_t> ReadFreeBytes() override { return 1024 * kGiB; }
   Result<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override {
-    return std::make_unique<SimulatedFile>(disk_full_);
+    return std::make_unique<SimulatedFile>(disk_full_, disk_read_delay_);
   }
 
  private:
@@ -140,6 +144,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Duration busy_time_{};
   Duration wall_clock_offset_{};
   bool disk_full_ = false;
+  Duration disk_read_delay_{};
   size_t resident_bytes_ = 0;
   Duration admission_delay_{};
 };

@@ -21,6 +21,7 @@ class SimulatedProcess {
   virtual void SetCpuUtilization(double utilization) = 0;
   virtual void ShiftWallClock(Duration offset) = 0;
   virtual void SetDiskFull(bool full) = 0;
+  virtual void SetDiskReadDelay(Duration delay) = 0;
   // Sets what Runtime::ReadResidentBytes() returns, initially 0.
   virtual void SetResidentBytes(size_t size_bytes) = 0;
   // From now on each time slice outside WorkClass::kNode occupies the process for `cost`, so that
