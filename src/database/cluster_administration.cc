@@ -9,6 +9,7 @@
 #include "database/collection/pins.h"
 #include "database/common/database_copy.h"
 #include "database/common/retry.h"
+#include "database/revocation_clock.h"
 #include "database/stored_schema.h"
 #include "storage/database_file.h"
 #include "storage/deleted_manifest.h"
@@ -242,13 +243,17 @@ class ClusterAdministration final : public Administration {
 
   Result<DatabaseStatus> RevokeTokens(const std::string& name) override {
     RETURN_IF_ERROR(node_.RequireUpgradedCluster("revoking tokens"));
-    ASSIGN_OR_RETURN(const auto released, UpdateSettings(name, [](Manifest& manifest) {
-                       manifest.revocation_time = std::max(manifest.revocation_time, GetWallTime());
+    RETURN_IF_ERROR(SynchronizeRevocationClock(node_, MakeDeadline()));
+    ASSIGN_OR_RETURN(const auto released, UpdateSettings(name, [&](Manifest& manifest) {
+                       manifest.revocation_time =
+                           std::max(manifest.revocation_time, node_.clock.GetCommitTime());
                      }));
     // R2 does not cover the copies that serve stale reads without contacting the store.
     if (!released.manifest.owner)
       control_.ReleaseClaimingPrimary(name, released.manifest, MakeDeadline());
+    const WallTime revocation_time = released.manifest.revocation_time;
     RETURN_IF_ERROR(DropCaches(name, released.manifest.database_id, MakeDeadline()));
+    WaitForStoreClock(node_, revocation_time);
     return DescribeManifest(node_, name, released.manifest);
   }
 
@@ -363,6 +368,7 @@ class ClusterAdministration final : public Administration {
     // The garbage collection of release 0.1.0 ignores deleted manifests.
     if (mode == DeletionMode::kRestorable)
       RETURN_IF_ERROR(node_.RequireUpgradedCluster("a deletion without purge"));
+    RETURN_IF_ERROR(SynchronizeRevocationClock(node_, MakeDeadline()));
     RETURN_IF_ERROR(CheckNotCancelled(conditions_.stop_token));
     RETURN_IF_ERROR(
         control_.DeleteDatabase(name, database_id, mode, MakeDeadline(), conditions_.stop_token));
@@ -370,7 +376,12 @@ class ClusterAdministration final : public Administration {
         mode == DeletionMode::kRestorable ? ArchiveDeletion(name, stored.manifest) : Status();
     // A node that these miss sees the tombstone itself.
     const auto hint_removal = catalog_.PublishLocation(name, std::nullopt);
-    std::ignore = control_.DropCaches(name, stored.manifest.database_id, MakeDeadline());
+    const auto tombstone =
+        ReadManifest(node_.stores.GetStore(stored.manifest.home_region), name, {MakeDeadline()});
+    const WallTime revocation_time =
+        tombstone ? tombstone->manifest.GetRevocationTime() : WallTime();
+    std::ignore = control_.DropCaches(name, database_id, MakeDeadline());
+    WaitForStoreClock(node_, revocation_time);
     hint_removal->WaitForValue(GetTime() + kHintRemovalTimeout);
     RETURN_IF_ERROR(archived);
     return stored.manifest;

@@ -71,7 +71,7 @@ class NodeDatabaseService final : public DatabaseService {
   }
 
   std::unique_ptr<Session> OpenSession(std::string database_name) override {
-    return CreateRoutedSession(router_, std::move(database_name));
+    return CreateRoutedSession(router_, revocations_, std::move(database_name));
   }
 
   Status CheckDatabaseExists(const std::string& name, TimePoint deadline) override {
@@ -82,6 +82,7 @@ class NodeDatabaseService final : public DatabaseService {
   }
 
   Administration& GetAdministration() override { return *administration_; }
+  RevocationTracker& GetRevocations() override { return revocations_; }
 
   bool IsReady() override { return !primaries_.IsDraining() && streams_.GetLiveStreamId(); }
 
@@ -118,6 +119,7 @@ class NodeDatabaseService final : public DatabaseService {
   const std::unique_ptr<StorageEngine> storage_;
   const NodeContext node_;
   Catalog catalog_{node_};
+  RevocationTracker revocations_{node_, catalog_};
   StreamManager streams_{node_};
   TakeoverCoordinator takeovers_{node_};
   WakeAssignments wake_assignments_{node_};

@@ -7,6 +7,7 @@
 #include "database/api/administration.h"
 #include "database/api/options.h"
 #include "database/api/session.h"
+#include "database/common/revocation_tracker.h"
 
 namespace wakedb {
 
@@ -23,6 +24,7 @@ class DatabaseService {
   virtual Status CheckDatabaseExists(const std::string& name, TimePoint deadline) = 0;
 
   virtual Administration& GetAdministration() = 0;
+  virtual RevocationTracker& GetRevocations() = 0;
 
   // Whether the node has a live log stream and is not draining.
   virtual bool IsReady() = 0;

@@ -75,7 +75,7 @@ ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership&
                      const HranaOptions& hrana_options, AuthenticationOptions authentication,
                      std::string cluster_secret)
     : membership_(membership),
-      authenticator_(std::move(authentication)),
+      authenticator_(std::move(authentication), &databases.GetRevocations()),
       context_{hrana_options, databases, authenticator_, metrics_},
       http_endpoint_(context_, peers, membership, std::move(cluster_secret)),
       websocket_endpoint_(context_) {}

@@ -23,16 +23,20 @@ constexpr WallTime::duration kMaxReissueClockSkew = 250ms;
 void DatabaseAccess::RestrictQuery(QueryRequest& query) const {
   query.is_read_only = is_read_only;
   query.token_issue_time = token_issue_time;
+  if (!token_issue_time) return;
+  auto& [max_staleness, min_token] = query.freshness;
+  max_staleness = std::min(max_staleness.value_or(kMaxRevocationDelay), kMaxRevocationDelay);  // R5
   // R4: a copy from before the token was issued can be that of an earlier database of this name. A
   // commit token excludes that by its database id.
-  auto& [max_staleness, min_token] = query.freshness;
-  if (!token_issue_time || min_token || max_staleness == Duration::zero()) return;
+  if (min_token || max_staleness == Duration::zero()) return;
   const Duration token_age = std::max<Duration>(GetWallTime() - *token_issue_time, 0s);
-  max_staleness = std::min(max_staleness.value_or(token_age), token_age);
+  max_staleness = std::min(*max_staleness, token_age);
 }
 
-Authenticator::Authenticator(AuthenticationOptions options)
-    : options_(std::move(options)), caches_by_worker_(GetRuntime().GetWorkerCount()) {}
+Authenticator::Authenticator(AuthenticationOptions options, RevocationTracker* revocations)
+    : options_(std::move(options)),
+      revocations_(revocations),
+      caches_by_worker_(GetRuntime().GetWorkerCount()) {}
 
 Result<DatabaseAccess> Authenticator::AuthorizeDatabase(std::string_view token,
                                                         std::string_view database_name) {
@@ -49,13 +53,17 @@ Result<DatabaseAccess> Authenticator::AuthorizeDatabase(std::string_view token,
   if (claims->default_access == AccessLevel::kNone) {
     const bool is_plausible = claims->issue_time <= now + kMaxIssuerClockLead;
     access.token_issue_time = is_plausible ? claims->issue_time : WallTime();
+    if (revocations_ != nullptr) {
+      RETURN_IF_ERROR(
+          revocations_->CheckAccess(std::string(database_name), access.token_issue_time));
+    }
   }
   return access;
 }
 
 Duration Authenticator::GetReissueDelay() const {
   if (options_.is_insecure_dev) return {};
-  const WallTime now = GetWallTime();
+  const WallTime now = revocations_ != nullptr ? revocations_->GetClockTime() : GetWallTime();
   return std::chrono::ceil<std::chrono::seconds>(now + kMaxReissueClockSkew) +
          kMaxReissueClockSkew - now;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "database/api/session.h"
+#include "database/common/revocation_tracker.h"
 #include "http/message.h"
 #include "server/jwt.h"
 
@@ -28,7 +29,8 @@ struct DatabaseAccess {
 // Decides what a token may do. Thread-safe, and never suspends.
 class Authenticator {
  public:
-  explicit Authenticator(AuthenticationOptions options);
+  // It refuses the tokens that `revocations` knows to be revoked, if that is not null.
+  explicit Authenticator(AuthenticationOptions options, RevocationTracker* revocations = nullptr);
 
   // `token` is empty if the client sent none. Both fail with kUnauthenticated or kPermissionDenied.
   Result<DatabaseAccess> AuthorizeDatabase(std::string_view token, std::string_view database_name);
@@ -56,6 +58,7 @@ class Authenticator {
   Result<const TokenClaims*> AuthenticateToken(std::string_view token, WallTime now);
 
   const AuthenticationOptions options_;
+  RevocationTracker* const revocations_;
   std::vector<TokenCache> caches_by_worker_;
 };
 

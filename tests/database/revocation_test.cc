@@ -45,6 +45,59 @@ TEST(Revocation, ReachesReplicasAndSurvivesSleepAndTakeover) {
   }
 }
 
+TEST(Revocation, CoversATokenOfTheSameMomentDespiteSlowClocks) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    for (const std::string& node_id : cluster.ListNodeIds())
+      cluster.GetProcess(node_id).ShiftWallClock(-30s);
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    WallTime issue_time;
+    const auto issue_token = [&] {
+      issue_time = std::chrono::ceil<std::chrono::seconds>(GetWallTime());
+      SleepFor(issue_time - GetWallTime());
+    };
+    issue_token();
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+    ExpectRevokedOnEveryNode(cluster, issue_time);
+    const std::string owner_id = cluster.InspectDatabase("us-0").owner_node_id.value();
+    issue_token();
+    ASSERT_OK(cluster.CallAdministration(cluster.GetOtherNodeId(owner_id),
+                                         &Administration::DeleteDatabase, "db"));
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ExpectRevokedOnEveryNode(cluster, issue_time);
+  });
+}
+
+TEST(Revocation, FastClockDoesNotRevokeLaterTokens) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const WallTime issue_time = GetWallTime();
+    cluster.GetProcess("us-0").ShiftWallClock(1h);
+    EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"),
+                 ErrorCode::kUnavailable, "ahead of the store");
+    EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"),
+                 ErrorCode::kUnavailable, "ahead of the store");
+    cluster.GetProcess("us-0").ShiftWallClock(5s - 1h);
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+    ExpectRevokedOnEveryNode(cluster, issue_time);
+  });
+}
+
+TEST(Revocation, RestartedNodeLearnsOfItFromARefusedQuery) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const WallTime issue_time = GetWallTime();
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+    cluster.KillNode("us-1");
+    cluster.StartNode("us-1");
+    EXPECT_ERROR(CountItems(cluster, "us-1", issue_time), ErrorCode::kUnauthenticated, "revoked");
+    SleepFor(1s);
+    const auto check_access = [&](DatabaseService& service) {
+      return service.GetRevocations().CheckAccess("db", issue_time);
+    };
+    EXPECT_ERROR(cluster.CallService("us-1", check_access), ErrorCode::kUnauthenticated, "revoked");
+  });
+}
+
 TEST(Revocation, AddsNoStoreRequestToAWake) {
   RunWithCluster({.store_profile = "local"}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));

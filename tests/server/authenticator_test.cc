@@ -17,8 +17,9 @@ TEST(DatabaseAccess, StalenessBoundIsAtMostTheAgeOfTheToken) {
     EXPECT_EQ(restrict_bound(now - 5s, {1h}), 5s);
     EXPECT_EQ(restrict_bound(now - 5s, {1s}), 1s);
     EXPECT_EQ(restrict_bound(now + 5s, {1h}), 0s);
-    EXPECT_EQ(restrict_bound(now - 5s, {1h, CommitToken()}), 1h);
-    EXPECT_EQ(restrict_bound(WallTime(), {1h}), 1h);
+    EXPECT_EQ(restrict_bound(now - 5s, {1h, CommitToken()}), 30s);
+    EXPECT_EQ(restrict_bound(now - 5s, {std::nullopt, CommitToken()}), 30s);
+    EXPECT_EQ(restrict_bound(WallTime(), {1h}), 30s);
     EXPECT_EQ(restrict_bound(std::nullopt, {1h}), 1h);
   });
 }

@@ -21,6 +21,8 @@ void RunClockSynchronization(const NodeContext& node) {
   constexpr Duration kReadInterval = 1min;
   while (true) {
     SleepFor(kReadInterval);
+    // An older heartbeat would set the clock back behind SynchronizeRevocationClock().
+    if (!node.membership.ConfirmIncarnation(GetTime() + kReadInterval)) continue;
     // After a failure, the monotonic clock advances the previous reading.
     std::ignore = ReadStoreClock(node, {GetTime() + kReadInterval, StorePriority::kBackground});
   }

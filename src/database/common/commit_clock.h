@@ -11,9 +11,9 @@ namespace wakedb {
 // ends by the earlier of the two, so no node's clock can shorten it. Thread-safe.
 class CommitClock {
  public:
-  WallTime GetCommitTime() const {
-    return std::max(GetWallTime(), store_time_origin_.load() + GetMonotonicTime());
-  }
+  WallTime GetCommitTime() const { return std::max(GetWallTime(), GetStoreTime()); }
+  // A lower bound of the store's clock.
+  WallTime GetStoreTime() const { return store_time_origin_.load() + GetMonotonicTime(); }
 
   // The store's clock has reached `store_time` before the call.
   void RecordStoreTime(WallTime store_time) {

@@ -8,6 +8,7 @@
 #include "database/common/cpu_isolation.h"
 #include "database/common/node_context.h"
 #include "database/common/request_counter.h"
+#include "database/common/revocation_tracker.h"
 #include "database/common/usage_meter.h"
 #include "runtime/runtime.h"
 #include "storage/manifest.h"
@@ -39,13 +40,7 @@ class alignas(64) DatabaseCopy {
   WallTime GetRevocationTime() const { return revocation_time_; }
   // R2. The argument is QueryRequest::token_issue_time.
   Status CheckTokenIsNotRevoked(std::optional<WallTime> issue_time) const {
-    if (!issue_time || *issue_time >= revocation_time_) return {};
-    return MakeError(
-        ErrorCode::kUnauthenticated,
-        "the token was revoked: after a revocation or deletion, database {} needs a token whose "
-        "\"iat\" claim is at least {} and not in the future",
-        name_,
-        std::chrono::ceil<std::chrono::seconds>(revocation_time_).time_since_epoch().count());
+    return CheckTokenIssueTime(name_, issue_time, revocation_time_);
   }
 
   // Returns false if the copy is in use or already closing. Never suspends.

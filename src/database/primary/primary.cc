@@ -150,8 +150,13 @@ void Primary::RunMaintenance() {
 
 bool Primary::TryStartSleep() {
   if (is_release_started_ || is_compacting_ || !GetObservers().empty()) return false;
-  if (const std::lock_guard lock(mutex_); state_ != State::kActive || activity_count_ > 0)
-    return false;
+  {
+    const std::lock_guard lock(mutex_);
+    if (state_ != State::kActive || activity_count_ > 0) return false;
+    // No activity may begin before the release's fiber runs.
+    state_ = State::kQuiescing;
+    changed_.NotifyAll();
+  }
   StartRelease(ReleaseMode::kSleep);
   return true;
 }
@@ -177,6 +182,24 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
         FlushIfDue();
       },
       GetBackgroundTag());
+}
+
+std::optional<Usage> Primary::StoreUsage(TimePoint deadline) {
+  if (GetNode().GetFormatLevel() < FormatLevel::kV2 || !WaitForState(State::kActive, deadline) ||
+      !usage_store_permit_.AcquirePermit(deadline)) {
+    return std::nullopt;
+  }
+  const Usage usage = GetTotalUsage();
+  // The update has no deadline, and may wait for a flush.
+  const auto stored = std::make_shared<Future<Status>>();
+  SpawnFiber([self = shared_from_this(), stored] {
+    Status status = self->snapshots_.CheckpointUsage();
+    if (status.HasError(ErrorCode::kFenced)) self->AdvanceState(State::kClosed);
+    stored->SetValue(std::move(status));
+    self->usage_store_permit_.ReleasePermit();
+  });
+  const Status* const status = stored->WaitForValue(deadline);
+  return status != nullptr && *status ? std::make_optional(usage) : std::nullopt;
 }
 
 Status Primary::FlushTail() {

@@ -111,6 +111,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
     return DatabaseCopy::GetLocalUsage() + Usage{.wake_count = 1};
   }
   Usage GetTotalUsage() { return snapshots_.GetTotalUsage(); }
+  // Returns the current totals once the manifest has at least those, or nothing at `deadline`.
+  std::optional<Usage> StoreUsage(TimePoint deadline);
   void AddReplicaUsage(const Usage& usage) { snapshots_.AddReplicaUsage(usage); }
 
   // A query that fails after it has woken the database leaves its GET of the manifest to the timing
@@ -148,6 +150,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::atomic<bool> is_compacting_ = false;
   std::atomic<bool> is_updating_packs_ = false;
   std::atomic<bool> is_checkpointing_usage_ = false;
+  Semaphore usage_store_permit_{1};
   // Used only by RunMaintenance().
   TimePoint pack_update_time_ = wake_time_;
   Future<std::monostate> release_completion_;

@@ -12,8 +12,8 @@ bool HasOnlySteps(const Program& program, Step::Kind kind) {
 // The authority on whether the client of a stream has a transaction, on every transport.
 class RoutedSession final : public Session {
  public:
-  RoutedSession(QueryRouter& router, std::string database_name)
-      : router_(router), envelope_{std::move(database_name)} {}
+  RoutedSession(QueryRouter& router, RevocationTracker& revocations, std::string database_name)
+      : router_(router), revocations_(revocations), envelope_{std::move(database_name)} {}
 
   ~RoutedSession() override { CloseBinding(); }
 
@@ -96,14 +96,27 @@ class RoutedSession final : public Session {
     has_streamed_ = false;
     std::optional<ResultSink> recording_sink;
     if (result_sink != nullptr) {
+      revocation_refresh_time_ = GetTime() + kMaxRevocationDelay;
+      const auto write_events = [&](std::string_view events) -> Status {
+        RETURN_IF_ERROR(CheckStreamingAccess(request));
+        return result_sink->write_events(events);
+      };
       // The client sees these rows even if the program then fails.
-      recording_sink = {std::cref(result_sink->write_events), [&](QueryResponse head) {
+      recording_sink = {write_events, [&](QueryResponse head) {
                           has_streamed_ = true;
                           RecordToken(head.token);
                           return result_sink->write_head(std::move(head));
                         }};
     }
     Result<QueryAnswer> answer = RouteQuery(request, recording_sink ? &*recording_sink : nullptr);
+    if (answer.HasError(ErrorCode::kUnauthenticated)) {
+      revocations_.StartRefresh(envelope_.database_name);
+    } else if (answer && envelope_.is_stateless_read) {
+      // R6. Any other program ends with its epoch.
+      Status access = revocations_.CheckAccess(envelope_.database_name, request.token_issue_time,
+                                               answer->response.token.database_id);
+      if (!access) answer = std::unexpected(std::move(access).error());
+    }
     const bool was_in_transaction =
         std::exchange(is_in_transaction_, answer && answer->response.is_in_transaction);
     if (!answer) {
@@ -125,6 +138,17 @@ class RoutedSession final : public Session {
         (has_temporary_objects_ || AnalyzeEffects(request.program).may_create_temporary_state);
     RecordToken(answer->response.token);
     return std::move(answer->response);
+  }
+
+  // R5 and R6: the client of a streaming read decides how long that outlives its epoch.
+  Status CheckStreamingAccess(const QueryRequest& request) {
+    const auto database_id = token_ ? std::make_optional(token_->database_id) : std::nullopt;
+    if (request.token_issue_time && GetTime() >= revocation_refresh_time_) {
+      const TimePoint read_time = GetTime();
+      RETURN_IF_ERROR(revocations_.RefreshEntry(envelope_.database_name, database_id));
+      revocation_refresh_time_ = read_time + kMaxRevocationDelay;
+    }
+    return revocations_.CheckAccess(envelope_.database_name, request.token_issue_time, database_id);
   }
 
   void RecordToken(const CommitToken& token) {
@@ -160,6 +184,9 @@ class RoutedSession final : public Session {
   }
 
   QueryRouter& router_;
+  RevocationTracker& revocations_;
+  // When the running program must next read the revocation time from the store.
+  TimePoint revocation_refresh_time_;
   QueryEnvelope envelope_;
   // The newest state that the session has seen.
   std::optional<CommitToken> token_;
@@ -173,8 +200,9 @@ class RoutedSession final : public Session {
 
 }  // namespace
 
-std::unique_ptr<Session> CreateRoutedSession(QueryRouter& router, std::string database_name) {
-  return std::make_unique<RoutedSession>(router, std::move(database_name));
+std::unique_ptr<Session> CreateRoutedSession(QueryRouter& router, RevocationTracker& revocations,
+                                             std::string database_name) {
+  return std::make_unique<RoutedSession>(router, revocations, std::move(database_name));
 }
 
 }  // namespace wakedb

@@ -7,6 +7,7 @@
 
 namespace wakedb {
 
-std::unique_ptr<Session> CreateRoutedSession(QueryRouter& router, std::string database_name);
+std::unique_ptr<Session> CreateRoutedSession(QueryRouter& router, RevocationTracker& revocations,
+                                             std::string database_name);
 
 }  // namespace wakedb
