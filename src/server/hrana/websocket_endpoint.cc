@@ -119,6 +119,12 @@ class HranaConnection {
       if (!token_ && GetTime() >= hello_deadline)
         return Close(CloseCode::kPolicyViolation, "timeout before hello");
       if (token_) memory_charge_.SetAmount(GetChargedBytes(), database_name_);
+      if (GetTime() >= reauthentication_deadline_) {
+        state_changed_.WaitUntil([&] { return pending_count_ == 0; },
+                                 GetTime() + context_.options.stream_idle_timeout,
+                                 disconnect_token_);
+        return Close(CloseCode::kPolicyViolation, "the token has expired or was revoked");
+      }
       if (!WaitForReceiveCapacity()) return;
       websocket_.WaitForSendCapacity();
       const Result<std::string> text = websocket_.ReceiveMessage(GetTime() + kPollInterval);
@@ -196,7 +202,11 @@ class HranaConnection {
   }
 
   Result<DatabaseAccess> AuthorizeToken() {
-    return context_.authenticator.AuthorizeDatabase(*token_, database_name_);
+    Result<DatabaseAccess> access =
+        context_.authenticator.AuthorizeDatabase(*token_, database_name_);
+    reauthentication_deadline_ =
+        access ? kNoDeadline : std::min(reauthentication_deadline_, GetTime() + kHelloTimeout);
+    return access;
   }
 
   void HandleMessage(const std::string& text) {
@@ -230,6 +240,9 @@ class HranaConnection {
     token_ = std::move(token);
     const Result<DatabaseAccess> access = AuthorizeToken();
     if (access) {
+      // This node may have missed a revocation. Waiting would add a round trip to a wake.
+      if (access->token_issue_time)
+        context_.databases.GetRevocations().StartRefresh(database_name_);
       if (const Status charged = exchange_.ChargeConnection(database_name_); !charged)
         return Close(CloseCode::kTryAgainLater, charged.error().message);
       current_work_tag.tenant = MakeTenantId(database_name_);  // For the memory of later messages.
@@ -575,6 +588,8 @@ class HranaConnection {
   std::stop_source stop_source_;
   // Absent before the first hello.
   std::optional<std::string> token_;
+  // Refused requests must not keep the connection and its stored SQL charged to the database.
+  TimePoint reauthentication_deadline_ = kNoDeadline;
   SqlStore sql_store_;
   SessionWatermark watermark_;
   std::map<int32_t, std::shared_ptr<Stream>> streams_;
