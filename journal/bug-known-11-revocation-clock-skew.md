@@ -1,0 +1,25 @@
+# A slow clock left recent tokens valid
+
+Found by the reproduction of the known issues.
+
+## Symptom
+
+With a node 30 s behind, a revoked token still wrote, also to the next database of its name.
+
+## Cause
+
+The revocation time came from the node's clock alone.
+
+## Fix
+
+The node writes its heartbeat, reads the store's time of that write, and uses the later clock. An older heartbeat can precede the token. The store's clock alone was rejected, because a slow store would have the same effect. A fast node waits for the store's clock, or refuses if it leads by over 30 s.
+
+Still open: an owner dates a tombstone by its periodic reading, which can lag by 1.5 s.
+
+## Tests
+
+The script `known-11`, and the clock tests in `tests/database/revocation_test.cc`.
+
+## Cost
+
+A PUT and a LIST per revocation or deletion, a GET per deletion, and a PUT per node and minute.
