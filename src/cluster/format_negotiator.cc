@@ -33,6 +33,16 @@ FormatLevel DecodeLevel(const StoredObject& object) {
                          .level};
 }
 
+// A bucket without a running node has no recent heartbeat to measure the age from.
+Result<bool> HasExpired(ObjectStore& store, const ListedHeartbeat& heartbeat, TimePoint deadline) {
+  if (GetWallTime() - heartbeat.modified_time <= kMaxStoredHeartbeatAge) return false;
+  const std::string key = "cluster/clock-probe";
+  RETURN_IF_ERROR(store.PutObject(key, ShareBytes(std::string()), {}, {deadline}));
+  ASSIGN_OR_RETURN(const ObjectListing listing, store.ListObjects(key, "", 1, {deadline}));
+  return !listing.objects.empty() &&
+         listing.objects.front().modified_time - heartbeat.modified_time > kMaxStoredHeartbeatAge;
+}
+
 }  // namespace
 
 Status FormatNegotiator::CheckLocalLevel(TimePoint deadline) {
@@ -112,6 +122,8 @@ Status FormatNegotiator::CheckHeartbeats(ObjectStore& store, TimePoint deadline)
     const std::string key = MakeHeartbeatKey(listing[index].region, listing[index].node_id);
     ASSIGN_OR_RETURN(const Heartbeat heartbeat, FetchHeartbeat(store, key, deadline));
     if (heartbeat.node.GetFormatLevel() >= local_level_) return {};
+    ASSIGN_OR_RETURN(const bool has_expired, HasExpired(store, listing[index], deadline));
+    if (has_expired) return {};
     return MakeError(ErrorCode::kPreconditionFailed, "heartbeat {} has format level {}", key,
                      std::to_underlying(heartbeat.node.GetFormatLevel()));
   });

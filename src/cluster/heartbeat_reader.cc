@@ -12,7 +12,8 @@ std::optional<ListedHeartbeat> ParseListedHeartbeat(const ObjectInfo& object) {
   const std::string path = object.key.substr(kHeartbeatPrefix.size());
   const size_t slash_index = path.find('/');
   if (slash_index == path.npos) return std::nullopt;
-  return ListedHeartbeat{path.substr(0, slash_index), path.substr(slash_index + 1), object.etag};
+  return ListedHeartbeat{path.substr(0, slash_index), path.substr(slash_index + 1), object.etag,
+                         object.modified_time};
 }
 
 }  // namespace

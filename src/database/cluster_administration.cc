@@ -1,11 +1,14 @@
 #include "database/cluster_administration.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "cluster/heartbeat_reader.h"
 #include "database/collection/collection_context.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/fork_point.h"
+#include "database/collection/layer_collection.h"
 #include "database/collection/pins.h"
 #include "database/common/database_copy.h"
 #include "database/common/retry.h"
@@ -22,6 +25,7 @@ namespace {
 constexpr Duration kOperationTimeout = 30s;
 constexpr Duration kPurgeTimeout = 2min;
 constexpr Duration kHintRemovalTimeout = 1s;
+constexpr Duration kDiscardTimeout = 3s;
 constexpr size_t kListConcurrency = 128;
 
 TimePoint MakeDeadline() { return GetTime() + kOperationTimeout; }
@@ -118,6 +122,7 @@ class ClusterAdministration final : public Administration {
     }
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
+    absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
     const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
     bool is_export = false;
     auto snapshot =
@@ -129,6 +134,7 @@ class ClusterAdministration final : public Administration {
       snapshot.error().code = ErrorCode::kUnavailable;
     ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
     RETURN_IF_ERROR(CheckImportedSchema(node_, manifest, is_export));
+    std::move(discard_objects).Cancel();
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
     // After a failure, the first sleep builds the pack.
     ReadContext context{MakeDeadline(), StorePriority::kBackground};
@@ -318,6 +324,7 @@ class ClusterAdministration final : public Administration {
                      catalog_.BeginCreation(name, manifest,
                                             MakePinPath(source_id, version, manifest.database_id),
                                             {MakeDeadline()}));
+    absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
     // G4: the pin counts only if the snapshot is still retained after the pin is stored.
     RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, {MakeDeadline()}));
     RETURN_IF_ERROR(
@@ -325,6 +332,7 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(
         manifest.snapshot,
         BuildForkSnapshot(node_.storage, store, manifest.database_id, point, MakeDeadline()));
+    std::move(discard_objects).Cancel();
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
     // The packs under a deleted database's name can be those of a later database. A fork of an
     // earlier state must not store later pages, which a purge of the source would not erase.
@@ -406,10 +414,10 @@ class ClusterAdministration final : public Administration {
     bool has_match = just_deleted != nullptr;
     const auto purge = [&]() -> Status {
       if (just_deleted != nullptr)
-        RETURN_IF_ERROR(PurgeDatabaseObjects(node_, name, *just_deleted, context));
+        RETURN_IF_ERROR(PurgeDatabaseObjects(node_, control_, name, *just_deleted, context));
       RETURN_IF_ERROR(catalog_.FinishPendingChange(name, context));
-      return PurgeDeletedManifests(node_, name, database_id, conditions_.stop_token, has_match,
-                                   context);
+      return PurgeDeletedManifests(node_, control_, name, database_id, conditions_.stop_token,
+                                   has_match, context);
     };
     RETURN_IF_ERROR(RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge,
                                        conditions_.stop_token));
@@ -486,11 +494,22 @@ class ClusterAdministration final : public Administration {
     return manifest;
   }
 
+  // For a creation whose manifest will never be stored. Its pin would keep a purged source's
+  // layers, and its record would cancel a later creation (G5). Garbage collection repeats this.
+  void DiscardCreation(const DatabaseRecord& record, const std::string& home_region) {
+    std::ignore = PurgeWithAncestors({node_.options.collection,
+                                      node_.stores.GetStore(home_region),
+                                      {GetTime() + kDiscardTimeout}},
+                                     record);
+  }
+
   Result<DatabaseStatus> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest) {
-    ASSIGN_OR_RETURN(const auto stored,
-                     catalog_.RegisterDatabase(record, manifest, {MakeDeadline()}));
+    const auto stored = catalog_.RegisterDatabase(record, manifest, {MakeDeadline()});
+    if (stored.HasError(ErrorCode::kAlreadyExists) && !record.pin_path.empty())
+      DiscardCreation(record, manifest.home_region);
+    RETURN_IF_ERROR(stored);
     catalog_.PublishLocation(record.name, manifest.GetLocation());
-    return DescribeManifest(node_, record.name, stored.manifest);
+    return DescribeManifest(node_, record.name, stored->manifest);
   }
 
   const NodeContext& node_;

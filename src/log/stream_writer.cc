@@ -107,6 +107,15 @@ class PipelinedWriter final : public StreamWriter,
   bool IsStopped() override { return stopped_; }
   void WaitUntilStopped() override { WaitForStop(kNoDeadline); }
 
+  Status EraseSlotsBelow(SlotNumber slot, TimePoint deadline) override {
+    RaiseTrimMark(deadline);
+    DeleteSlotsBelow(stored_mark_, deadline, kMaxDeleteConcurrency);
+    const std::lock_guard lock(mutex_);
+    if (first_undeleted_slot_ >= slot) return {};
+    return MakeError(ErrorCode::kUnavailable, "slot {} of log stream {} is not deleted yet",
+                     first_undeleted_slot_, GetId().ToString());
+  }
+
   void CloseStream(TimePoint deadline) override {
     StopStream();
     RaiseTrimMark(deadline);

@@ -96,6 +96,9 @@ class StreamWriter {
   virtual bool IsStopped() = 0;
   virtual void WaitUntilStopped() = 0;
 
+  // Trims and deletes the released slots now. Fails with kUnavailable if one below `slot` remains.
+  virtual Status EraseSlotsBelow(SlotNumber slot, TimePoint deadline) = 0;
+
   // For a graceful shutdown: trims the released slots and stops. Unconfirmed records then have an
   // unknown outcome.
   virtual void CloseStream(TimePoint deadline) = 0;

@@ -18,6 +18,7 @@ struct RecordingExchange final : HttpExchange {
   explicit RecordingExchange(HttpExchange& wrapped) : exchange(wrapped) {}
 
   const HttpRequestHead& GetRequest() const override { return exchange.GetRequest(); }
+  std::stop_token GetDisconnectToken() override { return exchange.GetDisconnectToken(); }
   std::stop_token GetStopToken() const override { return exchange.GetStopToken(); }
   Result<std::string_view> ReadBody(size_t max_size) override {
     ASSIGN_OR_RETURN(request_body, exchange.ReadBody(max_size));

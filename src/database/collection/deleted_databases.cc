@@ -9,6 +9,7 @@
 #include "database/common/frozen_manifest.h"
 #include "runtime/sync.h"
 #include "storage/deleted_manifest.h"
+#include "storage/layer_key.h"
 #include "storage/pack/pack_format.h"
 #include "storage/relocation_record.h"
 #include "store/partitioned_keys.h"
@@ -36,12 +37,11 @@ struct ManifestPage {
 };
 
 // A name can have had its home in any bucket. A cursor is "<name>/<id>".
-Result<ManifestPage> ReadManifestPage(const NodeContext& node, const std::string& name,
-                                      const std::string& start_after, size_t max_count,
-                                      const StoreContext& context) {
+Result<ManifestPage> ReadManifestPage(const std::vector<ObjectStore*>& stores,
+                                      const std::string& name, const std::string& start_after,
+                                      size_t max_count, const StoreContext& context) {
   const std::string root(kDeletedManifestPrefix);
   const std::string prefix = name.empty() ? root : root + name + '/';
-  const std::vector<ObjectStore*> stores = node.stores.GetDistinctStores();
   std::vector<std::pair<std::string, ObjectStore*>> locations;
   bool is_truncated = false;
   RETURN_IF_ERROR(RunConcurrently(stores.size(), stores.size(), [&](size_t index) -> Status {
@@ -74,12 +74,12 @@ Result<ManifestPage> ReadManifestPage(const NodeContext& node, const std::string
   return page;
 }
 
-Status VisitManifests(const NodeContext& node, const std::string& name,
+Status VisitManifests(const std::vector<ObjectStore*>& stores, const std::string& name,
                       std::optional<DatabaseId> database_id, const StoreContext& context,
                       const std::function<Status(const DeletedManifest&)>& visit_entry) {
   for (std::optional<std::string> cursor = ""; cursor;) {
     ASSIGN_OR_RETURN(const ManifestPage page,
-                     ReadManifestPage(node, name, *cursor, kListPageSize, context));
+                     ReadManifestPage(stores, name, *cursor, kListPageSize, context));
     for (const DeletedManifest& entry : page.entries) {
       if (!database_id || entry.manifest.database_id == *database_id)
         RETURN_IF_ERROR(visit_entry(entry));
@@ -109,11 +109,29 @@ Result<std::optional<Manifest>> FindUnpurgedTombstone(const NodeContext& node,
   return MakeError(ErrorCode::kPreconditionFailed, "database {} changed during the purge", name);
 }
 
+// Keeps only a pack that was built from a layer of the name's live database.
+Status DeleteUnusedPacks(ObjectStore& store, const std::string& name, const StoreContext& context) {
+  ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
+  for (const PackKind kind : kPackKinds) {
+    const std::string key = MakePackKey(kind, name);
+    if (!stored.manifest.is_tombstone) {
+      Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
+      if (object.HasError(ErrorCode::kNotFound)) continue;
+      RETURN_IF_ERROR(object);
+      const Result<DecodedPack> pack = DecodePack(std::move(object->bytes), key);
+      const auto is_in_pack = [&](const LayerInfo& layer) {
+        return pack->directory.FindLayer(ComputeLayerFingerprint(layer.id)) != nullptr;
+      };
+      if (pack && std::ranges::any_of(stored.manifest.snapshot.layers, is_in_pack)) continue;
+    }
+    RETURN_IF_ERROR(store.DeleteObject(key, context));
+  }
+  return {};
+}
+
 Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::string& name,
                        std::span<const StorageId> storage_ids, const StoreContext& context) {
-  // A later database of that name may not have replaced them yet.
-  for (const PackKind kind : kPackKinds)
-    RETURN_IF_ERROR(store.DeleteObject(MakePackKey(kind, name), context));
+  RETURN_IF_ERROR(DeleteUnusedPacks(store, name, context));
   for (const StorageId storage_id : storage_ids) {
     ASSIGN_OR_RETURN(DatabaseState state, ReadDatabaseState(store, storage_id, context));
     // The deletion has overtaken a relocation from or into this bucket.
@@ -125,7 +143,7 @@ Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::s
       state.phase = DatabasePhase::kDeleted;
     }
     if (state.phase != DatabasePhase::kDeleted) continue;
-    Status purged = PurgeDeletedDatabase({node.options.collection, store, context}, state.record);
+    Status purged = PurgeWithAncestors({node.options.collection, store, context}, state.record);
     // A fork has just released its pin.
     if (purged.HasError(ErrorCode::kNotFound)) purged.error().code = ErrorCode::kUnavailable;
     RETURN_IF_ERROR(purged);
@@ -146,8 +164,8 @@ Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
     RETURN_IF_ERROR(ValidateName("cursor", start_after.substr(separator_index + 1)));
   }
   ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
-  ASSIGN_OR_RETURN(const ManifestPage page,
-                   ReadManifestPage(node, name, start_after, max_count, context));
+  ASSIGN_OR_RETURN(const ManifestPage page, ReadManifestPage(node.stores.GetDistinctStores(), name,
+                                                             start_after, max_count, context));
   const auto period =
       std::chrono::ceil<WallTime::duration>(node.options.collection.retention_period);
   DeletedDatabaseListing listing{.next_cursor = page.next_cursor};
@@ -169,32 +187,43 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
                                         const StoreContext& context) {
   ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
   std::optional<Manifest> found;
-  RETURN_IF_ERROR(
-      VisitManifests(node, name, database_id, context, [&](const DeletedManifest& entry) -> Status {
-        if (!entry.IsRestorable(retention_start)) return {};
-        // They can belong to different tenants, so no default is safe.
-        if (found) {
-          return MakeError(ErrorCode::kInvalidArgument,
-                           "several deleted databases had the name {}: select one by its id, "
-                           "which `wakedb db list-deleted {}` shows",
-                           name, name);
-        }
-        found = entry.manifest;
-        return {};
-      }));
+  const auto select_entry = [&](const DeletedManifest& entry) -> Status {
+    if (!entry.IsRestorable(retention_start)) return {};
+    // They can belong to different tenants, so no default is safe.
+    if (found) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "several deleted databases had the name {}: select one by its id, "
+                       "which `wakedb db list-deleted {}` shows",
+                       name, name);
+    }
+    found = entry.manifest;
+    return {};
+  };
+  // An id is unique, so a match in the name's last bucket makes the other buckets unnecessary.
+  if (database_id) {
+    ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, name, context));
+    if (entry.home != nullptr)
+      RETURN_IF_ERROR(VisitManifests({entry.home}, name, database_id, context, select_entry));
+  }
+  if (!found) {
+    const Status visited =
+        VisitManifests(node.stores.GetDistinctStores(), name, database_id, context, select_entry);
+    RETURN_IF_ERROR(visited);
+  }
   if (found) return *std::move(found);
   return MakeError(ErrorCode::kNotFound,
                    "no deleted database {}{} is within the retention period and unpurged", name,
                    database_id ? " with id " + database_id->ToString() : "");
 }
 
-Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
-                             std::optional<DatabaseId> database_id,
+Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
+                             const std::string& name, std::optional<DatabaseId> database_id,
                              const std::stop_token& stop_token, bool& has_match,
                              const StoreContext& context) {
   std::multimap<WallTime, Manifest, std::greater<>> manifests;
-  RETURN_IF_ERROR(
-      VisitManifests(node, name, database_id, context, [&](const DeletedManifest& entry) {
+  RETURN_IF_ERROR(VisitManifests(
+      node.stores.GetDistinctStores(), name, database_id, context,
+      [&](const DeletedManifest& entry) {
         // Purging needs no layer list.
         manifests.emplace(entry.manifest.GetRevocationTime(), entry.manifest)->second.snapshot = {};
         return Status();
@@ -209,20 +238,23 @@ Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
   has_match |= !manifests.empty();
   // The newest first: an undeleted database pins the layers of its predecessor.
   for (const auto& [time, manifest] : manifests)
-    RETURN_IF_ERROR(PurgeDatabaseObjects(node, name, manifest, context));
+    RETURN_IF_ERROR(PurgeDatabaseObjects(node, control, name, manifest, context));
   return {};
 }
 
-Status PurgeDatabaseObjects(const NodeContext& node, const std::string& name,
+Status PurgeDatabaseObjects(const NodeContext& node, OwnerControl& control, const std::string& name,
                             const Manifest& manifest, const StoreContext& context) {
   const DatabaseId database_id = manifest.database_id;
   ObjectStore& home = node.stores.GetStore(manifest.home_region);
   ASSIGN_OR_RETURN(const auto home_record, ReadRelocationRecord(home, database_id, context));
+  RETURN_IF_ERROR(control.PreparePurge(name, manifest, home, context.deadline));
   if (!home_record) return PurgeStorageIds(node, home, name, std::array{database_id}, context);
   for (ObjectStore* const store : node.stores.GetDistinctStores()) {
     if (store == &home) continue;
     ASSIGN_OR_RETURN(const auto record, ReadRelocationRecord(*store, database_id, context));
-    if (record) RETURN_IF_ERROR(PurgeStorageIds(node, *store, name, record->storage_ids, context));
+    if (!record) continue;
+    RETURN_IF_ERROR(control.PreparePurge(name, manifest, *store, context.deadline));
+    RETURN_IF_ERROR(PurgeStorageIds(node, *store, name, record->storage_ids, context));
   }
   // Last, so that a repeated request still finds the deleted manifest.
   return PurgeStorageIds(node, home, name, home_record->storage_ids, context);

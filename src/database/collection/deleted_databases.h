@@ -4,6 +4,7 @@
 
 #include "database/api/administration.h"
 #include "database/common/node_context.h"
+#include "database/routing/owner_control.h"
 #include "storage/manifest.h"
 
 namespace wakedb {
@@ -24,13 +25,13 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
 // Purges `database_id`, or else every database deleted under `name`. Sets `has_match` if there is
 // one, also on failure: garbage collection can finish the purge before a retry. It purges nothing
 // if `stop_token` is stopped when it has found them.
-Status PurgeDeletedManifests(const NodeContext& node, const std::string& name,
-                             std::optional<DatabaseId> database_id,
+Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
+                             const std::string& name, std::optional<DatabaseId> database_id,
                              const std::stop_token& stop_token, bool& has_match,
                              const StoreContext& context);
 
-// Deletes the wake packs of a deleted database, and its layers that no fork pins.
-Status PurgeDatabaseObjects(const NodeContext& node, const std::string& name,
+// Deletes the wake packs and log records of a deleted database, and its layers that no fork pins.
+Status PurgeDatabaseObjects(const NodeContext& node, OwnerControl& control, const std::string& name,
                             const Manifest& manifest, const StoreContext& context);
 
 }  // namespace wakedb

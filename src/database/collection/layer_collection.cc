@@ -62,13 +62,37 @@ Result<bool> HasReturnedWithinGracePeriod(const CollectionContext& context,
   ASSIGN_OR_RETURN(const auto record,
                    ReadRelocationRecord(context.store, manifest.database_id, context.request));
   if (!record) return false;
-  auto next_id = std::ranges::find(record->storage_ids, state.record.database_id);
-  if (next_id == record->storage_ids.end() || ++next_id == record->storage_ids.end()) return false;
+  const auto own_id = std::ranges::find(record->storage_ids, state.record.database_id);
+  const auto next_id = std::ranges::next(own_id, 1, record->storage_ids.end());
+  if (next_id == record->storage_ids.end()) return false;
   ASSIGN_OR_RETURN(const ObjectListing listing,
                    context.store.ListObjects(MakePartitionedKey(MakeDatabaseRecordPath(*next_id)),
                                              "", 1, context.request));
   return !listing.objects.empty() &&
          !context.HasElapsed(listing.objects.front().modified_time, context.options.grace_period);
+}
+
+// Returns whether no layer is pinned.
+Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord& record) {
+  // While forks pin its layers, each pass comes here again, and must cost no PUT.
+  ASSIGN_OR_RETURN(const bool is_purged,
+                   IsDatabasePurged(context.store, record.database_id, context.request));
+  if (!is_purged)
+    RETURN_IF_ERROR(MarkDatabasePurged(context.store, record.database_id, context.request));
+  ASSIGN_OR_RETURN(const auto candidates,
+                   ListStoredLayers(context.store, record.database_id, context.request));
+  return DeleteUnpinnedObjects(context, record, candidates, !record.pin_path.empty());
+}
+
+Status FinishPurge(const CollectionContext& context, const DatabaseRecord& record,
+                   bool is_unpinned) {
+  // After the layers, so that a repeated purge request still finds the database.
+  RETURN_IF_ERROR(context.store.DeleteObject(
+      MakePartitionedKey(MakeDeletedManifestPath(record.name, record.database_id)),
+      context.request));
+  if (!is_unpinned) return {};
+  RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
+  return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});
 }
 
 }  // namespace
@@ -168,22 +192,27 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
 }
 
 Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseRecord& record) {
-  // While forks pin its layers, each pass comes here again, and must cost no PUT.
-  ASSIGN_OR_RETURN(const bool is_purged,
-                   IsDatabasePurged(context.store, record.database_id, context.request));
-  if (!is_purged)
-    RETURN_IF_ERROR(MarkDatabasePurged(context.store, record.database_id, context.request));
-  ASSIGN_OR_RETURN(const auto candidates,
-                   ListStoredLayers(context.store, record.database_id, context.request));
-  ASSIGN_OR_RETURN(const bool is_unpinned,
-                   DeleteUnpinnedObjects(context, record, candidates, !record.pin_path.empty()));
-  // After the layers, so that a repeated purge request still finds the database.
-  RETURN_IF_ERROR(context.store.DeleteObject(
-      MakePartitionedKey(MakeDeletedManifestPath(record.name, record.database_id)),
-      context.request));
-  if (!is_unpinned) return {};
-  RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
-  return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});
+  ASSIGN_OR_RETURN(const bool is_unpinned, PurgeLayers(context, record));
+  return FinishPurge(context, record, is_unpinned);
+}
+
+Status PurgeWithAncestors(const CollectionContext& context, const DatabaseRecord& record) {
+  ASSIGN_OR_RETURN(const bool is_unpinned, PurgeLayers(context, record));
+  std::vector<std::pair<DatabaseRecord, bool>> chain = {{record, is_unpinned}};
+  while (const auto source_id = ParsePinSourceId(chain.back().first.pin_path)) {
+    ASSIGN_OR_RETURN(const bool is_purged,
+                     IsDatabasePurged(context.store, *source_id, context.request));
+    if (!is_purged) break;
+    ASSIGN_OR_RETURN(const auto source,
+                     ReadDatabaseState(context.store, *source_id, context.request));
+    if (source.phase != DatabasePhase::kDeleted) break;
+    ASSIGN_OR_RETURN(const bool is_source_unpinned, PurgeLayers(context, source.record));
+    chain.emplace_back(source.record, is_source_unpinned);
+  }
+  // Ancestors first, so that a repeated request still finds the rest of the chain.
+  for (; !chain.empty(); chain.pop_back())
+    RETURN_IF_ERROR(FinishPurge(context, chain.back().first, chain.back().second));
+  return {};
 }
 
 }  // namespace wakedb

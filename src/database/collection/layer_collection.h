@@ -27,4 +27,7 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
 // no fork needs its layers or those that it inherited.
 Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseRecord& record);
 
+// The same, and also deletes what the database's pin has kept of its purged ancestors.
+Status PurgeWithAncestors(const CollectionContext& context, const DatabaseRecord& record);
+
 }  // namespace wakedb

@@ -29,6 +29,12 @@ std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_
   return fmt::format("{}{}/{}", MakeSourcePrefix(source_id), version, fork_id.ToString());
 }
 
+std::optional<StorageId> ParsePinSourceId(std::string_view path) {
+  if (!path.starts_with(kPinPrefix)) return std::nullopt;
+  path.remove_prefix(kPinPrefix.size());
+  return StorageId::ParseHex(path.substr(0, path.find('/')));
+}
+
 Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapshot& snapshot,
                 const StoreContext& context) {
   Pin pin;

@@ -14,6 +14,8 @@ inline constexpr std::string_view kPinPrefix = "pins/";
 
 // Returns "pins/<source id>/<version>/<fork id>".
 std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_id);
+// Returns nothing if `path` is not a pin's.
+std::optional<StorageId> ParsePinSourceId(std::string_view path);
 
 Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapshot& snapshot,
                 const StoreContext& context);

@@ -161,6 +161,15 @@ Result<std::optional<VersionedManifest>> Catalog::FindManifestOrHint(
   }
   ASSIGN_OR_RETURN(VersionedManifest local, std::move(local_result));
   if (local.manifest.IsLive()) return local;
+  // M4 needs the catalog, but a live manifest in the target is authoritative without it.
+  if (const std::optional<Relocation>& relocation = local.manifest.relocation) {
+    if (auto stored = lookup.ReadHintedBucket(node_.stores.GetStore(relocation->target_region))) {
+      publisher_.SpawnBoundedTask([this, name](const StoreContext& task_context) {
+        std::ignore = FinishPendingChange(name, task_context);
+      });
+      return stored;
+    }
+  }
 
   // Returns the bucket of `location` if it is remote.
   const auto cache_home = [&](const LocationHint& location) -> ObjectStore* {
@@ -244,6 +253,11 @@ Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std
     level_status = node_.RequireUpgradedCluster("reusing the name of a deleted database");
   // Ends the retries.
   if (!level_status) return MakeNameInUseError(name);
+  // Packs are stored by name, so the new database would keep and copy those of the deleted one.
+  if (revocation_time > WallTime()) {
+    for (const PackKind kind : kPackKinds)
+      RETURN_IF_ERROR(home.DeleteObject(MakePackKey(kind, name), context));
+  }
   if (revocation_time > tombstone.manifest.GetRevocationTime()) {
     tombstone.manifest.revocation_time = revocation_time;
   } else if (!tombstone.etag.empty()) {

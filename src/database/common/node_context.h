@@ -4,6 +4,7 @@
 #include "database/api/options.h"
 #include "database/common/commit_clock.h"
 #include "database/common/cpu_budget.h"
+#include "database/common/upload_tracker.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
@@ -18,6 +19,7 @@ struct NodeContext {
   // What the long programs of all databases together may use of the shared workers.
   mutable CpuBudget long_program_budget{0.2 * GetRuntime().GetSharedWorkerCount()};
   mutable CommitClock clock;
+  mutable UploadTracker uploads;
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }

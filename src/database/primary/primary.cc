@@ -65,6 +65,7 @@ void Primary::StartRelease(ReleaseMode mode) {
   if (is_release_started_.exchange(true)) return;
   SpawnFiberOnAnyWorker(
       [self = shared_from_this()] {
+        const auto upload = self->GetNode().uploads.BeginUpload(self->GetId());
         const bool is_released = self->RunRelease();
         // First, so that the next wake does not wait for the packs.
         self->AdvanceState(State::kClosed);
@@ -172,6 +173,7 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
   if (is_running.exchange(true)) return;
   SpawnFiberOnAnyWorker(
       [this, self = shared_from_this(), &is_running, operation, function] {
+        const auto upload = GetNode().uploads.BeginUpload(GetId());
         if (const Status status = (snapshots_.*function)(); !status) {
           if (status.HasError(ErrorCode::kFenced)) AdvanceState(State::kClosed);
           ReportFailure(operation, GetName(), status.error());
@@ -207,9 +209,19 @@ Status Primary::FlushTail() {
   RETURN_IF_ERROR(WaitForLease(deadline));
   // A replica that follows the store may have shown a commit that is still unconfirmed here (F4).
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(pipeline_.GetAppendedLsn(), deadline));
-  RETURN_IF_ERROR(snapshots_.FlushTail());
-  NotifyObservers();
-  return {};
+  // The update of the manifest has no deadline (C4), so it must not run on a request's fiber.
+  const TimePoint flush_deadline = deadline + GetNode().options.commit_timeout;
+  const auto flushed = std::make_shared<Future<Status>>();
+  if (requested_flush_permit_.AcquirePermit(flush_deadline)) {
+    SpawnFiber([self = shared_from_this(), flushed] {
+      flushed->SetValue(self->snapshots_.FlushTail());
+      self->requested_flush_permit_.ReleasePermit();
+      self->NotifyObservers();
+    });
+  }
+  if (const Status* const status = flushed->WaitForValue(flush_deadline)) return *status;
+  return MakeError(ErrorCode::kUnavailable, "timed out waiting for the flush of database {}",
+                   GetName());
 }
 
 Status Primary::CheckObservedEpoch(std::optional<Epoch> observed_epoch) const {
@@ -295,6 +307,7 @@ Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration 
   const Duration timeout = std::min(max_wait_time, GetNode().options.request_timeout);
   if (write_set.IsBulk()) {
     RETURN_IF_ERROR(WaitForLease(GetTime() + timeout));
+    RETURN_IF_ERROR(FlushTail());
     return snapshots_.CommitBulkWrite(write_set, context);
   }
   ASSIGN_OR_RETURN(PageCommit commit,

@@ -143,6 +143,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   const std::shared_ptr<WriteQueue> write_queue_ = std::make_shared<WriteQueue>();
   // All reads that waited for a takeover start together, and each would open a connection.
   Semaphore takeover_read_permits_{1};
+  Semaphore requested_flush_permit_{1};
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
   UnlockPolicy unlock_policy_;

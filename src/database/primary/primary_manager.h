@@ -22,8 +22,12 @@ class PrimaryManager {
   std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
 
   void AddPrimary(const std::shared_ptr<Primary>& primary) {
+    GetOwnershipFlag(primary->GetId()) = true;
     primaries_.InsertEntry(primary->GetName(), primary);
   }
+
+  // Deletes the slots of the live stream that may hold records of a deleted database.
+  Status EraseLogRecords(DatabaseId database_id, TimePoint deadline);
 
   // Called periodically.
   void RunMaintenance(bool trims_memory);
@@ -35,6 +39,10 @@ class PrimaryManager {
   void DrainPrimaries(TimePoint deadline);
 
  private:
+  // Set if this process has owned the database, or another with the same hash.
+  std::atomic<bool>& GetOwnershipFlag(DatabaseId database_id) {
+    return ownership_flags_[database_id.low % ownership_flags_.size()];
+  }
   // Moves the primaries to a new stream, except those that cannot be flushed.
   void RotateStream();
   void ReleasePrimaries(TimePoint deadline, Duration timeout_per_primary);
@@ -42,6 +50,7 @@ class PrimaryManager {
   const NodeContext& node_;
   StreamManager& streams_;
   NameTable<Primary> primaries_;
+  std::vector<std::atomic<bool>> ownership_flags_ = std::vector<std::atomic<bool>>(256 * kKiB);
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> is_rotating_ = false;
 };

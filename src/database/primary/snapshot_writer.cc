@@ -1,5 +1,6 @@
 #include "database/primary/snapshot_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "database/common/retry.h"
@@ -7,7 +8,6 @@
 namespace wakedb {
 namespace {
 
-constexpr Duration kCompactionTimeout = 30min;
 constexpr Duration kPackUpdateTimeout = 8s;
 
 // The transaction commits when its record is appended, which follows the upload of its layers.
@@ -63,8 +63,10 @@ Status SnapshotWriter::FlushTailLocked() {
 }
 
 Status SnapshotWriter::CompactLayers() {
+  is_compacting_ = true;
+  const absl::Cleanup end_compaction = [&] { is_compacting_ = false; };
   PageStore& pages = database_.GetPages();
-  ReadContext context{GetTime() + kCompactionTimeout, StorePriority::kBackground};
+  ReadContext context{kNoDeadline, StorePriority::kBackground};
   ASSIGN_OR_RETURN(const Compaction compaction, pages.UploadCompaction(epoch_, context));
   const std::lock_guard lock(mutex_);
   // A bulk record lists the inputs, so the manifest may drop them only if it covers that record.
@@ -91,6 +93,8 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
   ASSIGN_OR_RETURN(StoredSnapshot snapshot,
                    database_.GetPages().UploadBulkCommit(write_set, epoch_, context));
   SetBulkCommitTime(node_.clock.GetCommitTime(), snapshot);
+  // G4: a compaction that starts from now on has at least the LSN of this commit's base.
+  if (!is_compacting_) snapshot.lineage.floor = {epoch_, snapshot.commit.lsn - 1};
   const auto record = std::make_shared<const LogRecord>(LogRecord{
       database_.GetId(), epoch_, snapshot.commit, RecordKind::kSnapshot, SerializeValue(snapshot)});
   RETURN_IF_ERROR(pipeline_.AppendBulkCommit(record, std::move(snapshot)));
@@ -206,7 +210,8 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
 }
 
 ReadContext SnapshotWriter::MakeFlushContext() const {
-  return {GetTime() + node_.options.commit_timeout, StorePriority::kFlush};
+  // A flush keeps no progress, so with a deadline it could never finish on a slow link.
+  return {kNoDeadline, StorePriority::kFlush};
 }
 
 }  // namespace wakedb

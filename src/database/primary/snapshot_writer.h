@@ -63,6 +63,7 @@ class SnapshotWriter {
   CommitPipeline& pipeline_;
   const Epoch epoch_;
   std::atomic<bool> has_changed_settings_ = false;
+  std::atomic<bool> is_compacting_ = false;
 
   std::atomic<TimePoint> usage_checkpoint_time_ = kNoDeadline;
   std::mutex usage_mutex_;

@@ -21,6 +21,8 @@ class StreamManager {
   // stream_per_database it is a new one in the live stream's group, which its primary closes.
   Result<std::shared_ptr<StreamWriter>> AcquirePrimaryStream(TimePoint deadline);
 
+  // Returns the live stream.
+  Result<std::shared_ptr<StreamWriter>> WaitForStream(TimePoint deadline);
   // Returns the id of the live stream, or no id while it is being replaced. Never suspends.
   std::optional<StreamId> GetLiveStreamId();
   SlotNumber GetNextSlot();
@@ -34,7 +36,6 @@ class StreamManager {
   void CloseStream(TimePoint deadline);
 
  private:
-  Result<std::shared_ptr<StreamWriter>> WaitForStream(TimePoint deadline);
   StreamOptions MakeStreamOptions() const;
   Status OpenStreamBeside(std::vector<StreamId> running_ids, TimePoint deadline);
   void ReplaceWhenStopped(StreamWriter& stream);

@@ -128,7 +128,8 @@ Status ObjectCopier::CopyWakePacks(const std::string& name) {
   return RunConcurrently(kPackKinds.size(), kPackKinds.size(), [&](size_t index) -> Status {
     const std::string key = MakePackKey(kPackKinds[index], name);
     Result<StoredObject> pack = source_.GetObject(key, std::nullopt, MakeStepContext());
-    if (pack.HasError(ErrorCode::kNotFound)) return {};
+    // The target can have the pack of an earlier database of that name.
+    if (pack.HasError(ErrorCode::kNotFound)) return target_.DeleteObject(key, MakeStepContext());
     RETURN_IF_ERROR(pack);
     RETURN_IF_ERROR(
         target_.PutObject(key, ShareBytes(std::move(pack->bytes)), {}, MakeStepContext()));

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxRunningCount = 8;
 constexpr size_t kMaxPendingCount = 100'000;
 constexpr int kMaxFailureCount = 20;
+// After this many deferrals, the primary is released like for a move, which can end sessions.
+constexpr int kForcedReleaseFailureCount = 5;
 constexpr Duration kRetryDelayStep = 1s;
 // An attempt can copy the whole database before it finds the same damage.
 constexpr Duration kDelayAfterDamage = 1h;
@@ -60,6 +62,11 @@ Result<std::string> RelocationService::HandlePeerRequest(std::string_view name) 
   RETURN_IF_ERROR(ValidateName("database", name));
   EnqueueDatabase(std::string(name));
   return std::string();
+}
+
+int RelocationService::GetFailureCount(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return pending_[name].failure_count;
 }
 
 void RelocationService::EnqueueDatabase(const std::string& name) {
@@ -135,7 +142,10 @@ Status RelocationService::RelocateDatabase(const std::string& name) {
 Result<bool> RelocationService::RunRelocation(const std::string& name, const Manifest& initial,
                                               const Relocation& relocation) {
   ObjectCopier copier(node_, initial, relocation, large_copies_);
-  std::optional stored = VersionedManifest{initial};
+  // A purge waits for the upload, or else the read shows the deletion.
+  const auto upload = node_.uploads.BeginUpload(initial.database_id);
+  ASSIGN_OR_RETURN(std::optional<VersionedManifest> stored, ReadSourceManifest(name, initial));
+  if (!stored) return false;
   for (int round = 1; round <= kMaxRoundCount; ++round) {
     ASSIGN_OR_RETURN(const uint64_t copied_bytes,
                      copier.CopyLayers(stored->manifest, StorePriority::kBackground));
@@ -145,16 +155,18 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
   }
   RETURN_IF_ERROR(copier.CopyWakePacks(name));
 
-  ASSIGN_OR_RETURN(std::shared_ptr<Primary> primary, StartLocalRelease(name));
+  const bool is_forced = GetFailureCount(name) >= kForcedReleaseFailureCount;
+  ASSIGN_OR_RETURN(std::shared_ptr<Primary> primary, StartLocalRelease(name, is_forced));
   // Without the suspension, a busy database would be claimed again before every freeze.
   const TimePoint start_time = GetTime();
-  auto suspension = resolver_.SuspendWakes(name, start_time + kMaxSuspension);
+  const TimePoint end_time = start_time + kMaxSuspension +
+                             (is_forced ? node_.options.idle_transaction_timeout : Duration());
+  auto suspension = resolver_.SuspendWakes(name, end_time);
   // A wake can have finished before the suspension.
   if (!primary) {
-    ASSIGN_OR_RETURN(primary, StartLocalRelease(name));
+    ASSIGN_OR_RETURN(primary, StartLocalRelease(name, is_forced));
   }
-  if (primary)
-    RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, start_time + kMaxSuspension));
+  if (primary) RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, end_time));
   ASSIGN_OR_RETURN(stored, ReadSourceManifest(name, initial));
   if (!stored) return false;
   Manifest& manifest = stored->manifest;
@@ -203,14 +215,20 @@ Result<std::optional<VersionedManifest>> RelocationService::ReadSourceManifest(
   return stored;
 }
 
-// Interrupts no statement or transaction. Returns null if this node has no such primary.
-Result<std::shared_ptr<Primary>> RelocationService::StartLocalRelease(const std::string& name) {
+// Interrupts no statement or transaction unless `is_forced`. Returns null if this node has no such
+// primary.
+Result<std::shared_ptr<Primary>> RelocationService::StartLocalRelease(const std::string& name,
+                                                                      bool is_forced) {
   std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
   if (!primary) return primary;
   // No write stays in the queue for longer than request_timeout.
   const TimePoint deadline = GetTime() + node_.options.request_timeout + kStallTimeout;
   RETURN_IF_ERROR(primary->WaitForState(Primary::State::kActive, deadline));
-  if (!primary->TryStartRelease(kStallTimeout, deadline)) return MakeInUseError(name);
+  if (is_forced) {
+    primary->StartRelease(Primary::ReleaseMode::kSleep);
+  } else if (!primary->TryStartRelease(kStallTimeout, deadline)) {
+    return MakeInUseError(name);
+  }
   return primary;
 }
 

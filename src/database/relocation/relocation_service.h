@@ -34,6 +34,7 @@ class RelocationService {
     int failure_count = 0;
   };
 
+  int GetFailureCount(const std::string& name);
   void EnqueueDatabase(const std::string& name);
   void FinishAttempt(const std::string& name, const Status& status);
 
@@ -45,7 +46,7 @@ class RelocationService {
   // Returns nothing if the database was deleted or relocated, or its primary region has changed.
   Result<std::optional<VersionedManifest>> ReadSourceManifest(const std::string& name,
                                                               const Manifest& initial);
-  Result<std::shared_ptr<Primary>> StartLocalRelease(const std::string& name);
+  Result<std::shared_ptr<Primary>> StartLocalRelease(const std::string& name, bool is_forced);
   Status CancelRelocation(const std::string& name, const Relocation& relocation);
 
   const NodeContext& node_;

@@ -6,6 +6,7 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kInspectTimeout = 3s;
+constexpr Duration kPurgePreparationTimeout = 1min;
 
 }  // namespace
 
@@ -118,6 +119,21 @@ Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
   });
 }
 
+Status OwnerControl::PreparePurge(const std::string& name, const Manifest& deleted,
+                                  const ObjectStore& store, TimePoint deadline) {
+  const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
+  return RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
+    const NodeInfo& peer = *nodes[index].node;
+    if (nodes[index].state == NodeState::kDown || peer.GetFormatLevel() < FormatLevel::kV3 ||
+        (peer.region != deleted.primary_region && &node_.stores.GetStore(peer.region) != &store)) {
+      return {};
+    }
+    RETURN_IF_ERROR(
+        SendRequest(peer, {ControlOperation::kPreparePurge, name, deleted.database_id}, deadline));
+    return {};
+  });
+}
+
 Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manifest,
                                  ControlOperation operation, TimePoint deadline,
                                  const std::stop_token& stop_token) {
@@ -151,6 +167,12 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
       status.replicas.push_back(observer->GetReplicaStatus());
     status.usage = primary->GetTotalUsage();
     return SerializeValue(status, node_.GetFormatLevel());
+  }
+  if (request.operation == ControlOperation::kPreparePurge) {
+    const TimePoint deadline = GetTime() + kPurgePreparationTimeout;
+    RETURN_IF_ERROR(node_.uploads.WaitForUploads(request.database_id, deadline));
+    RETURN_IF_ERROR(primaries_.EraseLogRecords(request.database_id, deadline));
+    return std::string();
   }
   if (request.operation == ControlOperation::kDropCache) {
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();

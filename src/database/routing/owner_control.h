@@ -14,7 +14,8 @@ enum class ControlOperation : uint8_t {
   kDeletePermanently,
   kDropCache,
   kDeleteRestorably,
-  kMaxValue = kDeleteRestorably
+  kPreparePurge,  // Format level 3.
+  kMaxValue = kPreparePurge
 };
 
 // What only a database's owner knows.
@@ -60,6 +61,11 @@ class OwnerControl {
   std::optional<OwnerStatus> InspectOwner(const std::string& name, const Manifest& manifest);
   // Drops the replicas and cached data of the database on every live node.
   Status DropCaches(const std::string& name, DatabaseId database_id, TimePoint deadline);
+
+  // Makes the nodes that use `store` or are in the primary region finish their uploads for the
+  // deleted database, and delete the log slots with its records.
+  Status PreparePurge(const std::string& name, const Manifest& deleted, const ObjectStore& store,
+                      TimePoint deadline);
 
   Result<std::string> HandlePeerRequest(std::string_view message,
                                         const std::stop_token& stop_token);

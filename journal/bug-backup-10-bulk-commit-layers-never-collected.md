@@ -1,0 +1,13 @@
+# Layers that bulk commits dropped were not collected
+
+**Found by.** The independent check of backup, restore and deletion.
+
+**How it showed.** An awake database kept all 16 copies of its pages.
+
+**Cause.** Only a compaction or a sleep raised the floor.
+
+**Fix.** A bulk commit raises it to its base's LSN unless a compaction is running.
+
+**Tests.** `tests/regressions/slow/backup-10-bulk-commit-layers-never-collected.js`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# A session with a temporary table blocked a relocation
+
+**Found by.** The review of the project's own records, which reproduced it.
+
+**How it showed.** There was no relocation after 120 s and 14 attempts.
+
+**Cause.** The release waited for every session with state.
+
+**Fix.** After five deferrals, a primary that is still in use is released like for a move.
+
+**Tests.** `tests/regressions/slow/known-19-relocation-starved.js`.
+
+**Cost.** That release ends such sessions.
