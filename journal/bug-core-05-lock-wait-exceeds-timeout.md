@@ -14,6 +14,7 @@ Routing, the write queue, the lock, the lease and the log tail each started a ne
 
 `PrimaryExecution` gives each wait only what routing, the queue and the lock have left, also when an optimistic execution is repeated.
 A commit renews it. Using the query's deadline itself was rejected: a write behind a long statement would get no time to wait.
+Time before the primary woke is not deducted: a write that a relocation had delayed would get 429 (`Relocation.WaitsForALongWriteQueue`).
 
 ## Tests
 

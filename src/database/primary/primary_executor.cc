@@ -23,7 +23,8 @@ class PrimaryExecution final : public TransactionHost {
   Result<QueryAnswer> RunProgram() {
     RETURN_IF_ERROR(CheckToken());
     RETURN_IF_ERROR(CheckSnapshotAge());
-    FinishWait(query_.deadline);
+    // A release delays a query until the previous primary's write queue has drained.
+    FinishWait(std::max(query_.deadline, primary_.GetWakeTime() + options_.request_timeout));
     // Proven first, so that the read stays valid if the database is released while it runs.
     is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease();
     observed_lsn_ = GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
