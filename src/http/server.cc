@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kLingerIdleTimeout = 2s;
 // Replaces the idle timeout while the server is near its connection limit.
 constexpr Duration kShortIdleTimeout = 5s;
+constexpr size_t kMaxExemptBodySize = 4 * kKiB;
 
 // Closing a socket with unread input sends a reset, which can destroy the response before the
 // client reads it. Discarding input until the client closes avoids that.
@@ -25,14 +26,12 @@ void LingerBeforeClose(ServerConnection& connection) {
   }
 }
 
-// `message` is never client text, so it needs no JSON escaping.
 void RejectRequest(ServerConnection& connection, int status, ErrorCode code,
                    std::string_view message) {
   RegisterCounter("wakedb_http_rejected_requests_total", "Requests rejected before any handler.",
                   {{"status", std::to_string(status)}})
       .Increment();
-  const std::string body =
-      fmt::format(R"({{"code":"{}","message":"{}"}})", GetErrorCodeName(code), message);
+  const std::string body = FormatErrorBody(code, message);
   std::string response;
   FormatResponseHead(response, status,
                      {{{"Content-Type", "application/json"},
@@ -115,12 +114,23 @@ Status ReadRequestHead(const ServerState& state, ServerConnection& connection) {
   }
 }
 
+bool IsExemptFromConnectionLimit(const HttpServerOptions& options, ServerConnection& connection,
+                                 ServerExchange& exchange) {
+  const HttpRequestHead& head = exchange.GetRequest();
+  if (std::ranges::count(options.monitoring_paths, head.path) > 0) return true;
+  if (!head.content_length || *head.content_length > kMaxExemptBodySize) return false;
+  const Duration io_timeout = std::exchange(connection.io_timeout, kLingerIdleTimeout);
+  const Result<std::string_view> body = exchange.ReadBody(kMaxExemptBodySize);
+  connection.io_timeout = io_timeout;
+  return body && options.is_exempt_body(*body);
+}
+
 void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
   if (connection.reader.ReadHead(GetTime() + kLingerIdleTimeout, kLingerIdleTimeout) &&
       !state.is_stopped) {
     const std::atomic<bool> closes_connection = true;
     ServerExchange exchange(connection, closes_connection);
-    if (std::ranges::count(state.options.monitoring_paths, exchange.GetRequest().path) > 0) {
+    if (IsExemptFromConnectionLimit(state.options, connection, exchange)) {
       state.handler(exchange);
       return exchange.SendBufferedResponse();
     }

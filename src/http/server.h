@@ -91,6 +91,10 @@ struct HttpServerOptions {
   // Served even past that limit. A load balancer would otherwise move a full node's clients to the
   // other nodes, and fill them too.
   std::vector<std::string> monitoring_paths;
+  // So is a request with a small body for which this returns true.
+  std::function<bool(std::string_view body)> is_exempt_body = [](std::string_view) {
+    return false;
+  };
   // Connections past the limit that are being sent a 503. Further ones are closed at once.
   size_t max_refused_connection_count = 1024;
   size_t max_head_bytes = 32 * kKiB;

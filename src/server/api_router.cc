@@ -52,15 +52,6 @@ SqlTarget ParseSqlTarget(const HttpRequestHead& head) {
   return target;
 }
 
-// It does not parse `body`, so it misses a key with escape sequences. That affects only scheduling.
-bool MayHaveBaton(std::string_view body) {
-  constexpr std::string_view kKey = "baton\"";
-  const size_t key_offset = body.find(kKey);
-  if (key_offset == body.npos) return false;
-  const size_t value_offset = body.find_first_not_of(": ", key_offset + kKey.size());
-  return value_offset == body.npos || !body.substr(value_offset).starts_with("null");
-}
-
 // Sends 405 and returns false unless the request has `method`.
 bool RequireMethod(HttpExchange& exchange, std::string_view method) {
   const std::string_view actual = exchange.GetRequest().method;
@@ -70,6 +61,14 @@ bool RequireMethod(HttpExchange& exchange, std::string_view method) {
 }
 
 }  // namespace
+
+bool MayHaveBaton(std::string_view body) {
+  constexpr std::string_view kKey = "baton\"";
+  const size_t key_offset = body.find(kKey);
+  if (key_offset == body.npos) return false;
+  const size_t value_offset = body.find_first_not_of(": ", key_offset + kKey.size());
+  return value_offset == body.npos || !body.substr(value_offset).starts_with("null");
+}
 
 ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership& membership,
                      const HranaOptions& hrana_options, AuthenticationOptions authentication,

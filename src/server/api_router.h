@@ -10,6 +10,9 @@ namespace wakedb {
 inline constexpr std::array<std::string_view, 3> kMonitoringPaths = {"/healthz", "/readyz",
                                                                      "/metrics"};
 
+// It does not parse `body`, so it misses a key with escape sequences.
+bool MayHaveBaton(std::string_view body);
+
 // A node's whole client API: passes each HTTP request to its endpoint, and answers errors. It lives
 // as long as the process. Thread-safe.
 class ApiRouter {

@@ -41,6 +41,8 @@ class NodeImpl final : public Node {
                                           options_.http.max_connection_count);
     HttpServerOptions http_options = options_.http;
     http_options.monitoring_paths.assign(kMonitoringPaths.begin(), kMonitoringPaths.end());
+    // A refused ROLLBACK would leave its transaction open.
+    http_options.is_exempt_body = MayHaveBaton;
     http_options.request_admission = std::bind_front(&NodeImpl::RequestAdmission, this);
     // Listening comes first, so that a node whose port is taken never joins the cluster.
     ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, [this](HttpExchange& exchange) {

@@ -307,6 +307,31 @@ TEST(Membership, ReachableNodeThatCannotWriteIsAbandoned) {
       100);
 }
 
+TEST(Membership, StoreStallsAtMostDoubleTheTimeoutOfAKilledNode) {
+  const auto test = [](TestCluster& cluster) {
+    cluster.nodes[0].process->Kill();
+    const double seconds = cluster.nodes[1].WaitUntilAbandoned(cluster.nodes[0]);
+    EXPECT_GE(seconds, 1.7);
+    EXPECT_LE(seconds, 2 * 2.3);
+  };
+  RunSeeds("ab", test, 100);
+}
+
+TEST(Membership, StoreStallsAtMostDoubleTheTimeoutOfANodeThatCannotWrite) {
+  const auto test = [](TestCluster& cluster) {
+    cluster.store->SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+      if (IsWrite(request.operation) && request.key.ends_with("node0")) SleepUntil(kNoDeadline);
+    });
+    EXPECT_LT(cluster.nodes[1].WaitUntilAbandoned(cluster.nodes[0]), 2 * 5);
+    cluster.ExpectNoTakeover(5s, &cluster.nodes[0]);
+    for (const TestNode& node : cluster.nodes) EXPECT_FALSE(node.IsActive(cluster.nodes[0]));
+    cluster.store->SetInterceptor(nullptr);
+    SleepFor(3s);
+    cluster.ExpectAllActive();
+  };
+  RunSeeds("aa", test, 100);
+}
+
 TEST(Membership, NodeWithALongerHeartbeatIntervalIsNotAbandoned) {
   RunSeeds("a", [](TestCluster& cluster) {
     cluster.nodes.push_back(cluster.StartNode(1, 'a', {10s, 30s}));

@@ -225,6 +225,18 @@ TEST(HttpServer, SendsOnlyCompleteBodiesToHttp10) {
       });
 }
 
+TEST(HttpServer, ServesAnExemptBodyPastTheConnectionLimit) {
+  RunWithServer(
+      [](HttpServer&) {
+        const std::string head = "PUT / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\n";
+        EXPECT_THAT(ExchangeBytes(head + "a"),
+                    AllOf(StartsWith("HTTP/1.1 200"), EndsWith("\r\na<EOF>")));
+        EXPECT_THAT(ExchangeBytes(head + "b"), StartsWith("HTTP/1.1 503"));
+      },
+      {.max_connection_count = 0,
+       .is_exempt_body = [](std::string_view body) { return body == "a"; }});
+}
+
 TEST(HttpServer, IgnoresUpgradeFromHttp10) {
   RunWithServer(
       [](HttpServer&) {
