@@ -28,6 +28,9 @@ SqlResult<bool> RebuildStaleIndexes(SqlConnectionState& connection) {
       instance.CallGuest(kGuestRefreshSchema) != SQLITE_OK)
     return GetLastSqlError(instance);
   if (instance.CallGuest(kGuestGetStaleIndexName, 0) == 0) return false;
+  ASSIGN_OR_RETURN(const auto query_only, QueryText(instance, "PRAGMA query_only"));
+  if (query_only == "1") return false;
+  ASSIGN_OR_RETURN(const auto defer_foreign_keys, QueryText(instance, "PRAGMA defer_foreign_keys"));
   RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
     for (uint32_t index = 0;
          const uint32_t name_address = instance.CallGuest(kGuestGetStaleIndexName, index);
@@ -39,6 +42,11 @@ SqlResult<bool> RebuildStaleIndexes(SqlConnectionState& connection) {
     if (code == SQLITE_OK) return {};
     return MakeSqlError(GetResultCodeName(code), "cannot record that the indexes were rebuilt");
   }));
+  // The commit of the rebuild has reset defer_foreign_keys.
+  if (defer_foreign_keys == "1" && !connection.IsInTransaction()) {
+    RETURN_IF_ERROR(connection.authorizer.RunTrusted(
+        [&] { return AssignPragma(instance, *FindPragmaRule("defer_foreign_keys"), "1"); }));
+  }
   return true;
 }
 
