@@ -86,6 +86,15 @@ bool StartsPrismaRedefinition(std::string_view sql) {
   return false;
 }
 
+bool EnablesForeignKeys(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  if (tokenizer.ReadFirstToken() != "PRAGMA" || tokenizer.ReadToken() != "FOREIGN_KEYS")
+    return false;
+  tokenizer.ReadToken();  // "=" or "(".
+  const Token value{tokenizer.ReadToken().GetUnquotedText()};
+  return value == "ON" || value == "1" || value == "TRUE" || value == "YES";
+}
+
 // Unlike StatementKind::kEndTransaction, this includes statements with a transaction name.
 bool MayEndTransaction(std::string_view sql) {
   Tokenizer tokenizer(sql);
@@ -140,6 +149,8 @@ Status Shell::CommitMigration() {
         FormatTableValue(rows.at(0).at(0)), FormatTableValue(rows.at(0).at(1)));
   }
   RETURN_IF_ERROR(session_.ExecuteStatement("COMMIT"));
+  is_in_migration_ = false;
+  is_in_prisma_redefinition_ = false;
   return {};
 }
 
@@ -197,8 +208,13 @@ Status Shell::RunStatement(const ScriptStatement& statement) {
     session_.RecordSkippedStatement(statement.sql);
     return status;
   }
-  if (is_script_ && !session_.IsInTransaction() && StartsPrismaRedefinition(statement.sql))
+  if (is_script_ && !session_.IsInTransaction() && StartsPrismaRedefinition(statement.sql)) {
     RETURN_IF_ERROR(BeginMigration());
+    is_in_prisma_redefinition_ = true;
+  }
+  // SQLite ignores PRAGMA foreign_keys inside a transaction.
+  if (is_in_prisma_redefinition_ && EnablesForeignKeys(statement.sql))
+    RETURN_IF_ERROR(CommitMigration());
   if (is_in_migration_ &&
       (IsBegin(ClassifyStatement(statement.sql)) || MayEndTransaction(statement.sql))) {
     return MakeError(ErrorCode::kInvalidArgument,

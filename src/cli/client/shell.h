@@ -13,8 +13,8 @@ class Shell {
   Shell(SqlSession& session, bool prints_json) : session_(session), prints_json_(prints_json) {}
 
   // Stops at the first error, which names its line. Ending inside a transaction is an error. With
-  // `is_migration`, or from Prisma's RedefineTables step on, the script is one transaction whose
-  // foreign keys run no actions and are checked at its end.
+  // `is_migration`, the script is one transaction whose foreign keys run no actions and are checked
+  // at its end. Otherwise, that applies only to Prisma's RedefineTables step.
   Status RunScript(std::istream& input, bool is_migration);
 
   // Reads from the terminal, and continues after errors.
@@ -36,6 +36,7 @@ class Shell {
   bool has_quit_ = false;
   bool is_script_ = false;
   bool is_in_migration_ = false;
+  bool is_in_prisma_redefinition_ = false;
   // The incomplete statement started on a line after a statement that failed.
   bool skips_next_statement_ = false;
   StatementSplitter splitter_;
