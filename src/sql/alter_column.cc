@@ -268,11 +268,30 @@ class ColumnAlteration {
     return counts;
   }
 
+  // One mismatched foreign key prevents the check of all keys of `child_table`, so none of them may
+  // use the altered column.
+  SqlStatus CheckMismatchedTable(const std::string& child_table) {
+    constexpr char kSql[] = R"sql(
+        SELECT 1 FROM pragma_foreign_key_list(?1, ?2) key, pragma_table_xinfo(?3, ?2) info
+        WHERE info.name = ?4 COLLATE NOCASE AND (
+          (?1 = ?3 COLLATE NOCASE AND key."from" = ?4 COLLATE NOCASE) OR
+          (key."table" = ?3 COLLATE NOCASE AND ifnull(key."to" = ?4 COLLATE NOCASE, info.pk))))sql";
+    ASSIGN_OR_RETURN(const TextRows keys,
+                     QueryRows(instance_, kSql, {child_table, schema_, table_, new_name_}));
+    if (keys.empty()) return {};
+    return MakeSqlError(
+        "SQLITE_CONSTRAINT",
+        "cannot apply ALTER COLUMN to the rows of {}: a foreign key mismatch in table {} prevents "
+        "the check of its FOREIGN KEY constraints: repair it with foreign keys off",
+        table_, child_table);
+  }
+
   // SQLite's own counter cancels an updated row's old violation against its new one, and misses
   // those that a parent key's new collation or affinity causes.
   SqlStatus CheckForeignKeys(OrphanCounts old_counts) {
     ASSIGN_OR_RETURN(const OrphanCounts counts, CountOrphanRows());
     for (const auto& [tables, count] : counts) {
+      if (tables.second.empty()) RETURN_IF_ERROR(CheckMismatchedTable(tables.first));
       if (count <= old_counts[tables]) continue;
       return MakeSqlError(
           "SQLITE_CONSTRAINT",
