@@ -33,13 +33,21 @@ bool AssignsAutoVacuum(Tokenizer& tokenizer) {
   return HasName(name, "AUTO_VACUUM") && !next.EndsStatement();
 }
 
+// `tokenizer` is positioned after ROLLBACK.
+bool NamesSavepoint(Tokenizer& tokenizer) {
+  for (Token token = tokenizer.ReadToken(); !token.EndsStatement(); token = tokenizer.ReadToken()) {
+    if (token == "TO") return true;
+  }
+  return false;
+}
+
 void AddStatementEffects(std::string_view sql, bool is_conditional, ProgramEffects& effects) {
   Tokenizer tokenizer(sql);
   const Token keyword = tokenizer.ReadFirstToken();
   if (keyword == "BEGIN" || keyword == "SAVEPOINT") {
     effects.leaves_transaction_open |= !is_conditional;
   } else if (keyword == "COMMIT" || keyword == "END" || keyword == "RELEASE" ||
-             (keyword == "ROLLBACK" && tokenizer.ReadToken() != "TO")) {
+             (keyword == "ROLLBACK" && !NamesSavepoint(tokenizer))) {
     effects.may_end_transaction = true;
     effects.leaves_transaction_open = false;
   } else if (keyword == "CREATE") {

@@ -44,23 +44,6 @@ bool IsAccessError(const Error& error) {
   return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kPermissionDenied;
 }
 
-// The libsql driver appends get_autocommit and close to a statement if it assumes autocommit mode.
-// If that rolled back a transaction silently, the rest of the transaction would autocommit.
-Status CheckCloseKeepsTransaction(const Pipeline& pipeline, const Session& session) {
-  const std::vector<HranaRequest>& requests = pipeline.requests;
-  if (requests.size() != 3 || requests[0].type != RequestType::kBatch ||
-      requests[1].type != RequestType::kGetAutocommit || !pipeline.EndsWithClose()) {
-    return {};
-  }
-  const ProgramEffects effects = AnalyzeEffects(pipeline.program);
-  if (effects.may_end_transaction ||
-      (!session.IsInTransaction() && !effects.leaves_transaction_open))
-    return {};
-  return MakeError(ErrorCode::kStreamExpired,
-                   "the request closes its stream inside a transaction, which is rolled back: send "
-                   "ROLLBACK. With libsql, use exec(\"BEGIN\") and prepare statements after it");
-}
-
 // Gives `session` the state that its client assumes after a failed request.
 void RecoverSession(Session& session, bool was_in_transaction) {
   if (was_in_transaction) return session.AbortTransaction();
@@ -304,7 +287,8 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
   const bool was_in_transaction = stream.session->IsInTransaction();
   Status status = ExecuteRequest(request, stream, responder);
   if (!status && !responder.HasSentBaton()) RecoverSession(*stream.session, was_in_transaction);
-  if (status ? !request.pipeline.EndsWithClose() : responder.HasSentBaton()) {
+  if (status ? !request.pipeline.EndsWithClose() || responder.HasRefusedClose()
+             : responder.HasSentBaton()) {
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
   } else if (!status && request.pipeline.baton && request.ReportsInResults(status.error())) {
     stream.sql_store = std::move(previous_sql_store);
@@ -332,7 +316,6 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   QueryRequest query{.closes_session = pipeline.EndsWithClose()};
   RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
       pipeline, query.closes_session ? std::string_view() : request.database_name));
-  RETURN_IF_ERROR(CheckCloseKeepsTransaction(pipeline, *stream.session));
   query.program = std::move(pipeline.program);
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
   request.access.RestrictQuery(query);

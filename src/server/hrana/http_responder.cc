@@ -59,12 +59,10 @@ auto HttpResponder::CallWithHeaders(Send send) const {
 
 Status HttpResponder::ExecuteProgram(const QueryRequest& query, const ResultSink* sink) {
   ASSIGN_OR_RETURN(response_, stream_.session->ExecuteQuery(query, sink));
-  if (!query.closes_session) {
-    stream_.last_response = {.token = response_->token,
-                             .node_id = response_->node_id,
-                             .region = response_->region,
-                             .is_replica = response_->is_replica};
-  }
+  stream_.last_response = {.token = response_->token,
+                           .node_id = response_->node_id,
+                           .region = response_->region,
+                           .is_replica = response_->is_replica};
   return {};
 }
 
@@ -75,13 +73,40 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
     // Closing a stream must work without a round trip to the primary.
     response_ = stream_.last_response;
   } else {
+    const bool was_in_transaction = stream_.session->IsInTransaction();
     RETURN_IF_ERROR(ExecuteProgram(query, nullptr));
     RETURN_IF_ERROR(pipeline_encoder_.EncodeResults(std::move(response_->results), query.program));
+    CheckCloseRequest(requests, was_in_transaction);
   }
+  const bool is_closed = query.closes_session && !has_refused_close_;
   body_ = pipeline_encoder_.FormatPipelineBody(
-      requests,
-      query.closes_session ? std::nullopt : std::optional(create_baton(/*has_checkpoint=*/true)));
+      requests, is_closed ? std::nullopt : std::optional(create_baton(/*has_checkpoint=*/true)));
   return {};
+}
+
+// The libsql driver appends get_autocommit and close to a batch that it expects to end in
+// autocommit mode, and drops its baton unless one of the three fails. If the close rolled back a
+// transaction silently, the rest of that transaction would autocommit.
+void HttpResponder::CheckCloseRequest(std::span<const HranaRequest> requests,
+                                      bool was_in_transaction) {
+  using enum RequestType;
+  constexpr RequestType kTypes[] = {kBatch, kGetAutocommit, kClose};
+  if (!std::ranges::equal(requests, kTypes, {}, &HranaRequest::type) ||
+      pipeline_encoder_.IsAutocommit(requests[1])) {
+    return;
+  }
+  // The driver reports only the first failed request.
+  std::string error(pipeline_encoder_.FindStepError(requests[0]).value_or(""));
+  if (!was_in_transaction && !error.empty()) return;
+  if (error.empty()) {
+    AppendJsonError(error,
+                    {ErrorCode::kStreamExpired,
+                     "the request closes its stream inside a transaction, which is rolled "
+                     "back. With libsql, use exec(\"BEGIN\") and prepare statements after it"});
+  }
+  pipeline_encoder_.SetCloseError(std::move(error));
+  has_refused_close_ = was_in_transaction;
+  if (has_refused_close_) stream_.session->AbortTransaction();
 }
 
 Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_baton) {

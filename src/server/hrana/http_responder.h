@@ -30,12 +30,15 @@ class HttpResponder {
                     const std::string& baton);
 
   bool HasSentBaton() const { return is_streaming_; }
+  // Whether the stream continues although its pipeline ended with a close request.
+  bool HasRefusedClose() const { return has_refused_close_; }
 
   // Sends the rest of the response. If `status` is an error and nothing has been sent, returns it
   // instead.
   Status FinishResponse(Status status);
 
  private:
+  void CheckCloseRequest(std::span<const HranaRequest> requests, bool was_in_transaction);
   void PrependBatonLine(const std::string& baton);
   Status CheckWithheldBody() const;
   void AppendFinalToken();
@@ -57,6 +60,7 @@ class HttpResponder {
   ResponseEncoder pipeline_encoder_;
   MemoryReservation body_reservation_{kExemptResponseBytes};
   bool is_streaming_ = false;
+  bool has_refused_close_ = false;
 };
 
 }  // namespace wakedb

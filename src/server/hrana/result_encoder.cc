@@ -116,6 +116,7 @@ Status ResponseEncoder::EncodeResults(std::string events, const Program& program
 }
 
 std::optional<std::string_view> ResponseEncoder::FindError(const HranaRequest& request) const {
+  if (request.type == RequestType::kClose) return close_error_;
   const bool is_batch =
       request.type == RequestType::kBatch || request.type == RequestType::kOpenCursor;
   if (is_batch || request.step_count == 0) return std::nullopt;
@@ -123,6 +124,14 @@ std::optional<std::string_view> ResponseEncoder::FindError(const HranaRequest& r
   if (outcome == Outcome::kSucceeded) return std::nullopt;
   if (outcome == Outcome::kFailed) return GetStepJson(request.first_step_index);
   return R"({"code":"INTERNAL","message":"the statement was not executed"})";
+}
+
+std::optional<std::string_view> ResponseEncoder::FindStepError(const HranaRequest& request) const {
+  const uint32_t end_index = request.first_step_index + request.step_count;
+  for (uint32_t index = request.first_step_index; index < end_index; ++index) {
+    if (steps_[index].outcome == Outcome::kFailed) return GetStepJson(index);
+  }
+  return std::nullopt;
 }
 
 std::string ResponseEncoder::BuildMessage(absl::FunctionRef<void(std::string&)> append_message) {
@@ -160,7 +169,7 @@ void ResponseEncoder::AppendResponse(std::string& output, const HranaRequest& re
     AppendBatchArray(output, request, Outcome::kFailed);
     output += '}';
   } else if (request.type == RequestType::kGetAutocommit) {
-    output += fmt::format(R"(,"is_autocommit":{})", steps_[request.first_step_index].is_autocommit);
+    output += fmt::format(R"(,"is_autocommit":{})", IsAutocommit(request));
   }
   output += '}';
 }

@@ -23,6 +23,14 @@ class ResponseEncoder final : private ResultVisitor {
 
   // Returns the JSON error if the request failed. A batch reports its errors inside its response.
   std::optional<std::string_view> FindError(const HranaRequest& request) const;
+  // Returns the JSON error of the first failed step of `request`.
+  std::optional<std::string_view> FindStepError(const HranaRequest& request) const;
+  // Returns the result of a get_autocommit request.
+  bool IsAutocommit(const HranaRequest& request) const {
+    return steps_[request.first_step_index].is_autocommit;
+  }
+  // Makes the close request fail with the JSON `error`.
+  void SetCloseError(std::string error) { close_error_ = std::move(error); }
 
   // Returns what `append_message` appends to an empty string, with some spare capacity. Call this
   // or FormatPipelineBody() once, last: a large result gives up its buffer instead of being copied.
@@ -59,6 +67,7 @@ class ResponseEncoder final : private ResultVisitor {
 
   MemoryReservation reservation_{kExemptResponseBytes};
   std::string json_;
+  std::optional<std::string> close_error_;
   absl::InlinedVector<EncodedStep, 8> steps_;
   // The large step that AppendStepJson() left out, and its offset in the message.
   const EncodedStep* omitted_step_ = nullptr;
