@@ -49,6 +49,7 @@ void AddStatementEffects(std::string_view sql, bool is_conditional, ProgramEffec
   } else if (keyword == "COMMIT" || keyword == "END" || keyword == "RELEASE" ||
              (keyword == "ROLLBACK" && !NamesSavepoint(tokenizer))) {
     effects.may_end_transaction = true;
+    effects.may_commit_or_roll_back |= keyword != "RELEASE";
     effects.leaves_transaction_open = false;
   } else if (keyword == "CREATE") {
     effects.may_create_temporary_state |= CreatesTemporaryObject(tokenizer);

@@ -10,6 +10,8 @@ namespace wakedb {
 struct ProgramEffects {
   // COMMIT, END, RELEASE, or a ROLLBACK without TO.
   bool may_end_transaction = false;
+  // The same without RELEASE.
+  bool may_commit_or_roll_back = false;
   bool may_assign_pragma = false;
   // State that cannot move to another connection: a temporary object or an auto_vacuum assignment.
   bool may_create_temporary_state = false;

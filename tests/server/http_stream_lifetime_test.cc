@@ -6,6 +6,7 @@ namespace wakedb {
 namespace {
 
 constexpr std::string_view kInsert = "INSERT INTO t VALUES (NULL)";
+const Json kGetAutocommit = {{"type", "get_autocommit"}};
 
 class HttpStreamLifetimeTest : public NodeFixture {
  protected:
@@ -14,6 +15,15 @@ class HttpStreamLifetimeTest : public NodeFixture {
     HttpResponse response = SendPipeline({MakeExecute(sql)}, baton);
     if (response.status == 200) baton = GetBodyField(response, "/baton");
     return response;
+  }
+
+  // Like `@tursodatabase/serverless`, it drops `baton` after an HTTP error. Returns the error code.
+  std::string ExecuteLikeServerless(std::string_view sql) {
+    const HttpResponse response = SendPipeline({MakeExecute(sql), kGetAutocommit}, baton);
+    baton = response.status == 200 ? GetBodyField(response, "/baton") : Json();
+    if (response.status != 200) return GetBodyField(response, "/code");
+    EXPECT_NE(GetHeader(response, "Wakedb-Commit-Token"), "") << sql;
+    return GetBodyField(response, "/results/0").value("/error/code"_json_pointer, "ok");
   }
 
   void ExpectSuccess(std::initializer_list<std::string_view> statements) {
@@ -155,6 +165,96 @@ TEST_F(HttpStreamLifetimeTest, StreamWithTemporaryObjectsIsNeverResumed) {
     ExpectExpiry({"ROLLBACK", "BEGIN", kInsert});
     SleepFor(options.hrana.stream_idle_timeout + 5s);
     ExpectExpiry({"ROLLBACK", "BEGIN", kInsert});
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, LostTemporaryObjectsEndTheStreamOnceNoTransactionIsOpen) {
+  options.database.idle_session_timeout = options.database.idle_transaction_timeout;
+  RunWithNodes([&] {
+    int expected_count = 0;
+    for (const Duration idle_time :
+         {options.database.idle_session_timeout, options.hrana.stream_idle_timeout}) {
+      for (const bool has_transaction : {false, true}) {
+        EXPECT_EQ(ExecuteLikeServerless("CREATE TEMP TABLE staging(n)"), "ok");
+        if (has_transaction) ExpectSuccess({"BEGIN"});
+        SleepFor(idle_time + 2s);
+        EXPECT_EQ(ExecuteLikeServerless(kInsert), "STREAM_EXPIRED");
+        if (has_transaction) {
+          for (const std::string_view sql : {kInsert, {"COMMIT"}, kInsert, {"ROLLBACK"}})
+            EXPECT_EQ(ExecuteLikeServerless(sql), "STREAM_EXPIRED") << sql;
+        }
+        EXPECT_EQ(ExecuteLikeServerless(kInsert), "ok");
+        EXPECT_EQ(CountRows(), ++expected_count);
+      }
+    }
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, RollbackThatClosesItsStreamSucceedsWithoutACheckpoint) {
+  RunWithNodes([&] {
+    const std::function<void()> faults[] = {
+        [&] { SleepFor(options.database.idle_transaction_timeout + 1s); },
+        [&] { SleepFor(options.hrana.stream_idle_timeout + 5s); },
+        [&] { nodes[std::exchange(node_index, 1)].process->SetPaused(true); }};
+    for (const auto& inject_fault : faults) {
+      baton = nullptr;
+      ExpectSuccess({"BEGIN", "CREATE TEMP TABLE staging(n)", kInsert});
+      inject_fault();
+      const HttpResponse response = SendPipeline({MakeExecute("ROLLBACK"), MakeClose()}, baton);
+      EXPECT_EQ(GetBodyField(response, "/results/0/type"), "ok");
+      EXPECT_EQ(GetBodyField(response, "/baton"), nullptr);
+      EXPECT_NE(GetHeader(response, "Wakedb-Commit-Token"), "");
+    }
+    EXPECT_EQ(CountRows(), 0);
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, UnknownOutcomeKeepsTheBatonUnlessItsRequestEndsTheTransaction) {
+  for (const std::string_view sql : {"RELEASE s", "ROLLBACK TRANSACTION TO s", "COMMIT"}) {
+    nodes = {};
+    node_index = 0;
+    baton = nullptr;
+    RunWithNodes([&] {
+      ExpectSuccess({"BEGIN", "SAVEPOINT s", kInsert});
+      node_index = 1;
+      ExpectSuccess({kInsert});
+      nodes[0].process->SetPaused(true);
+      EXPECT_EQ(ExecuteLikeServerless(sql),
+                sql.starts_with("ROLLBACK") ? "STREAM_EXPIRED" : "OUTCOME_UNKNOWN");
+      ASSERT_EQ(baton.is_null(), sql == "COMMIT") << sql;
+      if (baton.is_null()) return;
+      EXPECT_EQ(ExecuteLikeServerless(kInsert), "STREAM_EXPIRED");
+      EXPECT_EQ(ExecuteLikeServerless("ROLLBACK"), "ok");
+      EXPECT_EQ(CountRows(), 0);
+    });
+  }
+}
+
+TEST_F(HttpStreamLifetimeTest, LibsqlContinuesAfterALostResponseWithoutRepeatingAWrite) {
+  RunWithNodes([&] {
+    extra_headers = {{"x-libsql-client-version", "libsql-remote-0.9.30"}};
+    int expected_count = 0;
+    for (const size_t entry_index : {0, 1}) {
+      for (const bool closes_stream : {false, true}) {
+        node_index = 0;
+        baton = nullptr;
+        ExpectSuccess({"SELECT 1"});
+        const Json used_baton = baton;
+        SendPipeline({MakeExecute(kInsert), closes_stream ? MakeClose() : kGetAutocommit}, baton);
+        node_index = entry_index;
+        EXPECT_EQ(GetBodyField(ContinueStream(kInsert), "/results/0/error/code"), "STREAM_EXPIRED");
+        EXPECT_EQ(CountRows(), ++expected_count);
+        ExpectSuccess({kInsert});
+        baton = used_baton;
+        EXPECT_EQ(SelectValue("SELECT count(*) FROM t"), MakeInteger(++expected_count));
+      }
+    }
+    ExpectSuccess({"BEGIN"});
+    SendPipeline({MakeExecute(kInsert)}, baton);
+    for (const std::string_view sql : {{"SELECT 1"}, kInsert, {"COMMIT"}})
+      EXPECT_TRUE(ContinueStream(sql).body.contains("STREAM_EXPIRED")) << sql;
+    ExpectSuccess({"ROLLBACK", "SELECT 1"});
+    EXPECT_EQ(CountRows(), expected_count);
   });
 }
 

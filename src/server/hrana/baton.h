@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/identifiers.h"
+#include "database/api/freshness.h"
 
 namespace wakedb {
 
@@ -17,10 +18,15 @@ struct Baton {
   // A serialized SessionCheckpoint, from which any node can resume the stream. Empty if the stream
   // has other state.
   std::string checkpoint;
+  // These are set only without a checkpoint. Whether the client is known to have no transaction,
+  // and the newest state that the stream has seen.
+  bool is_autocommit = false;
+  std::optional<CommitToken> token;
 
   bool operator==(const Baton&) const = default;
   WAKEDB_FIELDS(node_id, region, incarnation, stream_number, sequence_number)
   WAKEDB_FIELDS_V2(checkpoint)
+  WAKEDB_FIELDS_V3(is_autocommit, token)
 };
 
 // Returns base64url text whose HMAC also covers `database_name`.

@@ -1,5 +1,7 @@
 #include "server/hrana/http_endpoint.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/backoff.h"
 #include "server/hrana/forwarding.h"
 #include "server/hrana/request_decoder.h"
@@ -86,12 +88,28 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
 // @tursodatabase/serverless drops its baton after any other status, and sends its next statement on
 // a new stream. Each of its requests is a cursor, or ends with get_autocommit.
 bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
-  const bool has_state =
-      !checkpoint || checkpoint->is_in_transaction || !checkpoint->portable.pragmas.empty();
-  if (!has_state || error.code == ErrorCode::kOutcomeUnknown || IsAccessError(error)) return false;
+  if (has_lost_response) return true;
+  const bool has_state = !checkpoint || !is_autocommit || !checkpoint->portable.pragmas.empty();
+  if (!has_state || IsAccessError(error)) return false;
+  // In these two cases, no statement of a transaction can follow.
+  if (error.code == ErrorCode::kOutcomeUnknown &&
+      (is_autocommit || pipeline.UsesStoredSql() ||
+       AnalyzeEffects(pipeline.program).may_commit_or_roll_back)) {
+    return false;
+  }
+  if (error.code == ErrorCode::kStreamExpired && !checkpoint &&
+      (is_autocommit || StartsWithRollback(pipeline.program))) {
+    return false;
+  }
   if (!is_decoded) return is_version_3;
   return is_cursor || (!pipeline.requests.empty() &&
                        pipeline.requests.back().type == RequestType::kGetAutocommit);
+}
+
+// The client then has no baton of the old stream, so nothing can commit its transaction.
+bool HranaHttpEndpoint::Request::CanRollBackWithoutStream(const Error& error) const {
+  return !is_autocommit && (checkpoint || pipeline.EndsWithClose()) && !IsAccessError(error) &&
+         !pipeline.UsesStoredSql() && IsRollbackOnly(pipeline.program);
 }
 
 void HranaHttpEndpoint::DecodeRefusedBody(std::string_view prefix, Request& request) {
@@ -126,7 +144,8 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   const HttpRequestHead& head = exchange.GetRequest();
   Request request{.database_name = database_name,
                   .is_cursor = head.path.ends_with("cursor"),
-                  .is_version_3 = !head.path.ends_with("v2/pipeline")};
+                  .is_version_3 = !head.path.ends_with("v2/pipeline"),
+                  .is_libsql = FindHeader(head.headers, "x-libsql-client-version").has_value()};
   std::string_view body;
   request.refusal = ReadRequest(exchange, request, body);
   if (!request.refusal) {
@@ -156,6 +175,9 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     ASSIGN_OR_RETURN(request.checkpoint,
                      DeserializeValue<SessionCheckpoint>(baton.checkpoint, "baton"));
   }
+  request.is_autocommit =
+      request.checkpoint ? !request.checkpoint->is_in_transaction : baton.is_autocommit;
+  request.token = request.checkpoint ? request.checkpoint->token : baton.token;
   const bool is_local = baton.incarnation == peers_.GetLocalNode()->incarnation;
   if (!request.refusal) {
     const Error& error = request.refusal.error();
@@ -167,7 +189,7 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   if (is_local) {
     const Result<HttpStream*> stream = streams_.AcquireStream(baton, database_name);
     return stream ? ServeOnStream(request, **stream, exchange)
-                  : DetachStream(request, stream.error(), exchange);
+                  : HandleRefusedBaton(request, baton, stream.error(), exchange);
   }
   return is_forwarded ? ResumeStream(request, baton, exchange)
                       : ForwardRequest(request, baton, body, exchange);
@@ -204,10 +226,20 @@ Status HranaHttpEndpoint::MoveStream(Request& request, const Baton& baton, const
                                      HttpExchange& exchange) {
   const Result<Status> closed = CloseRemoteStream(peers_, *node, request.database_name,
                                                   exchange.GetRequest(), *request.pipeline.baton);
-  if (closed) RETURN_IF_ERROR(*closed);
+  if (closed && !*closed) return HandleRefusedBaton(request, baton, closed->error(), exchange);
   Status status = ResumeStream(request, baton, exchange);
   if (!status) ReinstateBaton(request, node);
   return status;
+}
+
+Status HranaHttpEndpoint::HandleRefusedBaton(Request& request, const Baton& baton, Error error,
+                                             HttpExchange& exchange) {
+  request.has_lost_response = error.code == ErrorCode::kStreamExpired && request.is_libsql &&
+                              request.checkpoint && !request.pipeline.program.steps.empty();
+  // Any other request could be a proxy's repetition of the one that has run.
+  if (request.has_lost_response && request.pipeline.IsKnownStatelessRead())
+    return ResumeStream(request, baton, exchange);
+  return DetachStream(request, std::move(error), exchange);
 }
 
 void HranaHttpEndpoint::ReinstateBaton(const Request& request, const NodeRef& node) {
@@ -228,24 +260,25 @@ void HranaHttpEndpoint::ReinstateBaton(const Request& request, const NodeRef& no
 Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchange& exchange) {
   const Pipeline& pipeline = request.pipeline;
   std::optional<SessionCheckpoint>& checkpoint = request.checkpoint;
-  const bool loses_transaction = checkpoint && checkpoint->is_in_transaction &&
-                                 !pipeline.UsesStoredSql() && !IsAccessError(error);
-  const bool is_rollback = loses_transaction && IsRollbackOnly(pipeline.program);
+  const bool is_rollback = request.CanRollBackWithoutStream(error);
   Error resolved_error = error;
-  if (loses_transaction) ResolveUnknownOutcome(pipeline.program, resolved_error);
+  if (checkpoint && checkpoint->is_in_transaction && !pipeline.UsesStoredSql())
+    ResolveUnknownOutcome(pipeline.program, resolved_error);
   if (!is_rollback && !request.ReportsInResults(resolved_error))
     return std::unexpected(std::move(error));
 
   // No process has the zero incarnation, so the next node resumes the stream from the checkpoint.
   // Nothing can commit the old stream's transaction, which times out.
   const NodeInfo& node = *peers_.GetLocalNode();
-  if (is_rollback) checkpoint->is_in_transaction = false;
-  const std::string baton = SignBaton({.node_id = node.id,
-                                       .region = node.region,
-                                       .checkpoint = checkpoint ? SerializeValue(*checkpoint) : ""},
-                                      request.database_name, cluster_secret_);
-  QueryResponse response{.node_id = node.id, .region = node.region};
-  if (checkpoint && checkpoint->token) response.token = *checkpoint->token;
+  if (is_rollback && checkpoint) checkpoint->is_in_transaction = false;
+  const std::string baton =
+      EncodeBaton({.node_id = node.id,
+                   .region = node.region,
+                   .checkpoint = checkpoint ? SerializeValue(*checkpoint) : "",
+                   .is_autocommit = request.is_autocommit,
+                   .token = request.token},
+                  request.database_name);
+  QueryResponse response = MakeLocalResponse(request.token);
   HttpStream stream{.last_response = response};
   HttpResponder responder(exchange, stream);
   if (is_rollback) {
@@ -283,6 +316,7 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
   if (!stream.session) {
     stream.session = context_.databases.OpenSession(std::string(request.database_name));
     if (request.checkpoint) stream.session->RestoreCheckpoint(*request.checkpoint);
+    if (request.token) stream.last_response = MakeLocalResponse(request.token);
   }
   const bool was_in_transaction = stream.session->IsInTransaction();
   Status status = ExecuteRequest(request, stream, responder);
@@ -290,11 +324,16 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
   if (status ? !request.pipeline.EndsWithClose() || responder.HasRefusedClose()
              : responder.HasSentBaton()) {
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
+  } else if (!status && request.pipeline.EndsWithClose() &&
+             request.CanRollBackWithoutStream(status.error())) {
+    streams_.CloseStream(stream);
+    return DetachStream(request, std::move(status).error(), exchange);
   } else if (!status && request.pipeline.baton && request.ReportsInResults(status.error())) {
     stream.sql_store = std::move(previous_sql_store);
     RequestMetrics::RecordFailure(status.error());
-    responder.SetErrorResults(status.error(), request.is_cursor, request.pipeline.requests.size(),
-                              CreateBaton(request, stream, /*has_checkpoint=*/true));
+    responder.SetErrorResults(
+        status.error(), request.is_cursor, request.pipeline.requests.size(),
+        CreateBaton(request, stream, /*has_checkpoint=*/true, request.is_autocommit));
     status = {};
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
   } else if (!status && stream.sequence_number > 0) {
@@ -317,18 +356,20 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
       pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);
+  const absl::Cleanup restore_program = [&] { pipeline.program = std::move(query.program); };
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
   request.access.RestrictQuery(query);
 
   const auto create_baton = [&](bool has_checkpoint) {
-    return CreateBaton(request, stream, has_checkpoint);
+    return CreateBaton(request, stream, has_checkpoint,
+                       /*is_autocommit=*/has_checkpoint && !stream.session->IsInTransaction());
   };
   return request.is_cursor ? responder.ExecuteCursor(query, create_baton)
                            : responder.ExecutePipeline(query, pipeline.requests, create_baton);
 }
 
 std::string HranaHttpEndpoint::CreateBaton(const Request& request, const HttpStream& stream,
-                                           bool has_checkpoint) {
+                                           bool has_checkpoint, bool is_autocommit) {
   const NodeInfo& node = *peers_.GetLocalNode();
   Baton baton{node.id, node.region, node.incarnation, stream.stream_number,
               stream.sequence_number + 1};
@@ -337,7 +378,22 @@ std::string HranaHttpEndpoint::CreateBaton(const Request& request, const HttpStr
     if (const auto checkpoint = stream.session->CreateCheckpoint())
       baton.checkpoint = SerializeValue(*checkpoint);
   }
-  return SignBaton(baton, request.database_name, cluster_secret_);
+  baton.is_autocommit = is_autocommit;
+  if (stream.last_response) baton.token = stream.last_response->token;
+  return EncodeBaton(std::move(baton), request.database_name);
+}
+
+std::string HranaHttpEndpoint::EncodeBaton(Baton baton, std::string_view database_name) {
+  if (!baton.checkpoint.empty() || membership_.GetFormatLevel() < FormatLevel::kV3) {
+    baton.is_autocommit = false;
+    baton.token.reset();
+  }
+  return SignBaton(baton, database_name, cluster_secret_);
+}
+
+QueryResponse HranaHttpEndpoint::MakeLocalResponse(const std::optional<CommitToken>& token) const {
+  const NodeInfo& node = *peers_.GetLocalNode();
+  return {.token = token.value_or(CommitToken()), .node_id = node.id, .region = node.region};
 }
 
 }  // namespace wakedb

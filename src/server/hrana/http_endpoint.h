@@ -26,17 +26,25 @@ class HranaHttpEndpoint {
     std::string_view database_name;
     bool is_cursor = false;
     bool is_version_3 = false;
+    // From the libsql driver, which keeps its baton after any error.
+    bool is_libsql = false;
     DatabaseAccess access;
     FreshnessHints hints;
     Pipeline pipeline;
     // An error that was found before the request reached its stream.
     Status refusal;
     bool is_decoded = false;
-    // From the baton.
+    // From the baton, or its checkpoint.
     std::optional<SessionCheckpoint> checkpoint;
+    bool is_autocommit = true;
+    std::optional<CommitToken> token;
+    // The client needs another baton, because it has not received the response to this one.
+    bool has_lost_response = false;
 
     // For a request with a baton: whether `error` is sent with status 200 and a new baton.
     bool ReportsInResults(const Error& error) const;
+    // For a request with a baton: whether it is a ROLLBACK that succeeds despite `error`.
+    bool CanRollBackWithoutStream(const Error& error) const;
   };
 
   Status DispatchRequest(HttpExchange& exchange, std::string_view database_name, bool is_forwarded);
@@ -47,6 +55,9 @@ class HranaHttpEndpoint {
   // For a request that has not reached its stream, or whose response was lost. If the client can be
   // given a new baton, it is one that no longer names that stream. Otherwise returns `error`.
   Status DetachStream(Request& request, Error error, HttpExchange& exchange);
+  // For a request whose stream refused its baton with `error`.
+  Status HandleRefusedBaton(Request& request, const Baton& baton, Error error,
+                            HttpExchange& exchange);
   // Makes the baton of a request valid again that `node` may have consumed without a response for
   // the client.
   void ReinstateBaton(const Request& request, const NodeRef& node);
@@ -61,7 +72,12 @@ class HranaHttpEndpoint {
   // Serves the request on an acquired stream of `streams_`, and releases or closes it.
   Status ServeOnStream(Request& request, HttpStream& stream, HttpExchange& exchange);
   Status ExecuteRequest(Request& request, HttpStream& stream, HttpResponder& responder);
-  std::string CreateBaton(const Request& request, const HttpStream& stream, bool has_checkpoint);
+  std::string CreateBaton(const Request& request, const HttpStream& stream, bool has_checkpoint,
+                          bool is_autocommit);
+  // Omits the fields that another node might not read.
+  std::string EncodeBaton(Baton baton, std::string_view database_name);
+  // Returns the origin of a response that no database has given.
+  QueryResponse MakeLocalResponse(const std::optional<CommitToken>& token) const;
 
   HranaContext& context_;
   PeerNetwork& peers_;

@@ -59,11 +59,15 @@ auto HttpResponder::CallWithHeaders(Send send) const {
 
 Status HttpResponder::ExecuteProgram(const QueryRequest& query, const ResultSink* sink) {
   ASSIGN_OR_RETURN(response_, stream_.session->ExecuteQuery(query, sink));
+  RecordResponse();
+  return {};
+}
+
+void HttpResponder::RecordResponse() {
   stream_.last_response = {.token = response_->token,
                            .node_id = response_->node_id,
                            .region = response_->region,
                            .is_replica = response_->is_replica};
-  return {};
 }
 
 Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
@@ -151,6 +155,7 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   };
   const auto write_head = [&](QueryResponse head) {
     response_ = std::move(head);
+    RecordResponse();
     return Status();
   };
   const ResultSink sink{write_events, write_head};

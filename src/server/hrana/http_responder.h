@@ -45,6 +45,7 @@ class HttpResponder {
   Status BeginCursorResponse(const std::string& baton);
   Status SendCursorEntries();
   Status ExecuteProgram(const QueryRequest& query, const ResultSink* sink);
+  void RecordResponse();
   // Returns `send(headers)`.
   template <typename Send>
   auto CallWithHeaders(Send send) const;
