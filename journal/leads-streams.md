@@ -7,8 +7,6 @@
 | A stream resumes elsewhere after its name was reused | From reading: its checkpoint keeps the old token, so each statement gets `STREAM_EXPIRED` until the client opens a new stream. Nothing runs on the new database. |
 | 732 anomalies of `libsql` in one history | Not traced, and the history was not repeated. client-16 and client-17 are possible causes. |
 
-## What no server can fix
+## What remains open
 
-- `libsql` keeps its baton after an error, and sends one `ROLLBACK`. If no node receives it, the cluster sees `BEGIN`, `INSERT`, `INSERT`
-  with valid batons. Those are the requests of a transaction that continues, so it must acknowledge the second `INSERT` without a commit.
-- `@tursodatabase/serverless` drops its baton after a broken connection. Its next statement is identical to a new client's autocommit write.
+A request that reaches no node: see `bug-driver-01-lost-rollback.md` and `bug-driver-02-lost-baton.md`.

@@ -1,0 +1,21 @@
+# The serverless driver autocommits after a broken connection (driver-02, open)
+
+- **Found by:** the independent check of the clients, with client-01.
+- **Symptom:** Of three `INSERT`s in `Promise.all()`, the second fails and the transaction is rejected, but the third commits.
+- **Cause:** `@tursodatabase/serverless` 1.4 drops its baton after a failed `fetch()`, and sends the next queued statement on a new stream.
+- **Tests:** `tests/regressions/open/driver-02-*.js`.
+
+## Why a node cannot fix it
+
+The third request has the same bytes as another client's autocommit `INSERT`, which must succeed. Both can have the same token and address.
+
+| Attempt | Outcome |
+|---|---|
+| Refuse such writes while a transaction of the database is idle | It refuses the other client, and misses a transaction whose node has crashed. |
+| Mark the transaction in `base_url`, the only state that the driver keeps after an error | Tried in a proxy in front of a node, which derived the URL from `Host` and the path. A request to that URL without a baton was refused, and nothing committed. But behind a load balancer that removes a path prefix, every transaction got 404. |
+
+The earlier argument overlooked `base_url`, so a server that knew each client's exact URL could fix this. A node cannot learn it. The driver passes the value to
+`fetch()`, which needs an absolute URL, and a proxy can change the scheme, host, port and path without a trace. A wrong guess breaks deployments that work, and
+behind a proxy that terminates TLS it would make the driver send its token in plain text. What remains is a setting that lists the public URLs, which cannot have a default.
+
+An application that awaits each statement, and ends its transaction at an error, is not affected.
