@@ -27,6 +27,8 @@ constexpr Duration kPurgeTimeout = 2min;
 constexpr Duration kHintRemovalTimeout = 1s;
 constexpr Duration kDiscardTimeout = 3s;
 constexpr size_t kListConcurrency = 128;
+// Enough for a release, a wake, and the relocation that follows it.
+constexpr int kMaxStatusReadCount = 6;
 
 TimePoint MakeDeadline() { return GetTime() + kOperationTimeout; }
 
@@ -177,21 +179,30 @@ class ClusterAdministration final : public Administration {
   }
 
   Result<DatabaseStatus> InspectDatabase(const std::string& name) override {
-    ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
-    DatabaseStatus status = DescribeManifest(node_, name, stored.manifest);
-    if (std::optional<OwnerStatus> owner = control_.InspectOwner(name, stored.manifest)) {
-      status.token.lsn = owner->commit.lsn;
-      status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
-      status.log_tail_bytes = owner->log_tail_bytes;
-      status.replicas = std::move(owner->replicas);
-      status.usage = owner->usage.value_or(status.usage);
-      status.has_current_token = true;
-    } else if (stored.manifest.owner) {
-      // The owner may have just released the database.
-      ASSIGN_OR_RETURN(const VersionedManifest current, FindManifest(name));
-      return DescribeManifest(node_, name, current.manifest);
+    std::optional<Epoch> unanswered_epoch;
+    for (int read_count = 1;; ++read_count) {
+      ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
+      const Manifest& manifest = stored.manifest;
+      DatabaseStatus status = DescribeManifest(node_, name, manifest);
+      if (read_count == kMaxStatusReadCount) return status;
+      if (!manifest.owner) {
+        // During a wake or relocation, a database with queries has no owner in its manifest.
+        if (!control_.WaitForPendingClaim(name, manifest)) return status;
+      } else if (manifest.epoch == unanswered_epoch) {
+        return status;
+      } else if (std::optional<OwnerStatus> owner = control_.InspectOwner(name, manifest)) {
+        status.token.lsn = owner->commit.lsn;
+        status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
+        status.log_tail_bytes = owner->log_tail_bytes;
+        status.replicas = std::move(owner->replicas);
+        status.usage = owner->usage.value_or(status.usage);
+        status.has_current_token = true;
+        return status;
+      } else {
+        // The owner may have just released the database.
+        unanswered_epoch = manifest.epoch;
+      }
     }
-    return status;
   }
 
   Result<DatabaseListing> ListDatabases(const std::string& start_after, size_t max_count) override {

@@ -230,6 +230,16 @@ std::shared_ptr<void> PrimaryResolver::SuspendWakes(const std::string& name, Tim
           }};
 }
 
+Status PrimaryResolver::WaitForClaim(const std::string& name, TimePoint deadline) {
+  // The queries of the released primary may still be on their way to their next attempt.
+  if (const auto suspension = suspensions_.FindEntry(name))
+    suspension->completion.WaitForValue(deadline);
+  if (const auto resolution = resolutions_.FindEntry(name)) resolution->WaitForValue(deadline);
+  const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
+  if (!primary) return MakeError(ErrorCode::kFenced, "this node does not own database {}", name);
+  return primary->WaitForState(Primary::State::kActive, deadline);
+}
+
 Result<bool> PrimaryResolver::FenceFailedOwner(const Owner& owner, TimePoint deadline) {
   if (streams_.IsInLiveGroup(owner.stream_id) || !takeovers_.MayTakeOver(owner, deadline))
     return false;

@@ -50,6 +50,10 @@ class PrimaryResolver {
   // once the running attempt has ended.
   std::shared_ptr<void> SuspendWakes(const std::string& name, TimePoint end_time);
 
+  // Waits for the running attempt for `name`, which may be suspended, and for the claim of its
+  // primary. Starts no attempt, and fails with kFenced if this node has no such primary.
+  Status WaitForClaim(const std::string& name, TimePoint deadline);
+
   // `handler` runs after each wake on this node, and must not suspend. Call it before the first.
   void SetWakeHandler(ManifestHandler handler) { wake_handler_ = std::move(handler); }
 

@@ -95,6 +95,14 @@ Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database
   return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, delete_database, stop_token);
 }
 
+bool OwnerControl::WaitForPendingClaim(const std::string& name, const Manifest& manifest) {
+  const NodeRef placement = node_.membership.GetPlacement(manifest.primary_region, name);
+  return placement && placement->GetFormatLevel() >= FormatLevel::kV3 &&
+         !node_.membership.IsSuspect(placement->id) &&
+         SendRequest(*placement, {ControlOperation::kWaitForClaim, name, manifest.database_id},
+                     GetTime() + kInspectTimeout);
+}
+
 std::optional<OwnerStatus> OwnerControl::InspectOwner(const std::string& name,
                                                       const Manifest& manifest) {
   if (!manifest.owner) return std::nullopt;
@@ -167,6 +175,10 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
       status.replicas.push_back(observer->GetReplicaStatus());
     status.usage = primary->GetTotalUsage();
     return SerializeValue(status, node_.GetFormatLevel());
+  }
+  if (request.operation == ControlOperation::kWaitForClaim) {
+    RETURN_IF_ERROR(resolver_.WaitForClaim(name, GetTime() + kInspectTimeout));
+    return std::string();
   }
   if (request.operation == ControlOperation::kPreparePurge) {
     const TimePoint deadline = GetTime() + kPurgePreparationTimeout;

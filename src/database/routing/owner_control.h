@@ -15,7 +15,8 @@ enum class ControlOperation : uint8_t {
   kDropCache,
   kDeleteRestorably,
   kPreparePurge,  // Format level 3.
-  kMaxValue = kPreparePurge
+  kWaitForClaim,  // Format level 3.
+  kMaxValue = kWaitForClaim
 };
 
 // What only a database's owner knows.
@@ -57,6 +58,9 @@ class OwnerControl {
   void ReleaseClaimingPrimary(const std::string& name, const Manifest& manifest,
                               TimePoint deadline);
 
+  // Returns whether the node that placement selects was waking the database for queries, and has
+  // finished its claim. It wakes nothing.
+  bool WaitForPendingClaim(const std::string& name, const Manifest& manifest);
   // Returns nothing if the owner cannot be asked.
   std::optional<OwnerStatus> InspectOwner(const std::string& name, const Manifest& manifest);
   // Drops the replicas and cached data of the database on every live node.
