@@ -15,6 +15,10 @@ namespace {
 constexpr long kLongDecommitDelayMs = 2000;
 constexpr long kShortDecommitDelayMs = 25;
 constexpr size_t kMinHeadroomBytes = 2048 * kMiB;
+// With any delay, mimalloc decommits a span only when its segment is used again, which on an idle
+// node is never. So there is none with less headroom than this, or above this share of the limit.
+constexpr size_t kMinDelayHeadroomBytes = 512 * kMiB;
+constexpr size_t kMaxDelayResidentPercent = 70;
 // Huge pages cost at least 2 MiB per thread, which would multiply the size of an idle node.
 constexpr size_t kMinHugePageResidentBytes = 256 * kMiB;
 // khugepaged makes freed memory resident again. This is below MemoryBudget::kCacheGrowth, so that
@@ -54,8 +58,12 @@ std::span<char> ReservePinnedHeap(size_t size_bytes) {
 
 void TuneHeap(size_t resident_bytes, size_t limit_bytes, bool allows_huge_pages) {
   const bool has_headroom = resident_bytes + kMinHeadroomBytes <= limit_bytes;
-  mi_option_set(mi_option_decommit_delay,
-                has_headroom ? kLongDecommitDelayMs : kShortDecommitDelayMs);
+  const bool allows_delay = resident_bytes + kMinDelayHeadroomBytes <= limit_bytes &&
+                            resident_bytes <= limit_bytes / 100 * kMaxDelayResidentPercent;
+  const long delay_ms = has_headroom ? kLongDecommitDelayMs : kShortDecommitDelayMs;
+  mi_option_set(mi_option_decommit_delay, allows_delay ? delay_ms : 0);
+  static const long segment_delay_ms = mi_option_get(mi_option_segment_decommit_delay);
+  mi_option_set(mi_option_segment_decommit_delay, allows_delay ? segment_delay_ms : 0);
   if (!allows_huge_pages) return;
 
   // Segments are only partly resident, so they need more address space than the limit.

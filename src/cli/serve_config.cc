@@ -61,9 +61,11 @@ void FillDerivedDefaults(ServeConfig& config) {
   if (database.memory_limit_bytes == 0) database.memory_limit_bytes = ComputeDefaultMemoryLimit();
   if (database.storage.memory_cache_bytes == 0)
     database.storage.memory_cache_bytes = database.memory_limit_bytes / 2;
-  // Each import, compaction and large commit buffers several layers.
-  database.storage.base_layer_bytes =
-      std::min(database.storage.base_layer_bytes, std::bit_floor(database.memory_limit_bytes / 64));
+  database.storage.base_layer_bytes = std::min(
+      database.storage.base_layer_bytes, ComputeTransferBufferBytes(database.memory_limit_bytes));
+  // A write set counts twice: as a reservation and as resident memory.
+  database.storage.max_resident_write_set_bytes =
+      std::min(database.storage.max_resident_write_set_bytes, database.memory_limit_bytes / 16);
   // Clients must not take the descriptors of the store and the peers, or the memory of the cache. A
   // connection with a queued request uses about a quarter of this.
   constexpr size_t kMemoryBytesPerConnection = 256 * kKiB;

@@ -11,6 +11,18 @@ void MemoryBudget::SetLimit(size_t limit_bytes) {
                                         limit_bytes == 0 ? UINT64_MAX : GetThresholdBytes(kQuery));
 }
 
+bool MemoryBudget::TryStartTransfer(size_t size_bytes, TransferPriority priority) {
+  const std::lock_guard lock(reservation_mutex_);
+  const Threshold threshold = priority == TransferPriority::kOptional ? kOptionalTransfer : kWake;
+  if (limit_bytes_ != 0 && priority != TransferPriority::kRequired &&
+      GetUsedBytes() + transfer_bytes_ + size_bytes > GetThresholdBytes(threshold)) {
+    if (priority == TransferPriority::kNormal) has_refused_ = true;
+    return false;
+  }
+  transfer_bytes_ += size_bytes;
+  return true;
+}
+
 Status MemoryBudget::RefuseRequest(Threshold threshold, std::string_view database_name) {
   static RefusalReporter reporter("memory");
   return reporter.RefuseRequest(

@@ -11,6 +11,14 @@
 
 namespace wakedb {
 
+enum class TransferPriority : uint8_t {
+  // It only adds concurrency, so it does not displace the cache.
+  kOptional,
+  kNormal,
+  // It is admitted at any usage.
+  kRequired,
+};
+
 // Decides whether one process has memory for more work (journal/admission-control.md). Its usage is
 // the last sample of the resident set size plus all reservations. A reservation still counts after
 // its memory has become resident, so a burst between two samples cannot pass the limit.
@@ -22,6 +30,7 @@ class MemoryBudget {
   enum Threshold : uint8_t {
     kCacheGrowth = 65,
     kReclaim = 70,
+    kOptionalTransfer = 78,
     kWake = 90,
     kQuery = 95,
   };
@@ -30,6 +39,7 @@ class MemoryBudget {
   void SetLimit(size_t limit_bytes);
   void SetResidentBytes(size_t size_bytes) { resident_bytes_ = size_bytes; }
 
+  size_t GetLimitBytes() const { return limit_bytes_; }
   size_t GetReservedBytes() const { return reserved_bytes_; }
   size_t GetUsedBytes() const { return resident_bytes_ + reserved_bytes_; }
   size_t GetThresholdBytes(Threshold threshold) const { return limit_bytes_ / 100 * threshold; }
@@ -41,6 +51,11 @@ class MemoryBudget {
   Status CheckUsage(Threshold threshold, std::string_view database_name = {}) const {
     return IsAbove(threshold) ? RefuseRequest(threshold, database_name) : Status();
   }
+
+  // Admits a transfer whose buffers take up to `size_bytes`, if they fit beside the usage and the
+  // buffers of all admitted transfers. For other work those count only once they are resident.
+  bool TryStartTransfer(size_t size_bytes, TransferPriority priority);
+  void FinishTransfer(size_t size_bytes) { transfer_bytes_ -= size_bytes; }
 
   // Returns whether, since the previous call, a reservation failed that a smaller cache could help.
   bool TakeRefusalFlag() { return has_refused_.exchange(false); }
@@ -54,6 +69,7 @@ class MemoryBudget {
   std::atomic<size_t> limit_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;
   std::atomic<size_t> reserved_bytes_ = 0;
+  std::atomic<size_t> transfer_bytes_ = 0;
   std::atomic<bool> has_refused_ = false;
 };
 

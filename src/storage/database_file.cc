@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kPermitTimeout = 60s;
 constexpr size_t kExportIndexCacheBytes = 8 * kMiB;
-constexpr size_t kVerifyConcurrency = 3;
+// The buffers of this many layers fit in the memory of one transfer permit.
+constexpr size_t kVerifyConcurrency = 2;
 constexpr std::string_view kPayloadFractions = "\x40\x20\x20";
 constexpr uint64_t kMaxPageCount = 0xfffffffe;
 

@@ -7,7 +7,7 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kMaxPendingBatches = 16;
+constexpr size_t kMinPendingBatchCount = 2;
 
 struct PendingBatch {
   PageBatch batch;
@@ -18,6 +18,8 @@ struct PendingBatch {
 
 Status StreamPages(std::span<const PageSet> page_sets, uint32_t page_size, const PageReader& reader,
                    const PageBatchConsumer& consumer) {
+  const size_t max_pending_count =
+      std::max(kMinPendingBatchCount, GetTransferBufferBytes() / kPageBatchBytes);
   std::deque<PendingBatch> queue;
   TaskGroup readers;
   const auto consume_oldest = [&]() -> Status {
@@ -31,7 +33,7 @@ Status StreamPages(std::span<const PageSet> page_sets, uint32_t page_size, const
   for (const PageSet& pages : page_sets) {
     auto page = pages.begin();
     for (uint64_t remaining_count = pages.cardinality(); remaining_count > 0;) {
-      if (queue.size() == kMaxPendingBatches) RETURN_IF_ERROR(consume_oldest());
+      if (queue.size() == max_pending_count) RETURN_IF_ERROR(consume_oldest());
       PendingBatch& pending = queue.emplace_back();
       const size_t count = std::min<uint64_t>(remaining_count, kPageBatchBytes / page_size);
       for (size_t i = 0; i < count; ++i, ++page) pending.batch.page_numbers.push_back(*page);

@@ -12,7 +12,8 @@ struct PageBatch {
   // Ascending.
   std::vector<PageNumber> page_numbers;
   std::vector<PageRef> images;
-  // Whether it is the last batch of its page set. Every other batch has kPageBatchBytes.
+  // Whether it is the last batch of its page set. Every other batch has a multiple of
+  // kMaxBlockBytes.
   bool is_last = false;
 
   // Each of these may cover only the first pages, or none. For a page that is copied from a layer,

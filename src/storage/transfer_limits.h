@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "runtime/refusal.h"
 #include "runtime/sync.h"
 #include "store/object_store.h"
 
@@ -12,36 +11,62 @@ namespace wakedb {
 // Transfers move pages in batches of this size.
 inline constexpr size_t kPageBatchBytes = 4 * kMiB;
 
-// Bounds how many transfers of more than one batch a node runs at once. Each buffers at most one
-// layer and a fixed number of batches. Each kind has its own permits, so a slow client cannot
-// delay a flush.
-struct TransferLimits {
-  Semaphore flushes{8};
-  Semaphore bulk_commits{4};
-  Semaphore compactions{2};
-  Semaphore imports{4};
-  Semaphore exports{4};
-  // Forks and restores that hold the log records of a history entry.
-  Semaphore history_reads{4};
-  Semaphore tree_packs{4};
-  // Finished layers whose PUT runs while their writer builds the next one.
-  Semaphore background_uploads{16};
-};
+// Returns the size of a new layer, which is also how far a transfer reads ahead. A
+// `memory_limit_bytes` of 0 is unlimited.
+size_t ComputeTransferBufferBytes(size_t memory_limit_bytes);
+// The same for the limit of this process.
+size_t GetTransferBufferBytes();
+
+class TransferLimiter;
 
 struct PermitReleaser {
-  void operator()(Semaphore* semaphore) const { semaphore->ReleasePermit(); }
+  void operator()(TransferLimiter* limiter) const;
+  size_t memory_bytes = 0;
 };
-using TransferPermit = std::unique_ptr<Semaphore, PermitReleaser>;
+using TransferPermit = std::unique_ptr<TransferLimiter, PermitReleaser>;
+
+// Admits the transfers of one kind while their number is below a maximum and the memory budget has
+// room for their buffers (journal/bug-known-05-transfer-buffers.md). Thread-safe.
+class TransferLimiter {
+ public:
+  // `first_priority` applies while no other transfer of this kind runs.
+  explicit TransferLimiter(size_t max_count,
+                           TransferPriority first_priority = TransferPriority::kNormal)
+      : semaphore_(max_count), first_priority_(first_priority) {}
+
+  // Returns null if `deadline` passes first.
+  TransferPermit AcquirePermit(size_t memory_bytes, TimePoint deadline);
+
+ private:
+  friend PermitReleaser;
+
+  bool TryStartTransfer(size_t memory_bytes);
+
+  Semaphore semaphore_;
+  const TransferPriority first_priority_;
+  std::mutex mutex_;
+  size_t running_count_ = 0;
+};
+
+// Limits the transfers of more than one batch that a node runs at once. Each kind has its own
+// permits, so a slow client cannot delay a flush.
+struct TransferLimits {
+  // These two free the memory of a log tail or a write set.
+  TransferLimiter flushes{8, TransferPriority::kRequired};
+  TransferLimiter bulk_commits{4, TransferPriority::kRequired};
+  TransferLimiter compactions{2};
+  TransferLimiter imports{4};
+  TransferLimiter exports{4};
+  // Forks and restores that hold the log records of a history entry.
+  TransferLimiter history_reads{4};
+  TransferLimiter tree_packs{4};
+  // Finished layers whose PUT runs while their writer builds the next one.
+  TransferLimiter background_uploads{16, TransferPriority::kOptional};
+};
 
 // A transfer smaller than one batch needs no permit, and gets a null one.
-inline Result<TransferPermit> AcquireTransferPermit(Semaphore& semaphore, uint64_t size_bytes,
-                                                    TimePoint deadline) {
-  if (size_bytes < kPageBatchBytes) return TransferPermit();
-  if (semaphore.AcquirePermit(deadline)) return TransferPermit(&semaphore);
-  static RefusalReporter reporter("transfers");
-  return reporter.RefuseRequest(/*database_name=*/{},
-                                "the node is at its limit of concurrent large transfers");
-}
+Result<TransferPermit> AcquireTransferPermit(TransferLimiter& limiter, uint64_t size_bytes,
+                                             TimePoint deadline);
 
 // Returns the context of one PUT of a transfer. It fails early if the store makes no progress.
 inline StoreContext MakeUploadContext(StoreContext transfer_context) {

@@ -71,15 +71,16 @@ SIMULATED_TEST(DatabaseFileTest, EnforcesTheSizeLimit) {
 SIMULATED_TEST(DatabaseFileTest, LargeImportNeedsAPermitButNoBackgroundUpload) {
   const std::string file = MakeLegacyFile() + GenerateRandomBytes(3 * kPageBatchBytes);
   InstrumentedStore store;
-  TransferLimits limits{.imports = Semaphore(0), .background_uploads = Semaphore(0)};
+  TransferLimits limits{.imports = TransferLimiter(1), .background_uploads = TransferLimiter(0)};
+  TransferPermit permit = limits.imports.AcquirePermit(/*memory_bytes=*/0, GetTime());
   const auto import_file = [&] {
     return ImportDatabaseFile(store, GenerateUniqueId(), MakeByteSource(file), kGiB,
                               {.base_layer_bytes = 9 * kMiB}, &limits);
   };
   EXPECT_ERROR(import_file(), ErrorCode::kOverloaded);
-  limits.imports.ReleasePermit();
+  permit.reset();
   EXPECT_TRUE(GetValueOrAbort(ExportToString(store, GetValueOrAbort(import_file()))) == file);
-  EXPECT_TRUE(limits.imports.AcquirePermit(GetTime()));
+  EXPECT_TRUE(limits.imports.AcquirePermit(/*memory_bytes=*/0, GetTime()));
 }
 
 }  // namespace

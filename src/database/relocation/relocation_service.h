@@ -53,7 +53,7 @@ class RelocationService {
   Catalog& catalog_;
   PrimaryManager& primaries_;
   PrimaryResolver& resolver_;
-  Semaphore large_copies_{4};
+  TransferLimiter large_copies_{4};
 
   std::mutex mutex_;
   // Each is queued or running.

@@ -9,10 +9,8 @@
 namespace wakedb {
 namespace {
 
-// A stream holds the blocks of this many chunks, each of at most these bytes of pages and blocks.
+// A stream holds the blocks of this many chunks, each with GetTransferBufferBytes() of pages.
 constexpr size_t kMaxPendingChunks = 2;
-constexpr size_t kChunkPageBytes = 64 * kMiB;
-constexpr size_t kMaxChunkBlockBytes = 72 * kMiB;
 constexpr size_t kDecodeTaskBytes = 512 * kKiB;
 
 // Each of `requests` has its block.
@@ -45,12 +43,14 @@ Result<std::vector<PageRef>> DecodeInParallel(std::span<const BlockRequest> requ
   return images;
 }
 
-// Returns how many of the first `requests` fit in kMaxChunkBlockBytes, in whole batches.
-size_t CountRequestsOfChunk(std::span<const BlockRequest> requests, size_t pages_per_batch) {
+// Returns how many of the first `requests` have about `max_bytes` of blocks, in multiples of
+// `step_count`.
+size_t CountRequestsOfChunk(std::span<const BlockRequest> requests, size_t max_bytes,
+                            size_t step_count) {
   std::map<const LayerHandle*, std::vector<bool>> seen_blocks;
   size_t size_bytes = 0;
   for (size_t i = 0; i < requests.size(); ++i) {
-    if (i % pages_per_batch == 0 && size_bytes > kMaxChunkBlockBytes) return i;
+    if (i % step_count == 0 && size_bytes > max_bytes) return i;
     const LayerIndex& index = *requests[i].layer->index;
     const uint32_t number = requests[i].block_number;
     std::vector<bool>& is_seen = seen_blocks[requests[i].layer];
@@ -75,7 +75,7 @@ class PageStreamer {
     for (const PageSet& pages : page_sets) {
       std::vector<PageNumber> page_numbers;
       for (auto page = pages.begin(); page != pages.end() || !page_numbers.empty();) {
-        for (; page != pages.end() && page_numbers.size() < kChunkPageBytes / page_size_; ++page) {
+        for (; page != pages.end() && page_numbers.size() < chunk_bytes_ / page_size_; ++page) {
           page_numbers.push_back(*page);
         }
         if (chunks_.size() == kMaxPendingChunks) RETURN_IF_ERROR(ConsumeOldestChunk());
@@ -99,7 +99,8 @@ class PageStreamer {
   Status StartChunk(std::vector<PageNumber>& page_numbers) {
     Chunk& chunk = chunks_.emplace_back(Chunk{PageLocator(snapshot_)});
     ASSIGN_OR_RETURN(chunk.requests, chunk.locator.LocatePages(page_numbers, context_));
-    chunk.requests.resize(CountRequestsOfChunk(chunk.requests, pages_per_batch_));
+    chunk.requests.resize(CountRequestsOfChunk(chunk.requests, chunk_bytes_ + chunk_bytes_ / 8,
+                                               kMaxBlockBytes / page_size_));
     page_numbers.erase(page_numbers.begin(), page_numbers.begin() + std::ssize(chunk.requests));
     snapshot_.queue->RequestBlocks(chunk.requests, CachePolicy::kBypass, context_);
     return {};
@@ -145,6 +146,7 @@ class PageStreamer {
   const OpenSnapshot& snapshot_;
   const uint32_t page_size_;
   const size_t pages_per_batch_;
+  const size_t chunk_bytes_ = GetTransferBufferBytes();
   ReadContext& context_;
   const PageBatchConsumer& consumer_;
   std::deque<Chunk> chunks_;

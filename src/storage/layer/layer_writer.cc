@@ -64,14 +64,16 @@ void LayerWriter::EndLayer() {
   if (layers_.size() == 1) bytes += parameters_.trailer;
 
   // Without a free permit the writer waits for its own PUT, and so holds only one layer.
-  if (!limits_.background_uploads.AcquirePermit(GetTime())) {
+  TransferPermit permit = limits_.background_uploads.AcquirePermit(bytes.size(), GetTime());
+  if (!permit) {
     UploadLayer(id, ShareBytes(std::move(bytes)));
     return;
   }
-  uploads_.SpawnTask([this, id, object = ShareBytes(std::move(bytes))] {
-    UploadLayer(id, object);
-    limits_.background_uploads.ReleasePermit();
-  });
+  uploads_.SpawnTask(
+      [this, id, object = ShareBytes(std::move(bytes)), permit = std::move(permit)]() mutable {
+        UploadLayer(id, std::move(object));
+        permit.reset();
+      });
 }
 
 void LayerWriter::UploadLayer(const LayerId& id, SharedBytes bytes) {

@@ -1,0 +1,69 @@
+#include "storage/transfer_limits.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "runtime/backoff.h"
+#include "runtime/refusal.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxBufferBytes = 64 * kMiB;
+constexpr size_t kMemoryLimitDivisor = 64;
+// A transfer holds two chunks of its source, and the frames and the encoding of one layer.
+constexpr size_t kBuffersPerTransfer = 4;
+constexpr size_t kBatchesPerTransfer = 3;
+constexpr Duration kPollInterval = 20ms;
+
+}  // namespace
+
+size_t ComputeTransferBufferBytes(size_t memory_limit_bytes) {
+  if (memory_limit_bytes == 0) return kMaxBufferBytes;
+  return std::clamp(std::bit_floor(memory_limit_bytes / kMemoryLimitDivisor), kPageBatchBytes,
+                    kMaxBufferBytes);
+}
+
+size_t GetTransferBufferBytes() {
+  return ComputeTransferBufferBytes(GetRuntime().GetMemoryBudget().GetLimitBytes());
+}
+
+void PermitReleaser::operator()(TransferLimiter* limiter) const {
+  GetRuntime().GetMemoryBudget().FinishTransfer(memory_bytes);
+  const std::lock_guard lock(limiter->mutex_);
+  --limiter->running_count_;
+  limiter->semaphore_.ReleasePermit();
+}
+
+TransferPermit TransferLimiter::AcquirePermit(size_t memory_bytes, TimePoint deadline) {
+  if (!semaphore_.AcquirePermit(deadline)) return nullptr;
+  for (Backoff backoff(kPollInterval); !TryStartTransfer(memory_bytes);) {
+    if (backoff.WaitBeforeRetry(deadline)) continue;
+    semaphore_.ReleasePermit();
+    return nullptr;
+  }
+  return {this, PermitReleaser{memory_bytes}};
+}
+
+bool TransferLimiter::TryStartTransfer(size_t memory_bytes) {
+  const std::lock_guard lock(mutex_);
+  const bool is_admitted = GetRuntime().GetMemoryBudget().TryStartTransfer(
+      memory_bytes, running_count_ == 0 ? first_priority_ : TransferPriority::kOptional);
+  running_count_ += is_admitted;
+  return is_admitted;
+}
+
+Result<TransferPermit> AcquireTransferPermit(TransferLimiter& limiter, uint64_t size_bytes,
+                                             TimePoint deadline) {
+  if (size_bytes < kPageBatchBytes) return TransferPermit();
+  const size_t memory_bytes =
+      kBuffersPerTransfer * std::min<uint64_t>(size_bytes, GetTransferBufferBytes()) +
+      kBatchesPerTransfer * kPageBatchBytes;
+  if (TransferPermit permit = limiter.AcquirePermit(memory_bytes, deadline)) return permit;
+  static RefusalReporter reporter("transfers");
+  return reporter.RefuseRequest(
+      /*database_name=*/{},
+      "the node is at its limit of concurrent large transfers, or has no memory for another");
+}
+
+}  // namespace wakedb

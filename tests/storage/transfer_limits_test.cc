@@ -1,0 +1,43 @@
+#include "storage/transfer_limits.h"
+
+#include "tests/storage/storage_fixture.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kTransferBytes = 10 * kMiB;
+
+MemoryBudget& PrepareBudget(size_t resident_bytes) {
+  MemoryBudget& budget = GetRuntime().GetMemoryBudget();
+  budget.SetLimit(100 * kMiB);
+  budget.SetResidentBytes(resident_bytes);
+  return budget;
+}
+
+SIMULATED_TEST(TransferLimitsTest, ConcurrentTransfersWaitForMemoryWithoutShrinkingTheCache) {
+  MemoryBudget& budget = PrepareBudget(60 * kMiB);
+  TransferLimiter limiter(4);
+  TransferPermit permit = limiter.AcquirePermit(kTransferBytes, GetTime());
+  EXPECT_TRUE(permit);
+  EXPECT_FALSE(limiter.AcquirePermit(kTransferBytes, GetTime() + 1s));
+  EXPECT_FALSE(budget.TakeRefusalFlag());
+  TaskGroup tasks;
+  tasks.SpawnTask([&] {
+    SleepFor(1s);
+    permit.reset();
+  });
+  EXPECT_TRUE(limiter.AcquirePermit(kTransferBytes, GetTime() + 2s));
+}
+
+SIMULATED_TEST(TransferLimitsTest, OnlyTheFirstFlushStartsWithoutMemory) {
+  MemoryBudget& budget = PrepareBudget(99 * kMiB);
+  TransferLimits limits;
+  const TransferPermit permit = limits.flushes.AcquirePermit(kTransferBytes, GetTime());
+  EXPECT_TRUE(permit);
+  EXPECT_FALSE(limits.flushes.AcquirePermit(kTransferBytes, GetTime()));
+  EXPECT_ERROR(AcquireTransferPermit(limits.imports, kGiB, GetTime() + 1s), ErrorCode::kOverloaded);
+  EXPECT_TRUE(budget.TakeRefusalFlag());
+}
+
+}  // namespace
+}  // namespace wakedb
