@@ -14,7 +14,7 @@ The revocation time came from the node's clock alone.
 
 The node writes its heartbeat, reads the store's time of that write, and uses the later clock. An older heartbeat can precede the token. The store's clock alone was rejected, because a slow store would have the same effect. A fast node waits for the store's clock, or refuses if it leads by over 30 s.
 
-Still open: an owner dates a tombstone by its periodic reading, which can lag by 1.5 s.
+An owner dated its tombstone by its periodic reading, which can lag by 1.5 s, so it now takes its own reading first. A reading that was overtaken by a later one is ignored.
 
 ## Tests
 
@@ -22,4 +22,4 @@ The script `known-11`, and the clock tests in `tests/database/revocation_test.cc
 
 ## Cost
 
-A PUT and a LIST per revocation or deletion, a GET per deletion, and a PUT per node and minute.
+A PUT and a LIST per revocation or deletion, a GET per deletion, another PUT and LIST if the deleted database is awake, and a PUT per node and minute.

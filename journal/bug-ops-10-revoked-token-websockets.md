@@ -14,7 +14,7 @@ Only the execution of SQL checked revocations.
 
 The authenticator checks the revocation times that its node knows (R6). A `hello` or a refused query reads the manifest in the background; waiting would add a round trip to a wake. A connection that stays busy with an invalid token stops reading after 10 s and closes.
 
-Still open: a revocation does not send its time to the nodes, so an idle connection lasts until such a read.
+A revocation or deletion [sends its time to the nodes](bug-ops-07-cursor-outlives-revocation.md), which closes idle connections. On a node that missed it, an idle connection lasts until such a read.
 
 ## Tests
 

@@ -10,6 +10,7 @@
 #include "database/collection/fork_point.h"
 #include "database/collection/layer_collection.h"
 #include "database/collection/pins.h"
+#include "database/common/catalog_entry.h"
 #include "database/common/database_copy.h"
 #include "database/common/retry.h"
 #include "database/revocation_clock.h"
@@ -26,6 +27,7 @@ constexpr Duration kOperationTimeout = 30s;
 constexpr Duration kPurgeTimeout = 2min;
 constexpr Duration kHintRemovalTimeout = 1s;
 constexpr Duration kDiscardTimeout = 3s;
+constexpr Duration kUsageReadTimeout = 3s;
 constexpr size_t kListConcurrency = 128;
 // Enough for a release, a wake, and the relocation that follows it.
 constexpr int kMaxStatusReadCount = 6;
@@ -195,7 +197,12 @@ class ClusterAdministration final : public Administration {
         status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
         status.log_tail_bytes = owner->log_tail_bytes;
         status.replicas = std::move(owner->replicas);
-        status.usage = owner->usage.value_or(status.usage);
+        // Only stored totals survive a crash. An owner of release 0.2.0 reports others.
+        if (owner->usage && owner->usage != status.usage) {
+          const auto current = catalog_.FindManifest(name, {GetTime() + kUsageReadTimeout});
+          if (current && current->manifest.database_id == manifest.database_id)
+            status.usage = current->manifest.usage;
+        }
         status.has_current_token = true;
         return status;
       } else {
@@ -251,7 +258,7 @@ class ClusterAdministration final : public Administration {
     } else {
       control_.ReleaseClaimingPrimary(name, stored.manifest, deadline);
     }
-    return drop_cache ? DropCaches(name, stored.manifest.database_id, deadline) : Status();
+    return drop_cache ? control_.DropCaches(name, stored.manifest.database_id, deadline) : Status();
   }
 
   Result<RestoreReport> RestoreDatabase(const ForkSource& target) override {
@@ -269,7 +276,7 @@ class ClusterAdministration final : public Administration {
     if (!released.manifest.owner)
       control_.ReleaseClaimingPrimary(name, released.manifest, MakeDeadline());
     const WallTime revocation_time = released.manifest.revocation_time;
-    RETURN_IF_ERROR(DropCaches(name, released.manifest.database_id, MakeDeadline()));
+    control_.BroadcastNotice(name, released.manifest.database_id, {revocation_time});
     WaitForStoreClock(node_, revocation_time);
     return DescribeManifest(node_, name, released.manifest);
   }
@@ -371,15 +378,13 @@ class ClusterAdministration final : public Administration {
     return control_.ReleaseDatabase(name, updated.manifest, deadline);
   }
 
-  Status DropCaches(const std::string& name, DatabaseId database_id, TimePoint deadline) {
-    return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown,
-                              [&] { return control_.DropCaches(name, database_id, deadline); });
-  }
-
   // Returns a manifest of the database that it deleted.
   Result<Manifest> WriteTombstone(const std::string& name, DeletionMode mode) {
-    ASSIGN_OR_RETURN(const VersionedManifest stored, FindManifest(name));
-    const DatabaseId database_id = stored.manifest.database_id;
+    Result<VersionedManifest> stored = FindManifest(name);
+    if (stored.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(RepeatDeletionNotice(name));
+    RETURN_IF_ERROR(stored);
+    Manifest& manifest = stored->manifest;
+    const DatabaseId database_id = manifest.database_id;
     if (conditions_.database_id.value_or(database_id) != database_id) {
       return MakeError(ErrorCode::kNotFound, "database {} has id {}, not {}", name,
                        database_id.ToString(), conditions_.database_id->ToString());
@@ -390,20 +395,30 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(SynchronizeRevocationClock(node_, MakeDeadline()));
     RETURN_IF_ERROR(CheckNotCancelled(conditions_.stop_token));
     RETURN_IF_ERROR(
-        control_.DeleteDatabase(name, database_id, mode, MakeDeadline(), conditions_.stop_token));
-    const Status archived =
-        mode == DeletionMode::kRestorable ? ArchiveDeletion(name, stored.manifest) : Status();
-    // A node that these miss sees the tombstone itself.
+        control_.DeleteDatabase(name, manifest, mode, MakeDeadline(), conditions_.stop_token));
+    // A node that this misses sees the tombstone itself.
     const auto hint_removal = catalog_.PublishLocation(name, std::nullopt);
-    const auto tombstone =
-        ReadManifest(node_.stores.GetStore(stored.manifest.home_region), name, {MakeDeadline()});
+    const StoreContext context{MakeDeadline()};
+    const auto tombstone = RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, [&] {
+      return ReadManifest(node_.stores.GetStore(manifest.home_region), name, context);
+    });
     const WallTime revocation_time =
         tombstone ? tombstone->manifest.GetRevocationTime() : WallTime();
-    std::ignore = control_.DropCaches(name, database_id, MakeDeadline());
+    control_.BroadcastNotice(name, database_id, {revocation_time, database_id});
+    RETURN_IF_ERROR(tombstone);
+    if (mode == DeletionMode::kRestorable) RETURN_IF_ERROR(ArchiveDeletion(name, manifest));
     WaitForStoreClock(node_, revocation_time);
     hint_removal->WaitForValue(GetTime() + kHintRemovalTimeout);
-    RETURN_IF_ERROR(archived);
-    return stored.manifest;
+    return manifest;
+  }
+
+  // An earlier request may have failed between its tombstone and its notice.
+  Status RepeatDeletionNotice(const std::string& name) {
+    ASSIGN_OR_RETURN(const auto tombstone, FindTombstone(node_.stores, name, {MakeDeadline()}));
+    if (!tombstone) return {};
+    const DatabaseId database_id = tombstone->database_id;
+    control_.BroadcastNotice(name, database_id, {tombstone->GetRevocationTime(), database_id});
+    return {};
   }
 
   // D1. It needs the catalog only if the database was relocated since `manifest` was read.

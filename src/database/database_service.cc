@@ -129,7 +129,7 @@ class NodeDatabaseService final : public DatabaseService {
   PrimaryExecutor primary_executor_{node_};
   MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};
   QueryRouter router_{node_, catalog_, primaries_, resolver_, replicas_, primary_executor_};
-  OwnerControl control_{node_, catalog_, primaries_, resolver_, replicas_, router_};
+  OwnerControl control_{node_, catalog_, primaries_, resolver_, replicas_, router_, revocations_};
   RestoreService restores_{node_, catalog_, resolver_};
   RelocationService relocations_{node_, catalog_, primaries_, resolver_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};

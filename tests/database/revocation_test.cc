@@ -23,6 +23,132 @@ void ExpectRevokedOnEveryNode(TestCluster& cluster, WallTime issue_time) {
   }
 }
 
+// Runs a read of 40 chunks, and calls `handle_chunk` with the index of each.
+Status StreamRead(TestCluster& cluster, const std::string& node_id,
+                  std::optional<WallTime> issue_time,
+                  const std::function<void(int chunk_index)>& handle_chunk) {
+  int chunk_count = 0;
+  const ResultSink sink{[&](std::string_view) {
+    handle_chunk(chunk_count++);
+    return Status();
+  }};
+  const std::vector<std::string> statements(40, "SELECT zeroblob(100000)");
+  RETURN_IF_ERROR(TestCluster::Client(cluster, node_id, "db")
+                      .ExecuteQuery({.program = MakeProgram(statements),
+                                     .freshness = {20s},
+                                     .token_issue_time = issue_time},
+                                    &sink));
+  return {};
+}
+
+TEST(Revocation, StopsAStreamingReadAtItsNextChunk) {
+  for (const char* node_id : {"us-0", "us-1", "eu-0"}) {
+    RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 2}, [&](TestCluster& cluster) {
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      ASSERT_EQ(cluster.CountOnReplica({1h}), 0);
+      const auto revoke_tokens = [&](int chunk_index) {
+        ASSERT_EQ(chunk_index, 0);
+        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+      };
+      EXPECT_ERROR(StreamRead(cluster, node_id, GetWallTime(), revoke_tokens),
+                   ErrorCode::kUnauthenticated, "revoked");
+      // The token is for all databases. The second deletion must not displace the first.
+      const auto delete_twice = [&](int chunk_index) {
+        ASSERT_EQ(chunk_index, 0);
+        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"));
+        ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"));
+      };
+      EXPECT_ERROR(StreamRead(cluster, node_id, std::nullopt, delete_twice), ErrorCode::kNotFound,
+                   "deleted");
+    });
+  }
+}
+
+TEST(Revocation, StreamingReadOnAnUnreachableNodeStopsWithinTheMaximumDelay) {
+  for (const bool is_revocable : {false, true}) {
+    RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1}, [&](TestCluster& cluster) {
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      ASSERT_EQ(cluster.CountOnReplica({1h}), 0);
+      TimePoint response_time = kNoDeadline;
+      const auto end_access = [&](int chunk_index) {
+        if (chunk_index > 0) {
+          EXPECT_LE(ToSeconds(GetTime() - response_time), ToSeconds(kMaxRevocationDelay));
+          return SleepFor(2s);
+        }
+        cluster.SetRegionsPartitioned("us", "eu", true);
+        if (is_revocable) {
+          ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+        } else {
+          ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"));
+        }
+        response_time = GetTime();
+      };
+      const auto issue_time = is_revocable ? std::optional(GetWallTime()) : std::nullopt;
+      EXPECT_ERROR(StreamRead(cluster, "eu-0", issue_time, end_access),
+                   is_revocable ? ErrorCode::kUnauthenticated : ErrorCode::kNotFound,
+                   "database db");
+    });
+  }
+}
+
+Status CheckAccess(TestCluster& cluster, const std::string& node_id, WallTime issue_time) {
+  return cluster.CallService(node_id, [&](DatabaseService& service) {
+    return service.GetRevocations().CheckAccess("db", issue_time);
+  });
+}
+
+TEST(Revocation, UnreachableNodeNeitherFailsItNorKeepsItFromTheOthers) {
+  RunWithCluster({.regions = {"ap", "eu", "us"}, .nodes_per_region = 1}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    cluster.SetRegionsPartitioned("us", "ap", true);
+    for (int round = 0; round < 2; ++round) {
+      const WallTime issue_time = GetWallTime();
+      EXPECT_OK(CheckAccess(cluster, "eu-0", issue_time));
+      const TimePoint start_time = GetTime();
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+      EXPECT_LT(ToSeconds(GetTime() - start_time), 5);
+      EXPECT_ERROR(CheckAccess(cluster, "eu-0", issue_time), ErrorCode::kUnauthenticated,
+                   "revoked");
+    }
+  });
+}
+
+TEST(Revocation, RepeatedDeletionSendsTheNoticeOfAnInterruptedOne) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    const WallTime issue_time = GetWallTime();
+    VersionedManifest stored = ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value();
+    ConvertToTombstone(stored.manifest, DeletionMode::kRestorable);
+    ASSERT_OK(SwapManifest(cluster.GetBucket("us"), "db", stored, {kNoDeadline}));
+    EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"),
+                 ErrorCode::kNotFound, "db");
+    EXPECT_ERROR(CheckAccess(cluster, "us-1", issue_time), ErrorCode::kUnauthenticated, "revoked");
+  });
+}
+
+TEST(Revocation, DeletionByAnOwnerWithASlowClockCoversATokenOfTheSameMoment) {
+  RunWithCluster({.store_profile = "local"}, [](TestCluster& cluster) {
+    for (const std::string& node_id : cluster.ListNodeIds())
+      cluster.GetProcess(node_id).ShiftWallClock(-30s);
+    for (int round = 0; round < 6; ++round) {
+      const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+      // The owner's last reading of the store's clock falls behind.
+      cluster.GetProcess(owner_id).SetClockRate(0.95);
+      SleepFor(20s);
+      const WallTime issue_time = std::chrono::ceil<std::chrono::seconds>(GetWallTime());
+      SleepFor(issue_time - GetWallTime());
+      ASSERT_OK(cluster.CallAdministration(cluster.GetOtherNodeId(owner_id),
+                                           &Administration::DeleteDatabase, "db"));
+      EXPECT_GT(
+          ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline})->manifest.GetRevocationTime(),
+          issue_time);
+    }
+  });
+}
+
 TEST(Revocation, ReachesReplicasAndSurvivesSleepAndTakeover) {
   for (const bool replicates_through_store : {false, true}) {
     TestClusterOptions options{.regions = {"us", "eu"}};
@@ -91,10 +217,7 @@ TEST(Revocation, RestartedNodeLearnsOfItFromARefusedQuery) {
     cluster.StartNode("us-1");
     EXPECT_ERROR(CountItems(cluster, "us-1", issue_time), ErrorCode::kUnauthenticated, "revoked");
     SleepFor(1s);
-    const auto check_access = [&](DatabaseService& service) {
-      return service.GetRevocations().CheckAccess("db", issue_time);
-    };
-    EXPECT_ERROR(cluster.CallService("us-1", check_access), ErrorCode::kUnauthenticated, "revoked");
+    EXPECT_ERROR(CheckAccess(cluster, "us-1", issue_time), ErrorCode::kUnauthenticated, "revoked");
   });
 }
 

@@ -8,7 +8,6 @@ TEST(Usage, CrashOfAReadOnlyPrimaryLosesAtMostFiveMinutes) {
     const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
     for (int index = 0; index < 45; ++index, SleepFor(10s))
       ASSERT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
-    EXPECT_EQ(cluster.InspectDatabase("us-0").usage.request_count, 46);
     cluster.KillNode(owner_id);
     const std::string survivor_id = cluster.GetOtherNodeId(owner_id);
     SleepFor(5s);
@@ -17,6 +16,29 @@ TEST(Usage, CrashOfAReadOnlyPrimaryLosesAtMostFiveMinutes) {
     EXPECT_THAT(usage.request_count, testing::AllOf(testing::Ge(47 - 30), testing::Le(47)));
     EXPECT_EQ(usage.wake_count, 2);
   });
+}
+
+TEST(Usage, TotalsThatAStatusHasShownSurviveACrash) {
+  for (const bool blocks_manifest : {false, true}) {
+    RunWithCluster({.nodes_per_region = 2}, [&](TestCluster& cluster) {
+      const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+      for (int index = 0; index < 45; ++index) ASSERT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
+      cluster.GetBucket("us").SetInterceptor([&](const InterceptedRequest& request, auto&) {
+        if (blocks_manifest && IsPut(request, "manifests/")) SleepFor(1h);
+      });
+      const DatabaseStatus status = cluster.InspectDatabase("us-0");
+      EXPECT_TRUE(status.has_current_token);
+      EXPECT_EQ(status.usage.request_count == 46, !blocks_manifest);
+      cluster.KillNode(owner_id);
+      cluster.GetBucket("us").SetInterceptor(nullptr);
+      const std::string survivor_id = cluster.GetOtherNodeId(owner_id);
+      SleepFor(5s);
+      EXPECT_EQ(cluster.InspectDatabase(survivor_id).usage, status.usage);
+      ASSERT_OK(cluster.ExecuteSql(survivor_id, {kCountItems}));
+      EXPECT_EQ(cluster.InspectDatabase(survivor_id).usage.request_count,
+                status.usage.request_count + 1);
+    });
+  }
 }
 
 TEST(Usage, ReplicaOfASleepingDatabaseStoresItsOwn) {

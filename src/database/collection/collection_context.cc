@@ -10,10 +10,11 @@ namespace wakedb {
 Result<WallTime> ReadStoreClock(const NodeContext& node, const StoreContext& context) {
   // The time at which the store received this node's heartbeat is a recent reading of its clock.
   const std::string key = MakeHeartbeatKey(node.GetLocalNode().region, node.GetLocalNode().id);
+  const TimePoint request_time = GetTime();
   ASSIGN_OR_RETURN(const auto listing, node.GetLocalStore().ListObjects(key, "", 1, context));
   if (listing.objects.empty())
     return MakeError(ErrorCode::kUnavailable, "heartbeat {} is missing", key);
-  node.clock.RecordStoreTime(listing.objects.front().modified_time);
+  node.clock.RecordStoreTime(listing.objects.front().modified_time, request_time);
   return listing.objects.front().modified_time;
 }
 

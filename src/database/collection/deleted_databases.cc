@@ -94,18 +94,13 @@ Status VisitManifests(const std::vector<ObjectStore*>& stores, const std::string
 Result<std::optional<Manifest>> FindUnpurgedTombstone(const NodeContext& node,
                                                       const std::string& name,
                                                       const StoreContext& context) {
-  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, name, context));
-  if (entry.home == nullptr) return std::nullopt;
-  ASSIGN_OR_RETURN(const VersionedManifest stored,
-                   ReadManifestOrTombstone(*entry.home, name, context));
-  const Manifest& manifest = stored.manifest;
-  if (!manifest.is_tombstone || manifest.database_id == DatabaseId()) return std::nullopt;
+  ASSIGN_OR_RETURN(std::optional<Manifest> tombstone, FindTombstone(node.stores, name, context));
+  if (!tombstone) return std::nullopt;
   ASSIGN_OR_RETURN(const bool is_retired,
-                   IsDatabaseRetired(*entry.home, manifest.GetStorageId(), context));
+                   IsDatabaseRetired(node.stores.GetStore(tombstone->home_region),
+                                     tombstone->GetStorageId(), context));
   if (is_retired) return std::nullopt;
-  // N5: a relocation leaves a tombstone too, after it has changed the entry.
-  ASSIGN_OR_RETURN(const CatalogEntry later_entry, ReadCatalogEntry(node.stores, name, context));
-  if (later_entry.etag == entry.etag && !manifest.is_restorable) return manifest;
+  if (!tombstone->is_restorable) return tombstone;
   return MakeError(ErrorCode::kPreconditionFailed, "database {} changed during the purge", name);
 }
 

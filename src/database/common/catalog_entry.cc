@@ -43,6 +43,20 @@ Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::s
   return CatalogEntry{&stores.GetStore(entry.home_region), object->etag};
 }
 
+Result<std::optional<Manifest>> FindTombstone(const RegionalStores& stores, const std::string& name,
+                                              const StoreContext& context) {
+  ASSIGN_OR_RETURN(CatalogEntry entry, ReadCatalogEntry(stores, name, context));
+  while (entry.home != nullptr) {
+    ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(*entry.home, name, context));
+    if (!stored.manifest.is_tombstone || stored.manifest.database_id == DatabaseId()) break;
+    // N5: a relocation leaves a tombstone too, after it has changed the entry.
+    const std::string etag = entry.etag;
+    ASSIGN_OR_RETURN(entry, ReadCatalogEntry(stores, name, context));
+    if (entry.etag == etag) return std::move(stored.manifest);
+  }
+  return std::nullopt;
+}
+
 Status SwapCatalogEntry(const RegionalStores& stores, const std::string& name,
                         const CatalogEntry& previous, const std::string& home_region,
                         const StoreContext& context) {

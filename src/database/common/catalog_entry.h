@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "storage/manifest.h"
 #include "store/regional_stores.h"
 
 namespace wakedb {
@@ -19,6 +20,10 @@ std::unexpected<Error> MakeMissingEntryError(std::string_view name);
 
 Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::string& name,
                                       const StoreContext& context);
+
+// Returns the tombstone of the name's last database, unless the name has a live one or had none.
+Result<std::optional<Manifest>> FindTombstone(const RegionalStores& stores, const std::string& name,
+                                              const StoreContext& context);
 
 // N3: replaces `previous`. Has the outcomes of ObjectStore::PutObject().
 Status SwapCatalogEntry(const RegionalStores& stores, const std::string& name,

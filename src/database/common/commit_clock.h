@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 
 #include "runtime/runtime.h"
 
@@ -15,8 +16,12 @@ class CommitClock {
   // A lower bound of the store's clock.
   WallTime GetStoreTime() const { return store_time_origin_.load() + GetMonotonicTime(); }
 
-  // The store's clock has reached `store_time` before the call.
-  void RecordStoreTime(WallTime store_time) {
+  // The store's clock has reached `store_time` before the call. A reading whose request started at
+  // `request_time` does not replace one whose request started later.
+  void RecordStoreTime(WallTime store_time, TimePoint request_time) {
+    const std::lock_guard lock(mutex_);
+    if (request_time < last_request_time_) return;
+    last_request_time_ = request_time;
     store_time_origin_ = store_time - GetMonotonicTime();
   }
 
@@ -27,6 +32,8 @@ class CommitClock {
 
   // A lower bound of the store's time at which the monotonic clock was 0.
   std::atomic<WallTime> store_time_origin_;
+  std::mutex mutex_;
+  TimePoint last_request_time_ = TimePoint::min();
 };
 
 }  // namespace wakedb

@@ -5,8 +5,8 @@
 namespace wakedb {
 namespace {
 
-std::unexpected<Error> MakeDeletedError(const std::string& name) {
-  return MakeError(ErrorCode::kNotFound, "database {} was deleted during the request", name);
+std::string MakeDeletionKey(const std::string& name, DatabaseId database_id) {
+  return name + '/' + database_id.ToString();
 }
 
 }  // namespace
@@ -26,11 +26,11 @@ WallTime RevocationTracker::GetClockTime() const { return node_.clock.GetCommitT
 
 void RevocationTracker::RecordNotice(const std::string& name, const RevocationNotice& notice) {
   if (notice.revocation_time == WallTime() && !notice.deleted_database_id) return;
+  if (notice.deleted_database_id)
+    deleted_databases_.StoreHint(MakeDeletionKey(name, *notice.deleted_database_id), {});
   const std::lock_guard lock(mutex_);
-  RevocationNotice merged = notices_.FindHint(name).value_or(notice);
-  merged.revocation_time = std::max(merged.revocation_time, notice.revocation_time);
-  if (notice.deleted_database_id) merged.deleted_database_id = notice.deleted_database_id;
-  notices_.StoreHint(name, merged);
+  revocation_times_.StoreHint(name, std::max(revocation_times_.FindHint(name).value_or(WallTime()),
+                                             notice.revocation_time));
 }
 
 void RevocationTracker::StartRefresh(const std::string& name) {
@@ -43,20 +43,21 @@ void RevocationTracker::StartRefresh(const std::string& name) {
 
 Status RevocationTracker::RefreshEntry(const std::string& name,
                                        std::optional<DatabaseId> database_id) {
-  ASSIGN_OR_RETURN(const VersionedManifest stored,
-                   catalog_.FindManifest(name, {GetTime() + node_.options.request_timeout}));
-  RecordNotice(name, {stored.manifest.revocation_time});
-  if (database_id && *database_id != stored.manifest.database_id) return MakeDeletedError(name);
+  const auto stored = catalog_.FindManifest(name, {GetTime() + node_.options.request_timeout});
+  if (!stored.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(stored);
+  const bool is_live = stored && stored->manifest.database_id == database_id;
+  RecordNotice(name, {stored ? stored->manifest.revocation_time : WallTime(),
+                      is_live ? std::nullopt : database_id});
   return {};
 }
 
 Status RevocationTracker::CheckAccess(const std::string& name, std::optional<WallTime> issue_time,
                                       std::optional<DatabaseId> database_id) {
-  const std::optional<RevocationNotice> notice = notices_.FindHint(name);
-  if (!notice) return {};
-  RETURN_IF_ERROR(CheckTokenIssueTime(name, issue_time, notice->revocation_time));
-  if (database_id && database_id == notice->deleted_database_id) return MakeDeletedError(name);
-  return {};
+  const std::optional<WallTime> revocation_time = revocation_times_.FindHint(name);
+  if (!revocation_time) return {};
+  RETURN_IF_ERROR(CheckTokenIssueTime(name, issue_time, *revocation_time));
+  if (!database_id || !deleted_databases_.FindHint(MakeDeletionKey(name, *database_id))) return {};
+  return MakeError(ErrorCode::kNotFound, "database {} was deleted during the request", name);
 }
 
 }  // namespace wakedb

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <variant>
 
 #include "database/api/freshness.h"
 #include "database/common/hint_cache.h"
@@ -39,7 +40,7 @@ class RevocationTracker {
   void RecordNotice(const std::string& name, const RevocationNotice& notice);
   // Reads the manifest in the background, at most once per name in kMaxRevocationDelay.
   void StartRefresh(const std::string& name);
-  // Reads the manifest. Fails with kNotFound if `database_id` no longer has the name.
+  // Reads the manifest, and records the deletion of `database_id` if it no longer has the name.
   Status RefreshEntry(const std::string& name, std::optional<DatabaseId> database_id);
 
   // Fails if the token is known to be revoked, or `database_id` to be deleted. Never suspends.
@@ -49,9 +50,11 @@ class RevocationTracker {
  private:
   const NodeContext& node_;
   Catalog& catalog_;
-  // Serializes the updates of `notices_`.
+  // Serializes the updates of `revocation_times_`.
   std::mutex mutex_;
-  HintCache<RevocationNotice> notices_;
+  HintCache<WallTime> revocation_times_;
+  // By "<name>/<id>". Each of these names is in `revocation_times_` too.
+  HintCache<std::monostate> deleted_databases_;
   HintCache<TimePoint> next_refresh_times_;
 };
 

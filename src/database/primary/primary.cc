@@ -187,7 +187,8 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
 }
 
 std::optional<Usage> Primary::StoreUsage(TimePoint deadline) {
-  if (GetNode().GetFormatLevel() < FormatLevel::kV2 || !WaitForState(State::kActive, deadline) ||
+  if (GetNode().GetFormatLevel() < FormatLevel::kV2 || is_flushing_ ||
+      !WaitForState(State::kActive, deadline) || state_ > State::kQuiescing ||
       !usage_store_permit_.AcquirePermit(deadline)) {
     return std::nullopt;
   }

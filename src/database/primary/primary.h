@@ -112,6 +112,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   }
   Usage GetTotalUsage() { return snapshots_.GetTotalUsage(); }
   // Returns the current totals once the manifest has at least those, or nothing at `deadline`.
+  // During a flush, which stores them at its end, it returns nothing at once.
   std::optional<Usage> StoreUsage(TimePoint deadline);
   void AddReplicaUsage(const Usage& usage) { snapshots_.AddReplicaUsage(usage); }
 

@@ -1,11 +1,17 @@
 #include "database/routing/owner_control.h"
 
+#include <spdlog/spdlog.h>
+
 #include "database/common/retry.h"
+#include "database/revocation_clock.h"
 
 namespace wakedb {
 namespace {
 
 constexpr Duration kInspectTimeout = 3s;
+constexpr Duration kUsageStoreTimeout = kInspectTimeout / 2;
+// How long a node may refuse or drop connections before a notice skips it.
+constexpr Duration kNoticeRetryTimeout = 1s;
 constexpr Duration kPurgePreparationTimeout = 1min;
 
 }  // namespace
@@ -16,9 +22,11 @@ struct OwnerControl::Request {
   DatabaseId database_id;
   // The epoch of the manifest that the caller read.
   std::optional<Epoch> observed_epoch;
+  // For kDropCache.
+  std::optional<RevocationNotice> notice;
 
   WAKEDB_FIELDS(operation, database_name, database_id)
-  WAKEDB_FIELDS_V3(observed_epoch)
+  WAKEDB_FIELDS_V3(observed_epoch, notice)
 };
 
 Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, TimePoint deadline) {
@@ -56,15 +64,15 @@ void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifes
   }
 }
 
-Status OwnerControl::DeleteDatabase(const std::string& name, DatabaseId database_id,
-                                    DeletionMode mode, TimePoint deadline,
-                                    const std::stop_token& stop_token) {
+Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
+                                    TimePoint deadline, const std::stop_token& stop_token) {
   const auto delete_database = [&]() -> Status {
     Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline});
     if (stored.HasError(ErrorCode::kNotFound)) return {};
     RETURN_IF_ERROR(stored);
     Manifest& manifest = stored->manifest;
-    if (manifest.database_id != database_id) return {};
+    if (manifest.database_id != latest.database_id) return {};
+    latest = manifest;
     // After the read, so that the caller was still waiting while the manifest was current.
     RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     if (manifest.owner) {
@@ -119,12 +127,47 @@ std::optional<OwnerStatus> OwnerControl::InspectOwner(const std::string& name,
 Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
                                 TimePoint deadline) {
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
-  return RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
-    if (nodes[index].state != NodeState::kActive) return {};
-    RETURN_IF_ERROR(SendRequest(*nodes[index].node,
-                                {ControlOperation::kDropCache, name, database_id}, deadline));
-    return {};
-  });
+  const Request request{ControlOperation::kDropCache, name, database_id};
+  // One node's failure must not keep the request from the others.
+  Status status;
+  TaskGroup calls;
+  for (const NodeStatus& peer : nodes) {
+    if (peer.state != NodeState::kActive) continue;
+    calls.SpawnTask([&] {
+      const auto reply = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
+        return SendRequest(*peer.node, request, deadline);
+      });
+      if (!reply) status = std::unexpected(reply.error());
+    });
+  }
+  calls.JoinAll();
+  return status;
+}
+
+void OwnerControl::BroadcastNotice(const std::string& name, DatabaseId database_id,
+                                   const RevocationNotice& notice) {
+  const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
+  const Request request{ControlOperation::kDropCache, name, database_id, std::nullopt, notice};
+  const TimePoint start_time = GetTime();
+  TaskGroup calls;
+  for (const NodeStatus& peer : nodes) {
+    calls.SpawnTask([&] {
+      // A node that is down has stopped its heartbeat, but may still have clients.
+      const bool is_down = peer.state == NodeState::kDown;
+      const TimePoint deadline = start_time + (is_down ? kNoticeRetryTimeout : kMaxRevocationDelay);
+      for (Backoff backoff(200ms);;) {
+        const auto reply = SendRequest(*peer.node, request, deadline);
+        if (reply || is_down) return;
+        const bool is_reachable = reply.HasError(ErrorCode::kOverloaded);
+        if (backoff.WaitBeforeRetry(is_reachable ? deadline : start_time + kNoticeRetryTimeout))
+          continue;
+        spdlog::warn("revocation_notice_failed database={} node={} error={:?}", name, peer.node->id,
+                     reply.error().message);
+        return;
+      }
+    });
+  }
+  calls.JoinAll();
 }
 
 Status OwnerControl::PreparePurge(const std::string& name, const Manifest& deleted,
@@ -169,11 +212,13 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     if (!primary || primary->GetId() != request.database_id) {
       return MakeError(ErrorCode::kFenced, "this node does not own database {}", name);
     }
+    // First, so that the other fields are current after the wait.
+    const std::optional<Usage> usage = primary->StoreUsage(GetTime() + kUsageStoreTimeout);
     OwnerStatus status{primary->GetPages().GetVisibleSnapshot()->GetCommit(),
                        primary->GetPages().GetTailBytes()};
     for (const auto& observer : primary->GetObservers())
       status.replicas.push_back(observer->GetReplicaStatus());
-    status.usage = primary->GetTotalUsage();
+    status.usage = usage;
     return SerializeValue(status, node_.GetFormatLevel());
   }
   if (request.operation == ControlOperation::kWaitForClaim) {
@@ -187,6 +232,7 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     return std::string();
   }
   if (request.operation == ControlOperation::kDropCache) {
+    if (request.notice) revocations_.RecordNotice(name, *request.notice);
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();
     node_.storage.DropCachedData(request.database_id);
     router_.InvalidateRoute(name);
@@ -217,6 +263,9 @@ Status OwnerControl::ControlPrimary(const Request& request, const std::stop_toke
   } else if (request.operation == ControlOperation::kDeletePermanently) {
     mode = Primary::ReleaseMode::kDeletePermanently;
   }
+  // This node dates the tombstone, and so the revocation.
+  if (mode != Primary::ReleaseMode::kSleep)
+    RETURN_IF_ERROR(SynchronizeRevocationClock(node_, deadline));
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   primary->StartRelease(mode);
   RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, deadline));

@@ -24,7 +24,7 @@ struct OwnerStatus {
   CommitInfo commit;
   uint64_t log_tail_bytes = 0;
   std::vector<ReplicaStatus> replicas;
-  // Absent below format level 2.
+  // Absent below format level 2, or if the owner could not store it in time.
   std::optional<Usage> usage;
 
   WAKEDB_FIELDS(commit, log_tail_bytes, replicas)
@@ -35,13 +35,15 @@ struct OwnerStatus {
 class OwnerControl {
  public:
   OwnerControl(const NodeContext& node, Catalog& catalog, PrimaryManager& primaries,
-               PrimaryResolver& resolver, ReplicaManager& replicas, QueryRouter& router)
+               PrimaryResolver& resolver, ReplicaManager& replicas, QueryRouter& router,
+               RevocationTracker& revocations)
       : node_(node),
         catalog_(catalog),
         primaries_(primaries),
         resolver_(resolver),
         replicas_(replicas),
-        router_(router) {}
+        router_(router),
+        revocations_(revocations) {}
 
   // Returns a manifest whose snapshot has every write acknowledged before the call. Like the next
   // two functions, it has the database taken over if its owner has failed.
@@ -49,8 +51,9 @@ class OwnerControl {
   // Ends the epoch of `manifest`, and returns a later manifest.
   Result<VersionedManifest> ReleaseDatabase(const std::string& name, const Manifest& manifest,
                                             TimePoint deadline);
-  // Starts no attempt once `stop_token` is stopped.
-  Status DeleteDatabase(const std::string& name, DatabaseId database_id, DeletionMode mode,
+  // Deletes the database of `latest`, and sets that to the last live manifest that it reads. Starts
+  // no attempt once `stop_token` is stopped.
+  Status DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
                         TimePoint deadline, const std::stop_token& stop_token);
 
   // A wake answers reads before its claim is stored, so `manifest` can lack an owner although a
@@ -65,6 +68,9 @@ class OwnerControl {
   std::optional<OwnerStatus> InspectOwner(const std::string& name, const Manifest& manifest);
   // Drops the replicas and cached data of the database on every live node.
   Status DropCaches(const std::string& name, DatabaseId database_id, TimePoint deadline);
+  // R6: gives `notice` to every reachable node, which also drops its caches. R5 covers the others.
+  void BroadcastNotice(const std::string& name, DatabaseId database_id,
+                       const RevocationNotice& notice);
 
   // Makes the nodes that use `store` or are in the primary region finish their uploads for the
   // deleted database, and delete the log slots with its records.
@@ -89,6 +95,7 @@ class OwnerControl {
   PrimaryResolver& resolver_;
   ReplicaManager& replicas_;
   QueryRouter& router_;
+  RevocationTracker& revocations_;
 };
 
 }  // namespace wakedb

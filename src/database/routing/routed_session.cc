@@ -143,9 +143,11 @@ class RoutedSession final : public Session {
   // R5 and R6: the client of a streaming read decides how long that outlives its epoch.
   Status CheckStreamingAccess(const QueryRequest& request) {
     const auto database_id = token_ ? std::make_optional(token_->database_id) : std::nullopt;
-    if (request.token_issue_time && GetTime() >= revocation_refresh_time_) {
+    if (GetTime() >= revocation_refresh_time_) {
       const TimePoint read_time = GetTime();
-      RETURN_IF_ERROR(revocations_.RefreshEntry(envelope_.database_name, database_id));
+      const Status refreshed = revocations_.RefreshEntry(envelope_.database_name, database_id);
+      // An outage of the store stops only the reads of revocable tokens.
+      if (request.token_issue_time) RETURN_IF_ERROR(refreshed);
       revocation_refresh_time_ = read_time + kMaxRevocationDelay;
     }
     return revocations_.CheckAccess(envelope_.database_name, request.token_issue_time, database_id);
