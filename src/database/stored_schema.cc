@@ -20,6 +20,9 @@ class SnapshotHost final : public TransactionHost {
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return MakeWriteError(); }
   Status CommitWrite(WriteSet&) override { return MakeWriteError(); }
   Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override { return CheckDeadline(); }
+  FormatLevel GetFormatLevel() const override { return format_level_; }
+
+  void SetFormatLevel(FormatLevel level) { format_level_ = level; }
 
   Status CheckDeadline() const {
     if (GetTime() - start_time_ < timeout_) return {};
@@ -35,6 +38,7 @@ class SnapshotHost final : public TransactionHost {
   const SnapshotRef snapshot_;
   const Duration timeout_;
   const TimePoint start_time_ = GetTime();
+  FormatLevel format_level_ = FormatLevel::kV2;
 };
 
 Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaCheckScope scope,
@@ -56,7 +60,14 @@ Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaChec
     return results;
   };
   Status status = CheckSchemaIsSupported(execute, scope);
-  if (status && checks_indexes) status = CheckComputedIndexes(execute);
+  if (status && checks_indexes) {
+    status = CheckComputedIndexes(execute);
+    // At level 3, an index with LIKE is stale until it is rebuilt, so either behavior is valid.
+    if (status.HasError(ErrorCode::kInvalidArgument) && node.GetFormatLevel() >= FormatLevel::kV3) {
+      host.SetFormatLevel(FormatLevel::kV3);
+      status = CheckComputedIndexes(execute);
+    }
+  }
   if (status.HasError(ErrorCode::kTimeout)) status.error().code = ErrorCode::kUnavailable;
   return status;
 }
@@ -75,7 +86,7 @@ ByteSource PrepareImportSource(const ByteSource& file, bool& is_export) {
       [&file, &is_export, offset = uint64_t{0}](std::span<char> buffer) mutable -> Result<size_t> {
         ASSIGN_OR_RETURN(const size_t size, file(buffer));
         if (const auto index = FindFunctionRevision(offset, size))
-          is_export = std::exchange(buffer[*index], char{kFunctionRevision}) != 0;
+          is_export = std::exchange(buffer[*index], char{kTextLikeRevision}) != 0;
         offset += size;
         return size;
       };

@@ -5,7 +5,7 @@
 
 namespace wakedb {
 
-// Returns `file` with kFunctionRevision in its header, which CheckImportedSchema() then justifies.
+// Returns `file` with kTextLikeRevision in its header, which CheckImportedSchema() then justifies.
 // Reading the header sets `is_export` if PrepareExportSink() has marked the file.
 ByteSource PrepareImportSource(const ByteSource& file, bool& is_export);
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_level.h"
 #include "sql/program.h"
 #include "storage/snapshot.h"
 
@@ -37,6 +38,14 @@ class TransactionHost {
   // Called after each yield, and may suspend. `virtual_cpu_time` is the cost of the time slice in
   // the simulation, and otherwise zero. An error stops the program before any further commit.
   virtual Status FinishTimeSlice(Duration /*virtual_cpu_time*/) { return {}; }
+
+  // The cluster's level. Below 3, LIKE must compute what release 0.2.0 does.
+  virtual FormatLevel GetFormatLevel() const { return FormatLevel::kNewest; }
+
+  // Called before a write rebuilds the stale indexes (sql/stale_indexes.h), and before a query that
+  // must scan instead of using one. Only for such a query, and if no result has been streamed,
+  // `may_stop` is true. An error then stops the program. Never suspends.
+  virtual Status HandleStaleIndex(bool /*may_stop*/) { return {}; }
 
  protected:
   ~TransactionHost() = default;

@@ -1,6 +1,7 @@
 #include "sql/snapshot_file.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 #include "runtime/runtime.h"
 #include "sql/runahead/runahead.h"
@@ -212,6 +213,12 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   if (offset == 0 && buffer.size() == page_size) {
     std::copy_n(&buffer[kChangeCounterOffset], file_version_.size(), file_version_.data());
     ClearWalFormat(buffer);
+    // Each commit adds 1 to both. An import starts at LSN 0 with the counter of its file.
+    if (write_state_ == WriteState::kUnchanged) {
+      guest_->was_created_empty =
+          boost::endian::load_big_u32(
+              reinterpret_cast<const unsigned char*>(&buffer[kChangeCounterOffset])) == GetLsn();
+    }
   }
   return SQLITE_OK;
 }

@@ -6,48 +6,92 @@
 namespace wakedb {
 namespace {
 
-SqlStatus RebuildIndex(Instance& instance, const std::string& name) {
+// No write can commit before the rebuild, so a statement's timeout must not apply to it.
+constexpr Duration kRebuildTimeout = 24h;
+
+// The errors that the rows cause, and that every attempt would repeat.
+constexpr std::string_view kPersistentErrorCodes[] = {"SQLITE_CONSTRAINT", "SQLITE_CORRUPT",
+                                                      "SQLITE_ERROR",      "SQLITE_FULL",
+                                                      "SQLITE_NOMEM",      "SQLITE_TOOBIG"};
+
+SqlResult<std::vector<std::string>> ListStaleIndexes(SqlConnectionState& connection) {
+  Instance& instance = connection.host.GetInstance();
+  std::vector<std::string> names;
+  size_t size_bytes = 0;
+  while (const uint32_t address = instance.CallGuest(kGuestGetStaleIndexName, names.size())) {
+    names.emplace_back(instance.ViewText(address).value_or(""));
+    size_bytes += sizeof(std::string) + names.back().size();
+    // The guest is not trusted to end the list.
+    if (size_bytes > instance.GetMemoryBytes())
+      return MakeSqlError("SQLITE_INTERNAL", "index names exceed the connection's memory");
+  }
+  return names;
+}
+
+// Returns the flags for SharedState::rebuild_failures.
+SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, const std::string& name) {
+  Instance& instance = connection.host.GetInstance();
   const std::string sql = "REINDEX main." + QuoteIdentifier(name);
-  // An index that needs a missing function or collation must not stop writes to other tables.
+  // No statement can use an index that needs a missing function or collation.
   if (const auto compiled = CompileStatement(instance, sql);
       !compiled && compiled.error().code.starts_with("SQLITE_ERROR"))
-    return {};
-  const auto rebuilt = QueryText(instance, sql);
-  if (rebuilt) return {};
-  return MakeSqlError(rebuilt.error().code,
-                      "cannot rebuild index {}, which another SQLite build computed: {}; drop the "
-                      "index to enable writes",
-                      name, rebuilt.error().message);
+    return 0;
+  const auto run_statement = [&] {
+    return RunInSavepoint(connection, [&]() -> SqlStatus {
+      RETURN_IF_ERROR(QueryText(instance, sql));
+      return {};
+    });
+  };
+  SqlStatus status = run_statement();
+  if (status) return 0;
+  if (status.error().code.starts_with("SQLITE_CONSTRAINT") && connection.IsInTransaction()) {
+    // With an entry for each row, the application can delete the duplicates.
+    connection.guest.permits_duplicate_keys = true;
+    status = run_statement();
+    connection.guest.permits_duplicate_keys = false;
+    if (status) return kHasDuplicateKeys;
+  }
+  const auto& [code, message] = status.error();
+  if (connection.IsInTransaction() && connection.governor.GetFatalStatus() &&
+      std::ranges::any_of(kPersistentErrorCodes,
+                          [&](std::string_view prefix) { return code.starts_with(prefix); })) {
+    connection.governor.TakeLimitError();
+    return kHasUnbuiltIndex;
+  }
+  return MakeSqlError(code, "cannot rebuild index {}, which another SQLite build computed: {}",
+                      name, message);
 }
 
 }  // namespace
 
-SqlResult<bool> RebuildStaleIndexes(SqlConnectionState& connection) {
+bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, size_t offset) {
+  connection.guest.plans_with_stale_indexes = true;
+  const bool is_compiled = script.CompileStatement(offset).has_value();
+  connection.guest.plans_with_stale_indexes = false;
+  return is_compiled && connection.guest.reads_stale_index != 0;
+}
+
+SqlStatus RebuildStaleIndexes(SqlConnectionState& connection) {
   Instance& instance = connection.host.GetInstance();
-  if (connection.guest.is_schema_loaded == 0 &&
-      instance.CallGuest(kGuestRefreshSchema) != SQLITE_OK)
-    return GetLastSqlError(instance);
-  if (instance.CallGuest(kGuestGetStaleIndexName, 0) == 0) return false;
   ASSIGN_OR_RETURN(const auto query_only, QueryText(instance, "PRAGMA query_only"));
-  if (query_only == "1") return false;
+  if (query_only == "1") return {};
   ASSIGN_OR_RETURN(const auto defer_foreign_keys, QueryText(instance, "PRAGMA defer_foreign_keys"));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, ListStaleIndexes(connection));
+  connection.governor.StartTimeout(kRebuildTimeout);
   RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
-    for (uint32_t index = 0;
-         const uint32_t name_address = instance.CallGuest(kGuestGetStaleIndexName, index);
-         ++index) {
-      RETURN_IF_ERROR(
-          RebuildIndex(instance, std::string(instance.ViewText(name_address).value_or(""))));
+    uint32_t failures = 0;
+    for (const std::string& name : names) {
+      ASSIGN_OR_RETURN(const uint32_t failure, RebuildIndex(connection, name));
+      failures |= failure;
     }
-    const auto code = static_cast<int>(instance.CallGuest(kGuestStoreFunctionRevision));
+    const auto code = static_cast<int>(instance.CallGuest(kGuestStoreFunctionRevision, failures));
     if (code == SQLITE_OK) return {};
     return MakeSqlError(GetResultCodeName(code), "cannot record that the indexes were rebuilt");
   }));
   // The commit of the rebuild has reset defer_foreign_keys.
-  if (defer_foreign_keys == "1" && !connection.IsInTransaction()) {
-    RETURN_IF_ERROR(connection.authorizer.RunTrusted(
-        [&] { return AssignPragma(instance, *FindPragmaRule("defer_foreign_keys"), "1"); }));
-  }
-  return true;
+  if (defer_foreign_keys != "1" || connection.IsInTransaction()) return {};
+  return connection.authorizer.RunTrusted(
+      [&] { return AssignPragma(instance, *FindPragmaRule("defer_foreign_keys"), "1"); });
 }
 
 }  // namespace wakedb

@@ -6,8 +6,12 @@
 
 namespace wakedb {
 
-// Rebuilds them atomically, and records that in the file header. Returns whether there were any.
-// The file must be pinned and writable.
-SqlResult<bool> RebuildStaleIndexes(SqlConnectionState& connection);
+// Whether the statement at `offset` of `script` would read one of them after their rebuild.
+bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, size_t offset);
+
+// Rebuilds them atomically, and records that in the file header, together with the kinds of failure
+// that the rows have caused. After such a failure, it rebuilds every computed index.
+// The file must be pinned and writable. The caller must start the statement's timeout again.
+SqlStatus RebuildStaleIndexes(SqlConnectionState& connection);
 
 }  // namespace wakedb

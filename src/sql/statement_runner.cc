@@ -163,8 +163,8 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   const bool was_in_transaction = connection_.IsInTransaction();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   RETURN_IF_ERROR(EnterStatement(is_describe ? StatementKind::kExplain : kind));
-  if (connection_.guest.has_other_function_revision != 0 && IsWrite(kind) && !is_describe)
-    RETURN_IF_ERROR(RebuildIndexesForWrite(kind, sql));
+  if (IsWrite(kind) && !is_describe) RETURN_IF_ERROR(RebuildIndexesForWrite(kind, sql));
+  if (kind == StatementKind::kQuery && !is_describe) RETURN_IF_ERROR(ReportStaleIndexOfQuery());
   if (kind == StatementKind::kOtherWrite) {
     if (const auto alteration = ParseAlterColumn(sql)) return RunAlterColumn(*alteration);
   }
@@ -210,18 +210,35 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
 }
 
 SqlStatus StatementRunner::RebuildIndexesForWrite(StatementKind kind, std::string_view sql) {
-  // DROP is the remedy for an index that cannot be rebuilt.
-  if (Tokenizer(sql).ReadFirstToken() == "DROP") return {};
-  ASSIGN_OR_RETURN(const bool has_rebuilt, RebuildStaleIndexes(connection_));
-  if (!has_rebuilt) return {};
+  SharedState& guest = connection_.guest;
+  if (guest.has_stale_indexes == 0 && guest.rebuild_failures == 0) return {};
+  // DROP may remove the index, and REINDEX repeats a rebuild that has failed.
+  const Token keyword = Tokenizer(sql).ReadFirstToken();
+  if (keyword == "DROP" || (guest.has_stale_indexes == 0 && keyword != "REINDEX")) return {};
+  if (guest.has_stale_indexes != 0)
+    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/false)));
+  const SqlStatus status = RebuildStaleIndexes(connection_);
+  // For RunWithUpgrade(), a conflict of the rebuild is one of this write.
+  guest.is_read_only = false;
+  RETURN_IF_ERROR(status);
   // With its own commit, the rebuild is not repeated if the statement fails.
   if (!connection_.IsInTransaction()) RETURN_IF_ERROR(CheckFatalError(ReleaseSnapshot()));
   return EnterStatement(kind);
 }
 
+SqlStatus StatementRunner::ReportStaleIndexOfQuery() {
+  if (connection_.guest.has_stale_indexes == 0 ||
+      !WouldReadStaleIndex(connection_, *script_, sql_offset_))
+    return {};
+  return CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/!has_streamed_));
+}
+
 Status StatementRunner::PinSnapshot(StatementKind kind) {
   if (connection_.has_retained_file)
     return MakeError(ErrorCode::kInternal, "SQLite has not released its previous snapshot");
+  if (const bool permits_blob_like = context_.host.GetFormatLevel() >= FormatLevel::kV3;
+      std::exchange(connection_.guest.permits_blob_like, permits_blob_like) != permits_blob_like)
+    file_.RequireSchemaCheck();
   if (IsWrite(kind)) return file_.PinForWrite();
   bool may_write = connection_.IsInTransaction() && !IsReadOnly();
   if (may_write) {
@@ -456,6 +473,7 @@ SqlStatus StatementRunner::DrainResults() {
   if (context_.result_sink == nullptr) return AdmitResults(0);
   if (results.size() < kResultChunkBytes) return {};
   const TimePoint start_time = GetTime();
+  has_streamed_ = true;
   const Status status = (*context_.result_sink)(results);
   results.clear();
   // Waiting for the client is not run time.

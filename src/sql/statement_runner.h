@@ -40,6 +40,8 @@ class StatementRunner {
   SqlStatus EnterStatement(StatementKind kind);
   // Precedes the write `sql`, so that it maintains and enforces current indexes.
   SqlStatus RebuildIndexesForWrite(StatementKind kind, std::string_view sql);
+  // Lets the host stop the program, and rebuild an index that the next query needs.
+  SqlStatus ReportStaleIndexOfQuery();
   Status PinSnapshot(StatementKind kind);
   SqlStatus CheckSchema();
   void RecordOutcome(StatementKind kind, std::string_view sql, const SqlStatus& status);
@@ -79,6 +81,7 @@ class StatementRunner {
 
   // The rest of that transaction in this program would autocommit.
   bool has_failed_begin_ = false;
+  bool has_streamed_ = false;
   size_t step_index_ = 0;
   size_t sql_offset_ = 0;
   std::optional<GuestScript> script_;

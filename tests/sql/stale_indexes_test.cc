@@ -1,3 +1,5 @@
+#include "sandbox/guest/abi.h"
+#include "storage/database_header.h"
 #include "tests/sql/test_database.h"
 #include "tests/support/reference_database.h"
 
@@ -5,6 +7,7 @@ namespace wakedb {
 namespace {
 
 // Returns a file whose writer had a lower() that computes upper(). `script` calls it as upper().
+// Likewise, its NOCASE was what `script` calls RTRIM.
 std::string MakeForeignFile(std::string_view script) {
   ReferenceDatabase reference;
   const std::string sql = fmt::format(R"(
@@ -13,16 +16,29 @@ std::string MakeForeignFile(std::string_view script) {
       INSERT INTO t(name) VALUES ('a'), ('b');
       {};
       PRAGMA writable_schema = ON;
-      UPDATE sqlite_master SET sql = replace(replace(sql, 'upper', 'lower'), 'soundex', 'absent'))",
+      UPDATE sqlite_master SET sql = replace(replace(replace(
+        sql, 'upper', 'lower'), 'soundex', 'absent'), 'RTRIM', 'NOCASE'))",
                                       script);
   EXPECT_EQ(reference.ExecuteProgram({{{Step::Kind::kSequence, sql}}}).at(0).error_message, "");
   return reference.SerializeFile();
 }
 
-bool UsesIndex(TestSession& session, const std::string& sql) {
+// Such a commit clears the function revision.
+void CommitAsEarlierRelease(TestDatabase& database) {
+  const std::shared_ptr<WriteSet> write_set = database.BeginWrite().value();
+  ReadContext context{kNoDeadline};
+  std::string page(write_set->ReadPage(1, context).value().get(),
+                   write_set->GetBase()->GetPageSize());
+  ++page[kChangeCounterOffset + 3];
+  page[kFunctionRevisionOffset] = 0;
+  ASSERT_OK(write_set->WritePage(1, page));
+  ASSERT_OK(database.CommitWrite(*write_set));
+}
+
+bool UsesIndex(TestSession& session, const std::string& sql, const std::string& name = "computed") {
   const StepResult plan = session.RunSql("EXPLAIN QUERY PLAN " + sql);
-  return std::ranges::any_of(plan.rows, [](const auto& row) {
-    return std::get<std::string>(row.at(3)).contains("INDEX computed");
+  return std::ranges::any_of(plan.rows, [&](const auto& row) {
+    return std::get<std::string>(row.at(3)).contains("INDEX " + name);
   });
 }
 
@@ -63,14 +79,163 @@ SQL_TEST(StaleIndexesTest, RollbackMakesTheIndexStaleAgain) {
   }
 }
 
-SQL_TEST(StaleIndexesTest, DuplicateKeysStopWritesUntilTheIndexIsDropped) {
-  TestDatabase database(MakeForeignFile("CREATE UNIQUE INDEX computed ON t(upper(name) = 'A')"));
+SQL_TEST(StaleIndexesTest, DuplicateKeysCanBeReadAndDeleted) {
+  for (const char* constraint : {"", "NOT NULL"}) {
+    for (const int deleted_id : {1, 2}) {
+      TestDatabase database(MakeForeignFile(fmt::format(R"(
+          CREATE TABLE u(name, is_first AS (upper(name) = 'A') {}, UNIQUE(is_first));
+          INSERT INTO u VALUES ('a'), ('b');
+          CREATE INDEX computed ON t(upper(name)))",
+                                                        constraint)));
+      TestSession session(database);
+      session.RunScript("INSERT INTO other VALUES (1); VACUUM");
+      const std::string sql = "SELECT count(*) FROM u WHERE is_first = 0";
+      EXPECT_EQ(session.QueryValue(sql), Value(2));
+      EXPECT_TRUE(UsesIndex(session, kLookupSql));
+      EXPECT_STEP_ERROR(session.RunSql("INSERT INTO u VALUES ('c')"), "SQLITE_CONSTRAINT");
+      EXPECT_STEP_ERROR(session.RunSql("REINDEX u"), "SQLITE_CONSTRAINT");
+      EXPECT_EQ(session.QueryValue(sql), Value(2));
+
+      session.RunScript(fmt::format("DELETE FROM u WHERE rowid = {}", deleted_id));
+      EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+      EXPECT_FALSE(UsesIndex(session, sql, "sqlite_autoindex_u_1"));
+      session.RunScript("REINDEX u");
+      EXPECT_TRUE(UsesIndex(session, sql, "sqlite_autoindex_u_1"));
+      EXPECT_EQ(session.QueryValue(sql), Value(1));
+    }
+  }
+}
+
+SQL_TEST(StaleIndexesTest, AFailingExpressionDoesNotStopWrites) {
+  TestDatabase database(MakeForeignFile(R"(
+      CREATE INDEX computed ON t(upper(name), json(iif(upper(name) = name, name, '1'))))"));
   TestSession session(database);
-  EXPECT_THAT(session.RunSql("DELETE FROM t").error_message,
-              testing::HasSubstr("cannot rebuild index computed"));
-  EXPECT_FALSE(session.connection->IsInTransaction());
-  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t WHERE (lower(name) = 'A') = 0"), Value(2));
-  session.RunScript("DROP INDEX computed; DELETE FROM t");
+  session.RunScript("INSERT INTO other VALUES (1); CREATE INDEX second ON other(abs(x)); VACUUM");
+  EXPECT_EQ(session.QueryValue(kLookupSql), Value(1));
+  session.RunScript("DROP INDEX computed; REINDEX other");
+  EXPECT_TRUE(UsesIndex(session, "SELECT x FROM other WHERE abs(x) = 1", "second"));
+}
+
+SQL_TEST(StaleIndexesTest, TheRebuildOutlastsTheStatementTimeout) {
+  TestDatabase database(MakeForeignFile(R"(
+      WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100000)
+      INSERT INTO t(name) SELECT i FROM n;
+      CREATE INDEX computed ON t(upper(name)))"));
+  TestSession session(database, {.write_statement_timeout = 5ms});
+  session.RunScript("INSERT INTO other VALUES (1)");
+  EXPECT_TRUE(UsesIndex(session, kLookupSql));
+  EXPECT_STEP_ERROR(session.RunSql("REINDEX computed"), "SQLITE_INTERRUPT");
+}
+
+SQL_TEST(StaleIndexesTest, ADeferredTransactionContinuesAfterAnotherRebuild) {
+  TestDatabase database(MakeForeignFile(kIndexSql));
+  TestSession session(database);
+  session.RunScript("BEGIN");
+  EXPECT_EQ(session.QueryValue(kLookupSql), Value(1));
+  TestSession(database).RunScript("BEGIN IMMEDIATE; COMMIT");
+  EXPECT_EQ(session.RunSql("INSERT INTO t(name) VALUES ('c')").error_message, "");
+  session.RunScript("COMMIT");
+  EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+SQL_TEST(StaleIndexesTest, OnlyAQueryThatNeedsTheIndexReportsIt) {
+  TestDatabase database(MakeForeignFile(kIndexSql));
+  TestSession session(database);
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t WHERE padding IS NULL"), Value(2));
+  EXPECT_EQ(database.stale_index_report_count, 0);
+  EXPECT_EQ(session.QueryValue(kLookupSql), Value(1));
+  EXPECT_EQ(database.stale_index_report_count, 1);
+}
+
+SQL_TEST(StaleIndexesTest, AnImportedIndexMayHaveAnotherCollation) {
+  for (const char* script :
+       {"CREATE TABLE u(name COLLATE RTRIM); CREATE INDEX computed ON u(name)",
+        "CREATE TABLE u(name COLLATE RTRIM UNIQUE)",
+        "CREATE TABLE u(name COLLATE RTRIM); CREATE INDEX computed ON u(1) WHERE name = 'a'"}) {
+    SCOPED_TRACE(script);
+    TestDatabase database(MakeForeignFile(
+        fmt::format("{}; INSERT INTO u VALUES ('A'), ('B'), ('C'), ('D'), ('a ')", script)));
+    TestSession session(database);
+    for (const char* write : {"", "INSERT INTO other VALUES (1)"}) {
+      session.RunScript(write);
+      EXPECT_EQ(session.QueryValue("SELECT group_concat(name) FROM u WHERE name = 'a'"),
+                Value("A"));
+      EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u WHERE name = 'a '"), Value(1));
+    }
+    EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+  }
+}
+
+SQL_TEST(StaleIndexesTest, TheRebuildSortsATableWithoutRowid) {
+  TestDatabase database(MakeForeignFile(R"(
+      CREATE TABLE u(name COLLATE RTRIM PRIMARY KEY, x) WITHOUT ROWID;
+      CREATE INDEX computed ON u(x);
+      INSERT INTO u VALUES ('B', 1), ('C', 1), ('D', 1), ('a', 1))"));
+  TestSession session(database);
+  session.RunSql("SELECT count(*) FROM u WHERE name = 'a'");
+  EXPECT_EQ(database.stale_index_report_count, 1);
+  session.RunScript("BEGIN IMMEDIATE; COMMIT");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u WHERE name = 'a'"), Value(1));
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u"), Value(4));
+  EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+SQL_TEST(StaleIndexesTest, WithoutAnImportOnlyNumbersAndLikeCanDiffer) {
+  const std::pair<const char*, bool> cases[] = {{"lower(name)", false},
+                                                {"name COLLATE NOCASE", false},
+                                                {"substr(trim(name), -2)", false},
+                                                {"name || 'x'", false},
+                                                {"coalesce(price, 0)", false},
+                                                {"folded", false},
+                                                {"price * 2", false},
+                                                {"lower(price)", true},
+                                                {"name || price", true},
+                                                {"round(price, 1)", true},
+                                                {"CAST(price AS TEXT)", true},
+                                                {"(name LIKE 'a%')", true},
+                                                {"name ->> '$.a'", true},
+                                                {"lower(ifnull(price, ''))", true}};
+  for (const auto& [key, is_stale] : cases) {
+    SCOPED_TRACE(key);
+    TestDatabase database;
+    TestSession(database).RunScript(fmt::format(R"(
+        CREATE TABLE t(name TEXT, price REAL, folded AS (lower(name)));
+        CREATE INDEX computed ON t({}))",
+                                                key));
+    CommitAsEarlierRelease(database);
+    TestSession session(database);
+    EXPECT_EQ(UsesIndex(session, fmt::format("SELECT * FROM t WHERE {} = ?", key)), !is_stale);
+  }
+}
+
+SQL_TEST(StaleIndexesTest, LikeMatchesBlobsFromFormatLevel3) {
+  TestDatabase database;
+  database.format_level = FormatLevel::kV2;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE t(name TEXT COLLATE NOCASE UNIQUE);
+      CREATE INDEX computed ON t(1) WHERE name LIKE '%a';
+      INSERT INTO t VALUES ('a'), (CAST('aa' AS BLOB)); VACUUM)");
+  const std::string sql = "SELECT count(*) FROM t WHERE name LIKE '%a'";
+  const std::string prefix_sql = "SELECT count(*) FROM t WHERE name LIKE 'a%'";
+  EXPECT_EQ(session.QueryValue(sql), Value(1));
+  EXPECT_EQ(session.QueryValue(prefix_sql), Value(1));
+  EXPECT_TRUE(UsesIndex(session, sql));
+
+  session.RunScript("BEGIN; INSERT INTO t VALUES (CAST('ba' AS BLOB))");
+  database.format_level = FormatLevel::kV3;
+  EXPECT_EQ(session.QueryValue(sql), Value(1));
+  session.RunScript("COMMIT");
+  EXPECT_EQ(session.QueryValue(sql), Value(3));
+  EXPECT_TRUE(UsesIndex(session, "SELECT * FROM t WHERE name = 'a'", "sqlite_autoindex_t_1"));
+  session.RunScript("INSERT INTO t VALUES ('ca')");
+
+  // A node that has not seen the new level yet follows the file.
+  database.format_level = FormatLevel::kV2;
+  TestSession other_session(database);
+  EXPECT_TRUE(UsesIndex(other_session, sql));
+  EXPECT_EQ(other_session.QueryValue(sql), Value(4));
+  EXPECT_EQ(other_session.QueryValue("PRAGMA integrity_check"), Value("ok"));
 }
 
 SQL_TEST(StaleIndexesTest, AnIndexWithAnUnknownFunctionStaysUnused) {

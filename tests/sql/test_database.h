@@ -21,6 +21,11 @@ class TestDatabase final : public TransactionHost {
   SnapshotRef BeginRead(bool may_write) override;
   Result<std::shared_ptr<WriteSet>> BeginWrite() override;
   Status CommitWrite(WriteSet& write_set) override;
+  FormatLevel GetFormatLevel() const override { return format_level; }
+  Status HandleStaleIndex(bool /*may_stop*/) override {
+    ++stale_index_report_count;
+    return {};
+  }
 
   PageStore& GetPages() { return *pages_; }
   Lsn GetHeadLsn() { return pages_->GetHeadSnapshot()->GetCommit().lsn; }
@@ -42,6 +47,8 @@ class TestDatabase final : public TransactionHost {
   // If false, commits stay unconfirmed: writers see them and readers do not.
   bool publishes_commits = true;
   Status commit_status;
+  FormatLevel format_level = FormatLevel::kNewest;
+  size_t stale_index_report_count = 0;
   size_t write_lock_count = 0;
   bool last_read_may_write = false;
   std::function<Duration()> draw_read_latency = [] { return kReadLatency; };

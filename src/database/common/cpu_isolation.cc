@@ -82,6 +82,10 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
   SnapshotRef BeginRead(bool may_write) override { return context_.host.BeginRead(may_write); }
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return context_.host.BeginWrite(); }
   bool RetainWriteLock() override { return context_.host.RetainWriteLock(); }
+  FormatLevel GetFormatLevel() const override { return context_.host.GetFormatLevel(); }
+  Status HandleStaleIndex(bool may_stop) override {
+    return context_.host.HandleStaleIndex(may_stop);
+  }
 
   Status CommitWrite(WriteSet& write_set) override {
     WAKEDB_CHECK(!IsInterrupted());

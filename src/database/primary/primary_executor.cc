@@ -16,9 +16,14 @@ constexpr Duration kMaxTakeoverReadWait = 1s;
 // F2).
 class PrimaryExecution final : public TransactionHost {
  public:
-  PrimaryExecution(const DatabaseOptions& options, SessionBinding& binding,
-                   const ActiveQuery& query)
-      : options_(options), binding_(binding), primary_(*binding.primary), query_(query) {}
+  PrimaryExecution(const NodeContext& node, IndexRebuilder& index_rebuilder,
+                   SessionBinding& binding, const ActiveQuery& query)
+      : node_(node),
+        index_rebuilder_(index_rebuilder),
+        options_(node.options),
+        binding_(binding),
+        primary_(*binding.primary),
+        query_(query) {}
 
   Result<QueryAnswer> RunProgram() {
     RETURN_IF_ERROR(CheckToken());
@@ -51,8 +56,8 @@ class PrimaryExecution final : public TransactionHost {
                              query_.result_sink ? &validating_sink : nullptr,
                              query_.request.is_read_only};
     read_context_.handle_wait = [this] { HandlePageMiss(); };
-    const Status executed =
-        is_repeatable_ ? ExecuteOptimistically(context) : ExecuteInOrder(context);
+    Status executed = is_repeatable_ ? ExecuteOptimistically(context) : ExecuteInOrder(context);
+    if (!executed && awaited_rebuild_) executed = ExecuteAfterIndexRebuild(context);
     primary_.GetUsageMeter().RecordProgram(
         read_context_,
         context.state.total_change_count - query_.envelope.session.portable.total_change_count,
@@ -123,7 +128,9 @@ class PrimaryExecution final : public TransactionHost {
     // SQLite has asked already, but the guest is not trusted.
     if (!RetainWriteLock()) return MakeConflictError();
     const Lsn lsn = write_set.GetBase()->GetCommit().lsn + 1;
-    read_context_.deadline = GetTime() + options_.sql.write_statement_timeout;
+    // A rebuild of stale indexes has a later deadline.
+    read_context_.deadline =
+        std::max(read_context_.deadline, GetTime() + options_.sql.write_statement_timeout);
     if (Status committed = primary_.CommitWrite(write_set, read_context_, remaining_wait_time_);
         !committed) {
       // An unconfirmed layer upload commits nothing.
@@ -153,6 +160,16 @@ class PrimaryExecution final : public TransactionHost {
     }
     if (optimistic_ && !optimistic_->FinishTimeSlice()) return MakeConflictError();
     return binding_.write_set.expired() ? Status() : primary_.GetPipeline().CheckAcceptsCommits();
+  }
+
+  FormatLevel GetFormatLevel() const override { return node_.GetFormatLevel(); }
+
+  Status HandleStaleIndex(bool may_stop) override {
+    if (awaited_rebuild_) return {};
+    IndexRebuilder::Completion completion = index_rebuilder_.StartRebuild(binding_.primary);
+    if (!may_stop || !query_.envelope.is_stateless_read) return {};
+    awaited_rebuild_ = std::move(completion);
+    return MakeError(ErrorCode::kUnavailable, "the query needs an index that is being rebuilt");
   }
 
   bool HasCommitted() const { return has_committed_; }
@@ -198,6 +215,19 @@ class PrimaryExecution final : public TransactionHost {
     optimistic_.reset();
     if (!has_conflict) return status;
     read_context_.is_commit_unlikely = false;
+    context.state = query_.envelope.session.portable;
+    context.results.clear();
+    return ExecuteInOrder(context);
+  }
+
+  // If the rebuild fails or takes longer than request_timeout, the read scans.
+  Status ExecuteAfterIndexRebuild(ExecutionContext& context) {
+    {
+      ResourceCharge charge(Resource::kWaitingQueries);
+      RETURN_IF_ERROR(charge.GrowTo(1));
+      awaited_rebuild_->WaitForValue(GetWaitDeadline(), query_.request.stop_token);
+    }
+    cursor_snapshot_.reset();
     context.state = query_.envelope.session.portable;
     context.results.clear();
     return ExecuteInOrder(context);
@@ -337,6 +367,8 @@ class PrimaryExecution final : public TransactionHost {
             query_.AcceptsFreshTime(primary_.GetInitialFreshTime()));
   }
 
+  const NodeContext& node_;
+  IndexRebuilder& index_rebuilder_;
   const DatabaseOptions& options_;
   SessionBinding& binding_;
   Primary& primary_;
@@ -345,6 +377,8 @@ class PrimaryExecution final : public TransactionHost {
   // Set during the first execution of a repeatable program.
   std::optional<OptimisticExecution> optimistic_;
   bool has_started_unlocked_ = false;
+  // Set once a stateless read has stopped for it.
+  IndexRebuilder::Completion awaited_rebuild_;
   // As of the program's first wait for the store.
   std::optional<uint64_t> initial_read_bytes_;
   // Evaluated before the program has a connection.
@@ -408,7 +442,7 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
   binding.primary->GetRequestCounter().RecordRequest(query.arrival_time,
                                                      query.envelope.is_stateless_read);
   binding.primary->RecordUse(query.arrival_time);
-  PrimaryExecution execution(node_.options, binding, query);
+  PrimaryExecution execution(node_, index_rebuilder_, binding, query);
   Result<QueryAnswer> answer = execution.RunProgram();
   if (!answer && execution.HasCommitted()) {
     return MakeError(ErrorCode::kOutcomeUnknown,

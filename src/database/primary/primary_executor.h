@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "database/common/query_route.h"
+#include "database/primary/index_rebuilder.h"
 #include "database/primary/primary.h"
 
 namespace wakedb {
@@ -44,6 +45,7 @@ class PrimaryExecutor {
   Result<QueryAnswer> ExecuteOnBinding(SessionBinding binding, const ActiveQuery& query);
 
   const NodeContext& node_;
+  IndexRebuilder index_rebuilder_{*this};
   std::mutex mutex_;
   // A binding is absent while its query runs.
   std::map<UniqueId, SessionBinding> bindings_;

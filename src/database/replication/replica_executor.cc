@@ -66,13 +66,23 @@ class CachedSnapshot final : public Snapshot {
 
 class SnapshotHost final : public TransactionHost {
  public:
-  SnapshotHost(SnapshotRef snapshot, absl::FunctionRef<Status()> check_progress)
-      : snapshot_(std::move(snapshot)), check_progress_(check_progress) {}
+  SnapshotHost(SnapshotRef snapshot, FormatLevel format_level,
+               absl::FunctionRef<Status()> check_progress)
+      : snapshot_(std::move(snapshot)),
+        format_level_(format_level),
+        check_progress_(check_progress) {}
 
   SnapshotRef BeginRead(bool /*may_write*/) override { return snapshot_; }
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return MakeWriteError(); }
   Status CommitWrite(WriteSet& /*write_set*/) override { return MakeWriteError(); }
   Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override { return check_progress_(); }
+  FormatLevel GetFormatLevel() const override { return format_level_; }
+
+  // The read is then forwarded to the primary, which rebuilds the index.
+  Status HandleStaleIndex(bool may_stop) override {
+    if (!may_stop) return {};
+    return MakeError(ErrorCode::kUnavailable, "the query needs an index that is stale");
+  }
 
  private:
   static std::unexpected<Error> MakeWriteError() {
@@ -80,15 +90,17 @@ class SnapshotHost final : public TransactionHost {
   }
 
   const SnapshotRef snapshot_;
+  const FormatLevel format_level_;
   const absl::FunctionRef<Status()> check_progress_;
 };
 
 // An error of `check_progress`, which runs after each time slice, stops the program.
-Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, const SnapshotRef& snapshot,
-                                      const QueryRequest& request, const SessionState& session,
-                                      const ByteSink* result_sink, StorePriority priority,
+Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level,
+                                      const SnapshotRef& snapshot, const QueryRequest& request,
+                                      const SessionState& session, const ByteSink* result_sink,
+                                      StorePriority priority,
                                       absl::FunctionRef<Status()> check_progress) {
-  SnapshotHost host(snapshot, check_progress);
+  SnapshotHost host(snapshot, format_level, check_progress);
   ReadContext read_context{.priority = priority};
   QueryAnswer answer{{.token = {replica.GetId(), snapshot->GetCommit().lsn}, .is_replica = true},
                      session};
@@ -148,7 +160,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   };
   const ByteSink sink = std::cref(write_events);
   Result<QueryAnswer> answer = ExecuteOnSnapshot(
-      *replica, snapshot, query.request, query.envelope.session,
+      *replica, node_.GetFormatLevel(), snapshot, query.request, query.envelope.session,
       query.result_sink ? &sink : nullptr, StorePriority::kQuery, [] { return Status(); });
   // A program that broke its connection would do the same on the primary.
   const bool is_program_at_fault =
@@ -170,7 +182,8 @@ void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
   auto memory_charge = ResourceCharge::AcquireAmount(Resource::kMemory, name,
                                                      SerializeValue(query.request.program).size());
   if (!memory_charge) return;
-  SpawnFiber([replica, request = query.request, session = query.envelope.session,
+  SpawnFiber([replica, format_level = node_.GetFormatLevel(), request = query.request,
+              session = query.envelope.session,
               deadline = GetTime() + node_.options.request_timeout,
               charges = std::pair(*std::move(count_charge), *std::move(memory_charge))]() mutable {
     const auto check_progress = [&]() -> Status {
@@ -180,8 +193,9 @@ void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
     request.stop_token = {};  // Its client may disconnect as soon as the primary has answered.
     const ByteSink discard = [](std::string_view) { return Status(); };
     // After a failure the next read misses again and repeats this.
-    std::ignore = ExecuteOnSnapshot(*replica, replica->GetPages().GetVisibleSnapshot(), request,
-                                    session, &discard, StorePriority::kPrefetch, check_progress);
+    std::ignore =
+        ExecuteOnSnapshot(*replica, format_level, replica->GetPages().GetVisibleSnapshot(), request,
+                          session, &discard, StorePriority::kPrefetch, check_progress);
   });
 }
 

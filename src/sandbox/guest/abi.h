@@ -28,7 +28,7 @@ enum GuestCall : uint32_t {
   kGuestDiscardSchema,          // (); no virtual table may have buffered changes
   kGuestReleaseFile,            // () -> whether SQLite holds nothing of a transaction any more
   kGuestGetStaleIndexName,      // (count of stale indexes to skip) -> address of text, or 0
-  kGuestStoreFunctionRevision,  // () -> code; no effect outside a write transaction
+  kGuestStoreFunctionRevision,  // (rebuild failures) -> code; only in a write transaction
   kGuestSpeculateStatement,     // (statement); only in speculation
   kGuestSpeculateCommit,        // (); only in speculation
   kGuestEnableFaults,           // (); defines the SQL functions of fault_functions.c
@@ -74,8 +74,14 @@ enum : uint32_t {
   kOutlineMarkerOffset = 7,
   // Identifies the results of this build's SQL functions. The file header has it in the high byte
   // of SQLite's version number, which every other build clears when it commits.
-  kFunctionRevision = 1,
+  kFunctionRevision = 2,
   kFunctionRevisionOffset = 96,
+  // The same functions, but as in release 0.2.0, LIKE and GLOB match no BLOB.
+  kTextLikeRevision = 1,
+  // Added to the revision if the rebuild of the stale indexes has left duplicate keys in a unique
+  // one, or has failed for one.
+  kHasDuplicateKeys = 0x40,
+  kHasUnbuiltIndex = 0x80,
 };
 
 struct GuestRange {
@@ -133,8 +139,8 @@ struct SharedState {
   uint32_t is_in_transaction;
   uint32_t is_schema_loaded;
   uint32_t has_temporary_database;
-  // Whether the header of the main file lacks kFunctionRevision.
-  uint32_t has_other_function_revision;
+  // False while the schema is not loaded.
+  uint32_t has_stale_indexes;
   // As of the last read of the main file: the page size less the reserved bytes.
   uint32_t usable_page_bytes;
   // As of that read: whether SQLite was loading the schema or compiling a statement.
@@ -151,6 +157,19 @@ struct SharedState {
   uint32_t consumed_sql_bytes;
   uint32_t parameter_count;
   uint32_t is_explain;
+
+  // The host sets these before SQLite reads the file header: whether no node that lacks
+  // kFunctionRevision can open the file, and whether the database did not start as an import.
+  uint32_t permits_blob_like;
+  uint32_t was_created_empty;
+  // As of that read.
+  uint32_t like_matches_blobs;
+  uint32_t rebuild_failures;
+  // Whether REINDEX accepts duplicate keys in a computed index.
+  uint32_t permits_duplicate_keys;
+  // If set, kGuestPrepare sets `reads_stale_index`, and its statement must not run.
+  uint32_t plans_with_stale_indexes;
+  uint32_t reads_stale_index;
 
   // Whether the main file's page cache may grow towards its capacity for any page. Otherwise it
   // grows only for one that it has recently evicted.

@@ -106,5 +106,6 @@ bool ReleaseFile(void) {
 void PublishConnectionState(void) {
   shared_state.is_in_transaction = !database->autoCommit;
   shared_state.is_schema_loaded = DbHasProperty(database, kMainIndex, DB_SchemaLoaded);
+  shared_state.has_stale_indexes = HasStaleIndexes();
   shared_state.has_temporary_database = database->aDb[kTemporaryIndex].pBt != NULL;
 }

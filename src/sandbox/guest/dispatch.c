@@ -153,7 +153,7 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
     case kGuestGetStaleIndexName:
       return (uintptr_t)GetStaleIndexName(first);
     case kGuestStoreFunctionRevision:
-      return StoreFunctionRevision();
+      return StoreFunctionRevision(first);
     case kGuestSpeculateStatement:
       SpeculateStatement(statement);
       return 0;

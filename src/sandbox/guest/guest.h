@@ -51,8 +51,24 @@ void DiscardSchema(void);
 bool ReleaseFile(void);
 void PublishConnectionState(void);
 
+enum IndexDependency {
+  kUsesLike = 1,
+  // Its entries can differ between SQLite 3.40, which release 0.1.0 could run, and this build.
+  kDependsOnVersion = 2,
+  // A function or a collation other than BINARY.
+  kUsesRedefinableName = 4,
+  kUsesUnknownFunction = 8,
+  // Only within ClassifyIndex().
+  kUsesVirtualColumn = 16,
+};
+// Returns a combination of IndexDependency.
+int ClassifyIndex(const Index* index);
+
+// After a failed rebuild, this lists every index that it could have affected.
 const char* GetStaleIndexName(uint32_t skipped_count);
-int StoreFunctionRevision(void);
+bool HasStaleIndexes(void);
+bool ReadsStaleIndex(const Vdbe* machine);
+int StoreFunctionRevision(uint32_t rebuild_failures);
 
 int PrepareStatement(const char* sql);
 int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count);

@@ -29,8 +29,11 @@ bool LoadSiblings(struct MemPage* parent, int child_index, int is_bulk_load);
 
 // Whether queries must not use `index`.
 bool IsStaleIndex(const struct Index* index);
+bool MayHaveDuplicateKeys(const struct Index* index);
+// For the header of a new file, which VACUUM creates too.
+int GetFunctionRevisionByte(void);
 void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);
-// Stores kFunctionRevision unless an index is stale. Returns a SQLite result code.
+// Stores the current revision unless an index is stale. Returns a SQLite result code.
 int AdoptFunctionRevision(void);
 
 // Whether the virtual table `table` has no shadow table with `suffix`, although its module can.

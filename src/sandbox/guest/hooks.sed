@@ -62,7 +62,7 @@ s/^      sqlite3VdbeMultiLoad\(v, 1, "s", pMod->zName\);/if (sqlite3_strnicmp(pM
 
 # The file header keeps kFunctionRevision, and the query planner ignores stale indexes.
 s/^  put32bits\(\(\(char\*\)pPg->pData\)\+96, SQLITE_VERSION_NUMBER/& | (u32)((u8*)pPg->pData)[kFunctionRevisionOffset] << 24/
-s/^  memset\(&data\[24\], 0, 100-24\);/& data[kFunctionRevisionOffset] = kFunctionRevision;/
+s/^  memset\(&data\[24\], 0, 100-24\);/& data[kFunctionRevisionOffset] = GetFunctionRevisionByte();/
 /^static int lockBtree\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pBt->pPage1);/
 /^static void btreeSetNPage\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pPage1);/
 s/^  rc = sqlite3BtreeCreateTable\(pDb->pBt, &pgno, pOp->p3\);/& if (rc == SQLITE_OK) rc = AdoptFunctionRevision();/
@@ -73,6 +73,16 @@ s/^    if\( pIdx->pPartIdxWhere \) continue;/& if (IsStaleIndex(pIdx)) continue;
 s/^       \|\| pIdx->pPartIdxWhere!=0$/& || IsStaleIndex(pIdx)/
 /^  pFrom->u2.pIBIndex = pIdx;/ i\
   if (IsStaleIndex(pIdx)) { sqlite3DbFree(pParse->db, zIndexedBy); pFrom->u1.zIndexedBy = 0; pFrom->fg.isIndexedBy = 0; return SQLITE_OK; }
+
+# With duplicate keys, only all its columns identify an entry of a unique index.
+/^static void sqlite3RefillIndex\(.*\{$/,/^}/ s/^  if\( IsUniqueIndex\(pIndex\)/& \&\& !(shared_state.permits_duplicate_keys \&\& MayHaveDuplicateKeys(pIndex))/
+s/^  if\( pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* KeyInfo *\//
+s/^ {8}pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxDelete *\//
+s/^ {25}pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxInsert *\//
+s/^  nCol = \(prefixOnly && pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IndexKey *\//
+
+# SQLITE_LIKE_DOESNT_MATCH_BLOBS, decided at run time.
+/^static void likeFunc\($/,/^}/ s/^#ifdef SQLITE_LIKE_DOESNT_MATCH_BLOBS/#if 1\nif (!shared_state.like_matches_blobs)/
 
 # A full-text index with external content, or with none, does not own the table NAME_content.
 s/^  return pMod->pModule->xShadowName\(zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, zName+nName+1)/

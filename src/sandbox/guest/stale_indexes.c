@@ -1,81 +1,134 @@
-// An index whose keys or rows depend on SQL functions is stale unless the file header has this
-// build's kFunctionRevision. Queries do not use it (docs/sql.md, "Computed indexes").
+// An index is stale if the file header does not show that this build would compute the same
+// entries. Queries do not use it (docs/sql.md, "Computed indexes").
 
 #include "guest.h"
 
 static_assert(SQLITE_VERSION_NUMBER / 1000 == 3053,
               "another SQLite can compute other index keys: increment kFunctionRevision");
 
-enum { kIsComputed = 1, kHasUnknownFunction = 2 };
+enum { kAllDependencies = kUsesLike | kDependsOnVersion | kUsesRedefinableName };
 
-static bool IsVirtualColumn(const Table* table, int column_index) {
-  return column_index >= 0 && (table->aCol[column_index].colFlags & COLFLAG_VIRTUAL) != 0;
+// The dependencies that make an index stale.
+static int stale_dependencies;
+
+static int GetExpectedRevision(int stored_revision) {
+  return shared_state.permits_blob_like || stored_revision == kFunctionRevision ? kFunctionRevision
+                                                                                : kTextLikeRevision;
 }
 
-static int ClassifyExpression(Walker* walker, Expr* expression) {
-  if (expression->op == TK_FUNCTION) {
-    const int argument_count = expression->x.pList == NULL ? 0 : expression->x.pList->nExpr;
-    if (sqlite3FindFunction(database, expression->u.zToken, argument_count, ENC(database), 0) ==
-        NULL)
-      walker->eCode |= kHasUnknownFunction;
-  }
-  // CAST and || format floating-point numbers.
-  if (expression->op == TK_FUNCTION || expression->op == TK_CAST || expression->op == TK_CONCAT ||
-      (expression->op == TK_COLUMN && IsVirtualColumn(walker->u.pTab, expression->iColumn))) {
-    walker->eCode |= kIsComputed;
-  }
-  return WRC_Continue;
+static int GetStaleDependencies(int stored_revision) {
+  if (stored_revision == GetExpectedRevision(stored_revision)) return 0;
+  if (shared_state.rebuild_failures != 0) return kAllDependencies;
+  if (stored_revision == kTextLikeRevision) return kUsesLike;
+  // Only an imported file can come from an application that has redefined a name.
+  return shared_state.was_created_empty ? kUsesLike | kDependsOnVersion : kAllDependencies;
 }
 
-static int ClassifyIndex(const Index* index) {
-  Walker walker = {.xExprCallback = ClassifyExpression, .u.pTab = index->pTable};
-  sqlite3WalkExprList(&walker, index->aColExpr);
-  sqlite3WalkExpr(&walker, index->pPartIdxWhere);
-  for (int key_index = 0; key_index < index->nKeyCol; ++key_index) {
-    if (IsVirtualColumn(index->pTable, index->aiColumn[key_index])) walker.eCode |= kIsComputed;
-  }
-  return walker.eCode;
+static bool IsStoredTable(const Index* index) {
+  return IsPrimaryKeyIndex(index) && !HasRowid(index->pTable);
+}
+
+// libSQL keeps the B-tree of a vector index empty, and nothing can fill it.
+static bool NeedsRebuild(const Index* index, int dependencies) {
+  if (dependencies == 0 || index->pSchema != database->aDb[0].pSchema) return false;
+  const int flags = ClassifyIndex(index);
+  return (flags & dependencies) != 0 && (flags & kUsesUnknownFunction) == 0;
 }
 
 bool IsStaleIndex(const Index* index) {
-  const int flags = ClassifyIndex(index);
-  // libSQL keeps the B-tree of a vector index empty.
-  return (flags & kHasUnknownFunction) != 0 ||
-         (flags != 0 && shared_state.has_other_function_revision &&
-          index->pSchema == database->aDb[0].pSchema);
+  if (IsStoredTable(index)) return false;
+  if (index->aColExpr != NULL || index->pPartIdxWhere != NULL) {
+    if ((ClassifyIndex(index) & kUsesUnknownFunction) != 0) return true;
+  }
+  const uint32_t failures = shared_state.rebuild_failures;
+  if ((failures & kHasUnbuiltIndex) != 0 || (failures != 0 && IsUniqueIndex(index)))
+    return NeedsRebuild(index, kAllDependencies);
+  return !shared_state.plans_with_stale_indexes && NeedsRebuild(index, stale_dependencies);
 }
 
-const char* GetStaleIndexName(uint32_t skipped_count) {
+bool MayHaveDuplicateKeys(const Index* index) {
+  return (shared_state.permits_duplicate_keys ||
+          (shared_state.rebuild_failures & kHasDuplicateKeys) != 0) &&
+         !IsStoredTable(index) && NeedsRebuild(index, kAllDependencies);
+}
+
+// Returns the stale index after the first `skipped_count`, or else the one with `root_page`.
+static const Index* FindStaleIndex(int dependencies, uint32_t skipped_count, Pgno root_page) {
   const Hash* const indexes = &database->aDb[0].pSchema->idxHash;
   for (HashElem* entry = sqliteHashFirst(indexes); entry != NULL; entry = sqliteHashNext(entry)) {
     const Index* const index = sqliteHashData(entry);
-    if (IsStaleIndex(index) && skipped_count-- == 0) return index->zName;
+    if (root_page != 0 && index->tnum != root_page) continue;
+    if (NeedsRebuild(index, dependencies) && skipped_count-- == 0) return index;
   }
   return NULL;
+}
+
+const char* GetStaleIndexName(uint32_t skipped_count) {
+  const Index* const index = FindStaleIndex(
+      shared_state.rebuild_failures != 0 ? kAllDependencies : stale_dependencies, skipped_count, 0);
+  return index == NULL ? NULL : index->zName;
+}
+
+bool HasStaleIndexes(void) {
+  static struct {
+    bool is_valid;
+    bool has_stale_indexes;
+    int cookie;
+    int generation;
+  } cache;
+  if (stale_dependencies == 0 || !DbHasProperty(database, 0, DB_SchemaLoaded)) return false;
+  const Schema* const schema = database->aDb[0].pSchema;
+  if (!cache.is_valid || cache.cookie != schema->schema_cookie ||
+      cache.generation != schema->iGeneration) {
+    cache = (typeof(cache)){true, FindStaleIndex(stale_dependencies, 0, 0) != NULL,
+                            schema->schema_cookie, schema->iGeneration};
+  }
+  return cache.has_stale_indexes;
+}
+
+bool ReadsStaleIndex(const Vdbe* machine) {
+  for (const Op* instruction = machine->aOp; instruction < machine->aOp + machine->nOp;
+       ++instruction) {
+    if ((instruction->opcode == OP_OpenRead || instruction->opcode == OP_ReopenIdx) &&
+        instruction->p3 == 0 && FindStaleIndex(stale_dependencies, 0, instruction->p2) != NULL)
+      return true;
+  }
+  return false;
+}
+
+int GetFunctionRevisionByte(void) {
+  return (int)((shared_state.like_matches_blobs ? kFunctionRevision : kTextLikeRevision) |
+               shared_state.rebuild_failures);
 }
 
 void LoadFunctionRevision(BtShared* file, MemPage* first_page) {
   const Db* const main_file = &file->db->aDb[0];
   if (main_file->pBt == NULL || main_file->pBt->pBt != file) return;
-  const bool is_other =
-      file->nPage > 0 && first_page->aData[kFunctionRevisionOffset] != kFunctionRevision;
-  if (is_other == shared_state.has_other_function_revision) return;
-  shared_state.has_other_function_revision = is_other;
+  const int previous_byte = GetFunctionRevisionByte();
+  const int byte =
+      file->nPage > 0 ? first_page->aData[kFunctionRevisionOffset] : GetExpectedRevision(0);
+  shared_state.rebuild_failures = byte & (kHasDuplicateKeys | kHasUnbuiltIndex);
+  const int revision = byte & ~(int)shared_state.rebuild_failures;
+  shared_state.like_matches_blobs = GetExpectedRevision(revision) == kFunctionRevision;
+  const int dependencies = GetStaleDependencies(revision);
+  if (dependencies == stale_dependencies && GetFunctionRevisionByte() == previous_byte) return;
+  stale_dependencies = dependencies;
   ++main_file->pSchema->iGeneration;  // Every statement is compiled again.
 }
 
-int StoreFunctionRevision(void) {
+int StoreFunctionRevision(uint32_t rebuild_failures) {
   Btree* const tree = database->aDb[0].pBt;
   if (sqlite3BtreeTxnState(tree) != SQLITE_TXN_WRITE) return SQLITE_OK;
   MemPage* const first_page = tree->pBt->pPage1;
   const int code = sqlite3PagerWrite(first_page->pDbPage);
   if (code != SQLITE_OK) return code;
-  first_page->aData[kFunctionRevisionOffset] = kFunctionRevision;
+  first_page->aData[kFunctionRevisionOffset] =
+      (GetFunctionRevisionByte() & ~shared_state.rebuild_failures) | rebuild_failures;
   LoadFunctionRevision(tree->pBt, first_page);
   return SQLITE_OK;
 }
 
 int AdoptFunctionRevision(void) {
-  if (!shared_state.has_other_function_revision || GetStaleIndexName(0) != NULL) return SQLITE_OK;
-  return StoreFunctionRevision();
+  if (stale_dependencies == 0 || GetStaleIndexName(0) != NULL) return SQLITE_OK;
+  return StoreFunctionRevision(0);
 }

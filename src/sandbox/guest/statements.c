@@ -27,6 +27,8 @@ int PrepareStatement(const char* sql) {
   shared_state.statement_bytes = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_MEMUSED, 0);
   shared_state.parameter_count = sqlite3_bind_parameter_count(statement);
   shared_state.is_explain = sqlite3_stmt_isexplain(statement);
+  if (shared_state.plans_with_stale_indexes)
+    shared_state.reads_stale_index = ReadsStaleIndex((Vdbe*)statement);
   PublishShape(statement);
   return code;
 }

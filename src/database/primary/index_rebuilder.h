@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "database/primary/primary.h"
+
+namespace wakedb {
+
+class PrimaryExecutor;
+
+// Rebuilds the stale indexes of primaries (sql/stale_indexes.h) in writes that belong to no client.
+// A database that is only read thus gets its indexes back, and no disconnection or rollback can
+// discard the work. Thread-safe.
+class IndexRebuilder {
+ public:
+  using Completion = std::shared_ptr<Future<std::monostate>>;
+
+  explicit IndexRebuilder(PrimaryExecutor& executor) : executor_(executor) {}
+
+  // Joins a rebuild that is running or has just failed. Never suspends.
+  Completion StartRebuild(const std::shared_ptr<Primary>& primary);
+
+ private:
+  Status RunRebuild(std::shared_ptr<Primary> primary);
+
+  PrimaryExecutor& executor_;
+  std::mutex mutex_;
+  std::map<DatabaseId, Completion> completions_;
+};
+
+}  // namespace wakedb

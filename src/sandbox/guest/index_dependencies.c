@@ -1,0 +1,110 @@
+// Classifies an index by what its entries depend on, besides the rows of its table.
+
+#include "guest.h"
+
+// SQLite 3.40 and 3.53 compute the same text from the same text or integers.
+static const char* const kTextFunctions[] = {"hex",   "instr", "length",    "lower",
+                                             "ltrim", "rtrim", "replace",   "substr",
+                                             "trim",  "upper", "substring", "unicode"};
+// These convert no value.
+static const char* const kSelectingFunctions[] = {"coalesce", "ifnull",  "iif", "likelihood",
+                                                  "likely",   "max",     "min", "nullif",
+                                                  "typeof",   "unlikely"};
+static const char* const kLikeFunctions[] = {"like", "glob"};
+
+static bool IsCallOf(const Expr* expression, const char* const* names, int name_count) {
+  for (int index = 0; expression->op == TK_FUNCTION && index < name_count; ++index) {
+    if (sqlite3StrICmp(expression->u.zToken, names[index]) == 0) return true;
+  }
+  return false;
+}
+
+static bool IsTextOperation(const Expr* expression) {
+  return expression->op == TK_CONCAT ||
+         IsCallOf(expression, kTextFunctions, ArraySize(kTextFunctions));
+}
+
+// Versions of SQLite differ in how they format and parse floating-point numbers.
+static bool MayBeReal(const Table* table, const Expr* expression) {
+  if (expression->op == TK_COLLATE || expression->op == TK_UMINUS) {
+    return expression->op == TK_COLLATE ? MayBeReal(table, expression->pLeft)
+                                        : expression->pLeft->op != TK_INTEGER;
+  }
+  if (expression->op == TK_COLUMN)
+    return expression->iColumn >= 0 && table->aCol[expression->iColumn].affinity != SQLITE_AFF_TEXT;
+  return expression->op != TK_STRING && expression->op != TK_INTEGER && expression->op != TK_NULL &&
+         !IsTextOperation(expression);
+}
+
+static int ClassifyCollation(const char* name) {
+  return name == NULL || sqlite3StrICmp(name, sqlite3StrBINARY) == 0 ? 0 : kUsesRedefinableName;
+}
+
+static int ClassifyColumn(const Table* table, int column_index) {
+  return column_index >= 0 && (table->aCol[column_index].colFlags & COLFLAG_VIRTUAL) != 0
+             ? kUsesVirtualColumn
+             : 0;
+}
+
+static int ClassifyCall(const Table* table, const Expr* call) {
+  const int argument_count = call->x.pList == NULL ? 0 : call->x.pList->nExpr;
+  int flags = kUsesRedefinableName;
+  if (sqlite3FindFunction(database, call->u.zToken, argument_count, ENC(database), 0) == NULL)
+    flags |= kUsesUnknownFunction;
+  if (IsCallOf(call, kLikeFunctions, ArraySize(kLikeFunctions))) flags |= kUsesLike;
+  if (IsCallOf(call, kSelectingFunctions, ArraySize(kSelectingFunctions))) return flags;
+  bool depends_on_version = !IsTextOperation(call);
+  for (int index = 0; index < argument_count; ++index)
+    depends_on_version |= MayBeReal(table, call->x.pList->a[index].pExpr);
+  return depends_on_version ? flags | kDependsOnVersion : flags;
+}
+
+static int ClassifyExpression(Walker* walker, Expr* expression) {
+  Table* const table = walker->u.pTab;
+  if (expression->op == TK_FUNCTION) {
+    walker->eCode |= ClassifyCall(table, expression);
+  } else if (expression->op == TK_COLLATE) {
+    walker->eCode |= ClassifyCollation(expression->u.zToken);
+  } else if (expression->op == TK_COLUMN && expression->iColumn >= 0) {
+    walker->eCode |= ClassifyColumn(table, expression->iColumn) |
+                     ClassifyCollation(sqlite3ColumnColl(&table->aCol[expression->iColumn]));
+  } else if (expression->op == TK_CAST ||
+             (expression->op == TK_CONCAT &&
+              (MayBeReal(table, expression->pLeft) || MayBeReal(table, expression->pRight)))) {
+    walker->eCode |= kDependsOnVersion;
+  }
+  return WRC_Continue;
+}
+
+// Virtual columns can refer to each other, so this covers all of them.
+static void ClassifyVirtualColumns(Walker* walker) {
+  Table* const table = walker->u.pTab;
+  const int unknown_function_flag = walker->eCode & kUsesUnknownFunction;
+  for (int index = 0; index < table->nCol; ++index) {
+    if (ClassifyColumn(table, index) == 0) continue;
+    Column* const column = &table->aCol[index];
+    Expr* const expression = sqlite3ColumnExpr(table, column);
+    if (expression == NULL) continue;
+    sqlite3WalkExpr(walker, expression);
+    // The affinity converts between text and numbers.
+    if (column->affinity > SQLITE_AFF_TEXT ||
+        (column->affinity == SQLITE_AFF_TEXT && MayBeReal(table, expression)))
+      walker->eCode |= kDependsOnVersion;
+  }
+  // The index may not need the column that calls it.
+  walker->eCode = (walker->eCode & ~kUsesUnknownFunction) | unknown_function_flag;
+}
+
+int ClassifyIndex(const Index* index) {
+  Walker walker = {.xExprCallback = ClassifyExpression, .u.pTab = index->pTable};
+  sqlite3WalkExprList(&walker, index->aColExpr);
+  sqlite3WalkExpr(&walker, index->pPartIdxWhere);
+  // The keys end with the primary key of a WITHOUT ROWID table.
+  const int key_count = IsPrimaryKeyIndex(index) ? index->nKeyCol : index->nColumn;
+  for (int key_index = 0; key_index < key_count; ++key_index) {
+    walker.eCode |= ClassifyColumn(index->pTable, index->aiColumn[key_index]) |
+                    ClassifyCollation(index->azColl[key_index]);
+  }
+  if ((walker.eCode & kUsesVirtualColumn) != 0) ClassifyVirtualColumns(&walker);
+  return walker.eCode & ~kUsesVirtualColumn;
+}
