@@ -77,7 +77,7 @@ s/^       \|\| pIdx->pPartIdxWhere!=0$/& || IsStaleIndex(pIdx)/
 # With duplicate keys, only all its columns identify an entry of a unique index.
 /^static void sqlite3RefillIndex\(.*\{$/,/^}/ s/^  if\( IsUniqueIndex\(pIndex\)/& \&\& !(shared_state.permits_duplicate_keys \&\& MayHaveDuplicateKeys(pIndex))/
 s/^  if\( pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* KeyInfo *\//
-s/^ {8}pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxDelete *\//
+s/^( {8}pIdx->uniqNotNull)( \?)/\1 \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxDelete *\/\2/
 s/^ {25}pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxInsert *\//
 s/^  nCol = \(prefixOnly && pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IndexKey *\//
 

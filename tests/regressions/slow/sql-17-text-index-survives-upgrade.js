@@ -1,0 +1,39 @@
+// In a database that 0.1.0 created and 0.2.0 wrote to, an index on lower() of text cannot be stale.
+// After the upgrade, queries must use it without any commit.
+import { FIRST_WAKEDB, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
+
+const QUERY = "SELECT * FROM person WHERE lower(email) = 'a'";
+const WRITES = [
+  "INSERT INTO person VALUES (hex(randomblob(8)))",
+  "BEGIN",
+  "DELETE FROM person",
+  "ROLLBACK",
+  "BEGIN IMMEDIATE",
+  "COMMIT",
+  "VACUUM",
+  "INSERT INTO person VALUES (hex(randomblob(10000000)))",
+  "DELETE FROM person WHERE length(email) > 100",
+];
+const cluster = await ManualCluster.start();
+const node = await cluster.addNode("a", "us", { binary: FIRST_WAKEDB });
+await cluster.requireAdmin(node, "PUT", "/databases/shop", {});
+await cluster.requireSql(node, "shop", [
+  "CREATE TABLE person(email TEXT)",
+  "CREATE INDEX person_email ON person(lower(email))",
+]);
+let previousToken;
+for (const binary of [PREVIOUS_WAKEDB, WAKEDB]) {
+  previousToken = (await cluster.requireSql(node, "shop", WRITES)).token;
+  await cluster.stopNode(node);
+  await cluster.startNode(Object.assign(node, { binary }));
+}
+const { rows, token } = await cluster.requireSql(node, "shop", [
+  `EXPLAIN QUERY PLAN ${QUERY}`,
+  QUERY,
+]);
+const plan = rows[0][0].at(-1);
+reportVerdict(
+  !plan.includes("person_email") || token !== previousToken,
+  `plan: ${plan}; token ${token} after ${previousToken}`,
+);
