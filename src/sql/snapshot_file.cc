@@ -20,6 +20,13 @@ constexpr Duration kMaxPageCacheAge = 60s;
 constexpr uint64_t kMinHitCountForGrowth = 256;
 constexpr uint32_t kMaxEmptyPassCount = 4;
 
+// Each commit adds 1 to the LSN and to the change counter. An import starts at LSN 0 with the
+// counter of its file. The result is also false after a restore, which sets the counter back.
+bool WasCreatedEmpty(std::span<const char> first_page, Lsn lsn) {
+  const auto* counter = reinterpret_cast<const unsigned char*>(&first_page[kChangeCounterOffset]);
+  return lsn > 0 && boost::endian::load_big_u32(counter) == lsn;
+}
+
 }  // namespace
 
 void ClearWalFormat(std::span<char> first_page) {
@@ -213,12 +220,8 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   if (offset == 0 && buffer.size() == page_size) {
     std::copy_n(&buffer[kChangeCounterOffset], file_version_.size(), file_version_.data());
     ClearWalFormat(buffer);
-    // Each commit adds 1 to both. An import starts at LSN 0 with the counter of its file.
-    if (write_state_ == WriteState::kUnchanged) {
-      guest_->was_created_empty =
-          boost::endian::load_big_u32(
-              reinterpret_cast<const unsigned char*>(&buffer[kChangeCounterOffset])) == GetLsn();
-    }
+    if (write_state_ == WriteState::kUnchanged)
+      guest_->was_created_empty = WasCreatedEmpty(buffer, GetLsn());
   }
   return SQLITE_OK;
 }

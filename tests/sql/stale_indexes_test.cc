@@ -172,11 +172,14 @@ SQL_TEST(StaleIndexesTest, TheRebuildSortsATableWithoutRowid) {
       CREATE INDEX computed ON u(x);
       INSERT INTO u VALUES ('B', 1), ('C', 1), ('D', 1), ('a', 1))"));
   TestSession session(database);
-  session.RunSql("SELECT count(*) FROM u WHERE name = 'a'");
-  EXPECT_EQ(database.stale_index_report_count, 1);
-  session.RunScript("BEGIN IMMEDIATE; COMMIT");
-  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u WHERE name = 'a'"), Value(1));
-  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u"), Value(4));
+  for (const char* write : {"", "BEGIN IMMEDIATE; COMMIT"}) {
+    session.RunScript(write);
+    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u WHERE name = 'a'"), Value(1));
+    EXPECT_EQ(session.QueryValue("SELECT name FROM u ORDER BY name LIMIT 1"), Value("a"));
+    EXPECT_EQ(session.QueryValue("SELECT min(name) FROM u"), Value("a"));
+    EXPECT_EQ(session.QueryValue("SELECT 'a' IN (SELECT name FROM u)"), Value(1));
+    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u"), Value(4));
+  }
   EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
 }
 

@@ -27,7 +27,9 @@ struct VdbeOp* RecoverInstruction(struct Vdbe* machine, struct VdbeOp* instructi
 // Reads the pages that balancing a child of `parent` needs. Returns false if speculation lacks one.
 bool LoadSiblings(struct MemPage* parent, int child_index, int is_bulk_load);
 
-// Whether queries must not use `index`.
+// Whether `index` is the primary key of a WITHOUT ROWID table.
+bool IsStoredTable(const struct Index* index);
+// Whether queries must not use `index`. They can still scan a stored table.
 bool IsStaleIndex(const struct Index* index);
 bool MayHaveDuplicateKeys(const struct Index* index);
 // For the header of a new file, which VACUUM creates too.

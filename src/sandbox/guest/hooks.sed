@@ -66,7 +66,9 @@ s/^  memset\(&data\[24\], 0, 100-24\);/& data[kFunctionRevisionOffset] = GetFunc
 /^static int lockBtree\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pBt->pPage1);/
 /^static void btreeSetNPage\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pPage1);/
 s/^  rc = sqlite3BtreeCreateTable\(pDb->pBt, &pgno, pOp->p3\);/& if (rc == SQLITE_OK) rc = AdoptFunctionRevision();/
-s/^    if\( pProbe->bNoQuery /&|| IsStaleIndex(pProbe)/
+s/^    if\( pProbe->bNoQuery /&|| (IsStaleIndex(pProbe) \&\& !IsStoredTable(pProbe))/
+s/^    rc = whereLoopAddBtreeIndex\(pBuilder, pSrc, pProbe, 0\);/if (!IsStoredTable(pProbe) || !IsStaleIndex(pProbe)) & \/* stale lookup *\//
+s/^      \}else if\( \(pIndex = pLoop->u.btree.pIndex\)==0 /&|| IsStaleIndex(pIndex) \/* stale order *\/ /
 s/^            if\( pIdx->bUnordered==0$/& \&\& !IsStaleIndex(pIdx)/
 s/^          if\( pIdx->pPartIdxWhere!=0 \) continue;/& if (IsStaleIndex(pIdx)) continue; \/* stale IN *\//
 s/^    if\( pIdx->pPartIdxWhere \) continue;/& if (IsStaleIndex(pIdx)) continue; \/* stale DISTINCT *\//

@@ -24,7 +24,7 @@ static int GetStaleDependencies(int stored_revision) {
   return shared_state.was_created_empty ? kUsesLike | kDependsOnVersion : kAllDependencies;
 }
 
-static bool IsStoredTable(const Index* index) {
+bool IsStoredTable(const Index* index) {
   return IsPrimaryKeyIndex(index) && !HasRowid(index->pTable);
 }
 
@@ -36,12 +36,12 @@ static bool NeedsRebuild(const Index* index, int dependencies) {
 }
 
 bool IsStaleIndex(const Index* index) {
-  if (IsStoredTable(index)) return false;
   if (index->aColExpr != NULL || index->pPartIdxWhere != NULL) {
     if ((ClassifyIndex(index) & kUsesUnknownFunction) != 0) return true;
   }
   const uint32_t failures = shared_state.rebuild_failures;
-  if ((failures & kHasUnbuiltIndex) != 0 || (failures != 0 && IsUniqueIndex(index)))
+  if ((failures & kHasUnbuiltIndex) != 0 ||
+      (failures != 0 && IsUniqueIndex(index) && !IsStoredTable(index)))
     return NeedsRebuild(index, kAllDependencies);
   return !shared_state.plans_with_stale_indexes && NeedsRebuild(index, stale_dependencies);
 }
@@ -52,13 +52,17 @@ bool MayHaveDuplicateKeys(const Index* index) {
          !IsStoredTable(index) && NeedsRebuild(index, kAllDependencies);
 }
 
-// Returns the stale index after the first `skipped_count`, or else the one with `root_page`.
+// Returns the stale index after the first `skipped_count`, among those with `root_page` unless that
+// is 0. Stored tables come first, because the rebuild of their indexes relies on their order.
 static const Index* FindStaleIndex(int dependencies, uint32_t skipped_count, Pgno root_page) {
   const Hash* const indexes = &database->aDb[0].pSchema->idxHash;
-  for (HashElem* entry = sqliteHashFirst(indexes); entry != NULL; entry = sqliteHashNext(entry)) {
-    const Index* const index = sqliteHashData(entry);
-    if (root_page != 0 && index->tnum != root_page) continue;
-    if (NeedsRebuild(index, dependencies) && skipped_count-- == 0) return index;
+  for (int pass = 0; pass < 2; ++pass) {
+    for (HashElem* entry = sqliteHashFirst(indexes); entry != NULL; entry = sqliteHashNext(entry)) {
+      const Index* const index = sqliteHashData(entry);
+      if (IsStoredTable(index) != (pass == 0) || (root_page != 0 && index->tnum != root_page))
+        continue;
+      if (NeedsRebuild(index, dependencies) && skipped_count-- == 0) return index;
+    }
   }
   return NULL;
 }
