@@ -1,11 +1,11 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { closeSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { allocatePort } from "../../history/dist/faults/ports.js";
 
 export const REPOSITORY_ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 export const WAKEDB_PATH = join(
@@ -16,11 +16,7 @@ export const WAKEDB_PATH = join(
 );
 
 export async function findFreeAddress() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return `127.0.0.1:${port}`;
+  return `127.0.0.1:${await allocatePort()}`;
 }
 
 /** Polls until `checkCondition` returns a truthy value. An exception counts as false. */

@@ -10,6 +10,10 @@ void test("server ports exclude an ephemeral range that starts at 16384", () => 
   );
 });
 
+void test("server ports exclude those that fetch() blocks", () => {
+  assert.equal(listNonEphemeralPorts("32768\t60999\n")[0], 10_081);
+});
+
 void test("an ephemeral range that covers all ports is an error", () => {
   assert.throws(() => listNonEphemeralPorts("1024\t65535\n"), /1024 to 65535/);
 });
