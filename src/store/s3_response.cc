@@ -30,7 +30,9 @@ ErrorCode ClassifyError(StoreOperation operation, int status, std::string_view s
   constexpr std::string_view kTransientCodes[] = {"RequestTimeout", "IncompleteBody",
                                                   "XAmzContentSHA256Mismatch", "ExpiredToken",
                                                   "TokenRefreshRequired"};
-  if (status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 ||
+  // Statuses from 452 to 499 are unassigned. MinIO cancels its running requests with 499 when it
+  // stops, and load balancers use 460.
+  if (status < 300 || status >= 452 || status == 307 || status == 408 || status == 409 ||
       std::ranges::count(kTransientCodes, s3_code) > 0) {
     return status == 501 ? ErrorCode::kInternal : GetUndecidedCode(operation);
   }

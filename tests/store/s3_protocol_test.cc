@@ -125,6 +125,8 @@ TEST(S3ResponseTest, ClassifiesErrors) {
       {403, "AccessDenied", kInternal, kInternal},
       {400, "RequestTimeout", kUnavailable, kOutcomeUnknown},
       {409, "ConditionalRequestConflict", kUnavailable, kOutcomeUnknown},
+      {460, "", kUnavailable, kOutcomeUnknown},
+      {499, "ClientDisconnected", kUnavailable, kOutcomeUnknown},
       {500, "InternalError", kUnavailable, kOutcomeUnknown},
       {501, "NotImplemented", kInternal, kInternal},
       {400, "KMS.ThrottlingException", kOverloaded, kOverloaded},
