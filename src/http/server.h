@@ -59,12 +59,24 @@ class HttpExchange {
   virtual Status WriteResponseChunk(std::string_view bytes) = 0;
   virtual Status FinishResponse() = 0;
 
+  // `handler` is called between the reads of a large body in ReadBody(), and between the writes of
+  // a response, with the body or chunk in transfer. It may suspend. Null removes it.
+  using ProgressHandler = std::function<void(std::string_view bytes)>;
+  void SetProgressHandler(ProgressHandler handler) { progress_handler_ = std::move(handler); }
+
   // Sends 101 with `headers` and hands over the connection, including bytes already buffered.
   virtual Result<std::unique_ptr<Socket>> UpgradeConnection(
       std::span<const HttpHeaderView> headers) = 0;
 
  protected:
   ~HttpExchange() = default;
+
+  void ReportProgress(std::string_view bytes) const {
+    if (progress_handler_) progress_handler_(bytes);
+  }
+
+ private:
+  ProgressHandler progress_handler_;
 };
 
 // Call it while a body or message arrives, so that a client holds only as much as it has sent.

@@ -153,6 +153,7 @@ Result<std::string_view> ServerExchange::ReadBody(size_t max_size) {
   } else {
     const auto prepare_read = [&]() -> Result<TimePoint> {
       RETURN_IF_ERROR(ReserveRequestMemory(body_reservation_, large_body_.size()));
+      ReportProgress(large_body_);
       return GetIoDeadline();
     };
     RETURN_IF_ERROR(RecordRead(reader.ReadWholeBody(large_body_, max_size, prepare_read)));
@@ -235,6 +236,7 @@ void ServerExchange::SendBufferedResponse() {
 void ServerExchange::WriteResponse(std::string_view body) {
   std::string_view head = connection_.response_head;
   const auto write_part = [&](std::string_view part) {
+    if (!part.empty()) ReportProgress(body);
     const std::string_view buffers[] = {std::exchange(head, {}), part};
     return connection_.socket->WriteBuffers({buffers, part.empty() ? 1U : 2U}, GetIoDeadline());
   };
@@ -300,6 +302,7 @@ Status ServerExchange::WriteResponseChunk(std::string_view bytes) {
   }
   Socket& socket = *connection_.socket;
   const auto write_part = [&](std::string_view part) {
+    ReportProgress(bytes);
     return is_response_chunked_ ? WriteChunk(socket, part, GetIoDeadline())
                                 : socket.WriteBytes(part, GetIoDeadline());
   };

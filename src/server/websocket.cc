@@ -110,9 +110,16 @@ WebSocket::WebSocket(std::unique_ptr<Socket> socket, size_t max_message_bytes)
     static_cast<WebSocket*>(self)->AppendOutput({reinterpret_cast<const char*>(bytes), size});
     return size;
   };
+  callbacks.on_frame_recv_start_callback =
+      [](wslay_event_context*, const wslay_event_on_frame_recv_start_arg* frame, void* self) {
+        WebSocket& websocket = *static_cast<WebSocket*>(self);
+        websocket.is_receiving_data_frame_ = !wslay_is_ctrl_frame(frame->opcode);
+        if (frame->opcode == WSLAY_TEXT_FRAME) websocket.receive_report_time_ = GetTime();
+      };
   callbacks.on_msg_recv_callback = [](wslay_event_context*,
                                       const wslay_event_on_msg_recv_arg* message, void* self) {
     WebSocket& websocket = *static_cast<WebSocket*>(self);
+    websocket.is_receiving_data_frame_ = false;
     websocket.has_received_binary_ |= message->opcode == WSLAY_BINARY_FRAME;
     if (message->opcode != WSLAY_TEXT_FRAME || websocket.has_received_binary_) return;
     websocket.has_received_message_ = true;
@@ -209,7 +216,19 @@ Status WebSocket::ReadFrames(TimePoint deadline) {
   last_receive_time_ = GetTime();
   is_ping_pending_ = false;
   EncodeControlFrames();
+  if (is_receiving_data_frame_) ReportProgress(receive_report_time_);
   return {};
+}
+
+void WebSocket::SetProgressHandler(Duration interval, std::function<void()> handler) {
+  progress_interval_ = interval;
+  progress_handler_ = std::move(handler);
+}
+
+void WebSocket::ReportProgress(TimePoint& report_time) {
+  if (!progress_handler_ || GetTime() < report_time + progress_interval_) return;
+  report_time = GetTime();
+  progress_handler_();
 }
 
 void WebSocket::CheckLiveness() {
@@ -235,10 +254,12 @@ void WebSocket::WriteFrames() {
     const std::vector<std::string> buffers = std::exchange(output_, {});
     writing_bytes_ = std::exchange(output_bytes_, 0);
     capacity_available_.NotifyAll();
+    TimePoint report_time = GetTime();
     for (const std::string_view buffer : buffers) {
       for (size_t offset = 0; offset < buffer.size(); offset += kBytesPerWriteTimeout) {
         const std::string_view part = buffer.substr(offset, kBytesPerWriteTimeout);
         if (!socket_->WriteBytes(part, GetTime() + kWriteTimeout)) return Disconnect();
+        ReportProgress(report_time);
       }
     }
   }

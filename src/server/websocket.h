@@ -49,6 +49,10 @@ class WebSocket {
   void WaitForSendCapacity();
   size_t GetUnsentBytes() const { return output_bytes_ + writing_bytes_; }
 
+  // `handler` is called at most once per `interval` while a message that has been in transfer for
+  // that long makes progress, in either direction. It must not suspend. Null removes it.
+  void SetProgressHandler(Duration interval, std::function<void()> handler);
+
   // Queues a close frame behind the messages. `reason` is UTF-8.
   void Close(CloseCode code, std::string_view reason);
 
@@ -58,6 +62,8 @@ class WebSocket {
   bool IsOpen() const;
   Status ReadFrames(TimePoint deadline);
   void CheckLiveness();
+  // `report_time` is when the transfer began or was last reported.
+  void ReportProgress(TimePoint& report_time);
   void AppendOutput(std::string_view bytes);
   void EncodeControlFrames();
   void WriteFrames();
@@ -76,6 +82,10 @@ class WebSocket {
   MemoryReservation reservation_;
   TimePoint last_receive_time_ = GetTime();
   bool is_ping_pending_ = false;
+  bool is_receiving_data_frame_ = false;
+  TimePoint receive_report_time_;
+  Duration progress_interval_{};
+  std::function<void()> progress_handler_;
 
   // Encoded frames. Small ones are appended to the last buffer, and a large payload has its own.
   std::vector<std::string> output_;

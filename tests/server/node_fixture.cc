@@ -15,6 +15,7 @@ void NodeFixture::RunWithNodes(const std::function<void()>& test_body) {
   options.authentication.public_keys = ParsePublicKeys(key_pair_.public_key).value();
   token = SignClaims({{"admin", true}});
   RunSimulation(1, [&](Simulation& simulation) {
+    running_simulation = &simulation;
     const std::shared_ptr<ObjectStore> store = CreateMemoryStore("express");
     for (size_t index = 0; index < nodes.size(); ++index) {
       TestNode& node = nodes[index];

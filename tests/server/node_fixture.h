@@ -32,6 +32,8 @@ class NodeFixture : public testing::Test {
   }
   int CountRows();
 
+  // Set while `test_body` runs.
+  Simulation* running_simulation = nullptr;
   NodeOptions options;
   std::array<TestNode, 2> nodes;
   size_t node_index = 0;

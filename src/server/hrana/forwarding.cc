@@ -11,8 +11,9 @@ namespace {
 constexpr Duration kForwardTimeout = 24h;
 // The forwarding node holds a chunk until its client has read it.
 constexpr size_t kMaxChunkBytes = 1 * kMiB;
-// The path of ReportLostResponse(), whose body is the baton. Release 0.2.0 refuses that body.
-constexpr std::string_view kLostResponsePath = "lost-response";
+// The paths of ReportBatonEvent(), indexed by BatonEvent. The body is the baton, which release
+// 0.2.0 refuses.
+constexpr std::string_view kBatonEventPaths[] = {"lost-response", "transfer-progress"};
 
 struct ForwardedRequest {
   std::string database_name;
@@ -184,10 +185,11 @@ Result<Status> CloseRemoteStream(PeerNetwork& peers, const NodeInfo& node,
   return Result<Status>(std::in_place);
 }
 
-Status ReportLostResponse(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
-                          std::string_view baton, TimePoint deadline) {
+Status ReportBatonEvent(PeerNetwork& peers, const NodeInfo& node, BatonEvent event,
+                        std::string_view database_name, std::string_view baton,
+                        TimePoint deadline) {
   const ForwardedRequest request{.database_name = std::string(database_name),
-                                 .path = std::string(kLostResponsePath),
+                                 .path = std::string(kBatonEventPaths[std::to_underlying(event)]),
                                  .body = std::string(baton),
                                  .accepts_error_field = true};
   RETURN_IF_ERROR(peers.CallPeer(node, PeerMethod::kForwardHranaRequest,
@@ -197,16 +199,18 @@ Status ReportLostResponse(PeerNetwork& peers, const NodeInfo& node, std::string_
 }
 
 void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler,
-                                LostResponseHandler lost_response_handler) {
+                                BatonEventHandler event_handler) {
   peers.SetCancellableCallHandler(
       PeerMethod::kForwardHranaRequest,
-      [handler = std::move(handler), lost_response_handler = std::move(lost_response_handler)](
+      [handler = std::move(handler), event_handler = std::move(event_handler)](
           std::string_view bytes, const ByteSink& chunk_sink,
           const std::stop_token& stop_token) -> Result<std::string> {
         ASSIGN_OR_RETURN(auto request,
                          DeserializeValue<ForwardedRequest>(bytes, "forwarded request"));
-        if (request.path == kLostResponsePath) {
-          RETURN_IF_ERROR(lost_response_handler(request.body, request.database_name));
+        if (const auto* const path = std::ranges::find(kBatonEventPaths, request.path);
+            path != std::end(kBatonEventPaths)) {
+          const auto event = static_cast<BatonEvent>(path - kBatonEventPaths);
+          RETURN_IF_ERROR(event_handler(event, request.body, request.database_name));
           return std::string();
         }
         ForwardedExchange exchange(request, chunk_sink, stop_token);

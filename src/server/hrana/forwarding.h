@@ -21,14 +21,21 @@ Result<Status> CloseRemoteStream(PeerNetwork& peers, const NodeInfo& node,
                                  std::string_view database_name, const HttpRequestHead& head,
                                  std::string_view baton);
 
-// Tells `node` that the response to the request with `baton` has not reached the client.
-Status ReportLostResponse(PeerNetwork& peers, const NodeInfo& node, std::string_view database_name,
-                          std::string_view baton, TimePoint deadline);
+enum class BatonEvent : uint8_t {
+  // The response to the baton's request has not reached the client.
+  kLostResponse,
+  // The baton's request, or the response that has the baton, is in transfer.
+  kTransferProgress,
+};
 
-using LostResponseHandler =
-    std::function<Status(std::string_view baton, std::string_view database_name)>;
+// Reports `event` to `node`, which holds the stream of `baton`.
+Status ReportBatonEvent(PeerNetwork& peers, const NodeInfo& node, BatonEvent event,
+                        std::string_view database_name, std::string_view baton, TimePoint deadline);
+
+using BatonEventHandler =
+    std::function<Status(BatonEvent event, std::string_view baton, std::string_view database_name)>;
 
 void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler handler,
-                                LostResponseHandler lost_response_handler);
+                                BatonEventHandler event_handler);
 
 }  // namespace wakedb

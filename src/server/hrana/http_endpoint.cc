@@ -1,9 +1,11 @@
 #include "server/hrana/http_endpoint.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 
 #include "runtime/backoff.h"
 #include "server/hrana/forwarding.h"
+#include "server/hrana/keep_alive.h"
 #include "server/hrana/request_decoder.h"
 #include "sql/program_effects.h"
 
@@ -33,13 +35,17 @@ bool IsNodeDown(Membership& membership, std::string_view node_id) {
   });
 }
 
-// Finds the baton in the start of a body that cannot be decoded. Drivers send it as the first
-// field.
+// Finds the baton in the start of a body without decoding it. Drivers and responses have it as the
+// first field.
 std::optional<std::string> FindLeadingBaton(std::string_view body) {
-  constexpr std::string_view kPrefix = R"({"baton":")";
-  const size_t end = body.find('"', kPrefix.size());
-  if (!body.starts_with(kPrefix) || end > kMaxBatonPrefixBytes) return std::nullopt;
-  return std::string(body.substr(kPrefix.size(), end - kPrefix.size()));
+  body = body.substr(0, kMaxBatonPrefixBytes);
+  for (const std::string_view token : {"{", R"("baton")", ":", R"(")"}) {
+    while (!body.empty() && absl::ascii_isspace(body.front())) body.remove_prefix(1);
+    if (!body.starts_with(token)) return std::nullopt;
+    body.remove_prefix(token.size());
+  }
+  if (!body.contains('"')) return std::nullopt;
+  return std::string(body.substr(0, body.find('"')));
 }
 
 bool IsAccessError(const Error& error) {
@@ -72,10 +78,12 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
       [this](HttpExchange& exchange, std::string_view database_name) {
         return DispatchRequest(exchange, database_name, /*is_forwarded=*/true);
       },
-      [this](std::string_view text, std::string_view database_name) -> Status {
+      [this](BatonEvent event, std::string_view text, std::string_view database_name) -> Status {
         ASSIGN_OR_RETURN(const Baton baton, VerifyBaton(text, database_name, cluster_secret_));
         if (baton.incarnation != peers_.GetLocalNode()->incarnation) return {};
-        return streams_.ReinstateBaton(baton);
+        if (event == BatonEvent::kLostResponse) return streams_.ReinstateBaton(baton);
+        streams_.KeepStreamAlive(baton);
+        return {};
       });
   SpawnFiberOnAnyWorker([this] {
     while (true) {
@@ -83,6 +91,42 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
       streams_.CloseExpiredStreams();
     }
   });
+}
+
+Status HranaHttpEndpoint::HandleRequest(HttpExchange& exchange, std::string_view database_name) {
+  const HttpRequestHead& head = exchange.GetRequest();
+  const Duration interval = GetKeepAliveInterval(context_.options);
+  TimePoint report_time = head.arrival_time + interval;
+  // The request's, and then the response's.
+  std::optional<std::string> baton;
+  const auto handle_progress = [&](std::string_view bytes) {
+    if (auto leading_baton = FindLeadingBaton(bytes)) baton = std::move(leading_baton);
+    if (!baton || GetTime() < report_time) return;
+    // After a failure, the transaction times out.
+    std::ignore = ReportTransferProgress(head, database_name, *baton);
+    report_time = GetTime() + interval;
+  };
+  exchange.SetProgressHandler(std::ref(handle_progress));
+  const absl::Cleanup remove_handler = [&] { exchange.SetProgressHandler(nullptr); };
+  return DispatchRequest(exchange, database_name, /*is_forwarded=*/false);
+}
+
+Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
+                                                 std::string_view database_name,
+                                                 std::string_view baton_text) {
+  RETURN_IF_ERROR(
+      context_.authenticator.AuthorizeDatabase(FindBearerToken(head.headers), database_name));
+  ASSIGN_OR_RETURN(const Baton baton, VerifyBaton(baton_text, database_name, cluster_secret_));
+  if (baton.incarnation == peers_.GetLocalNode()->incarnation) {
+    streams_.KeepStreamAlive(baton);
+    return {};
+  }
+  // The transfer pauses meanwhile, so it must not wait for a node that has no transaction.
+  const auto checkpoint = DeserializeValue<SessionCheckpoint>(baton.checkpoint, "baton");
+  if (checkpoint ? !checkpoint->is_in_transaction : baton.is_autocommit) return {};
+  ASSIGN_OR_RETURN(const NodeRef node, FindStreamNode(baton));
+  return ReportBatonEvent(peers_, *node, BatonEvent::kTransferProgress, database_name, baton_text,
+                          GetTime() + GetKeepAliveInterval(context_.options));
 }
 
 // @tursodatabase/serverless drops its baton after any other status, and sends its next statement on
@@ -249,7 +293,7 @@ void HranaHttpEndpoint::ReinstateBaton(const Request& request, const NodeRef& no
     // By then the stream has expired, which has the same effect.
     const TimePoint deadline = GetTime() + context_.options.stream_idle_timeout;
     Backoff backoff;
-    while (!ReportLostResponse(peers_, *node, name, baton, deadline) &&
+    while (!ReportBatonEvent(peers_, *node, BatonEvent::kLostResponse, name, baton, deadline) &&
            !IsNodeDown(membership_, node->id) && backoff.WaitBeforeRetry(deadline)) {
     }
     finished.request_stop();

@@ -17,9 +17,7 @@ class HranaHttpEndpoint {
 
   // Serves a POST whose path ends in "pipeline" or "cursor". After an error, no response has been
   // sent.
-  Status HandleRequest(HttpExchange& exchange, std::string_view database_name) {
-    return DispatchRequest(exchange, database_name, /*is_forwarded=*/false);
-  }
+  Status HandleRequest(HttpExchange& exchange, std::string_view database_name);
 
  private:
   struct Request {
@@ -47,6 +45,9 @@ class HranaHttpEndpoint {
     bool CanRollBackWithoutStream(const Error& error) const;
   };
 
+  // Keeps the transaction of `baton_text` alive, on whichever node has its stream.
+  Status ReportTransferProgress(const HttpRequestHead& head, std::string_view database_name,
+                                std::string_view baton_text);
   Status DispatchRequest(HttpExchange& exchange, std::string_view database_name, bool is_forwarded);
   // Sets `body` if all of it was read.
   Status ReadRequest(HttpExchange& exchange, Request& request, std::string_view& body);

@@ -1,6 +1,7 @@
 #include "server/hrana/stream_table.h"
 
 #include "base/metrics.h"
+#include "server/hrana/keep_alive.h"
 
 namespace wakedb {
 namespace {
@@ -43,7 +44,8 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
                        ToSeconds(options_.stream_idle_timeout));
     }
     const EntryList::iterator entry = found->second;
-    if (baton.sequence_number != entry->stream.sequence_number + (entry->is_acquired ? 1 : 0)) {
+    const bool is_executing = entry->is_acquired && !entry->is_keeping_alive;
+    if (baton.sequence_number != entry->stream.sequence_number + (is_executing ? 1 : 0)) {
       return MakeError(ErrorCode::kStreamExpired, "the baton was already used");
     }
     if (!entry->is_acquired) {
@@ -52,7 +54,9 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
       return &entry->stream;
     }
     if (!released_.WaitForNotification(lock, deadline)) {
-      return MakeError(ErrorCode::kUnavailable, "the stream's cursor has not been read to its end");
+      return MakeError(ErrorCode::kUnavailable, "{}",
+                       is_executing ? "the stream's cursor has not been read to its end"
+                                    : "the primary of the stream's transaction does not respond");
     }
   }
 }
@@ -61,7 +65,7 @@ void StreamTable::ReleaseStream(const HttpStream& stream, bool consumes_baton) {
   const std::lock_guard lock(mutex_);
   const EntryList::iterator entry = entries_by_number_.at(stream.stream_number);
   if (consumes_baton) ++entry->stream.sequence_number;
-  entry->is_acquired = false;
+  entry->is_acquired = entry->is_keeping_alive = false;
   entry->expiry_time = GetTime() + options_.stream_idle_timeout;
   idle_entries_.splice(idle_entries_.end(), acquired_entries_, entry);
   released_.NotifyAll();
@@ -86,11 +90,25 @@ Status StreamTable::ReinstateBaton(const Baton& baton) {
     return {};
   }
   const EntryList::iterator entry = found->second;
-  if (entry->is_acquired && entry->stream.sequence_number == baton.sequence_number)
+  if (entry->is_keeping_alive ||
+      (entry->is_acquired && entry->stream.sequence_number == baton.sequence_number))
     return MakeError(ErrorCode::kUnavailable, "the baton's request is still running");
   if (!entry->is_acquired && entry->stream.sequence_number == baton.sequence_number + 1)
     RemoveEntry(entry, removed);
   return {};
+}
+
+void StreamTable::KeepStreamAlive(const Baton& baton) {
+  std::unique_lock lock(mutex_);
+  const auto found = entries_by_number_.find(baton.stream_number);
+  if (found == entries_by_number_.end()) return;
+  const EntryList::iterator entry = found->second;
+  if (entry->is_acquired || entry->stream.sequence_number != baton.sequence_number) return;
+  entry->is_acquired = entry->is_keeping_alive = true;
+  acquired_entries_.splice(acquired_entries_.end(), idle_entries_, entry);
+  lock.unlock();
+  KeepTransactionAlive(*entry->stream.session);
+  ReleaseStream(entry->stream, /*consumes_baton=*/false);
 }
 
 void StreamTable::RemoveOldestTombstone() {

@@ -51,6 +51,9 @@ class StreamTable {
   // again. Fails with kUnavailable while a request has the stream.
   Status ReinstateBaton(const Baton& baton);
 
+  // Calls KeepTransactionAlive() if the stream of `baton` is idle. Its next request waits for that.
+  void KeepStreamAlive(const Baton& baton);
+
   void CloseExpiredStreams();
 
  private:
@@ -58,6 +61,8 @@ class StreamTable {
     HttpStream stream;
     ResourceCharge charge{Resource::kStreams};
     bool is_acquired = true;
+    // Acquired by KeepStreamAlive(), which uses no baton up.
+    bool is_keeping_alive = false;
     TimePoint expiry_time;
   };
   using EntryList = std::list<Entry>;

@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "server/audit_log.h"
+#include "server/hrana/keep_alive.h"
 #include "server/hrana/request_decoder.h"
 #include "server/hrana/result_encoder.h"
 #include "server/hrana/session_watermark.h"
@@ -100,9 +101,13 @@ class HranaConnection {
         exchange_(exchange),
         database_name_(std::move(database_name)),
         default_hints_(default_hints),
-        websocket_(std::move(socket), context.options.max_request_bytes) {}
+        websocket_(std::move(socket), context.options.max_request_bytes) {
+    websocket_.SetProgressHandler(GetKeepAliveInterval(context.options),
+                                  [this] { HandleTransferProgress(); });
+  }
 
   ~HranaConnection() {
+    websocket_.SetProgressHandler({}, nullptr);
     is_closed_ = true;
     stop_source_.request_stop();
     for (const auto& [id, cursor] : cursors_) cursor->close_source.request_stop();
@@ -207,6 +212,29 @@ class HranaConnection {
     reauthentication_deadline_ =
         access ? kNoDeadline : std::min(reauthentication_deadline_, GetTime() + kHelloTimeout);
     return access;
+  }
+
+  // Each stream's next request, or its last response, may be in or behind that transfer.
+  void HandleTransferProgress() {
+    if (is_closed_ || !token_ || !AuthorizeToken()) return;
+    last_progress_time_ = GetTime();
+    for (const auto& [id, stream] : streams_) {
+      if (stream->is_running || last_progress_time_ >= stream->transaction_expiry_time) continue;
+      stream->is_running = true;
+      fiber_charge_.SetAmount(fiber_charge_.GetAmount() + 1, database_name_);
+      const auto cursor = HasOpenCursor(*stream) ? stream->last_cursor : nullptr;
+      stream_tasks_.SpawnTask([this, stream, cursor] {
+        SetTransactionOpen(*stream, KeepTransactionAlive(*stream->session));
+        if (cursor) ApplyRefusal(*stream, cursor->refused_effect);
+        ExecuteQueue(*stream);
+        fiber_charge_.SetAmount(fiber_charge_.GetAmount() - 1);
+      });
+    }
+  }
+
+  void SetTransactionOpen(Stream& stream, bool is_open) const {
+    stream.transaction_expiry_time =
+        is_open ? GetTime() + context_.options.idle_transaction_timeout : TimePoint::min();
   }
 
   void HandleMessage(const std::string& text) {
@@ -337,7 +365,7 @@ class HranaConnection {
       // The client may await this error before it fetches, so it cannot wait for the cursor.
       stream->last_cursor->refused_effect =
           std::max(stream->last_cursor->refused_effect, GetRefusalEffect(pending));
-      if (stream->last_cursor->is_finished)
+      if (stream->last_cursor->is_finished && !stream->is_running)
         ApplyRefusal(*stream, stream->last_cursor->refused_effect);
       return MakeError(ErrorCode::kInvalidArgument, "stream_id {} has an open cursor",
                        *request.stream_id);
@@ -429,9 +457,7 @@ class HranaConnection {
     // No later request of this session can succeed, and a driver reconnects only after a close.
     if (!response && watermark_.IsDatabaseReplaced(response.error(), database_name_))
       Close(CloseCode::kGoingAway, "the database was deleted and its name was reused");
-    stream.transaction_expiry_time = response && response->is_in_transaction
-                                         ? GetTime() + context_.options.idle_transaction_timeout
-                                         : TimePoint::min();
+    SetTransactionOpen(stream, response && response->is_in_transaction);
     if (!response) return response;
     if (response->HasToken()) watermark_.RecordResponse(response->token, covered_chunk_count);
     // A BEGIN can also fail with an SQL error.
@@ -474,7 +500,11 @@ class HranaConnection {
         const auto is_fetched = [&, size = cursor.entries.size()] {
           return cursor.entries.size() < size || is_closed_;
         };
-        if (state_changed_.WaitUntil(is_fetched, GetTime() + fetch_timeout)) continue;
+        const TimePoint start_time = GetTime();
+        if (state_changed_.WaitUntil(is_fetched, start_time + fetch_timeout) ||
+            last_progress_time_ > start_time) {
+          continue;
+        }
         return MakeError(ErrorCode::kStreamExpired, "the cursor was not fetched for {} s",
                          ToSeconds(fetch_timeout));
       }
@@ -596,6 +626,8 @@ class HranaConnection {
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
   // The arrival of the latest request within the limits on pending requests.
   TimePoint last_capacity_time_ = GetTime();
+  // When a slow transfer last made progress.
+  TimePoint last_progress_time_ = TimePoint::min();
   size_t pending_count_ = 0;
   size_t pending_bytes_ = 0;
   ResourceCharge memory_charge_{Resource::kMemory};
