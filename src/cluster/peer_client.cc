@@ -38,6 +38,10 @@ class OutboundCalls {
                                const ByteSink* chunk_sink, const CallOptions& options) {
     const std::string& node_id = connection_.GetPeer().id;
     if (draining_) return MakeError(ErrorCode::kUnavailable, "node {} is shutting down", node_id);
+    if (connection_.GetPeer().GetFormatLevel() < options.format_level) {
+      return MakeError(ErrorCode::kUnavailable, "node {} was rolled back below format level {}",
+                       node_id, std::to_underlying(options.format_level));
+    }
     if (GetTime() >= deadline) {
       return MakeError(ErrorCode::kUnavailable, "deadline passed before calling node {}", node_id);
     }

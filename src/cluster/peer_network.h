@@ -59,6 +59,9 @@ struct CallOptions {
   // A transport failure is then also kUnavailable if the peer had stopped answering before the
   // request was sent. So kOutcomeUnknown means that the request may have caused the failure.
   bool is_idempotent = false;
+  // What the request was encoded for. A peer that was rolled back below it gets no request, and the
+  // call fails with kUnavailable.
+  FormatLevel format_level = FormatLevel::kV1;
 };
 
 // Authenticated, multiplexed calls between nodes. It lives as long as the process. Thread-safe.

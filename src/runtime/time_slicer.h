@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
@@ -22,6 +23,23 @@ class TimeSlicer {
   static constexpr Duration kMinSlice = 500us;
 
   TimePoint slice_end_ = GetTime() + kMinSlice;
+};
+
+// Tokenizing or escaping this much of a client's text takes at most a few milliseconds.
+inline constexpr size_t kTextSliceBytes = 128 * kKiB;
+
+// For a loop over many texts. It reads no clock, and never suspends within the first slice.
+class TextSlicer {
+ public:
+  void CountBytes(size_t size_bytes) {
+    slice_bytes_ += size_bytes;
+    if (slice_bytes_ < kTextSliceBytes) return;
+    slice_bytes_ = 0;
+    YieldFiber();
+  }
+
+ private:
+  size_t slice_bytes_ = 0;
 };
 
 }  // namespace wakedb

@@ -113,7 +113,8 @@ Result<FreshnessHints> ParseFreshnessHeaders(std::span<const HttpHeaderView> hea
 
 Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints& defaults) {
   Freshness freshness{.max_staleness = std::nullopt};
-  for (const Step& step : program.steps) {
+  for (TextSlicer slicer; const Step& step : program.steps) {
+    slicer.CountBytes(step.sql.size());
     if (step.kind == Step::Kind::kGetAutocommit) continue;
     std::string_view sql = step.sql;
     do {

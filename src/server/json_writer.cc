@@ -7,6 +7,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "runtime/time_slicer.h"
+
 namespace wakedb {
 namespace {
 
@@ -82,10 +84,7 @@ std::string ReplaceInvalidUtf8(std::string_view text) {
   return repaired;
 }
 
-}  // namespace
-
-void AppendJsonString(std::string& output, std::string_view text) {
-  output += '"';
+void AppendStringContent(std::string& output, std::string_view text) {
   if (IsVerbatimAscii(text)) {
     output += text;
   } else if (simdjson::validate_utf8(text)) {
@@ -93,6 +92,29 @@ void AppendJsonString(std::string& output, std::string_view text) {
   } else {
     AppendEscaped(output, ReplaceInvalidUtf8(text));
   }
+}
+
+// Returns the size of a prefix of at most kTextSliceBytes that splits no valid character. `text`
+// must be longer.
+size_t FindSliceSize(std::string_view text) {
+  constexpr size_t kMaxCharacterBytes = 4;
+  for (size_t size = kTextSliceBytes; size > kTextSliceBytes - kMaxCharacterBytes; --size) {
+    if ((text[size] & 0xc0) != 0x80) return size;
+  }
+  return kTextSliceBytes;
+}
+
+}  // namespace
+
+void AppendJsonString(std::string& output, std::string_view text) {
+  output += '"';
+  while (text.size() > kTextSliceBytes) {
+    const size_t size = FindSliceSize(text);
+    AppendStringContent(output, text.substr(0, size));
+    text.remove_prefix(size);
+    YieldFiber();
+  }
+  AppendStringContent(output, text);
   output += '"';
 }
 

@@ -13,7 +13,8 @@
 
 namespace wakedb {
 
-// Appends a quoted JSON string. Each byte that is not part of valid UTF-8 becomes U+FFFD.
+// Appends a quoted JSON string. Each byte that is not part of valid UTF-8 becomes U+FFFD. It
+// yields in a text of more than kTextSliceBytes.
 void AppendJsonString(std::string& output, std::string_view text);
 
 // Appends the shortest text that parses back to `value`. Infinities are 1e999 and -1e999.

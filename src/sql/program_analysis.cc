@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/time_slicer.h"
 #include "sql/statement_kind.h"
 
 namespace wakedb {
@@ -48,8 +49,10 @@ bool AlwaysEndsTransaction(const Program& program, size_t step_index) {
 
 bool IsStatelessRead(const Program& program) {
   bool may_be_in_transaction = false;
+  TextSlicer slicer;
   for (size_t index = 0; index < program.steps.size(); ++index) {
     const Step& step = program.steps[index];
+    slicer.CountBytes(step.sql.size());
     // An error stops a sequence, so its COMMIT is never certain.
     if (step.kind == Step::Kind::kSequence && !HasOnlyPlainReads(step.sql)) return false;
     if (step.kind != Step::Kind::kExecute) continue;
@@ -66,8 +69,10 @@ bool IsStatelessRead(const Program& program) {
 }
 
 bool ReadsInOpenTransaction(const Program& program) {
+  TextSlicer slicer;
   for (size_t index = 0; index < program.steps.size(); ++index) {
     const Step& step = program.steps[index];
+    slicer.CountBytes(step.sql.size());
     if (!RunsSql(step)) continue;
     if (AlwaysEndsTransaction(program, index)) return false;
     for (std::string_view sql = step.sql; !sql.empty(); sql = SkipStatement(sql)) {
@@ -81,7 +86,8 @@ bool ReadsInOpenTransaction(const Program& program) {
 bool HoldsWriteLockThroughout(const Program& program) {
   bool is_in_transaction = false;
   bool has_written = false;
-  for (const Step& step : program.steps) {
+  for (TextSlicer slicer; const Step& step : program.steps) {
+    slicer.CountBytes(step.sql.size());
     if (step.kind == Step::Kind::kGetAutocommit) continue;
     if (step.kind != Step::Kind::kExecute) return false;
     const StatementKind kind = ClassifyStatement(step.sql);
@@ -139,8 +145,10 @@ Result<bool> EvaluateCondition(std::span<const ConditionTerm> condition,
 
 bool WriteLookahead::FindsWrite(size_t step_index, size_t sql_offset) {
   if (std::pair(step_index, sql_offset) < scan_end_) return finds_write_;
-  for (; step_index < program_.steps.size(); ++step_index, sql_offset = 0) {
+  for (TextSlicer slicer; step_index < program_.steps.size(); ++step_index, sql_offset = 0) {
     const Step& step = program_.steps[step_index];
+    // A later call continues in the same step, whose text the tokenizer slices.
+    if (sql_offset == 0) slicer.CountBytes(step.sql.size());
     if (!RunsSql(step)) continue;
     for (auto sql = std::string_view(step.sql).substr(sql_offset); !sql.empty();
          sql = SkipStatement(sql)) {

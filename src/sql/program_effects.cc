@@ -79,7 +79,8 @@ bool HasOneStatement(const Program& program) {
 
 ProgramEffects AnalyzeEffects(const Program& program) {
   ProgramEffects effects;
-  for (const Step& step : program.steps) {
+  for (TextSlicer slicer; const Step& step : program.steps) {
+    slicer.CountBytes(step.sql.size());
     if (step.kind == Step::Kind::kExecute) {
       AddStatementEffects(step.sql, !step.condition.empty(), effects);
     } else if (step.kind == Step::Kind::kSequence) {

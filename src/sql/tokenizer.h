@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "runtime/time_slicer.h"
+
 namespace wakedb {
 
 inline std::string QuoteIdentifier(const std::string& name) {
@@ -42,7 +44,8 @@ struct Token {
   std::string_view text;
 };
 
-// Splits SQL into words, named parameters, quoted strings and single characters.
+// Splits SQL into words, named parameters, quoted strings and single characters. It yields in a
+// text of kTextSliceBytes or more.
 class Tokenizer {
  public:
   explicit Tokenizer(std::string_view sql) : remaining_(sql) {}
@@ -93,6 +96,8 @@ class Tokenizer {
 
   std::string_view ConsumeBytes(size_t size) {
     const std::string_view bytes = remaining_.substr(0, size);
+    // The position counts from the end, which the tokenizers of a script's statements share.
+    if (remaining_.size() % kTextSliceBytes < bytes.size()) YieldFiber();
     remaining_.remove_prefix(bytes.size());
     return bytes;
   }

@@ -171,7 +171,7 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   ASSIGN_OR_RETURN(const std::string reply,
                    node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
                                         query.result_sink ? &chunk_sink : nullptr,
-                                        {query.request.stop_token, query.IsIdempotent()}));
+                                        {query.request.stop_token, query.IsIdempotent(), level}));
   if (target.region != node_.GetLocalNode().region) ++query.routing_rounds.cross_region_count;
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
   if (!outcome) {

@@ -1,5 +1,6 @@
 #include "server/hrana/http_responder.h"
 
+#include "runtime/time_slicer.h"
 #include "server/json_writer.h"
 #include "server/responses.h"
 #include "sql/program_effects.h"
@@ -13,7 +14,9 @@ constexpr size_t kMaxBytesBeforeCommit = 256 * kMiB;
 
 // Whether a step from `first_index` on can commit, or can replace the snapshot of a cursor's reads.
 bool MayAdvanceToken(const Program& program, size_t first_index) {
-  return std::ranges::any_of(std::span(program.steps).subspan(first_index), [](const Step& step) {
+  TextSlicer slicer;
+  return std::ranges::any_of(std::span(program.steps).subspan(first_index), [&](const Step& step) {
+    slicer.CountBytes(step.sql.size());
     const StatementKind kind = ClassifyStatement(step.sql);
     return IsWrite(kind) || IsBegin(kind) || kind == StatementKind::kEndTransaction ||
            kind == StatementKind::kOtherTransactionControl;

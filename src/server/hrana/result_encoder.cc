@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 
-#include "runtime/runtime.h"
+#include "runtime/time_slicer.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 #include "sql/statement_kind.h"
@@ -11,8 +11,6 @@
 namespace wakedb {
 namespace {
 
-// About 1 ms of encoding.
-constexpr size_t kBytesPerYield = 512 * kKiB;
 // A larger copy costs a page fault for each 4 KiB (journal/hrana-pipeline.md).
 constexpr size_t kMaxCopiedStepBytes = 256 * kKiB;
 
@@ -41,19 +39,30 @@ void AppendQuotedInteger(JsonAppender& output, int64_t value) {
   output += '"';
 }
 
-void AppendValue(JsonAppender& output, const ValueView& value) {
+void AppendBase64(JsonAppender& output, std::string_view bytes, TextSlicer& slicer) {
+  // Only the last slice may need padding.
+  constexpr size_t kSliceBytes = kTextSliceBytes / 3 * 3;
+  for (size_t offset = 0; offset < bytes.size(); offset += kSliceBytes) {
+    const std::string_view slice = bytes.substr(offset, kSliceBytes);
+    output += absl::Base64Escape(ToAbslView(slice));
+    slicer.CountBytes(slice.size());
+  }
+}
+
+void AppendValue(JsonAppender& output, const ValueView& value, TextSlicer& slicer) {
   if (const auto* integer = std::get_if<int64_t>(&value)) {
     output += R"({"type":"integer","value":)";
     AppendQuotedInteger(output, *integer);
   } else if (const auto* text = std::get_if<std::string_view>(&value)) {
     output += R"({"type":"text","value":)";
     output.AppendString(*text);
+    slicer.CountBytes(text->size());
   } else if (const auto* real = std::get_if<double>(&value)) {
     output += R"({"type":"float","value":)";
     AppendJsonDouble(output.FlushBuffer(), *real);
   } else if (const auto* blob = std::get_if<BlobView>(&value)) {
     output += R"({"type":"blob","base64":")";
-    output += absl::Base64Escape(ToAbslView(blob->bytes));
+    AppendBase64(output, blob->bytes, slicer);
     output += '"';
   } else {
     output += R"({"type":"null")";
@@ -63,13 +72,16 @@ void AppendValue(JsonAppender& output, const ValueView& value) {
 
 void AppendRow(std::string& json, std::span<const ValueView> values) {
   JsonAppender output(json);
-  AppendArray(output, values, [&](const ValueView& value) { AppendValue(output, value); });
+  TextSlicer slicer;
+  AppendArray(output, values, [&](const ValueView& value) { AppendValue(output, value, slicer); });
 }
 
 void AppendColumns(std::string& json, std::span<const ColumnView> columns) {
   JsonAppender output(json);
   output += R"("cols":)";
+  TextSlicer slicer;
   AppendArray(output, columns, [&](const ColumnView& column) {
+    slicer.CountBytes(column.name.size() + column.declared_type.value_or("").size());
     output += R"({"name":)";
     output.AppendString(column.name);
     output += R"(,"decltype":)";
@@ -210,7 +222,7 @@ void ResponseEncoder::VisitRow(std::span<const ValueView> values) {
   const size_t previous_size = json_.size();
   AppendRow(json_, values);
   reservation_.MarkResident(json_.size());
-  if (json_.size() / kBytesPerYield != previous_size / kBytesPerYield) YieldFiber();
+  slicer_.CountBytes(json_.size() - previous_size);
 }
 
 void ResponseEncoder::VisitDescription(const StatementDescription& description) {
@@ -248,6 +260,7 @@ void ResponseEncoder::FinishStep(Outcome outcome, bool is_autocommit) {
   if (step_index_ < steps_.size()) {
     steps_[step_index_] = {outcome, is_autocommit, step_offset_, json_.size() - step_offset_};
   }
+  slicer_.CountBytes(json_.size() - step_offset_);
   step_offset_ = json_.size();
 }
 

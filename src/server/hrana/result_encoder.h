@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "database/api/session.h"
+#include "runtime/time_slicer.h"
 #include "server/hrana/request.h"
 #include "server/hrana/response_memory.h"
 #include "sql/results.h"
@@ -67,6 +68,7 @@ class ResponseEncoder final : private ResultVisitor {
 
   MemoryReservation reservation_{kExemptResponseBytes};
   std::string json_;
+  TextSlicer slicer_;
   std::optional<std::string> close_error_;
   absl::InlinedVector<EncodedStep, 8> steps_;
   // The large step that AppendStepJson() left out, and its offset in the message.
@@ -78,7 +80,8 @@ class ResponseEncoder final : private ResultVisitor {
   bool has_description_ = false;
 };
 
-// Encodes cursor entries, each followed by a newline. An entry contains no other newline.
+// Encodes cursor entries, each followed by a newline. An entry contains no other newline. It can
+// yield within an entry, so no other fiber may use `output`.
 class CursorEncoder final : private ResultVisitor {
  public:
   explicit CursorEncoder(std::string& output) : output_(output) {}

@@ -475,7 +475,9 @@ class HranaConnection {
     const Duration fetch_timeout =
         std::min(context_.options.stream_idle_timeout,
                  may_hold_lock ? context_.options.idle_transaction_timeout : Duration::max());
-    CursorEncoder encoder(cursor.entries);
+    // Fetches take from `cursor.entries` while the encoder yields.
+    std::string new_entries;
+    CursorEncoder encoder(new_entries);
     const auto encode_last_events = [&](std::string_view events) -> Status {
       if (cursor.is_closed) return {};
       Status status = ReserveResponseMemory(
@@ -492,9 +494,7 @@ class HranaConnection {
       watermark_.RecordCursorChunk();
       RETURN_IF_ERROR(cursor.reservation.GrowTo(GetAppendBytes(cursor.entries, events)));
       RETURN_IF_ERROR(encoder.EncodeEvents(events));
-      cursor.reservation.MarkResident();
-      if (cursor.is_closed) FreeEntries(cursor);
-      AnswerFetches(cursor);
+      PublishEntries(cursor, new_entries);
       websocket_.WaitForSendCapacity();
       while (!cursor.entries.empty() && !is_closed_) {
         const auto is_fetched = [&, size = cursor.entries.size()] {
@@ -525,6 +525,13 @@ class HranaConnection {
     }
     ApplyRefusal(stream, cursor.refused_effect);
     cursor.is_finished = true;
+    PublishEntries(cursor, new_entries);
+  }
+
+  void PublishEntries(Cursor& cursor, std::string& new_entries) {
+    if (cursor.entries.empty()) cursor.entries.swap(new_entries);
+    cursor.entries += new_entries;
+    std::string().swap(new_entries);
     cursor.reservation.MarkResident();
     if (cursor.is_closed) FreeEntries(cursor);
     AnswerFetches(cursor);
