@@ -208,9 +208,13 @@ Status WebSocket::ReadFrames(TimePoint deadline) {
   const Result<size_t> size = socket_->ReadSome(read_buffer_, deadline);
   if (size.HasError(ErrorCode::kTimeout)) return std::unexpected(size.error());
   unparsed_input_ = {read_buffer_.data(), size.value_or(0)};
-  if (unparsed_input_.empty() || wslay_event_recv(context_) != 0) {
+  if (unparsed_input_.empty()) {
     Disconnect();
     return MakeError(ErrorCode::kUnavailable, "the WebSocket client disconnected");
+  }
+  if (wslay_event_recv(context_) != 0) {
+    EncodeControlFrames();  // wslay has queued a close frame.
+    return MakeError(ErrorCode::kUnavailable, "the WebSocket client sent a malformed frame");
   }
   received_bytes_ += *size;
   last_receive_time_ = GetTime();

@@ -119,6 +119,32 @@ TEST_F(HranaWebSocketTest, ClosesOnProtocolViolation) {
   });
 }
 
+TEST_F(HranaWebSocketTest, AnswersAMalformedPingWithACloseFrame) {
+  RunWithNodes([&] {
+    for (const auto& [final_bit, size] :
+         {std::pair<uint8_t, size_t>(0, 1), {Client::kFinalBit, 126}}) {
+      Client client = OpenConnection();
+      client.SendFrame(final_bit | Client::kPing, std::string(size, 'x'));
+      EXPECT_EQ(client.ReceiveFrame().first, Client::kClose);
+    }
+  });
+}
+
+TEST_F(HranaWebSocketTest, FetchesDuringTheEncodingOfALargeRowGetWholeEntries) {
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    client.SendRequest(MakeOpenCursor({"SELECT hex(zeroblob(4000000))"}));
+    std::vector<int> request_ids(3);
+    for (int& request_id : request_ids) request_id = client.SendRequest(MakeFetchCursor());
+    std::vector<std::string> types;
+    for (const int request_id : request_ids) {
+      const Json message = client.WaitForResponse(request_id);
+      for (const Json& entry : message.at("response").at("entries")) types.push_back(entry["type"]);
+    }
+    EXPECT_THAT(types, testing::ElementsAre("step_begin", "row", "step_end"));
+  });
+}
+
 TEST_F(HranaWebSocketTest, DisconnectsClientThatAnswersNoPing) {
   RunWithNodes([&] {
     Client client = OpenConnection();
