@@ -95,3 +95,25 @@ Children now have their own sessions, and it has not recurred.
 One of three ThreadSanitizer runs beside builds and other tests failed with "no takeover happened", without a violation. Store requests
 timed out and a seal took 15 s, so the surviving nodes suspected the failed one but could not confirm it within the 20 s that the driver waits.
 The test's faults, limits and seed are unchanged. CI now runs it after the other stages.
+
+## Drivers and irregular requests
+
+Over a million checked operations on 0.2.0 had shown neither sql-06 nor client-16. Every client closed its stream at the first error, and no
+request wrote to a virtual table and failed. `--drivers` keeps one connection per driver across errors, and `--irregular` adds slow links,
+abandoned requests, large cursors and stream state.
+
+| Attempt on 0.2.0, 4 databases | sql-06 | client-16 |
+|---|---|---|
+| 60 s. A connection is replaced only after a broken link. | 523 `durability` violations and a corrupt export | Not shown: client-04 disabled each `libsql` connection early |
+| 90 s. It is also replaced if `ROLLBACK` gets `STREAM_EXPIRED`. | 22 lost writes | Not shown by 32 refused `ROLLBACK`s. The fault closed all links of one node, which usually ended the transaction too. |
+| 90 s. Half of the resets spare the owner's links, and a write follows each rollback. | 24 lost writes of clients without a driver | 89 lost autocommit writes of `libsql`, 17 of them within 5 s of a refused `ROLLBACK` |
+
+The last workload had no violation on 0.3.0.
+
+The checker used to accept its own 45 s timeout as an unknown outcome, and any 400 that named retention (K50). A timeout alone is not enough to
+find a hang, because the next kill ends it as a broken connection. So the duration of each SQL request is now checked, less the time in which a
+health check was slow. That also excuses a workload without CPU time. A node with `request_timeout` and `commit_timeout` of 100 s, a
+`retention_period` of 0 and a store paused for 55 s gave 12 `progress` violations and 1 of `error-contract`. The default settings gave none.
+With the whole cluster on one shared core, the longest request took 30 s of the allowed 45 s.
+
+A hang of an administration request or of a driver is found only by the timeout of 120 s. After a clock jump, any fork's token may still expire.

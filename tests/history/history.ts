@@ -21,9 +21,20 @@ export type Guarantee =
   | "integrity"
   | "lifecycle"
   | "revocation"
+  | "authorization"
   | "progress";
 
 export type Transport = "pipeline" | "cursor" | "websocket";
+
+export const DRIVER_NAMES = [
+  "libsql",
+  "@tursodatabase/serverless",
+  "@libsql/client/http",
+  "@libsql/client/ws",
+  "@wakedb/client",
+] as const;
+
+export type DriverName = (typeof DRIVER_NAMES)[number];
 
 export interface RequestError {
   /** The HTTP status. Absent for a Hrana error and for a broken connection. */
@@ -35,6 +46,7 @@ export interface RequestError {
 
 /** Codes of the errors that the workload itself reports. */
 export const CONNECTION_FAILED = "CONNECTION_FAILED";
+export const NO_RESPONSE = "NO_RESPONSE";
 export const EMPTY_RESULT = "EMPTY_RESULT";
 
 /** Every write appends its id to the database's log, so a state is a list of write ids. */
@@ -74,6 +86,8 @@ interface OperationFields {
   /** A later statement of the same request produced `token`, which thus does not name `state`. */
   isIntermediate?: boolean;
   servedBy?: string;
+  /** The program behind the source "driver", if it runs an application. */
+  driver?: DriverName | "shell";
   error?: RequestError;
 }
 
@@ -91,7 +105,7 @@ export interface Write extends OperationFields {
 export interface Read extends OperationFields, Freshness {
   type: "read";
   /** A fork that has a `token` was requested at that token. */
-  source: Transport | "fork" | "export";
+  source: Transport | "driver" | "fork" | "export";
   hintCarrier?: "header" | "comment";
   /** The `State.length` that a write earlier in the same request produced. */
   ownWriteLength?: number;
@@ -143,7 +157,14 @@ export interface FinalLog {
   writeIds: number[];
 }
 
-export type HistoryEvent = Operation | Exchange | Assertion | Recovery | FinalLog;
+/** A slow health check. The node was paused, or it or the workload had no CPU time. */
+export interface Stall {
+  type: "stall";
+  node: string;
+  interval: [start: number, end: number];
+}
+
+export type HistoryEvent = Operation | Exchange | Assertion | Recovery | FinalLog | Stall;
 
 export function isOperation(event: HistoryEvent): event is Operation {
   return "start" in event;

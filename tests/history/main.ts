@@ -11,9 +11,10 @@ import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { REQUIRED_COUNTERS } from "./checker/coverage.js";
 import { checkHistoryFile } from "./checker/report.js";
+import { DEFAULT_RETENTION_PERIOD_S, type Retention } from "./checker/time-limits.js";
 import { SETTINGS, setUpAuthentication, startCluster } from "./faults/cluster.js";
 import { FaultDriver } from "./faults/driver.js";
-import { ENVIRONMENT_FAULTS, NODE_FAULTS, upgradeNode } from "./faults/faults.js";
+import { ENVIRONMENT_FAULTS, NODE_FAULTS, OPTIONAL_FAULTS, upgradeNode } from "./faults/faults.js";
 import { spawnChild } from "./faults/server-process.js";
 import { parseCount, Random } from "./support.js";
 import { HostileWorkload } from "./workload/hostile-workload.js";
@@ -31,6 +32,8 @@ const { values: flags, positionals: workloadFlags } = parseArgs({
     "minio-binary": { type: "string" },
     "store-profile": { type: "string", default: "express" },
     sessions: { type: "boolean", default: false },
+    drivers: { type: "boolean", default: false },
+    irregular: { type: "boolean", default: false },
     lifecycle: { type: "boolean", default: false },
     faults: { type: "string" },
     "skip-fault": { type: "string", multiple: true, default: [] },
@@ -62,18 +65,31 @@ const nodeFaults = {
   ...NODE_FAULTS,
   ...Object.fromEntries(upgradeFaults.map((name) => [name, upgradeNode])),
 };
-const allFaults = { ...nodeFaults, ...ENVIRONMENT_FAULTS };
+const defaultFaults = { ...nodeFaults, ...ENVIRONMENT_FAULTS };
+const environmentFaults = { ...ENVIRONMENT_FAULTS, ...OPTIONAL_FAULTS };
+const allFaults = { ...nodeFaults, ...environmentFaults };
 const skippedFaults = [
   ...flags["skip-fault"],
   // Retention and revocation depend on wall clocks.
   ...(flags.lifecycle ? ["clock-jump"] : []),
   ...(minioBinary ? ["store-faulty", "store-full-disk"] : []),
 ];
-const faultNames = (flags.faults?.split(",") ?? Object.keys(allFaults)).filter(
+const faultNames = (flags.faults?.split(",") ?? Object.keys(defaultFaults)).filter(
   (name) => name && !skippedFaults.includes(name),
 );
 for (const name of faultNames) assert(name in allFaults, `unknown fault ${name}`);
 const hasFaults = faultNames.length > 0;
+assert(
+  hasFaults || !(flags.drivers || flags.irregular),
+  "--drivers and --irregular break connections, so they exclude an empty --faults",
+);
+const nodeFlags = [...settings, ...flags["node-flag"].map((flag) => `--${flag}`)];
+const retentionFlag = nodeFlags.filter((flag) => flag.startsWith("--retention-period=")).at(-1);
+const retentionPeriodS = retentionFlag
+  ? Number(/=(\d+)s$/.exec(retentionFlag)?.[1])
+  : DEFAULT_RETENTION_PERIOD_S;
+assert(retentionPeriodS >= 0, `${retentionFlag} must be in seconds, such as 600s`);
+const retention: Retention = { periodMs: retentionPeriodS * 1000 };
 
 const directory = await mkdtemp(join(tmpdir(), "wakedb-history-"));
 const historyPath = join(directory, "history.jsonl");
@@ -86,9 +102,8 @@ const cluster = await startCluster({
   directory,
   nodeFlags: [
     ...(flags.lifecycle ? setUpAuthentication(flags.binary, directory) : ["--insecure-dev"]),
-    ...settings,
     ...(hostileDatabases.length > 0 ? ["--fault-functions=true"] : []),
-    ...flags["node-flag"].map((flag) => `--${flag}`),
+    ...nodeFlags,
   ],
   useFakeClock: faultNames.includes("clock-jump"),
 });
@@ -111,6 +126,8 @@ const workload = spawnChild([
   // A sleep or move can refuse requests too.
   ...(hasFaults ? [] : ["--admin-interval-ms=0"]),
   ...(flags.sessions ? ["--sessions"] : []),
+  ...(flags.drivers ? ["--drivers", `--shell-binary=${flags.binary}`] : []),
+  ...(flags.irregular ? ["--irregular"] : []),
   ...(hostileDatabases.length > 0 ? ["--traps"] : []),
   ...(flags.lifecycle ? [`--private-key-file=${join(directory, "jwt-private.pem")}`] : []),
   ...workloadFlags,
@@ -121,15 +138,19 @@ const workloadExit = once(workload, "exit").then(([code]) => {
   assert.equal(code, 0, "the workload failed");
 });
 await once(workload.stdout, "data");
+// Later than the origin of the workload's clock.
+const clientStart = performance.now();
 const hostileClients = hostileWorkload.runClients(workloadExit);
 const minDuration = sleep(durationMs);
 
 function logEvent(message: string): void {
+  if (message.startsWith("begin clock-jump"))
+    retention.clockJumpTime ??= performance.now() - clientStart;
   console.log(`${Math.round(performance.now() - workloadStart)} ms: ${message}`);
 }
 
 const drivers = await Promise.all(
-  (flags.overlap ? [nodeFaults, ENVIRONMENT_FAULTS] : [allFaults]).map(async (faults, index) => {
+  (flags.overlap ? [nodeFaults, environmentFaults] : [allFaults]).map(async (faults, index) => {
     const driver = new FaultDriver(
       cluster,
       new Random(`${flags.seed}/${index}`),
@@ -151,10 +172,13 @@ await Promise.all(servers.map((server) => server.stop("SIGKILL")));
 
 const expectedViolation = flags["expect-violation"];
 const features = hasFaults ? Object.keys(REQUIRED_COUNTERS) : ["sql", "replicas"];
-features.push(...(["sessions", "lifecycle"] as const).filter((name) => flags[name]));
+features.push(
+  ...(["sessions", "drivers", "irregular", "lifecycle"] as const).filter((name) => flags[name]),
+);
 const { violations, counters, isPassed } = await checkHistoryFile(
   historyPath,
   expectedViolation ? [] : features,
+  retention,
 );
 const failures = servers.flatMap(({ crashes }) => crashes);
 if (cluster.nodes.some(({ binary }) => binary !== flags.binary))

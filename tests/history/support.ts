@@ -3,6 +3,7 @@ import { createHash } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
+import { NO_RESPONSE, type RequestError } from "./history.js";
 
 /** A seeded Lehmer generator. */
 export class Random {
@@ -36,6 +37,17 @@ export class Random {
   }
 }
 
+/** Rejects with TIMEOUT_ERROR's fields if `promise` is pending after REQUEST_TIMEOUT_MS. */
+export function addTimeout<T>(promise: Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(
+      () => reject(Object.assign(new Error(), TIMEOUT_ERROR)),
+      REQUEST_TIMEOUT_MS,
+    );
+    void promise.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}
+
 /** Polls `predicate`. Returns false if it is still false after `timeoutMs`. */
 export async function waitUntil(
   predicate: () => Promise<boolean>,
@@ -49,8 +61,13 @@ export async function waitUntil(
   return true;
 }
 
-/** Longer than a 30 s pause, so that the replies of a resumed node are recorded. */
-export const REQUEST_TIMEOUT_MS = 45_000;
+/** Exceeds the longest pause (30 s) plus the longest wait that docs/limits.md allows (60 s). */
+export const REQUEST_TIMEOUT_MS = 120_000;
+
+export const TIMEOUT_ERROR: RequestError = {
+  code: NO_RESPONSE,
+  message: `no response in ${REQUEST_TIMEOUT_MS} ms`,
+};
 
 export interface HttpResponse {
   /** 0 if the connection failed. `body` is then the error message. */

@@ -6,6 +6,7 @@ import {
   extendHash,
   type Guarantee,
   type HistoryEvent,
+  NO_RESPONSE,
   type Read,
   type RequestError,
   type State,
@@ -13,6 +14,7 @@ import {
 } from "../history.js";
 import { checkHistory } from "./checker.js";
 import { countCoverage, findMissingCoverage } from "./coverage.js";
+import type { Retention } from "./time-limits.js";
 
 const database = "test";
 const UNBOUNDED = { maxStalenessMs: 1e6 };
@@ -60,14 +62,18 @@ function testHistory(
   expected: Guarantee[],
   events: HistoryEvent[],
   writeIds = [1, 2],
+  retention: Retention = { periodMs: 10_000 },
 ) {
   void test(`${expected.length > 0 ? "rejects" : "accepts"} ${name}`, () => {
-    const violations = checkHistory([
-      createWrite(10, [1]),
-      createWrite(20, [1, 2], { sessions: ["writer"] }),
-      ...events,
-      { type: "final", database, writeIds },
-    ]);
+    const violations = checkHistory(
+      [
+        createWrite(10, [1]),
+        createWrite(20, [1, 2], { sessions: ["writer"] }),
+        ...events,
+        { type: "final", database, writeIds },
+      ],
+      retention,
+    );
     assert.deepEqual(new Set(violations.map(({ guarantee }) => guarantee)), new Set(expected));
   });
 }
@@ -180,6 +186,46 @@ testHistory(
   ["error-contract"],
   [createFailedWrite({ status: 503, retryAfter: undefined })],
 );
+
+testHistory(
+  "a request without a response",
+  ["progress"],
+  [createFailedWrite({ code: NO_RESPONSE })],
+);
+const slowWrite = { ...createFailedWrite({ code: CONNECTION_FAILED }), end: 60_000 };
+const createStall = (start: number, end: number): HistoryEvent => ({
+  type: "stall",
+  node: "node",
+  interval: [start, end],
+});
+testHistory("a hang that a broken connection ends", ["progress"], [slowWrite]);
+testHistory("a slow read", ["progress"], [createRead(30, [1, 2], { end: 60_000 })]);
+testHistory("a delay by a paused node", [], [slowWrite, createStall(10_000, 40_000)]);
+testHistory("a hang before a pause", ["progress"], [slowWrite, createStall(55_000, 85_000)]);
+testHistory(
+  "a hang during one short stall of two nodes",
+  ["progress"],
+  [slowWrite, createStall(1000, 11_000), createStall(1000, 11_000)],
+);
+
+const expiry = createFailure({
+  status: 400,
+  message: "t2 is outside the retention period of test",
+});
+const createExpiredFork = (start: number) =>
+  createRead(start, [], { ...expiry, source: "fork", token: "t2" });
+testHistory("the expiry of an old token", [], [createExpiredFork(11_000)]);
+testHistory("the expiry of a recent token", ["error-contract"], [createExpiredFork(5000)]);
+testHistory("an expiry without a target", ["error-contract"], [createRead(11_000, [], expiry)]);
+for (const clockJumpTime of [4000, 6000]) {
+  testHistory(
+    `an expiry at 5000 with clockJumpTime=${clockJumpTime}`,
+    clockJumpTime < 5000 ? [] : ["error-contract"],
+    [createExpiredFork(5000)],
+    [1, 2],
+    { periodMs: 10_000, clockJumpTime },
+  );
+}
 
 testHistory("a fork at a token", [], [createRead(30, [1], { source: "fork" })]);
 testHistory(

@@ -12,6 +12,13 @@ import {
   type Write,
 } from "../history.js";
 import { classifyError } from "./errors.js";
+import {
+  getResponseTimeMs,
+  listStalls,
+  MAX_RESPONSE_TIME_MS,
+  mayHaveExpired,
+  type Retention,
+} from "./time-limits.js";
 import { groupByKeys, type Observation, Timeline } from "./timeline.js";
 
 export interface Violation {
@@ -23,15 +30,18 @@ export interface Violation {
 
 type ReportViolation = (guarantee: Guarantee, message: string, ...events: HistoryEvent[]) => void;
 
-export function checkHistory(events: HistoryEvent[]): Violation[] {
+export function checkHistory(events: HistoryEvent[], retention: Retention): Violation[] {
   const violations: Violation[] = [];
   const reportViolation: ReportViolation = (guarantee, message, ...evidence) => {
     violations.push({ guarantee, message, events: evidence });
   };
   const finalLogs = new Map<string, number[]>();
+  const stalls = listStalls(events);
   for (const event of events) {
     if (event.type === "final") finalLogs.set(event.database, event.writeIds);
     if (isOperation(event)) checkResponse(event, reportViolation);
+    if (isOperation(event) && getResponseTimeMs(event, stalls) > MAX_RESPONSE_TIME_MS)
+      reportViolation("progress", "a request outlasted its time limits", event);
     if (event.type === "recovery" && !event.isRecovered)
       reportViolation("progress", "no service after the faults", event);
     if (event.type === "assertion" && !event.isPassed)
@@ -44,6 +54,11 @@ export function checkHistory(events: HistoryEvent[]): Violation[] {
     const observations = operations.filter(
       (operation): operation is Observation => !!operation.state,
     );
+    for (const operation of operations) {
+      if (!operation.error || classifyError(operation.error) !== "expired") continue;
+      if (!mayHaveExpired(operation, observations, retention))
+        reportViolation("error-contract", "a retained state was refused as expired", operation);
+    }
     const writeIds = finalLogs.get(database);
     if (writeIds) {
       const writes = operations.filter((operation) => operation.type === "write");
@@ -67,7 +82,7 @@ function checkResponse(operation: Operation, reportViolation: ReportViolation): 
   if (operation.type === "read" && (operation.integrity ?? "ok") !== "ok") {
     reportViolation("integrity", "an export fails integrity_check", operation);
   }
-  const isFromDriver = operation.type === "write" && operation.source === "driver";
+  const isFromDriver = "source" in operation && operation.source === "driver";
   if (state && !isCopy(operation) && !isFromDriver && !(token && servedBy)) {
     reportViolation("token-order", "a SQL response lacks its token or its server", operation);
   }
@@ -75,6 +90,8 @@ function checkResponse(operation: Operation, reportViolation: ReportViolation): 
   const errorClass = classifyError(error);
   if (errorClass === "missing") {
     reportViolation("existence", "an existing database appears missing or empty", operation);
+  } else if (errorClass === "unanswered") {
+    reportViolation("progress", "a request got no response", operation);
   } else if (errorClass === "unexpected") {
     reportViolation("error-contract", `a valid request failed with ${error.code}`, operation);
   } else if ((error.status === 429 || error.status === 503) && !error.retryAfter) {

@@ -1,6 +1,12 @@
 // A history without violations proves little unless it contains each kind of operation.
 
-import { type HistoryEvent, isLinearizable, isOperation, type Operation } from "../history.js";
+import {
+  DRIVER_NAMES,
+  type HistoryEvent,
+  isLinearizable,
+  isOperation,
+  type Operation,
+} from "../history.js";
 import { classifyError } from "./errors.js";
 
 const TRANSPORTS = ["pipeline", "cursor", "websocket"];
@@ -30,6 +36,17 @@ export const REQUIRED_COUNTERS: Record<string, string[]> = {
 /** The same for the clients that a flag of the workload adds. */
 const OPTIONAL_COUNTERS: Record<string, string[]> = {
   sessions: ["write driver interactive"],
+  drivers: [
+    ...DRIVER_NAMES.flatMap((name) =>
+      ["read", "autocommit", "interactive"].map((form) => `driver ${name} ${form}`),
+    ),
+    "driver shell interactive",
+  ],
+  irregular: [
+    "assertion a large cursor result is complete",
+    "assertion a large websocket result is complete",
+    "assertion a stream keeps its state",
+  ],
   lifecycle: ["assertion a purge is final"],
 };
 
@@ -37,6 +54,8 @@ function listCounters(operation: Operation): string[] {
   const { type, error } = operation;
   if (error)
     return [`${type} ${classifyError(error)}`, `error ${error.status ?? "-"} ${error.code}`];
+  if (operation.driver && operation.state)
+    return [`driver ${operation.driver} ${type === "write" ? operation.form : type}`];
   if (type === "write") {
     return [operation.state ? `write ${operation.source} ${operation.form}` : "write rolled back"];
   }

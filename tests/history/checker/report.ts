@@ -3,12 +3,13 @@ import { createInterface } from "node:readline";
 import { type HistoryEvent, isOperation } from "../history.js";
 import { checkHistory } from "./checker.js";
 import { countCoverage, findMissingCoverage } from "./coverage.js";
+import { getResponseTimeMs, listStalls, type Retention } from "./time-limits.js";
 import { groupByKeys } from "./timeline.js";
 
 const MAX_PRINTED_KINDS = 30;
 
 /** Checks the history in `path`, which must cover `features`, and prints the findings. */
-export async function checkHistoryFile(path: string, features: string[]) {
+export async function checkHistoryFile(path: string, features: string[], retention: Retention) {
   const events: HistoryEvent[] = [];
   for await (const line of createInterface(createReadStream(path))) {
     events.push(JSON.parse(line) as HistoryEvent);
@@ -20,9 +21,16 @@ export async function checkHistoryFile(path: string, features: string[]) {
     console.log(String(counters.get(name)).padStart(9), name);
   }
 
+  const stalls = listStalls(events);
+  const longestMs = operations.reduce(
+    (longest, operation) => Math.max(longest, getResponseTimeMs(operation, stalls)),
+    0,
+  );
+  console.log(`the longest SQL request took ${Math.round(longestMs)} ms outside stalls`);
+
   const missingCoverage = findMissingCoverage(counters, features);
   for (const name of missingCoverage) console.log(`NOT EXERCISED: ${name}`);
-  const violations = checkHistory(events);
+  const violations = checkHistory(events, retention);
   const kinds = groupByKeys(violations, ({ guarantee, message }) => [`${guarantee}: ${message}`]);
   for (const [kind, instances] of [...kinds].slice(0, MAX_PRINTED_KINDS)) {
     console.log(`VIOLATION of ${kind} (first of ${instances.length})`);

@@ -75,6 +75,25 @@ export const ENVIRONMENT_FAULTS: Record<string, Fault> = {
   },
 };
 
+/** Environment faults that run only if `--faults` names them. */
+export const OPTIONAL_FAULTS: Record<string, Fault> = {
+  // Shorter than idle_transaction_timeout, so a transaction outlives the failure of its request.
+  "reset-peers": async ({ cluster: { network, nodes }, random }, { node: owner }) => {
+    for (let count = 0; count < 8; count++) {
+      const { name } = random.drawElement(nodes);
+      const isReset = random.drawElement<(names: string[]) => boolean>([
+        (names) => names.includes(name),
+        (names) => !names.includes(owner.name),
+      ]);
+      await network.resetConnections(
+        (...names) => isReset(names) && !names.includes(STORE_NAME),
+        () => sleep(100 + random.drawInteger(1000)),
+      );
+      await sleep(300);
+    }
+  },
+};
+
 /** Replaces the previous release on one node, after a drain or a crash. */
 export const upgradeNode: Fault = async ({ cluster: { nodes, options }, random }) => {
   const node = random.drawPermutation(nodes).find(({ binary }) => binary !== options.binary);

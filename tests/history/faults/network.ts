@@ -19,6 +19,7 @@ interface Flow {
 export class Network {
   private readonly flows = new Set<Flow>();
   private readonly filters = new Set<TrafficFilter>();
+  private readonly resettingFilters = new WeakSet<TrafficFilter>();
   private readonly matchedFilters = new WeakSet<TrafficFilter>();
 
   /**
@@ -54,6 +55,12 @@ export class Network {
     return this.matchedFilters.has(filter);
   }
 
+  /** Like `blockTraffic`, but closes the matching connections, so that their requests fail at once. */
+  resetConnections(filter: TrafficFilter, action: () => Promise<unknown>): Promise<boolean> {
+    this.resettingFilters.add(filter);
+    return this.blockTraffic(filter, action);
+  }
+
   private addFlow(input: Socket, output: Socket, matchesFilter: Flow["matchesFilter"]): void {
     const flow = { input, output, matchesFilter, isBlocked: true };
     this.flows.add(flow);
@@ -66,6 +73,10 @@ export class Network {
     for (const flow of flows) {
       const matches = [...this.filters].filter(flow.matchesFilter);
       for (const filter of matches) this.matchedFilters.add(filter);
+      if (matches.some((filter) => this.resettingFilters.has(filter))) {
+        flow.input.destroy();
+        flow.output.destroy();
+      }
       const isBlocked = matches.length > 0;
       if (isBlocked === flow.isBlocked) continue;
       flow.isBlocked = isBlocked;

@@ -41,10 +41,15 @@ export class AdminClient {
   }
 
   /** Idempotent. Returns whether the database and its schema exist. */
-  async createDatabase(database: string, region: string): Promise<boolean> {
+  async createDatabase(
+    database: string,
+    region: string,
+    extraStatements: string[],
+  ): Promise<boolean> {
     const { fields } = await this.sendRequest("PUT", database, "", { primary_region: region });
     let error = findError(await this.executeBatch(database, SCHEMA_STATEMENTS));
     const statements = [
+      ...extraStatements,
       ...(this.largeRowCount > 0 ? buildLargeTableStatements(this.largeRowCount) : []),
       ...(this.useFullText ? FULL_TEXT_STATEMENTS : []),
     ];

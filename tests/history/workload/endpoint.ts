@@ -1,5 +1,5 @@
 import { CONNECTION_FAILED, type RequestError } from "../history.js";
-import { type HttpResponse, sendHttpRequest } from "../support.js";
+import { type HttpResponse, sendHttpRequest, TIMEOUT_ERROR } from "../support.js";
 
 /** One node's client URL and the credentials for it. */
 export class Endpoint {
@@ -22,8 +22,9 @@ export class Endpoint {
   }
 }
 
-function parseError({ status, headers, body }: HttpResponse): RequestError | undefined {
+export function parseError({ status, headers, body }: HttpResponse): RequestError | undefined {
   if (status >= 200 && status < 300) return undefined;
+  if (status === 0 && body.toString() === TIMEOUT_ERROR.message) return TIMEOUT_ERROR;
   if (status === 0) return { code: CONNECTION_FAILED, message: body.toString() };
   const fields =
     headers["content-type"] === "application/json"

@@ -1,26 +1,17 @@
-import type { RequestError } from "../history.js";
 import type { Endpoint } from "./endpoint.js";
 import {
   createErrorReply,
   createSessionId,
+  type CursorEntry,
+  decodeCursorEntries,
   decodeOutcome,
-  decodeRow,
   encodeBatch,
   type HranaOutcome,
-  type HranaRow,
   type Reply,
   type RequestOptions,
   type StatementResult,
   type Stream,
 } from "./stream.js";
-
-interface CursorEntry {
-  type?: string;
-  baton?: string | null;
-  step?: number;
-  row?: HranaRow;
-  error?: RequestError;
-}
 
 /** A Hrana stream over `v3/pipeline` or `v3/cursor`. */
 export class HttpStream implements Stream {
@@ -85,15 +76,6 @@ export class HttpStream implements Stream {
       .split("\n")
       .map((line) => JSON.parse(line) as CursorEntry);
     this.baton = header?.baton ?? null;
-    const results = new Array<StatementResult>(statementCount).fill({});
-    let step = 0;
-    for (const entry of entries) {
-      step = entry.step ?? step;
-      if (entry.type === "row") results[step] = { row: decodeRow(entry.row) };
-      if (entry.type === "step_end") step++;
-      if (entry.type === "step_error") results[step++] = { error: entry.error };
-      if (entry.type === "error") results.fill({ error: entry.error }, step);
-    }
-    return results;
+    return decodeCursorEntries(entries, statementCount);
   }
 }

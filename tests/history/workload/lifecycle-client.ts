@@ -1,13 +1,14 @@
 // Takes one name through creation, restore in place, token revocation, deletion, undeletion and
 // purge. These rewrite history, so the client is sequential and compares each answer with a model.
 
-import { type KeyObject, sign } from "node:crypto";
+import type { KeyObject } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { classifyError } from "../checker/errors.js";
 import type { Guarantee, RequestError } from "../history.js";
 import type { Random } from "../support.js";
 import { Endpoint } from "./endpoint.js";
 import { HttpStream } from "./http-stream.js";
+import { signToken } from "./jwt.js";
 import type { Recorder } from "./recorder.js";
 import { findError } from "./sql-client.js";
 import { createSessionId } from "./stream.js";
@@ -225,10 +226,7 @@ export class LifecycleClient {
   }
 
   private signToken(): string {
-    const payload = [{ alg: "EdDSA" }, { id: this.name, iat: Math.floor(Date.now() / 1000) }]
-      .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
-      .join(".");
-    return `${payload}.${sign(null, Buffer.from(payload), this.privateKey).toString("base64url")}`;
+    return signToken(this.privateKey, { id: this.name });
   }
 
   private drawRegion(): string {

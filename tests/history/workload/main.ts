@@ -9,6 +9,7 @@ import { parseCount } from "../support.js";
 import { Endpoint } from "./endpoint.js";
 import { ROWS_PER_MEBIBYTE } from "./large-table.js";
 import { Recorder } from "./recorder.js";
+import { monitorStalls } from "./stall-monitor.js";
 import { Workload } from "./workload.js";
 
 const { values: flags, positionals: urls } = parseArgs({
@@ -23,6 +24,9 @@ const { values: flags, positionals: urls } = parseArgs({
     "admin-interval-ms": { type: "string", default: "2500" },
     "recovery-timeout-s": { type: "string", default: "60" },
     sessions: { type: "boolean", default: false },
+    drivers: { type: "boolean", default: false },
+    "shell-binary": { type: "string" },
+    irregular: { type: "boolean", default: false },
     traps: { type: "boolean", default: false },
     "private-key-file": { type: "string" },
     "large-table-mib": { type: "string", default: "0" },
@@ -39,9 +43,10 @@ if (flags["cold-reader-count"] !== "0" && flags["large-table-mib"] === "0")
 const durationMs = parseCount(flags, "duration-s") * 1000;
 const privateKeyPath = flags["private-key-file"];
 const recorder = new Recorder(flags.output);
+const endpoints = urls.map((url) => new Endpoint(new URL(url).origin, process.env.WAKEDB_TOKEN));
 const workload = new Workload(
   {
-    endpoints: urls.map((url) => new Endpoint(new URL(url).origin, process.env.WAKEDB_TOKEN)),
+    endpoints,
     databases: Array.from(
       { length: parseCount(flags, "database-count") },
       (_, index) => `${flags["database-prefix"]}-${index}`,
@@ -51,6 +56,9 @@ const workload = new Workload(
     adminIntervalMs: parseCount(flags, "admin-interval-ms"),
     recoveryTimeoutMs: parseCount(flags, "recovery-timeout-s") * 1000,
     useSessionClients: flags.sessions,
+    useDrivers: flags.drivers,
+    shellBinary: flags["shell-binary"],
+    useIrregularClients: flags.irregular,
     useTraps: flags.traps,
     privateKey: privateKeyPath ? createPrivateKey(readFileSync(privateKeyPath)) : undefined,
     largeRowCount: parseCount(flags, "large-table-mib") * ROWS_PER_MEBIBYTE,
@@ -65,6 +73,8 @@ await workload.createDatabases();
 const stopEvents: Promise<unknown>[] = [once(process, "SIGTERM")];
 if (durationMs > 0) stopEvents.push(sleep(durationMs, undefined, { ref: false }));
 console.log("workload started");
+const stopMonitoring = monitorStalls(endpoints, recorder);
 await workload.runClients(Promise.race(stopEvents));
 await workload.recordFinalState();
+await stopMonitoring();
 await recorder.close();

@@ -21,6 +21,27 @@ export const SCHEMA_STATEMENTS = [
   "COMMIT",
 ];
 
+/** Statements for the middle of a transaction. After a fatal one, nothing of it may commit. */
+export const MIDDLE_STATEMENTS = [
+  { sql: "SELECT count(*) FROM buckets", isFatal: false },
+  { sql: "SELECT missing_column FROM buckets", isFatal: false },
+  { sql: "INSERT INTO buckets VALUES (100, 1, NULL), (0, 1, NULL)", isFatal: false },
+  { sql: "INSERT OR ROLLBACK INTO buckets VALUES (100, 1, NULL), (0, 1, NULL)", isFatal: true },
+];
+
+/** R*Tree keeps a blob handle open, which a rollback must release. */
+export const RTREE_SCHEMA_STATEMENT =
+  "CREATE VIRTUAL TABLE IF NOT EXISTS boxes USING rtree(id, low, high)";
+
+/** Its second row violates a constraint. */
+export const FAILING_RTREE_WRITE = "REPLACE INTO boxes VALUES (1, 0, 1), (2, 5, 1)";
+
+/** Returns `rowCount` rows of 1 KiB. The first column is the row's number. */
+export function buildLargeQuery(rowCount: number): string {
+  return `WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT ${rowCount})
+    SELECT n, hex(zeroblob(512)) FROM s`;
+}
+
 /** A query that returns the same value in every committed state. */
 export interface InvariantQuery {
   name: string;

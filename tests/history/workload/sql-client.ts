@@ -1,7 +1,13 @@
 import { EMPTY_RESULT, type Freshness, isLinearizable, type Write } from "../history.js";
 import type { Random } from "../support.js";
 import { type Recorder, selectHigherToken } from "./recorder.js";
-import { buildAppend, buildStateQuery, buildTotalUpdate, decodeState } from "./schema.js";
+import {
+  buildAppend,
+  buildLargeQuery,
+  buildStateQuery,
+  buildTotalUpdate,
+  decodeState,
+} from "./schema.js";
 import {
   createSessionId,
   type Reply,
@@ -50,6 +56,33 @@ export class SqlClient {
       ...outcome,
     });
     return !outcome.error;
+  }
+
+  /** Reads the state before and after a result of `rowCount` KiB. The stream must use cursors. */
+  async readAroundLargeResult(freshness: Freshness, rowCount: number): Promise<boolean> {
+    const queries = [buildStateQuery(100), buildLargeQuery(rowCount), buildStateQuery(100)];
+    const start = performance.now();
+    const reply = await this.executeStatements(
+      queries.map((sql) => formatComment(freshness) + sql),
+    );
+    const fields = { ...this.describeRequest(start, reply), ...freshness };
+    const snapshot = createSessionId("cursor");
+    const error = findError(reply);
+    const [first, large, last] = reply.results;
+    for (const result of [first, last]) {
+      const outcome = decodeResult({ ...result, error });
+      this.recorder.recordEvent({ type: "read", ...fields, snapshot, ...outcome });
+    }
+    if (error) return false;
+    this.recorder.recordEvent({
+      type: "assertion",
+      database: fields.database,
+      guarantee: "prefix",
+      name: `a large ${fields.source} result is complete`,
+      isPassed: large?.row?.[0] === rowCount,
+      details: { ...fields, rowCount, lastRowNumber: large?.row?.[0] },
+    });
+    return true;
   }
 
   async runReadTransaction(): Promise<boolean> {

@@ -4,7 +4,7 @@ import type { RequestError, Transport } from "../history.js";
 import type { Endpoint } from "./endpoint.js";
 
 export interface StatementResult {
-  /** The first row. Absent if there is none, or if the statement failed or was skipped. */
+  /** The first row, or a cursor's last. Absent if there is none, or if the statement failed or was skipped. */
   row?: number[];
   error?: RequestError;
 }
@@ -48,9 +48,17 @@ export type HranaResponse =
       result: { step_results: (HranaResult | null)[]; step_errors: (RequestError | null)[] };
     };
 
+export interface CursorEntry {
+  type?: string;
+  baton?: string | null;
+  step?: number;
+  row?: HranaRow;
+  error?: RequestError;
+}
+
 /** A pipeline result or a WebSocket response message. */
 export interface HranaOutcome {
-  response?: HranaResponse;
+  response?: HranaResponse | { type: "fetch_cursor"; entries: CursorEntry[]; done: boolean };
   commit_token?: string;
   served_by?: string;
   error?: RequestError;
@@ -78,9 +86,27 @@ export function createErrorReply(statementCount: number, error: RequestError | u
   return { results: Array.from({ length: statementCount }, () => ({ error })) };
 }
 
+export function decodeCursorEntries(
+  entries: CursorEntry[],
+  statementCount: number,
+): StatementResult[] {
+  const results = new Array<StatementResult>(statementCount).fill({});
+  let step = 0;
+  for (const entry of entries) {
+    step = entry.step ?? step;
+    if (entry.type === "row") results[step] = { row: decodeRow(entry.row) };
+    if (entry.type === "step_end") step++;
+    if (entry.type === "step_error") results[step++] = { error: entry.error };
+    if (entry.type === "error") results.fill({ error: entry.error }, step);
+  }
+  return results;
+}
+
 export function decodeOutcome(outcome: HranaOutcome, statementCount: number): StatementResult[] {
   const { response, error } = outcome;
   if (!response) return createErrorReply(statementCount, error).results;
+  if (response.type === "fetch_cursor")
+    return decodeCursorEntries(response.entries, statementCount);
   if (response.type === "execute") return [{ row: decodeRow(response.result.rows[0]) }];
   return response.result.step_results.map((result, index) => ({
     row: decodeRow(result?.rows[0]),

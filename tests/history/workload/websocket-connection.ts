@@ -1,9 +1,12 @@
 import WebSocket from "ws";
 import { CONNECTION_FAILED, type RequestError } from "../history.js";
-import { REQUEST_TIMEOUT_MS } from "../support.js";
+import { REQUEST_TIMEOUT_MS, TIMEOUT_ERROR } from "../support.js";
 import type { Endpoint } from "./endpoint.js";
 import {
+  createErrorReply,
   createSessionId,
+  type CursorEntry,
+  decodeCursorEntries,
   decodeOutcome,
   encodeBatch,
   type HranaOutcome,
@@ -26,7 +29,8 @@ export class WebSocketConnection {
     private readonly database: string,
   ) {
     const url = `${endpoint.url.replace(/^http/, "ws")}/db/${database}/`;
-    this.socket = new WebSocket(url, "hrana3", { handshakeTimeout: REQUEST_TIMEOUT_MS });
+    this.socket = new WebSocket(url, "hrana3");
+    const handshakeTimer = setTimeout(() => this.close(TIMEOUT_ERROR), REQUEST_TIMEOUT_MS);
     this.socket.on("open", () => {
       this.socket.send(JSON.stringify({ type: "hello", jwt: endpoint.bearerToken ?? null }));
     });
@@ -49,13 +53,15 @@ export class WebSocketConnection {
       this.close();
     });
     this.handshake = new Promise((resolve) => this.socket.on("open", resolve).on("close", resolve));
+    void this.handshake.then(() => clearTimeout(handshakeTimer));
   }
 
   get isClosed(): boolean {
     return this.error !== undefined;
   }
 
-  openStream(): Stream {
+  /** With `fetchCount`, each request is a cursor, of which one fetch takes that many entries. */
+  openStream(fetchCount?: number): Stream {
     const streamId = this.nextId++;
     const opening = this.sendRequest({ type: "open_stream", stream_id: streamId });
     return {
@@ -64,6 +70,11 @@ export class WebSocketConnection {
       transport: "websocket",
       session: this.session,
       executeStatements: async (statements, options) => {
+        if (fetchCount) {
+          const { error } = await opening;
+          if (error) return createErrorReply(statements.length, error);
+          return this.executeCursor(streamId, statements, options, fetchCount);
+        }
         const request = { ...encodeRequest(statements, options), stream_id: streamId };
         const [opened, executed] = await Promise.all([opening, this.sendRequest(request)]);
         return decodeReply(opened.error && executed.error ? opened : executed, statements.length);
@@ -81,13 +92,38 @@ export class WebSocketConnection {
     this.socket.terminate();
   }
 
+  private async executeCursor(
+    streamId: number,
+    statements: string[],
+    options: RequestOptions,
+    fetchCount: number,
+  ): Promise<Reply> {
+    const cursor = { cursor_id: this.nextId++ };
+    const batch = encodeBatch(statements, options);
+    let outcome = await this.sendRequest({
+      type: "open_cursor",
+      stream_id: streamId,
+      ...cursor,
+      batch,
+    });
+    const entries: CursorEntry[] = [];
+    for (let isDone = false; !isDone && !outcome.error;) {
+      outcome = await this.sendRequest({ type: "fetch_cursor", ...cursor, max_count: fetchCount });
+      if (outcome.response?.type !== "fetch_cursor") break;
+      entries.push(...outcome.response.entries);
+      isDone = outcome.response.done;
+    }
+    await this.sendRequest({ type: "close_cursor", ...cursor });
+    if (outcome.error) return createErrorReply(statements.length, outcome.error);
+    const results = decodeCursorEntries(entries, statements.length);
+    return { results, token: outcome.commit_token, servedBy: outcome.served_by };
+  }
+
   private async sendRequest(request: object): Promise<HranaOutcome> {
     await this.handshake;
     if (this.error) return { error: this.error };
     const requestId = this.nextId++;
-    const timer = setTimeout(() => {
-      this.close({ message: `no response in ${REQUEST_TIMEOUT_MS} ms` });
-    }, REQUEST_TIMEOUT_MS);
+    const timer = setTimeout(() => this.close(TIMEOUT_ERROR), REQUEST_TIMEOUT_MS);
     this.socket.send(JSON.stringify({ type: "request", request_id: requestId, request }));
     const outcome = await new Promise<HranaOutcome>((resolve) =>
       this.pendingRequests.set(requestId, resolve),

@@ -1,20 +1,24 @@
 import type { KeyObject } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { classifyError } from "../checker/errors.js";
-import type { Freshness } from "../history.js";
+import { isFaultError } from "../checker/errors.js";
+import { DRIVER_NAMES, type Freshness } from "../history.js";
 import { Random, waitUntil } from "../support.js";
 import { AdminClient } from "./admin-client.js";
 import { runDriverTransaction } from "./driver-client.js";
+import { Application } from "./drivers/application.js";
+import { runShellTransaction } from "./drivers/shell.js";
 import type { Endpoint } from "./endpoint.js";
 import { drawFullTextQuery, FULL_TEXT_MAINTENANCE_STATEMENTS } from "./full-text.js";
 import { HttpStream } from "./http-stream.js";
+import { IrregularClient } from "./irregular-client.js";
 import { drawLargeTableQuery, drawMaintenanceStatement } from "./large-table.js";
 import { LifecycleClient } from "./lifecycle-client.js";
 import { LoadBalancedStream } from "./load-balanced-stream.js";
 import type { Recorder } from "./recorder.js";
-import type { InvariantQuery } from "./schema.js";
+import { type InvariantQuery, RTREE_SCHEMA_STATEMENT } from "./schema.js";
 import { SqlClient, type TokenChain } from "./sql-client.js";
 import { createSessionId } from "./stream.js";
+import { TokenClient } from "./token-client.js";
 import { WebSocketConnection } from "./websocket-connection.js";
 
 export interface WorkloadOptions {
@@ -28,7 +32,13 @@ export interface WorkloadOptions {
   recoveryTimeoutMs: number;
   /** Adds real drivers and load-balanced streams. */
   useSessionClients: boolean;
-  /** Lets their transactions trap. The nodes need `fault_functions`. */
+  /** Adds applications that keep a connection of each driver. */
+  useDrivers: boolean;
+  /** Adds scripts of `wakedb shell`. */
+  shellBinary?: string;
+  /** Adds slow links, abandoned requests, stream state and, with `privateKey`, restricted tokens. */
+  useIrregularClients: boolean;
+  /** Lets the transactions of `useSessionClients` trap. The nodes need `fault_functions`. */
   useTraps: boolean;
   /** Adds lifecycle clients, which sign their tokens with it. */
   privateKey?: KeyObject;
@@ -69,9 +79,12 @@ export class Workload {
 
   async createDatabases(): Promise<void> {
     this.regions = await this.admin.listRegions();
+    const statements = this.options.useDrivers ? [RTREE_SCHEMA_STATEMENT] : [];
     for (const [index, database] of this.options.databases.entries()) {
       const region = this.regions[index % this.regions.length] ?? "";
-      if (!(await this.retryAction(() => this.admin.createDatabase(database, region)))) {
+      if (
+        !(await this.retryAction(() => this.admin.createDatabase(database, region, statements)))
+      ) {
         throw new Error(`cannot create database ${database} in region ${region}`);
       }
     }
@@ -152,7 +165,7 @@ export class Workload {
 
   private startOptionalClients(database: string): Promise<void>[] {
     const { random, recorder, options } = this;
-    const { endpoints, largeRowCount, privateKey, thinkTimeMs, useTraps } = options;
+    const { endpoints, largeRowCount, privateKey, shellBinary, thinkTimeMs, useTraps } = options;
     const clients: Promise<void>[] = [];
     const startLoops = (count: number, meanDelayMs: number, action: () => Promise<void>) => {
       const runLoop = async () => {
@@ -174,6 +187,41 @@ export class Workload {
         runDriverTransaction(random.drawElement(endpoints), database, recorder, random, useTraps),
       );
       startLoops(3, thinkTimeMs, () => this.runLoadBalancedStream(database));
+    }
+    // After the faults, each action must succeed, also on a connection that has lived through them.
+    const runActions = async (
+      name: string,
+      actions: (() => Promise<boolean>)[],
+      meanDelayMs: number,
+    ) => {
+      while (!this.isStopped) {
+        await random.drawElement(actions)();
+        await this.waitRandomTime(meanDelayMs);
+      }
+      let isRecovered = true;
+      for (const action of actions) isRecovered &&= await this.retryAction(action);
+      recorder.recordEvent({ type: "recovery", database, node: name, isRecovered });
+    };
+    for (const driver of options.useDrivers ? DRIVER_NAMES : []) {
+      const runApplication = async () => {
+        const application = await Application.start(driver, endpoints, database, recorder, random);
+        await runActions(driver, application.actions, thinkTimeMs / 4);
+        application.close();
+      };
+      clients.push(runApplication());
+    }
+    if (shellBinary) {
+      const runScript = () =>
+        runShellTransaction(shellBinary, random.drawElement(endpoints), database, recorder, random);
+      clients.push(runActions("shell", [runScript], 40 * thinkTimeMs));
+    }
+    if (options.useIrregularClients) {
+      const { actions } = new IrregularClient(endpoints, database, recorder, random);
+      clients.push(runActions("irregular", actions, 4 * thinkTimeMs));
+    }
+    if (options.useIrregularClients && privateKey) {
+      const { actions } = new TokenClient(endpoints, database, privateKey, recorder, random);
+      clients.push(runActions("tokens", actions, 40 * thinkTimeMs));
     }
     if (privateKey) {
       startLoops(LIFECYCLE_CLIENTS_PER_DATABASE, 0, () => {
@@ -231,9 +279,7 @@ export class Workload {
       database,
       guarantee: error ? "error-contract" : "prefix",
       name: `${name} ${error?.code ?? "answered"}`,
-      isPassed: error
-        ? ["refused", "unknown"].includes(classifyError(error))
-        : row?.[0] === expectedValue,
+      isPassed: error ? isFaultError(error) : row?.[0] === expectedValue,
       details: { sql, expectedValue, row, error, servedBy, token, time: performance.now() },
     });
     if (error) await this.waitRandomTime(100);
