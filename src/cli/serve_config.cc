@@ -63,7 +63,6 @@ void FillDerivedDefaults(ServeConfig& config) {
     database.storage.memory_cache_bytes = database.memory_limit_bytes / 2;
   database.storage.base_layer_bytes = std::min(
       database.storage.base_layer_bytes, ComputeTransferBufferBytes(database.memory_limit_bytes));
-  // A write set counts twice: as a reservation and as resident memory.
   database.storage.max_resident_write_set_bytes =
       std::min(database.storage.max_resident_write_set_bytes, database.memory_limit_bytes / 16);
   // Clients must not take the descriptors of the store and the peers, or the memory of the cache. A

@@ -17,6 +17,7 @@ constexpr Duration kSampleInterval = 20ms;
 constexpr Duration kAdjustmentInterval = 200ms;
 // A database that was used more recently is likely to wake again at once.
 constexpr Duration kMinIdleDuration = 1s;
+constexpr Duration kRetryInterval = 30s;
 // Bounds the burst of PUTs.
 constexpr size_t kMaxConcurrentEvictions = 256;
 // A database that holds this fraction of memory_limit, and at least the minimum, is a large holder.
@@ -88,8 +89,10 @@ void MemoryController::AdjustMemoryUse() {
       used_bytes -
       std::min(used_bytes, reserved_bytes + budget_.GetThresholdBytes(MemoryBudget::kReclaim));
   // A refused request has released its reservation, and its retry needs room.
-  const bool has_refused = budget_.TakeRefusalFlag();
-  if (excess_bytes == 0 && !has_refused) {
+  const size_t refused_bytes = budget_.TakeRefusedBytes();
+  if (excess_bytes == 0 && refused_bytes == 0) {
+    if (GetTime() < cache_growth_time_) return;
+    budget_.SetFullyReclaimed(false);
     if (used_bytes < budget_.GetThresholdBytes(MemoryBudget::kCacheGrowth))
       ResizeCache(std::min(max_cache_bytes, cache_capacity_bytes_ + step_bytes / 16));
     return;
@@ -97,9 +100,9 @@ void MemoryController::AdjustMemoryUse() {
 
   const size_t min_cache_bytes = std::min(max_cache_bytes, node_.options.memory_limit_bytes / 8);
   const size_t cache_bytes = std::max(min_cache_bytes, node_.storage.GetCache().GetSizeBytes());
-  const size_t released_bytes =
-      std::min(cache_bytes - min_cache_bytes,
-               has_refused ? 2 * step_bytes : std::min(excess_bytes, step_bytes));
+  const size_t released_bytes = std::min(cache_bytes - min_cache_bytes,
+                                         refused_bytes > 0 ? std::max(2 * step_bytes, refused_bytes)
+                                                           : std::min(excess_bytes, step_bytes));
   ResizeCache(cache_bytes - released_bytes);
   // Reserved memory puts no database to sleep.
   excess_bytes -= std::min(excess_bytes, released_bytes + reserved_bytes);
@@ -108,6 +111,12 @@ void MemoryController::AdjustMemoryUse() {
   if (excess_bytes > 0) excess_bytes = CloseIdleConnections(excess_bytes);
   if (excess_bytes > 0 && cache_capacity_bytes_ == min_cache_bytes)
     SleepIdleCopies(excess_bytes / DatabaseCopy::kIdleBytes + 1, /*includes_replicas=*/true);
+  if (refused_bytes > 0) {
+    cache_growth_time_ = GetTime() + kRetryInterval;
+    if (refused_bytes > released_bytes) CloseIdleConnections(refused_bytes - released_bytes);
+    budget_.SetFullyReclaimed(cache_capacity_bytes_ == min_cache_bytes &&
+                              budget_.IsLargeRequest(refused_bytes));
+  }
   GetRuntime().ReleaseFreeMemory();
 }
 

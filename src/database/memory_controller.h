@@ -40,6 +40,8 @@ class MemoryController {
   ResourceLedger& ledger_ = *GetRuntime().GetLedger();
   MemoryBudget& budget_ = GetRuntime().GetMemoryBudget();
   size_t cache_capacity_bytes_ = node_.options.storage.memory_cache_bytes;
+  // Until then the cache leaves room for the retry of a refused request.
+  TimePoint cache_growth_time_;
   // Those that were put to sleep and still hold their memory.
   std::vector<std::weak_ptr<DatabaseCopy>> evicted_copies_;
 };

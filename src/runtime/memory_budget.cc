@@ -16,11 +16,26 @@ bool MemoryBudget::TryStartTransfer(size_t size_bytes, TransferPriority priority
   const Threshold threshold = priority == TransferPriority::kOptional ? kOptionalTransfer : kWake;
   if (limit_bytes_ != 0 && priority != TransferPriority::kRequired &&
       GetUsedBytes() + transfer_bytes_ + size_bytes > GetThresholdBytes(threshold)) {
-    if (priority == TransferPriority::kNormal) has_refused_ = true;
+    if (priority == TransferPriority::kNormal)
+      refused_bytes_ = std::max(refused_bytes_, size_bytes);
     return false;
   }
   transfer_bytes_ += size_bytes;
   return true;
+}
+
+size_t MemoryBudget::TakeRefusedBytes() {
+  const std::lock_guard lock(reservation_mutex_);
+  return std::exchange(refused_bytes_, 0);
+}
+
+bool MemoryBudget::CanNeverFit(size_t size_bytes, size_t held_bytes) const {
+  // Covers the request's other reservations.
+  constexpr size_t kIdleNodeDivisor = 10;
+  const size_t other_bytes =
+      GetRuntime().GetLedger()->GetTotal(Resource::kMemory) - held_bytes + transfer_bytes_;
+  return is_fully_reclaimed_ && IsLargeRequest(size_bytes) &&
+         other_bytes <= limit_bytes_ / kIdleNodeDivisor;
 }
 
 Status MemoryBudget::RefuseRequest(Threshold threshold, std::string_view database_name) {
@@ -36,8 +51,16 @@ Status MemoryReservation::ReserveBytes(size_t size_bytes) {
   // Keeps two workers from taking the same free bytes.
   const std::lock_guard lock(budget_->reservation_mutex_);
   if (Status status = charge_.GrowTo(size_bytes - exempt_bytes_ + step_bytes); !status) {
+    if (budget_->CanNeverFit(size_bytes, previous_bytes)) {
+      budget_->is_fully_reclaimed_ = false;
+      return MakeError(ErrorCode::kLimitExceeded,
+                       "the request needs at least {} bytes of memory, too many for "
+                       "memory_limit={}: process fewer rows at a time, or read with a cursor",
+                       size_bytes, budget_->GetLimitBytes());
+    }
     // Many concurrent requests can take turns instead of displacing the cache of all databases.
-    if (4 * size_bytes >= budget_->reserved_bytes_) budget_->has_refused_ = true;
+    if (4 * size_bytes >= budget_->reserved_bytes_)
+      budget_->refused_bytes_ = std::max(budget_->refused_bytes_, size_bytes);
     return status;
   }
   reserved_bytes_ += charge_.GetAmount() - previous_bytes;

@@ -57,20 +57,29 @@ class MemoryBudget {
   bool TryStartTransfer(size_t size_bytes, TransferPriority priority);
   void FinishTransfer(size_t size_bytes) { transfer_bytes_ -= size_bytes; }
 
-  // Returns whether, since the previous call, a reservation failed that a smaller cache could help.
-  bool TakeRefusalFlag() { return has_refused_.exchange(false); }
+  // Returns the size of the largest request that failed since the previous call and that a smaller
+  // cache could help, or 0.
+  size_t TakeRefusedBytes();
+  // A smaller request fits on an idle node.
+  bool IsLargeRequest(size_t size_bytes) const { return size_bytes > limit_bytes_ / 6; }
+  // Reports whether everything that can be freed for a refused request has been. A large request
+  // that is then refused on an otherwise idle node can never fit.
+  void SetFullyReclaimed(bool is_fully_reclaimed) { is_fully_reclaimed_ = is_fully_reclaimed; }
 
  private:
   friend class MemoryReservation;
 
   static Status RefuseRequest(Threshold threshold, std::string_view database_name);
+  // Whether a request that holds `held_bytes` was refused `size_bytes` for its own size alone.
+  bool CanNeverFit(size_t size_bytes, size_t held_bytes) const;
 
   std::mutex reservation_mutex_;
   std::atomic<size_t> limit_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;
   std::atomic<size_t> reserved_bytes_ = 0;
   std::atomic<size_t> transfer_bytes_ = 0;
-  std::atomic<bool> has_refused_ = false;
+  size_t refused_bytes_ ABSL_GUARDED_BY(reservation_mutex_) = 0;
+  std::atomic<bool> is_fully_reclaimed_ = false;
 };
 
 // The memory of one request. Until destruction it counts in the budget of the process, and against
@@ -86,7 +95,8 @@ class MemoryReservation {
   MemoryReservation(const MemoryReservation&) = delete;
   ~MemoryReservation() { ReleaseAll(); }
 
-  // Call it before allocating. Fails with kOverloaded and keeps the previous size.
+  // Call it before allocating. Fails with kOverloaded, or with kLimitExceeded if no retry can
+  // succeed, and keeps the previous size.
   Status GrowTo(size_t size_bytes) {
     return CoversSize(size_bytes) ? Status() : ReserveBytes(size_bytes);
   }

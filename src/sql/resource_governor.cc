@@ -13,6 +13,9 @@ constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 // Results are copied when their buffer grows, and again when the server encodes them.
 constexpr size_t kResultCopyCount = 3;
 
+// After this time, allocated memory is part of a sample of the resident set.
+constexpr Duration kResidentDelay = 50ms;
+
 constexpr uint32_t kChecksPerVirtualTimeSlice = 100;
 
 SqlError ReportLimit(const char* limit, std::string_view code, std::string message) {
@@ -34,6 +37,7 @@ void ResourceGovernor::StartProgram(ExecutionContext& context) {
   initial_heap_bytes_ = heap_bytes_;
   initial_charged_bytes_ = memory_charge_.GetAmount();
   buffered_bytes_ = 0;
+  resident_bytes_ = pending_resident_bytes_ = 0;
   has_yielded_ = false;
 }
 
@@ -52,12 +56,26 @@ size_t ResourceGovernor::GetHeldBytes() const {
          std::min(uncommitted_bytes_ + buffered_bytes_, kMaxBufferedBytes);
 }
 
+size_t ResourceGovernor::GetAddedBytes() const {
+  return heap_bytes_ - std::min(heap_bytes_, initial_heap_bytes_) + buffered_bytes_ +
+         scratch_buffer_bytes_;
+}
+
+void ResourceGovernor::MarkEarlierBytesResident() {
+  if (last_check_time_ >= resident_time_) {
+    resident_bytes_ = std::exchange(pending_resident_bytes_, GetAddedBytes());
+    resident_time_ = last_check_time_ + kResidentDelay;
+  }
+  // The reservation for their copies covers the results until the next sample.
+  reservation_.MarkResident(resident_bytes_ + context_->results.size());
+}
+
 bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {
   if (context_ == nullptr) return true;
-  const size_t size_bytes = heap_bytes_ - std::min(heap_bytes_, initial_heap_bytes_) +
-                            buffered_bytes_ + scratch_buffer_bytes_ +
-                            kResultCopyCount * (context_->results.size() + added_result_bytes);
+  const size_t size_bytes =
+      GetAddedBytes() + kResultCopyCount * (context_->results.size() + added_result_bytes);
   Status status = reservation_.GrowTo(size_bytes);
+  if (size_bytes > MemoryReservation::kExemptBytes) MarkEarlierBytesResident();
   // The connection keeps the bytes that a reservation exempts, so they add up over its programs.
   if (status && GetHeldBytes() > initial_charged_bytes_)
     status = memory_charge_.GrowTo(initial_charged_bytes_ + MemoryReservation::kExemptBytes);

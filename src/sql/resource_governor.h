@@ -65,6 +65,10 @@ class ResourceGovernor {
 
  private:
   size_t GetHeldBytes() const;
+  // What the program has allocated, without its results.
+  size_t GetAddedBytes() const;
+  // Keeps a long program's memory from counting both as reserved and as resident.
+  void MarkEarlierBytesResident();
 
   const SqlOptions options_;
   size_t heap_bytes_ = 0;
@@ -77,6 +81,10 @@ class ResourceGovernor {
   size_t initial_heap_bytes_ = 0;
   size_t initial_charged_bytes_ = 0;
   size_t buffered_bytes_ = 0;
+  // Of GetAddedBytes(). The second replaces the first at `resident_time_`.
+  size_t resident_bytes_ = 0;
+  size_t pending_resident_bytes_ = 0;
+  TimePoint resident_time_;
   // What earlier programs of the open transaction have buffered.
   size_t uncommitted_bytes_ = 0;
   uint64_t temporary_bytes_ = 0;

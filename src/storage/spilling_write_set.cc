@@ -58,6 +58,7 @@ Status SpillingWriteSet::WritePage(PageNumber page_number, std::string_view imag
 bool SpillingWriteSet::ReserveMemory() {
   const size_t size_bytes = memory_pages_.size() * page_size_;
   if (size_bytes > max_resident_bytes_) return false;
+  reservation_.MarkResident(size_bytes);
   return reservation_.CoversSize(size_bytes) ||
          (!GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kReclaim) &&
           reservation_.GrowTo(size_bytes + kReservationStepBytes));

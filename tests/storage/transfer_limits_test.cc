@@ -20,7 +20,7 @@ SIMULATED_TEST(TransferLimitsTest, ConcurrentTransfersWaitForMemoryWithoutShrink
   TransferPermit permit = limiter.AcquirePermit(kTransferBytes, GetTime());
   EXPECT_TRUE(permit);
   EXPECT_FALSE(limiter.AcquirePermit(kTransferBytes, GetTime() + 1s));
-  EXPECT_FALSE(budget.TakeRefusalFlag());
+  EXPECT_EQ(budget.TakeRefusedBytes(), 0);
   TaskGroup tasks;
   tasks.SpawnTask([&] {
     SleepFor(1s);
@@ -36,7 +36,7 @@ SIMULATED_TEST(TransferLimitsTest, OnlyTheFirstFlushStartsWithoutMemory) {
   EXPECT_TRUE(permit);
   EXPECT_FALSE(limits.flushes.AcquirePermit(kTransferBytes, GetTime()));
   EXPECT_ERROR(AcquireTransferPermit(limits.imports, kGiB, GetTime() + 1s), ErrorCode::kOverloaded);
-  EXPECT_TRUE(budget.TakeRefusalFlag());
+  EXPECT_GT(budget.TakeRefusedBytes(), 0);
 }
 
 }  // namespace
