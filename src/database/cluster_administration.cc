@@ -6,6 +6,7 @@
 
 #include "cluster/heartbeat_reader.h"
 #include "database/collection/collection_context.h"
+#include "database/collection/damaged_manifests.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/fork_point.h"
 #include "database/collection/layer_collection.h"
@@ -316,13 +317,19 @@ class ClusterAdministration final : public Administration {
   Status PurgeDeletedDatabases(const std::string& name,
                                std::optional<DatabaseId> database_id) override {
     RETURN_IF_ERROR(ValidateName("database", name));
-    return PurgeDatabases(name, database_id, nullptr);
+    return PurgeDatabases(name, database_id, {});
   }
 
   Status DeleteAndPurgeDatabase(const std::string& name) override {
     const Result<Manifest> deleted = WriteTombstone(name, DeletionMode::kPermanent);
-    if (!deleted.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(deleted);
-    return PurgeDatabases(name, conditions_.database_id, deleted ? &*deleted : nullptr);
+    std::vector<Manifest> manifests;
+    if (deleted) {
+      manifests = {*deleted};
+    } else if (deleted.HasError(ErrorCode::kCorrupt)) {
+      ASSIGN_OR_RETURN(manifests, DeleteDamagedDatabase(name));
+    }
+    if (manifests.empty() && !deleted.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(deleted);
+    return PurgeDatabases(name, conditions_.database_id, manifests);
   }
 
  private:
@@ -381,7 +388,8 @@ class ClusterAdministration final : public Administration {
   // Returns a manifest of the database that it deleted.
   Result<Manifest> WriteTombstone(const std::string& name, DeletionMode mode) {
     Result<VersionedManifest> stored = FindManifest(name);
-    if (stored.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(RepeatDeletionNotice(name));
+    // An earlier request may have failed between its tombstone and its notice.
+    if (stored.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(SendDeletionNotice(name));
     RETURN_IF_ERROR(stored);
     Manifest& manifest = stored->manifest;
     const DatabaseId database_id = manifest.database_id;
@@ -412,8 +420,20 @@ class ClusterAdministration final : public Administration {
     return manifest;
   }
 
-  // An earlier request may have failed between its tombstone and its notice.
-  Status RepeatDeletionNotice(const std::string& name) {
+  Result<std::vector<Manifest>> DeleteDamagedDatabase(const std::string& name) {
+    auto manifests = ReplaceDamagedManifest(node_, control_, name, conditions_.database_id,
+                                            conditions_.stop_token, {GetTime() + kPurgeTimeout});
+    if (manifests.HasError(ErrorCode::kPreconditionFailed))
+      manifests.error().code = ErrorCode::kUnavailable;
+    if (!manifests || manifests->empty()) return manifests;
+    catalog_.PublishLocation(name, std::nullopt);
+    RETURN_IF_ERROR(RetryUntilDeadline(MakeDeadline(), ErrorCode::kOutcomeUnknown,
+                                       [&] { return SendDeletionNotice(name); }));
+    return manifests;
+  }
+
+  // R6 for the name's last database, if that is deleted.
+  Status SendDeletionNotice(const std::string& name) {
     ASSIGN_OR_RETURN(const auto tombstone, FindTombstone(node_.stores, name, {MakeDeadline()}));
     if (!tombstone) return {};
     const DatabaseId database_id = tombstone->database_id;
@@ -435,12 +455,12 @@ class ClusterAdministration final : public Administration {
 
   // Fails with kNotFound if nothing was purged. `just_deleted` has no deleted manifest.
   Status PurgeDatabases(const std::string& name, std::optional<DatabaseId> database_id,
-                        const Manifest* just_deleted) {
+                        std::span<const Manifest> just_deleted) {
     const StoreContext context{GetTime() + kPurgeTimeout, StorePriority::kBackground};
-    bool has_match = just_deleted != nullptr;
+    bool has_match = !just_deleted.empty();
     const auto purge = [&]() -> Status {
-      if (just_deleted != nullptr)
-        RETURN_IF_ERROR(PurgeDatabaseObjects(node_, control_, name, *just_deleted, context));
+      for (const Manifest& manifest : just_deleted)
+        RETURN_IF_ERROR(PurgeDatabaseObjects(node_, control_, name, manifest, context));
       RETURN_IF_ERROR(catalog_.FinishPendingChange(name, context));
       return PurgeDeletedManifests(node_, control_, name, database_id, conditions_.stop_token,
                                    has_match, context);

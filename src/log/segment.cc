@@ -41,6 +41,20 @@ SummaryTrailer DecodeTrailer(const SlotHeader& header, std::string_view body) {
   return trailer;
 }
 
+// Returns whether `bytes`, which `segment` was decoded from, changed.
+bool EraseOwnChunks(std::string& bytes, const SlotContent& segment, DatabaseId database_id) {
+  bool is_changed = false;
+  for (size_t index = 0; index < segment.header.chunks.size(); ++index) {
+    if (segment.header.directory[index].database_id != database_id) continue;
+    const ChunkInfo& chunk = segment.header.chunks[index];
+    const std::string_view frame = SliceBytes(segment.chunk_bytes, {chunk.offset, chunk.size});
+    if (frame.find_first_not_of('\0') == frame.npos) continue;
+    bytes.replace(segment.body_offset + chunk.offset, frame.size(), frame.size(), '\0');
+    is_changed = true;
+  }
+  return is_changed;
+}
+
 }  // namespace
 
 std::string MakeSlotPathPrefix(StreamId stream_id) {
@@ -122,6 +136,20 @@ std::vector<SlotContent> TakeSegmentCopies(SlotContent& segment) {
     if (copy.kind == SlotKind::kSegment) copies.push_back(std::move(copy));
   }
   return copies;
+}
+
+bool EraseChunks(std::string& bytes, StreamId stream_id, SlotNumber slot, DatabaseId database_id) {
+  SlotContent segment = DecodeSlot(bytes, stream_id, slot);
+  const bool has_own_chunk = EraseOwnChunks(bytes, segment, database_id);
+  bool has_copied_chunk = false;
+  for (auto& [copied_slot, copy] : segment.segment_copies)
+    has_copied_chunk |= EraseOwnChunks(copy, DecodeSlot(copy, stream_id, copied_slot), database_id);
+  if (!has_copied_chunk) return has_own_chunk;
+  const ChunkInfo& last_chunk = segment.header.chunks.back();
+  bytes.resize(segment.body_offset + last_chunk.offset + last_chunk.size);
+  bytes +=
+      EncodeObject(SummaryTrailer{segment.repeated_slot_count, std::move(segment.segment_copies)});
+  return true;
 }
 
 Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index) {

@@ -114,6 +114,10 @@ SlotContent DecodeSlot(std::string bytes, StreamId stream_id, SlotNumber slot);
 // Removes the copies from `segment`, and returns the valid ones.
 std::vector<SlotContent> TakeSegmentCopies(SlotContent& segment);
 
+// G6: overwrites the database's chunks in the slot's object `bytes` with zeros, also those in its
+// copies of other segments. No offset changes. Returns whether `bytes` changed.
+bool EraseChunks(std::string& bytes, StreamId stream_id, SlotNumber slot, DatabaseId database_id);
+
 // Returns the records of `segment.header.directory[index]`, or kCorrupt naming the object.
 Result<std::vector<RecordRef>> DecodeChunk(const SlotContent& segment, size_t index);
 // The same for a chunk whose stored bytes are `frame`.

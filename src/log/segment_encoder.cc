@@ -28,8 +28,7 @@ SharedBytes SegmentEncoder::EncodeBatch(SegmentBatch batch) {
   const SlotNumber group_offset = header.slot % kSlotGroupSize;
   SegmentCopies copies;
   if (group_offset == kSlotGroupSize - 1) {
-    // A trimmed segment may hold records of a database that has been purged since.
-    copies = TakeCopies(batch.trim_slot, header.confirmed_watermark);
+    copies = TakeCopies(batch.first_copied_slot, header.confirmed_watermark);
   } else if (parts.back()->chunk_bytes.size() <= max_copy_bytes_) {
     // A summary slot has no copy, so its successor's keeps the records that it repeats.
     pending_copies_[header.slot] =

@@ -43,7 +43,7 @@ SegmentBatch SegmentPipeline::StartSlot() {
                                 .slot = GetNextSlot(),
                                 .confirmed_watermark = confirmed_watermark_,
                                 .previous_directory = std::exchange(last_directory_, {})},
-                     .trim_slot = first_slot_};
+                     .first_copied_slot = std::max(first_slot_, first_copied_slot_)};
   SlotState& state =
       slots_.emplace_back(SlotState{.repeated_slot_count = repeatable_records_.size()});
   SlotRecords& records = *repeatable_records_.emplace_back(std::make_shared<SlotRecords>());

@@ -40,8 +40,8 @@ struct SegmentBatch {
   SlotHeader header;
   // The records of consecutive slots, ending with `header.slot`. The others are repeated (A6).
   std::vector<std::shared_ptr<SlotRecords>> parts;
-  // The slots below it are trimmed, or about to be.
-  SlotNumber trim_slot = 0;
+  // The slots below it are trimmed, or may hold records of a purged database.
+  SlotNumber first_copied_slot = 0;
 };
 
 struct Confirmation {
@@ -64,6 +64,8 @@ class SegmentPipeline {
   void ReleaseRecords(AppenderState& appender, Lsn lsn);
   // Erases the leading slots that are confirmed and released, and returns the first other slot.
   SlotNumber AdvanceTrimSlot();
+  // No later summary slot copies a slot that has been started.
+  void ExcludeStartedSlotsFromCopies() { first_copied_slot_ = GetNextSlot(); }
 
   bool IsWindowOpen() const { return GetNextSlot() < confirmed_watermark_ + options_.window; }
   bool CanStartSlot() const { return !queue_.empty() && IsWindowOpen(); }
@@ -71,6 +73,7 @@ class SegmentPipeline {
   bool HasCapacity() const { return unconfirmed_bytes_ < options_.max_unconfirmed_bytes; }
   bool IsHoldingBackTrim(const AppenderState& appender) const;
   SlotNumber GetNextSlot() const { return first_slot_ + slots_.size(); }
+  SlotNumber GetConfirmedWatermark() const { return confirmed_watermark_; }
 
  private:
   struct QueuedRecord {
@@ -104,6 +107,7 @@ class SegmentPipeline {
   // The attempted slots from `first_slot_` on.
   std::deque<SlotState> slots_;
   SlotNumber first_slot_ = 0;
+  SlotNumber first_copied_slot_ = 0;
   // The first unconfirmed slot.
   SlotNumber confirmed_watermark_ = 0;
   std::vector<RecordRange> last_directory_;

@@ -107,13 +107,19 @@ class PipelinedWriter final : public StreamWriter,
   bool IsStopped() override { return stopped_; }
   void WaitUntilStopped() override { WaitForStop(kNoDeadline); }
 
-  Status EraseSlotsBelow(SlotNumber slot, TimePoint deadline) override {
-    RaiseTrimMark(deadline);
-    DeleteSlotsBelow(stored_mark_, deadline, kMaxDeleteConcurrency);
-    const std::lock_guard lock(mutex_);
-    if (first_undeleted_slot_ >= slot) return {};
-    return MakeError(ErrorCode::kUnavailable, "slot {} of log stream {} is not deleted yet",
-                     first_undeleted_slot_, GetId().ToString());
+  Status FinishRecordCopies(TimePoint deadline) override {
+    std::unique_lock lock(mutex_);
+    // The first round ends the repetition of the records (A6), and the second that of their copies.
+    for (int round = 0; round < 2; ++round) {
+      pipeline_.ExcludeStartedSlotsFromCopies();
+      const auto is_confirmed = [&, end_slot = pipeline_.GetNextSlot()] {
+        return stopped_ || pipeline_.GetConfirmedWatermark() >= end_slot;
+      };
+      if (progress_.WaitUntil(lock, deadline, is_confirmed)) continue;
+      return MakeError(ErrorCode::kUnavailable, "slot {} of log stream {} is not confirmed yet",
+                       pipeline_.GetConfirmedWatermark(), GetId().ToString());
+    }
+    return {};
   }
 
   void CloseStream(TimePoint deadline) override {
@@ -352,7 +358,7 @@ class PipelinedWriter final : public StreamWriter,
   SegmentPipeline pipeline_;
   Duration mean_slot_latency_ = 2 * options_.batch_interval;
   ConditionVariable batch_ready_;
-  // Capacity or the lease may have become available.
+  // A slot was confirmed, or the lease was renewed.
   ConditionVariable progress_;
   ConditionVariable stop_requested_;
   SlotNumber first_undeleted_slot_ = 0;

@@ -96,8 +96,9 @@ class StreamWriter {
   virtual bool IsStopped() = 0;
   virtual void WaitUntilStopped() = 0;
 
-  // Trims and deletes the released slots now. Fails with kUnavailable if one below `slot` remains.
-  virtual Status EraseSlotsBelow(SlotNumber slot, TimePoint deadline) = 0;
+  // G6: after it succeeds, the writer never again stores a record that had a slot before the call.
+  // Fails with kUnavailable at `deadline`.
+  virtual Status FinishRecordCopies(TimePoint deadline) = 0;
 
   // For a graceful shutdown: trims the released slots and stops. Unconfirmed records then have an
   // unknown outcome.

@@ -8,8 +8,11 @@
 namespace wakedb {
 namespace {
 
+constexpr std::string_view kRelocationPrefix = "relocated/";
+constexpr size_t kReadConcurrency = 128;
+
 std::string MakeRelocationKey(DatabaseId database_id) {
-  return MakePartitionedKey("relocated/" + database_id.ToString());
+  return MakePartitionedKey(std::string(kRelocationPrefix) + database_id.ToString());
 }
 
 }  // namespace
@@ -23,6 +26,21 @@ Result<std::optional<RelocationRecord>> ReadRelocationRecord(ObjectStore& store,
   RETURN_IF_ERROR(object);
   ASSIGN_OR_RETURN(RelocationRecord record, DecodeObject<RelocationRecord>(object->bytes, key));
   return record;
+}
+
+Result<DatabaseId> FindDatabaseId(ObjectStore& store, StorageId storage_id,
+                                  const StoreContext& context) {
+  DatabaseId found_id = storage_id;
+  const auto check_record = [&](const ObjectInfo& object) -> Status {
+    const auto database_id = DatabaseId::ParseHex(object.key.substr(kRelocationPrefix.size()));
+    if (!database_id) return {};
+    ASSIGN_OR_RETURN(const auto record, ReadRelocationRecord(store, *database_id, context));
+    if (record && std::ranges::count(record->storage_ids, storage_id) > 0) found_id = *database_id;
+    return {};
+  };
+  RETURN_IF_ERROR(VisitPartitionedPaths(store, std::string(kRelocationPrefix), kReadConcurrency,
+                                        context, check_record));
+  return found_id;
 }
 
 Status ExtendRelocationRecord(ObjectStore& store, DatabaseId database_id, const std::string& name,

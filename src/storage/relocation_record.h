@@ -23,6 +23,10 @@ Result<std::optional<RelocationRecord>> ReadRelocationRecord(ObjectStore& store,
                                                              DatabaseId database_id,
                                                              const StoreContext& context);
 
+// Returns the id of the database that has had `storage_id`. It reads every record in `store`.
+Result<DatabaseId> FindDatabaseId(ObjectStore& store, StorageId storage_id,
+                                  const StoreContext& context);
+
 // Adds `storage_id` to the record. Has the outcomes of ObjectStore::PutObject().
 Status ExtendRelocationRecord(ObjectStore& store, DatabaseId database_id, const std::string& name,
                               StorageId storage_id, const StoreContext& context);

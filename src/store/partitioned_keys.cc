@@ -50,4 +50,25 @@ Result<ObjectListing> ListPartitionedPaths(ObjectStore& store, const std::string
   return merged;
 }
 
+Status VisitPartitionedPaths(ObjectStore& store, const std::string& path_prefix, size_t concurrency,
+                             const StoreContext& context,
+                             const std::function<Status(const ObjectInfo&)>& visit_object) {
+  constexpr size_t kListPageSize = 1000;
+  const size_t partition_concurrency = std::max<size_t>(1, concurrency / kPartitionCount);
+  return RunConcurrently(kPartitionCount, concurrency, [&](size_t partition_index) -> Status {
+    const std::string key_prefix = AddPartitionPrefix(partition_index, path_prefix);
+    for (std::string cursor;;) {
+      ASSIGN_OR_RETURN(ObjectListing listing,
+                       store.ListObjects(key_prefix, cursor, kListPageSize, context));
+      if (listing.is_truncated) cursor = listing.objects.back().key;
+      RETURN_IF_ERROR(
+          RunConcurrently(listing.objects.size(), partition_concurrency, [&](size_t index) {
+            listing.objects[index].key.erase(0, kPartitionPrefixSize);
+            return visit_object(listing.objects[index]);
+          }));
+      if (!listing.is_truncated) return {};
+    }
+  });
+}
+
 }  // namespace wakedb

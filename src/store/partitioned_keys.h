@@ -3,6 +3,7 @@
 // Stores limit the request rate per key prefix, so each key starts with one hexadecimal digit of
 // its path's hash: "manifests/shop" is stored as, for example, "7/manifests/shop".
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -24,5 +25,11 @@ size_t GetPartitionIndex(std::string_view key);
 Result<ObjectListing> ListPartitionedPaths(ObjectStore& store, const std::string& path_prefix,
                                            const std::string& start_after_path, size_t max_count,
                                            const StoreContext& context);
+
+// Calls `visit_object` for every path with `path_prefix`, in no order, on up to `concurrency`
+// fibers of the caller's worker. Returns the first error.
+Status VisitPartitionedPaths(ObjectStore& store, const std::string& path_prefix, size_t concurrency,
+                             const StoreContext& context,
+                             const std::function<Status(const ObjectInfo&)>& visit_object);
 
 }  // namespace wakedb

@@ -1,12 +1,16 @@
 #include "database/collection/deleted_databases.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
 
+#include "database/collection/damaged_manifests.h"
 #include "database/collection/layer_collection.h"
 #include "database/common/catalog_entry.h"
 #include "database/common/frozen_manifest.h"
+#include "log/record_erasure.h"
 #include "runtime/sync.h"
 #include "storage/deleted_manifest.h"
 #include "storage/layer_key.h"
@@ -31,8 +35,15 @@ struct DeletedManifest {
   }
 };
 
+struct DamagedManifest {
+  ObjectStore* store = nullptr;
+  StorageId storage_id;
+  Error error;
+};
+
 struct ManifestPage {
   std::vector<DeletedManifest> entries;
+  std::vector<DamagedManifest> damaged;
   std::optional<std::string> next_cursor;
 };
 
@@ -62,7 +73,14 @@ Result<ManifestPage> ReadManifestPage(const std::vector<ObjectStore*>& stores,
     page.next_cursor = locations.back().first.substr(root.size());
   RETURN_IF_ERROR(RunConcurrently(locations.size(), kReadConcurrency, [&](size_t index) -> Status {
     const auto& [path, store] = locations[index];
-    ASSIGN_OR_RETURN(std::optional<Manifest> manifest, ReadDeletedManifest(*store, path, context));
+    auto result = ReadDeletedManifest(*store, path, context);
+    // One damaged manifest must not block the other databases.
+    if (result.HasError(ErrorCode::kCorrupt)) {
+      if (const auto storage_id = StorageId::ParseHex(path.substr(path.rfind('/') + 1)))
+        page.damaged.push_back({store, *storage_id, std::move(result).error()});
+      return {};
+    }
+    ASSIGN_OR_RETURN(std::optional<Manifest> manifest, std::move(result));
     if (!manifest) return {};
     ASSIGN_OR_RETURN(const bool is_purged,
                      IsDatabasePurged(*store, manifest->GetStorageId(), context));
@@ -74,8 +92,10 @@ Result<ManifestPage> ReadManifestPage(const std::vector<ObjectStore*>& stores,
   return page;
 }
 
+// Adds the name's damaged manifests to `damaged`, whatever `database_id` is.
 Status VisitManifests(const std::vector<ObjectStore*>& stores, const std::string& name,
                       std::optional<DatabaseId> database_id, const StoreContext& context,
+                      std::vector<DamagedManifest>& damaged,
                       const std::function<Status(const DeletedManifest&)>& visit_entry) {
   for (std::optional<std::string> cursor = ""; cursor;) {
     ASSIGN_OR_RETURN(const ManifestPage page,
@@ -84,6 +104,7 @@ Status VisitManifests(const std::vector<ObjectStore*>& stores, const std::string
       if (!database_id || entry.manifest.database_id == *database_id)
         RETURN_IF_ERROR(visit_entry(entry));
     }
+    std::ranges::copy(page.damaged, std::back_inserter(damaged));
     cursor = page.next_cursor;
   }
   return {};
@@ -137,8 +158,15 @@ Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::s
       RETURN_IF_ERROR(SwapManifest(store, name, state.stored, context));  // G5
       state.phase = DatabasePhase::kDeleted;
     }
-    if (state.phase != DatabasePhase::kDeleted) continue;
-    Status purged = PurgeWithAncestors({node.options.collection, store, context}, state.record);
+    if (state.phase == DatabasePhase::kUnknown) {
+      // The record was lost, or a relocation stopped before it stored one.
+      state.record = {storage_id, name};
+    } else if (state.phase != DatabasePhase::kDeleted) {
+      continue;
+    }
+    const CollectionContext collection{node.options.collection, store, context};
+    RETURN_IF_ERROR(DiscardUnfinishedForks(collection, storage_id));
+    Status purged = PurgeWithAncestors(collection, state.record);
     // A fork has just released its pin.
     if (purged.HasError(ErrorCode::kNotFound)) purged.error().code = ErrorCode::kUnavailable;
     RETURN_IF_ERROR(purged);
@@ -163,6 +191,8 @@ Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
                                                              start_after, max_count, context));
   const auto period =
       std::chrono::ceil<WallTime::duration>(node.options.collection.retention_period);
+  for (const DamagedManifest& damaged : page.damaged)
+    spdlog::error("manifest_unreadable error={:?}", damaged.error.message);
   DeletedDatabaseListing listing{.next_cursor = page.next_cursor};
   for (const DeletedManifest& entry : page.entries) {
     if (!entry.IsRestorable(retention_start)) continue;
@@ -182,6 +212,7 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
                                         const StoreContext& context) {
   ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
   std::optional<Manifest> found;
+  std::vector<DamagedManifest> damaged;
   const auto select_entry = [&](const DeletedManifest& entry) -> Status {
     if (!entry.IsRestorable(retention_start)) return {};
     // They can belong to different tenants, so no default is safe.
@@ -198,13 +229,16 @@ Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::stri
   if (database_id) {
     ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, name, context));
     if (entry.home != nullptr)
-      RETURN_IF_ERROR(VisitManifests({entry.home}, name, database_id, context, select_entry));
+      RETURN_IF_ERROR(
+          VisitManifests({entry.home}, name, database_id, context, damaged, select_entry));
   }
   if (!found) {
-    const Status visited =
-        VisitManifests(node.stores.GetDistinctStores(), name, database_id, context, select_entry);
+    const Status visited = VisitManifests(node.stores.GetDistinctStores(), name, database_id,
+                                          context, damaged, select_entry);
     RETURN_IF_ERROR(visited);
   }
+  // Without an id, the damaged database may be the one that the caller means.
+  if (!damaged.empty() && !(found && database_id)) return std::unexpected(damaged.front().error);
   if (found) return *std::move(found);
   return MakeError(ErrorCode::kNotFound,
                    "no deleted database {}{} is within the retention period and unpurged", name,
@@ -216,13 +250,20 @@ Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
                              const std::stop_token& stop_token, bool& has_match,
                              const StoreContext& context) {
   std::multimap<WallTime, Manifest, std::greater<>> manifests;
+  std::vector<DamagedManifest> damaged;
   RETURN_IF_ERROR(VisitManifests(
-      node.stores.GetDistinctStores(), name, database_id, context,
+      node.stores.GetDistinctStores(), name, database_id, context, damaged,
       [&](const DeletedManifest& entry) {
         // Purging needs no layer list.
         manifests.emplace(entry.manifest.GetRevocationTime(), entry.manifest)->second.snapshot = {};
         return Status();
       }));
+  for (const DamagedManifest& entry : damaged) {
+    ASSIGN_OR_RETURN(const Manifest manifest,
+                     ReconstructManifest(node.stores, *entry.store, entry.storage_id, context));
+    if (database_id.value_or(manifest.database_id) == manifest.database_id)
+      manifests.emplace(WallTime(), manifest);
+  }
   ASSIGN_OR_RETURN(const auto tombstone, FindUnpurgedTombstone(node, name, context));
   if (tombstone && database_id.value_or(tombstone->database_id) == tombstone->database_id &&
       std::ranges::count(manifests | std::views::values, tombstone->database_id,
@@ -242,17 +283,26 @@ Status PurgeDatabaseObjects(const NodeContext& node, OwnerControl& control, cons
   const DatabaseId database_id = manifest.database_id;
   ObjectStore& home = node.stores.GetStore(manifest.home_region);
   ASSIGN_OR_RETURN(const auto home_record, ReadRelocationRecord(home, database_id, context));
-  RETURN_IF_ERROR(control.PreparePurge(name, manifest, home, context.deadline));
-  if (!home_record) return PurgeStorageIds(node, home, name, std::array{database_id}, context);
+  std::vector<std::pair<ObjectStore*, std::vector<StorageId>>> locations;
+  std::vector<ObjectStore*> log_stores;
   for (ObjectStore* const store : node.stores.GetDistinctStores()) {
-    if (store == &home) continue;
-    ASSIGN_OR_RETURN(const auto record, ReadRelocationRecord(*store, database_id, context));
-    if (!record) continue;
-    RETURN_IF_ERROR(control.PreparePurge(name, manifest, *store, context.deadline));
-    RETURN_IF_ERROR(PurgeStorageIds(node, *store, name, record->storage_ids, context));
+    std::optional<RelocationRecord> record;
+    if (home_record && store != &home) {
+      ASSIGN_OR_RETURN(record, ReadRelocationRecord(*store, database_id, context));
+    }
+    if (record) locations.emplace_back(store, record->storage_ids);
+    if (record || store == &home || store == &node.stores.GetStore(manifest.primary_region))
+      log_stores.push_back(store);
   }
   // Last, so that a repeated request still finds the deleted manifest.
-  return PurgeStorageIds(node, home, name, home_record->storage_ids, context);
+  locations.emplace_back(&home, home_record ? home_record->storage_ids : std::vector{database_id});
+  ASSIGN_OR_RETURN(const std::vector<StreamId> unaffected_stream_ids,
+                   control.PreparePurge(name, database_id, log_stores, context.deadline));
+  for (ObjectStore* const store : log_stores)
+    RETURN_IF_ERROR(EraseLogRecords(*store, database_id, unaffected_stream_ids, context));
+  for (const auto& [store, storage_ids] : locations)
+    RETURN_IF_ERROR(PurgeStorageIds(node, *store, name, storage_ids, context));
+  return {};
 }
 
 }  // namespace wakedb

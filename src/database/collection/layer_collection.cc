@@ -196,6 +196,33 @@ Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseReco
   return FinishPurge(context, record, is_unpinned);
 }
 
+Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source_id) {
+  ObjectStore& store = context.store;
+  const auto discard_fork = [&](const std::string& pin_path, DatabaseId fork_id) -> Status {
+    ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, fork_id, context.request));
+    if (state.phase == DatabasePhase::kRetired) return context.DeletePaths(std::array{pin_path});
+    const DatabaseRecord& record = state.record;
+    if (state.phase == DatabasePhase::kCreating) {
+      RETURN_IF_ERROR(SwapManifest(store, record.name, state.stored, context.request));
+      return PurgeDeletedDatabase(context, record);
+    }
+    // A fork that was live is in the name's manifest, or has left one of these objects (D1, M5).
+    if (state.phase != DatabasePhase::kDeleted || state.stored.manifest.database_id == fork_id)
+      return {};
+    ASSIGN_OR_RETURN(
+        const bool is_archived,
+        HasObject(store, MakeDeletedManifestPath(record.name, fork_id), context.request));
+    ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(store, fork_id, context.request));
+    return is_archived || relocation ? Status() : PurgeDeletedDatabase(context, record);
+  };
+  return VisitPins(store, source_id, context.request, [&](const auto& path, DatabaseId fork_id) {
+    Status status = discard_fork(path, fork_id);
+    // A damaged fork keeps its pin. After kNotFound, a fork of it has just released its pin.
+    if (status.HasError(ErrorCode::kNotFound)) status.error().code = ErrorCode::kUnavailable;
+    return status.HasError(ErrorCode::kCorrupt) ? Status() : status;
+  });
+}
+
 Status PurgeWithAncestors(const CollectionContext& context, const DatabaseRecord& record) {
   ASSIGN_OR_RETURN(const bool is_unpinned, PurgeLayers(context, record));
   std::vector<std::pair<DatabaseRecord, bool>> chain = {{record, is_unpinned}};

@@ -27,7 +27,12 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
 // no fork needs its layers or those that it inherited.
 Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseRecord& record);
 
-// The same, and also deletes what the database's pin has kept of its purged ancestors.
+// Cancels the unfinished forks of a deleted database (G5), and deletes the objects of those that
+// were never live, so that their pins keep none of its layers.
+Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source_id);
+
+// Like PurgeDeletedDatabase(), and also deletes what the database's pin has kept of its purged
+// ancestors.
 Status PurgeWithAncestors(const CollectionContext& context, const DatabaseRecord& record);
 
 }  // namespace wakedb

@@ -60,6 +60,15 @@ Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const
                    name);
 }
 
+Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
+                 const std::function<Status(const std::string&, DatabaseId)>& visit_pin) {
+  return VisitPartitionedPaths(
+      store, MakeSourcePrefix(source_id), kReadConcurrency, context, [&](const ObjectInfo& object) {
+        const auto fork_id = DatabaseId::ParseHex(object.key.substr(object.key.rfind('/') + 1));
+        return fork_id ? visit_pin(object.key, *fork_id) : Status();
+      });
+}
+
 Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
                                            const StoreContext& context) {
   std::set<LayerId> layer_ids;

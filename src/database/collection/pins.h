@@ -25,6 +25,10 @@ Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapsho
 Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const Manifest& source,
                               uint64_t version, const StoreContext& context);
 
+// Calls `visit_pin` concurrently with the path and the fork id of each pin on `source_id`.
+Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
+                 const std::function<Status(const std::string&, DatabaseId)>& visit_pin);
+
 // Includes the layers that the source inherited. Reads one pin per pinned snapshot, whatever the
 // number of forks.
 Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,

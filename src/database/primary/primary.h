@@ -57,6 +57,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // `stall_timeout`. Returns whether it started the release. Calls must not overlap.
   bool TryStartRelease(Duration stall_timeout, TimePoint deadline);
   bool TryStartSleep() override;
+  // Ends the epoch without the manifest. The stream's other databases are taken over.
+  void StopStream(TimePoint deadline) { stream_->CloseStream(deadline); }
   // Starts a flush, compaction or idle release if one is due. Never suspends.
   void RunMaintenance();
 

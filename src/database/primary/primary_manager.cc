@@ -46,24 +46,13 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
   largest_tail.Set(largest_tail_bytes);
 }
 
-Status PrimaryManager::EraseLogRecords(DatabaseId database_id, TimePoint deadline) {
-  // For the records' own slots, the slots that repeat them, and the summaries that copy those.
-  constexpr int kRoundCount = 3;
-  constexpr size_t kFlushConcurrency = 64;
-  if (!GetOwnershipFlag(database_id)) return {};
-  ASSIGN_OR_RETURN(const auto stream, streams_.WaitForStream(deadline));
-  for (int round = 0; round < kRoundCount; ++round) {
-    const SlotNumber end_slot = stream->GetNextUnattemptedSlot();
-    const auto primaries = primaries_.ListEntries();
-    RETURN_IF_ERROR(RunConcurrently(primaries.size(), kFlushConcurrency, [&](size_t index) {
-      Primary& primary = *primaries[index];
-      Status flushed = primary.GetPipeline().HasUnflushedCommits() ? primary.FlushTail() : Status();
-      // A release flushes too.
-      return flushed.HasError(ErrorCode::kFenced) ? Status() : flushed;
-    }));
-    RETURN_IF_ERROR(stream->EraseSlotsBelow(end_slot, deadline));
-  }
-  return {};
+Result<std::optional<StreamId>> PrimaryManager::PrepareLogErasure(DatabaseId database_id,
+                                                                  TimePoint deadline) {
+  if (!GetOwnershipFlag(database_id)) return streams_.GetLiveStreamId();
+  // A stream that has stopped starts no further slot.
+  if (const auto stream = streams_.WaitForStream(GetTime()))
+    RETURN_IF_ERROR((*stream)->FinishRecordCopies(deadline));
+  return std::nullopt;
 }
 
 void PrimaryManager::DrainPrimaries(TimePoint deadline) {

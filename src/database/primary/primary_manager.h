@@ -26,8 +26,9 @@ class PrimaryManager {
     primaries_.InsertEntry(primary->GetName(), primary);
   }
 
-  // Deletes the slots of the live stream that may hold records of a deleted database.
-  Status EraseLogRecords(DatabaseId database_id, TimePoint deadline);
+  // G6: ends the writes of a deleted database's records to the live stream. Returns that stream's
+  // id if its group never held such a record.
+  Result<std::optional<StreamId>> PrepareLogErasure(DatabaseId database_id, TimePoint deadline);
 
   // Called periodically.
   void RunMaintenance(bool trims_memory);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/heartbeat_reader.h"
 #include "database/common/retry.h"
 #include "database/revocation_clock.h"
 
@@ -13,6 +14,12 @@ constexpr Duration kUsageStoreTimeout = kInspectTimeout / 2;
 // How long a node may refuse or drop connections before a notice skips it.
 constexpr Duration kNoticeRetryTimeout = 1s;
 constexpr Duration kPurgePreparationTimeout = 1min;
+
+// Whether a node of an earlier release has refused a request that it cannot decode.
+bool IsUnreadableRequest(const Result<std::string>& reply) {
+  return reply.HasError(ErrorCode::kCorrupt) &&
+         reply.error().message.starts_with("control request is malformed");
+}
 
 }  // namespace
 
@@ -170,17 +177,52 @@ void OwnerControl::BroadcastNotice(const std::string& name, DatabaseId database_
   calls.JoinAll();
 }
 
-Status OwnerControl::PreparePurge(const std::string& name, const Manifest& deleted,
-                                  const ObjectStore& store, TimePoint deadline) {
+Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name,
+                                                         DatabaseId database_id,
+                                                         std::span<ObjectStore* const> stores,
+                                                         TimePoint deadline) {
+  const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
+  std::vector<StreamId> stream_ids;
+  RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
+    const NodeInfo& peer = *nodes[index].node;
+    if (nodes[index].state == NodeState::kDown ||
+        std::ranges::count(stores, &node_.stores.GetStore(peer.region)) == 0) {
+      return {};
+    }
+    const auto reply =
+        SendRequest(peer, {ControlOperation::kPreparePurge, name, database_id}, deadline);
+    if (IsUnreadableRequest(reply)) return {};
+    RETURN_IF_ERROR(reply);
+    ASSIGN_OR_RETURN(const auto stream_id,
+                     DeserializeValue<std::optional<StreamId>>(*reply, "purge preparation"));
+    if (stream_id) stream_ids.push_back(*stream_id);
+    return {};
+  }));
+  return stream_ids;
+}
+
+Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadline) {
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
   return RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
     const NodeInfo& peer = *nodes[index].node;
-    if (nodes[index].state == NodeState::kDown || peer.GetFormatLevel() < FormatLevel::kV3 ||
-        (peer.region != deleted.primary_region && &node_.stores.GetStore(peer.region) != &store)) {
+    if (nodes[index].state != NodeState::kDown) {
+      const auto reply = SendRequest(peer, {ControlOperation::kStopOwnerStream, name}, deadline);
+      if (IsUnreadableRequest(reply)) {
+        return MakeError(ErrorCode::kUnavailable,
+                         "the purge of a damaged manifest needs release 0.3.0 on node {}", peer.id);
+      }
+      RETURN_IF_ERROR(reply);
       return {};
     }
-    RETURN_IF_ERROR(
-        SendRequest(peer, {ControlOperation::kPreparePurge, name, deleted.database_id}, deadline));
+    const Result<Heartbeat> heartbeat = FetchHeartbeat(
+        node_.stores.GetStore(peer.region), MakeHeartbeatKey(peer.region, peer.id), deadline);
+    if (heartbeat.HasError(ErrorCode::kNotFound)) return {};
+    RETURN_IF_ERROR(heartbeat);
+    for (const StreamId stream_id : heartbeat->stream_ids) {
+      ASSIGN_OR_RETURN(const bool is_fenced,
+                       resolver_.FenceFailedOwner({peer.id, peer.region, stream_id}, deadline));
+      if (!is_fenced) return MakeError(ErrorCode::kUnavailable, "node {} has resumed", peer.id);
+    }
     return {};
   });
 }
@@ -197,10 +239,17 @@ Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manife
 Result<std::string> OwnerControl::SendRequest(const NodeInfo& target, const Request& request,
                                               TimePoint deadline,
                                               const std::stop_token& stop_token) {
-  const std::string message = SerializeValue(request, target.GetFormatLevel());
+  const std::string message = SerializeValue(request);
   if (target.id == node_.GetLocalNode().id) return HandlePeerRequest(message, stop_token);
-  return node_.peers.CallPeer(target, PeerMethod::kControlDatabase, message, deadline, nullptr,
-                              {stop_token});
+  const auto call_target = [&](std::string_view bytes) {
+    return node_.peers.CallPeer(target, PeerMethod::kControlDatabase, bytes, deadline, nullptr,
+                                {stop_token});
+  };
+  // With `max_format_level`, a node announces less than it reads, and must still get every field.
+  Result<std::string> reply = call_target(message);
+  const std::string older_message = SerializeValue(request, target.GetFormatLevel());
+  return IsUnreadableRequest(reply) && older_message != message ? call_target(older_message)
+                                                                : reply;
 }
 
 Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
@@ -228,7 +277,13 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
   if (request.operation == ControlOperation::kPreparePurge) {
     const TimePoint deadline = GetTime() + kPurgePreparationTimeout;
     RETURN_IF_ERROR(node_.uploads.WaitForUploads(request.database_id, deadline));
-    RETURN_IF_ERROR(primaries_.EraseLogRecords(request.database_id, deadline));
+    ASSIGN_OR_RETURN(const std::optional<StreamId> stream_id,
+                     primaries_.PrepareLogErasure(request.database_id, deadline));
+    return SerializeValue(stream_id);
+  }
+  if (request.operation == ControlOperation::kStopOwnerStream) {
+    if (const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name))
+      primary->StopStream(GetTime() + kInspectTimeout);
     return std::string();
   }
   if (request.operation == ControlOperation::kDropCache) {

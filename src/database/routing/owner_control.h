@@ -14,9 +14,10 @@ enum class ControlOperation : uint8_t {
   kDeletePermanently,
   kDropCache,
   kDeleteRestorably,
-  kPreparePurge,  // Format level 3.
-  kWaitForClaim,  // Format level 3.
-  kMaxValue = kWaitForClaim
+  kPreparePurge,     // Format level 3.
+  kWaitForClaim,     // Format level 3.
+  kStopOwnerStream,  // Format level 3.
+  kMaxValue = kStopOwnerStream
 };
 
 // What only a database's owner knows.
@@ -72,10 +73,13 @@ class OwnerControl {
   void BroadcastNotice(const std::string& name, DatabaseId database_id,
                        const RevocationNotice& notice);
 
-  // Makes the nodes that use `store` or are in the primary region finish their uploads for the
-  // deleted database, and delete the log slots with its records.
-  Status PreparePurge(const std::string& name, const Manifest& deleted, const ObjectStore& store,
-                      TimePoint deadline);
+  // Makes the nodes that use one of `stores` finish their uploads and log writes for the deleted
+  // database. Returns the live streams of those that never owned it.
+  Result<std::vector<StreamId>> PreparePurge(const std::string& name, DatabaseId database_id,
+                                             std::span<ObjectStore* const> stores,
+                                             TimePoint deadline);
+  // C6 for an unreadable manifest: stops the stream of every node that may own the name's database.
+  Status FenceUnknownOwner(const std::string& name, TimePoint deadline);
 
   Result<std::string> HandlePeerRequest(std::string_view message,
                                         const std::stop_token& stop_token);

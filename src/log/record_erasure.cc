@@ -1,0 +1,88 @@
+#include "log/record_erasure.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "log/stream_objects.h"
+#include "runtime/memory_budget.h"
+#include "runtime/sync.h"
+#include "store/partitioned_keys.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kSlotConcurrency = 64;
+// A smaller object is read whole without a look at its header.
+constexpr uint64_t kMaxDirectReadBytes = 64 * kKiB;
+
+class RecordEraser {
+ public:
+  RecordEraser(ObjectStore& store, DatabaseId database_id, const StoreContext& context)
+      : store_(store), database_id_(database_id), context_(context) {}
+
+  Status EraseRecords(StreamId stream_id, SlotNumber slot, uint64_t size_bytes) {
+    if (size_bytes == EncodeSeal(stream_id, slot).size()) return {};
+    if (size_bytes <= kMaxDirectReadBytes) return RewriteSlot(stream_id, slot, size_bytes);
+    // The header of a summary slot does not list the records in its copies.
+    if (slot % kSlotGroupSize != kSlotGroupSize - 1) {
+      ASSIGN_OR_RETURN(
+          const SlotContent prefix,
+          StreamObjects(store_, stream_id).ReadSlotPrefix(slot, *no_chunks_, false, context_));
+      if (std::ranges::count(prefix.header.directory, database_id_, &RecordRange::database_id) == 0)
+        return {};
+    }
+    large_slot_permits_.AcquirePermit();
+    Status status = RewriteSlot(stream_id, slot, size_bytes);
+    large_slot_permits_.ReleasePermit();
+    return status;
+  }
+
+ private:
+  Status RewriteSlot(StreamId stream_id, SlotNumber slot, uint64_t size_bytes) {
+    // For the object, and its decoded form.
+    MemoryReservation reservation;
+    RETURN_IF_ERROR(reservation.GrowTo(2 * size_bytes));
+    const std::string key = MakeSlotKey(stream_id, slot);
+    Result<StoredObject> object = store_.GetObject(key, std::nullopt, context_);
+    if (object.HasError(ErrorCode::kNotFound)) return {};
+    RETURN_IF_ERROR(object);
+    if (!EraseChunks(object->bytes, stream_id, slot, database_id_)) return {};
+    // The condition keeps a seal (G2) and another purge's zeros.
+    RETURN_IF_ERROR(store_.PutObject(key, ShareBytes(std::move(object->bytes)),
+                                     PutCondition::RequireEtag(object->etag), context_));
+    return {};
+  }
+
+  ObjectStore& store_;
+  const DatabaseId database_id_;
+  const StoreContext& context_;
+  const std::shared_ptr<ChunkBudget> no_chunks_ = std::make_shared<ChunkBudget>(0);
+  Semaphore large_slot_permits_{8};
+};
+
+}  // namespace
+
+Status EraseLogRecords(ObjectStore& store, DatabaseId database_id,
+                       std::span<const StreamId> skipped_stream_ids, const StoreContext& context) {
+  RecordEraser eraser(store, database_id, context);
+  const auto erase_records = [&](const ObjectInfo& object) -> Status {
+    const std::vector<std::string> components = absl::StrSplit(object.key, '/');
+    SlotNumber slot = 0;
+    if (components.size() != 3 || !absl::SimpleAtoi(components[2], &slot)) return {};
+    const std::optional<StreamId> stream_id = UniqueId::ParseHex(components[1]);
+    if (!stream_id ||
+        std::ranges::any_of(skipped_stream_ids, std::bind_front(AreInSameStreamGroup, *stream_id)))
+      return {};
+    // Repeating the whole scan could meet another slot that a trim is deleting.
+    Status status;
+    do {
+      status = eraser.EraseRecords(*stream_id, slot, object.size);
+    } while (status.HasError(ErrorCode::kPreconditionFailed) && GetTime() < context.deadline);
+    return status;
+  };
+  return VisitPartitionedPaths(store, "log/", kSlotConcurrency, context, erase_records);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,243 @@
+#include <absl/strings/str_split.h>
+
+#include "log/segment.h"
+#include "storage/deleted_manifest.h"
+#include "store/partitioned_keys.h"
+#include "tests/collection/collection_fixture.h"
+
+namespace wakedb {
+namespace {
+
+// Neither flushes nor garbage collection remove anything during a test.
+TestClusterOptions MakePurgeOptions() {
+  TestClusterOptions options{.nodes_per_region = 1};
+  options.database.flush_interval = 1h;
+  options.database.collection.pass_interval = 24h;
+  options.database.collection.stream_pass_interval = 24h;
+  return options;
+}
+
+Status DeleteAndPurge(CollectionFixture& fixture, const std::string& name) {
+  return fixture.cluster.CallAdministration("us-0", &Administration::DeleteAndPurgeDatabase, name);
+}
+
+// Includes the copies in summary slots.
+int CountReadableChunks(CollectionFixture& fixture, DatabaseId database_id) {
+  int count = 0;
+  for (const std::string& path : fixture.ListPaths("log/")) {
+    const auto object = fixture.store->GetObject(MakePartitionedKey(path), {}, {kNoDeadline});
+    if (!object) continue;
+    const std::vector<std::string> components = absl::StrSplit(path, '/');
+    SlotContent slot =
+        DecodeSlot(object->bytes, *StreamId::ParseHex(components[1]), std::stoull(components[2]));
+    std::vector<SlotContent> segments = TakeSegmentCopies(slot);
+    segments.push_back(std::move(slot));
+    for (const SlotContent& segment : segments) {
+      for (size_t index = 0; index < segment.header.chunks.size(); ++index) {
+        count += segment.header.directory[index].database_id == database_id &&
+                 DecodeChunk(segment, index);
+      }
+    }
+  }
+  return count;
+}
+
+void DamageObject(ObjectStore& store, const std::string& key) {
+  std::string bytes = store.GetObject(key, {}, {kNoDeadline}).value().bytes;
+  bytes[10] ^= 1;
+  ASSERT_OK(store.PutObject(key, ShareBytes(std::move(bytes)), {}, {kNoDeadline}));
+}
+
+// Leaves unflushed commits of "db" and "neighbor" in shared slots. Returns the id of "db".
+DatabaseId WriteSharedSlots(CollectionFixture& fixture) {
+  TaskGroup writers;
+  for (const char* name : {"neighbor", "db"}) {
+    writers.SpawnTask([&fixture, name] {
+      ASSERT_OK(fixture.CreateDatabase(name));
+      for (int index = 0; index < 20; ++index)
+        ASSERT_OK(fixture.ExecuteSql(name, "INSERT INTO items VALUES (randomblob(100))"));
+    });
+  }
+  writers.JoinAll();
+  return fixture.GetManifest("db").database_id;
+}
+
+int64_t CountItems(CollectionFixture& fixture, const std::string& name) {
+  return TestCluster::Client(fixture.cluster, "us-0", name)
+      .ExecuteSql({kCountItems})
+      .value()
+      .GetInteger();
+}
+
+void RestartNode(CollectionFixture& fixture) {
+  fixture.cluster.KillNode("us-0");
+  fixture.cluster.StartNode("us-0");
+}
+
+TEST(Purge, ErasesTheRecordsInTheStreamOfACrashedNodeAndKeepsTheOthers) {
+  const auto test = [](CollectionFixture& fixture) {
+    const DatabaseId database_id = WriteSharedSlots(fixture);
+    RestartNode(fixture);
+    ASSERT_GT(CountReadableChunks(fixture, database_id), 20);
+    const DatabaseId neighbor_id = fixture.GetManifest("neighbor").database_id;
+    const int neighbor_chunk_count = CountReadableChunks(fixture, neighbor_id);
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    EXPECT_EQ(CountReadableChunks(fixture, database_id), 0);
+    EXPECT_EQ(CountReadableChunks(fixture, neighbor_id), neighbor_chunk_count);
+    RestartNode(fixture);
+    EXPECT_EQ(CountItems(fixture, "neighbor"), 60);
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, NeedsNoFlushOfANeighborAndNoLaterSlotCopiesTheRecords) {
+  const auto test = [](CollectionFixture& fixture) {
+    const DatabaseId database_id = WriteSharedSlots(fixture);
+    // At least one of these is not yet in a summary slot.
+    for (int index = 0; index < 3; ++index) ASSERT_OK(fixture.UpdateRow("db"));
+    fixture.HoldRequests(StoreOperation::kPut, "layers/");
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    for (int index = 0; index < 20; ++index)
+      ASSERT_OK(fixture.ExecuteSql("neighbor", "INSERT INTO items VALUES (1)"));
+    EXPECT_EQ(CountReadableChunks(fixture, database_id), 0);
+    fixture.ReleaseRequests();
+    RestartNode(fixture);
+    EXPECT_EQ(CountItems(fixture, "neighbor"), 80);
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, WaitsForARunningCompaction) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    bool is_compacting = false;
+    fixture.bucket.SetInterceptor([&](const InterceptedRequest& request, RequestBehavior&) {
+      if (!IsPut(request, "layers/") || request.priority != StorePriority::kBackground) return;
+      is_compacting = true;
+      SleepFor(3s);
+    });
+    for (int index = 0; index < 200 && !is_compacting; ++index) {
+      ASSERT_OK(fixture.UpdateRow("db"));
+      ASSERT_OK(fixture.ExportDatabase("db"));
+    }
+    ASSERT_TRUE(is_compacting);
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    SleepFor(10s);
+    fixture.ExpectNoDatabaseObjects();
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, CancelsAnUnfinishedForkAndKeepsARestorableOne) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    const std::string expected_file = fixture.ExportDatabase("db").value();
+    for (const char* name : {"reused", "deleted"}) {
+      ASSERT_OK(fixture.ForkDatabase(name, {"db"}));
+      ASSERT_OK(fixture.DeleteDatabase(name));
+    }
+    ASSERT_OK(fixture.CreateDatabase("reused"));
+    fixture.HoldRequests(StoreOperation::kPut, "catalog/unfinished");
+    TaskGroup creator;
+    creator.SpawnTask([&] {
+      EXPECT_ERROR(fixture.ForkDatabase("unfinished", {"db"}), ErrorCode::kUnavailable,
+                   "cancelled");
+    });
+    fixture.WaitForHeldRequest();
+    EXPECT_OK(DeleteAndPurge(fixture, "db"));
+    EXPECT_EQ(fixture.ListPaths("pins/").size(), 2);
+    fixture.ReleaseRequests();
+    creator.JoinAll();
+    for (const std::string name : {"reused", "deleted"}) {
+      ASSERT_OK(fixture.cluster.CallAdministration(
+          "us-0", &Administration::UndeleteDatabase,
+          UndeleteRequest{.source = {name}, .new_name = name + "-copy"}));
+      EXPECT_TRUE(fixture.HasContent(name + "-copy", expected_file));
+    }
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, ErasesTheLayersOfADatabaseWhoseRecordIsLost) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    ASSERT_OK(fixture.store->DeleteObject(
+        MakePartitionedKey(*fixture.ListPaths("databases/").begin()), {kNoDeadline}));
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    fixture.ExpectNoDatabaseObjects();
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, StopsTheOwnerOfADamagedManifestAndKeepsItsOtherDatabases) {
+  const auto test = [](CollectionFixture& fixture) {
+    const DatabaseId database_id = WriteSharedSlots(fixture);
+    ASSERT_OK(fixture.ExportDatabase("db"));
+    DamageObject(*fixture.store, MakeManifestKey("db"));
+    const auto purge_other_id = [](DatabaseService& service) {
+      return service.GetAdministration()
+          .BindConditions({.database_id = GenerateUniqueId()})
+          ->DeleteAndPurgeDatabase("db");
+    };
+    EXPECT_ERROR(fixture.cluster.CallService("us-0", purge_other_id), ErrorCode::kNotFound, "id");
+    ASSERT_OK(fixture.UpdateRow("db"));
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    EXPECT_ERROR(fixture.UpdateRow("db"), ErrorCode::kNotFound, "db");
+    EXPECT_EQ(CountReadableChunks(fixture, database_id), 0);
+    EXPECT_EQ(fixture.ListPaths("layers/" + database_id.ToString()), PathSet());
+    EXPECT_EQ(CountItems(fixture, "neighbor"), 60);
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    EXPECT_EQ(CountItems(fixture, "db"), 40);
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, FencesThePausedOwnerOfADamagedManifest) {
+  TestClusterOptions options = MakePurgeOptions();
+  options.nodes_per_region = 3;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CollectionFixture fixture(cluster);
+    const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    DamageObject(*fixture.store, MakeManifestKey("db"));
+    cluster.GetProcess(owner_id).SetPaused(true);
+    SleepFor(10s);
+    ASSERT_OK(cluster.CallAdministration(cluster.GetOtherNodeId(owner_id),
+                                         &Administration::DeleteAndPurgeDatabase, "db"));
+    cluster.GetProcess(owner_id).SetPaused(false);
+    EXPECT_FALSE(cluster.ExecuteSql(owner_id, {kInsertItem}));
+  });
+}
+
+TEST(Purge, ErasesEveryBucketOfARelocatedDatabaseWithADamagedManifest) {
+  TestClusterOptions options = MakePurgeOptions();
+  options.regions = {"us", "eu"};
+  for (const bool is_deleted : {false, true}) {
+    const auto test = [&](CollectionFixture& fixture) {
+      TestCluster& cluster = fixture.cluster;
+      ASSERT_OK(cluster.CreateItemsDatabase("eu-0"));
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                           DatabaseSettings{.primary_region = "us"}));
+      SleepFor(30s);
+      ASSERT_EQ(cluster.InspectDatabase("us-0").data_region, "us");
+      const StorageId storage_id = fixture.GetManifest("db").GetStorageId();
+      ASSERT_OK(is_deleted ? fixture.DeleteDatabase("db") : Status());
+      DamageObject(*fixture.store,
+                   is_deleted ? MakePartitionedKey(MakeDeletedManifestPath("db", storage_id))
+                              : MakeManifestKey("db"));
+      const auto count_source_layers = [&] {
+        const auto store =
+            CreateScheduledStore({std::shared_ptr<void>(), &cluster.GetBucket("eu")});
+        return ListPartitionedPaths(*store, "layers/", "", 100, {kNoDeadline})->objects.size();
+      };
+      ASSERT_GT(count_source_layers(), 0);
+      ASSERT_OK(DeleteAndPurge(fixture, "db"));
+      fixture.ExpectNoDatabaseObjects();
+      EXPECT_EQ(count_source_layers(), 0);
+    };
+    RunWithFixture(test, options);
+  }
+}
+
+}  // namespace
+}  // namespace wakedb
