@@ -54,8 +54,10 @@ struct InboundCall {
 // One connection's calls in progress. Only its worker uses it.
 struct PeerServer::InboundCalls {
   InboundCalls(AuthenticatedSocket socket, Duration liveness_timeout)
-      : connection(std::move(socket), liveness_timeout) {}
+      : disconnect_token(socket.socket->GetDisconnectToken()),
+        connection(std::move(socket), liveness_timeout) {}
 
+  const std::stop_token disconnect_token;
   PeerConnection connection;
   std::map<uint64_t, InboundCall> streams;
 };
@@ -123,6 +125,9 @@ void PeerServer::ServeCalls(AuthenticatedSocket socket) {
 
 Status PeerServer::HandleFrame(const std::shared_ptr<InboundCalls>& calls, const Frame& frame) {
   if (frame.type == FrameType::kRequest) {
+    // After a pause of this process, the call could overwrite its client's later writes.
+    if (calls->disconnect_token.stop_requested())
+      return MakeError(ErrorCode::kUnavailable, "closed by the peer");
     if (const Status status = StartCall(calls, frame); !status) {
       static auto& counter = RegisterCounter("wakedb_peer_calls_refused_total",
                                              "Peer calls refused before their handler ran.");

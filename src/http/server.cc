@@ -15,6 +15,8 @@ constexpr Duration kLingerIdleTimeout = 2s;
 // Replaces the idle timeout while the server is near its connection limit.
 constexpr Duration kShortIdleTimeout = 5s;
 constexpr size_t kMaxExemptBodySize = 4 * kKiB;
+// A proxy can keep its connection open after its client has left, so an older request is cancelled.
+constexpr Duration kMaxUnreadRequestAge = 10s;
 
 // Closing a socket with unread input sends a reset, which can destroy the response before the
 // client reads it. Discarding input until the client closes avoids that.
@@ -140,6 +142,18 @@ void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
                             state.options.max_connection_count));
 }
 
+// Whether the request has waited in the socket of a paused process for so long that its client may
+// have sent later writes elsewhere. The wait for earlier requests, until `idle_start_time`, does
+// not count, so a busy connection needs no system call.
+bool IsRequestAbandoned(const HttpServerOptions& options, Socket& socket, TimePoint idle_start_time,
+                        TimePoint read_time) {
+  if (idle_start_time > read_time - options.cancellation_delay) return false;
+  const TimePoint arrival_time = std::max(idle_start_time, read_time - socket.ReadInputAge());
+  const Duration age = read_time - arrival_time;
+  return age >= kMaxUnreadRequestAge ||
+         (age >= options.cancellation_delay && socket.GetDisconnectToken().stop_requested());
+}
+
 // With a fiber for each handler, a busy worker receives a batch of requests, handles them all on
 // one recently used stack, and then sends all responses. Each stage stays in the CPU's caches
 // (journal/warm-path.md).
@@ -169,7 +183,6 @@ void RunHandler(const ServerState& state, ServerConnection& connection, HttpExch
   if (finished.WaitForValue(kNoDeadline, disconnect_token)) return;
   connection.stop_source.request_stop();
   finished.WaitForValue();
-  connection.stop_source = {};
 }
 
 // A client that reuses its most recently released connection prefers those of the slowest worker,
@@ -194,7 +207,7 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
   connection.is_near_limit =
       4 * (registration.GetInitialCount() - 1) >= 3 * state.options.max_connection_count;
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
-  while (true) {
+  for (TimePoint idle_start_time = TimePoint::min();; idle_start_time = GetTime()) {
     const Status status = ReadRequestHead(state, connection);
     if (!status) return RejectInvalidHead(connection, status.error());
     if (state.is_stopped) {
@@ -202,7 +215,12 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
     }
     ServerExchange exchange(connection, state.is_draining);
     ++running_handler_count;
+    if (IsRequestAbandoned(state.options, *connection.socket, idle_start_time,
+                           exchange.GetRequest().arrival_time)) {
+      connection.stop_source.request_stop();
+    }
     RunHandler(state, connection, exchange);
+    if (connection.stop_source.stop_requested()) connection.stop_source = {};
     exchange.SendBufferedResponse();
     --running_handler_count;
     const ServerExchange::NextAction next_action = exchange.FinishExchange();

@@ -48,7 +48,10 @@ class ServerExchange final : public HttpExchange {
 
   const HttpRequestHead& GetRequest() const override { return request_; }
   std::stop_token GetStopToken() const override { return connection_.stop_source.get_token(); }
-  std::stop_token GetDisconnectToken() override { return connection_.socket->GetDisconnectToken(); }
+  std::stop_token GetDisconnectToken() override {
+    return connection_.stop_source.stop_requested() ? GetStopToken()
+                                                    : connection_.socket->GetDisconnectToken();
+  }
   Status ChargeConnection(std::string_view database_name) override;
   Result<std::string_view> ReadBody(size_t max_size) override;
   Result<size_t> ReadBodyChunk(std::span<char> buffer) override;

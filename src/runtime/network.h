@@ -58,6 +58,8 @@ class Socket {
   // The token is stopped once the peer has ended its output or reset the connection, even if input
   // is unread. Its callbacks may run outside a fiber, and then can only resume fibers.
   virtual std::stop_token GetDisconnectToken() { return {}; }
+  // The time since the kernel last received data, or zero if unknown. It takes a system call.
+  virtual Duration ReadInputAge() { return {}; }
 
   Status WriteBytes(std::string_view bytes, TimePoint deadline) {
     return WriteBuffers({&bytes, 1}, deadline);

@@ -49,6 +49,9 @@ class Runtime {
 
   virtual TimePoint GetTime() = 0;
   virtual WallTime GetWallTime() = 0;
+  // A time that is not before the last forward step of the wall clock against GetTime(). Such a
+  // step is the only sign of a pause that a hypervisor has hidden from GetTime().
+  virtual TimePoint DetectLastClockStep() { return TimePoint::min(); }
   // The total time for which the caller's worker has run or waited for a CPU. It takes system
   // calls.
   virtual Duration ReadWorkerBusyTime() = 0;

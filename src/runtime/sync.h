@@ -18,7 +18,9 @@ namespace wakedb {
 // The error is retryable, because work that is dropped before it commits has no effect.
 inline Status CheckNotCancelled(const std::stop_token& stop_token) {
   if (!stop_token.stop_requested()) return {};
-  return MakeError(ErrorCode::kUnavailable, "the request was cancelled: its client disconnected");
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "the request was cancelled: its client disconnected, or it reached a paused node");
 }
 
 // Every call, notifications included, needs the mutex that guards the awaited state.

@@ -167,6 +167,7 @@ class TlsSocket final : public Socket {
   bool DetachFromWorker() override { return transport_->DetachFromWorker(); }
   void AttachToWorker() override { transport_->AttachToWorker(); }
   std::stop_token GetDisconnectToken() override { return transport_->GetDisconnectToken(); }
+  Duration ReadInputAge() override { return transport_->ReadInputAge(); }
 
  private:
   // The callbacks never suspend, because a reading and a writing fiber share `ssl_`.

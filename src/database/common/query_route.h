@@ -8,6 +8,7 @@
 #include "cluster/node_info.h"
 #include "database/api/session.h"
 #include "database/common/round_counts.h"
+#include "runtime/runtime.h"
 #include "sql/connection.h"
 
 namespace wakedb {
@@ -69,7 +70,9 @@ struct ActiveQuery {
   // means that nothing is known about the copy yet.
   bool AcceptsFreshTime(TimePoint time) const {
     const std::optional<Duration>& bound = envelope.freshness.max_staleness;
-    return time != TimePoint::min() && (!bound || arrival_time - time <= *bound);
+    if (time == TimePoint::min()) return false;
+    if (!bound || time >= arrival_time) return true;
+    return arrival_time - time <= *bound && time >= GetRuntime().DetectLastClockStep();
   }
 };
 

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "runtime/real/clock_step_detector.h"
 #include "runtime/real/low_priority_policy.h"
 #include "runtime/real/process_memory.h"
 #include "runtime/real/real_disk.h"
@@ -55,6 +56,8 @@ class RealRuntime final : public Runtime {
   WallTime GetWallTime() override {
     return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
   }
+
+  TimePoint DetectLastClockStep() override { return clock_steps_.DetectLastStep(); }
 
   Duration ReadWorkerBusyTime() override {
     int64_t running_ns = 0;
@@ -174,6 +177,7 @@ class RealRuntime final : public Runtime {
   }
 
   const RealRuntimeOptions options_;
+  ClockStepDetector clock_steps_;
   const LowPriorityPolicy low_priority_policy_{options_.low_priority_niceness,
                                                options_.low_priority_cpu_percent};
   std::deque<Worker> workers_;

@@ -180,6 +180,13 @@ std::stop_token RealSocket::GetDisconnectToken() {
   return source.get_token();
 }
 
+Duration RealSocket::ReadInputAge() {
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  getsockopt(descriptor_.number, IPPROTO_TCP, TCP_INFO, &info, &info_size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 void RealSocket::StartLingering() {
   auto socket = std::make_unique<RealSocket>(registries_, linger_budget_);
   if (--linger_budget_ < 0 ||

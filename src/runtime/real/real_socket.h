@@ -51,6 +51,7 @@ class RealSocket final : public Socket,
   bool DetachFromWorker() override;
   void AttachToWorker() override;
   std::stop_token GetDisconnectToken() override;
+  Duration ReadInputAge() override;
   // Unlike Close(), it needs no running worker.
   void CloseDescriptor();
 
