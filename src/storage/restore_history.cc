@@ -90,8 +90,9 @@ void AppendHistoryLink(HistoryLink link, StoredSnapshot& snapshot) {
   link.end_time = snapshot.commit.commit_time;
   // A compaction of this epoch may still be uploading layers with a lower LSN.
   lineage.floor = std::max(lineage.floor, LayerPosition{link.object_id.epoch, 0});
+  // The previous snapshot's links stay for one more entry, as a path around this one.
   std::erase_if(lineage.history, [&](const HistoryLink& older) {
-    return !IsSkipTarget(older.sequence, link.sequence);
+    return !IsSkipTarget(older.sequence, link.sequence - 1);
   });
   lineage.history.push_back(link);
 }
@@ -121,6 +122,20 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
       RenameSnapshotObjects(storage_id, cursor.snapshot);
   }
   return {};
+}
+
+Result<std::optional<HistoryLink>> BypassHistoryEntry(ObjectStore& store, const HistoryLink& link,
+                                                      uint64_t min_version,
+                                                      const StoreContext& context,
+                                                      StoredSnapshot& snapshot) {
+  HistoryCursor cursor{std::move(snapshot)};
+  const auto is_after_entry = [&](Lsn lsn, WallTime) { return lsn > link.end_lsn; };
+  RETURN_IF_ERROR(SeekHistory(store, is_after_entry, min_version, context, cursor));
+  snapshot = std::move(cursor.snapshot);
+  std::vector<HistoryLink>& links = snapshot.lineage.history;
+  std::erase_if(links, [&](const HistoryLink& other) { return other.sequence >= link.sequence; });
+  if (links.empty() || links.back().base_version < min_version) return std::nullopt;
+  return links.back();
 }
 
 Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const HistoryLink& link,

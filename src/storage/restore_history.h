@@ -41,6 +41,13 @@ struct HistoryCursor {
 Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uint64_t min_version,
                    const StoreContext& context, HistoryCursor& cursor);
 
+// For an unreadable entry: moves `snapshot` back to the end of `link`, and leaves only its links to
+// earlier entries. Returns the newest of those, unless it is below `min_version`.
+Result<std::optional<HistoryLink>> BypassHistoryEntry(ObjectStore& store, const HistoryLink& link,
+                                                      uint64_t min_version,
+                                                      const StoreContext& context,
+                                                      StoredSnapshot& snapshot);
+
 // The entry of a bulk commit has no record. The records end with the first part that passes
 // `is_after_target`. Fails with kOverloaded if the node has no memory for another part.
 Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const HistoryLink& link,

@@ -181,6 +181,38 @@ TEST(Restore, DamagedHistoryIsReportedWithItsKey) {
   });
 }
 
+TEST(Restore, LostHistoryEntryHidesOnlyItsOwnCommits) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    std::vector<std::pair<HistoryLink, std::string>> entries;
+    // Entries 4 and 16 replace all earlier links.
+    while (entries.size() < 18) {
+      entries.emplace_back(fixture.GetManifest("db").snapshot.lineage.history.back(),
+                           ReadRows(fixture, "db"));
+      ASSERT_OK(fixture.UpdateRow("db"));
+      ASSERT_OK(fixture.SleepDatabase("db"));
+    }
+    const DatabaseId database_id = fixture.GetManifest("db").database_id;
+    for (size_t lost_index = 1; lost_index < entries.size(); ++lost_index) {
+      const HistoryLink& lost = entries[lost_index].first;
+      const std::string key = MakeLayerKey(lost.object_id);
+      FlipBit(fixture, key, lost.offset + 20);
+      for (size_t index = 0; index < lost_index; ++index) {
+        const std::string name = fmt::format("fork-{}-{}", lost_index, index);
+        ASSERT_OK(fixture.ForkDatabase(
+            name, {"db", CommitToken{database_id, entries[index].first.end_lsn}}));
+        EXPECT_EQ(ReadRows(fixture, name), entries[index].second) << name;
+      }
+      const HistoryLink& previous = entries[lost_index - 1].first;
+      EXPECT_ERROR(fixture.ForkDatabase("fork", {"db", std::nullopt, previous.end_time}),
+                   ErrorCode::kCorrupt, CommitToken(database_id, previous.end_lsn).ToString());
+      FlipBit(fixture, key, lost.offset + 20);
+    }
+  };
+  RunWithFixture(test, MakeLongRetentionOptions());
+}
+
 TEST(Restore, VerificationCoversDroppedLayersWhileTheyAreRetained) {
   RunWithFixture([](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));

@@ -50,19 +50,40 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
   };
   HistoryCursor cursor{manifest.snapshot};
   TransferPermit permit;
-  const auto read_records = [&]() -> Result<std::vector<LogRecord>> {
-    RETURN_IF_ERROR(
-        SeekHistory(store, is_after_target, manifest.min_retained_version, context, cursor));
+  const uint64_t min_version = manifest.min_retained_version;
+  const auto read_records =
+      [&](const IsAfterTarget& is_after_base) -> Result<std::vector<LogRecord>> {
+    permit = {};
+    RETURN_IF_ERROR(SeekHistory(store, is_after_base, min_version, context, cursor));
     if (!cursor.link) return {};
     // The link has only the compressed size.
     ASSIGN_OR_RETURN(permit, AcquireTransferPermit(node.storage.GetTransferLimits().history_reads,
                                                    /*size_bytes=*/UINT64_MAX, context.deadline));
     return ReadHistoryRecords(store, *cursor.link, context, is_after_target);
   };
-  Result<std::vector<LogRecord>> records = read_records();
-  if (records.HasError(ErrorCode::kCorrupt) && cursor.link) {
+  Result<std::vector<LogRecord>> records = read_records(is_after_target);
+  for (StoredSnapshot start = manifest.snapshot;
+       records.HasError(ErrorCode::kCorrupt) && cursor.link;) {
     RETURN_IF_ERROR(CheckVersionIsRetained(store, source.database_name, manifest,
                                            cursor.link->base_version, context));
+    const Error damage = records.error();
+    ASSIGN_OR_RETURN(const std::optional<HistoryLink> previous,
+                     BypassHistoryEntry(store, *cursor.link, min_version, context, start));
+    if (!previous) return std::unexpected(damage);
+    cursor = {start};
+    if (is_after_target(previous->end_lsn, previous->end_time)) {
+      records = read_records(is_after_target);
+      continue;
+    }
+    // Only the damaged entry has the time of the next commit, so no timestamp selects this one.
+    const CommitToken last_token{manifest.database_id, previous->end_lsn};
+    if (source.token != last_token) {
+      return MakeError(ErrorCode::kCorrupt, "{} (the states up to token {} may be intact)",
+                       damage.message, last_token.ToString());
+    }
+    records = read_records([&](Lsn lsn, WallTime) { return lsn >= last_token.lsn; });
+    // The layers of a bulk commit are listed only in the next entry.
+    if (records && records->empty()) return std::unexpected(damage);
   }
   ForkPoint point{std::move(cursor.snapshot)};
   RETURN_IF_ERROR(records);

@@ -34,13 +34,17 @@ if (!verification.stderr.includes(key))
 let recoveredCount = 0;
 for (const [index, timestamp] of timestamps.slice(0, -1).entries()) {
   let result = await cluster.runCli(node, "fork", "shop", `copy${index}`, "--timestamp", timestamp);
+  // The time of the first lost commit is unknown, so the error names the token of the last state.
+  const token = /up to token (\S+)/.exec(result.stderr)?.[1];
+  if (token) result = await cluster.runCli(node, "fork", "shop", `copy${index}`, "--token", token);
   if (result.exitCode === 0) result = await cluster.runCli(node, "verify", `copy${index}`);
-  if (result.exitCode === 0) ++recoveredCount;
+  const { rows } = await cluster.runSql(node, `copy${index}`, "SELECT count(*) FROM sqlite_schema");
+  if (result.exitCode === 0 && rows[0][0][0] === `${index + 1}`) ++recoveredCount;
   console.log(
     `fork at a time after flush ${index + 1}: exit code ${result.exitCode} ${result.stderr}`,
   );
 }
 reportVerdict(
-  recoveredCount === 0,
+  recoveredCount !== FLUSH_COUNT - 1,
   `${recoveredCount} of ${FLUSH_COUNT - 1} states from before the damaged layer can be forked; their layers are intact`,
 );
