@@ -9,7 +9,8 @@ peer servers started the buffered requests before they read the end of the conne
 
 **Fix.** The HTTP server asks the kernel when the request arrived (`TCP_INFO`). It cancels the request before its handler starts if it is 1 s
 old and its client has disconnected, or if it is 10 s old, which covers a proxy that keeps its connection open. The other two servers start no
-request of a connection that has ended. A plain 503 from the HTTP server was rejected, because a driver would drop its baton and continue
+request of a connection that has ended. The first attempt missed WebSockets: after a pause, a read's timer expires before the poller has
+reported the end, so such a read now asks the kernel. A plain 503 from the HTTP server was rejected, because a driver would drop its baton and continue
 outside its transaction. Closing all connections after a detected pause was rejected, because a loaded machine would trigger it.
 
 **Tests.** `tests/regressions/slow/lifecycle-03-paused-node-executes-abandoned-requests.js`, in which each of the five kinds of request took effect before.

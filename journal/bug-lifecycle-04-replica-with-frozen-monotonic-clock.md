@@ -12,5 +12,5 @@ pause arrives after it.
 
 **Tests.** `tests/regressions/slow/lifecycle-04-replica-with-frozen-monotonic-clock.js`.
 
-**Cost and limits.** Three clock readings per read with a bound. After a forward step above 1 ms, such reads are forwarded until the next probe,
+**Cost and limits.** Three clock readings per read with a bound. After a forward step above 20 ms, such reads are forwarded until the next probe,
 and get 400 in a transaction whose snapshot is no longer the newest. [A pause that both clocks miss](bug-known-22-frozen-monotonic-clock.md) stays invisible.

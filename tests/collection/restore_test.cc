@@ -185,6 +185,9 @@ TEST(Restore, LostHistoryEntryHidesOnlyItsOwnCommits) {
   const auto test = [](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));
     ASSERT_OK(fixture.SleepDatabase("db"));
+    // The first entry is a bulk commit, whose state is only in the next entry.
+    ASSERT_OK(fixture.UpdateRow("db"));
+    ASSERT_OK(fixture.SleepDatabase("db"));
     std::vector<std::pair<HistoryLink, std::string>> entries;
     // Entries 4 and 16 replace all earlier links.
     while (entries.size() < 18) {

@@ -9,6 +9,7 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxBytesWithoutPermit = 64 * kKiB;
+constexpr Duration kMaxCommitTimeLead = 30s;
 
 std::unexpected<Error> MakeTargetError(const ForkSource& source, std::string_view relation) {
   return MakeError(ErrorCode::kInvalidArgument, "{} {} database {}",
@@ -103,6 +104,13 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
     if (!is_after_target(commit.lsn, commit.commit_time)) break;
     replacement_time = commit.commit_time;
     point.records.pop_back();
+  }
+  // Commit times never fall, so the commits after a misdated one have its time too.
+  if (source.timestamp && replacement_time > flush_start_time + kMaxCommitTimeLead) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the commit after the timestamp is dated {:.0f} s in the future, so a wrong "
+                     "clock has misdated the commits of database {}: use a token",
+                     ToSeconds(replacement_time - flush_start_time), source.database_name);
   }
   ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
   if (replacement_time < retention_start) return MakeTargetError(source, kExpired);

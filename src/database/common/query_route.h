@@ -8,6 +8,7 @@
 #include "cluster/node_info.h"
 #include "database/api/session.h"
 #include "database/common/round_counts.h"
+#include "log/stream_recovery.h"
 #include "runtime/runtime.h"
 #include "sql/connection.h"
 
@@ -66,13 +67,17 @@ struct ActiveQuery {
   bool IsIdempotent() const { return envelope.is_stateless_read || request.is_read_only; }
   bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
 
+  // The query's max_staleness on a clock that is as slow as the protocol allows.
+  Duration GetLocalBound() const {
+    return *envelope.freshness.max_staleness / 100 * (100 - kClockRateMarginPercent);
+  }
+
   // Whether a copy that is fresh as of `time` satisfies the staleness bound. The minimum time
   // means that nothing is known about the copy yet.
   bool AcceptsFreshTime(TimePoint time) const {
-    const std::optional<Duration>& bound = envelope.freshness.max_staleness;
     if (time == TimePoint::min()) return false;
-    if (!bound || time >= arrival_time) return true;
-    return arrival_time - time <= *bound && time >= GetRuntime().DetectLastClockStep();
+    if (!envelope.freshness.max_staleness || time >= arrival_time) return true;
+    return arrival_time - time <= GetLocalBound() && time >= GetRuntime().DetectLastClockStep();
   }
 };
 

@@ -96,7 +96,7 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
   // A commit is pushed when it is acknowledged, and probe replies arrive at the probe interval.
   Duration shortfall{};
   if (!query.AcceptsFreshTime(fresh_as_of)) {
-    shortfall = query.arrival_time - fresh_as_of - *freshness.max_staleness;
+    shortfall = query.arrival_time - fresh_as_of - query.GetLocalBound();
   }
   // A token from another region precedes its commit by at most half a round trip, and a round trip
   // is at most the age of the last answered probe.

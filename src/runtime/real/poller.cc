@@ -74,10 +74,7 @@ void Poller::PollEvents(TimePoint deadline, std::vector<WorkerFiber*>& waiters) 
     if (event.events & kExceptionalInputEvents) descriptor.has_exceptional_input = true;
     if (event.events & (EPOLLIN | kExceptionalInputEvents)) MarkReady(descriptor.input, waiters);
     if (event.events & (EPOLLOUT | kFailureEvents)) MarkReady(descriptor.output, waiters);
-    if (event.events & kDisconnectEvents) {
-      descriptor.is_disconnected = true;
-      descriptor.disconnect_source.request_stop();
-    }
+    if (event.events & kDisconnectEvents) descriptor.MarkDisconnected();
   }
   if (std::exchange(timer_.input.is_ready, false)) timer_deadline_ = kNoDeadline;
 }

@@ -19,6 +19,11 @@ struct PolledDescriptor {
     bool is_ready = false;
   };
 
+  void MarkDisconnected() {
+    is_disconnected = true;
+    disconnect_source.request_stop();
+  }
+
   // -1 when closed.
   int number = -1;
   // The end of the stream, an error or urgent data is pending. A short read then does not show that

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/container/static_vector.hpp>
 #include <system_error>
@@ -30,6 +31,11 @@ ssize_t SendBuffers(int descriptor, std::span<const std::string_view> buffers, s
   }
   const msghdr message{.msg_iov = batch.data(), .msg_iovlen = batch.size()};
   return sendmsg(descriptor, &message, MSG_NOSIGNAL);
+}
+
+bool HasPeerEndedOutput(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
@@ -109,6 +115,8 @@ Result<size_t> RealSocket::ReadSome(std::span<char> buffer, TimePoint deadline) 
       descriptor_.input.is_ready =
           std::cmp_equal(size, buffer.size()) || descriptor_.has_exceptional_input;
       if (size == 0) needs_linger_ = false;
+      // After a pause, timers expire before the poller reports what followed these bytes.
+      if (!is_ready && HasPeerEndedOutput(descriptor_.number)) descriptor_.MarkDisconnected();
       return size;
     }
     if (errno != EAGAIN) return MakeSocketError("socket read", errno);

@@ -134,7 +134,8 @@ class HranaConnection {
       websocket_.WaitForSendCapacity();
       const Result<std::string> text = websocket_.ReceiveMessage(GetTime() + kPollInterval);
       if (text) {
-        HandleMessage(*text);
+        // After a pause of this process, the request could overwrite its client's later writes.
+        if (!disconnect_token_.stop_requested()) HandleMessage(*text);
       } else if (!text.HasError(ErrorCode::kTimeout)) {
         return;
       } else if (token_ && pending_count_ == 0) {
