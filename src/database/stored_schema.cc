@@ -23,6 +23,7 @@ class SnapshotHost final : public TransactionHost {
   FormatLevel GetFormatLevel() const override { return format_level_; }
 
   void SetFormatLevel(FormatLevel level) { format_level_ = level; }
+  void RestartTimeout() { start_time_ = GetTime(); }
 
   Status CheckDeadline() const {
     if (GetTime() - start_time_ < timeout_) return {};
@@ -37,16 +38,19 @@ class SnapshotHost final : public TransactionHost {
 
   const SnapshotRef snapshot_;
   const Duration timeout_;
-  const TimePoint start_time_ = GetTime();
+  TimePoint start_time_ = GetTime();
   FormatLevel format_level_ = FormatLevel::kV2;
 };
 
+enum class IndexCheck : uint8_t { kNever, kUnlessStale, kAlways };
+
 Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaCheckScope scope,
-                   bool checks_indexes) {
+                   IndexCheck index_check) {
   const std::shared_ptr<PageStore> pages = OpenManifestPages(node, manifest, nullptr);
   SnapshotHost host(pages->GetVisibleSnapshot(), node.options.sql.write_statement_timeout);
   SqlOptions options = node.options.sql;
   options.read_statement_timeout = options.write_statement_timeout;
+  options.compares_indexes = true;
   ASSIGN_OR_RETURN(const auto connection,
                    OpenConnection(manifest.snapshot.page_size, manifest.max_size_bytes, options));
   PortableState state;
@@ -60,12 +64,23 @@ Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaChec
     return results;
   };
   Status status = CheckSchemaIsSupported(execute, scope);
-  if (status && checks_indexes) {
-    status = CheckComputedIndexes(execute);
+  if (status && index_check == IndexCheck::kUnlessStale) {
+    ReadContext context{GetTime() + options.write_statement_timeout};
+    const Result<PageRef> first_page = pages->GetVisibleSnapshot()->ReadPage(1, context);
+    if (!first_page) status = std::unexpected(first_page.error());
+    if (first_page && first_page->get()[kFunctionRevisionOffset] == kUnknownRevision) return {};
+  }
+  if (status && index_check != IndexCheck::kNever) {
+    // Each index has the time that its creation had.
+    const auto execute_with_own_timeout = [&](const Program& program) {
+      host.RestartTimeout();
+      return execute(program);
+    };
+    status = CheckComputedIndexes(execute_with_own_timeout);
     // At level 3, an index with LIKE is stale until it is rebuilt, so either behavior is valid.
     if (status.HasError(ErrorCode::kInvalidArgument) && node.GetFormatLevel() >= FormatLevel::kV3) {
       host.SetFormatLevel(FormatLevel::kV3);
-      status = CheckComputedIndexes(execute);
+      status = CheckComputedIndexes(execute_with_own_timeout);
     }
   }
   if (status.HasError(ErrorCode::kTimeout)) status.error().code = ErrorCode::kUnavailable;
@@ -85,8 +100,10 @@ ByteSource PrepareImportSource(const ByteSource& file, bool& is_export) {
   return
       [&file, &is_export, offset = uint64_t{0}](std::span<char> buffer) mutable -> Result<size_t> {
         ASSIGN_OR_RETURN(const size_t size, file(buffer));
-        if (const auto index = FindFunctionRevision(offset, size))
-          is_export = std::exchange(buffer[*index], char{kTextLikeRevision}) != 0;
+        if (const auto index = FindFunctionRevision(offset, size)) {
+          is_export = buffer[*index] != 0;
+          if (buffer[*index] != kUnknownRevision) buffer[*index] = kTextLikeRevision;
+        }
         offset += size;
         return size;
       };
@@ -95,7 +112,7 @@ ByteSource PrepareImportSource(const ByteSource& file, bool& is_export) {
 Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& manifest,
                                    const ByteSink& sink) {
   const Status status =
-      CheckSchema(node, manifest, SchemaCheckScope::kAllObjects, /*checks_indexes=*/false);
+      CheckSchema(node, manifest, SchemaCheckScope::kAllObjects, IndexCheck::kNever);
   // The export itself reports damage, and must not depend on a schema that SQLite can load.
   if (!status && IsRetryable(status.error().code)) return std::unexpected(status.error());
   const char marker = status.HasError(ErrorCode::kInvalidArgument) ? char{kFunctionRevision} : '\0';
@@ -104,7 +121,9 @@ Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& mani
     offset += bytes.size();
     if (!index) return sink(bytes);
     std::string copy(bytes);
-    copy[*index] = marker;
+    const bool has_valid_indexes =
+        copy[*index] == kFunctionRevision || copy[*index] == kTextLikeRevision;
+    copy[*index] = has_valid_indexes ? marker : char{kUnknownRevision};
     return sink(copy);
   };
 }
@@ -112,7 +131,7 @@ Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& mani
 Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest, bool is_export) {
   Status status = CheckSchema(
       node, manifest, is_export ? SchemaCheckScope::kStoredData : SchemaCheckScope::kAllObjects,
-      /*checks_indexes=*/true);
+      IndexCheck::kUnlessStale);
   if (status) return {};
   node.storage.DropCachedData(manifest.database_id);
   const std::vector<LayerInfo>& layers = manifest.snapshot.layers;
@@ -126,8 +145,7 @@ Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest, bo
 }
 
 Status VerifyStoredSchema(const NodeContext& node, const Manifest& manifest) {
-  Status status =
-      CheckSchema(node, manifest, SchemaCheckScope::kStoredData, /*checks_indexes=*/true);
+  Status status = CheckSchema(node, manifest, SchemaCheckScope::kStoredData, IndexCheck::kAlways);
   if (status.HasError(ErrorCode::kInvalidArgument)) status.error().code = ErrorCode::kCorrupt;
   return status;
 }

@@ -6,6 +6,7 @@
 namespace wakedb {
 
 // Returns `file` with kTextLikeRevision in its header, which CheckImportedSchema() then justifies.
+// An export with kUnknownRevision keeps that, so its indexes are rebuilt instead of checked.
 // Reading the header sets `is_export` if PrepareExportSink() has marked the file.
 ByteSource PrepareImportSource(const ByteSource& file, bool& is_export);
 
@@ -15,7 +16,8 @@ ByteSource PrepareImportSource(const ByteSource& file, bool& is_export);
 Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest, bool is_export);
 
 // Returns a sink that passes the file of `manifest` to `sink` without kFunctionRevision. If an
-// import would refuse its schema, that byte marks the file instead, so that it can be restored.
+// import could refuse its schema or its indexes, that byte marks the file instead, so that it can
+// be restored.
 Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& manifest,
                                    const ByteSink& sink);
 

@@ -120,6 +120,7 @@ class SqliteConnection final : public Connection {
           {SQLITE_LIMIT_SQL_LENGTH, options_.max_sql_bytes}}) {
       instance.CallGuest(kGuestSetLimit, limit, std::min<size_t>(size_bytes, INT32_MAX));
     }
+    state_->guest.compares_indexes = options_.compares_indexes;
     if (options_.fault_functions) instance.CallGuest(kGuestEnableFaults);
     const uint64_t max_page_count =
         std::clamp<uint64_t>(max_size_bytes_ / page_size_, 1, kMaxPageCount);

@@ -83,6 +83,9 @@ struct SqlOptions {
   // Off because a caller can damage its database with them. Turn it on only to test containment
   // (journal/sqlite-sandbox.md).
   bool fault_functions = false;
+  // For CheckComputedIndexes(): the argument of PRAGMA integrity_check names an index
+  // (sandbox/guest/index_comparison.c).
+  bool compares_indexes = false;
 };
 
 struct PageMiss {

@@ -30,12 +30,14 @@ struct ProbeResult final : ResultVisitor {
   void VisitStepEnd(const StepSummary&) override {}
   void VisitStepError(std::string_view code, std::string_view message) override {
     is_interrupted = code == "SQLITE_INTERRUPT";
+    has_exceeded_limit = code == "SQLITE_NOMEM" || code == "SQLITE_FULL";
     error = message;
   }
 
   std::vector<std::vector<std::string>> rows;
   std::string error;
   bool is_interrupted = false;
+  bool has_exceeded_limit = false;
 };
 
 // Returns the name of the function or collation that `error` reports as missing.
@@ -101,33 +103,45 @@ class SchemaChecker {
   }
 
   Status CheckComputedIndexes() {
-    RETURN_IF_ERROR(RunStep({.sql = "PRAGMA ignore_check_constraints = ON"}));
-    ASSIGN_OR_RETURN(const ProbeResult tables, RunStep({.sql = R"sql(
-        SELECT DISTINCT owner.name
-        FROM main.sqlite_master owner, pragma_index_list(owner.name, 'main') list,
-          pragma_index_xinfo(list.name, 'main') key
-        WHERE lower(owner.type) = 'table' AND key.key AND (
-          list.partial OR key.cid = -2 OR upper(key.coll) != 'BINARY' OR
-          key.cid IN (SELECT cid FROM pragma_table_xinfo(owner.name, 'main') WHERE hidden = 2)))sql"}));
-    if (!tables.error.empty()) {
-      return MakeError(ErrorCode::kInvalidArgument, "SQLite cannot list the indexes: {}",
-                       tables.error);
-    }
+    ASSIGN_OR_RETURN(
+        const ProbeResult tables,
+        ListNames(
+            "SELECT name || '' FROM main.sqlite_master WHERE lower(type) = 'table' AND rootpage"));
     for (const auto& table : tables.rows) {
-      ASSIGN_OR_RETURN(const ProbeResult result,
-                       RunStep({.sql = fmt::format("PRAGMA main.integrity_check({})",
-                                                   QuoteIdentifier(table[0]))}));
-      const std::string& message = result.rows.empty() ? result.error : result.rows[0][0];
-      if (message == "ok") continue;
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "table {:?} fails integrity_check: {:?}; if another SQLite version or an "
-                       "extension computed an index, drop it and create it again in wakedb",
-                       table[0].substr(0, kMaxNameBytes), message.substr(0, 2 * kMaxNameBytes));
+      // A table can hide the function pragma_index_list.
+      ASSIGN_OR_RETURN(
+          const ProbeResult indexes,
+          ListNames(fmt::format("PRAGMA main.index_list({})", QuoteIdentifier(table[0]))));
+      for (const auto& index : indexes.rows) RETURN_IF_ERROR(CheckIndex(table[0], index[1]));
     }
     return {};
   }
 
  private:
+  Result<ProbeResult> ListNames(std::string sql) {
+    ASSIGN_OR_RETURN(ProbeResult result, RunStep({.sql = std::move(sql)}));
+    if (result.error.empty()) return result;
+    return MakeError(ErrorCode::kInvalidArgument, "SQLite cannot list the indexes: {}",
+                     result.error);
+  }
+
+  Status CheckIndex(const std::string& table, const std::string& index) {
+    ASSIGN_OR_RETURN(
+        const ProbeResult result,
+        RunStep({.sql = fmt::format("PRAGMA main.integrity_check({})", QuoteIdentifier(index))}));
+    const std::string& message = result.rows.empty() ? result.error : result.rows[0][0];
+    if (message == "ok") return {};
+    if (result.has_exceeded_limit) {
+      return MakeError(ErrorCode::kLimitExceeded, "cannot check index {:?}: {}",
+                       index.substr(0, kMaxNameBytes), message);
+    }
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "index {:?} of table {:?} is invalid: {}; if another SQLite version or an "
+                     "extension computed it, drop it and create it again in wakedb",
+                     index.substr(0, kMaxNameBytes), table.substr(0, kMaxNameBytes),
+                     message.substr(0, 2 * kMaxNameBytes));
+  }
+
   Result<ProbeResult> RunStep(Step step) {
     ASSIGN_OR_RETURN(const std::string events, execute_({{std::move(step)}}));
     ProbeResult result;

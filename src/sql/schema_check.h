@@ -24,7 +24,8 @@ using ProgramExecutor = absl::FunctionRef<Result<std::string>(const Program&)>;
 Status CheckSchemaIsSupported(ProgramExecutor execute, SchemaCheckScope scope);
 
 // Fails with kInvalidArgument if an index whose entries depend on a function or a collation differs
-// from what this SQLite computes. It reads the tables that have such an index, with their indexes.
+// from what this SQLite computes. It scans each such index and sorts the entries from its table, in
+// one program each. The connection needs SqlOptions::compares_indexes.
 Status CheckComputedIndexes(ProgramExecutor execute);
 
 }  // namespace wakedb

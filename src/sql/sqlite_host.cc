@@ -38,6 +38,8 @@ uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
     case kHostCheckProgress:
       governor_.YieldIfDue();
       return request.first != 0 && !governor_.CheckDeadline();
+    case kHostHasExceededLimit:
+      return governor_.HasLimitError();
     case kHostOpenScratchFile:
       return OpenScratchFile();
     default:

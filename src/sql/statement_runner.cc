@@ -407,6 +407,11 @@ SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
   for (uint64_t row_count = 0;; ++row_count) {
     const uint32_t code = statement.CallGuest(kGuestStep, writes_rows);
     if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(instance_);
+    // SQLite ignores some failures of nested statements and of allocations, and then returns wrong
+    // rows. The guest makes this check before a write takes effect.
+    if (governor_.HasLimitError() && (code == SQLITE_ROW || (connection_.guest.is_read_only != 0 &&
+                                                             connection_.guest.column_count > 0)))
+      return MakeSqlError("SQLITE_INTERRUPT", "statement has exceeded a limit");
     // The first step compiles the statement again after a schema change.
     if (row_count == 0 && writes_columns) {
       const size_t offset = context_.results.size();

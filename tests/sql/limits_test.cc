@@ -35,6 +35,42 @@ SQL_TEST(LimitsTest, TimesOutAndYields) {
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
 }
 
+// SQLite reads the statistics of an R*Tree in a nested statement, when it connects the table.
+SQL_TEST(LimitsTest, TimeoutWhileConnectingAnRtreeLosesNoInsert) {
+  TestDatabase database;
+  TestSession(database).RunScript(
+      FormatLevels("CREATE TABLE t{0}(a UNIQUE, b UNIQUE); INSERT INTO t{0} VALUES (1, 1);", 200) +
+      "CREATE VIRTUAL TABLE places USING rtree(id, low, high, +name); ANALYZE");
+  const std::string insert_sql = "INSERT INTO places VALUES (NULL, 1, 2, 'name')";
+  const std::string count_sql = "SELECT count(*) FROM places_rowid";
+  TestSession writer(database, {.write_statement_timeout = 0s});
+  EXPECT_EQ(writer.QueryValue(count_sql), Value(0));
+  EXPECT_STEP_ERROR(writer.RunSql(insert_sql), "SQLITE_INTERRUPT");
+
+  // The transaction outlives a read that fails.
+  TestSession reader(database, {.read_statement_timeout = 0s});
+  reader.RunScript("BEGIN IMMEDIATE");
+  EXPECT_STEP_ERROR(reader.RunSql("SELECT * FROM places"), "SQLITE_INTERRUPT");
+  reader.RunScript(insert_sql + "; COMMIT");
+  EXPECT_EQ(TestSession(database).QueryValue(count_sql), Value(1));
+}
+
+// FTS4 ignores a failure of the scan of its content.
+SQL_TEST(LimitsTest, AnIgnoredTimeoutFailsTheStatement) {
+  TestDatabase database;
+  TestSession(database).RunScript(
+      "CREATE TABLE log(result); CREATE VIRTUAL TABLE documents USING fts4(body);" + kEndlessRows +
+      "INSERT INTO documents SELECT 'word' FROM c LIMIT 100000");
+  const std::string select_sql = "SELECT * FROM pragma_integrity_check('documents')";
+  for (const std::string& sql : {std::string("PRAGMA integrity_check(documents)"), select_sql,
+                                 "INSERT INTO log " + select_sql}) {
+    SCOPED_TRACE(sql);
+    TestSession session(database, {.read_statement_timeout = 2ms, .write_statement_timeout = 2ms});
+    EXPECT_STEP_ERROR(session.RunSql(sql), "SQLITE_INTERRUPT", "timeout");
+    EXPECT_EQ(TestSession(database).QueryValue("SELECT count(*) FROM log"), Value(0));
+  }
+}
+
 SQL_TEST(LimitsTest, BoundsTheColumnsOfWritesAndTheErrors) {
   constexpr size_t kStepCount = 100;
   TestDatabase database;

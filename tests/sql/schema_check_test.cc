@@ -7,17 +7,18 @@
 namespace wakedb {
 namespace {
 
-// Runs `script`, and then replaces `known_text` by "absent" in the stored schema.
-Status CheckEditedSchema(const std::string& script, std::string_view known_text,
-                         SchemaCheckScope scope) {
+// Runs `script`, and then replaces `known_text` by `new_text` in the stored schema.
+Status CheckEditedFile(const std::string& script, std::string_view known_text,
+                       std::string_view new_text,
+                       absl::FunctionRef<Status(ProgramExecutor)> check) {
   ReferenceDatabase reference;
   const std::string sql = fmt::format(
       "CREATE TABLE t(a, b); {}; PRAGMA writable_schema = ON; UPDATE sqlite_master SET sql = "
-      "replace(sql, '{}', 'absent')",
-      script, known_text);
+      "replace(sql, '{}', '{}')",
+      script, known_text, new_text);
   EXPECT_EQ(reference.ExecuteProgram({{{Step::Kind::kSequence, sql}}}).at(0).error_message, "");
   TestDatabase database(reference.SerializeFile());
-  TestSession session(database);
+  TestSession session(database, {.compares_indexes = true});
   const auto execute = [&](const Program& program) -> Result<std::string> {
     ReadContext read_context;
     std::string results;
@@ -26,7 +27,14 @@ Status CheckEditedSchema(const std::string& script, std::string_view known_text,
     RETURN_IF_ERROR(session.connection->ExecuteProgram(program, context));
     return results;
   };
-  return CheckSchemaIsSupported(execute, scope);
+  return check(execute);
+}
+
+Status CheckEditedSchema(const std::string& script, std::string_view known_text,
+                         SchemaCheckScope scope) {
+  return CheckEditedFile(script, known_text, "absent", [&](ProgramExecutor execute) {
+    return CheckSchemaIsSupported(execute, scope);
+  });
 }
 
 struct Case {
@@ -34,6 +42,49 @@ struct Case {
   const char* known_text;
   const char* expected_object;
 };
+
+SQL_TEST(SchemaCheckTest, ComparesComputedIndexesWithTheirTables) {
+  // The script, its replaced text, and the replacement that invalidates index x.
+  const std::array<const char*, 3> cases[] = {
+      {"CREATE INDEX x ON t(upper(a))", "upper", "lower"},
+      {"CREATE INDEX x ON t(a COLLATE rtrim, b DESC)", "rtrim", "nocase"},
+      {"CREATE INDEX x ON t(b * 1.5)", "1.5", "1.6"},
+      {"CREATE INDEX x ON t(b) WHERE b < 2", "< 2", "< 3"},
+      {"CREATE INDEX x ON t(b) WHERE b < 3", "< 3", "< 2"},
+      {"CREATE INDEX x ON t(b) WHERE b < 0", "< 0", "< 2"},
+      {"CREATE INDEX x ON t(b) WHERE b < 2", "< 2", "< 0"},
+      {"CREATE INDEX x ON t(abs(b))", "CREATE INDEX", "CREATE UNIQUE INDEX"},
+      {"ALTER TABLE t ADD c REAL AS (b + 1); CREATE INDEX x ON t(c)", "+ 1", "+ 2"},
+      {"CREATE TABLE u(a, b, PRIMARY KEY(a DESC)) WITHOUT ROWID; INSERT INTO u SELECT * FROM t "
+       "WHERE a NOTNULL; CREATE INDEX x ON u(abs(b))",
+       "abs(b)", "sign(b)"}};
+  for (const auto& [index_sql, known_text, new_text] : cases) {
+    SCOPED_TRACE(index_sql);
+    const std::string script = fmt::format(
+        "INSERT INTO t VALUES ('a', 1), ('B', 1), ('c', 2), (NULL, NULL), (NULL, NULL); {}",
+        index_sql);
+    EXPECT_OK(CheckEditedFile(script, known_text, known_text, CheckComputedIndexes));
+    EXPECT_ERROR(CheckEditedFile(script, known_text, new_text, CheckComputedIndexes),
+                 ErrorCode::kInvalidArgument, "index \"x\"");
+  }
+  const std::string table_sql = R"(CREATE TABLE u(a COLLATE rtrim PRIMARY KEY, b) WITHOUT ROWID;
+                                   INSERT INTO u VALUES ('a', 1), ('B', 2))";
+  EXPECT_OK(CheckEditedFile(table_sql, "rtrim", "rtrim", CheckComputedIndexes));
+  EXPECT_ERROR(CheckEditedFile(table_sql, "rtrim", "nocase", CheckComputedIndexes),
+               ErrorCode::kInvalidArgument, "table \"u\"");
+}
+
+SQL_TEST(SchemaCheckTest, ChecksOnlyWhatAnIndexNeeds) {
+  EXPECT_OK(CheckEditedFile(R"(
+      CREATE TABLE pragma_index_list(a);
+      CREATE TABLE u(a COLLATE nocase UNIQUE, b NULL, c REAL UNIQUE);
+      CREATE INDEX x ON u(c, lower(a));
+      INSERT INTO u VALUES ('a', NULL, 1), (NULL, '', 1.5), (NULL, '', NULL);
+      ALTER TABLE u ADD d TEXT AS (b ->> 'x');
+      ALTER TABLE u ADD e DEFAULT 5;
+      CREATE INDEX y ON u(e, lower(a)))",
+                            "b NULL", "b NOT NULL", CheckComputedIndexes));
+}
 
 SQL_TEST(SchemaCheckTest, NamesAnUnreadableTableOrIndex) {
   const Case cases[] = {

@@ -47,10 +47,11 @@ enum HostCall : uint32_t {
   kHostCommitFile,       // (file)
   kHostGetUnixMilliseconds,
   kHostGenerateRandom,
-  kHostAuthorize,       // (action, addresses of two arguments and the schema name) -> code
-  kHostCheckProgress,   // (whether the statement can be interrupted) -> whether to interrupt it
-  kHostRecordEstimate,  // (outlined page, estimated child); only in speculation
-  kHostLoadRange,       // (address, size); only in a clone: copies it from the original
+  kHostAuthorize,         // (action, addresses of two arguments and the schema name) -> code
+  kHostCheckProgress,     // (whether the statement can be interrupted) -> whether to interrupt it
+  kHostRecordEstimate,    // (outlined page, estimated child); only in speculation
+  kHostLoadRange,         // (address, size); only in a clone: copies it from the original
+  kHostHasExceededLimit,  // () -> whether the host has refused the statement time, memory or space
   kHostCallCount,
 };
 
@@ -78,6 +79,8 @@ enum : uint32_t {
   kFunctionRevisionOffset = 96,
   // The same functions, but as in release 0.2.0, LIKE and GLOB match no BLOB.
   kTextLikeRevision = 1,
+  // In an export and its import: every computed index is stale.
+  kUnknownRevision = 3,
   // Added to the revision if the rebuild of the stale indexes has left duplicate keys in a unique
   // one, or has failed for one.
   kHasDuplicateKeys = 0x40,
@@ -170,6 +173,8 @@ struct SharedState {
   // If set, kGuestPrepare sets `reads_stale_index`, and its statement must not run.
   uint32_t plans_with_stale_indexes;
   uint32_t reads_stale_index;
+  // SqlOptions::compares_indexes.
+  uint32_t compares_indexes;
 
   // Whether the main file's page cache may grow towards its capacity for any page. Otherwise it
   // grows only for one that it has recently evicted.

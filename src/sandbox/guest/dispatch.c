@@ -35,6 +35,11 @@ static int CheckProgress(void*) {
   return (int)CallHost(kHostCheckProgress, is_interruptible, 0, 0, 0);
 }
 
+bool IsWriteOverLimit(const Vdbe* machine) {
+  return machine == running_statement && !machine->readOnly && machine->pFrame == NULL &&
+         !IsSpeculating() && CallHost(kHostHasExceededLimit, 0, 0, 0, 0) != 0;
+}
+
 // Runs once per process. Every instance starts as a copy of the resulting memory.
 static void OpenDatabase(void) {
   ConfigureAllocator();
@@ -67,7 +72,8 @@ static void PublishHotRanges(void) {
   enum { kHotStackBytes = 768, kSmallTypeCount = 128 };
   Btree* const tree = database->aDb[0].pBt;
   Pager* const pager = tree->pBt->pPager;
-#define RANGE_OF(object) {(uintptr_t)&(object), sizeof(typeof(object))}
+#define RANGE_OF(object) \
+  { (uintptr_t) & (object), sizeof(typeof(object)) }
   const struct GuestRange ranges[kHotRangeCount] = {
       {(uintptr_t)__builtin_frame_address(0) - kHotStackBytes, kHotStackBytes + 256},
       GetAllocatorRange(),

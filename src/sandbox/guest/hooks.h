@@ -12,6 +12,7 @@ struct BtCursor;
 struct BtShared;
 struct Index;
 struct MemPage;
+struct Parse;
 struct Table;
 struct Vdbe;
 struct VdbeOp;
@@ -37,6 +38,12 @@ int GetFunctionRevisionByte(void);
 void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);
 // Stores the current revision unless an index is stale. Returns a SQLite result code.
 int AdoptFunctionRevision(void);
+
+// Generates a program that returns "ok", or why the index is invalid.
+void CodeIndexComparison(struct Parse* parser, const char* index_name);
+
+// Whether `machine` must not end successfully, because it may have ignored an error of the host.
+bool IsWriteOverLimit(const struct Vdbe* machine);
 
 // Whether the virtual table `table` has no shadow table with `suffix`, although its module can.
 bool IsUnusedShadowName(const struct Table* table, const char* suffix);

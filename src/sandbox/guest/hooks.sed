@@ -86,6 +86,15 @@ s/^  nCol = \(prefixOnly && pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx)
 # SQLITE_LIKE_DOESNT_MATCH_BLOBS, decided at run time.
 /^static void likeFunc\($/,/^}/ s/^#ifdef SQLITE_LIKE_DOESNT_MATCH_BLOBS/#if 1\nif (!shared_state.like_matches_blobs)/
 
+/^  case PragTyp_INTEGRITY_CHECK: \{/ a\
+    if (shared_state.compares_indexes && zRight) { CodeIndexComparison(pParse, zRight); break; }
+
+# Some modules ignore the failure of a nested statement. The write is then rolled back at its end.
+/^  if\( p->pFrame && pOp->p1==SQLITE_OK \)\{/ i\
+  if (pOp->p1 == SQLITE_OK && IsWriteOverLimit(p)) { rc = SQLITE_INTERRUPT; goto abort_due_to_error; }
+# An R*Tree with auxiliary columns would be connected without its statements.
+s/^  if\( pRtree->nAux && rc!=SQLITE_NOMEM \)/  if( pRtree->nAux \&\& rc==SQLITE_OK )/
+
 # A full-text index with external content, or with none, does not own the table NAME_content.
 s/^  return pMod->pModule->xShadowName\(zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, zName+nName+1)/
 s/^     && pMod->pModule->xShadowName\(pOther->zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, pOther->zName+nName+1)/

@@ -20,6 +20,7 @@ static int GetStaleDependencies(int stored_revision) {
   if (stored_revision == GetExpectedRevision(stored_revision)) return 0;
   if (shared_state.rebuild_failures != 0) return kAllDependencies;
   if (stored_revision == kTextLikeRevision) return kUsesLike;
+  if (stored_revision != 0) return kAllDependencies;
   // Only an imported file can come from an application that has redefined a name.
   return shared_state.was_created_empty ? kUsesLike | kDependsOnVersion : kAllDependencies;
 }
