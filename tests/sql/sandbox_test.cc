@@ -164,12 +164,12 @@ SQL_TEST(SandboxTest, PartlyTruncatedScratchFileStaysCharged) {
   TestSession session(database, kFaultOptions);
   const auto write_file = [&](int file) {
     session.RunScript("SELECT " + CallHost(kHostOpenScratchFile, 0, 0, 0, 0));
-    return session.QueryValue(
+    return session.RunSql(
         MakeSeriesQuery(1500, CallHost(kHostWriteFile, file, kSharedAddress, 4096, "n * 4096")));
   };
-  EXPECT_EQ(write_file(1), Value(SQLITE_OK));
+  EXPECT_EQ(write_file(1).rows.at(0).at(0), Value(SQLITE_OK));
   session.RunScript("SELECT " + CallHost(kHostTruncateFile, 1, 0, 0, 1));
-  EXPECT_EQ(write_file(2), Value(SQLITE_FULL));
+  EXPECT_STEP_ERROR(write_file(2), "SQLITE_FULL", "temporary storage limit");
 }
 
 SQL_TEST(SandboxTest, BuffersOfAllScratchFilesAreReserved) {

@@ -59,12 +59,13 @@ static void CodeComparison(Parse* parser, Index* index) {
   sqlite3VdbeAddOp2(machine, OP_Next, stored, mismatch_label);
   sqlite3VdbeGoto(machine, end_label);
   // The sorter has another entry. It must differ from the previous one if the index is unique.
-  const int advance_label = sqlite3VdbeMakeLabel(parser);
   if (IsUniqueIndex(index)) {
-    sqlite3VdbeAddOp4Int(machine, OP_SorterCompare, sorter, advance_label, record, index->nKeyCol);
+    // SQLite resolves no label in this instruction.
+    const int comparison =
+        sqlite3VdbeAddOp4Int(machine, OP_SorterCompare, sorter, 0, record, index->nKeyCol);
     CodeResult(parser, "it is unique, but has duplicate keys");
+    sqlite3VdbeJumpHere(machine, comparison);
   }
-  sqlite3VdbeResolveLabel(machine, advance_label);
   sqlite3VdbeAddOp2(machine, OP_Next, stored, entry_label);
   sqlite3VdbeResolveLabel(machine, mismatch_label);
   CodeResult(parser, "its entries do not match the rows");
