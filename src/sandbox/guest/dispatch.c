@@ -72,8 +72,7 @@ static void PublishHotRanges(void) {
   enum { kHotStackBytes = 768, kSmallTypeCount = 128 };
   Btree* const tree = database->aDb[0].pBt;
   Pager* const pager = tree->pBt->pPager;
-#define RANGE_OF(object) \
-  { (uintptr_t) & (object), sizeof(typeof(object)) }
+#define RANGE_OF(object) {(uintptr_t)&(object), sizeof(typeof(object))}
   const struct GuestRange ranges[kHotRangeCount] = {
       {(uintptr_t)__builtin_frame_address(0) - kHotStackBytes, kHotStackBytes + 256},
       GetAllocatorRange(),
