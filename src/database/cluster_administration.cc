@@ -342,7 +342,8 @@ class ClusterAdministration final : public Administration {
 
     ObjectStore& store = node_.stores.GetStore(manifest.home_region);
     ASSIGN_OR_RETURN(const ForkPoint point,
-                     FindForkPoint(node_, parent, source, flush_start_time, {MakeDeadline()}));
+                     FindForkPoint(node_, parent, source, flush_start_time, {MakeDeadline()},
+                                   node_.storage.GetTransferLimits().forks, MakeDeadline()));
     const StorageId source_id = parent.GetStorageId();
     const uint64_t version = point.base.lineage.version;
     ASSIGN_OR_RETURN(const auto record,

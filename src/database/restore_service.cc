@@ -129,9 +129,11 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
   if (manifest.database_id != primary.GetId() ||
       manifest.snapshot.commit != write_set.GetBase()->GetCommit())
     return MakeNotOwnerError(primary);
+  // Waiting for a permit would block writes. RestoreDatabase() retries without the write lock.
   ASSIGN_OR_RETURN(
       const ForkPoint point,
-      FindForkPoint(node_, manifest, target, node_.clock.GetCommitTime(), make_context()));
+      FindForkPoint(node_, manifest, target, node_.clock.GetCommitTime(), make_context(),
+                    node_.storage.GetTransferLimits().restores, /*permit_deadline=*/GetTime()));
 
   // An id of its own keeps the target's pages apart from the primary's in the cache.
   const DatabaseId cache_id = GenerateUniqueId();

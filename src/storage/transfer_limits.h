@@ -57,8 +57,9 @@ struct TransferLimits {
   TransferLimiter compactions{2};
   TransferLimiter imports{4};
   TransferLimiter exports{4};
-  // Forks and restores that hold the log records of a history entry.
-  TransferLimiter history_reads{4};
+  // These two hold the log records of a history entry.
+  TransferLimiter forks{4};
+  TransferLimiter restores{4};
   TransferLimiter tree_packs{4};
   // Finished layers whose PUT runs while their writer builds the next one.
   TransferLimiter background_uploads{16, TransferPriority::kOptional};

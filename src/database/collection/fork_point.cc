@@ -42,7 +42,8 @@ Status ValidateTarget(const Manifest& manifest, const ForkSource& source,
 
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, WallTime flush_start_time,
-                                const StoreContext& context) {
+                                const StoreContext& context, TransferLimiter& limiter,
+                                TimePoint permit_deadline) {
   RETURN_IF_ERROR(ValidateTarget(manifest, source, flush_start_time));
   ObjectStore& store = node.stores.GetStore(manifest.home_region);
   const auto is_after_target = [&](Lsn lsn, WallTime commit_time) {
@@ -57,9 +58,16 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
     permit = {};
     RETURN_IF_ERROR(SeekHistory(store, is_after_base, min_version, context, cursor));
     if (!cursor.link) return {};
-    // The link has only the compressed size.
-    ASSIGN_OR_RETURN(permit, AcquireTransferPermit(node.storage.GetTransferLimits().history_reads,
-                                                   /*size_bytes=*/UINT64_MAX, context.deadline));
+    // The link has only the compressed size, so an entry that turns out large is read twice.
+    if (cursor.link->part_count == 0 && cursor.link->records_size_bytes <= kMaxBytesWithoutPermit) {
+      ASSIGN_OR_RETURN(std::vector<LogRecord> records,
+                       ReadHistoryRecords(store, *cursor.link, context));
+      size_t size_bytes = 0;
+      for (const LogRecord& record : records) size_bytes += record.payload.size();
+      if (size_bytes <= kMaxBytesWithoutPermit) return records;
+    }
+    ASSIGN_OR_RETURN(permit,
+                     AcquireTransferPermit(limiter, /*size_bytes=*/UINT64_MAX, permit_deadline));
     return ReadHistoryRecords(store, *cursor.link, context, is_after_target);
   };
   Result<std::vector<LogRecord>> records = read_records(is_after_target);
