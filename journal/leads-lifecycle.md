@@ -7,3 +7,5 @@
 | A move back skips the grace period | Fixed: the objects that a database left stay until the record of its return is a grace period old. It could cut off an export, and never lose data: forks are protected by pins. |
 | A failed import's record cancels a later import after 24 h | Fixed as ops-20. |
 | The lost-region command skips names that start with `-` | Fixed: it has `--`. |
+| Undeleting without an id needs every bucket | By design. It must refuse an ambiguous name, and any bucket can hold an earlier database of that name. The 503 is retryable, and an id needs only one bucket. |
+| A move back's grace period, and a failed fork's pin, had no test | `Relocation.ReturnKeepsTheObjectsThatWereLeftForTheGracePeriod`, `Collection.FailedForkRemovesItsPinAtOnce`. |

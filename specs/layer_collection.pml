@@ -31,6 +31,7 @@ byte layer_count;
 Snapshot base[MAX_EPOCH + 1];
 Snapshot unconfirmed[MAX_EPOCH + 1]; /* A bulk record, if its LSN is not 0. */
 bool is_locked[MAX_EPOCH + 1];
+bool is_compacting[MAX_EPOCH + 1];
 
 #define IS_OWNER (has_owner && manifest_epoch == epoch)
 
@@ -66,10 +67,18 @@ proctype WriteLayers(byte epoch) {
      atomic {
        if
        :: IS_OWNER -> ExtendBase(manifest); CopySnapshot(base[epoch], manifest) /* Flush. */
-       :: ExtendBase(unconfirmed[epoch])                                        /* Bulk commit. */
+       :: ExtendBase(unconfirmed[epoch]);                                       /* Bulk commit. */
+          if
+          :: !is_compacting[epoch] || NO_G4_BULK_COMPACTION ->
+             unconfirmed[epoch].floor = POSITION(epoch, base[epoch].lsn + NO_G4_BULK_FLOOR)
+          :: else
+          fi
        :: skip                                                                  /* Orphan. */
        fi;
        is_locked[epoch] = false; layer = 0
+     }
+  :: d_step { /* The flush after a bulk commit uploads nothing. */
+       IS_OWNER && !is_locked[epoch] && base[epoch].lsn > manifest.lsn -> CopySnapshot(manifest, base[epoch])
      }
   :: d_step { /* Release. */
        IS_OWNER && !is_locked[epoch] && unconfirmed[epoch].lsn == 0;
@@ -93,6 +102,7 @@ proctype CompactLayers(byte epoch) {
        :: inputs = base[epoch].layers
        :: inputs = base[epoch].layers & (base[epoch].layers - 1)
        fi;
+       is_compacting[epoch] = true;
        UploadLayer((NO_G4_OUTPUT_LSN -> 1 : base[epoch].lsn))
      };
      atomic {
@@ -104,7 +114,7 @@ proctype CompactLayers(byte epoch) {
           CopySnapshot(base[epoch], manifest)
        :: skip
        fi;
-       layer = 0; inputs = 0
+       layer = 0; inputs = 0; is_compacting[epoch] = false
      }
   od
 }

@@ -130,6 +130,10 @@ proctype FindManifest() {
 
 #define IS_INTACT(bucket) (kind[bucket] != LIVE || \
   (snapshot_lsn[bucket] == acknowledged_lsn && HAS_BIT(layers[acknowledged_lsn], storage_id[bucket])))
+/* M2: a lookup that has found a frozen manifest reads the target at any later time, without the catalog. */
+#define IS_ACCEPTED_TARGET(bucket) (IS_LIVE(bucket) || (NO_M2_LIVE_TARGET && kind[bucket] == FROZEN))
+#define IS_CURRENT(bucket) (!IS_ACCEPTED_TARGET(bucket) || \
+  ((kind[bucket] == OWNED || snapshot_lsn[bucket] == acknowledged_lsn) && is_deleted == is_recreated))
 #define IS_REACHABLE(bucket) (!IS_LIVE(bucket) || entry_bucket == bucket || kind[entry_bucket] == FROZEN)
 
 init {
@@ -145,6 +149,7 @@ init {
   :: atomic { finisher_count < FINISHER_COUNT && kind[1] == FROZEN -> finisher_count++; run FinishRelocation(1) }
   :: atomic { !has_lookup -> has_lookup = true; run FindManifest() }
   :: assert(!(IS_LIVE(0) && IS_LIVE(1))) /* single-writer */
+  :: assert(IS_CURRENT(0) && IS_CURRENT(1)) /* linearizability */
   :: assert(IS_INTACT(0) && IS_INTACT(1)) /* durability */
   :: assert(IS_REACHABLE(0) && IS_REACHABLE(1) && (is_deleted == is_recreated || !(IS_LIVE(0) || IS_LIVE(1)))) /* existence */
   od

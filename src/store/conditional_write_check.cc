@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kRaceCount = 32;
 constexpr size_t kWritersPerRace = 4;
 constexpr size_t kMaxConcurrentRaces = 8;
+constexpr size_t kReadCheckCount = 16;
 
 std::unexpected<Error> MakeUnsupportedError(std::string_view defect, std::string_view key) {
   return MakeError(ErrorCode::kPreconditionFailed,
@@ -67,6 +68,25 @@ Status CheckConcurrentCreation(ObjectStore& store, const std::string& key,
   return MakeUnsupportedError("accepts several concurrent PUTs with If-None-Match", key);
 }
 
+// A store can cache that a key is absent, or serve reads from a replica that lags.
+Status CheckReadAfterWrite(ObjectStore& store, const std::string& key,
+                           const StoreContext& context) {
+  const Result<StoredObject> absent = store.GetObject(key, std::nullopt, context);
+  if (!absent.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(absent);
+  PutCondition condition = PutCondition::RequireAbsent();
+  for (const char* const bytes : {"created", "replaced"}) {
+    // Without a condition, a late duplicate of the first PUT could undo the second.
+    ASSIGN_OR_RETURN(const std::string etag,
+                     store.PutObject(key, ShareBytes(bytes), condition, context));
+    condition = PutCondition::RequireEtag(etag);
+    const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
+    if (!object.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(object);
+    if (!object || object->bytes != bytes)
+      return MakeUnsupportedError("answers a GET with the state before a finished PUT", key);
+  }
+  return {};
+}
+
 Status CheckTemporaryKey(decltype(CheckKey)& check, ObjectStore& store, TimePoint deadline) {
   const StoreContext context{deadline, StorePriority::kCommit};
   const std::string key = MakePartitionedKey("checks/" + GenerateUniqueId().ToString());
@@ -86,9 +106,16 @@ Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline) {
       return CheckTemporaryKey(CheckConcurrentCreation, store, deadline);
     });
   });
+  Status read_status;
+  races.SpawnTask([&] {
+    read_status = RunConcurrently(kReadCheckCount, kReadCheckCount, [&](size_t) {
+      return CheckTemporaryKey(CheckReadAfterWrite, store, deadline);
+    });
+  });
   const Status status = CheckTemporaryKey(CheckKey, store, deadline);
   races.JoinAll();
-  return status ? race_status : status;
+  RETURN_IF_ERROR(status);
+  return race_status ? read_status : race_status;
 }
 
 }  // namespace wakedb

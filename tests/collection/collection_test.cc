@@ -190,6 +190,25 @@ TEST(Collection, ForkWhosePinLandsAfterTheCollectionIsRefused) {
   }
 }
 
+TEST(Collection, FailedForkRemovesItsPinAtOnce) {
+  TestClusterOptions options = MakeShortPeriodOptions();
+  options.database.collection = {.pass_interval = 24h};
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    fixture.HoldRequests(StoreOperation::kPut, "pins/");
+    TaskGroup group;
+    group.SpawnTask([&] {
+      EXPECT_ERROR(fixture.ForkDatabase("fork", {"db"}), ErrorCode::kAlreadyExists, "fork");
+    });
+    fixture.WaitForHeldRequest();
+    EXPECT_OK(fixture.CreateDatabase("fork"));
+    fixture.ReleaseRequests();
+    group.JoinAll();
+    EXPECT_EQ(fixture.ListPaths("pins/"), PathSet());
+  };
+  RunWithFixture(test, options);
+}
+
 TEST(Collection, ImportPausedPastTheCreationTimeoutIsFencedAndLeavesNothing) {
   RunWithFixture([](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));

@@ -307,6 +307,15 @@ Status Catalog::FinishPendingChange(const std::string& name, const StoreContext&
   });
 }
 
+void Catalog::FinishPastRelocation(const std::string& name, const Manifest& manifest) {
+  const StorageId storage_id = manifest.GetStorageId();
+  if (storage_id == manifest.database_id || finished_relocations_.FindHint(name) == storage_id)
+    return;
+  publisher_.SpawnBoundedTask([this, name, storage_id](const StoreContext& context) {
+    if (FinishPendingChange(name, context)) finished_relocations_.StoreHint(name, storage_id);
+  });
+}
+
 Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Manifest& manifest,
                                               std::string pin_path, const StoreContext& context) {
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);

@@ -60,6 +60,10 @@ class Catalog {
   // Finishes the name's relocation (M4), and archives its tombstone if that is restorable (D1).
   Status FinishPendingChange(const std::string& name, const StoreContext& context);
 
+  // For a live manifest, which does not show whether a crash has interrupted its relocation before
+  // M4. Finishes that in the background, once for each relocation that this node sees.
+  void FinishPastRelocation(const std::string& name, const Manifest& manifest);
+
   Result<NamePage> ListNames(const std::string& start_after, size_t max_count,
                              const StoreContext& context);
 
@@ -75,6 +79,7 @@ class Catalog {
 
   const NodeContext& node_;
   HintCache<ObjectStore*> remote_homes_;
+  HintCache<StorageId> finished_relocations_;
   LocationPublisher publisher_{node_};
 };
 

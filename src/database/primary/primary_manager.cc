@@ -6,6 +6,47 @@
 #include "runtime/time_slicer.h"
 
 namespace wakedb {
+namespace {
+
+using Primaries = std::vector<std::shared_ptr<Primary>>;
+
+// Each database pauses only for its own release, and the store sees a bounded burst.
+constexpr size_t kReleaseConcurrency = 128;
+// Until then the previous stream grows, and with it the time that its takeover would need.
+constexpr Duration kMaxSessionWait = 5min;
+constexpr Duration kReleaseRetryInterval = 10s;
+constexpr Duration kReleaseStallTimeout = 1s;
+
+void ReleasePrimaries(const Primaries& primaries, TimePoint deadline,
+                      Duration timeout_per_primary) {
+  // Whatever is not released by the deadline is taken over like after a crash.
+  std::ignore = RunConcurrently(primaries.size(), kReleaseConcurrency, [&](size_t index) {
+    primaries[index]->StartRelease(Primary::ReleaseMode::kSleep);
+    const TimePoint now = GetTime();
+    const Status closed = primaries[index]->WaitForState(
+        Primary::State::kClosed, now + std::min(deadline - now, timeout_per_primary));
+    return GetTime() < deadline ? Status() : closed;
+  });
+}
+
+// Releases each primary at a moment when it has no transaction or temporary object.
+void ReleaseInactivePrimaries(Primaries primaries, Duration timeout_per_primary) {
+  for (const TimePoint end_time = GetTime() + kMaxSessionWait;; SleepFor(kReleaseRetryInterval)) {
+    std::ignore = RunConcurrently(primaries.size(), kReleaseConcurrency, [&](size_t index) {
+      Primary& primary = *primaries[index];
+      const TimePoint deadline = GetTime() + timeout_per_primary;
+      if (primary.TryStartRelease(kReleaseStallTimeout, deadline))
+        std::ignore = primary.WaitForState(Primary::State::kClosed, deadline);
+      return Status();
+    });
+    std::erase_if(primaries, [](const auto& primary) {
+      return primary->GetState() > Primary::State::kActive;
+    });
+    if (primaries.empty() || GetTime() >= end_time) return;
+  }
+}
+
+}  // namespace
 
 std::shared_ptr<Primary> PrimaryManager::FindPrimary(const std::string& name) {
   std::shared_ptr<Primary> primary = primaries_.FindEntry(name);
@@ -57,29 +98,19 @@ Result<std::optional<StreamId>> PrimaryManager::PrepareLogErasure(DatabaseId dat
 
 void PrimaryManager::DrainPrimaries(TimePoint deadline) {
   const auto primaries = primaries_.ListEntries();
-  ReleasePrimaries(deadline, Duration::max());
+  ReleasePrimaries(primaries, deadline, Duration::max());
   for (const auto& primary : primaries) primary->WaitForWakePacks(deadline);
 }
 
 void PrimaryManager::RotateStream() {
   const Duration timeout = node_.options.commit_timeout;
-  const Status rotated = streams_.RotateStream([&] { ReleasePrimaries(kNoDeadline, timeout); });
+  const Status rotated = streams_.RotateStream([&] {
+    const Primaries primaries = primaries_.ListEntries();
+    ReleaseInactivePrimaries(primaries, timeout);
+    ReleasePrimaries(primaries, kNoDeadline, timeout);
+  });
   spdlog::warn("stream_rotated outcome={:?}", rotated ? "ok" : rotated.error().message);
   is_rotating_ = false;
-}
-
-void PrimaryManager::ReleasePrimaries(TimePoint deadline, Duration timeout_per_primary) {
-  // Each database pauses only for its own release, and the store sees a bounded burst.
-  constexpr size_t kReleaseConcurrency = 128;
-  const auto primaries = primaries_.ListEntries();
-  // Whatever is not released by the deadline is taken over like after a crash.
-  std::ignore = RunConcurrently(primaries.size(), kReleaseConcurrency, [&](size_t index) {
-    primaries[index]->StartRelease(Primary::ReleaseMode::kSleep);
-    const TimePoint now = GetTime();
-    const Status closed = primaries[index]->WaitForState(
-        Primary::State::kClosed, now + std::min(deadline - now, timeout_per_primary));
-    return GetTime() < deadline ? Status() : closed;
-  });
 }
 
 }  // namespace wakedb

@@ -46,7 +46,6 @@ class PrimaryManager {
   }
   // Moves the primaries to a new stream, except those that cannot be flushed.
   void RotateStream();
-  void ReleasePrimaries(TimePoint deadline, Duration timeout_per_primary);
 
   const NodeContext& node_;
   StreamManager& streams_;

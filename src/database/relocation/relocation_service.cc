@@ -17,6 +17,8 @@ constexpr int kForcedReleaseFailureCount = 5;
 constexpr Duration kRetryDelayStep = 1s;
 // An attempt can copy the whole database before it finds the same damage.
 constexpr Duration kDelayAfterDamage = 1h;
+// From format level 3, it precedes the name in the peer request of a move. No name contains it.
+constexpr char kSkipDelayMarker = '!';
 constexpr Duration kRequestTimeout = 30s;
 // Copying continues beside the writes until a round copies less than this.
 constexpr uint64_t kMaxFinalRoundBytes = 16 * kMiB;
@@ -40,11 +42,14 @@ std::unexpected<Error> MakeInUseError(const std::string& name) {
 
 }  // namespace
 
-void RelocationService::RequestRelocation(const std::string& name, const Manifest& manifest) {
-  if (!NeedsRelocation(node_.stores, manifest) || node_.GetFormatLevel() < FormatLevel::kV2) return;
+void RelocationService::SendRequest(const std::string& name, const Manifest& manifest,
+                                    bool skips_delay) {
+  if (node_.GetFormatLevel() < FormatLevel::kV2) return;
+  if (!NeedsRelocation(node_.stores, manifest))
+    return catalog_.FinishPastRelocation(name, manifest);
   if (manifest.primary_region == node_.GetLocalNode().region && primaries_.FindPrimary(name))
-    return EnqueueDatabase(name);
-  SpawnFiber([this, name, manifest] {
+    return EnqueueDatabase(name, skips_delay);
+  SpawnFiber([this, name, manifest, skips_delay] {
     const TimePoint deadline = GetTime() + node_.options.request_timeout;
     const bool has_local_owner =
         manifest.owner && manifest.owner->region == manifest.primary_region;
@@ -52,15 +57,19 @@ void RelocationService::RequestRelocation(const std::string& name, const Manifes
                                      ? FindPrimaryNode(node_, name, manifest, deadline)
                                      : PlacePrimary(node_, manifest.primary_region, name);
     if (!peer) return;
-    if ((*peer)->id == node_.GetLocalNode().id) return EnqueueDatabase(name);
+    if ((*peer)->id == node_.GetLocalNode().id) return EnqueueDatabase(name, skips_delay);
+    const bool has_marker = skips_delay && (*peer)->GetFormatLevel() >= FormatLevel::kV3;
     std::ignore =
-        node_.peers.CallPeer(**peer, PeerMethod::kRelocateDatabase, name, deadline, nullptr);
+        node_.peers.CallPeer(**peer, PeerMethod::kRelocateDatabase,
+                             has_marker ? kSkipDelayMarker + name : name, deadline, nullptr);
   });
 }
 
 Result<std::string> RelocationService::HandlePeerRequest(std::string_view name) {
+  const bool skips_delay = name.starts_with(kSkipDelayMarker);
+  if (skips_delay) name.remove_prefix(1);
   RETURN_IF_ERROR(ValidateName("database", name));
-  EnqueueDatabase(std::string(name));
+  EnqueueDatabase(std::string(name), skips_delay);
   return std::string();
 }
 
@@ -69,12 +78,17 @@ int RelocationService::GetFailureCount(const std::string& name) {
   return pending_[name].failure_count;
 }
 
-void RelocationService::EnqueueDatabase(const std::string& name) {
+void RelocationService::EnqueueDatabase(const std::string& name, bool skips_delay) {
   const std::lock_guard lock(mutex_);
   if (pending_.size() >= kMaxPendingCount) return;
   const auto [entry, is_new] = pending_.try_emplace(name);
   entry->second.is_requested = true;
-  if (is_new) queue_.emplace(GetTime(), name);
+  entry->second.skips_delay |= skips_delay;
+  const TimePoint now = GetTime();
+  const auto is_delayed = [&](const auto& queued) {
+    return queued.first > now && queued.second == name;
+  };
+  if (is_new || (skips_delay && std::erase_if(queue_, is_delayed) > 0)) queue_.emplace(now, name);
 }
 
 void RelocationService::RunMaintenance() {
@@ -82,7 +96,8 @@ void RelocationService::RunMaintenance() {
   while (running_count_ < kMaxRunningCount && !queue_.empty() &&
          queue_.begin()->first <= GetTime()) {
     std::string name = std::move(queue_.extract(queue_.begin()).mapped());
-    pending_[name].is_requested = false;
+    PendingDatabase& pending = pending_[name];
+    pending.is_requested = pending.skips_delay = false;
     ++running_count_;
     SpawnFiberOnAnyWorker(
         [this, name = std::move(name)] { FinishAttempt(name, RelocateDatabase(name)); });
@@ -101,7 +116,7 @@ void RelocationService::FinishAttempt(const std::string& name, const Status& sta
     pending_.erase(name);
     return;
   }
-  const Duration delay = status.HasError(ErrorCode::kCorrupt)
+  const Duration delay = status.HasError(ErrorCode::kCorrupt) && !pending.skips_delay
                              ? kDelayAfterDamage
                              : kRetryDelayStep * pending.failure_count;
   queue_.emplace(GetTime() + delay, name);

@@ -17,9 +17,15 @@ class RelocationService {
                     PrimaryResolver& resolver)
       : node_(node), catalog_(catalog), primaries_(primaries), resolver_(resolver) {}
 
-  // Does nothing if the database is in the right bucket. A lost request is repeated by the next
+  // Only finishes M4 if the database is in the right bucket. A lost request is repeated by the next
   // wake or garbage collection pass. Never suspends.
-  void RequestRelocation(const std::string& name, const Manifest& manifest);
+  void RequestRelocation(const std::string& name, const Manifest& manifest) {
+    SendRequest(name, manifest, /*skips_delay=*/false);
+  }
+  // The same for an operator's move, which also ends the delay after a failed attempt.
+  void RequestImmediateRelocation(const std::string& name, const Manifest& manifest) {
+    SendRequest(name, manifest, /*skips_delay=*/true);
+  }
 
   // The handler of PeerMethod::kRelocateDatabase, whose message is the database's name.
   Result<std::string> HandlePeerRequest(std::string_view name);
@@ -31,11 +37,13 @@ class RelocationService {
   struct PendingDatabase {
     // Since the start of the current attempt.
     bool is_requested = true;
+    bool skips_delay = false;
     int failure_count = 0;
   };
 
   int GetFailureCount(const std::string& name);
-  void EnqueueDatabase(const std::string& name);
+  void SendRequest(const std::string& name, const Manifest& manifest, bool skips_delay);
+  void EnqueueDatabase(const std::string& name, bool skips_delay = false);
   void FinishAttempt(const std::string& name, const Status& status);
 
   // Succeeds if this node has nothing more to do for the database.
