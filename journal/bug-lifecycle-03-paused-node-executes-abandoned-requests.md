@@ -13,6 +13,9 @@ request of a connection that has ended. The first attempt missed WebSockets: aft
 reported the end, so such a read now asks the kernel. A plain 503 from the HTTP server was rejected, because a driver would drop its baton and continue
 outside its transaction. Closing all connections after a detected pause was rejected, because a loaded machine would trigger it.
 
+The independent check of this fix found that creations, forks, imports and undeletions ignored the cancellation (core-17). Every
+administration request now tests it before its handler (`tests/regressions/slow/core-17-*.js`).
+
 **Tests.** `tests/regressions/slow/lifecycle-03-paused-node-executes-abandoned-requests.js`, in which each of the five kinds of request took effect before.
 
 **Cost and limits.** One system call for a request on a connection that is new or was idle for 1 s. A request that waits 10 s for a paused node

@@ -5,6 +5,7 @@
 
 #include "base/decimal.h"
 #include "http/url.h"
+#include "runtime/sync.h"
 #include "server/admin_json.h"
 #include "server/json_writer.h"
 #include "server/responses.h"
@@ -270,6 +271,8 @@ Status CallHandler(const Route& route, AdminRequest& request) {
     return MakeError(ErrorCode::kPreconditionFailed,
                      "If-Match cannot hold: no resource has an ETag");
   }
+  // The request may have waited in the socket of a paused node.
+  RETURN_IF_ERROR(CheckNotCancelled(request.exchange.GetStopToken()));
   return route.handler(request);
 }
 
