@@ -1,5 +1,7 @@
 #include "http/message_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "runtime/runtime.h"
@@ -261,10 +263,11 @@ Result<size_t> MessageReader::DecodeChunkedBody(std::span<char> output, TimePoin
 
 Status MessageReader::ReadWholeBody(std::string& body, size_t max_size,
                                     const std::function<Result<TimePoint>()>& get_deadline) {
-  size_t size = 0;
+  size_t size = body.size();
+  const absl::Cleanup remove_unread_bytes = [&] { body.resize(size); };
   // Reserving touches no memory, so a declared size costs nothing until its bytes arrive.
   if (remaining_body_size_ && remaining_body_size_ <= max_size) {
-    body.reserve(*remaining_body_size_ + kPadding);
+    body.reserve(size + *remaining_body_size_ + kPadding);
   }
   while (size <= max_size && remaining_body_size_.value_or(0) <= max_size) {
     body.resize(size + std::min(kChunkedBufferSize, remaining_body_size_.value_or(SIZE_MAX)));

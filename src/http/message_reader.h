@@ -45,8 +45,8 @@ class MessageReader {
 
   // Fills a prefix of `output`, which is not empty. Returns 0 at the end of the body.
   Result<size_t> ReadBodyChunk(std::span<char> output, TimePoint deadline);
-  // Fails with kLimitExceeded as soon as the body is known to exceed `max_size`. Calls
-  // `get_deadline` before each read, and stops if that fails.
+  // Appends the rest of the body to `body`. Fails with kLimitExceeded as soon as that is known to
+  // exceed `max_size`. Calls `get_deadline` before each read, and stops if that fails.
   Status ReadWholeBody(std::string& body, size_t max_size,
                        const std::function<Result<TimePoint>()>& get_deadline);
   // Whether the rest of the body has a known size that fits the buffer.

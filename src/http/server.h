@@ -43,8 +43,8 @@ class HttpExchange {
   static constexpr size_t kBodyPadding = 64;
   // Streams the body instead. Returns 0 at its end, and an error if the client stopped early.
   virtual Result<size_t> ReadBodyChunk(std::span<char> buffer) = 0;
-  // For a refused request, whose body ReadBody() has not returned: the start of that body. Waits
-  // only briefly for `size` bytes, and can return more.
+  // Returns the start of a body that ReadBody() has not returned, without consuming it. Waits for
+  // `size` bytes for at most `io_timeout`, and can return more.
   virtual std::string_view PeekBody(size_t /*size*/) { return {}; }
 
   // Adds Content-Length. A write failure closes the connection. A small response is written when
@@ -103,7 +103,7 @@ struct HttpServerOptions {
   // Served even past that limit. A load balancer would otherwise move a full node's clients to the
   // other nodes, and fill them too.
   std::vector<std::string> monitoring_paths;
-  // So is a request with a small body for which this returns true.
+  // So is a request for which this returns true, given the start of its body.
   std::function<bool(std::string_view body)> is_exempt_body = [](std::string_view) {
     return false;
   };

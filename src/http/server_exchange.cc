@@ -146,7 +146,7 @@ Result<std::string_view> ServerExchange::ReadBody(size_t max_size) {
   MessageReader& reader = connection_.reader;
   const bool is_too_large = request_.content_length > max_size;
   if (!is_too_large) RETURN_IF_ERROR(BeginBodyRead());
-  if (!is_too_large && reader.CanReadBodyInPlace()) {
+  if (!is_too_large && large_body_.empty() && reader.CanReadBodyInPlace()) {
     const bool is_buffered = reader.GetRemainingBodySize() <= reader.GetBufferedBytes().size();
     ASSIGN_OR_RETURN(
         body_, RecordRead(reader.ReadBodyInPlace(is_buffered ? TimePoint() : GetIoDeadline())));
@@ -165,12 +165,16 @@ Result<std::string_view> ServerExchange::ReadBody(size_t max_size) {
 
 Result<size_t> ServerExchange::ReadBodyChunk(std::span<char> buffer) {
   RETURN_IF_ERROR(BeginBodyRead());
+  // PeekBody() has read these bytes.
+  if (const size_t size = large_body_.copy(buffer.data(), buffer.size()); size > 0) {
+    large_body_.erase(0, size);
+    return size;
+  }
   return RecordRead(connection_.reader.ReadBodyChunk(buffer, GetIoDeadline()));
 }
 
 std::string_view ServerExchange::PeekBody(size_t size) {
-  constexpr Duration kPeekTimeout = 250ms;
-  const TimePoint deadline = GetTime() + kPeekTimeout;
+  const TimePoint deadline = GetIoDeadline();
   while (large_body_.size() < size && !IsClientAwaitingContinue()) {
     std::array<char, 512> buffer{};
     const size_t count = RecordRead(connection_.reader.ReadBodyChunk(buffer, deadline)).value_or(0);
@@ -347,6 +351,7 @@ ServerExchange::NextAction ServerExchange::FinishExchange() {
   }
   if (is_body_consumed) return NextAction::kReadRequest;
   const TimePoint deadline = GetIoDeadline();
+  large_body_.clear();
   return reader.ReadWholeBody(large_body_, kMaxDiscardedBodySize, [&] { return deadline; })
              ? NextAction::kReadRequest
              : NextAction::kClose;

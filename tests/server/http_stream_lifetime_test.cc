@@ -52,13 +52,17 @@ class HttpStreamLifetimeTest : public NodeFixture {
   }
 
   // Disconnects as soon as the baton has arrived.
-  void DropCursor(int row_count) {
-    const auto socket = StartRequest(
+  void DropCursor(int row_count) { OpenCursor(row_count); }
+
+  // Reads only the baton.
+  std::unique_ptr<Socket> OpenCursor(int row_count) {
+    auto socket = StartRequest(
         "cursor", {{"baton", baton}, {"batch", MakeBatch({MakeSeriesQuery(row_count)})}});
     std::string text;
-    for (char byte = 0; byte != '}'; text += byte)
-      ASSERT_EQ(socket->ReadSome({&byte, 1}, kNoDeadline), 1);
+    for (char byte = 0; byte != '}' && socket->ReadSome({&byte, 1}, kNoDeadline) == 1;)
+      text += byte;
     baton = Json::parse(text.substr(text.find('{'))).at("baton");
+    return socket;
   }
 
   Json baton;
@@ -306,6 +310,40 @@ TEST_F(HttpStreamLifetimeTest, BatonOfADroppedCursorContinuesItsStreamAndTransac
       ExpectSuccess({"COMMIT"});
       EXPECT_EQ(CountRows(), node_index + 1);
     }
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, StatelessStreamContinuesBesideItsUnreadCursor) {
+  RunWithNodes([&] {
+    for (const size_t entry_index : {0, 1}) {
+      node_index = 0;
+      const auto socket = OpenCursor(50000);
+      const Json used_baton = baton;
+      node_index = entry_index;
+      ExpectSuccess({kInsert});
+      std::string text;
+      for (std::string buffer(64 * kKiB, 0); !text.ends_with("\r\n0\r\n\r\n");)
+        text.append(buffer, 0, socket->ReadSome(buffer, GetTime() + 10s).value());
+      EXPECT_TRUE(text.contains(R"("value":"50000")") && text.contains("commit_token"));
+      EXPECT_TRUE(IsHttpError(SendPipeline({}, used_baton), 400, "STREAM_EXPIRED"));
+      EXPECT_EQ(SelectValue("SELECT count(*) FROM t"), MakeInteger(entry_index + 1));
+    }
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, RequestThatIsRefusedForMemoryKeepsItsBaton) {
+  RunWithNodes([&] {
+    ExpectSuccess({"BEGIN", kInsert});
+    nodes[1].process->SetResidentBytes(SIZE_MAX / 2);
+    SleepFor(1s);
+    node_index = 1;
+    const HttpResponse response = SendRequest(
+        "POST", base_path + "v3/pipeline",
+        MakePipeline({MakeExecute(std::string(kMiB, ' ')), kGetAutocommit}, baton).dump());
+    ASSERT_EQ(GetBodyField(response, "/results/0/error/code"), "OVERLOADED");
+    baton = GetBodyField(response, "/baton");
+    node_index = 0;
+    ExpectExpiry({kInsert, "COMMIT"});
   });
 }
 

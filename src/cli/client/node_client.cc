@@ -19,16 +19,8 @@ struct ConnectionOptions {
 };
 
 std::unexpected<Error> ParseErrorResponse(const HttpResponse& response) {
-  Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-  if (body.is_object() && body["message"].is_string()) {
-    for (int index = 0; index <= std::to_underlying(ErrorCode::kMaxValue); ++index) {
-      const auto code = static_cast<ErrorCode>(index);
-      if (body["code"] != std::string(GetErrorCodeName(code))) continue;
-      return MakeError(
-          code, "{}: {}{}", GetErrorCodeName(code), body["message"].get<std::string>(),
-          code == ErrorCode::kUnauthenticated ? " (set WAKEDB_TOKEN or --auth-token)" : "");
-    }
-  }
+  if (auto error = ParseNodeError(Json::parse(response.body, nullptr, /*allow_exceptions=*/false)))
+    return std::unexpected(*std::move(error));
   // A proxy's 503 does not promise that the request had no effect.
   return MakeError(ErrorCode::kOutcomeUnknown, "unexpected HTTP status {}: {}", response.status,
                    QuoteExcerpt(response.body));
@@ -53,6 +45,19 @@ Status RunClientAction(const ConnectionOptions& options,
 }
 
 }  // namespace
+
+std::optional<Error> ParseNodeError(Json error) {
+  if (!error.is_object() || !error["message"].is_string()) return std::nullopt;
+  for (int index = 0; index <= std::to_underlying(ErrorCode::kMaxValue); ++index) {
+    const auto code = static_cast<ErrorCode>(index);
+    if (error["code"] != std::string(GetErrorCodeName(code))) continue;
+    return MakeError(
+               code, "{}: {}{}", GetErrorCodeName(code), error["message"].get<std::string>(),
+               code == ErrorCode::kUnauthenticated ? " (set WAKEDB_TOKEN or --auth-token)" : "")
+        .error();
+  }
+  return std::nullopt;
+}
 
 Result<HttpResponse> NodeClient::SendRequest(HttpRequest request, RetryPolicy retry_policy) {
   request.target.insert(0, url_.path);

@@ -34,6 +34,9 @@ class NodeClient {
   std::unique_ptr<HttpClient> http_;
 };
 
+// Returns nothing unless `error` is {"code", "message"} with one of a node's own codes.
+std::optional<Error> ParseNodeError(NodeClient::Json error);
+
 // Adds --url, --auth-token and --ca-file to `command`, and runs `action` on a fiber if the command
 // is selected. A JSON exception from `action`, such as a missing field, becomes an error.
 void SetClientAction(CLI::App& command, std::function<Status(NodeClient&)> action);

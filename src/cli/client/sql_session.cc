@@ -96,15 +96,14 @@ Result<Json> SqlSession::SendPipeline(Json requests) {
   using enum NodeClient::RetryPolicy;
   Result<HttpResponse> response =
       client_.SendRequest(request, baton_.is_null() ? kRetryRefusals : kNever);
-  if (!response) {
-    if (!baton_.is_null()) {
-      response.error().message +=
-          "; the stream has ended, with any transaction, PRAGMAs and temporary tables";
-    }
+  const auto end_stream = [&](Error error) {
+    if (!baton_.is_null())
+      error.message += "; the stream has ended, with any transaction, PRAGMAs and temporary tables";
     baton_ = nullptr;
     is_in_transaction_ = false;
-    return std::unexpected(response.error());
-  }
+    return std::unexpected(std::move(error));
+  };
+  if (!response) return end_stream(response.error());
   if (const auto token = FindHeader(response->headers, "Wakedb-Commit-Token")) {
     state_.commit_token = std::max(state_.commit_token, std::string(*token));
     state_.served_by = FindHeader(response->headers, "Wakedb-Served-By").value_or("");
@@ -114,6 +113,9 @@ Result<Json> SqlSession::SendPipeline(Json requests) {
       {{R"("value":1e999)", R"("value":"1e999")"}, {R"("value":-1e999)", R"("value":"-1e999")"}},
       &response->body);
   Json reply = Json::parse(response->body);
+  // The last request runs no SQL, so its error is that of the whole pipeline.
+  if (auto error = ParseNodeError(reply.at("results").back().value("error", Json())))
+    return end_stream(*std::move(error));
   baton_ = reply.at("baton");
   return std::move(reply.at("results"));
 }

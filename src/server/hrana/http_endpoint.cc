@@ -188,12 +188,12 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   const HttpRequestHead& head = exchange.GetRequest();
   Request request{.database_name = database_name,
                   .is_cursor = head.path.ends_with("cursor"),
-                  .is_version_3 = !head.path.ends_with("v2/pipeline"),
-                  .is_libsql = FindHeader(head.headers, "x-libsql-client-version").has_value()};
+                  .is_version_3 = !head.path.ends_with("v2/pipeline")};
   std::string_view body;
   request.refusal = ReadRequest(exchange, request, body);
   if (!request.refusal) {
-    if (body.empty()) body = exchange.PeekBody(kMaxBatonPrefixBytes);
+    const bool is_stalled = request.refusal.HasError(ErrorCode::kTimeout);
+    if (body.empty()) body = exchange.PeekBody(is_stalled ? 0 : kMaxBatonPrefixBytes);
     if (!request.is_decoded) DecodeRefusedBody(body, request);
     if (!request.pipeline.baton || (request.is_decoded && request.pipeline.program.steps.empty()) ||
         !VerifyBaton(*request.pipeline.baton, database_name, cluster_secret_)) {
@@ -231,7 +231,8 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     if (is_stateless || (!is_local && !is_complete)) return DetachStream(request, error, exchange);
   }
   if (is_local) {
-    const Result<HttpStream*> stream = streams_.AcquireStream(baton, database_name);
+    const Result<HttpStream*> stream = streams_.AcquireStream(
+        baton, database_name, /*is_stateless=*/request.checkpoint && request.is_autocommit);
     return stream ? ServeOnStream(request, **stream, exchange)
                   : HandleRefusedBaton(request, baton, stream.error(), exchange);
   }
@@ -278,8 +279,9 @@ Status HranaHttpEndpoint::MoveStream(Request& request, const Baton& baton, const
 
 Status HranaHttpEndpoint::HandleRefusedBaton(Request& request, const Baton& baton, Error error,
                                              HttpExchange& exchange) {
-  request.has_lost_response = error.code == ErrorCode::kStreamExpired && request.is_libsql &&
-                              request.checkpoint && !request.pipeline.program.steps.empty();
+  request.has_lost_response = error.code == ErrorCode::kStreamExpired &&
+                              IsFromLibsql(exchange.GetRequest()) && request.checkpoint &&
+                              !request.pipeline.program.steps.empty();
   // Any other request could be a proxy's repetition of the one that has run.
   if (request.has_lost_response && request.pipeline.IsKnownStatelessRead())
     return ResumeStream(request, baton, exchange);

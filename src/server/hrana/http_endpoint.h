@@ -24,8 +24,6 @@ class HranaHttpEndpoint {
     std::string_view database_name;
     bool is_cursor = false;
     bool is_version_3 = false;
-    // From the libsql driver, which keeps its baton after any error.
-    bool is_libsql = false;
     DatabaseAccess access;
     FreshnessHints hints;
     Pipeline pipeline;

@@ -104,7 +104,11 @@ void HttpResponder::CheckCloseRequest(std::span<const HranaRequest> requests,
   }
   // The driver reports only the first failed request.
   std::string error(pipeline_encoder_.FindStepError(requests[0]).value_or(""));
-  if (!was_in_transaction && !error.empty()) return;
+  if (!was_in_transaction && !error.empty()) {
+    // The driver takes that result for its state after the close.
+    if (IsFromLibsql(exchange_.GetRequest())) pipeline_encoder_.SetAutocommit(requests[1]);
+    return;
+  }
   if (error.empty()) {
     AppendJsonError(error,
                     {ErrorCode::kStreamExpired,

@@ -6,6 +6,11 @@
 
 namespace wakedb {
 
+// Whether the request is from the libsql driver, which keeps its baton after any error.
+inline bool IsFromLibsql(const HttpRequestHead& head) {
+  return FindHeader(head.headers, "x-libsql-client-version").has_value();
+}
+
 // Executes the program of one HTTP request and writes its response. The two phases let the caller
 // release the stream before the client sees the end of the response.
 class HttpResponder {

@@ -30,6 +30,9 @@ class ResponseEncoder final : private ResultVisitor {
   bool IsAutocommit(const HranaRequest& request) const {
     return steps_[request.first_step_index].is_autocommit;
   }
+  void SetAutocommit(const HranaRequest& request) {
+    steps_[request.first_step_index].is_autocommit = true;
+  }
   // Makes the close request fail with the JSON `error`.
   void SetCloseError(std::string error) { close_error_ = std::move(error); }
 

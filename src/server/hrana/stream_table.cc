@@ -28,7 +28,8 @@ Result<HttpStream*> StreamTable::AddEntry(uint64_t stream_number, std::string_vi
   return &entry->stream;
 }
 
-Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_view database_name) {
+Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_view database_name,
+                                               bool is_stateless) {
   const TimePoint deadline = GetTime() + kCursorWaitTimeout;
   std::unique_lock lock(mutex_);
   while (true) {
@@ -53,6 +54,15 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
       acquired_entries_.splice(acquired_entries_.end(), idle_entries_, entry);
       return &entry->stream;
     }
+    if (is_executing && is_stateless) {
+      ASSIGN_OR_RETURN(HttpStream* const stream, AddEntry(next_stream_number_++, database_name));
+      std::swap(entries_by_number_.at(stream->stream_number),
+                entries_by_number_.at(baton.stream_number));
+      std::swap(stream->stream_number, entry->stream.stream_number);
+      stream->sequence_number = baton.sequence_number;
+      entry->is_superseded = true;
+      return stream;
+    }
     if (!released_.WaitForNotification(lock, deadline)) {
       return MakeError(ErrorCode::kUnavailable, "{}",
                        is_executing ? "the stream's cursor has not been read to its end"
@@ -62,8 +72,10 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
 }
 
 void StreamTable::ReleaseStream(const HttpStream& stream, bool consumes_baton) {
+  EntryList removed;
   const std::lock_guard lock(mutex_);
   const EntryList::iterator entry = entries_by_number_.at(stream.stream_number);
+  if (entry->is_superseded) return RemoveEntry(entry, removed);
   if (consumes_baton) ++entry->stream.sequence_number;
   entry->is_acquired = entry->is_keeping_alive = false;
   entry->expiry_time = GetTime() + options_.stream_idle_timeout;

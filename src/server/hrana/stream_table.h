@@ -41,8 +41,10 @@ class StreamTable {
 
   // Fails with kStreamExpired if the stream is closed or the sequence number was used. A cursor
   // sends the next baton before it finishes, so the request with that baton waits for it.
-  // If the baton has a checkpoint, an expired stream is opened again, without a session.
-  Result<HttpStream*> AcquireStream(const Baton& baton, std::string_view database_name);
+  // If the baton `is_stateless`, the stream is instead opened again, and the cursor ends on its
+  // own. If the baton has a checkpoint, an expired stream is opened again, without a session.
+  Result<HttpStream*> AcquireStream(const Baton& baton, std::string_view database_name,
+                                    bool is_stateless);
 
   // Without `consumes_baton`, the same baton can be presented again.
   void ReleaseStream(const HttpStream& stream, bool consumes_baton);
@@ -63,6 +65,8 @@ class StreamTable {
     bool is_acquired = true;
     // Acquired by KeepStreamAlive(), which uses no baton up.
     bool is_keeping_alive = false;
+    // Another entry continues the stream, and this one has a number that no baton has.
+    bool is_superseded = false;
     TimePoint expiry_time;
   };
   using EntryList = std::list<Entry>;
