@@ -22,7 +22,8 @@ enum class PeerMethod : uint8_t {
   kSampleUsage,
   kRestoreDatabase,
   kRelocateDatabase,
-  kMaxValue = kRelocateDatabase,
+  kRefreshBinding,
+  kMaxValue = kRefreshBinding,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

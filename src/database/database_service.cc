@@ -47,6 +47,10 @@ class NodeDatabaseService final : public DatabaseService {
         [this](std::string_view message, const ByteSink&, const std::stop_token& stop_token) {
           return control_.HandlePeerRequest(message, stop_token);
         });
+    node_.peers.SetCallHandler(PeerMethod::kRefreshBinding,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return router_.HandleBindingRefresh(message);
+                               });
     node_.peers.SetCallHandler(PeerMethod::kSampleUsage,
                                [this](std::string_view message, const auto&...) {
                                  return usage_sampler_.HandlePeerRequest(message);

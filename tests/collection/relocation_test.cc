@@ -250,6 +250,33 @@ TEST(Relocation, WaitsForALongWriteQueue) {
   });
 }
 
+// The queue takes about 9 s to drain, so the hand-off makes some writes time out.
+TEST(Relocation, DelaysNoWriteBeyondRequestTimeout) {
+  RunWithRegions([](CollectionFixture& fixture) {
+    bool is_done = false;
+    Duration max_duration{};
+    TaskGroup clients;
+    ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+    for (int index = 0; index < 45; ++index) {
+      clients.SpawnTask([&] {
+        while (!is_done) {
+          TestCluster::Client client(fixture.cluster, "ap-0", "db");
+          const TimePoint start_time = GetTime();
+          const auto result = client.ExecuteSql({"BEGIN IMMEDIATE", kInsertItem});
+          max_duration = std::max(max_duration, GetTime() - start_time);
+          ASSERT_TRUE(result ? client.ExecuteSql({"COMMIT"}).has_value()
+                             : IsRetryable(result.error().code));
+        }
+      });
+    }
+    EXPECT_OK(WaitForRelocation(fixture, "db"));
+    is_done = true;
+    clients.JoinAll();
+    EXPECT_GT(max_duration, DatabaseOptions().request_timeout - 1s);
+    EXPECT_LT(max_duration, DatabaseOptions().request_timeout + 1s);
+  });
+}
+
 TEST(Relocation, SurvivesACrashBeforeEachWrite) {
   int put_count = 0;
   // The last run has no crash.

@@ -37,6 +37,27 @@ TEST(WriteQueueTest, RunsInArrivalOrderAndNeverRunsARefusedFunction) {
   });
 }
 
+TEST(WriteQueueTest, RunsTheEarliestDeadlineFirst) {
+  RunSimulation(1, [](Simulation&) {
+    const auto queue = std::make_shared<WriteQueue>();
+    const TimePoint start_time = GetTime();
+    std::string executed;
+    TaskGroup group;
+    for (const auto& [name, timeout] : {std::pair('a', 9s), {'b', 9s}, {'c', 2s}, {'d', 9s}}) {
+      group.SpawnTask([&, name, timeout] {
+        EXPECT_TRUE(queue->RunInOrder(start_time + timeout, [&](WriteQueue::Turn&) {
+          SleepFor(1s);
+          executed += name;
+          return Status();
+        }));
+      });
+      SleepFor(10ms);
+    }
+    group.JoinAll();
+    EXPECT_EQ(executed, "acbd");
+  });
+}
+
 TEST(WriteQueueTest, ExcludesFunctionsOfDifferentThreads) {
   constexpr size_t kFiberCount = 16;
   constexpr size_t kCallCount = 500;

@@ -332,9 +332,10 @@ TEST_F(HttpStreamLifetimeTest, StatelessStreamContinuesBesideItsUnreadCursor) {
 }
 
 TEST_F(HttpStreamLifetimeTest, RequestThatIsRefusedForMemoryKeepsItsBaton) {
+  options.database.memory_limit_bytes = kGiB;
   RunWithNodes([&] {
     ExpectSuccess({"BEGIN", kInsert});
-    nodes[1].process->SetResidentBytes(SIZE_MAX / 2);
+    nodes[1].process->SetResidentBytes(kGiB);
     SleepFor(1s);
     node_index = 1;
     const HttpResponse response = SendRequest(

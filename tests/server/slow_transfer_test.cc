@@ -84,8 +84,9 @@ TEST_F(SlowTransferTest, WebSocketTransactionSurvives) {
       WebSocketClient client = BeginWebSocketTransaction();
       for (const Json& request : {MakeLargeRequest(), MakeExecute(kLargeQuery)})
         ASSERT_EQ(client.ExecuteRequest(request)["type"], "response_ok");
-      client.ExecuteRequest(
-          {{"type", "open_cursor"}, {"cursor_id", 1}, {"batch", MakeBatch({kLargeQuery})}});
+      client.ExecuteRequest({{"type", "open_cursor"},
+                             {"cursor_id", 1},
+                             {"batch", MakeBatch({kLargeQuery, kLargeQuery})}});
       const Json fetch = {{"type", "fetch_cursor"}, {"cursor_id", 1}, {"max_count", 100}};
       while (client.ExecuteRequest(fetch).at("response").at("done") == false) {
       }

@@ -28,8 +28,7 @@ class PrimaryExecution final : public TransactionHost {
   Result<QueryAnswer> RunProgram() {
     RETURN_IF_ERROR(CheckToken());
     RETURN_IF_ERROR(CheckSnapshotAge());
-    // A release delays a query until the previous primary's write queue has drained.
-    FinishWait(std::max(query_.deadline, primary_.GetWakeTime() + options_.request_timeout));
+    FinishWait(query_.deadline);
     // Proven first, so that the read stays valid if the database is released while it runs.
     is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease();
     observed_lsn_ = GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
@@ -457,6 +456,18 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
     bindings_.emplace(answer->session.binding->id, std::move(binding));
   }
   return answer;
+}
+
+void PrimaryExecutor::RenameBinding(const UniqueId& id, const UniqueId& new_id) {
+  const std::lock_guard lock(mutex_);
+  if (auto entry = bindings_.extract(id)) bindings_.emplace(new_id, std::move(entry.mapped()));
+}
+
+void PrimaryExecutor::RefreshBinding(const UniqueId& id) {
+  const TimePoint expiry_time = GetTime() + node_.options.idle_transaction_timeout;
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = bindings_.find(id); entry != bindings_.end())
+    entry->second.expiry_time = std::max(entry->second.expiry_time, expiry_time);
 }
 
 void PrimaryExecutor::ExpireBindings() {

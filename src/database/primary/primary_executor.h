@@ -35,6 +35,11 @@ class PrimaryExecutor {
   Result<QueryAnswer> ExecuteQuery(std::shared_ptr<Primary> primary, const ActiveQuery& query);
   Result<QueryAnswer> ExecuteBoundQuery(const ActiveQuery& query);
 
+  // These ignore a binding that is absent.
+  void RenameBinding(const UniqueId& id, const UniqueId& new_id);
+  // Restarts the idle timeout of its transaction.
+  void RefreshBinding(const UniqueId& id);
+
   // Rolls back the sessions that have timed out or lost their primary. Called periodically.
   void ExpireBindings();
   // Rolls back idle sessions of the database, largest first, until they have released `size_bytes`.

@@ -29,8 +29,12 @@ Status WriteQueue::RunInOrder(TimePoint deadline, Function function,
   }
   ResourceCharge charge(Resource::kWaitingQueries);
   RETURN_IF_ERROR(charge.GrowTo(1));
-  Waiter waiter{{}, function};
-  waiters_.push_back(waiter);
+  Waiter waiter{{}, function, deadline};
+  // The writes that a hand-off has delayed arrive in any order.
+  const auto previous = std::find_if(waiters_.rbegin(), waiters_.rend(), [&](const Waiter& other) {
+    return other.deadline <= deadline;
+  });
+  waiters_.insert(previous.base(), waiter);
   lock.unlock();
   if (!waiter.finished.WaitForValue(deadline, stop_token)) {
     const std::lock_guard timeout_lock(mutex_);

@@ -12,9 +12,9 @@
 
 namespace wakedb {
 
-// Runs one database's write transactions one at a time, in arrival order. Under contention one
-// fiber runs them back to back on behalf of their callers, so that the write lock never waits for
-// another worker to be scheduled (journal/commit-path.md). Thread-safe.
+// Runs one database's write transactions one at a time, earliest deadline first. Under contention
+// one fiber runs them back to back on behalf of their callers, so that the write lock never waits
+// for another worker to be scheduled (journal/commit-path.md). Thread-safe.
 class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
  public:
   // A running function's exclusive use of the queue.
@@ -46,6 +46,7 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
  private:
   struct Waiter : boost::intrusive::list_base_hook<> {
     Function function;
+    TimePoint deadline;
     Status result;
     Future<bool> finished;
   };

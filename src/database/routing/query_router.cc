@@ -1,5 +1,7 @@
 #include "database/routing/query_router.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/metrics.h"
 #include "database/common/retry.h"
 #include "database/routing/slow_query_log.h"
@@ -38,15 +40,40 @@ Status SendFragments(std::string_view events, const ByteSink& chunk_sink) {
   return chunk_sink(kLastFragmentMarker + std::string(events));
 }
 
+struct ForwardingOptions {
+  Duration timeout{};
+  // The id for the binding of the answer, so that the sender can refresh it before it has that.
+  std::optional<UniqueId> next_binding_id;
+
+  WAKEDB_FIELDS(timeout)
+  WAKEDB_FIELDS_V3(next_binding_id)
+};
+
 // The sender's instance has references.
 template <typename Envelope = QueryEnvelope, typename Request = QueryRequest>
 struct ForwardedQuery {
   Envelope envelope;
   Request request;
-  Duration timeout{};
+  ForwardingOptions options;
 
-  WAKEDB_FIELDS(envelope, request, timeout)
+  WAKEDB_FIELDS(envelope, request, options)
 };
+
+// A program ends while megabytes of its results still await a slow client. Its transaction is not
+// idle until the client has them.
+void StartBindingRefresh(const NodeContext& node, const NodeInfo& target, UniqueId binding_id,
+                         const std::stop_token& stop_token) {
+  SpawnFiber([&node, target, binding_id, stop_token] {
+    const Duration interval = node.options.idle_transaction_timeout / 4;
+    while (true) {
+      Future<std::monostate>().WaitForValue(GetTime() + interval, stop_token);
+      if (stop_token.stop_requested()) return;
+      // If this fails, the binding times out.
+      std::ignore = node.peers.CallPeer(target, PeerMethod::kRefreshBinding,
+                                        SerializeValue(binding_id), GetTime() + interval, nullptr);
+    }
+  });
+}
 
 void AddRoutingRounds(const ActiveQuery& query, QueryTiming& timing) {
   timing.store_round_count += query.routing_rounds.store_count;
@@ -141,9 +168,14 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   RETURN_IF_ERROR(CheckNotCancelled(query.request.stop_token));
   // A hint can name an incarnation from before the target's upgrade.
   const FormatLevel level = std::max(target.GetFormatLevel(), node_.GetFormatLevel());
+  std::optional<UniqueId> next_binding_id;
+  if (query.result_sink && !query.envelope.is_stateless_read && level >= FormatLevel::kV3)
+    next_binding_id = GenerateUniqueId();
+  std::stop_source refresh_source(std::nostopstate);
+  const absl::Cleanup stop_refresh = [&] { refresh_source.request_stop(); };
   std::string message = SerializeValue(
-      ForwardedQuery<const QueryEnvelope&, const QueryRequest&>{query.envelope, query.request,
-                                                                query.deadline - GetTime()},
+      ForwardedQuery<const QueryEnvelope&, const QueryRequest&>{
+          query.envelope, query.request, {query.deadline - GetTime(), next_binding_id}},
       level);
   if (query.result_sink && level == FormatLevel::kV1) message += kHeadMarker;
   std::string fragments;
@@ -162,6 +194,10 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
     return query.result_sink->write_head(std::move(head));
   };
   const ByteSink chunk_sink = [&](std::string_view chunk) {
+    if (next_binding_id && !refresh_source.stop_possible()) {
+      refresh_source = {};
+      StartBindingRefresh(node_, target, *next_binding_id, refresh_source.get_token());
+    }
     Status status = write_chunk(chunk);
     // The target runs ahead of the sink, so it may have committed.
     if (!status && !query.IsIdempotent()) status.error().code = ErrorCode::kOutcomeUnknown;
@@ -194,7 +230,8 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
     forwarded = DeserializeValue<ForwardedQuery<>>(message, "forwarded query");
   }
   RETURN_IF_ERROR(forwarded);
-  auto& [envelope, request, timeout] = *forwarded;
+  auto& [envelope, request, options] = *forwarded;
+  const auto& [timeout, next_binding_id] = options;
   request.stop_token = stop_token;
   const WorkScope scope(ClassifyQuery(envelope));
   ResourceCharge fiber_charge(Resource::kRequestFibers);
@@ -227,7 +264,11 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   if (auto* const redirect = std::get_if<QueryRedirect>(&outcome)) {
     redirect->routing_rounds = query.routing_rounds;
   } else {
-    AddRoutingRounds(query, std::get<QueryAnswer>(outcome).response.timing);
+    auto& answer = std::get<QueryAnswer>(outcome);
+    AddRoutingRounds(query, answer.response.timing);
+    if (std::optional<BindingHandle>& binding = answer.session.binding; binding && next_binding_id)
+      primary_executor_.RenameBinding(std::exchange(binding->id, *next_binding_id),
+                                      *next_binding_id);
   }
   if (auto* const answer = std::get_if<QueryAnswer>(&outcome);
       answer && envelope.is_stateless_read) {
@@ -235,6 +276,12 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
         envelope.database_name, GetTime() - start_time - answer->response.timing.page_wait_time);
   }
   return SerializeValue(outcome, node_.GetFormatLevel());
+}
+
+Result<std::string> QueryRouter::HandleBindingRefresh(std::string_view message) {
+  ASSIGN_OR_RETURN(const auto binding_id, DeserializeValue<UniqueId>(message, "binding id"));
+  primary_executor_.RefreshBinding(binding_id);
+  return std::string();
 }
 
 Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {

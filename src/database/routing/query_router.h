@@ -35,6 +35,9 @@ class QueryRouter {
   Result<std::string> HandlePeerQuery(std::string_view message, const ByteSink& chunk_sink,
                                       const std::stop_token& stop_token);
 
+  // The handler of PeerMethod::kRefreshBinding.
+  Result<std::string> HandleBindingRefresh(std::string_view message);
+
   // Whether this node has a copy of the database or a hint of its primary.
   bool HasRoute(const std::string& name);
   void InvalidateRoute(const std::string& name) { remote_primaries_.EraseHint(name); }
