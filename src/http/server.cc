@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kLingerIdleTimeout = 2s;
 // Replaces the idle timeout while the server is near its connection limit.
 constexpr Duration kShortIdleTimeout = 5s;
-constexpr size_t kMaxExemptBodySize = 4 * kKiB;
+constexpr size_t kExemptionPrefixBytes = 4 * kKiB;
 // A proxy can keep its connection open after its client has left, so an older request is cancelled.
 constexpr Duration kMaxUnreadRequestAge = 10s;
 
@@ -116,15 +116,9 @@ Status ReadRequestHead(const ServerState& state, ServerConnection& connection) {
   }
 }
 
-bool IsExemptFromConnectionLimit(const HttpServerOptions& options, ServerConnection& connection,
-                                 ServerExchange& exchange) {
-  const HttpRequestHead& head = exchange.GetRequest();
-  if (std::ranges::count(options.monitoring_paths, head.path) > 0) return true;
-  if (!head.content_length || *head.content_length > kMaxExemptBodySize) return false;
-  const Duration io_timeout = std::exchange(connection.io_timeout, kLingerIdleTimeout);
-  const Result<std::string_view> body = exchange.ReadBody(kMaxExemptBodySize);
-  connection.io_timeout = io_timeout;
-  return body && options.is_exempt_body(*body);
+bool IsExemptFromConnectionLimit(const HttpServerOptions& options, ServerExchange& exchange) {
+  return std::ranges::count(options.monitoring_paths, exchange.GetRequest().path) > 0 ||
+         options.is_exempt_body(exchange.PeekBody(kExemptionPrefixBytes));
 }
 
 void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
@@ -132,9 +126,12 @@ void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
       !state.is_stopped) {
     const std::atomic<bool> closes_connection = true;
     ServerExchange exchange(connection, closes_connection);
-    if (IsExemptFromConnectionLimit(state.options, connection, exchange)) {
+    if (IsExemptFromConnectionLimit(state.options, exchange)) {
       state.handler(exchange);
-      return exchange.SendBufferedResponse();
+      exchange.SendBufferedResponse();
+      if (exchange.FinishExchange() == ServerExchange::NextAction::kLinger)
+        LingerBeforeClose(connection);
+      return;
     }
   }
   RejectRequest(connection, 503, ErrorCode::kOverloaded,

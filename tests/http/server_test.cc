@@ -237,6 +237,27 @@ TEST(HttpServer, ServesAnExemptBodyPastTheConnectionLimit) {
        .is_exempt_body = [](std::string_view body) { return body == "a"; }});
 }
 
+TEST(HttpServer, ServesALateLargeOrChunkedExemptBody) {
+  RunWithServer(
+      [](HttpServer&) {
+        const std::string body = "a" + std::string(20000, 'b') + "c";
+        for (const bool is_chunked : {false, true}) {
+          const auto socket =
+              ConnectAndSend("PUT / HTTP/1.1\r\nHost: h\r\n" +
+                             (is_chunked ? "Transfer-Encoding: chunked"
+                                         : fmt::format("Content-Length: {}", body.size())) +
+                             "\r\n\r\n");
+          SleepFor(10s);
+          ASSERT_OK(socket->WriteBytes(
+              is_chunked ? fmt::format("{:x}\r\n{}\r\n0\r\n\r\n", body.size(), body) : body,
+              kNoDeadline));
+          EXPECT_THAT(ReadFor(*socket), AllOf(StartsWith("HTTP/1.1 200"), HasSubstr(body)));
+        }
+      },
+      {.max_connection_count = 0,
+       .is_exempt_body = [](std::string_view body) { return body.starts_with('a'); }});
+}
+
 TEST(HttpServer, IgnoresUpgradeFromHttp10) {
   RunWithServer(
       [](HttpServer&) {
