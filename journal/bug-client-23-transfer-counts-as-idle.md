@@ -7,6 +7,8 @@
   - Over HTTP, the client's node finds the baton at the start of the request or response, and reports to the stream's node.
   - A WebSocket message names its stream only when it is complete, and delays all others. So it keeps every transaction of its connection alive, once it has
     taken a tenth of the timeout. Pings and quick messages do not.
+  - A forwarded cursor's program ends up to 2 MiB and one row ahead of its client, while the session is still busy. The session's node therefore chooses the id of
+    the next binding, and refreshes it (`PeerMethod::kRefreshBinding`, from format level 3).
   - A timer for the whole transfer was rejected: a client that crashes during an upload would hold the write lock for `http_io_timeout`.
 - **Tests:** `tests/regressions/quick/client-23-*.js`, `SlowTransferTest`. That also covers the WebSocket write timeout.
 - **Cost and limits:** A slow client holds the write lock for longer, as it could by sending statements. The baton must be the request's first field, as every driver

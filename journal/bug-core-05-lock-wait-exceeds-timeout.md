@@ -14,11 +14,15 @@ Routing, the write queue, the lock, the lease and the log tail each started a ne
 
 `PrimaryExecution` gives each wait only what routing, the queue and the lock have left, also when an optimistic execution is repeated.
 A commit renews it. Using the query's deadline itself was rejected: a write behind a long statement would get no time to wait.
-Time before the primary woke is not deducted: a write that a relocation had delayed would get 429 (`Relocation.WaitsForALongWriteQueue`).
+
+At first, time before the primary woke was not deducted, because `Relocation.WaitsForALongWriteQueue` then got 429. So a write could wait 18 s across a hand-off.
+That 429 had another cause: the delayed writes reach the new primary in any order, so the oldest could wait for the whole queue twice. The write queue now runs the
+earliest deadline first, and all time is deducted. The longest wait in that test is 7.4 s.
 
 ## Tests
 
-`tests/regressions/slow/core-05-*.js`. The waits for the lease and the log tail have no test of their own.
+`tests/regressions/slow/core-05-*.js`, `Relocation.DelaysNoWriteBeyondRequestTimeout`, `WriteQueueTest.RunsTheEarliestDeadlineFirst`.
+The waits for the lease and the log tail have no test of their own.
 
 ## Cost
 
