@@ -9,4 +9,5 @@
 - **Tests:** `tests/regressions/quick/client-30-*.js` and `client-32-*.js`, `HttpServer.ServesALateLargeOrChunkedExemptBody`,
   `HttpStreamLifetimeTest.RequestThatIsRefusedForMemoryKeepsItsBaton`.
 - **Cost and limits:** A client that withholds its body gets its refusal later. A node still closes connections more than 1,024 past the limit, and refuses one past the
-  limit whose head takes over 2 s. Such a request reaches no node, as in driver-01 and driver-02.
+  limit whose head takes over 2 s. A 408 or 431 also precedes the body, because the head is incomplete. The node has no baton to answer with, so these
+  have the effects of driver-01 and driver-02.
