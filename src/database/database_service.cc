@@ -34,7 +34,7 @@ class NodeDatabaseService final : public DatabaseService {
     RETURN_IF_ERROR(streams_.OpenStream(deadline));
     SpawnFiberOnAnyWorker([this] { RunClockSynchronization(node_); });
     const auto request_relocation =
-        std::bind_front(&RelocationService::RequestRelocation, &relocations_);
+        std::bind_front(&RelocationService::ResumeRelocation, &relocations_);
     resolver_.SetWakeHandler(request_relocation);
     node_.peers.SetCallHandler(PeerMethod::kRelocateDatabase,
                                [this](std::string_view message, const ByteSink&) {

@@ -1,5 +1,7 @@
 #include "database/common/catalog_entry.h"
+#include "database/common/frozen_manifest.h"
 #include "store/partitioned_keys.h"
+#include "store/region_registry.h"
 #include "tests/collection/collection_fixture.h"
 
 namespace wakedb {
@@ -327,6 +329,42 @@ TEST(Relocation, CancellationAfterTheFreezeReturnsToTheSource) {
     EXPECT_EQ(fixture.cluster.ExecuteSql("ap-0", {kCountItems}).value().GetInteger(), 40);
     EXPECT_OK(WaitForRelocation(fixture, "db"));
   });
+}
+
+TEST(Relocation, NodeWithoutTheTargetsBucketDoesNotUnfreezeTheSource) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+    fixture.HoldRequests(StoreOperation::kPut, "catalog/db");
+    fixture.WaitForHeldRequest();
+    RegionalStores current{fixture.store, {{"eu", OpenBucket(fixture, "eu")}}};
+    ASSERT_TRUE(
+        ReadManifest(current.GetStore("eu"), "db", {kNoDeadline}).value().manifest.IsLive());
+    ASSERT_OK(RegionRegistry(current, "eu").RegisterRegion("eu", {kNoDeadline}));
+    RegionalStores outdated{fixture.store};
+    outdated.registry = std::make_shared<RegionRegistry>(outdated, "us");
+    ASSERT_OK_AND_ASSIGN(const auto frozen, ReadManifest(*fixture.store, "db", {kNoDeadline}));
+    EXPECT_ERROR(FinishRelocation(outdated, "db", frozen, {kNoDeadline}), ErrorCode::kUnavailable,
+                 "region_store");
+    EXPECT_TRUE(fixture.GetManifest("db").relocation);
+    fixture.ReleaseRequests();
+  });
+}
+
+TEST(Relocation, ReturnKeepsTheObjectsThatWereLeftForTheGracePeriod) {
+  TestClusterOptions options = MakeRegionOptions();
+  options.database.collection.grace_period = 10min;
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    const std::string prefix = "layers/" + fixture.GetManifest("db").database_id.ToString();
+    const size_t layer_count = CountObjects(fixture, "us", prefix);
+    ASSERT_GT(layer_count, 0);
+    for (const char* region : {"eu", "us"}) ASSERT_OK(RelocateDatabase(fixture, "db", region));
+    SleepFor(9min);
+    EXPECT_EQ(CountObjects(fixture, "us", prefix), layer_count);
+    WaitForCollection();
+    EXPECT_EQ(CountObjects(fixture, "us", prefix), 0);
+  };
+  RunWithRegions(test, options);
 }
 
 TEST(Relocation, LogOfARelocatedDatabaseIsNotTrimmedBeforeRecovery) {

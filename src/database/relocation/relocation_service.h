@@ -19,11 +19,11 @@ class RelocationService {
 
   // Only finishes M4 if the database is in the right bucket. A lost request is repeated by the next
   // wake or garbage collection pass. Never suspends.
-  void RequestRelocation(const std::string& name, const Manifest& manifest) {
+  void ResumeRelocation(const std::string& name, const Manifest& manifest) {
     SendRequest(name, manifest, /*skips_delay=*/false);
   }
-  // The same for an operator's move, which also ends the delay after a failed attempt.
-  void RequestImmediateRelocation(const std::string& name, const Manifest& manifest) {
+  // The same for a move or fork, which also ends the delay after a failed attempt.
+  void RequestRelocation(const std::string& name, const Manifest& manifest) {
     SendRequest(name, manifest, /*skips_delay=*/true);
   }
 
