@@ -3,7 +3,7 @@
 - **Found by:** the independent check of the clients, and the independent check of the core.
 - **Symptom:** After 503 or 504, the only baton of the client was "already used".
 - **Cause:** The stream's node consumed it before the response was lost.
-- **Fix:** The forwarding node reports the loss (`ReportLostResponse`), and the stream's node expires the stream, so the baton's checkpoint
+- **Fix:** The forwarding node reports the loss (`ReportBatonEvent`), and the stream's node expires the stream, so the baton's checkpoint
   resumes it. Always accepting the previous baton was rejected: a used baton must be refused.
 - **Tests:** `tests/regressions/quick/client-12-baton-consumed-by-error-response.js`,
   `tests/regressions/quick/core-08-refused-request-consumes-baton.js`.

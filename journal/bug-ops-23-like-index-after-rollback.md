@@ -11,7 +11,7 @@ rebuild, the database failed `verify`, and its export was refused.
 
 ## Cause
 
-[Making `LIKE` match BLOBs](bug-user-03-like-never-matches-blobs.md) changed the content of stored indexes, which is a change of format, but did not wait for the format level.
+[Making `LIKE` match BLOBs](bug-user-03-like-blobs.md) changed the content of stored indexes, which is a change of format, but did not wait for the format level.
 
 ## Fix
 

@@ -14,6 +14,6 @@ The independent checks listed these from reading, without a script.
 | K31: a cached DNS answer survives NXDOMAIN | Real. That answer now removes it (`HostResolverTest.RemovedNameLosesItsCachedAnswer`). A name server that fails or is silent still leaves it in use, so that its outage is not the store's. |
 | MinIO ignores conditions without a read quorum | Open, and not reproduced. [Its report](https://github.com/minio/minio/issues/21603) was closed by a change of October 2025. A healthy store shows no sign of it, so no check at start can. |
 | K23: an eventually consistent store | [Partly fixed](bug-K23-eventually-consistent-store.md). Consistency stays an assumption. |
-| K34: a node that is cut off but writes heartbeats blocks a move | Open (`K34` in `tests/regressions/open`). Only a seal can end its epoch, and that deposes all its databases. Another region cannot tell this from a partition between regions, in which the node still serves its own clients. |
+| K34: a node that is cut off but writes heartbeats blocks a move | [Open](bug-K34-cut-off-node-blocks-move.md). |
 | K36: a node whose clock is outside the validity of the store's certificate does not start | Correct. It could start only by accepting an expired certificate. [Guarantees](../docs/guarantees.md) names this use of the clock. |
 | One blocked worker of a peer silences the probes (stress-06) | Real. A probe now uses its own connection while that works, whatever other workers have seen. `RealPeerNetwork.FailureOfAnotherWorkersConnectionDoesNotSilenceProbes` shows it. |

@@ -1,0 +1,23 @@
+# Review of the tests that changed after 0.2.0
+
+A model that wrote none of the changes read every removed or changed line of the tests and specifications, and compared each regression script
+with the one that first showed its bug, where that was kept. It ran no test.
+
+| Test | Change | Result |
+|---|---|---|
+| `Membership.KilledOnlyNodeOfRegionIsAbandonedAfterTimeout`, `Membership.ReachableNodeThatCannotWriteIsAbandoned` | Each ran 10 seeds with store stalls. Now 100 seeds without stalls have the same bound, and 100 with stalls have twice the bound. | **Looser under stalls.** The doubling after a late heartbeat of the observer is a rule of 0.2.0 ([membership](membership.md)), so the old bound held only for seeds without such a stall. |
+| `ops-30` | 3 million rows. Its finder later raised that to 6 million. | A smaller workload. Without the fix it took 169 s or more, and the limit is 90 s. |
+| `ops-21` | Its setup no longer runs under the timeout of 1 s. | As strict. It passes if one of its five writes does; `StaleIndexesTest.TheRebuildOutlastsTheStatementTimeout` is exact. |
+| `Usage.CrashOfAReadOnlyPrimaryLosesAtMostFiveMinutes` | No status before the crash. | As strict. A status now stores the totals, so it would make the test trivial. The exact count moved to `Usage.TotalsThatAStatusHasShownSurviveACrash`. |
+| `ResourceLedger.TemporaryFilesOfOneDatabaseLeaveSpaceForOthers` | It writes 1 MiB instead of one byte at that offset. | As strict: the same charges and assertions. |
+| `history.detects_no_lease_check`, `TakeoverRaceTest` | The planted bug removes both clocks' checks, and the writer's wall clock drifts too. | As strict. Otherwise the wall clock would hide the fault. |
+| `Revocation.MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens`, `DatabaseAccess`, `FreshnessHintsTest`, `DropTableGuardTest`, `AbortedTransactionTest` | They asserted the behavior of a bug. | Stricter. |
+| `ops-01`, `ops-03`, `ops-13`, `core-15` | More conditions for a pass. | Stricter. |
+| The history tests | The client's timeout rose from 45 s to 120 s. | Stricter. A timeout was an allowed unknown outcome, and is now a violation, as is a SQL request of over 45 s. |
+| `allocatePort` | Another range, and a reservation. | No fault, timing or assertion changed. |
+
+## Limits of the check for hangs
+
+- A slow `/healthz` of any node excuses the requests to all nodes, so a busy machine makes the check more lenient, and only the 120 s remain.
+- Statements of interactive transactions, drivers and administration requests have only the 120 s.
+- A read may wait 60 s for the store, which exceeds the 45 s. No fault of `tests/history` cuts a running node off for that long.
