@@ -28,6 +28,16 @@ SqlResult<std::vector<std::string>> ListStaleIndexes(SqlConnectionState& connect
   return names;
 }
 
+// The primary key of a WITHOUT ROWID table has no row in the schema, and a constraint has no SQL.
+SqlResult<bool> IsUniqueIndex(Instance& instance, const std::string& name) {
+  ASSIGN_OR_RETURN(
+      const TextRows rows,
+      QueryRows(instance,
+                "SELECT 1 FROM main.sqlite_master WHERE name = ? AND sql LIKE 'CREATE INDEX%'",
+                {name}));
+  return rows.empty();
+}
+
 // Returns the flags for SharedState::rebuild_failures.
 SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, const std::string& name) {
   Instance& instance = connection.host.GetInstance();
@@ -51,15 +61,19 @@ SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, const std::stri
     connection.guest.permits_duplicate_keys = false;
     if (status) return kHasDuplicateKeys;
   }
-  const auto& [code, message] = status.error();
+  const std::string_view code = status.error().code;
   if (connection.IsInTransaction() && connection.governor.GetFatalStatus() &&
       std::ranges::any_of(kPersistentErrorCodes,
                           [&](std::string_view prefix) { return code.starts_with(prefix); })) {
-    connection.governor.TakeLimitError();
-    return kHasUnbuiltIndex;
+    std::optional<SqlError> limit_error = connection.governor.TakeLimitError();
+    if (code != "SQLITE_FULL" && code != "SQLITE_NOMEM") return kHasUnbuiltIndex;
+    // Writes read a unique index, so they wait for a higher limit instead.
+    ASSIGN_OR_RETURN(const bool is_unique, IsUniqueIndex(instance, name));
+    if (!is_unique) return kHasUnbuiltIndex;
+    if (limit_error) status = std::unexpected(*std::move(limit_error));
   }
   return MakeSqlError(code, "cannot rebuild index {}, which another SQLite build computed: {}",
-                      name, message);
+                      name, status.error().message);
 }
 
 }  // namespace

@@ -116,6 +116,47 @@ SQL_TEST(StaleIndexesTest, AFailingExpressionDoesNotStopWrites) {
   EXPECT_TRUE(UsesIndex(session, "SELECT x FROM other WHERE abs(x) = 1", "second"));
 }
 
+SQL_TEST(StaleIndexesTest, TheRebuildReachesTheSizeLimit) {
+  for (const bool is_unique : {false, true}) {
+    const std::string file = MakeForeignFile(fmt::format(R"(
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 5000)
+        INSERT INTO t(name) SELECT 'a' || i FROM n;
+        CREATE {} INDEX computed ON t(name) WHERE upper(name) = name)",
+                                                         is_unique ? "UNIQUE" : ""));
+    TestDatabase database(file);
+    const StepResult result =
+        TestSession(database, {}, file.size()).RunSql("DELETE FROM t WHERE rowid = 1");
+    if (is_unique) {
+      EXPECT_STEP_ERROR(result, "SQLITE_FULL", "cannot rebuild index computed");
+    } else {
+      EXPECT_EQ(result.error_message, "");
+    }
+    TestSession session(database);
+    session.RunScript("DELETE FROM t WHERE rowid <= 2");
+    EXPECT_EQ(session.QueryValue("SELECT count(name) FROM t WHERE lower(name) = name"),
+              Value(5000));
+    session.RunScript("REINDEX other");
+    EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+  }
+}
+
+SQL_TEST(StaleIndexesTest, APrefixSearchFindsNoBlobBelowFormatLevel3) {
+  TestDatabase database;
+  database.format_level = FormatLevel::kV2;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE t(name TEXT UNIQUE);
+      INSERT INTO t VALUES ('ab'), (CAST('ac' AS BLOB));
+      PRAGMA case_sensitive_like = ON)");
+  for (const char* condition : {"GLOB 'a*'", "LIKE 'a%'"}) {
+    const std::string sql = fmt::format("SELECT count(*) FROM t WHERE name {}", condition);
+    database.format_level = FormatLevel::kV2;
+    EXPECT_EQ(session.QueryValue(sql), Value(1));
+    database.format_level = FormatLevel::kV3;
+    EXPECT_EQ(session.QueryValue(sql), Value(2));
+  }
+}
+
 SQL_TEST(StaleIndexesTest, TheRebuildOutlastsTheStatementTimeout) {
   TestDatabase database(MakeForeignFile(R"(
       WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100000)

@@ -33,6 +33,7 @@ bool IsStoredTable(const struct Index* index);
 // Whether queries must not use `index`. They can still scan a stored table.
 bool IsStaleIndex(const struct Index* index);
 bool MayHaveDuplicateKeys(const struct Index* index);
+bool MayLackEntries(const struct Index* index);
 // For the header of a new file, which VACUUM creates too.
 int GetFunctionRevisionByte(void);
 void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);

@@ -83,7 +83,11 @@ s/^( {8}pIdx->uniqNotNull)( \?)/\1 \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxDelet
 s/^ {25}pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxInsert *\//
 s/^  nCol = \(prefixOnly && pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IndexKey *\//
 
-# SQLITE_LIKE_DOESNT_MATCH_BLOBS, decided at run time.
+/^case OP_IdxDelete: \{/,/^}/ s/^      if\( !sqlite3WritableSchema\(db\)/& \&\& !MayLackEntries(pOp->p4.pIdx)/
+
+# SQLITE_LIKE_DOESNT_MATCH_BLOBS, decided at run time. A search for a prefix also finds BLOBs, so it
+# then does not replace the call.
+s/^    if\( isComplete \)\{/    if (isComplete \&\& shared_state.like_matches_blobs) {/
 /^static void likeFunc\($/,/^}/ s/^#ifdef SQLITE_LIKE_DOESNT_MATCH_BLOBS/#if 1\nif (!shared_state.like_matches_blobs)/
 
 /^  case PragTyp_INTEGRITY_CHECK: \{/ a\

@@ -53,6 +53,12 @@ bool MayHaveDuplicateKeys(const Index* index) {
          !IsStoredTable(index) && NeedsRebuild(index, kAllDependencies);
 }
 
+// Deleting a row can then leave its entry behind, but nothing reads an index that is not unique.
+bool MayLackEntries(const Index* index) {
+  return (shared_state.rebuild_failures & kHasUnbuiltIndex) != 0 && !IsUniqueIndex(index) &&
+         NeedsRebuild(index, kAllDependencies);
+}
+
 // Returns the stale index after the first `skipped_count`, among those with `root_page` unless that
 // is 0. Stored tables come first, because the rebuild of their indexes relies on their order.
 static const Index* FindStaleIndex(int dependencies, uint32_t skipped_count, Pgno root_page) {
