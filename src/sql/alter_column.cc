@@ -27,6 +27,7 @@ class ColumnAlteration {
   ColumnAlteration(SqlConnectionState& connection, const AlterColumnStatement& statement)
       : instance_(connection.host.GetInstance()),
         authorizer_(connection.authorizer),
+        governor_(connection.governor),
         statement_(statement),
         new_name_(Tokenizer(statement.definition).ReadToken().GetIdentifier()) {}
 
@@ -230,9 +231,42 @@ class ColumnAlteration {
   }
 
   // An UPDATE evaluates only the constraints that depend on an assigned column.
+  SqlStatus CheckColumnConstraints() {
+    for (const std::string_view expression : ListCheckExpressions(statement_.definition)) {
+      ASSIGN_OR_RETURN(const TextRows rows,
+                       RunSql("SELECT 1 FROM {} NOT INDEXED WHERE NOT {} LIMIT 1", qualified_table_,
+                              expression));
+      if (rows.empty()) continue;
+      return MakeSqlError(
+          "SQLITE_CONSTRAINT",
+          "cannot apply ALTER COLUMN to the rows of {}: CHECK constraint failed: {}", table_,
+          expression);
+    }
+    return {};
+  }
+
+  SqlStatus SetIgnoresChecks(std::string_view value) {
+    return authorizer_.RunTrusted([&] {
+      return AssignPragma(instance_, *FindPragmaRule("ignore_check_constraints"), value);
+    });
+  }
+
+  // Rows may already violate a CHECK constraint that the alteration does not affect.
   SqlStatus CheckIntegrity() {
-    const auto result = QueryText(
-        instance_, fmt::format("PRAGMA {}.integrity_check({})", schema_, QuoteIdentifier(table_)));
+    ASSIGN_OR_RETURN(const auto ignores_checks,
+                     QueryText(instance_, "PRAGMA ignore_check_constraints"));
+    if (ignores_checks == "0") RETURN_IF_ERROR(CheckColumnConstraints());
+    const auto result = [&]() -> SqlResult<std::optional<std::string>> {
+      RETURN_IF_ERROR(SetIgnoresChecks("1"));
+      return QueryText(instance_, fmt::format("PRAGMA {}.integrity_check({})", schema_,
+                                              QuoteIdentifier(table_)));
+    }();
+    if (const SqlStatus restored = SetIgnoresChecks(ignores_checks.value_or("0")); !restored) {
+      governor_.RecordFatalError(
+          {ErrorCode::kInternal,
+           "cannot restore ignore_check_constraints: " + restored.error().message});
+      return restored;
+    }
     if (!result) return std::unexpected(result.error());
     const std::string message = result->value_or("");
     if (message == "ok") return {};
@@ -303,6 +337,7 @@ class ColumnAlteration {
 
   Instance& instance_;
   SqlAuthorizer& authorizer_;
+  ResourceGovernor& governor_;
   const AlterColumnStatement& statement_;
   const std::string new_name_;
   std::string_view schema_;

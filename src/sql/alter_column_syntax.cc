@@ -50,6 +50,22 @@ std::string_view FindColumnDefinition(std::string_view create_sql, size_t column
   return ReadListItem(tokenizer, token);
 }
 
+std::vector<std::string_view> ListCheckExpressions(std::string_view definition) {
+  std::vector<std::string_view> expressions;
+  Tokenizer tokenizer(definition);
+  for (Token token = tokenizer.ReadToken(); !token.EndsStatement(); token = tokenizer.ReadToken()) {
+    if (token != "CHECK") continue;
+    const char* const start = tokenizer.ReadToken().text.data();
+    for (int64_t depth = 1; depth > 0 && !token.EndsStatement();) {
+      token = tokenizer.ReadToken();
+      if (token == "(") ++depth;
+      if (token == ")") --depth;
+    }
+    if (token == ")") expressions.emplace_back(start, token.text.data() + 1);
+  }
+  return expressions;
+}
+
 bool HasKeyword(std::string_view definition, std::string_view keyword) {
   Tokenizer tokenizer(definition);
   for (Token token = tokenizer.ReadToken(); !token.EndsStatement(); token = tokenizer.ReadToken()) {

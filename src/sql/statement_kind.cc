@@ -8,6 +8,17 @@ namespace {
 
 using enum StatementKind;
 
+// Whether `tokenizer` is at the start of the column list of a common table expression.
+bool StartsColumnList(Tokenizer tokenizer) {
+  Token token = tokenizer.ReadToken();
+  while (!token.EndsStatement() && token != "(" && token != ")") token = tokenizer.ReadToken();
+  if (token != ")" || tokenizer.ReadToken() != "AS") return false;
+  token = tokenizer.ReadToken();
+  if (token == "NOT") token = tokenizer.ReadToken();
+  if (token == "MATERIALIZED") token = tokenizer.ReadToken();
+  return token == "(";
+}
+
 // Whether the rest of the statement uses FTS3's optimize() or pragma_optimize, which write.
 bool CallsOptimize(std::string_view sql) {
   // Most queries need no tokenizing. The first test ends at the next statement of a script.
@@ -17,7 +28,8 @@ bool CallsOptimize(std::string_view sql) {
   bool is_function_name = false;
   for (Token token = tokenizer.ReadToken(); !token.EndsStatement(); token = tokenizer.ReadToken()) {
     const Token name{token.GetUnquotedText()};
-    if ((is_function_name && token == "(") || (expects_table && name == "PRAGMA_OPTIMIZE"))
+    if ((is_function_name && token == "(" && !StartsColumnList(tokenizer)) ||
+        (expects_table && name == "PRAGMA_OPTIMIZE"))
       return true;
     is_function_name = !expects_table && name == "OPTIMIZE";
     expects_table = token == "FROM" || token == "JOIN";

@@ -170,6 +170,23 @@ SQL_TEST(AlterColumnTest, RefusesViolationsThatAnUpdateDoesNotDetect) {
   }
 }
 
+SQL_TEST(AlterColumnTest, AllowsRowsThatViolateAnUnrelatedCheck) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE t(a CHECK (a > 0), c);
+      PRAGMA ignore_check_constraints = ON;
+      INSERT INTO t VALUES (0, 1);
+      PRAGMA ignore_check_constraints = OFF;
+      BEGIN;
+      ALTER TABLE t ALTER COLUMN c TO c TEXT NOT NULL CHECK (c != ')') CHECK (NULL))");
+  EXPECT_EQ(session.QueryValue("SELECT c FROM t"), Value("1"));
+  EXPECT_STEP_ERROR(session.RunSql("INSERT INTO t VALUES (0, 1)"), "SQLITE_CONSTRAINT", "CHECK");
+  EXPECT_STEP_ERROR(
+      session.RunSql("ALTER TABLE t ALTER COLUMN c TO c CHECK (1) CHECK (abs(t.a) = 1)"),
+      "SQLITE_CONSTRAINT", "CHECK constraint failed: (abs(t.a) = 1)");
+}
+
 SQL_TEST(AlterColumnTest, AllowsExistingOrphansAndUnchangedKeys) {
   TestDatabase database;
   TestSession session(database);

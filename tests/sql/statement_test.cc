@@ -157,13 +157,16 @@ SQL_TEST(ProgramTest, SkipsStepsByCondition) {
 TEST(ProgramTest, RecognizesStatelessReads) {
   for (const char* sql :
        {"/*+ hint */ select 'DELETE'", "VALUES (1)", "WITH replace(a) AS (SELECT ')') SELECT 1",
+        "SELECT (WITH optimize(a, b) AS (SELECT 1, 2) SELECT a FROM optimize)",
+        "SELECT (WITH optimize(a) AS NOT MATERIALIZED (SELECT 1) SELECT a FROM optimize)",
         "EXPLAIN DELETE FROM t", "PRAGMA table_info(t)", "PRAGMA foreign_keys"}) {
     EXPECT_TRUE(IsStatelessRead(MakeProgram({sql}))) << sql;
     EXPECT_TRUE(IsStatelessRead(MakeDriverBatch("BEGIN TRANSACTION READONLY", sql))) << sql;
   }
   for (const char* sql :
        {"WITH c AS (SELECT 1) DELETE FROM t", "BEGIN", "SAVEPOINT s", "PRAGMA foreign_keys = 0",
-        "PRAGMA optimize", "CREATE TEMP TABLE t(a)", "unknown"}) {
+        "PRAGMA optimize", "SELECT optimize(t) AS materialized FROM t", "CREATE TEMP TABLE t(a)",
+        "unknown"}) {
     EXPECT_FALSE(IsStatelessRead(MakeProgram({sql}))) << sql;
   }
   EXPECT_FALSE(IsStatelessRead(MakeDriverBatch("BEGIN IMMEDIATE", "SELECT 1")));
