@@ -74,7 +74,7 @@ class ColumnAlteration {
     }
     RETURN_IF_ERROR(column.is_generated ? RewriteValues(columns) : RewriteValues({&column, 1}));
     if (column.is_generated) RETURN_IF_ERROR(RunSql("REINDEX {}", qualified_table_));
-    RETURN_IF_ERROR(CheckIntegrity());
+    RETURN_IF_ERROR(CheckIntegrity(column.is_generated));
     return CheckForeignKeys(std::move(old_orphan_counts));
   }
 
@@ -251,13 +251,14 @@ class ColumnAlteration {
     });
   }
 
-  // Rows may already violate a CHECK constraint that the alteration does not affect.
-  SqlStatus CheckIntegrity() {
+  // Rows may already violate a CHECK constraint that the alteration does not affect. For a
+  // generated column, the UPDATE can miss an affected one.
+  SqlStatus CheckIntegrity(bool is_generated) {
     ASSIGN_OR_RETURN(const auto ignores_checks,
                      QueryText(instance_, "PRAGMA ignore_check_constraints"));
     if (ignores_checks == "0") RETURN_IF_ERROR(CheckColumnConstraints());
     const auto result = [&]() -> SqlResult<std::optional<std::string>> {
-      RETURN_IF_ERROR(SetIgnoresChecks("1"));
+      if (!is_generated) RETURN_IF_ERROR(SetIgnoresChecks("1"));
       return QueryText(instance_, fmt::format("PRAGMA {}.integrity_check({})", schema_,
                                               QuoteIdentifier(table_)));
     }();

@@ -28,14 +28,24 @@ SqlResult<std::vector<std::string>> ListStaleIndexes(SqlConnectionState& connect
   return names;
 }
 
-// The primary key of a WITHOUT ROWID table has no row in the schema, and a constraint has no SQL.
-SqlResult<bool> IsUniqueIndex(Instance& instance, const std::string& name) {
-  ASSIGN_OR_RETURN(
-      const TextRows rows,
-      QueryRows(instance,
-                "SELECT 1 FROM main.sqlite_master WHERE name = ? AND sql LIKE 'CREATE INDEX%'",
-                {name}));
-  return rows.empty();
+// Checking the order needs neither the memory nor the space that sorting all rows does.
+SqlResult<bool> IsSortedTable(SqlConnectionState& connection, const std::string& name) {
+  connection.guest.compares_indexes = true;
+  const auto result =
+      QueryText(connection.host.GetInstance(),
+                fmt::format("PRAGMA main.integrity_check({})", QuoteIdentifier(name)));
+  connection.guest.compares_indexes = false;
+  RETURN_IF_ERROR(result);
+  return *result == "ok";
+}
+
+// SQLite opens a write transaction only for a statement that writes.
+SqlStatus OpenWriteTransaction(SqlConnectionState& connection) {
+  Instance& instance = connection.host.GetInstance();
+  ASSIGN_OR_RETURN(const auto version, QueryText(instance, "PRAGMA main.user_version"));
+  return connection.authorizer.RunTrusted([&] {
+    return AssignPragma(instance, *FindPragmaRule("user_version"), version.value_or("0"));
+  });
 }
 
 // Returns the flags for SharedState::rebuild_failures.
@@ -46,6 +56,17 @@ SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, const std::stri
   if (const auto compiled = CompileStatement(instance, sql);
       !compiled && compiled.error().code.starts_with("SQLITE_ERROR"))
     return 0;
+  // The primary key of a WITHOUT ROWID table has no row in the schema.
+  ASSIGN_OR_RETURN(
+      const TextRows rows,
+      QueryRows(
+          instance,
+          "SELECT substr(sql, 1, 12) FROM main.sqlite_master WHERE type = 'index' AND name = ?",
+          {name}));
+  if (rows.empty()) {
+    ASSIGN_OR_RETURN(const bool is_sorted, IsSortedTable(connection, name));
+    if (is_sorted) return 0;
+  }
   const auto run_statement = [&] {
     return RunInSavepoint(connection, [&]() -> SqlStatus {
       RETURN_IF_ERROR(QueryText(instance, sql));
@@ -65,12 +86,12 @@ SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, const std::stri
   if (connection.IsInTransaction() && connection.governor.GetFatalStatus() &&
       std::ranges::any_of(kPersistentErrorCodes,
                           [&](std::string_view prefix) { return code.starts_with(prefix); })) {
-    std::optional<SqlError> limit_error = connection.governor.TakeLimitError();
-    if (code != "SQLITE_FULL" && code != "SQLITE_NOMEM") return kHasUnbuiltIndex;
-    // Writes read a unique index, so they wait for a higher limit instead.
-    ASSIGN_OR_RETURN(const bool is_unique, IsUniqueIndex(instance, name));
-    if (!is_unique) return kHasUnbuiltIndex;
-    if (limit_error) status = std::unexpected(*std::move(limit_error));
+    // Writes read a unique index, so they wait for a higher size limit instead.
+    const bool is_unique = rows.empty() || !rows[0][0].starts_with("CREATE INDEX");
+    if (code != "SQLITE_FULL" || !is_unique) {
+      connection.governor.TakeLimitError();
+      return kHasUnbuiltIndex;
+    }
   }
   return MakeSqlError(code, "cannot rebuild index {}, which another SQLite build computed: {}",
                       name, status.error().message);
@@ -93,6 +114,7 @@ SqlStatus RebuildStaleIndexes(SqlConnectionState& connection) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, ListStaleIndexes(connection));
   connection.governor.StartTimeout(kRebuildTimeout);
   RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
+    RETURN_IF_ERROR(OpenWriteTransaction(connection));
     uint32_t failures = 0;
     for (const std::string& name : names) {
       ASSIGN_OR_RETURN(const uint32_t failure, RebuildIndex(connection, name));

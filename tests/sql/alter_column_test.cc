@@ -147,6 +147,8 @@ SQL_TEST(AlterColumnTest, RefusesViolationsThatAnUpdateDoesNotDetect) {
       {"CREATE TABLE t(a, c TEXT, PRIMARY KEY (a, c)) WITHOUT ROWID; INSERT INTO t VALUES (1, 1)",
        "INT", "WITHOUT ROWID"},
       {"CREATE TABLE t(a, c); INSERT INTO t VALUES (1, 1)", "CHECK (a > 1)", "CHECK constraint"},
+      {"CREATE TABLE t(a, c AS (1), CHECK (c < 3)); INSERT INTO t VALUES (1)", "AS (5)",
+       "CHECK constraint"},
       {"CREATE TABLE t(c UNIQUE COLLATE NOCASE); CREATE TABLE child(c REFERENCES t(c));"
        "INSERT INTO t VALUES ('a'); INSERT INTO child VALUES ('A')",
        "UNIQUE", "FOREIGN KEY"},

@@ -68,7 +68,8 @@ SQL_TEST(SchemaCheckTest, ComparesComputedIndexesWithTheirTables) {
                  ErrorCode::kInvalidArgument, "index \"x\"");
   }
   const std::string table_sql = R"(CREATE TABLE u(a COLLATE rtrim PRIMARY KEY, b) WITHOUT ROWID;
-                                   INSERT INTO u VALUES ('a', 1), ('B', 2))";
+                                   INSERT INTO u VALUES ('a', 1), ('B', 2);
+                                   ALTER TABLE u ADD c DEFAULT 1)";
   EXPECT_OK(CheckEditedFile(table_sql, "rtrim", "rtrim", CheckComputedIndexes));
   EXPECT_ERROR(CheckEditedFile(table_sql, "rtrim", "nocase", CheckComputedIndexes),
                ErrorCode::kInvalidArgument, "table \"u\"");

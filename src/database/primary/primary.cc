@@ -294,7 +294,8 @@ std::shared_ptr<void> Primary::BeginActivity() {
 Result<std::shared_ptr<WriteTransaction>> Primary::BeginWrite(const std::stop_token& stop_token,
                                                               TimePoint deadline) {
   RETURN_IF_ERROR(pipeline_.AcquireWriteLock(
-      std::min(deadline, GetTime() + GetNode().options.request_timeout), stop_token));
+      deadline == kNoDeadline ? GetTime() + GetNode().options.request_timeout : deadline,
+      stop_token));
   return CreateTransaction(true);
 }
 

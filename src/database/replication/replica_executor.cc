@@ -78,12 +78,6 @@ class SnapshotHost final : public TransactionHost {
   Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override { return check_progress_(); }
   FormatLevel GetFormatLevel() const override { return format_level_; }
 
-  // The read is then forwarded to the primary, which rebuilds the index.
-  Status HandleStaleIndex(bool may_stop) override {
-    if (!may_stop) return {};
-    return MakeError(ErrorCode::kUnavailable, "the query needs an index that is stale");
-  }
-
  private:
   static std::unexpected<Error> MakeWriteError() {
     return MakeError(ErrorCode::kFenced, "a replica accepts no write");

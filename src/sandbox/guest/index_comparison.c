@@ -76,6 +76,24 @@ static void CodeComparison(Parse* parser, Index* index) {
   sqlite3VdbeResolveLabel(machine, end_label);
 }
 
+// The rows are its entries, so only their order can be wrong.
+static void CodeOrderCheck(Parse* parser, Index* index) {
+  Vdbe* const machine = parser->pVdbe;
+  const int cursor = parser->nTab++;
+  const int previous_key = parser->nMem + 1;
+  parser->nMem += index->nKeyCol;
+  const int end_label = sqlite3VdbeMakeLabel(parser);
+  sqlite3OpenTable(parser, cursor, 0, index->pTable, OP_OpenRead);
+  const int loop = 1 + sqlite3VdbeAddOp2(machine, OP_Rewind, cursor, end_label);
+  for (int column = 0; column < index->nKeyCol; ++column)
+    sqlite3VdbeAddOp3(machine, OP_Column, cursor, column, previous_key + column);
+  sqlite3VdbeAddOp2(machine, OP_Next, cursor, sqlite3VdbeCurrentAddr(machine) + 2);
+  sqlite3VdbeGoto(machine, end_label);
+  sqlite3VdbeAddOp4Int(machine, OP_IdxGT, cursor, loop, previous_key, index->nKeyCol);
+  CodeResult(parser, "its rows are not in order");
+  sqlite3VdbeResolveLabel(machine, end_label);
+}
+
 void CodeIndexComparison(Parse* parser, const char* index_name) {
   Index* const index = sqlite3FindIndex(database, index_name, "main");
   if (index == NULL) {
@@ -85,6 +103,6 @@ void CodeIndexComparison(Parse* parser, const char* index_name) {
   sqlite3CodeVerifySchema(parser, 0);
   parser->okConstFactor = 0;
   if (index->bHasExpr || index->pPartIdxWhere != NULL || ClassifyIndex(index) != 0)
-    CodeComparison(parser, index);
+    (IsStoredTable(index) ? CodeOrderCheck : CodeComparison)(parser, index);
   CodeResult(parser, "ok");
 }

@@ -3,7 +3,7 @@
 import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
-const cluster = await ManualCluster.start({ settings: { write_statement_timeout: "1s" } });
+const cluster = await ManualCluster.start();
 const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
 await cluster.requireAdmin(node, "PUT", "/databases/db", {});
 await cluster.requireSql(node, "db", ["CREATE TABLE other(x)", "CREATE TABLE documents(body)"]);
@@ -22,6 +22,7 @@ for (let index = 0; index < 24; index++)
   );
 await cluster.stopNode(node);
 if (!IS_CONTROL) node.binary = WAKEDB;
+node.settings = { write_statement_timeout: "1s" };
 await cluster.startNode(node);
 const statements = [
   "REINDEX i0",

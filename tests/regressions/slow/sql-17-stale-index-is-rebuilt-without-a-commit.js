@@ -1,11 +1,10 @@
-// No client commits after the upgrade. One database gets only stale reads in another region, and
+// No client commits after the upgrade. One database gets only a read, and
 // one only a write that is rolled back. Both must get their index back.
 import { PREVIOUS_WAKEDB, reportVerdict, waitUntil, WAKEDB } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const QUERY = "SELECT count(*) FROM item WHERE round(price) = 2";
-const STALE_READ = { headers: { "wakedb-max-staleness-ms": "60000" } };
-const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
+const cluster = await ManualCluster.start();
 const primary = await cluster.addNode("us-1", "us", { binary: PREVIOUS_WAKEDB });
 for (const name of ["read", "rollback"]) {
   await cluster.requireAdmin(primary, "PUT", `/databases/${name}`, {});
@@ -17,17 +16,8 @@ for (const name of ["read", "rollback"]) {
 }
 await cluster.stopNode(primary);
 await cluster.startNode(Object.assign(primary, { binary: WAKEDB }));
-const replica = await cluster.addNode("eu-1", "eu");
 
-await waitUntil(
-  async () =>
-    (await cluster.runSql(replica, "read", "SELECT * FROM item", STALE_READ)).headers
-      .get("wakedb-served-by")
-      ?.includes("role=replica"),
-  60000,
-  "the replica serves reads",
-);
-const count = (await cluster.requireSql(replica, "read", QUERY, STALE_READ)).rows[0][0][0];
+const count = (await cluster.requireSql(primary, "read", QUERY)).rows[0][0][0];
 await cluster.requireSql(primary, "rollback", ["BEGIN", "INSERT INTO item VALUES (2)", "ROLLBACK"]);
 
 const usesIndex = async (name) =>

@@ -1,16 +1,16 @@
 // A statement's timeout interrupts only the nested statement that is running. If that is the statistics query of an R*Tree with an
 // auxiliary column, SQLite ignores the error and uses the table without its prepared statements: an INSERT succeeds and stores nothing.
 // Pauses of the node make the timeout expire. CONTROL=1 keeps the pauses and uses the default write_statement_timeout.
-import { IS_CONTROL, reportVerdict, runPipeline, sleep, startCluster } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, runPipeline, sleep } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
 import { createDatabase, runWithoutErrors } from "../support/sql_requests.js";
 
 const TIMEOUT_MS = 200;
 const TABLE_COUNT = 100;
 const INSERTS_PER_REQUEST = 100;
 const DURATION_MS = 12000;
-const [node] = (
-  await startCluster({ nodeFlags: IS_CONTROL ? [] : [`--write-statement-timeout=${TIMEOUT_MS}ms`] })
-).nodes;
+const cluster = await ManualCluster.start();
+const node = await cluster.addNode("a", "us");
 await createDatabase(node, "maps");
 await runWithoutErrors(node, "maps", [
   "BEGIN",
@@ -22,13 +22,16 @@ await runWithoutErrors(node, "maps", [
   "COMMIT",
   "ANALYZE",
 ]);
+await cluster.stopNode(node);
+if (!IS_CONTROL) node.settings = { write_statement_timeout: `${TIMEOUT_MS}ms` };
+await cluster.startNode(node);
 
 let isRunning = true;
 const pauses = (async () => {
   for (const deadline = Date.now() + DURATION_MS; Date.now() < deadline; await sleep(30)) {
-    process.kill(node.pid, "SIGSTOP");
+    node.process.kill("SIGSTOP");
     await sleep(1.2 * TIMEOUT_MS);
-    process.kill(node.pid, "SIGCONT");
+    node.process.kill("SIGCONT");
   }
   isRunning = false;
 })();

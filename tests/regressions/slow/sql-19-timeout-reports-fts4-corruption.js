@@ -1,7 +1,7 @@
 // If read_statement_timeout expires while integrity_check scans the content of an FTS4 table, the statement succeeds and reports
 // that the healthy index is malformed. The table grows until the check times out. CONTROL=1 uses the default timeout.
-import { IS_CONTROL, reportVerdict, startCluster } from "../support/harness.js";
-import { createDatabase, describeResult, runWithoutErrors } from "../support/sql_requests.js";
+import { IS_CONTROL, reportVerdict, runPipeline, startCluster } from "../support/harness.js";
+import { createDatabase, runWithoutErrors } from "../support/sql_requests.js";
 
 const TIMEOUT_MS = 300;
 const [node] = (
@@ -20,7 +20,8 @@ for (let addedRowCount = 5000; slowCheckCount < 3; addedRowCount = Math.ceil(1.2
      INSERT INTO documents SELECT 'the quick brown fox jumps over the lazy dog ' || (i % 100) FROM n`,
   );
   const startTime = Date.now();
-  result = await describeResult(node, "search", "PRAGMA integrity_check(documents)");
+  // On a loaded machine, the timeout can also fail the whole request.
+  result = (await runPipeline(node, "search", "PRAGMA integrity_check(documents)")).text;
   if (result.includes("malformed")) break;
   if (Date.now() - startTime > TIMEOUT_MS) slowCheckCount++;
 }
