@@ -21,11 +21,14 @@ That shows content, order and uniqueness with sequential reads. Each index has i
 A sibling: the export of a database whose indexes were still stale, or had duplicate keys, was refused too. It now carries revision 3, with which
 an import skips the check and keeps them stale.
 
+The first version also sorted the rows of a `WITHOUT ROWID` table. That ran out of memory for large rows (sql-27), and missed the default of an added
+column (sql-28). Only the order of such a table's keys is checked now.
+
 SQL alone cannot read an index's own entries, and a hash of the entries would not show their order.
 
 ## Tests
 
-Both scripts `ops-29`, `ops-30`, and in `SchemaCheckTest`, `ComparesComputedIndexesWithTheirTables` and `ChecksOnlyWhatAnIndexNeeds`.
+Both scripts `ops-29`, `ops-30`, `sql-27`, `sql-28`, and in `SchemaCheckTest`, `ComparesComputedIndexesWithTheirTables` and `ChecksOnlyWhatAnIndexNeeds`.
 
 ## Cost and limits
 

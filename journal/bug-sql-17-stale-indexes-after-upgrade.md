@@ -25,7 +25,7 @@ between the project's own builds is stale: `LIKE`, and whatever may format or pa
 Otherwise every index on a function or a collation is, which includes the order of a `WITHOUT ROWID` table.
 
 **The primary rebuilds them on demand.** While an index is stale, each query is also compiled as if it were not. If that plan opens the index,
-`IndexRebuilder` starts a write of its own. A stateless read waits for it and runs again; a replica forwards such a read. A client's write still
+`IndexRebuilder` starts a write of its own. A stateless read waits for it and runs again. A replica scans, and forwards the read as soon as that misses its cache. A client's write still
 rebuilds first, and queues the same write behind itself, so that a rollback or a disconnection loses one attempt at most.
 
 **The rebuild cannot fail for its duration or its rows.** Its timeout is 24 h. A unique index with duplicates is rebuilt with all of them, and
@@ -38,6 +38,21 @@ an index whose expression fails is left as it is. Two flags in the header then k
 | A list of safe functions, without the database's origin | `lower()` and `NOCASE` are both the most used and the most redefined. |
 | Rebuild at the wake | It delays queries that need no such index, during a wake storm. |
 
+## Faults of the first version
+
+The independent check of this fix found these. Each has a script of its id.
+
+| Id | Fault | Correction |
+|---|---|---|
+| sql-20 | Below level 3, `GLOB 'a*'` matched BLOBs through an index, whose range replaced the call. | The call stays. |
+| sql-21 | After a rebuild that reached the size limit, `DELETE` failed with `SQLITE_CORRUPT`. | An unbuilt index that is not unique may lack entries. For a unique one, which writes read, they fail with `SQLITE_FULL` until the limit is raised or the index is dropped. |
+| sql-22 | Sorting a valid `WITHOUT ROWID` table with rows of 2 MB ran out of memory, which disabled all computed indexes. | A scan checks its order first. |
+| sql-23 | The background rebuild waited only `request_timeout` for the lock, so cancelled writes restarted it forever. | `Primary::BeginWrite` honors its caller's deadline. |
+| sql-25 | A replica forwarded a read that needed a stale index, and so refused it without a primary. | It scans. |
+| sql-29 | A `TEXT` column compared with a computed number, integer literals above 64 bits, `replace()` and large positions of `substr()` also differ in SQLite 3.40. | They count as stale. |
+| sql-24 | Open: the rebuild's commit can fail the deferred transaction whose query started it, once, with `SQLITE_BUSY_SNAPSHOT`. | Starting none there would leave a database that is read only in transactions without its indexes. |
+| sql-26 | Open: a temporary index with `LIKE` over BLOBs misses rows if its stream outlives the rise to level 3. | Not attempted. The stream would have to rebuild it, or expire. |
+
 ## Tests
 
 The scripts `sql-17` (three), `ops-21`, `ops-22` and `known-08-redefined-collation-after-upgrade`, and `tests/sql/stale_indexes_test.cc`.
@@ -45,7 +60,7 @@ The scripts `sql-17` (three), `ops-21`, `ops-22` and `known-08-redefined-collati
 ## Cost and limits
 
 The first query that needs a stale index, or the first write, waits for one rebuild. After `request_timeout`, and inside a transaction, a query scans instead.
-A read can thus cause a commit, and needs the primary. Nothing tells whether 0.1.0 ever wrote to a database, so an index on `round()` or JSON is rebuilt even if only 0.2.0 did.
+A read can thus cause a commit. Nothing tells whether 0.1.0 ever wrote to a database, so an index on `round()` or JSON is rebuilt even if only 0.2.0 did.
 A restore moves the counter, so a restored database counts as imported.
 
 An import whose counter equals its LSN counts as created empty, and keeps an index with a redefined collation or text function: the file was a serialized

@@ -60,6 +60,8 @@ enum IndexDependency {
   kUsesUnknownFunction = 8,
   // Only within ClassifyIndex().
   kUsesVirtualColumn = 16,
+  kUsesTextColumn = 32,
+  kComputesReal = 64,
 };
 // Returns a combination of IndexDependency.
 int ClassifyIndex(const Index* index);

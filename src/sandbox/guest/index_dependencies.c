@@ -3,9 +3,9 @@
 #include "guest.h"
 
 // SQLite 3.40 and 3.53 compute the same text from the same text or integers.
-static const char* const kTextFunctions[] = {"hex",   "instr", "length",    "lower",
-                                             "ltrim", "rtrim", "replace",   "substr",
-                                             "trim",  "upper", "substring", "unicode"};
+static const char* const kTextFunctions[] = {"hex",   "instr",     "length", "lower",
+                                             "ltrim", "rtrim",     "substr", "trim",
+                                             "upper", "substring", "unicode"};
 // These convert no value.
 static const char* const kSelectingFunctions[] = {"coalesce", "ifnull",  "iif", "likelihood",
                                                   "likely",   "max",     "min", "nullif",
@@ -24,16 +24,45 @@ static bool IsTextOperation(const Expr* expression) {
          IsCallOf(expression, kTextFunctions, ArraySize(kTextFunctions));
 }
 
+// A literal of at most 32 bits.
+static bool IsSmallInteger(const Expr* expression) {
+  if (expression->op == TK_UMINUS) expression = expression->pLeft;
+  return expression->op == TK_INTEGER && ExprHasProperty(expression, EP_IntValue);
+}
+
 // Versions of SQLite differ in how they format and parse floating-point numbers.
 static bool MayBeReal(const Table* table, const Expr* expression) {
-  if (expression->op == TK_COLLATE || expression->op == TK_UMINUS) {
-    return expression->op == TK_COLLATE ? MayBeReal(table, expression->pLeft)
-                                        : expression->pLeft->op != TK_INTEGER;
-  }
+  if (expression->op == TK_COLLATE) return MayBeReal(table, expression->pLeft);
   if (expression->op == TK_COLUMN)
     return expression->iColumn >= 0 && table->aCol[expression->iColumn].affinity != SQLITE_AFF_TEXT;
-  return expression->op != TK_STRING && expression->op != TK_INTEGER && expression->op != TK_NULL &&
+  return expression->op != TK_STRING && expression->op != TK_NULL && !IsSmallInteger(expression) &&
          !IsTextOperation(expression);
+}
+
+// Whether it can yield a floating-point number without an affinity.
+static bool ComputesReal(const Table* table, const Expr* expression) {
+  switch (expression->op) {
+    case TK_CASE:
+    case TK_FLOAT:
+    case TK_INTEGER:
+    case TK_MINUS:
+    case TK_PLUS:
+    case TK_REM:
+    case TK_SLASH:
+    case TK_STAR:
+    case TK_UMINUS:
+    case TK_UPLUS:
+      return MayBeReal(table, expression);
+    case TK_FUNCTION:
+    case TK_IN:
+      for (int index = 0; expression->x.pList != NULL && index < expression->x.pList->nExpr;
+           ++index) {
+        if (MayBeReal(table, expression->x.pList->a[index].pExpr)) return true;
+      }
+      return false;
+    default:
+      return false;
+  }
 }
 
 static int ClassifyCollation(const char* name) {
@@ -54,13 +83,21 @@ static int ClassifyCall(const Table* table, const Expr* call) {
   if (IsCallOf(call, kLikeFunctions, ArraySize(kLikeFunctions))) flags |= kUsesLike;
   if (IsCallOf(call, kSelectingFunctions, ArraySize(kSelectingFunctions))) return flags;
   bool depends_on_version = !IsTextOperation(call);
-  for (int index = 0; index < argument_count; ++index)
-    depends_on_version |= MayBeReal(table, call->x.pList->a[index].pExpr);
+  // The positions of substr() had 32 bits.
+  const bool has_positions = sqlite3_strnicmp(call->u.zToken, "substr", 6) == 0;
+  for (int index = 0; index < argument_count; ++index) {
+    const Expr* const argument = call->x.pList->a[index].pExpr;
+    depends_on_version |=
+        has_positions && index > 0 ? !IsSmallInteger(argument) : MayBeReal(table, argument);
+  }
   return depends_on_version ? flags | kDependsOnVersion : flags;
 }
 
 static int ClassifyExpression(Walker* walker, Expr* expression) {
   Table* const table = walker->u.pTab;
+  if (ComputesReal(table, expression)) walker->eCode |= kComputesReal;
+  if (expression->op == TK_COLUMN && !MayBeReal(table, expression))
+    walker->eCode |= kUsesTextColumn;
   if (expression->op == TK_FUNCTION) {
     walker->eCode |= ClassifyCall(table, expression);
   } else if (expression->op == TK_COLLATE) {
@@ -106,5 +143,8 @@ int ClassifyIndex(const Index* index) {
                     ClassifyCollation(index->azColl[key_index]);
   }
   if ((walker.eCode & kUsesVirtualColumn) != 0) ClassifyVirtualColumns(&walker);
-  return walker.eCode & ~kUsesVirtualColumn;
+  // A comparison with a TEXT column formats the number.
+  if ((walker.eCode & kUsesTextColumn) != 0 && (walker.eCode & kComputesReal) != 0)
+    walker.eCode |= kDependsOnVersion;
+  return walker.eCode & ~(kUsesVirtualColumn | kUsesTextColumn | kComputesReal);
 }
