@@ -52,7 +52,13 @@ class RecordEraser {
     // The condition keeps a seal (G2) and another purge's zeros.
     RETURN_IF_ERROR(store_.PutObject(key, ShareBytes(std::move(object->bytes)),
                                      PutCondition::RequireEtag(object->etag), context_));
-    return {};
+    // Some stores accept the condition on a slot that a trim has deleted. The old bytes may hold
+    // records that another purge no longer found.
+    const StreamObjects objects(store_, stream_id);
+    const Result<TrimMark> mark = objects.ReadTrimMark(context_);
+    if (mark.HasError(ErrorCode::kCorrupt)) return {};
+    RETURN_IF_ERROR(mark);
+    return slot < mark->first_retained_slot ? store_.DeleteObject(key, context_) : Status();
   }
 
   ObjectStore& store_;

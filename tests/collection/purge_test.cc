@@ -1,6 +1,6 @@
 #include <absl/strings/str_split.h>
 
-#include "log/segment.h"
+#include "log/stream_objects.h"
 #include "storage/deleted_manifest.h"
 #include "store/partitioned_keys.h"
 #include "tests/collection/collection_fixture.h"
@@ -86,6 +86,24 @@ TEST(Purge, ErasesTheRecordsInTheStreamOfACrashedNodeAndKeepsTheOthers) {
     EXPECT_EQ(CountReadableChunks(fixture, neighbor_id), neighbor_chunk_count);
     RestartNode(fixture);
     EXPECT_EQ(CountItems(fixture, "neighbor"), 60);
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+// On some stores, the rewrite creates such a slot again.
+TEST(Purge, DeletesARewrittenSlotBelowTheTrimMark) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    const StreamObjects objects(*fixture.store, fixture.GetManifest("db").owner->stream_id);
+    RestartNode(fixture);
+    fixture.HoldRequests(StoreOperation::kPut, MakeSlotKey(objects.GetId(), 0));
+    TaskGroup purge;
+    purge.SpawnTask([&] { EXPECT_OK(DeleteAndPurge(fixture, "db")); });
+    fixture.WaitForHeldRequest();
+    EXPECT_OK(objects.RaiseTrimMark(1, {kNoDeadline}));
+    fixture.ReleaseRequests();
+    purge.JoinAll();
+    EXPECT_EQ(objects.ReadSlot(0, {kNoDeadline}).value().kind, SlotKind::kEmpty);
   };
   RunWithFixture(test, MakePurgeOptions());
 }
@@ -207,6 +225,31 @@ TEST(Purge, FencesThePausedOwnerOfADamagedManifest) {
     cluster.GetProcess(owner_id).SetPaused(false);
     EXPECT_FALSE(cluster.ExecuteSql(owner_id, {kInsertItem}));
   });
+}
+
+TEST(Purge, ByIdSkipsALiveDatabaseThatHasLeftABucketAndADatabaseOfAnotherName) {
+  TestClusterOptions options = MakePurgeOptions();
+  options.regions = {"us", "eu"};
+  const auto test = [](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    const std::optional<DatabaseId> database_id = fixture.GetManifest("db").database_id;
+    const auto expect_no_purge = [&](const std::string& name) {
+      const PathSet expected_paths = fixture.ListPaths("layers/");
+      EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::PurgeDeletedDatabases, name,
+                                              database_id),
+                   ErrorCode::kNotFound, "no deleted database");
+      EXPECT_EQ(fixture.ListPaths("layers/"), expected_paths);
+    };
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                         DatabaseSettings{.primary_region = "eu"}));
+    SleepFor(30s);
+    ASSERT_EQ(cluster.InspectDatabase("us-0").data_region, "eu");
+    expect_no_purge("db");
+    ASSERT_OK(fixture.DeleteDatabase("db"));
+    expect_no_purge("other");
+  };
+  RunWithFixture(test, options);
 }
 
 TEST(Purge, ErasesEveryBucketOfARelocatedDatabaseWithADamagedManifest) {

@@ -125,6 +125,41 @@ Result<std::optional<Manifest>> FindUnpurgedTombstone(const NodeContext& node,
   return MakeError(ErrorCode::kPreconditionFailed, "database {} changed during the purge", name);
 }
 
+// N5. A frozen manifest counts as live.
+Result<std::optional<DatabaseId>> FindLiveDatabaseId(const RegionalStores& stores,
+                                                     const std::string& name,
+                                                     const StoreContext& context) {
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
+  if (entry.home == nullptr) return MakeMissingEntryError(name);
+  ASSIGN_OR_RETURN(const VersionedManifest stored,
+                   ReadManifestOrTombstone(*entry.home, name, context));
+  if (stored.etag.empty()) return MakeMissingManifestError(name);
+  if (!stored.manifest.is_tombstone) return stored.manifest.database_id;
+  ASSIGN_OR_RETURN(const CatalogEntry later_entry, ReadCatalogEntry(stores, name, context));
+  if (later_entry.etag == entry.etag) return std::nullopt;
+  return MakeError(ErrorCode::kPreconditionFailed, "database {} changed during the purge", name);
+}
+
+// A later database of the name replaces that tombstone. The records of `database_id` remain until
+// its purge has finished.
+Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, const std::string& name,
+                                                   DatabaseId database_id,
+                                                   const StoreContext& context) {
+  for (ObjectStore* const store : node.stores.GetDistinctStores()) {
+    ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(*store, database_id, context));
+    for (const StorageId id : relocation ? relocation->storage_ids : std::vector{database_id}) {
+      ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(*store, id, context));
+      if (state.phase != DatabasePhase::kDeleted || state.record.name != name) continue;
+      // M5: a storage id that a live database has left counts as deleted too.
+      ASSIGN_OR_RETURN(const auto live_id, FindLiveDatabaseId(node.stores, name, context));
+      ASSIGN_OR_RETURN(Manifest manifest, ReconstructManifest(node.stores, *store, id, context));
+      if (manifest.database_id != database_id || live_id == database_id) return std::nullopt;
+      return manifest;
+    }
+  }
+  return std::nullopt;
+}
+
 // Keeps only a pack that was built from a layer of the name's live database.
 Status DeleteUnusedPacks(ObjectStore& store, const std::string& name, const StoreContext& context) {
   ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
@@ -269,6 +304,10 @@ Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
       std::ranges::count(manifests | std::views::values, tombstone->database_id,
                          &Manifest::database_id) == 0) {
     manifests.emplace(tombstone->GetRevocationTime(), *tombstone);
+  }
+  if (database_id && manifests.empty()) {
+    ASSIGN_OR_RETURN(const auto manifest, FindUnpurgedRecord(node, name, *database_id, context));
+    if (manifest) manifests.emplace(WallTime(), *manifest);
   }
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   has_match |= !manifests.empty();

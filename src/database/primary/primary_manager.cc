@@ -91,8 +91,8 @@ Result<std::optional<StreamId>> PrimaryManager::PrepareLogErasure(DatabaseId dat
                                                                   TimePoint deadline) {
   if (!GetOwnershipFlag(database_id)) return streams_.GetLiveStreamId();
   // A stream that has stopped starts no further slot.
-  if (const auto stream = streams_.WaitForStream(GetTime()))
-    RETURN_IF_ERROR((*stream)->FinishRecordCopies(deadline));
+  for (const auto& stream : streams_.ListRunningStreams())
+    RETURN_IF_ERROR(stream->FinishRecordCopies(deadline));
   return std::nullopt;
 }
 

@@ -241,8 +241,10 @@ Status PrimaryResolver::WaitForClaim(const std::string& name, TimePoint deadline
 }
 
 Result<bool> PrimaryResolver::FenceFailedOwner(const Owner& owner, TimePoint deadline) {
-  if (streams_.IsInLiveGroup(owner.stream_id) || !takeovers_.MayTakeOver(owner, deadline))
-    return false;
+  for (const auto& stream : streams_.ListRunningStreams()) {
+    if (AreInSameStreamGroup(stream->GetId(), owner.stream_id)) return false;
+  }
+  if (!takeovers_.MayTakeOver(owner, deadline)) return false;
   RETURN_IF_ERROR(takeovers_.CloseOwnerStream(owner, deadline));
   return true;
 }

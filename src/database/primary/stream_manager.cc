@@ -38,6 +38,10 @@ Status StreamManager::RotateStream(const std::function<void()>& release_primarie
   const auto make_deadline = [&] { return GetTime() + node_.options.request_timeout; };
   std::unique_lock replacement_lock(replacement_mutex_);
   ASSIGN_OR_RETURN(const auto previous, WaitForStream(GetTime()));
+  {
+    const std::lock_guard lock(mutex_);
+    previous_stream_ = previous;
+  }
   RETURN_IF_ERROR(OpenStreamBeside({previous->GetId()}, make_deadline()));
   replacement_lock.unlock();
   release_primaries();
@@ -78,6 +82,13 @@ SlotNumber StreamManager::GetNextSlot() {
 bool StreamManager::IsInLiveGroup(StreamId stream_id) {
   const std::optional<StreamId> live_id = GetLiveStreamId();
   return live_id && AreInSameStreamGroup(*live_id, stream_id);
+}
+
+std::vector<std::shared_ptr<StreamWriter>> StreamManager::ListRunningStreams() {
+  const std::lock_guard lock(mutex_);
+  std::vector streams = {stream_, previous_stream_.lock()};
+  std::erase_if(streams, [](const auto& stream) { return !stream || stream->IsStopped(); });
+  return streams;
 }
 
 void StreamManager::CloseStream(TimePoint deadline) {

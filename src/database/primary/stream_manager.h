@@ -27,6 +27,8 @@ class StreamManager {
   std::optional<StreamId> GetLiveStreamId();
   SlotNumber GetNextSlot();
   bool IsInLiveGroup(StreamId stream_id);
+  // The live stream and, during a rotation, the previous one, unless they have stopped.
+  std::vector<std::shared_ptr<StreamWriter>> ListRunningStreams();
 
   // Opens a new live stream, calls `release_primaries` while the previous one still runs, and then
   // closes that. Its remaining databases are taken over like after a crash.
@@ -48,6 +50,7 @@ class StreamManager {
   std::mutex mutex_;
   ConditionVariable replaced_;
   std::shared_ptr<StreamWriter> stream_;
+  std::weak_ptr<StreamWriter> previous_stream_;
 };
 
 }  // namespace wakedb

@@ -185,9 +185,12 @@ Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name
   std::vector<StreamId> stream_ids;
   RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
     const NodeInfo& peer = *nodes[index].node;
-    if (nodes[index].state == NodeState::kDown ||
-        std::ranges::count(stores, &node_.stores.GetStore(peer.region)) == 0) {
-      return {};
+    if (std::ranges::count(stores, &node_.stores.GetStore(peer.region)) == 0) return {};
+    if (nodes[index].state == NodeState::kDown) {
+      // It may be paused. Its damaged heartbeat or trim mark must not block every purge.
+      Status fenced = FenceDownNode(peer, deadline);
+      if (fenced.HasError(ErrorCode::kTimeout)) fenced.error().code = ErrorCode::kUnavailable;
+      return fenced.HasError(ErrorCode::kCorrupt) ? Status() : fenced;
     }
     const auto reply =
         SendRequest(peer, {ControlOperation::kPreparePurge, name, database_id}, deadline);
@@ -214,17 +217,23 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
       RETURN_IF_ERROR(reply);
       return {};
     }
-    const Result<Heartbeat> heartbeat = FetchHeartbeat(
-        node_.stores.GetStore(peer.region), MakeHeartbeatKey(peer.region, peer.id), deadline);
-    if (heartbeat.HasError(ErrorCode::kNotFound)) return {};
-    RETURN_IF_ERROR(heartbeat);
-    for (const StreamId stream_id : heartbeat->stream_ids) {
-      ASSIGN_OR_RETURN(const bool is_fenced,
-                       resolver_.FenceFailedOwner({peer.id, peer.region, stream_id}, deadline));
-      if (!is_fenced) return MakeError(ErrorCode::kUnavailable, "node {} has resumed", peer.id);
-    }
-    return {};
+    return FenceDownNode(peer, deadline);
   });
+}
+
+Status OwnerControl::FenceDownNode(const NodeInfo& peer, TimePoint deadline) {
+  const Result<Heartbeat> heartbeat = FetchHeartbeat(
+      node_.stores.GetStore(peer.region), MakeHeartbeatKey(peer.region, peer.id), deadline);
+  if (heartbeat.HasError(ErrorCode::kNotFound)) return {};
+  RETURN_IF_ERROR(heartbeat);
+  // It has stopped its streams itself.
+  if (heartbeat->state == NodeState::kDown) return {};
+  for (const StreamId stream_id : heartbeat->stream_ids) {
+    ASSIGN_OR_RETURN(const bool is_fenced,
+                     resolver_.FenceFailedOwner({peer.id, peer.region, stream_id}, deadline));
+    if (!is_fenced) return MakeError(ErrorCode::kUnavailable, "node {} has resumed", peer.id);
+  }
+  return {};
 }
 
 Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manifest,

@@ -91,6 +91,8 @@ class OwnerControl {
                                   TimePoint deadline, const std::stop_token& stop_token = {});
   Status SendToOwner(const std::string& name, const Manifest& manifest, ControlOperation operation,
                      TimePoint deadline, const std::stop_token& stop_token = {});
+  // T1 to T4 for each stream that the heartbeat of `peer` names.
+  Status FenceDownNode(const NodeInfo& peer, TimePoint deadline);
   Status ControlPrimary(const Request& request, const std::stop_token& stop_token);
 
   const NodeContext& node_;

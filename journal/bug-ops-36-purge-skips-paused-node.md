@@ -1,0 +1,13 @@
+# A paused former owner stored purged rows again
+
+**Found by.** The independent check of the purge.
+
+**Symptom.** A node was paused during a purge. After it resumed, its next summary slot held the rows.
+
+**Cause.** A purge skipped nodes that were down, and left their streams open.
+
+**Fix.** It closes those streams first, as a takeover does.
+
+**Tests.** The script `ops-36`.
+
+**Cost and limits.** While a node of the database's buckets is down, a purge can take a lease longer, and that node's databases are taken over even if it resumes. A layer that it was uploading is left to garbage collection.
