@@ -25,7 +25,7 @@ between the project's own builds is stale: `LIKE`, and whatever may format or pa
 Otherwise every index on a function or a collation is, which includes the order of a `WITHOUT ROWID` table.
 
 **The primary rebuilds them on demand.** While an index is stale, each query is also compiled as if it were not. If that plan opens the index,
-`IndexRebuilder` starts a write of its own. A stateless read waits for it and runs again. A replica scans, and forwards the read as soon as that misses its cache. A client's write still
+`IndexRebuilder` starts a write of its own. A stateless read waits for it and runs again. A replica scans, and forwards the read if that misses its cache or takes about 50 ms. A client's write still
 rebuilds first, and queues the same write behind itself, so that a rollback or a disconnection loses one attempt at most.
 
 **The rebuild cannot fail for its duration or its rows.** Its timeout is 24 h. A unique index with duplicates is rebuilt with all of them, and
@@ -49,6 +49,7 @@ The independent check of this fix found these. Each has a script of its id.
 | sql-22 | Sorting a valid `WITHOUT ROWID` table with rows of 2 MB ran out of memory, which disabled all computed indexes. | A scan checks its order first. |
 | sql-23 | The background rebuild waited only `request_timeout` for the lock, so cancelled writes restarted it forever. | `Primary::BeginWrite` honors its caller's deadline. |
 | sql-25 | A replica forwarded a read that needed a stale index, and so refused it without a primary. | It scans. |
+| sql-30 | With that correction alone, a join that only a replica received timed out forever. | A replica forwards a long scan; without a subscription, one a minute, which fails if the primary is unreachable. |
 | sql-29 | A `TEXT` column compared with a computed number, integer literals above 64 bits, `replace()` and large positions of `substr()` also differ in SQLite 3.40. | They count as stale. |
 | sql-24 | Open: the rebuild's commit can fail the deferred transaction whose query started it, once, with `SQLITE_BUSY_SNAPSHOT`. | Starting none there would leave a database that is read only in transactions without its indexes. |
 | sql-26 | Open: a temporary index with `LIKE` over BLOBs misses rows if its stream outlives the rise to level 3. | Not attempted. The stream would have to rebuild it, or expire. |

@@ -27,6 +27,15 @@ class Replica final : public DatabaseCopy {
   void MarkFresh(TimePoint time);
   // Whether the owner is pushing commits, which makes a short wait for them worthwhile.
   void SetSubscribed(bool is_subscribed) { is_subscribed_ = is_subscribed; }
+  // Whether to forward a read that the replica could finish. Without a subscription the primary may
+  // be asleep or unreachable, so only one read a minute tries it.
+  bool AdmitOptionalForward() {
+    TimePoint next_time = next_optional_forward_time_;
+    const TimePoint now = GetTime();
+    return is_subscribed_ ||
+           (now >= next_time &&
+            next_optional_forward_time_.compare_exchange_strong(next_time, now + 1min));
+  }
   // `request_probe` makes the subscription's channel send a probe at once, and never suspends.
   // Null once the subscription has ended.
   void SetProbeRequester(std::function<void()> request_probe);
@@ -64,6 +73,7 @@ class Replica final : public DatabaseCopy {
   std::atomic<Lsn> confirmed_lsn_ = applied_lsn_.load();
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
   std::atomic<bool> is_subscribed_ = false;
+  std::atomic<TimePoint> next_optional_forward_time_ = TimePoint::min();
   std::atomic<bool> is_closed_ = false;
   Usage reported_usage_;
 

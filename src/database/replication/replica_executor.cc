@@ -5,6 +5,12 @@
 namespace wakedb {
 namespace {
 
+// A read that scans instead of using a stale index is forwarded after this many time slices, and
+// the primary then rebuilds the index. A shorter one needs no primary (F10).
+constexpr int kMaxStaleIndexSliceCount = 50;
+
+using ProgressCheck = absl::FunctionRef<Status(bool needs_stale_index)>;
+
 std::unexpected<Error> MakeMissError() {
   return MakeError(ErrorCode::kUnavailable, "the replica has not cached the page");
 }
@@ -66,8 +72,7 @@ class CachedSnapshot final : public Snapshot {
 
 class SnapshotHost final : public TransactionHost {
  public:
-  SnapshotHost(SnapshotRef snapshot, FormatLevel format_level,
-               absl::FunctionRef<Status()> check_progress)
+  SnapshotHost(SnapshotRef snapshot, FormatLevel format_level, ProgressCheck check_progress)
       : snapshot_(std::move(snapshot)),
         format_level_(format_level),
         check_progress_(check_progress) {}
@@ -75,8 +80,14 @@ class SnapshotHost final : public TransactionHost {
   SnapshotRef BeginRead(bool /*may_write*/) override { return snapshot_; }
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return MakeWriteError(); }
   Status CommitWrite(WriteSet& /*write_set*/) override { return MakeWriteError(); }
-  Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override { return check_progress_(); }
+  Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override {
+    return check_progress_(needs_stale_index_);
+  }
   FormatLevel GetFormatLevel() const override { return format_level_; }
+  Status HandleStaleIndex(bool /*may_stop*/) override {
+    needs_stale_index_ = true;
+    return {};
+  }
 
  private:
   static std::unexpected<Error> MakeWriteError() {
@@ -85,15 +96,15 @@ class SnapshotHost final : public TransactionHost {
 
   const SnapshotRef snapshot_;
   const FormatLevel format_level_;
-  const absl::FunctionRef<Status()> check_progress_;
+  const ProgressCheck check_progress_;
+  bool needs_stale_index_ = false;
 };
 
 // An error of `check_progress`, which runs after each time slice, stops the program.
 Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level,
                                       const SnapshotRef& snapshot, const QueryRequest& request,
                                       const SessionState& session, const ByteSink* result_sink,
-                                      StorePriority priority,
-                                      absl::FunctionRef<Status()> check_progress) {
+                                      StorePriority priority, ProgressCheck check_progress) {
   SnapshotHost host(snapshot, format_level, check_progress);
   ReadContext read_context{.priority = priority};
   QueryAnswer answer{{.token = {replica.GetId(), snapshot->GetCommit().lsn}, .is_replica = true},
@@ -153,9 +164,16 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     return query.result_sink->write_events(events);
   };
   const ByteSink sink = std::cref(write_events);
+  int slice_count = 0;
+  const auto check_progress = [&](bool needs_stale_index) -> Status {
+    if (!needs_stale_index || ++slice_count < kMaxStaleIndexSliceCount || snapshot->MayFetch() ||
+        !replica->AdmitOptionalForward())
+      return {};
+    return MakeError(ErrorCode::kUnavailable, "the query needs an index that is stale");
+  };
   Result<QueryAnswer> answer = ExecuteOnSnapshot(
       *replica, node_.GetFormatLevel(), snapshot, query.request, query.envelope.session,
-      query.result_sink ? &sink : nullptr, StorePriority::kQuery, [] { return Status(); });
+      query.result_sink ? &sink : nullptr, StorePriority::kQuery, check_progress);
   // A program that broke its connection would do the same on the primary.
   const bool is_program_at_fault =
       answer.HasError(ErrorCode::kLimitExceeded) || answer.HasError(ErrorCode::kInternal);
@@ -180,7 +198,7 @@ void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
               session = query.envelope.session,
               deadline = GetTime() + node_.options.request_timeout,
               charges = std::pair(*std::move(count_charge), *std::move(memory_charge))]() mutable {
-    const auto check_progress = [&]() -> Status {
+    const auto check_progress = [&](bool /*needs_stale_index*/) -> Status {
       if (!replica->IsClosed() && GetTime() < deadline) return {};
       return MakeError(ErrorCode::kUnavailable, "the replica closed or request_timeout passed");
     };
