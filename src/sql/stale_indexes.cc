@@ -106,6 +106,20 @@ bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, si
   return is_compiled && connection.guest.reads_stale_index != 0;
 }
 
+SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection) {
+  if (connection.guest.has_temporary_database == 0) return {};
+  // The table can have the expression in a virtual column.
+  const auto name = QueryText(connection.host.GetInstance(), R"sql(
+      SELECT name FROM temp.sqlite_master
+      WHERE type != 'trigger' AND (instr(lower(sql), 'like') OR instr(lower(sql), 'glob'))
+        AND tbl_name IN (SELECT tbl_name FROM temp.sqlite_master WHERE type = 'index'))sql");
+  if (name && !*name) return {};
+  connection.governor.RecordFatalError({ErrorCode::kStreamExpired,
+                                        "the upgrade has changed LIKE and GLOB, which a temporary "
+                                        "index may use: open a new stream"});
+  return MakeSqlError("SQLITE_IOERR", "a temporary index is stale");
+}
+
 SqlStatus RebuildStaleIndexes(SqlConnectionState& connection) {
   Instance& instance = connection.host.GetInstance();
   ASSIGN_OR_RETURN(const auto query_only, QueryText(instance, "PRAGMA query_only"));

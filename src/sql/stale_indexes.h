@@ -9,6 +9,10 @@ namespace wakedb {
 // Whether the statement at `offset` of `script` would read one of them after their rebuild.
 bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, size_t offset);
 
+// Call it after the behavior of LIKE has changed. If a temporary index may depend on that, it fails
+// the connection, because a read cannot rebuild the index.
+SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection);
+
 // Rebuilds them atomically, and records that in the file header, together with the kinds of failure
 // that the rows have caused. After such a failure, it rebuilds every computed index.
 // The file must be pinned and writable. The caller must start the statement's timeout again.

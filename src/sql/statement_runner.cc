@@ -253,7 +253,12 @@ Status StatementRunner::PinSnapshot(StatementKind kind) {
 
 // SQLite compiles against its cached schema and validates it only when a statement uses a table.
 SqlStatus StatementRunner::CheckSchema() {
-  if (instance_.CallGuest(kGuestRefreshSchema) != SQLITE_OK) return GetLastSqlError(instance_);
+  const uint32_t matched_blobs = connection_.guest.like_matches_blobs;
+  SqlStatus status;
+  if (instance_.CallGuest(kGuestRefreshSchema) != SQLITE_OK) status = GetLastSqlError(instance_);
+  if (connection_.guest.like_matches_blobs != matched_blobs)
+    RETURN_IF_ERROR(CheckTemporaryIndexes(connection_));
+  RETURN_IF_ERROR(status);
   file_.MarkSchemaChecked();
   return {};
 }

@@ -157,6 +157,19 @@ SQL_TEST(StaleIndexesTest, APrefixSearchFindsNoBlobBelowFormatLevel3) {
   }
 }
 
+SQL_TEST(StaleIndexesTest, FormatLevel3ExpiresATemporaryIndexWithLike) {
+  TestDatabase database;
+  database.format_level = FormatLevel::kV2;
+  TestSession affected(database);
+  TestSession unaffected(database);
+  affected.RunScript("CREATE TEMP TABLE t(a); CREATE INDEX i ON t(a) WHERE a LIKE 'a%'");
+  unaffected.RunScript("CREATE TEMP TABLE t(a); CREATE INDEX i ON t(lower(a))");
+  database.format_level = FormatLevel::kV3;
+  EXPECT_ERROR(affected.TryProgram({{{.sql = "SELECT * FROM t"}}}), ErrorCode::kStreamExpired,
+               "temporary index");
+  EXPECT_EQ(unaffected.QueryValue("SELECT count(*) FROM t"), Value(0));
+}
+
 SQL_TEST(StaleIndexesTest, TheRebuildOutlastsTheStatementTimeout) {
   TestDatabase database(MakeForeignFile(R"(
       WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100000)

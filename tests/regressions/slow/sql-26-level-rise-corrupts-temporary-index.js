@@ -29,7 +29,7 @@ await cluster.startNode(lastNode);
 if (!IS_CONTROL)
   await waitUntil(async () => (await cluster.readFormatLevel(node)) >= 3, 30000, "format level 3");
 const condition = "WHERE owner = 1 AND path LIKE 'tmp/%'";
-const { rows, errors } = await cluster.runSql(
+const { status, text, rows, errors } = await cluster.runSql(
   node,
   "db",
   [
@@ -39,6 +39,7 @@ const { rows, errors } = await cluster.runSql(
   ],
   { baton },
 );
+if (status !== 200) reportVerdict(!text.includes("STREAM_EXPIRED"), `${status} ${text}`);
 const [indexedCount, scannedCount] = rows.flat(2);
 reportVerdict(
   indexedCount !== scannedCount || Boolean(errors[2]),
