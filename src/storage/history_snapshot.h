@@ -26,6 +26,7 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   bool SubscribeToWakePacks(const std::function<void()>& handle_arrival) const override;
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
+  void DropPrefetches() const override { generation_->GetLayers().DropPrefetches(); }
   uint64_t GetPrefetchDropCount() const override {
     return generation_->GetLayers().GetPrefetchDropCount();
   }

@@ -39,6 +39,9 @@ struct ReadContext {
   // The database's recent misses that other writers had to wait for, if they also wait for this
   // caller. It has the same effect.
   uint32_t blocking_miss_count = 0;
+  // The cache has evicted the caller's prefetches before their use. Requests then fetch only the
+  // blocks of the pages that they name, and the caller limits how far it prefetches.
+  bool is_cache_thrashing = false;
   // If set, each request that PrefetchPages() starts calls it when it ends, on any worker.
   std::function<void()> handle_completion;
   // If set, PrefetchPages() updates it, and fetches a B-tree whole once that is cheaper.
@@ -96,6 +99,8 @@ class Snapshot {
   // Starts the same requests without waiting. A later ReadPage() joins them.
   virtual void PrefetchPages(std::span<const PageNumber> page_numbers,
                              ReadContext& context) const = 0;
+  // Drops the database's prefetches that have not started, and changes GetPrefetchDropCount().
+  virtual void DropPrefetches() const {}
   // When it changes, the pages of earlier PrefetchPages() calls must be requested again.
   virtual uint64_t GetPrefetchDropCount() const { return 0; }
 

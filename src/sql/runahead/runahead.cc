@@ -39,6 +39,9 @@ constexpr int64_t kWidePassPageCount = 512;
 constexpr size_t kInitialWindowPageCount = 4096;
 constexpr size_t kMaxWindowBytes = 64 * kMiB;
 constexpr size_t kMaxRequestedPageCount = 1 << 18;
+// The range of the window while the cache evicts requested pages before their use.
+constexpr size_t kMaxThrashingPageCount = 1024;
+constexpr size_t kMinThrashingPageCount = 128;
 constexpr size_t kMinGuessCount = 64;
 
 // Passes spend a budget that grows with the pages that they find and with the time that the program
@@ -68,6 +71,10 @@ class Runahead::PassScheduler {
                      ReadContext& context) {
     history_.requested_pages.insert(page_number);
     return RunPass(page_number, connection, context);
+  }
+
+  bool HasRequestedPage(PageNumber page_number) const {
+    return history_.requested_pages.contains(page_number);
   }
 
   // A scan that never waits must request its next window before it reaches the end of this one.
@@ -140,7 +147,9 @@ class Runahead::PassScheduler {
 
   PassOptions MakeOptions(const Snapshot& snapshot) const {
     return {
-        .max_page_count = std::min(window_page_count_, kMaxWindowBytes / snapshot.GetPageSize()),
+        .max_page_count =
+            std::min({window_page_count_, statement_.max_window_page_count.value_or(SIZE_MAX),
+                      kMaxWindowBytes / snapshot.GetPageSize()}),
         .max_guess_count = kMinGuessCount + 2 * statement_.read_count,
         .max_cost = std::min(budget_, kMaxBudgetPerPass),
         .cost_per_page = kBudgetPerPage,
@@ -155,6 +164,7 @@ class Runahead::PassScheduler {
     std::ranges::transform(
         context.tree_demand->whole_trees | std::views::take(kMaxRequestedTreeCount),
         options.speculation.requested_trees, std::to_underlying<TreeId>);
+    options.counts_cached_pages = context.is_cache_thrashing;
     options.skips_commit = context.is_commit_unlikely;
     options.extends_window = page_number == window_marker_;
     options.skips_requested_leaves = options.extends_window && !has_dependent_reads_;
@@ -191,6 +201,7 @@ class Runahead::PassScheduler {
     static auto& request_count =
         RegisterCounter("wakedb_runahead_requests_total", "Store requests started by runahead");
     ReadContext prefetch_context{context.deadline, context.priority};
+    prefetch_context.is_cache_thrashing = context.is_cache_thrashing;
     prefetch_context.tree_demand = context.tree_demand;
     prefetch_context.handle_completion = [arrivals = arrivals_, batch = batch_] {
       arrivals->RecordArrival(batch);
@@ -250,6 +261,20 @@ void Runahead::FinishStatement() {
   statement_ = {};
 }
 
+// No pass requests a page twice, so the passes start again. A second scan of a table that exceeds
+// the cache needs no more than that. Evictions in quick succession mean that the window is too
+// large.
+void Runahead::HandleEvictedPrefetch(const Snapshot& snapshot) {
+  snapshot.DropPrefetches();
+  const std::optional<size_t> previous_count =
+      std::exchange(statement_.eviction_read_count, statement_.read_count);
+  std::optional<size_t>& max_count = statement_.max_window_page_count;
+  if (!previous_count ||
+      statement_.read_count - *previous_count > max_count.value_or(kInitialWindowPageCount))
+    return;
+  max_count = max_count ? std::max(kMinThrashingPageCount, *max_count / 2) : kMaxThrashingPageCount;
+}
+
 // A clone of a warm connection costs more than the miss itself, and gains a lookup nothing.
 bool Runahead::ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const {
   const MissProfile* const profile = statement_.profile;
@@ -277,6 +302,8 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
       std::max(statement_.serial_miss_count, statement_.miss_score / kScorePerSerialMiss);
   if (context.serial_miss_count >= kReadAheadMissCount && scheduler_->IsInWideRound(page_number))
     context.serial_miss_count = 0;
+  probe_context.is_cache_thrashing = context.is_cache_thrashing =
+      statement_.max_window_page_count.has_value();
   probe_context.serial_miss_count = context.serial_miss_count;
   Result<PageRef> page = snapshot.ReadPage(page_number, probe_context);
   context.request_count += probe_context.request_count;
@@ -286,6 +313,8 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   }
   ++statement_.miss_count;
   if (!ShouldSpeculate(page_number, snapshot)) return snapshot.ReadPage(page_number, context);
+  if (scheduler_ && probe_context.request_count > 0 && scheduler_->HasRequestedPage(page_number))
+    HandleEvictedPrefetch(snapshot);
   if (scheduler_ && scheduler_->HasLostPrefetches(snapshot)) {
     scheduler_.reset();
     context.tree_demand.reset();

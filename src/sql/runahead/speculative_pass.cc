@@ -97,7 +97,8 @@ class SpeculativeHost final : public GuestHost {
 
   void EnforceLimits() {
     connection_.governor.YieldIfDue();
-    result_.has_reached_page_limit = missing_pages_.size() >= options_.max_page_count;
+    result_.has_reached_page_limit =
+        missing_pages_.size() + cached_page_count_ >= options_.max_page_count;
     if (result_.has_reached_page_limit || idle_cost_ > options_.max_idle_cost ||
         result_.cost > options_.max_cost + options_.cost_per_page * result_.new_page_count ||
         !connection_.governor.GetFatalStatus()) {
@@ -153,6 +154,7 @@ class SpeculativeHost final : public GuestHost {
     }
     const PageNumber page_number = offset / page_size_ + 1;
     PageRef image = FindImage(page_number);
+    cached_page_count_ += image && options_.counts_cached_pages;
     if (!image) {
       RecordMissingPage(page_number);
       image = FindOutlineImage(page_number);
@@ -304,6 +306,7 @@ class SpeculativeHost final : public GuestHost {
   absl::flat_hash_set<PageNumber> skipped_pages_;
   // The scratch files whose real contents differ from what the guest expects.
   absl::flat_hash_set<uint32_t> changed_files_;
+  size_t cached_page_count_ = 0;
   size_t guess_count_ = 0;
   PassCost idle_cost_ = 0;
   // Since the last call of `handle_new_pages_`.

@@ -39,6 +39,8 @@ struct PassOptions {
   PassCost max_idle_cost = 0;
   // Whether it must cross the pages of the previous pass to find new ones.
   bool extends_window = false;
+  // Whether cached pages count toward `max_page_count` too.
+  bool counts_cached_pages = false;
   // Treats the leaves that earlier passes requested as missing, so that it does not process them.
   bool skips_requested_leaves = false;
   bool skips_commit = false;

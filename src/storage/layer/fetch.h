@@ -50,6 +50,8 @@ struct Fetch {
   // The pages to decode on the thread pool before a reader asks for them.
   std::vector<Page> predecoded_pages;
   bool is_part_of_scan = false;
+  // Whether its reader, instead of the queue, limits the bytes that wait in the cache.
+  bool is_limited_by_reader = false;
   size_t reader_worker_index = 0;
 
   // Guarded by the mutex of the queue.

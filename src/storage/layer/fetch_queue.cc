@@ -155,8 +155,8 @@ class FetchQueue::Coalescer {
     const LayerIndex& index = *layer.index;
     uint32_t end_block = block_number + 1;
     if (!queue_.merges_blocks_ || policy_ == CachePolicy::kBypass) return {block_number, end_block};
-    if (queue_.allows_read_ahead_ && layer.info->size_bytes <= kMaxWholeLayerBytes &&
-        index.GetGroups().size() > 1) {
+    if (queue_.allows_read_ahead_ && !context_.is_cache_thrashing &&
+        layer.info->size_bytes <= kMaxWholeLayerBytes && index.GetGroups().size() > 1) {
       return {0, index.GetBlockCount()};
     }
     const bool is_leaf = block_number == 0 || index.GetLink(block_number - 1) == BlockLink::kNone;
@@ -179,6 +179,7 @@ class FetchQueue::Coalescer {
       return false;
     }
     if (block_number == fetch.end_block) return true;
+    if (context_.is_cache_thrashing) return false;
     const bool is_same_group =
         layer.index->GetGroupOfBlock(block_number).first_block < fetch.end_block;
     const size_t max_gap_bytes = std::clamp(requests_.size() * kGapBytesPerRequest, kMaxGapBytes,
@@ -230,6 +231,7 @@ FetchRef FetchQueue::CreateFetch(const LayerHandle& layer, CachePolicy policy,
   auto fetch = std::make_shared<Fetch>();
   fetch->layer = layer;
   fetch->policy = policy;
+  fetch->is_limited_by_reader = context.is_cache_thrashing;
   fetch->reader_worker_index = GetRuntime().GetWorkerIndex();
   fetch->store_context = {.deadline = context.deadline,
                           .priority = context.priority,
@@ -340,7 +342,7 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   fetch->is_started = true;
   ++lane.running_count;
   lane.running_bytes += fetch->range.size;
-  lane.unclaimed_bytes += fetch->range.size;
+  if (!fetch->is_limited_by_reader) lane.unclaimed_bytes += fetch->range.size;
   const bool is_burst = pending_count > kBurstRequestCount || fetch->is_part_of_scan;
   const auto spawn_fiber = [&] {
     Task task = [self = shared_from_this(), fetch] { self->RunFetch(fetch); };

@@ -138,7 +138,7 @@ Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& cont
 void LayerSet::ReadAhead(PageLocator& locator, const BlockRequest& miss,
                          ReadContext& context) const {
   FetchQueue& queue = *state_->queue;
-  if (!queue.AllowsReadAhead()) return;
+  if (!queue.AllowsReadAhead() || context.is_cache_thrashing) return;
   std::vector<BlockRequest> requests = SelectReadAheadBlocks(
       locator, miss, std::max(context.serial_miss_count, context.blocking_miss_count));
   if (!requests.empty() && !queue.IsFull())
@@ -168,7 +168,8 @@ void LayerSet::PrefetchPages(std::span<const PageNumber> page_numbers, ReadConte
       unlocated_pages.push_back(page_number);
     }
   }
-  if (context.tree_demand != nullptr && state_->queue->AllowsReadAhead()) {
+  if (context.tree_demand != nullptr && !context.is_cache_thrashing &&
+      state_->queue->AllowsReadAhead()) {
     AppendWholeTrees(locator, state_->queue->GetMaxWholeTreeBytes(), *context.tree_demand,
                      requests);
   }
