@@ -133,6 +133,8 @@ class ClientExchange {
     if (!size || *size > max_size)
       return reader_.ReadWholeBody(body, max_size, [&] { return deadline_; });
     body.resize_and_overwrite(*size, [&](char*, size_t) { return *size; });
+    const Duration stall_timeout =
+        request_.progress != nullptr ? request_.progress->download_stall_timeout : Duration::zero();
     std::span<char> rest = body;
     for (size_t read_count = 0; !rest.empty(); ++read_count) {
       // The buffered bytes, and then those that arrived with them, are taken without suspending.
@@ -142,6 +144,8 @@ class ClientExchange {
                                 may_suspend ? deadline_ : TimePoint::min());
       if (may_suspend || !read_size.HasError(ErrorCode::kTimeout)) RETURN_IF_ERROR(read_size);
       rest = rest.subspan(read_size.value_or(0));
+      if (stall_timeout > Duration::zero())
+        deadline_ = std::max(deadline_, GetTime() + stall_timeout);
     }
     return {};
   }

@@ -13,6 +13,8 @@ struct RequestProgress {
   Duration connection_wait{};
   // Whether each part of the request's body that is sent postpones the deadline.
   bool extends_deadline_by_upload = false;
+  // The deadline is at least this long after each received part of a response of known size.
+  Duration download_stall_timeout{};
   // If set, it is called when a successful response of known size starts. If it returns false, the
   // body is received without being stored, and the caller must ignore the response.
   std::function<bool(uint64_t body_bytes)> accept_body;

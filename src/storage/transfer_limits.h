@@ -69,7 +69,8 @@ struct TransferLimits {
 Result<TransferPermit> AcquireTransferPermit(TransferLimiter& limiter, uint64_t size_bytes,
                                              TimePoint deadline);
 
-// Returns the context of one PUT of a transfer. It fails early if the store makes no progress.
+// Returns the context of one PUT or GET of a transfer. It fails early if the store makes no
+// progress.
 inline StoreContext MakeUploadContext(StoreContext transfer_context) {
   constexpr Duration kRetryTimeout = 120s;
   transfer_context.upload_deadline = transfer_context.deadline;

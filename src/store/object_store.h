@@ -62,7 +62,8 @@ struct StoreContext {
   // One of many requests that a timer or a suspicion starts. It waits behind others for a
   // connection, and few are opened for it. Priorities from kFlush down always behave so.
   bool is_bulk = false;
-  // If it is after `deadline`, an attempt that keeps sending its body may continue until then.
+  // If it is after `deadline`, an attempt that keeps sending or receiving its body may continue
+  // until then.
   TimePoint upload_deadline = TimePoint::min();
   // If set, the backend reports the progress of the attempt here, and extends `deadline` by its
   // wait for a connection.

@@ -62,6 +62,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr Duration kMaxRetryDelay = 500ms;
   static constexpr Duration kBaseTimeout = 1s;
   static constexpr Duration kUnknownSizeTimeout = 5s;
+  static constexpr Duration kDownloadStallTimeout = 10s;
   static constexpr double kMinBytesPerSecond = 5e6;
   static constexpr Duration kMinHedgePostponement = 5ms;
   static constexpr Duration kMinRefusedHedgeDelay = 100ms;
@@ -236,7 +237,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     const TimePoint now = GetTime();
     transfer = {now, body_bytes, now < transfer_due_time_};
     if (transfer.is_discarded) return false;
-    transfer_due_time_ = now + plan_.hedge_policy->GetMaxTransferTime(body_bytes);
+    // On a slow link, a second body would only take bandwidth from this one.
+    transfer_due_time_ = ContinuesWhileProgressing()
+                             ? kNoDeadline
+                             : now + plan_.hedge_policy->GetMaxTransferTime(body_bytes);
     return true;
   }
 
@@ -246,7 +250,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
     // must keep its permit, and its connection stays reusable.
     context.deadline = start_time + attempt_timeout_;
-    progress.extends_deadline_by_upload = plan_.context.upload_deadline > plan_.context.deadline;
+    progress.extends_deadline_by_upload = ContinuesWhileProgressing();
+    if (ContinuesWhileProgressing()) progress.download_stall_timeout = kDownloadStallTimeout;
     context.progress = &progress;
     context.stop_token = stop_source_.get_token();
     Transfer transfer;
@@ -317,6 +322,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   bool IsLargeGet() const {
     return plan_.operation == StoreOperation::kGet && plan_.size_bytes >= kMinLargeBodyBytes;
+  }
+
+  bool ContinuesWhileProgressing() const {
+    return plan_.context.upload_deadline > plan_.context.deadline;
   }
 
   bool IsCommit() const { return plan_.context.priority == StorePriority::kCommit; }

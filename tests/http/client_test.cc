@@ -206,6 +206,32 @@ TEST(HttpClient, OnlyAnUploadThatMakesProgressPostponesItsDeadline) {
       {}, read_slowly);
 }
 
+TEST(HttpClient, OnlyADownloadThatMakesProgressPostponesItsDeadline) {
+  const auto write_slowly = [](HttpExchange& exchange) {
+    constexpr size_t kPartCount = 10;
+    const std::string part(64 * kKiB, 'x');
+    const Duration delay = exchange.GetRequest().path == "/stall" ? 1min : 1s;
+    if (!exchange.BeginResponse(200, {}, kPartCount * part.size())) return;
+    for (size_t index = 0; index < kPartCount && exchange.WriteResponseChunk(part); ++index)
+      SleepFor(delay);
+    std::ignore = exchange.FinishResponse();
+  };
+  RunWithServer(
+      [](HttpServer&) {
+        const auto download_body = [](const char* target, Duration stall_timeout) {
+          RequestProgress progress{.download_stall_timeout = stall_timeout};
+          return CreateClient()->SendRequest(
+              {.method = "GET", .target = target, .progress = &progress}, GetTime() + 2s);
+        };
+        EXPECT_OK(download_body("/", 3s));
+        const TimePoint start_time = GetTime();
+        EXPECT_FALSE(download_body("/", 0s));
+        EXPECT_FALSE(download_body("/stall", 3s));
+        EXPECT_LT(GetTime() - start_time, 6s);
+      },
+      {}, write_slowly);
+}
+
 TEST(HttpClient, StopsUploadAtEarlyResponse) {
   RunWithServer([](HttpServer&) {
     size_t sent_size = 0;

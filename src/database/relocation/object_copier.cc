@@ -93,13 +93,13 @@ Result<bool> ObjectCopier::CopyLayer(const LayerId& layer_id, uint64_t size_byte
   RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
   // With a range, the timeout of each attempt follows from the size.
   Result<StoredObject> object = source_.GetObject(MakeLayerKey(layer_id), ByteRange{0, size_bytes},
-                                                  MakeStepContext(priority));
+                                                  MakeUploadContext({kNoDeadline, priority}));
   if (object.HasError(ErrorCode::kNotFound)) return false;
   RETURN_IF_ERROR(object);
   byte_count.Increment(static_cast<double>(object->bytes.size()));
   const std::string key = MakeLayerKey(MakeRelocatedLayerId(layer_id, storage_id_));
   const SharedBytes bytes = ShareBytes(std::move(object->bytes));
-  const StoreContext context = MakeStepContext(priority);
+  const StoreContext context = MakeUploadContext({kNoDeadline, priority});
   return RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&]() -> Result<bool> {
     // Another node may have verified its own copy, which this one must not replace.
     const auto etag = target_.PutObject(key, bytes, PutCondition::RequireAbsent(), context);
