@@ -355,9 +355,11 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, {MakeDeadline()}));
     RETURN_IF_ERROR(
         CheckVersionIsRetained(store, source.database_name, parent, version, {MakeDeadline()}));
-    ASSIGN_OR_RETURN(
-        manifest.snapshot,
-        BuildForkSnapshot(node_.storage, store, manifest.database_id, point, MakeDeadline()));
+    // Large records may need longer than one request on a slow link.
+    const TimePoint deadline =
+        point.permit ? GetTime() + node_.options.sql.write_statement_timeout : MakeDeadline();
+    ASSIGN_OR_RETURN(manifest.snapshot, BuildForkSnapshot(node_.storage, store,
+                                                          manifest.database_id, point, deadline));
     std::move(discard_objects).Cancel();
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
     // The packs under a deleted database's name can be those of a later database. A fork of an

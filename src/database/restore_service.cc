@@ -132,7 +132,8 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
   // Waiting for a permit would block writes. RestoreDatabase() retries without the write lock.
   ASSIGN_OR_RETURN(
       const ForkPoint point,
-      FindForkPoint(node_, manifest, target, node_.clock.GetCommitTime(), make_context(),
+      FindForkPoint(node_, manifest, target, node_.clock.GetCommitTime(),
+                    {.deadline = make_context().deadline, .stop_token = stop_token},
                     node_.storage.GetTransferLimits().restores, /*permit_deadline=*/GetTime()));
 
   // An id of its own keeps the target's pages apart from the primary's in the cache.

@@ -19,6 +19,7 @@ constexpr ObjectFormat kBaseFormat = {"WKHS", 1};
 constexpr ObjectFormat kRecordsFormat = {"WKHR", 1};
 constexpr uint64_t kSkipRadix = 4;
 constexpr size_t kPartConcurrency = 16;
+constexpr size_t kMinTransferBytes = 128 * kKiB;
 
 std::string EncodeRecordsSection(std::span<const RecordRef> records) {
   return EncodeEnvelope(kRecordsFormat, CompressBytes(SerializeRecords(records)));
@@ -143,8 +144,16 @@ Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const Hist
                                                   const IsAfterTarget& is_after_target) {
   const ByteRange range{link.offset + link.base_size_bytes, link.records_size_bytes};
   using Records = std::vector<LogRecord>;
-  ASSIGN_OR_RETURN(Records records,
-                   ReadSection<Records>(store, link.object_id, range, kRecordsFormat, context));
+  const auto make_transfer_context = [&, start_time = GetTime()] {
+    StoreContext transfer_context = context;
+    if (context.deadline != kNoDeadline) transfer_context.deadline += GetTime() - start_time;
+    transfer_context.upload_deadline = kNoDeadline;
+    return transfer_context;
+  };
+  ASSIGN_OR_RETURN(
+      Records records,
+      ReadSection<Records>(store, link.object_id, range, kRecordsFormat,
+                           range.size < kMinTransferBytes ? context : make_transfer_context()));
   LayerId part_id = link.object_id;
   for (uint32_t index = 0; index < link.part_count; ++index) {
     if (is_after_target && !records.empty() &&
@@ -152,9 +161,10 @@ Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const Hist
       break;
     }
     RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
+    RETURN_IF_ERROR(CheckNotCancelled(context.stop_token));
     part_id.nonce = link.first_part_nonce + index;
-    ASSIGN_OR_RETURN(Records part,
-                     ReadSection<Records>(store, part_id, std::nullopt, kRecordsFormat, context));
+    ASSIGN_OR_RETURN(Records part, ReadSection<Records>(store, part_id, std::nullopt,
+                                                        kRecordsFormat, make_transfer_context()));
     std::ranges::move(part, std::back_inserter(records));
   }
   return records;

@@ -49,7 +49,8 @@ Result<std::optional<HistoryLink>> BypassHistoryEntry(ObjectStore& store, const 
                                                       StoredSnapshot& snapshot);
 
 // The entry of a bulk commit has no record. The records end with the first part that passes
-// `is_after_target`. Fails with kOverloaded if the node has no memory for another part.
+// `is_after_target`. Fails with kOverloaded if the node has no memory for another part. Each large
+// GET has the whole timeout of `context`, and continues beyond it while its body arrives.
 Result<std::vector<LogRecord>> ReadHistoryRecords(ObjectStore& store, const HistoryLink& link,
                                                   const StoreContext& context,
                                                   const IsAfterTarget& is_after_target = nullptr);

@@ -42,7 +42,7 @@ Status ValidateTarget(const Manifest& manifest, const ForkSource& source,
 
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, WallTime flush_start_time,
-                                const StoreContext& context, TransferLimiter& limiter,
+                                StoreContext context, TransferLimiter& limiter,
                                 TimePoint permit_deadline) {
   RETURN_IF_ERROR(ValidateTarget(manifest, source, flush_start_time));
   ObjectStore& store = node.stores.GetStore(manifest.home_region);
@@ -68,7 +68,10 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
     }
     ASSIGN_OR_RETURN(permit,
                      AcquireTransferPermit(limiter, /*size_bytes=*/UINT64_MAX, permit_deadline));
-    return ReadHistoryRecords(store, *cursor.link, context, is_after_target);
+    const TimePoint start_time = GetTime();
+    auto records = ReadHistoryRecords(store, *cursor.link, context, is_after_target);
+    context.deadline += GetTime() - start_time;
+    return records;
   };
   Result<std::vector<LogRecord>> records = read_records(is_after_target);
   for (StoredSnapshot start = manifest.snapshot;

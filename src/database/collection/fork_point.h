@@ -22,7 +22,7 @@ struct ForkPoint {
 // need a permit of `limiter` by `permit_deadline`.
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, WallTime flush_start_time,
-                                const StoreContext& context, TransferLimiter& limiter,
+                                StoreContext context, TransferLimiter& limiter,
                                 TimePoint permit_deadline);
 
 // Returns a page store whose visible snapshot is that commit. `database_id` names its cache

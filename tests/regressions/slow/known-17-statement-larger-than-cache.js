@@ -1,5 +1,5 @@
 // PRAGMA quick_check of a 94 MiB database must finish with a memory_limit of 256 MiB and a cache of 8 MiB. A retry is only reported.
-// MEMORY_CACHE_BYTES=0 selects the default cache, with which the timeout is intermittent.
+// MEMORY_CACHE_BYTES=0 selects the default cache.
 // CONTROL=1 gives the node a memory_limit of 1 GiB and its default cache.
 import { IS_CONTROL, reportVerdict, sendRequest } from "../support/harness.js";
 import "../support/known_support.js";
