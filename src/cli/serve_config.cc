@@ -65,6 +65,7 @@ void FillDerivedDefaults(ServeConfig& config) {
       database.storage.base_layer_bytes, ComputeTransferBufferBytes(database.memory_limit_bytes));
   database.storage.max_resident_write_set_bytes =
       std::min(database.storage.max_resident_write_set_bytes, database.memory_limit_bytes / 16);
+  config.scheduler.max_read_window_bytes = database.memory_limit_bytes / 16;
   // Clients must not take the descriptors of the store and the peers, or the memory of the cache. A
   // connection with a queued request uses about a quarter of this.
   constexpr size_t kMemoryBytesPerConnection = 256 * kKiB;

@@ -15,6 +15,10 @@ constexpr size_t kExportIndexCacheBytes = 8 * kMiB;
 // The buffers of this many layers fit in the memory of one transfer permit.
 constexpr size_t kVerifyConcurrency = 2;
 constexpr std::string_view kPayloadFractions = "\x40\x20\x20";
+// Nothing limits the number of transfers without a permit, so each reserves this many times its
+// size.
+constexpr size_t kSmallTransferCopyCount = 5;
+constexpr size_t kExemptTransferBytes = 64 * kKiB;
 constexpr uint64_t kMaxPageCount = 0xfffffffe;
 
 struct FileHeader {
@@ -129,6 +133,14 @@ class FileReader {
   PageNumber page_count_ = 0;
 };
 
+Result<TransferPermit> AdmitTransfer(TransferLimiter& limiter, uint64_t size_bytes,
+                                     MemoryReservation& reservation) {
+  ASSIGN_OR_RETURN(TransferPermit permit,
+                   AcquireTransferPermit(limiter, size_bytes, GetTime() + kPermitTimeout));
+  if (!permit) RETURN_IF_ERROR(reservation.GrowTo(kSmallTransferCopyCount * size_bytes));
+  return permit;
+}
+
 // Shares no cache with the node.
 std::shared_ptr<FetchQueue> CreatePrivateQueue(ObjectStore& store, const StoredSnapshot& snapshot) {
   // The writer of the newest layer is the tenant of the requests.
@@ -208,11 +220,8 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
                                            .is_whole_database = true};
   // ImportPages() takes the permit if the header understates the size.
   const uint64_t size_bytes = uint64_t{header.page_count} * header.page_size;
-  ASSIGN_OR_RETURN(TransferPermit permit,
-                   AcquireTransferPermit(limits.imports, size_bytes, GetTime() + kPermitTimeout));
-  MemoryReservation reservation;
-  // Nothing limits the number of small imports. Each holds its pages and their layer.
-  if (node_limits && !permit) RETURN_IF_ERROR(reservation.GrowTo(3 * size_bytes));
+  MemoryReservation reservation(kExemptTransferBytes);
+  ASSIGN_OR_RETURN(TransferPermit permit, AdmitTransfer(limits.imports, size_bytes, reservation));
   LayerWriter first_writer(store, limits, options, parameters);
   LayerWriter::Parameters second_parameters = parameters;
   second_parameters.is_whole_database = false;
@@ -236,9 +245,10 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
 Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink,
                           TransferLimits* node_limits) {
   TransferPermit permit;
+  MemoryReservation reservation(kExemptTransferBytes);
   if (node_limits) {
-    ASSIGN_OR_RETURN(permit, AcquireTransferPermit(node_limits->exports, snapshot.GetSizeBytes(),
-                                                   GetTime() + kPermitTimeout));
+    ASSIGN_OR_RETURN(permit,
+                     AdmitTransfer(node_limits->exports, snapshot.GetSizeBytes(), reservation));
   }
   const LayerSet layers(CreatePrivateQueue(store, snapshot), snapshot);
   // Each request has its own timeout.
@@ -271,9 +281,9 @@ Status VerifyLayers(ObjectStore& store, const StoredSnapshot& snapshot) {
 
 Status VerifyDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot,
                           TransferLimits& node_limits) {
+  MemoryReservation reservation(kExemptTransferBytes);
   ASSIGN_OR_RETURN(const TransferPermit permit,
-                   AcquireTransferPermit(node_limits.exports, snapshot.GetSizeBytes(),
-                                         GetTime() + kPermitTimeout));
+                   AdmitTransfer(node_limits.exports, snapshot.GetSizeBytes(), reservation));
   RETURN_IF_ERROR(VerifyLayers(store, snapshot));
   return ExportDatabaseFile(store, snapshot, [](std::string_view) { return Status(); });
 }

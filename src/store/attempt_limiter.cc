@@ -34,7 +34,8 @@ constexpr size_t kSlowDownHistoryLength = 16;
 }  // namespace
 
 AttemptLimiter::AttemptLimiter(const StoreSchedulerOptions& options, const std::string& direction,
-                               Duration min_target_latency, Duration grace_period)
+                               Duration min_target_latency, Duration grace_period,
+                               size_t max_window_bytes)
     : queue_length_gauge_(RegisterGauge("wakedb_store_queue_length",
                                         "Store requests that wait for a permit",
                                         {{"direction", direction}})),
@@ -44,6 +45,7 @@ AttemptLimiter::AttemptLimiter(const StoreSchedulerOptions& options, const std::
       window_gauge_(RegisterGauge("wakedb_store_congestion_window_bytes",
                                   "Limit on the bytes in flight to the bucket that answered last",
                                   {{"direction", direction}})),
+      max_window_bytes_(max_window_bytes),
       bucket_pool_(options, queue_length_gauge_, grace_period),
       window_(min_target_latency),
       retry_budget_(kMaxRetryBudget),
@@ -69,7 +71,7 @@ std::optional<AttemptPermit> AttemptLimiter::AcquirePermit(std::string_view key,
 
   std::unique_lock lock(mutex_);
   window_.RestartIfIdle(now, bucket_pool_.GetInFlightBytes());
-  bucket_pool_.SetWindowBytes(window_.GetWindowBytes());
+  bucket_pool_.SetWindowBytes(std::min(window_.GetWindowBytes(), max_window_bytes_));
   // The partition comes first, so that its queue holds no permit that other partitions could use.
   PermitPool& partition_pool = partition_pools_[permit.partition_index];
   const bool is_new_tenant = context.priority == kQuery && context.tenant != 0 &&
@@ -125,7 +127,7 @@ void AttemptLimiter::ReleasePermit(const AttemptPermit& permit, const AttemptRep
       (report.outcome == StoreOutcome::kTimeout || (IsDecided(report.outcome) && is_informative))) {
     window_.RecordSample(now, {report.latency, report.scheduling_delay, permit.start_bytes},
                          bucket_pool_.GetInFlightBytes());
-    bucket_pool_.SetWindowBytes(window_.GetWindowBytes());
+    bucket_pool_.SetWindowBytes(std::min(window_.GetWindowBytes(), max_window_bytes_));
     window_gauge_.Set(window_.GetWindowBytes());
   }
   limit_gauge_.Set(bucket_pool_.GetLimit());

@@ -38,7 +38,8 @@ class AttemptLimiter {
   // `direction` labels the metrics. `min_target_latency` is as in CongestionWindow, and
   // `grace_period` as in AdaptiveLimit.
   AttemptLimiter(const StoreSchedulerOptions& options, const std::string& direction,
-                 Duration min_target_latency, Duration grace_period = {});
+                 Duration min_target_latency, Duration grace_period = {},
+                 size_t max_window_bytes = SIZE_MAX);
 
   // Waits for at most half of the time until the deadline. Returns nullopt if the request is shed.
   std::optional<AttemptPermit> AcquirePermit(std::string_view key, size_t size_bytes,
@@ -71,6 +72,7 @@ class AttemptLimiter {
   prometheus::Gauge& queue_length_gauge_;
   prometheus::Gauge& limit_gauge_;
   prometheus::Gauge& window_gauge_;
+  const size_t max_window_bytes_;
 
   std::mutex mutex_;
   PermitPool bucket_pool_;

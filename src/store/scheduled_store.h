@@ -10,6 +10,8 @@ namespace wakedb {
 struct StoreSchedulerOptions {
   // Attempts in flight, for reads and for writes. kCommit has an allowance of this size to itself.
   size_t max_concurrency = 2048;
+  // Limits the congestion window of reads, whose bodies take memory.
+  size_t max_read_window_bytes = SIZE_MAX;
   // Of each priority's queue in the bucket and in each throttled partition, for reads and for
   // writes.
   size_t max_queue_length = 16384;

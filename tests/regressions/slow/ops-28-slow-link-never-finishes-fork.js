@@ -1,19 +1,18 @@
-// A fork and a restore into a history entry of 6 MB must finish over a steady link of 0.5 MB/s.
+// A fork and a restore into a history entry of 3 MB must finish over a steady link of 250 kB/s.
 import { reportVerdict, sendAdmin } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { startSlowLink } from "../support/slow_link.js";
 
 const cluster = await ManualCluster.start();
-const link = await startSlowLink(cluster.storePort, 500_000);
+const link = await startSlowLink(cluster.storePort, 250_000);
 const storeUrl = `s3://bucket-us?endpoint=http://127.0.0.1:${link.port}`;
 const node = await cluster.addNode("us-1", "us", {
   settings: { store: storeUrl, region_store: [`us=${storeUrl}`] },
 });
 await cluster.requireAdmin(node, "PUT", "/databases/shop", {});
 const { token } = await cluster.runSql(node, "shop", [
-  "BEGIN",
-  "CREATE TABLE files AS WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r LIMIT 6000) SELECT randomblob(1000) AS body FROM r",
-  "COMMIT",
+  "CREATE TABLE files (body)",
+  ...Array(6).fill("INSERT INTO files VALUES (randomblob(500000))"),
 ]);
 await cluster.requireSql(node, "shop", "DELETE FROM files WHERE rowid = 1");
 const options = { timeoutMs: 300000 };
