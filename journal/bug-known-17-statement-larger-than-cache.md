@@ -13,8 +13,8 @@ Its window of 16 to 64 MiB, the gaps of merged GETs and the read-ahead of up to 
 
 ## Fix
 
-A miss of a requested page restarts the passes and drops the queued fetches. If that recurs within one window, the statement fetches only the blocks that it names, and looks at most 1,024 pages ahead.
-Each further recurrence halves that, down to 128.
+A miss of a requested page restarts the passes and drops the queued fetches. If that happens within 4,096 reads of the start or of the previous one, the statement fetches only the blocks that it names, and looks 128 pages ahead.
+That window doubles after 8 windows without an eviction, and halves at each one. Starting at 1,024 pages instead made 4.6 times the GETs of serial reads in `DoesNotRefetchEvictedPages`.
 
 | Step | Time with 8 MiB | MiB fetched |
 |---|---|---|
@@ -31,4 +31,4 @@ With the default cache of 256 MiB it takes 3 s.
 
 ## Cost and limits
 
-The window does not grow again within the statement. The database's other statements each repeat one pass when the queue is dropped.
+The statement never merges gaps or reads ahead again. The database's other statements each repeat one pass when the queue is dropped.

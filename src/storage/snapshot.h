@@ -32,6 +32,8 @@ struct ReadContext {
   uint32_t round_count = 0;
   uint32_t request_count = 0;
   Duration wait_time{};
+  // Set when ReadPage() finds its page neither cached nor requested.
+  bool has_unrequested_miss = false;
 
   // The caller's consecutive misses that no prefetch covered. From kReadAheadMissCount on, each
   // miss also fetches a growing share of its B-tree.

@@ -39,9 +39,10 @@ constexpr int64_t kWidePassPageCount = 512;
 constexpr size_t kInitialWindowPageCount = 4096;
 constexpr size_t kMaxWindowBytes = 64 * kMiB;
 constexpr size_t kMaxRequestedPageCount = 1 << 18;
-// The range of the window while the cache evicts requested pages before their use.
-constexpr size_t kMaxThrashingPageCount = 1024;
+// The window once the cache evicts requested pages before their use. It doubles after this many
+// windows without an eviction.
 constexpr size_t kMinThrashingPageCount = 128;
+constexpr size_t kWindowsPerGrowth = 8;
 constexpr size_t kMinGuessCount = 64;
 
 // Passes spend a budget that grows with the pages that they find and with the time that the program
@@ -261,18 +262,20 @@ void Runahead::FinishStatement() {
   statement_ = {};
 }
 
-// No pass requests a page twice, so the passes start again. A second scan of a table that exceeds
-// the cache needs no more than that. Evictions in quick succession mean that the window is too
-// large.
-void Runahead::HandleEvictedPrefetch(const Snapshot& snapshot) {
-  snapshot.DropPrefetches();
-  const std::optional<size_t> previous_count =
-      std::exchange(statement_.eviction_read_count, statement_.read_count);
+// An eviction after many reads may only be the start of a second scan, whose window can stay large.
+void Runahead::AdjustWindowLimit(bool is_prefetch_evicted) {
   std::optional<size_t>& max_count = statement_.max_window_page_count;
-  if (!previous_count ||
-      statement_.read_count - *previous_count > max_count.value_or(kInitialWindowPageCount))
+  const size_t read_count = statement_.read_count - statement_.window_read_count;
+  if (is_prefetch_evicted && max_count) {
+    max_count = std::max(kMinThrashingPageCount, *max_count / 2);
+  } else if (is_prefetch_evicted) {
+    if (read_count <= kInitialWindowPageCount) max_count = kMinThrashingPageCount;
+  } else if (max_count && read_count >= kWindowsPerGrowth * *max_count) {
+    max_count = 2 * *max_count;
+  } else {
     return;
-  max_count = max_count ? std::max(kMinThrashingPageCount, *max_count / 2) : kMaxThrashingPageCount;
+  }
+  statement_.window_read_count = statement_.read_count;
 }
 
 // A clone of a warm connection costs more than the miss itself, and gains a lookup nothing.
@@ -313,8 +316,11 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   }
   ++statement_.miss_count;
   if (!ShouldSpeculate(page_number, snapshot)) return snapshot.ReadPage(page_number, context);
-  if (scheduler_ && probe_context.request_count > 0 && scheduler_->HasRequestedPage(page_number))
-    HandleEvictedPrefetch(snapshot);
+  const bool is_prefetch_evicted =
+      scheduler_ && probe_context.has_unrequested_miss && scheduler_->HasRequestedPage(page_number);
+  AdjustWindowLimit(is_prefetch_evicted);
+  // No pass requests a page twice, so the passes must start again.
+  if (is_prefetch_evicted) snapshot.DropPrefetches();
   if (scheduler_ && scheduler_->HasLostPrefetches(snapshot)) {
     scheduler_.reset();
     context.tree_demand.reset();

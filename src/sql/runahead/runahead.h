@@ -43,13 +43,13 @@ class Runahead {
     size_t serial_miss_count = 0;
     // Grows with each miss outside a wide round.
     size_t miss_score = 0;
-    // `read_count` when a requested page was last found evicted.
-    std::optional<size_t> eviction_read_count;
+    // `read_count` at the last eviction of a requested page, or the last growth of the limit below.
+    size_t window_read_count = 0;
     // Limits the window of a statement whose prefetches exceed the cache.
     std::optional<size_t> max_window_page_count;
   };
 
-  void HandleEvictedPrefetch(const Snapshot& snapshot);
+  void AdjustWindowLimit(bool is_prefetch_evicted);
   bool ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const;
 
   SqliteHost& host_;

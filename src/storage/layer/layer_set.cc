@@ -126,7 +126,9 @@ Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& cont
     const uint64_t fingerprint = request->layer->fingerprint;
     if (DecodedPage page = state_->GetCache().TakeDecodedPage(fingerprint, page_number); page.image)
       return page;
+    const uint32_t request_count = context.request_count;
     queue.RequestBlocks({&*request, 1}, CachePolicy::kFill, context);
+    context.has_unrequested_miss |= context.request_count > request_count;
     if (!request->block) ReadAhead(locator, *request, context);
     RETURN_IF_ERROR(WaitForBlocks(queue, {&*request, 1}, CachePolicy::kFill, context, pack_count));
     if (!request->block) continue;
