@@ -316,8 +316,9 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   }
   ++statement_.miss_count;
   if (!ShouldSpeculate(page_number, snapshot)) return snapshot.ReadPage(page_number, context);
-  const bool is_prefetch_evicted =
-      scheduler_ && probe_context.has_unrequested_miss && scheduler_->HasRequestedPage(page_number);
+  const bool is_prefetch_evicted = scheduler_ && !scheduler_->HasLostPrefetches(snapshot) &&
+                                   probe_context.has_unrequested_miss &&
+                                   scheduler_->HasRequestedPage(page_number);
   AdjustWindowLimit(is_prefetch_evicted);
   // No pass requests a page twice, so the passes must start again.
   if (is_prefetch_evicted) snapshot.DropPrefetches();
