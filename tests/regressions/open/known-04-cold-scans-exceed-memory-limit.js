@@ -1,0 +1,28 @@
+// 200 clients that scan cold databases must not take a node past the smallest memory_limit.
+import { reportVerdict, runPipeline, sendAdmin, sleep, startCluster } from "../support/harness.js";
+import { createDatabase, readMemoryMib } from "../support/stress_common.js";
+
+const MEMORY_LIMIT_MIB = 256;
+const [node] = (await startCluster({ memoryLimit: `${MEMORY_LIMIT_MIB}MiB`, profile: "s3" })).nodes;
+await createDatabase(node, "template", [
+  "CREATE TABLE t AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 30000) SELECT randomblob(1000) AS content FROM n",
+]);
+await sendAdmin(node, "POST", "/databases/template/sleep", {});
+const names = Array.from({ length: 200 }, (_, index) => `fork${index}`);
+for (let index = 0; index < names.length; index += 20) {
+  await Promise.all(
+    names
+      .slice(index, index + 20)
+      .map((name) => createDatabase(node, name, [], { fork_from: { database: "template" } })),
+  );
+}
+async function scanRepeatedly(name) {
+  for (; ; await sleep(200))
+    await runPipeline(node, name, "SELECT sum(length(hex(content))) FROM t");
+}
+await Promise.race([sleep(20000), ...names.map(scanRepeatedly)]);
+const peakMib = readMemoryMib(node.pid, "VmHWM");
+reportVerdict(
+  peakMib > MEMORY_LIMIT_MIB,
+  `peak resident memory ${peakMib} MiB with memory_limit ${MEMORY_LIMIT_MIB} MiB`,
+);
