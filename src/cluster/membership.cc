@@ -117,6 +117,8 @@ class HeartbeatMembership final : public Membership {
     return view_;
   }
 
+  TimePoint GetLastDrainTime() override { return last_drain_time_; }
+
   NodeRef GetPlacement(std::string_view region, std::string_view database_name) override {
     return placement_.GetPlacement(region, database_name);
   }
@@ -254,6 +256,11 @@ class HeartbeatMembership final : public Membership {
     if (view == view_ && !have_suspects_changed) return;
     ReportViewChange(view_, view);
     view_ = std::move(view);
+    const bool has_draining_node = std::ranges::any_of(view_, [&](const NodeStatus& status) {
+      return status.state == NodeState::kDraining && status.node->region == local_node_->region;
+    });
+    last_drain_time_ =
+        has_draining_node ? kNoDeadline : std::min(last_drain_time_.load(), GetTime());
     placement_.SetNodes(SelectPlaceableNodes(view_));
   }
 
@@ -518,6 +525,7 @@ class HeartbeatMembership final : public Membership {
   PlacementTable placement_;
   SuspectTracker suspects_;
   std::atomic<bool> is_superseded_ = false;
+  std::atomic<TimePoint> last_drain_time_ = TimePoint::min();
   bool is_predecessor_evicted_ = false;
 
   std::mutex mutex_;

@@ -62,6 +62,10 @@ class Membership {
   // Sorted by node id.
   virtual std::vector<NodeStatus> ListNodes() = 0;
 
+  // When a node of this region was last seen draining: kNoDeadline while one is, and
+  // TimePoint::min() if none ever was. Lock-free.
+  virtual TimePoint GetLastDrainTime() = 0;
+
   // Returns the active node of `region` with the highest rendezvous hash for the database, or null.
   // It skips suspects, so that the wake of a sleeping database does not wait for the verdict.
   virtual NodeRef GetPlacement(std::string_view region, std::string_view database_name) = 0;

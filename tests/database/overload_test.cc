@@ -142,6 +142,20 @@ size_t CountRefusedQueries(TestCluster& cluster, const std::string& node_id,
   return refusal_count;
 }
 
+TEST(WaiterLimit, RefusesNoQueryWhileANeighborDrains) {
+  TestClusterOptions options = MakeOptions();
+  options.nodes_per_region = 2;
+  options.database.max_waiting_queries = 6;  // 3 for one database.
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateDatabases(cluster, 1);
+    ASSERT_FALSE(cluster.CallService("us-1", [](DatabaseService& service) {
+      service.DrainDatabases(GetTime() + 30s);
+      return service.IsReady();
+    }));
+    EXPECT_EQ(CountRefusedQueries(cluster, "us-0", std::vector<std::string>(10, "0")), 0);
+  });
+}
+
 TEST(WaiterLimit, DoesNotCountQueriesThatOutlastTheirWake) {
   TestClusterOptions options = MakeOptions();
   options.database.max_waiting_queries = 6;  // 3 for one database.

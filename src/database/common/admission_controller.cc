@@ -15,18 +15,13 @@ namespace {
 constexpr Duration kMaxWakeWait = 460ms;
 constexpr Duration kMinWakeWait = 30ms;
 constexpr Duration kPollInterval = 20ms;
+// The wakes that a drain causes outlast the drained process.
+constexpr Duration kDrainGracePeriod = 5s;
 // A client that follows Retry-After returns well within this time.
 constexpr Duration kRefusedWakeLifetime = 5s;
 // After this many retried wakes, one first attempt precedes the other retries.
 constexpr int kRetriesPerFirstAttempt = 4;
 constexpr int kMaxRetryCredit = 8 * kRetriesPerFirstAttempt;
-
-bool HasDrainingNeighbor(const NodeContext& node) {
-  return std::ranges::any_of(node.membership.ListNodes(), [&](const NodeStatus& status) {
-    return status.state == NodeState::kDraining &&
-           status.node->region == node.GetLocalNode().region;
-  });
-}
 
 bool PollForCapacity(TimePoint arrival_time, absl::FunctionRef<bool()> has_capacity) {
   for (Backoff backoff(kPollInterval, kPollInterval); !has_capacity();) {
@@ -82,12 +77,24 @@ bool AdmissionController::TakeFirstAttemptTurn() {
          retry_credit_.compare_exchange_strong(credit, credit - kRetriesPerFirstAttempt);
 }
 
+Result<std::shared_ptr<void>> AdmissionController::ChargeWaitingQuery(
+    std::string_view database_name) const {
+  auto charge = std::make_shared<ResourceCharge>(Resource::kWaitingQueries);
+  if (node_.membership.GetLastDrainTime() > GetTime() - kDrainGracePeriod) {
+    charge->SetAmount(1, database_name);
+  } else {
+    RETURN_IF_ERROR(charge->GrowTo(1, database_name));
+  }
+  return charge;
+}
+
 Status AdmissionController::WaitForStoreCapacity(const std::string& database_name,
                                                  TimePoint arrival_time) {
   static RefusalReporter reporter("store");
   // A drain causes a burst of wakes that ends by itself, and must show clients no error.
   const auto has_capacity = [&] {
-    return !node_.GetLocalStore().IsOverloaded() || HasDrainingNeighbor(node_);
+    return !node_.GetLocalStore().IsOverloaded() ||
+           node_.membership.GetLastDrainTime() == kNoDeadline;
   };
   if (PollForCapacity(arrival_time, has_capacity)) return {};
   RecordRefusedWake(database_name, arrival_time);

@@ -27,6 +27,9 @@ class AdmissionController {
   // its position, so that a storm is served in the order of first attempts. A fifth of the turns
   // remains for new wakes, whose clients may never retry. Never suspends.
   void RequestWake(const std::string& database_name, TimePoint arrival_time, WakeHandler handler);
+  // Counts a query against max_waiting_queries while the result lives, because each holds a
+  // connection (journal/takeover.md). Refuses none around the drain of a node of the region.
+  Result<std::shared_ptr<void>> ChargeWaitingQuery(std::string_view database_name) const;
   // Precedes a wake's first store request.
   Status WaitForStoreCapacity(const std::string& database_name, TimePoint arrival_time);
   // Waits until `count_primaries` is below max_open_databases.

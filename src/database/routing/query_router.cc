@@ -17,14 +17,6 @@ WorkTag ClassifyQuery(const QueryEnvelope& envelope) {
           MakeTenantId(envelope.database_name)};
 }
 
-// Each waiting query holds a connection, so the clients of a failed node would otherwise use up
-// those of its successor (journal/takeover.md).
-Result<std::shared_ptr<void>> ChargeWaitingQuery(std::string_view database_name) {
-  ASSIGN_OR_RETURN(auto charge,
-                   ResourceCharge::AcquireAmount(Resource::kWaitingQueries, database_name));
-  return std::make_shared<ResourceCharge>(std::move(charge));
-}
-
 // Starts the chunk that holds a result head; no event starts with it. A node of format level 1
 // sends that chunk only if the forwarded query ends with this marker.
 constexpr std::string_view kHeadMarker = "\xff";
@@ -161,7 +153,8 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   if (target.id == node_.GetLocalNode().id) return DispatchQuery(query);
   // A write that is sent to a paused node ends with an unknown outcome. An unsent one is retried.
   if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding) {
-    ASSIGN_OR_RETURN(const auto permit, ChargeWaitingQuery(query.envelope.database_name));
+    ASSIGN_OR_RETURN(const auto permit,
+                     admission_.ChargeWaitingQuery(query.envelope.database_name));
     if (node_.membership.WaitWhileSuspect(target.id, query.deadline))
       return MakeError(ErrorCode::kUnavailable, "node {} is down", target.id);
   }
@@ -298,7 +291,7 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
   if (auto primary = primaries_.FindPrimary(name)) {
     std::shared_ptr<void> permit;
     if (primary->GetState() == Primary::State::kClaiming) {
-      ASSIGN_OR_RETURN(permit, ChargeWaitingQuery(name));
+      ASSIGN_OR_RETURN(permit, admission_.ChargeWaitingQuery(name));
       permit = primary->HoldDuringClaim(std::move(permit));
     }
     return MakeLocalOutcome(primary_executor_.ExecuteQuery(std::move(primary), query));
@@ -337,7 +330,7 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
 Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
                                                      bool may_use_replica) {
   const std::string& name = query.envelope.database_name;
-  ASSIGN_OR_RETURN(std::shared_ptr<void> permit, ChargeWaitingQuery(name));
+  ASSIGN_OR_RETURN(std::shared_ptr<void> permit, admission_.ChargeWaitingQuery(name));
   const TimePoint start_time = GetTime();
   InvalidateRoute(name);
   using enum PrimaryResolver::Requester;

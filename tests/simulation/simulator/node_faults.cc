@@ -83,6 +83,7 @@ class FaultyMembership final : public Membership {
     return backend_->WaitWhileSuspect(node_id, deadline);
   }
   std::vector<NodeStatus> ListNodes() override { return backend_->ListNodes(); }
+  TimePoint GetLastDrainTime() override { return backend_->GetLastDrainTime(); }
   FormatLevel GetFormatLevel() override { return backend_->GetFormatLevel(); }
   void SetLocalLoad(NodeLoad load) override { backend_->SetLocalLoad(load); }
   std::vector<PeerLoad> ListPeerLoads() override {
