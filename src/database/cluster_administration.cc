@@ -554,7 +554,8 @@ class ClusterAdministration final : public Administration {
 
   Result<DatabaseStatus> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest) {
     const auto stored = catalog_.RegisterDatabase(record, manifest, {MakeDeadline()});
-    if (stored.HasError(ErrorCode::kAlreadyExists) && !record.pin_path.empty())
+    const bool has_objects = !record.pin_path.empty() || !manifest.snapshot.layers.empty();
+    if (has_objects && !stored && !stored.HasError(ErrorCode::kOutcomeUnknown))
       DiscardCreation(record, manifest.home_region);
     RETURN_IF_ERROR(stored);
     catalog_.PublishLocation(record.name, manifest.GetLocation());
