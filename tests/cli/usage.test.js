@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { getDatabaseUrl, inspectDatabase, openClient } from "../e2e/support/api.js";
+import { readBucket } from "../e2e/support/bucket.js";
 import { startCluster } from "../e2e/support/cluster.js";
 import { TestEnvironment, waitUntil } from "../e2e/support/processes.js";
 import { CommandLine } from "./command_line.js";
@@ -82,10 +83,17 @@ test("top orders the active databases of all nodes", async (context) => {
 
 test("a slow query is logged without values, with its cross-region rounds", async (context) => {
   const flags = "--regions=us,eu --nodes-per-region=1 --store-profile=local --region-rtt-ms=100";
-  const serveFlags = "--log-format=json --slow-query-threshold=250ms";
-  const { nodes } = await startCluster(context, ...`${flags} -- ${serveFlags}`.split(" "));
+  // A hedge could store the location hint again after its deletion.
+  const serveFlags = "--log-format=json --slow-query-threshold=250ms --hedge-requests=false";
+  const { nodes, store } = await startCluster(context, ...`${flags} -- ${serveFlags}`.split(" "));
   const cli = new CommandLine(context, { WAKEDB_URL: nodes[0].url });
   cli.runWakedb("db import shop -", `CREATE TABLE t (x); ${INSERT_SQL};`);
+  // The import stores a location hint in the background, which would save two rounds.
+  const bucketUrl = `${store.url}/wakedb-eu`;
+  const findHintKey = async () =>
+    Object.keys(await readBucket(bucketUrl)).find((key) => key.endsWith("/manifests/shop"));
+  await waitUntil("the location hint is stored", findHintKey);
+  assert.ok((await fetch(`${bucketUrl}/${await findHintKey()}`, { method: "DELETE" })).ok);
   const sql = "SELECT max(x) FROM t /* secret */ WHERE x NOT IN ('secret', 42)";
   // The catalog entry, the manifest and the forwarded query.
   const timing = (await fetchQueryHeaders(nodes[1], sql)).get("Server-Timing");
