@@ -139,16 +139,19 @@ void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
                             state.options.max_connection_count));
 }
 
-// Whether the request has waited in the socket of a paused process for so long that its client may
-// have sent later writes elsewhere. The wait for earlier requests, until `idle_start_time`, does
-// not count, so a busy connection needs no system call.
-bool IsRequestAbandoned(const HttpServerOptions& options, Socket& socket, TimePoint idle_start_time,
-                        TimePoint read_time) {
-  if (idle_start_time > read_time - options.cancellation_delay) return false;
-  const TimePoint arrival_time = std::max(idle_start_time, read_time - socket.ReadInputAge());
-  const Duration age = read_time - arrival_time;
-  return age >= kMaxUnreadRequestAge ||
-         (age >= options.cancellation_delay && socket.GetDisconnectToken().stop_requested());
+// Cancels a request that has waited in the socket of a paused process for so long that its client
+// may have sent later writes elsewhere. The wait for earlier requests, until `idle_start_time`,
+// does not count, so a busy connection needs no system call.
+void CancelAbandonedRequest(const HttpServerOptions& options, ServerConnection& connection,
+                            TimePoint idle_start_time, TimePoint read_time) {
+  Socket& socket = *connection.socket;
+  const Duration age =
+      idle_start_time > read_time - options.cancellation_delay
+          ? Duration::zero()
+          : read_time - std::max(idle_start_time, read_time - socket.ReadInputAge());
+  connection.is_request_old = age >= options.cancellation_delay;
+  if (age >= kMaxUnreadRequestAge || (connection.is_request_old && socket.PollDisconnect()))
+    connection.stop_source.request_stop();
 }
 
 // With a fiber for each handler, a busy worker receives a batch of requests, handles them all on
@@ -212,10 +215,8 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
     }
     ServerExchange exchange(connection, state.is_draining);
     ++running_handler_count;
-    if (IsRequestAbandoned(state.options, *connection.socket, idle_start_time,
-                           exchange.GetRequest().arrival_time)) {
-      connection.stop_source.request_stop();
-    }
+    CancelAbandonedRequest(state.options, connection, idle_start_time,
+                           exchange.GetRequest().arrival_time);
     RunHandler(state, connection, exchange);
     if (connection.stop_source.stop_requested()) connection.stop_source = {};
     exchange.SendBufferedResponse();

@@ -160,6 +160,9 @@ Result<std::string_view> ServerExchange::ReadBody(size_t max_size) {
     large_body_.reserve(large_body_.size() + kBodyPadding);
     body_ = large_body_;
   }
+  // The end of the connection can wait behind the body in the client's kernel.
+  if (connection_.is_request_old && connection_.socket->PollDisconnect())
+    connection_.stop_source.request_stop();
   return *body_;
 }
 

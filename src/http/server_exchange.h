@@ -27,6 +27,8 @@ struct ServerConnection {
   ResourceCharge charge{Resource::kClientConnections};
   // Whether it was accepted near the connection limit, so that `charge` can be refused.
   bool is_near_limit = false;
+  // Whether the current request was already `cancellation_delay` old when its head was read.
+  bool is_request_old = false;
   // Reused, so that a response needs no allocation.
   std::string response_head;
   // Likewise, until it is stopped.

@@ -60,6 +60,8 @@ class Socket {
   virtual std::stop_token GetDisconnectToken() { return {}; }
   // The time since the kernel last received data, or zero if unknown. It takes a system call.
   virtual Duration ReadInputAge() { return {}; }
+  // Whether the peer has disconnected, also if the worker has not polled since.
+  virtual bool PollDisconnect() { return GetDisconnectToken().stop_requested(); }
 
   Status WriteBytes(std::string_view bytes, TimePoint deadline) {
     return WriteBuffers({&bytes, 1}, deadline);

@@ -168,6 +168,7 @@ class TlsSocket final : public Socket {
   void AttachToWorker() override { transport_->AttachToWorker(); }
   std::stop_token GetDisconnectToken() override { return transport_->GetDisconnectToken(); }
   Duration ReadInputAge() override { return transport_->ReadInputAge(); }
+  bool PollDisconnect() override { return transport_->PollDisconnect(); }
 
  private:
   // The callbacks never suspend, because a reading and a writing fiber share `ssl_`.

@@ -33,11 +33,6 @@ ssize_t SendBuffers(int descriptor, std::span<const std::string_view> buffers, s
   return sendmsg(descriptor, &message, MSG_NOSIGNAL);
 }
 
-bool HasPeerEndedOutput(int descriptor) {
-  pollfd request{.fd = descriptor, .events = POLLRDHUP};
-  return poll(&request, 1, 0) > 0;
-}
-
 }  // namespace
 
 std::unexpected<Error> MakeSocketError(std::string_view operation, int error) {
@@ -116,7 +111,7 @@ Result<size_t> RealSocket::ReadSome(std::span<char> buffer, TimePoint deadline) 
           std::cmp_equal(size, buffer.size()) || descriptor_.has_exceptional_input;
       if (size == 0) needs_linger_ = false;
       // After a pause, timers expire before the poller reports what followed these bytes.
-      if (!is_ready && HasPeerEndedOutput(descriptor_.number)) descriptor_.MarkDisconnected();
+      if (!is_ready) PollDisconnect();
       return size;
     }
     if (errno != EAGAIN) return MakeSocketError("socket read", errno);
@@ -193,6 +188,12 @@ Duration RealSocket::ReadInputAge() {
   socklen_t info_size = sizeof(info);
   getsockopt(descriptor_.number, IPPROTO_TCP, TCP_INFO, &info, &info_size);
   return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
+bool RealSocket::PollDisconnect() {
+  pollfd request{.fd = descriptor_.number, .events = POLLRDHUP};
+  if (poll(&request, 1, 0) > 0) descriptor_.MarkDisconnected();
+  return descriptor_.is_disconnected;
 }
 
 void RealSocket::StartLingering() {

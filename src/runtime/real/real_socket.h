@@ -52,6 +52,7 @@ class RealSocket final : public Socket,
   void AttachToWorker() override;
   std::stop_token GetDisconnectToken() override;
   Duration ReadInputAge() override;
+  bool PollDisconnect() override;
   // Unlike Close(), it needs no running worker.
   void CloseDescriptor();
 
