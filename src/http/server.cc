@@ -116,29 +116,6 @@ Status ReadRequestHead(const ServerState& state, ServerConnection& connection) {
   }
 }
 
-bool IsExemptFromConnectionLimit(const HttpServerOptions& options, ServerExchange& exchange) {
-  return std::ranges::count(options.monitoring_paths, exchange.GetRequest().path) > 0 ||
-         options.is_exempt_body(exchange.PeekBody(kExemptionPrefixBytes));
-}
-
-void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
-  if (connection.reader.ReadHead(GetTime() + kLingerIdleTimeout, kLingerIdleTimeout) &&
-      !state.is_stopped) {
-    const std::atomic<bool> closes_connection = true;
-    ServerExchange exchange(connection, closes_connection);
-    if (IsExemptFromConnectionLimit(state.options, exchange)) {
-      state.handler(exchange);
-      exchange.SendBufferedResponse();
-      if (exchange.FinishExchange() == ServerExchange::NextAction::kLinger)
-        LingerBeforeClose(connection);
-      return;
-    }
-  }
-  RejectRequest(connection, 503, ErrorCode::kOverloaded,
-                fmt::format("the server is at its limit of {} connections",
-                            state.options.max_connection_count));
-}
-
 // Cancels a request that has waited in the socket of a paused process for so long that its client
 // may have sent later writes elsewhere. The wait for earlier requests, until `idle_start_time`,
 // does not count, so a busy connection needs no system call.
@@ -185,6 +162,41 @@ void RunHandler(const ServerState& state, ServerConnection& connection, HttpExch
   finished.WaitForValue();
 }
 
+// Returns whether the connection can serve another request.
+bool RunExchange(ServerState& state, ServerConnection& connection, ServerExchange& exchange) {
+  auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
+  ++running_handler_count;
+  RunHandler(state, connection, exchange);
+  if (connection.stop_source.stop_requested()) connection.stop_source = {};
+  exchange.SendBufferedResponse();
+  --running_handler_count;
+  const ServerExchange::NextAction next_action = exchange.FinishExchange();
+  if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
+  return next_action == ServerExchange::NextAction::kReadRequest;
+}
+
+bool IsExemptFromConnectionLimit(const HttpServerOptions& options, ServerExchange& exchange) {
+  return std::ranges::count(options.monitoring_paths, exchange.GetRequest().path) > 0 ||
+         options.is_exempt_body(exchange.PeekBody(kExemptionPrefixBytes));
+}
+
+void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
+  if (connection.reader.ReadHead(GetTime() + kLingerIdleTimeout, kLingerIdleTimeout) &&
+      !state.is_stopped) {
+    const std::atomic<bool> closes_connection = true;
+    ServerExchange exchange(connection, closes_connection);
+    CancelAbandonedRequest(state.options, connection, TimePoint::min(),
+                           exchange.GetRequest().arrival_time);
+    if (IsExemptFromConnectionLimit(state.options, exchange)) {
+      RunExchange(state, connection, exchange);
+      return;
+    }
+  }
+  RejectRequest(connection, 503, ErrorCode::kOverloaded,
+                fmt::format("the server is at its limit of {} connections",
+                            state.options.max_connection_count));
+}
+
 // A client that reuses its most recently released connection prefers those of the slowest worker,
 // until that worker is saturated (journal/worker-balance.md). If the result is a worker's index,
 // the connection's socket is detached.
@@ -206,7 +218,6 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
   connection.charge = std::move(charge);
   connection.is_near_limit =
       4 * (registration.GetInitialCount() - 1) >= 3 * state.options.max_connection_count;
-  auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
   for (TimePoint idle_start_time = TimePoint::min();; idle_start_time = GetTime()) {
     const Status status = ReadRequestHead(state, connection);
     if (!status) return RejectInvalidHead(connection, status.error());
@@ -214,16 +225,9 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
       return RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped");
     }
     ServerExchange exchange(connection, state.is_draining);
-    ++running_handler_count;
     CancelAbandonedRequest(state.options, connection, idle_start_time,
                            exchange.GetRequest().arrival_time);
-    RunHandler(state, connection, exchange);
-    if (connection.stop_source.stop_requested()) connection.stop_source = {};
-    exchange.SendBufferedResponse();
-    --running_handler_count;
-    const ServerExchange::NextAction next_action = exchange.FinishExchange();
-    if (next_action == ServerExchange::NextAction::kLinger) LingerBeforeClose(connection);
-    if (next_action != ServerExchange::NextAction::kReadRequest) return;
+    if (!RunExchange(state, connection, exchange)) return;
     if (const std::optional<size_t> worker_index = BeginMigration(connection)) {
       return GetRuntime().SpawnFiber(
           *worker_index,
