@@ -16,13 +16,13 @@ On an idle node with 256 MiB, a `VACUUM` of 100 MB got 429 every time. With 512 
 
 - What a statement allocated more than 50 ms ago, its results and its write set count only as resident memory. They stay charged to the database.
 - A refusal takes the request's size from the cache and from idle connections, and the cache does not grow for 30 s.
-- If a request of over a sixth of the limit is refused again after that, with the cache at its minimum and under a tenth of the limit held by others, it gets 413.
+- If a request of over a quarter of the limit is refused again after that, with the cache at its minimum and under a tenth of the limit held by others, it gets 413.
 
 A fixed largest request was rejected: what fits varies by a factor of two with the kind of statement, so it would refuse requests that succeed.
 
 ## Tests
 
-`known-05-refused-request-never-succeeds`.
+`known-05-refused-request-never-succeeds`. [stress-18 and stress-19](bug-stress-18-refusals-after-concurrent-reads.md) amended this fix.
 
 ## Cost and limits
 

@@ -15,7 +15,7 @@ Four exports peaked at 618 MiB, and 3 s later the idle node still held 231 MiB.
 ## Fix
 
 - Both read-aheads have the size of a layer, and a write set spills at 1/16 of the limit.
-- A permit needs memory for four layers and three batches, beside the usage and all other permits. The first transfer of a kind may use up to 90% of the limit and shrinks the cache, further ones up to 78%.
+- A permit needs memory for four layers and three batches, beside the usage and all other permits. The first transfer of a kind may use up to 90% of the limit, further ones up to 78%. Both shrink the cache ([stress-20](bug-stress-20-slow-export-blocks-other-exports.md)).
   The first flush and the first large commit always start, because they free memory. A transfer waits for memory until its deadline.
 - Permits do not count against queries, which see the buffers once they are resident. Otherwise the buffers would count twice for as long as a slow client takes.
 - Above 70% of the limit, or within 512 MiB of it, the allocator has no decommit delay.

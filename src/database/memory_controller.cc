@@ -103,6 +103,13 @@ void MemoryController::AdjustMemoryUse() {
   const size_t released_bytes = std::min(cache_bytes - min_cache_bytes,
                                          refused_bytes > 0 ? std::max(2 * step_bytes, refused_bytes)
                                                            : std::min(excess_bytes, step_bytes));
+  // The entries that remain after a shrink are scattered, and keep several times their size
+  // resident.
+  if (refused_bytes > 2 * step_bytes && released_bytes < step_bytes &&
+      GetTime() >= cache_clearing_time_) {
+    cache_clearing_time_ = GetTime() + kRetryInterval;
+    ResizeCache(0);
+  }
   ResizeCache(cache_bytes - released_bytes);
   // Reserved memory puts no database to sleep.
   excess_bytes -= std::min(excess_bytes, released_bytes + reserved_bytes);

@@ -42,6 +42,8 @@ class MemoryController {
   size_t cache_capacity_bytes_ = node_.options.storage.memory_cache_bytes;
   // Until then the cache leaves room for the retry of a refused request.
   TimePoint cache_growth_time_;
+  // Until then the cache is not emptied again.
+  TimePoint cache_clearing_time_;
   // Those that were put to sleep and still hold their memory.
   std::vector<std::weak_ptr<DatabaseCopy>> evicted_copies_;
 };

@@ -4,6 +4,14 @@
 #include "runtime/runtime.h"
 
 namespace wakedb {
+namespace {
+
+// On an idle node, others hold less than this fraction of the limit. It covers the request's other
+// reservations.
+constexpr size_t kIdleNodeDivisor = 10;
+constexpr Duration kContentionDuration = 10s;
+
+}  // namespace
 
 void MemoryBudget::SetLimit(size_t limit_bytes) {
   limit_bytes_ = limit_bytes;
@@ -13,10 +21,10 @@ void MemoryBudget::SetLimit(size_t limit_bytes) {
 
 bool MemoryBudget::TryStartTransfer(size_t size_bytes, TransferPriority priority) {
   const std::lock_guard lock(reservation_mutex_);
-  const Threshold threshold = priority == TransferPriority::kOptional ? kOptionalTransfer : kWake;
+  const Threshold threshold = priority < TransferPriority::kNormal ? kOptionalTransfer : kWake;
   if (limit_bytes_ != 0 && priority != TransferPriority::kRequired &&
       GetUsedBytes() + transfer_bytes_ + size_bytes > GetThresholdBytes(threshold)) {
-    if (priority == TransferPriority::kNormal)
+    if (priority != TransferPriority::kOptional)
       refused_bytes_ = std::max(refused_bytes_, size_bytes);
     return false;
   }
@@ -29,13 +37,20 @@ size_t MemoryBudget::TakeRefusedBytes() {
   return std::exchange(refused_bytes_, 0);
 }
 
+bool MemoryBudget::HasOtherHolders(size_t held_bytes) const {
+  return GetRuntime().GetLedger()->GetTotal(Resource::kMemory) - held_bytes + transfer_bytes_ >
+         limit_bytes_ / kIdleNodeDivisor;
+}
+
+void MemoryBudget::RecordContention(size_t size_bytes, size_t held_bytes) {
+  if (limit_bytes_ != 0 && size_bytes > limit_bytes_ / kIdleNodeDivisor &&
+      HasOtherHolders(held_bytes))
+    contention_end_time_ = GetTime() + kContentionDuration;
+}
+
 bool MemoryBudget::CanNeverFit(size_t size_bytes, size_t held_bytes) const {
-  // Covers the request's other reservations.
-  constexpr size_t kIdleNodeDivisor = 10;
-  const size_t other_bytes =
-      GetRuntime().GetLedger()->GetTotal(Resource::kMemory) - held_bytes + transfer_bytes_;
-  return is_fully_reclaimed_ && IsLargeRequest(size_bytes) &&
-         other_bytes <= limit_bytes_ / kIdleNodeDivisor;
+  return is_fully_reclaimed_ && IsLargeRequest(size_bytes) && GetTime() >= contention_end_time_ &&
+         !HasOtherHolders(held_bytes);
 }
 
 Status MemoryBudget::RefuseRequest(Threshold threshold, std::string_view database_name) {
@@ -50,6 +65,7 @@ Status MemoryReservation::ReserveBytes(size_t size_bytes) {
   const size_t previous_bytes = charge_.GetAmount();
   // Keeps two workers from taking the same free bytes.
   const std::lock_guard lock(budget_->reservation_mutex_);
+  budget_->RecordContention(size_bytes, previous_bytes);
   if (Status status = charge_.GrowTo(size_bytes - exempt_bytes_ + step_bytes); !status) {
     if (budget_->CanNeverFit(size_bytes, previous_bytes)) {
       budget_->is_fully_reclaimed_ = false;

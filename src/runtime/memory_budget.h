@@ -7,13 +7,16 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "runtime/resource_ledger.h"
 
 namespace wakedb {
 
 enum class TransferPriority : uint8_t {
-  // It only adds concurrency, so it does not displace the cache.
+  // Nothing waits for it, so it does not displace the cache.
   kOptional,
+  // Another transfer of its kind runs. It has the threshold of kOptional.
+  kAdditional,
   kNormal,
   // It is admitted at any usage.
   kRequired,
@@ -61,7 +64,7 @@ class MemoryBudget {
   // cache could help, or 0.
   size_t TakeRefusedBytes();
   // A smaller request fits on an idle node.
-  bool IsLargeRequest(size_t size_bytes) const { return size_bytes > limit_bytes_ / 6; }
+  bool IsLargeRequest(size_t size_bytes) const { return size_bytes > limit_bytes_ / 4; }
   // Reports whether everything that can be freed for a refused request has been. A large request
   // that is then refused on an otherwise idle node can never fit.
   void SetFullyReclaimed(bool is_fully_reclaimed) { is_fully_reclaimed_ = is_fully_reclaimed; }
@@ -70,7 +73,10 @@ class MemoryBudget {
   friend class MemoryReservation;
 
   static Status RefuseRequest(Threshold threshold, std::string_view database_name);
-  // Whether a request that holds `held_bytes` was refused `size_bytes` for its own size alone.
+  // These take a request that holds `held_bytes` and needs `size_bytes`, and `reservation_mutex_`.
+  bool HasOtherHolders(size_t held_bytes) const;
+  void RecordContention(size_t size_bytes, size_t held_bytes);
+  // Whether it was refused for its own size alone.
   bool CanNeverFit(size_t size_bytes, size_t held_bytes) const;
 
   std::mutex reservation_mutex_;
@@ -79,6 +85,8 @@ class MemoryBudget {
   std::atomic<size_t> reserved_bytes_ = 0;
   std::atomic<size_t> transfer_bytes_ = 0;
   size_t refused_bytes_ ABSL_GUARDED_BY(reservation_mutex_) = 0;
+  // Until then, the resident set may still hold the memory of concurrent large requests.
+  TimePoint contention_end_time_;
   std::atomic<bool> is_fully_reclaimed_ = false;
 };
 

@@ -48,7 +48,8 @@ TransferPermit TransferLimiter::AcquirePermit(size_t memory_bytes, TimePoint dea
 bool TransferLimiter::TryStartTransfer(size_t memory_bytes) {
   const std::lock_guard lock(mutex_);
   const bool is_admitted = GetRuntime().GetMemoryBudget().TryStartTransfer(
-      memory_bytes, running_count_ == 0 ? first_priority_ : TransferPriority::kOptional);
+      memory_bytes, running_count_ == 0 ? first_priority_
+                                        : std::min(first_priority_, TransferPriority::kAdditional));
   running_count_ += is_admitted;
   return is_admitted;
 }

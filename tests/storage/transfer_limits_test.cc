@@ -14,13 +14,15 @@ MemoryBudget& PrepareBudget(size_t resident_bytes) {
   return budget;
 }
 
-SIMULATED_TEST(TransferLimitsTest, ConcurrentTransfersWaitForMemoryWithoutShrinkingTheCache) {
+SIMULATED_TEST(TransferLimitsTest, ConcurrentTransfersWaitForMemoryAndShrinkTheCache) {
   MemoryBudget& budget = PrepareBudget(60 * kMiB);
   TransferLimiter limiter(4);
   TransferPermit permit = limiter.AcquirePermit(kTransferBytes, GetTime());
   EXPECT_TRUE(permit);
-  EXPECT_FALSE(limiter.AcquirePermit(kTransferBytes, GetTime() + 1s));
+  EXPECT_FALSE(TransferLimits().background_uploads.AcquirePermit(kTransferBytes, GetTime()));
   EXPECT_EQ(budget.TakeRefusedBytes(), 0);
+  EXPECT_FALSE(limiter.AcquirePermit(kTransferBytes, GetTime() + 1s));
+  EXPECT_EQ(budget.TakeRefusedBytes(), kTransferBytes);
   TaskGroup tasks;
   tasks.SpawnTask([&] {
     SleepFor(1s);
@@ -37,6 +39,20 @@ SIMULATED_TEST(TransferLimitsTest, OnlyTheFirstFlushStartsWithoutMemory) {
   EXPECT_FALSE(limits.flushes.AcquirePermit(kTransferBytes, GetTime()));
   EXPECT_ERROR(AcquireTransferPermit(limits.imports, kGiB, GetTime() + 1s), ErrorCode::kOverloaded);
   EXPECT_GT(budget.TakeRefusedBytes(), 0);
+}
+
+SIMULATED_TEST(MemoryBudgetTest, RefusalIsFinalOnlyWithoutRecentContention) {
+  MemoryBudget& budget = PrepareBudget(60 * kMiB);
+  budget.SetFullyReclaimed(true);
+  MemoryReservation reservation;
+  {
+    MemoryReservation concurrent_reservation;
+    ASSERT_OK(concurrent_reservation.GrowTo(15 * kMiB));
+    EXPECT_ERROR(reservation.GrowTo(40 * kMiB), ErrorCode::kOverloaded);
+  }
+  EXPECT_ERROR(reservation.GrowTo(40 * kMiB), ErrorCode::kOverloaded);
+  SleepFor(11s);
+  EXPECT_ERROR(reservation.GrowTo(40 * kMiB), ErrorCode::kLimitExceeded, "memory_limit");
 }
 
 }  // namespace
