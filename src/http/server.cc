@@ -176,7 +176,9 @@ bool RunExchange(ServerState& state, ServerConnection& connection, ServerExchang
 }
 
 bool IsExemptFromConnectionLimit(const HttpServerOptions& options, ServerExchange& exchange) {
-  return std::ranges::count(options.monitoring_paths, exchange.GetRequest().path) > 0 ||
+  const HttpRequestHead& head = exchange.GetRequest();
+  if (std::ranges::count(options.monitoring_paths, head.path) > 0) return true;
+  return head.method != "GET" && exchange.BeginBodyRead().has_value() &&
          options.is_exempt_body(exchange.PeekBody(kExemptionPrefixBytes));
 }
 

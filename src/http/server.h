@@ -103,7 +103,7 @@ struct HttpServerOptions {
   // Served even past that limit. A load balancer would otherwise move a full node's clients to the
   // other nodes, and fill them too.
   std::vector<std::string> monitoring_paths;
-  // So is a request for which this returns true, given the start of its body.
+  // So is a request other than GET for which this returns true, given the start of its body.
   std::function<bool(std::string_view body)> is_exempt_body = [](std::string_view) {
     return false;
   };

@@ -67,6 +67,8 @@ class ServerExchange final : public HttpExchange {
   Result<std::unique_ptr<Socket>> UpgradeConnection(
       std::span<const HttpHeaderView> headers) override;
 
+  // Sends 100 Continue if the client awaits it.
+  Status BeginBodyRead();
   // Called after the handler returns. Discards a small unread body.
   NextAction FinishExchange();
   // Called between the handler and FinishExchange().
@@ -86,7 +88,6 @@ class ServerExchange final : public HttpExchange {
 
   TimePoint GetIoDeadline() const;
   bool IsClientAwaitingContinue() const;
-  Status BeginBodyRead();
   void PrepareResponse(int status, std::span<const HttpHeaderView> headers,
                        std::optional<uint64_t> content_length);
   template <typename T>
