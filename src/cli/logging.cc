@@ -6,6 +6,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/time_slicer.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 
@@ -89,12 +90,16 @@ std::string FormatTextLogLine(std::string_view time, std::string_view level,
 std::string FormatJsonLogLine(std::string_view time, std::string_view level,
                               std::string_view message) {
   std::string line = fmt::format(R"({{"time":"{}","level":"{}","event":)", time, level);
-  AppendJsonString(line, ConsumeValue(message));
+  // A longer value would suspend the fiber while it holds the logger's mutex.
+  const auto append_value = [&] {
+    AppendJsonString(line, ConsumeValue(message).substr(0, kTextSliceBytes));
+  };
+  append_value();
   while (!message.empty()) {
     const size_t key_size = message.find('=');
     line += fmt::format(R"(,"{}":)", message.substr(0, key_size));
     message.remove_prefix(key_size + 1);
-    AppendJsonString(line, ConsumeValue(message));
+    append_value();
   }
   return line + "}\n";
 }

@@ -28,6 +28,11 @@ class TimeSlicer {
 // Tokenizing or escaping this much of a client's text takes at most a few milliseconds.
 inline constexpr size_t kTextSliceBytes = 128 * kKiB;
 
+// Ends a slice of text. Code that handles text also runs in RunBlocking(), which has no fiber.
+inline void EndTextSlice() {
+  if (current_runtime != nullptr) YieldFiber();
+}
+
 // For a loop over many texts. It reads no clock, and never suspends within the first slice.
 class TextSlicer {
  public:
@@ -35,7 +40,7 @@ class TextSlicer {
     slice_bytes_ += size_bytes;
     if (slice_bytes_ < kTextSliceBytes) return;
     slice_bytes_ = 0;
-    YieldFiber();
+    EndTextSlice();
   }
 
  private:

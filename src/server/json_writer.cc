@@ -112,7 +112,7 @@ void AppendJsonString(std::string& output, std::string_view text) {
     const size_t size = FindSliceSize(text);
     AppendStringContent(output, text.substr(0, size));
     text.remove_prefix(size);
-    YieldFiber();
+    EndTextSlice();
   }
   AppendStringContent(output, text);
   output += '"';

@@ -97,7 +97,7 @@ class Tokenizer {
   std::string_view ConsumeBytes(size_t size) {
     const std::string_view bytes = remaining_.substr(0, size);
     // The position counts from the end, which the tokenizers of a script's statements share.
-    if (remaining_.size() % kTextSliceBytes < bytes.size()) YieldFiber();
+    if (remaining_.size() % kTextSliceBytes < bytes.size()) EndTextSlice();
     remaining_.remove_prefix(bytes.size());
     return bytes;
   }

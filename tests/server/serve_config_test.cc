@@ -155,6 +155,12 @@ TEST(LoggingTest, SplitsMessageIntoJsonFields) {
             expected);
 }
 
+TEST(LoggingTest, JsonValueIsTruncatedToOneSlice) {
+  const std::string message = "failed error=" + std::string(kMiB, 'a');
+  EXPECT_EQ(Json::parse(FormatJsonLogLine("T", "info", message))["error"],
+            std::string(128 * kKiB, 'a'));
+}
+
 RC_GTEST_PROP(LoggingTest, AnyMessageIsOneValidLine, ()) {
   const auto message =
       *rc::gen::container<std::string>(rc::gen::elementOf(std::string("aa  ==\"\\\n\xff")));
