@@ -21,7 +21,9 @@ for (let addedRowCount = 5000; slowCheckCount < 3; addedRowCount = Math.ceil(1.2
   );
   const startTime = Date.now();
   // On a loaded machine, the timeout can also fail the whole request.
-  result = (await runPipeline(node, "search", "PRAGMA integrity_check(documents)")).text;
+  const { status, text } = await runPipeline(node, "search", "PRAGMA integrity_check(documents)");
+  if (![200, 413, 429, 503].includes(status)) throw new Error(`status ${status}: ${text}`);
+  result = text;
   if (result.includes("malformed")) break;
   if (Date.now() - startTime > TIMEOUT_MS) slowCheckCount++;
 }
