@@ -1,7 +1,7 @@
 # Review of the tests that changed after 0.2.0
 
 A model that wrote none of the changes read every removed or changed line of the tests and specifications, and compared each regression script
-with the one that first showed its bug, where that was kept. It ran no test.
+with the one that first showed its bug, where that was kept. It ran only the scripts for which a row says so.
 
 | Test | Change | Result |
 |---|---|---|
@@ -14,6 +14,10 @@ with the one that first showed its bug, where that was kept. It ran no test.
 | `Revocation.MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens`, `DatabaseAccess`, `FreshnessHintsTest`, `DropTableGuardTest`, `AbortedTransactionTest` | They asserted the behavior of a bug. | Stricter. |
 | `ops-01`, `ops-03`, `ops-13`, `core-15` | More conditions for a pass. | Stricter. |
 | The history tests | The client's timeout rose from 45 s to 120 s. | Stricter. A timeout was an allowed unknown outcome, and is now a violation, as is a SQL request of over 45 s. |
+| `sql-23`, `sql-30` | 90 attempts instead of 15, and 45 instead of 4. The replica itself must answer `sql-30`. | **Looser in time.** Both bugs never end. In a run without its fix, all 90 attempts of `sql-23` failed. |
+| `ops-27` | One move and 60 s, instead of four moves in 6 s. | Fewer requests, more time. The bug's delay is an hour. |
+| `sql-18`, `sql-19`, `sql-26` | The timeout applies after the setup; 413, 429 and 503 are accepted; `STREAM_EXPIRED` is accepted. | The same verdicts on wrong answers. `sql-19` and `sql-26` failed in runs without their fixes. |
+| The slow query test of `tests/cli/usage.test.js` | It deletes the location hint, and turns hedging off. | As strict: the same assertions. |
 | `allocatePort` | Another range, and a reservation. | No fault, timing or assertion changed. |
 
 ## Limits of the check for hangs
