@@ -10,41 +10,65 @@
 #define BIT(index) (1 << (index))
 
 byte chunks[SLOT_COUNT], etag[SLOT_COUNT];
-bool is_sealed;
+/* One bit for each slot. */
+byte sealed;
 /* The writer's state, with one bit for each slot. */
 byte started = BIT(OWN_SLOT), confirmed, excluded_from_copies;
 byte purged;
 
-inline StoreSlot(slot, value) {
-  chunks[slot] = value; etag[slot]++; confirmed = confirmed | BIT(slot)
+inline CreateSegment(slot) {
+  !(sealed & BIT(slot));
+  chunks[slot] = ALL_DATABASES; etag[slot]++; confirmed = confirmed | BIT(slot)
 }
 
-active proctype WriteOwnSlot() { atomic { StoreSlot(OWN_SLOT, ALL_DATABASES) } }
+active proctype WriteOwnSlot() { atomic { CreateSegment(OWN_SLOT) } }
 
 active proctype WriteRepeatingSlot() {
   atomic { !(confirmed & BIT(OWN_SLOT)) -> started = started | BIT(REPEATING_SLOT) };
-  atomic { StoreSlot(REPEATING_SLOT, ALL_DATABASES) }
+  atomic { CreateSegment(REPEATING_SLOT) }
 }
 
 active proctype WriteSummarySlot() {
   atomic { (confirmed & ~excluded_from_copies) -> started = started | BIT(SUMMARY_SLOT) };
-  atomic { StoreSlot(SUMMARY_SLOT, ALL_DATABASES) }
+  atomic { CreateSegment(SUMMARY_SLOT) }
 }
 
 /* G2, for a segment above the end of a closed stream. */
 active proctype ReplaceWithSeal() {
-  atomic { (confirmed & BIT(REPEATING_SLOT)) -> StoreSlot(REPEATING_SLOT, 0); is_sealed = true }
+  atomic {
+    (confirmed & BIT(REPEATING_SLOT));
+    chunks[REPEATING_SLOT] = 0; etag[REPEATING_SLOT]++; sealed = sealed | BIT(REPEATING_SLOT)
+  }
 }
 
-proctype PurgeDatabase(byte database) {
-  byte round, awaited, slot, seen_chunks, seen_etag;
+inline PrepareRunningWriter() {
   for (round : 1 .. 2 - NO_G6_SECOND_ROUND) {
     atomic {
       awaited = started;
       excluded_from_copies = (NO_G6_EXCLUSION -> 0 : started)
     };
     (awaited & ~confirmed) == 0 || NO_G6_CONFIRMATION
-  };
+  }
+}
+
+/* T1 and T2, for a node that is down. It may be paused, so its writer continues. */
+inline CloseStream() {
+  for (slot : 0 .. SLOT_COUNT - 1) {
+    atomic {
+      if
+      :: (confirmed & BIT(slot)) || NO_G6_CLOSURE || (NO_G6_CLOSURE_WINDOW && sealed != 0)
+      :: else -> sealed = sealed | BIT(slot)
+      fi
+    }
+  }
+}
+
+proctype PurgeDatabase(byte database) {
+  byte round, awaited, slot, seen_chunks, seen_etag;
+  if
+  :: PrepareRunningWriter()
+  :: CloseStream()
+  fi;
   for (slot : 0 .. SLOT_COUNT - 1 - NO_G6_SUMMARY) {
     do
     :: atomic { seen_chunks = chunks[slot]; seen_etag = etag[slot] };
@@ -64,5 +88,5 @@ proctype PurgeDatabase(byte database) {
 init {
   atomic { run PurgeDatabase(0); run PurgeDatabase(1) };
   assert(((chunks[0] | chunks[1] | chunks[2]) & purged) == 0 &&
-         (!is_sealed || chunks[REPEATING_SLOT] == 0))
+         (!(sealed & BIT(REPEATING_SLOT)) || chunks[REPEATING_SLOT] == 0))
 }

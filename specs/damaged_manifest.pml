@@ -1,0 +1,62 @@
+/* C6: once a purge has replaced an unreadable manifest, no node commits to its database or holds a
+ * lease for it. The purge cannot tell which node is the owner. */
+
+#ifndef NODE_COUNT
+#define NODE_COUNT 2
+#endif
+
+/* The manifest. */
+byte etag;
+bool is_owned, is_damaged, is_tombstone;
+
+/* A primary exists before its claim is sent, and is active once that claim is confirmed (C1). */
+bool has_primary[NODE_COUNT], is_active[NODE_COUNT];
+/* The state of the stream that each node's primary uses. */
+bool is_stopped[NODE_COUNT], is_closed[NODE_COUNT], has_lease[NODE_COUNT];
+
+active [NODE_COUNT] proctype RunNode() {
+  byte seen_etag;
+  atomic { !is_damaged && !is_tombstone && !is_owned -> seen_etag = etag };
+  /* After a closure, the node has opened a new stream (A5). */
+  atomic { has_primary[_pid] = true; is_closed[_pid] = false };
+  atomic { etag == seen_etag -> etag++; seen_etag = etag; is_owned = true; is_damaged = false };
+  is_active[_pid] = true;
+  do
+  /* A confirmed slot acknowledges a commit, and starts a lease (F1). */
+  :: atomic {
+       !is_stopped[_pid] && !is_closed[_pid] -> assert(!is_tombstone); has_lease[_pid] = true
+     }
+  /* A linearizable read. */
+  :: atomic { !is_stopped[_pid] && has_lease[_pid] -> assert(!is_tombstone) }
+  /* C3. */
+  :: atomic { etag == seen_etag -> etag++; is_owned = false; is_damaged = false }; break
+  od;
+  atomic { has_primary[_pid] = false; is_active[_pid] = false }
+}
+
+/* Damage inside the store keeps the ETag, so a CAS can still repair the manifest. */
+active proctype DamageManifest() {
+  atomic {
+    is_damaged = true;
+    if
+    :: etag++
+    :: skip
+    fi
+  }
+}
+
+active proctype PurgeDatabase() {
+  byte seen_etag, node;
+  atomic { is_damaged -> seen_etag = etag };
+  for (node : 0 .. NODE_COUNT - 1) {
+    if
+    /* The node answers. */
+    :: is_stopped[node] =
+           (NO_C6_CLAIMING_PRIMARY -> is_active[node] : has_primary[node]) && !NO_C6_STOP
+    /* The node seems to be down, and may only be paused. */
+    :: is_closed[node] = !NO_C6_CLOSURE;
+       has_lease[node] = has_lease[node] && NO_C6_LEASE_WAIT
+    fi
+  };
+  atomic { etag == seen_etag || NO_C6_CAS -> etag++; is_tombstone = true }
+}
