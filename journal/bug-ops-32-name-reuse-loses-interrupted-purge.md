@@ -7,7 +7,12 @@
 **Cause.** Only the name's tombstone led to a permanently deleted database, and a creation replaces it.
 
 **Fix.** A purge with an id also looks up that id's records in every bucket, and checks that the database is not live.
+A purge without an id gets the ids from *purge hints*: a permanent deletion first stores the empty object `purge-hints/<name>/<id>`, and the end of the purge deletes it.
+A hint only supplies an id, so one that a failed deletion leaves is harmless. Reading every record of the bucket instead was rejected: it costs a GET per database for each purge.
 
-**Tests.** The script `ops-32`, and `Purge.ByIdSkipsALiveDatabaseThatHasLeftABucketAndADatabaseOfAnotherName`.
+**Tests.** The script `ops-32`, `Purge.IgnoresTheHintOfADatabaseThatIsStillLive`, and `Purge.ByIdSkipsALiveDatabaseThatHasLeftABucketAndADatabaseOfAnotherName`.
+`Relocation.PurgeBeforeTheCatalogUpdateDoesNotUnfreezeTheSource` assumed that the first read of the catalog follows the tombstone. With the hint's PUT, a background read came first.
+The test now crashes the node only once the tombstone is stored, and asserts that it is.
 
-**Cost and limits.** Three GETs per bucket for an id that has no deleted manifest. Without the id, such a database is left to garbage collection.
+**Cost and limits.** Three GETs per bucket for an id that has no deleted manifest. A hint costs a PUT and a DELETE, and a purge without an id lists 16 partitions of each bucket.
+A deletion that an earlier release received has no hint, and needs the id.

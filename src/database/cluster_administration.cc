@@ -400,9 +400,16 @@ class ClusterAdministration final : public Administration {
       return MakeError(ErrorCode::kNotFound, "database {} has id {}, not {}", name,
                        database_id.ToString(), conditions_.database_id->ToString());
     }
-    // The garbage collection of release 0.1.0 ignores deleted manifests.
-    if (mode == DeletionMode::kRestorable)
+    if (mode == DeletionMode::kRestorable) {
+      // The garbage collection of release 0.1.0 ignores deleted manifests.
       RETURN_IF_ERROR(node_.RequireUpgradedCluster("a deletion without purge"));
+    } else {
+      const TimePoint deadline = MakeDeadline();
+      RETURN_IF_ERROR(RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {
+        return WritePurgeHint(node_.stores.GetStore(manifest.home_region), name,
+                              manifest.GetStorageId(), {deadline});
+      }));
+    }
     RETURN_IF_ERROR(SynchronizeRevocationClock(node_, MakeDeadline()));
     RETURN_IF_ERROR(CheckNotCancelled(conditions_.stop_token));
     RETURN_IF_ERROR(

@@ -7,8 +7,13 @@ namespace wakedb {
 namespace {
 
 constexpr ObjectFormat kPurgeMarkerFormat = {"WKPG", 1};
+constexpr ObjectFormat kPurgeHintFormat = {"WKPU", 1};
 
 std::string MakePurgeMarkerPath(StorageId storage_id) { return "purged/" + storage_id.ToString(); }
+
+std::string MakePurgeHintPrefix(std::string_view name) {
+  return fmt::format("purge-hints/{}/", name);
+}
 
 }  // namespace
 
@@ -47,6 +52,29 @@ Status MarkDatabasePurged(ObjectStore& store, StorageId storage_id, const StoreC
 Result<bool> IsDatabasePurged(ObjectStore& store, StorageId storage_id,
                               const StoreContext& context) {
   return HasObject(store, MakePurgeMarkerPath(storage_id), context);
+}
+
+std::string MakePurgeHintPath(std::string_view name, StorageId storage_id) {
+  return MakePurgeHintPrefix(name) + storage_id.ToString();
+}
+
+Status WritePurgeHint(ObjectStore& store, std::string_view name, StorageId storage_id,
+                      const StoreContext& context) {
+  return PutImmutableObject(store, MakePurgeHintPath(name, storage_id),
+                            EncodeEnvelope(kPurgeHintFormat, ""), context);
+}
+
+Result<std::vector<StorageId>> ListPurgeHints(ObjectStore& store, std::string_view name,
+                                              const StoreContext& context) {
+  const std::string prefix = MakePurgeHintPrefix(name);
+  std::vector<StorageId> storage_ids;
+  RETURN_IF_ERROR(
+      VisitPartitionedPaths(store, prefix, kPartitionCount, context, [&](const ObjectInfo& object) {
+        if (const auto storage_id = StorageId::ParseHex(object.key.substr(prefix.size())))
+          storage_ids.push_back(*storage_id);
+        return Status();
+      }));
+  return storage_ids;
 }
 
 }  // namespace wakedb

@@ -27,4 +27,13 @@ Status MarkDatabasePurged(ObjectStore& store, StorageId storage_id, const StoreC
 Result<bool> IsDatabasePurged(ObjectStore& store, StorageId storage_id,
                               const StoreContext& context);
 
+// A permanent deletion stores no deleted manifest, and a creator may replace its tombstone. A purge
+// hint precedes that tombstone, so that a repeated purge finds the storage id by the name. It does
+// not prove that the database was deleted.
+std::string MakePurgeHintPath(std::string_view name, StorageId storage_id);
+Status WritePurgeHint(ObjectStore& store, std::string_view name, StorageId storage_id,
+                      const StoreContext& context);
+Result<std::vector<StorageId>> ListPurgeHints(ObjectStore& store, std::string_view name,
+                                              const StoreContext& context);
+
 }  // namespace wakedb

@@ -107,7 +107,7 @@ PathSet CollectionFixture::ListLivePaths(const std::vector<std::string>& names) 
 
 void CollectionFixture::ExpectNoDatabaseObjects() {
   for (const char* prefix :
-       {"layers/", "pins/", "databases/", "packs/", "tree-packs/", "deleted/"}) {
+       {"layers/", "pins/", "databases/", "packs/", "tree-packs/", "deleted/", "purge-hints/"}) {
     EXPECT_EQ(ListPaths(prefix), PathSet());
   }
 }

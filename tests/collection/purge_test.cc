@@ -252,6 +252,31 @@ TEST(Purge, ByIdSkipsALiveDatabaseThatHasLeftABucketAndADatabaseOfAnotherName) {
   RunWithFixture(test, options);
 }
 
+TEST(Purge, IgnoresTheHintOfADatabaseThatIsStillLive) {
+  TestClusterOptions options = MakePurgeOptions();
+  options.regions = {"us", "eu"};
+  const auto test = [](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    const std::string expected_file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(WritePurgeHint(*fixture.store, "db", fixture.GetManifest("db").GetStorageId(),
+                             {kNoDeadline}));
+    for (const char* region : {"us", "eu", "us"}) {
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                           DatabaseSettings{.primary_region = region}));
+      SleepFor(30s);
+      ASSERT_EQ(cluster.InspectDatabase("us-0").data_region, region);
+      EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::PurgeDeletedDatabases, "db",
+                                              std::nullopt),
+                   ErrorCode::kNotFound, "no deleted database");
+      EXPECT_TRUE(fixture.HasContent("db", expected_file));
+    }
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    fixture.ExpectNoDatabaseObjects();
+  };
+  RunWithFixture(test, options);
+}
+
 TEST(Purge, ErasesEveryBucketOfARelocatedDatabaseWithADamagedManifest) {
   TestClusterOptions options = MakePurgeOptions();
   options.regions = {"us", "eu"};

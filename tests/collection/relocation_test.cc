@@ -408,10 +408,16 @@ TEST(Relocation, PurgeBeforeTheCatalogUpdateDoesNotUnfreezeTheSource) {
     SCOPED_TRACE(has_owner);
     RunWithoutCollection([&](CollectionFixture& fixture) {
       TestCluster& cluster = fixture.cluster;
+      const auto target = OpenBucket(fixture, "eu");
+      const auto is_target_deleted = [&] {
+        return ReadManifest(*target, "db", {kNoDeadline}).value().manifest.is_tombstone;
+      };
       const auto crash_at_catalog_request = [&](StoreOperation operation) {
         fixture.bucket.SetInterceptor([&, operation](const auto& request, auto& behavior) {
           if (request.operation != operation || !request.key.contains(kCatalogPrefix)) return;
           behavior.fault = StoreFault::kSlowDown;
+          // An owner also reads the catalog in the background, possibly before the deletion.
+          if (operation == StoreOperation::kGet && !is_target_deleted()) return;
           if (cluster.IsRunning("eu-0")) cluster.KillNode("eu-0");
         });
       };
@@ -433,6 +439,7 @@ TEST(Relocation, PurgeBeforeTheCatalogUpdateDoesNotUnfreezeTheSource) {
       ASSERT_FALSE(
           cluster.CallAdministration("eu-0", &Administration::DeleteAndPurgeDatabase, "db"));
       restart_node();
+      ASSERT_TRUE(is_target_deleted());
       ASSERT_TRUE(fixture.GetManifest("db").relocation);
       EXPECT_ERROR(cluster.ExecuteSql("us-0", {kCountItems}), ErrorCode::kNotFound, "db");
     });

@@ -2,6 +2,7 @@
 
 #include "database/common/catalog_entry.h"
 #include "database/revocation_clock.h"
+#include "storage/deleted_manifest.h"
 #include "storage/relocation_record.h"
 #include "store/partitioned_keys.h"
 
@@ -83,6 +84,8 @@ Result<std::vector<Manifest>> ReplaceDamagedManifest(const NodeContext& node, Ow
   }
   ASSIGN_OR_RETURN(const bool is_cancelled, CancelRelocations(node.stores, home, name, context));
   if (!is_cancelled || manifests.empty()) return std::vector<Manifest>();
+  for (const DatabaseRecord& record : records)
+    RETURN_IF_ERROR(WritePurgeHint(home, name, record.database_id, context));
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   RETURN_IF_ERROR(control.FenceUnknownOwner(name, context.deadline));
   RETURN_IF_ERROR(SynchronizeRevocationClock(node, context.deadline));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "database/collection/damaged_manifests.h"
 #include "database/collection/layer_collection.h"
@@ -160,6 +161,23 @@ Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, cons
   return std::nullopt;
 }
 
+// Returns the ids of the name's databases whose purge may have been interrupted.
+Result<std::set<DatabaseId>> FindHintedDatabaseIds(const RegionalStores& stores,
+                                                   const std::string& name,
+                                                   const StoreContext& context) {
+  std::set<DatabaseId> database_ids;
+  for (ObjectStore* const store : stores.GetDistinctStores()) {
+    ASSIGN_OR_RETURN(const auto storage_ids, ListPurgeHints(*store, name, context));
+    for (const StorageId storage_id : storage_ids) {
+      ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(*store, storage_id, context));
+      if (state.phase != DatabasePhase::kDeleted) continue;
+      ASSIGN_OR_RETURN(const DatabaseId database_id, FindDatabaseId(*store, storage_id, context));
+      database_ids.insert(database_id);
+    }
+  }
+  return database_ids;
+}
+
 // Keeps only a pack that was built from a layer of the name's live database.
 Status DeleteUnusedPacks(ObjectStore& store, const std::string& name, const StoreContext& context) {
   ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
@@ -299,14 +317,20 @@ Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
     if (database_id.value_or(manifest.database_id) == manifest.database_id)
       manifests.emplace(WallTime(), manifest);
   }
+  const auto is_selected = [&](DatabaseId id) {
+    return std::ranges::count(manifests | std::views::values, id, &Manifest::database_id) > 0;
+  };
   ASSIGN_OR_RETURN(const auto tombstone, FindUnpurgedTombstone(node, name, context));
   if (tombstone && database_id.value_or(tombstone->database_id) == tombstone->database_id &&
-      std::ranges::count(manifests | std::views::values, tombstone->database_id,
-                         &Manifest::database_id) == 0) {
+      !is_selected(tombstone->database_id)) {
     manifests.emplace(tombstone->GetRevocationTime(), *tombstone);
   }
-  if (database_id && manifests.empty()) {
-    ASSIGN_OR_RETURN(const auto manifest, FindUnpurgedRecord(node, name, *database_id, context));
+  ASSIGN_OR_RETURN(const std::set<DatabaseId> candidate_ids,
+                   database_id ? Result<std::set<DatabaseId>>(std::set{*database_id})
+                               : FindHintedDatabaseIds(node.stores, name, context));
+  for (const DatabaseId id : candidate_ids) {
+    if (is_selected(id)) continue;
+    ASSIGN_OR_RETURN(const auto manifest, FindUnpurgedRecord(node, name, id, context));
     if (manifest) manifests.emplace(WallTime(), *manifest);
   }
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));

@@ -87,9 +87,10 @@ Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord&
 Status FinishPurge(const CollectionContext& context, const DatabaseRecord& record,
                    bool is_unpinned) {
   // After the layers, so that a repeated purge request still finds the database.
-  RETURN_IF_ERROR(context.store.DeleteObject(
-      MakePartitionedKey(MakeDeletedManifestPath(record.name, record.database_id)),
-      context.request));
+  for (const std::string& path : {MakeDeletedManifestPath(record.name, record.database_id),
+                                  MakePurgeHintPath(record.name, record.database_id)}) {
+    RETURN_IF_ERROR(context.store.DeleteObject(MakePartitionedKey(path), context.request));
+  }
   if (!is_unpinned) return {};
   RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
   return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});

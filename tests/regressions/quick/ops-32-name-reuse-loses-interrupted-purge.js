@@ -1,35 +1,47 @@
-// A node crashes during `DELETE ?purge=true`, and the name is used again. Repeating the request with the id erases nothing.
+// A node crashes during `DELETE ?purge=true`, and the name is used again. A repeated purge, with or without the id, erases nothing.
 // CONTROL=1 does not reuse the name.
 import { IS_CONTROL, reportVerdict, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
+const NAMES = ["shop", "blog"];
 const cluster = await ManualCluster.start();
 const survivor = await cluster.addNode("us-1", "us");
-const { id } = await cluster.requireAdmin(survivor, "PUT", "/databases/shop", {});
-await cluster.requireSql(
-  survivor,
-  "shop",
-  "CREATE TABLE secrets AS SELECT randomblob(200000) AS body",
-);
-await cluster.requireAdmin(survivor, "POST", "/databases/shop/sleep", {});
+const ids = {};
+for (const name of NAMES) {
+  ids[name] = (await cluster.requireAdmin(survivor, "PUT", `/databases/${name}`, {})).id;
+  await cluster.requireSql(
+    survivor,
+    name,
+    "CREATE TABLE secrets AS SELECT randomblob(200000) AS body",
+  );
+  await cluster.requireAdmin(survivor, "POST", `/databases/${name}/sleep`, {});
+}
 
 const deleter = await cluster.addNode("us-2", "us", { usesProxy: true });
-let isCrashPointReached = false;
+const heldUrls = new Set();
 deleter.proxy.intercept = (request) => {
-  isCrashPointReached ||= request.method === "PUT" && request.url.includes("/purged/");
-  return isCrashPointReached ? new Promise(() => {}) : "pass";
+  if (request.method !== "PUT" || !request.url.includes("/purged/")) return "pass";
+  heldUrls.add(request.url);
+  return new Promise(() => {});
 };
-const purgePath = `/databases/shop?purge=true&id=${id}`;
-const firstRequest = cluster.sendAdmin(deleter, "DELETE", purgePath);
-await waitUntil(() => isCrashPointReached, 10000, "the purge stores its marker");
+const sendDeletion = (node, name) =>
+  cluster.sendAdmin(node, "DELETE", `/databases/${name}?purge=true&id=${ids[name]}`);
+const firstRequests = NAMES.map((name) => sendDeletion(deleter, name));
+await waitUntil(() => heldUrls.size === NAMES.length, 30000, "each purge stores its marker");
 await cluster.stopNode(deleter, "SIGKILL");
-await firstRequest;
+await Promise.all(firstRequests);
 
-if (!IS_CONTROL) await cluster.requireAdmin(survivor, "PUT", "/databases/shop", {});
-const repeated = await cluster.sendAdmin(survivor, "DELETE", purgePath);
-const purge = await cluster.sendAdmin(survivor, "POST", "/databases/shop/purge", { id });
-const keys = await cluster.listKeys("us", new RegExp(`/layers/${id}/`));
+const reusedNames = IS_CONTROL ? [] : NAMES;
+for (const name of reusedNames)
+  await cluster.requireAdmin(survivor, "PUT", `/databases/${name}`, {});
+const repeated = await sendDeletion(survivor, "shop");
+const purgeById = await cluster.sendAdmin(survivor, "POST", "/databases/shop/purge", {
+  id: ids.shop,
+});
+const purgeByName = await cluster.sendAdmin(survivor, "POST", "/databases/blog/purge", {});
+const keys = await cluster.listKeys("us", new RegExp(`/layers/(${ids.shop}|${ids.blog})/`));
+for (const name of reusedNames) await cluster.requireSql(survivor, name, "SELECT 1");
 reportVerdict(
   keys.length > 0,
-  `the repeated request got ${repeated.status} ${repeated.text}, a purge by id got ${purge.status}, and ${keys.length} layers remain`,
+  `the repeated request got ${repeated.status}, a purge by id ${purgeById.status}, a purge by name ${purgeByName.status}, and ${keys.length} layers remain`,
 );
