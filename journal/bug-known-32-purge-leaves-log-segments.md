@@ -19,3 +19,5 @@ still recovers the other databases. It skips the live streams of nodes that neve
 - A running 0.2.0 writer can copy segments of its current group of 16 into a later summary slot, until its next trim. If it is still retrying the PUT of a rewritten slot, it stops its stream as for a seal.
 - A slot with a damaged header is left to garbage collection.
 - So is the log of a region that the database entered and left before a relocation began.
+
+**Open.** `open/known-32-previous-release-copies-purged-rows.js` shows the first of these, and is expected to fail.

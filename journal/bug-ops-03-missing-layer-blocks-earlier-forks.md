@@ -14,3 +14,5 @@ Finding entries by listing the layers was rejected: only a link has an entry's o
 
 **Cost and limits.** At most one more link than the longest list had before; earlier releases read it. Entries that those releases wrote can be
 bypassed only if their number is no multiple of 4. The state after a bulk commit is listed only in the next entry, and is lost with it.
+
+**Open.** `open/ops-03-missing-layer-in-previous-history.js` shows the limit for history of 0.2.0, and is expected to fail.

@@ -11,3 +11,6 @@
 **Tests.** The script `ops-33`.
 
 **Cost and limits.** Such a failure takes up to 3 s longer. If the creator crashes, garbage collection removes them.
+
+**Open.** `open/ops-33-crashed-import-outlives-purge.js` shows that for an import, and is expected to fail.
+A purge cannot tell a crashed import from a running one, whose database it must not touch.

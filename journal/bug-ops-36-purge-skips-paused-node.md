@@ -11,3 +11,6 @@
 **Tests.** The script `ops-36`.
 
 **Cost and limits.** While a node of the database's buckets is down, a purge can take a lease longer, and that node's databases are taken over even if it resumes. A layer that it was uploading is left to garbage collection.
+
+**Open.** `open/ops-36-late-layer-outlives-purge.js` shows that, and is expected to fail.
+The store has no condition that refuses the late creation of a key.

@@ -11,3 +11,5 @@
 **Tests.** `Purge.DeletesARewrittenSlotBelowTheTrimMark`. The reproduction on MinIO passed once with the fix, and is not kept: a hedge of a held PUT can land after the deletion.
 
 **Cost and limits.** One more GET per rewritten slot. Such a slot exists until that deletion, or until garbage collection if the purging node stops first or a duplicate of its PUT lands later.
+
+**Open.** `open/ops-37-late-put-recreates-slot-on-minio.js` shows the duplicate, and is expected to fail.

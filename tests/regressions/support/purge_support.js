@@ -1,0 +1,50 @@
+// Shared by the scripts that look for a purged database's rows in the store.
+import { once } from "node:events";
+import http from "node:http";
+import { buffer } from "node:stream/consumers";
+
+export const MARKER = "CONFIDENTIAL-ROW";
+// Random padding keeps the pages incompressible, so the marker is stored literally.
+export const INSERT_MARKED_ROW = `INSERT INTO item VALUES (unhex(hex(randomblob(1900)) || hex('${MARKER}') || hex(randomblob(1900))))`;
+
+export async function createItemDatabase(cluster, node, name) {
+  await cluster.requireAdmin(node, "PUT", `/databases/${name}`, {});
+  await cluster.requireSql(node, name, "CREATE TABLE item (value)");
+}
+
+export async function listMarkedKeys(cluster) {
+  const markedKeys = [];
+  for (const key of await cluster.listKeys("us")) {
+    const response = await fetch(cluster.buildObjectUrl("us", key));
+    if (Buffer.from(await response.arrayBuffer()).includes(MARKER)) markedKeys.push(key);
+  }
+  return markedKeys;
+}
+
+/**
+ * Makes the store proxy of `node` keep the first PUT of each URL that `isDelayed(request)` selects, and reset its connection.
+ * Returns { listUrls, deliverPuts } for the PUTs that it has kept.
+ */
+export function delayFirstPuts(cluster, node, isDelayed) {
+  const deliveries = new Map();
+  node.proxy.intercept = async (request) => {
+    const { method, url, headers } = request;
+    if (method !== "PUT" || deliveries.has(url) || !isDelayed(request)) return "pass";
+    // The node closes the connection of a request whose hedge has won.
+    const body = await buffer(request).catch(() => null);
+    if (body === null) return "reset";
+    deliveries.set(url, async () => {
+      const options = { host: "127.0.0.1", port: cluster.storePort, method, path: url, headers };
+      const [response] = await once(
+        http.request({ ...options, agent: false }).end(body),
+        "response",
+      );
+      response.resume();
+    });
+    return "reset";
+  };
+  return {
+    listUrls: () => [...deliveries.keys()],
+    deliverPuts: () => Promise.all([...deliveries.values()].map((deliverPut) => deliverPut())),
+  };
+}
