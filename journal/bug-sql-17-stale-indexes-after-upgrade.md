@@ -66,5 +66,5 @@ A restore moves the counter, so a restored database counts as imported.
 
 An import whose counter equals its LSN counts as created empty, and keeps an index with a redefined collation or text function: the file was a serialized
 in-memory database, whose counter is 0, and has been written since, or a restore went back by exactly that difference. Every other field of its header and manifest can equal
-those of a created database. The only complete remedy is to rebuild every `NOCASE` and `lower()` index of every database. `verify` reports the case, and
-`tests/regressions/open/known-08-*.js` shows it.
+those of a created database. The only complete remedy is to rebuild every `NOCASE` and `lower()` index of every database.
+[A later fix](bug-sql-36-change-counter-trusts-imported-index.md) applies it.

@@ -47,6 +47,10 @@ class TransactionHost {
   // `may_stop` is true. An error then stops the program. Never suspends.
   virtual Status HandleStaleIndex(bool /*may_stop*/) { return {}; }
 
+  // Called for each failure of that rebuild that does not fail the write. Never suspends.
+  virtual void ReportRebuildFailure(std::string_view /*index_name*/,
+                                    std::string_view /*error_code*/) {}
+
  protected:
   ~TransactionHost() = default;
 };

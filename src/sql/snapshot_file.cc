@@ -1,7 +1,6 @@
 #include "sql/snapshot_file.h"
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 
 #include "runtime/runtime.h"
 #include "sql/runahead/runahead.h"
@@ -19,13 +18,6 @@ constexpr Duration kMaxPageCacheAge = 60s;
 // such connections, and they read most pages only once (journal/instance-size.md).
 constexpr uint64_t kMinHitCountForGrowth = 256;
 constexpr uint32_t kMaxEmptyPassCount = 4;
-
-// Each commit adds 1 to the LSN and to the change counter. An import starts at LSN 0 with the
-// counter of its file. The result is also false after a restore, which sets the counter back.
-bool WasCreatedEmpty(std::span<const char> first_page, Lsn lsn) {
-  const auto* counter = reinterpret_cast<const unsigned char*>(&first_page[kChangeCounterOffset]);
-  return lsn > 0 && boost::endian::load_big_u32(counter) == lsn;
-}
 
 }  // namespace
 
@@ -220,8 +212,6 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   if (offset == 0 && buffer.size() == page_size) {
     std::copy_n(&buffer[kChangeCounterOffset], file_version_.size(), file_version_.data());
     ClearWalFormat(buffer);
-    if (write_state_ == WriteState::kUnchanged)
-      guest_->was_created_empty = WasCreatedEmpty(buffer, GetLsn());
   }
   return SQLITE_OK;
 }

@@ -28,8 +28,8 @@ SqlResult<std::vector<std::string>> ListStaleIndexes(SqlConnectionState& connect
   return names;
 }
 
-// Checking the order needs neither the memory nor the space that sorting all rows does.
-SqlResult<bool> IsSortedTable(SqlConnectionState& connection, const std::string& name) {
+// The comparison needs neither the memory nor the space that REINDEX does, and writes nothing.
+SqlResult<bool> IsValidIndex(SqlConnectionState& connection, const std::string& name) {
   connection.guest.compares_indexes = true;
   const auto result =
       QueryText(connection.host.GetInstance(),
@@ -49,52 +49,51 @@ SqlStatus OpenWriteTransaction(SqlConnectionState& connection) {
 }
 
 // Returns the flags for SharedState::rebuild_failures.
-SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, const std::string& name) {
+SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, TransactionHost& host,
+                                 const std::string& name) {
   Instance& instance = connection.host.GetInstance();
   const std::string sql = "REINDEX main." + QuoteIdentifier(name);
   // No statement can use an index that needs a missing function or collation.
   if (const auto compiled = CompileStatement(instance, sql);
       !compiled && compiled.error().code.starts_with("SQLITE_ERROR"))
     return 0;
-  // The primary key of a WITHOUT ROWID table has no row in the schema.
-  ASSIGN_OR_RETURN(
-      const TextRows rows,
-      QueryRows(
-          instance,
-          "SELECT substr(sql, 1, 12) FROM main.sqlite_master WHERE type = 'index' AND name = ?",
-          {name}));
-  if (rows.empty()) {
-    ASSIGN_OR_RETURN(const bool is_sorted, IsSortedTable(connection, name));
-    if (is_sorted) return 0;
-  }
   const auto run_statement = [&] {
     return RunInSavepoint(connection, [&]() -> SqlStatus {
       RETURN_IF_ERROR(QueryText(instance, sql));
       return {};
     });
   };
-  SqlStatus status = run_statement();
+  const SqlResult<bool> is_valid = IsValidIndex(connection, name);
+  if (is_valid && *is_valid) return 0;
+  SqlStatus status = is_valid ? run_statement() : std::unexpected(is_valid.error());
   if (status) return 0;
   if (status.error().code.starts_with("SQLITE_CONSTRAINT") && connection.IsInTransaction()) {
     // With an entry for each row, the application can delete the duplicates.
     connection.guest.permits_duplicate_keys = true;
     status = run_statement();
     connection.guest.permits_duplicate_keys = false;
-    if (status) return kHasDuplicateKeys;
-  }
-  const std::string_view code = status.error().code;
-  if (connection.IsInTransaction() && connection.governor.GetFatalStatus() &&
-      std::ranges::any_of(kPersistentErrorCodes,
-                          [&](std::string_view prefix) { return code.starts_with(prefix); })) {
-    // Writes read a unique index, so they wait for a higher size limit instead.
-    const bool is_unique = rows.empty() || !rows[0][0].starts_with("CREATE INDEX");
-    if (code != "SQLITE_FULL" || !is_unique) {
-      connection.governor.TakeLimitError();
-      return kHasUnbuiltIndex;
+    if (status) {
+      host.ReportRebuildFailure(name, "SQLITE_CONSTRAINT_UNIQUE");
+      return kHasDuplicateKeys;
     }
   }
-  return MakeSqlError(code, "cannot rebuild index {}, which another SQLite build computed: {}",
-                      name, status.error().message);
+  const std::string_view code = status.error().code;
+  if (!connection.IsInTransaction() || !connection.governor.GetFatalStatus() ||
+      std::ranges::none_of(kPersistentErrorCodes,
+                           [&](std::string_view prefix) { return code.starts_with(prefix); })) {
+    return MakeSqlError(code, "cannot rebuild index {}, which another SQLite build computed: {}",
+                        name, status.error().message);
+  }
+  connection.governor.TakeLimitError();
+  host.ReportRebuildFailure(name, code);
+  // The index of a constraint has no SQL.
+  ASSIGN_OR_RETURN(
+      const TextRows nonunique_indexes,
+      QueryRows(
+          instance,
+          "SELECT 1 FROM main.sqlite_master WHERE name = ? AND substr(sql, 1, 12) = 'CREATE INDEX'",
+          {name}));
+  return nonunique_indexes.empty() ? kHasUnbuiltIndex | kHasUnbuiltUniqueIndex : kHasUnbuiltIndex;
 }
 
 }  // namespace
@@ -120,7 +119,7 @@ SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection) {
   return MakeSqlError("SQLITE_IOERR", "a temporary index is stale");
 }
 
-SqlStatus RebuildStaleIndexes(SqlConnectionState& connection) {
+SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& host) {
   Instance& instance = connection.host.GetInstance();
   ASSIGN_OR_RETURN(const auto query_only, QueryText(instance, "PRAGMA query_only"));
   if (query_only == "1") return {};
@@ -131,7 +130,7 @@ SqlStatus RebuildStaleIndexes(SqlConnectionState& connection) {
     RETURN_IF_ERROR(OpenWriteTransaction(connection));
     uint32_t failures = 0;
     for (const std::string& name : names) {
-      ASSIGN_OR_RETURN(const uint32_t failure, RebuildIndex(connection, name));
+      ASSIGN_OR_RETURN(const uint32_t failure, RebuildIndex(connection, host, name));
       failures |= failure;
     }
     const auto code = static_cast<int>(instance.CallGuest(kGuestStoreFunctionRevision, failures));

@@ -13,9 +13,10 @@ bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, si
 // the connection, because a read cannot rebuild the index.
 SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection);
 
-// Rebuilds them atomically, and records that in the file header, together with the kinds of failure
-// that the rows have caused. After such a failure, it rebuilds every computed index.
-// The file must be pinned and writable. The caller must start the statement's timeout again.
-SqlStatus RebuildStaleIndexes(SqlConnectionState& connection);
+// Atomically rebuilds those that differ from their tables, and records that in the file header,
+// with the kinds of failure that the rows have caused. After such a failure, it checks every
+// computed index. The file must be pinned and writable. The caller must start the statement's
+// timeout again.
+SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& host);
 
 }  // namespace wakedb

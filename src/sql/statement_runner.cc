@@ -172,6 +172,10 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   ASSIGN_OR_RETURN(PreparedStatement* const prepared, PrepareNextStatement(kind, owner));
   if (is_describe) return WriteDescription(prepared->compiled, kind);
   SqlStatus status = ExecuteStatement(*prepared, kind, summary);
+  // foreign_key_check cannot scan instead.
+  if (SharedState& guest = connection_.guest;
+      guest.has_stale_indexes != 0 && std::exchange(guest.requires_stale_index, 0) != 0 && !status)
+    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/!has_streamed_)));
   if (status && (IsBegin(kind) || kind == StatementKind::kOtherTransactionControl)) {
     connection_.transaction.RecordControlStatement(sql, was_in_transaction);
   }
@@ -212,12 +216,14 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
 SqlStatus StatementRunner::RebuildIndexesForWrite(StatementKind kind, std::string_view sql) {
   SharedState& guest = connection_.guest;
   if (guest.has_stale_indexes == 0 && guest.rebuild_failures == 0) return {};
-  // DROP may remove the index, and REINDEX repeats a rebuild that has failed.
-  const Token keyword = Tokenizer(sql).ReadFirstToken();
-  if (keyword == "DROP" || (guest.has_stale_indexes == 0 && keyword != "REINDEX")) return {};
+  // DROP INDEX changes no row, and REINDEX repeats a rebuild that has failed.
+  Tokenizer tokenizer(sql);
+  const Token keyword = tokenizer.ReadFirstToken();
+  if (keyword == "DROP" && tokenizer.ReadToken() == "INDEX") return {};
+  if (guest.has_stale_indexes == 0 && keyword != "REINDEX") return {};
   if (guest.has_stale_indexes != 0)
     RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/false)));
-  const SqlStatus status = RebuildStaleIndexes(connection_);
+  const SqlStatus status = RebuildStaleIndexes(connection_, context_.host);
   // For RunWithUpgrade(), a conflict of the rebuild is one of this write.
   guest.is_read_only = false;
   RETURN_IF_ERROR(status);

@@ -124,20 +124,87 @@ SQL_TEST(StaleIndexesTest, TheRebuildReachesTheSizeLimit) {
         CREATE {} INDEX computed ON t(name) WHERE upper(name) = name)",
                                                          is_unique ? "UNIQUE" : ""));
     TestDatabase database(file);
-    const StepResult result =
-        TestSession(database, {}, file.size()).RunSql("DELETE FROM t WHERE rowid = 1");
-    if (is_unique) {
-      EXPECT_STEP_ERROR(result, "SQLITE_FULL", "cannot rebuild index computed");
-    } else {
-      EXPECT_EQ(result.error_message, "");
-    }
+    TestSession(database, {}, file.size()).RunScript("DELETE FROM t WHERE rowid = 1");
+    EXPECT_THAT(database.rebuild_failures, testing::ElementsAre("computed SQLITE_FULL"));
     TestSession session(database);
     session.RunScript("DELETE FROM t WHERE rowid <= 2");
     EXPECT_EQ(session.QueryValue("SELECT count(name) FROM t WHERE lower(name) = name"),
               Value(5000));
+    if (is_unique) {
+      EXPECT_STEP_ERROR(session.RunSql("INSERT INTO t(name) VALUES ('a7')"), "SQLITE_ERROR",
+                        "REINDEX");
+    }
     session.RunScript("REINDEX other");
     EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
   }
+}
+
+SQL_TEST(StaleIndexesTest, NoConstraintSearchesAnUnbuiltIndex) {
+  TestDatabase database(MakeForeignFile(R"(
+      CREATE TABLE u(name COLLATE RTRIM PRIMARY KEY, x) WITHOUT ROWID;
+      CREATE TABLE child(name REFERENCES u);
+      INSERT INTO u VALUES ('A', 1), ('B', 1), ('C', 1), ('a', 1), ('aa', 1);
+      INSERT INTO child VALUES ('aa'))"));
+  TestSession session(database);
+  for (const char* begin : {"", "BEGIN"}) {
+    session.RunScript(begin);
+    for (const char* sql :
+         {"INSERT INTO u VALUES ('aa', 2)", "INSERT OR IGNORE INTO u VALUES ('aa', 2)",
+          "REPLACE INTO u VALUES ('aa', 2)",
+          "INSERT INTO u VALUES ('aa', 2) ON CONFLICT DO NOTHING", "UPDATE u SET x = 2",
+          "DELETE FROM u WHERE name = 'aa'", "INSERT INTO child VALUES (NULL), ('aa')",
+          "PRAGMA foreign_key_check"}) {
+      SCOPED_TRACE(sql);
+      EXPECT_STEP_ERROR(session.RunSql(sql), "SQLITE_ERROR",
+                        "cannot use index sqlite_autoindex_u_1");
+    }
+  }
+  session.RunScript("COMMIT");
+  EXPECT_STEP_ERROR(session.RunSql("VACUUM"), "SQLITE_ERROR", "cannot use index");
+  EXPECT_EQ(session.QueryValue("SELECT sum(x) FROM u"), Value(5));
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM child"), Value(1));
+  session.RunScript(R"(
+      CREATE TABLE copy AS SELECT * FROM u; DROP TABLE child; DROP TABLE u; REINDEX;
+      CREATE TABLE u(name COLLATE NOCASE PRIMARY KEY, x) WITHOUT ROWID;
+      INSERT OR IGNORE INTO u SELECT * FROM copy)");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u"), Value(4));
+}
+
+SQL_TEST(StaleIndexesTest, ACopyOfATableChecksItsDuplicateKeys) {
+  TestDatabase database(MakeForeignFile(
+      "CREATE TABLE u(name COLLATE RTRIM UNIQUE); INSERT INTO u VALUES ('A'), ('a')"));
+  TestSession session(database);
+  session.RunScript("CREATE TEMP TABLE copy(name COLLATE NOCASE UNIQUE)");
+  EXPECT_STEP_ERROR(session.RunSql("INSERT INTO copy SELECT * FROM u"), "SQLITE_CONSTRAINT");
+  EXPECT_THAT(database.rebuild_failures,
+              testing::ElementsAre("sqlite_autoindex_u_1 SQLITE_CONSTRAINT_UNIQUE"));
+}
+
+SQL_TEST(StaleIndexesTest, ForeignKeysWaitForTheRebuild) {
+  const std::string file = MakeForeignFile(R"(
+      CREATE TABLE u(name COLLATE RTRIM UNIQUE, parent REFERENCES u(name) DEFAULT 'a');
+      INSERT INTO u(name) VALUES ('B'), ('C'), ('D'), ('a'))");
+  for (const char* write : {"INSERT INTO u(name) VALUES ('e')", "DROP TABLE u"}) {
+    TestDatabase database(file);
+    TestSession session(database);
+    EXPECT_STEP_ERROR(session.RunSql("PRAGMA foreign_key_check"), "SQLITE_ERROR",
+                      "has not finished");
+    EXPECT_EQ(database.stale_index_report_count, 1);
+    session.RunScript(write);
+    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM pragma_foreign_key_check"), Value(0));
+  }
+}
+
+SQL_TEST(StaleIndexesTest, AValidIndexIsNotWrittenAgain) {
+  TestDatabase database;
+  TestSession(database).RunScript(
+      "CREATE TABLE t(name COLLATE NOCASE UNIQUE); INSERT INTO t VALUES ('a'), (NULL), (NULL), "
+      "(2.0)");
+  CommitAsEarlierRelease(database);
+  const Lsn lsn = database.GetHeadLsn();
+  TestSession(database).RunScript("BEGIN IMMEDIATE; COMMIT");
+  EXPECT_EQ(database.GetHeadLsn(), lsn + 1);
+  EXPECT_TRUE(database.GetPages().GetHeadSnapshot()->FindDifference(lsn, /*max_page_count=*/1));
 }
 
 SQL_TEST(StaleIndexesTest, APrefixSearchFindsNoBlobBelowFormatLevel3) {
@@ -237,13 +304,13 @@ SQL_TEST(StaleIndexesTest, TheRebuildSortsATableWithoutRowid) {
   EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
 }
 
-SQL_TEST(StaleIndexesTest, WithoutAnImportOnlyNumbersAndLikeCanDiffer) {
-  const std::pair<const char*, bool> cases[] = {{"lower(name)", false},
-                                                {"name COLLATE NOCASE", false},
-                                                {"substr(trim(name), -2)", false},
+SQL_TEST(StaleIndexesTest, ACommitOfAnEarlierReleaseMakesComputedIndexesStale) {
+  const std::pair<const char*, bool> cases[] = {{"lower(name)", true},
+                                                {"name COLLATE NOCASE", true},
+                                                {"substr(trim(name), -2)", true},
                                                 {"name || 'x'", false},
-                                                {"coalesce(price, 0)", false},
-                                                {"folded", false},
+                                                {"coalesce(price, 0)", true},
+                                                {"folded", true},
                                                 {"price * 2", false},
                                                 {"lower(price)", true},
                                                 {"name || price", true},

@@ -26,6 +26,9 @@ class TestDatabase final : public TransactionHost {
     ++stale_index_report_count;
     return {};
   }
+  void ReportRebuildFailure(std::string_view index_name, std::string_view error_code) override {
+    rebuild_failures.push_back(fmt::format("{} {}", index_name, error_code));
+  }
 
   PageStore& GetPages() { return *pages_; }
   Lsn GetHeadLsn() { return pages_->GetHeadSnapshot()->GetCommit().lsn; }
@@ -49,6 +52,7 @@ class TestDatabase final : public TransactionHost {
   Status commit_status;
   FormatLevel format_level = FormatLevel::kNewest;
   size_t stale_index_report_count = 0;
+  std::vector<std::string> rebuild_failures;
   size_t write_lock_count = 0;
   bool last_read_may_write = false;
   std::function<Duration()> draw_read_latency = [] { return kReadLatency; };

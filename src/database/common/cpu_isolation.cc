@@ -86,6 +86,9 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
   Status HandleStaleIndex(bool may_stop) override {
     return context_.host.HandleStaleIndex(may_stop);
   }
+  void ReportRebuildFailure(std::string_view index_name, std::string_view error_code) override {
+    context_.host.ReportRebuildFailure(index_name, error_code);
+  }
 
   Status CommitWrite(WriteSet& write_set) override {
     WAKEDB_CHECK(!IsInterrupted());

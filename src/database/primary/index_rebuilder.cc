@@ -27,6 +27,18 @@ struct StepErrorVisitor final : ResultVisitor {
 
 }  // namespace
 
+QueryRequest MakeRebuildRequest() {
+  return {.program = {{{Step::Kind::kSequence, "BEGIN IMMEDIATE; COMMIT"}}},
+          .closes_session = true};
+}
+
+void IndexRebuilder::LogFailure(std::string_view database_name, std::string_view message) {
+  if (const auto suppressed_count = log_limiter_.AdmitLine(database_name, GetTime())) {
+    spdlog::warn("index_rebuild_failed database={} error={:?} suppressed={}", database_name,
+                 message, *suppressed_count);
+  }
+}
+
 IndexRebuilder::Completion IndexRebuilder::StartRebuild(const std::shared_ptr<Primary>& primary) {
   const DatabaseId id = primary->GetId();
   const std::lock_guard lock(mutex_);
@@ -39,7 +51,7 @@ IndexRebuilder::Completion IndexRebuilder::StartRebuild(const std::shared_ptr<Pr
         const Status status = RunRebuild(std::move(primary));
         completion->SetValue({});
         if (!status && !status.HasError(ErrorCode::kFenced)) {
-          spdlog::warn("index_rebuild_failed database={} error={:?}", name, status.error().message);
+          LogFailure(name, status.error().message);
           SleepFor(kRetryDelay);
         }
         const std::lock_guard erase_lock(mutex_);
@@ -51,9 +63,7 @@ IndexRebuilder::Completion IndexRebuilder::StartRebuild(const std::shared_ptr<Pr
 
 Status IndexRebuilder::RunRebuild(std::shared_ptr<Primary> primary) {
   const QueryEnvelope envelope{.database_name = primary->GetName()};
-  // Every write starts with the rebuild.
-  const QueryRequest request{.program = {{{Step::Kind::kSequence, "BEGIN IMMEDIATE; COMMIT"}}},
-                             .closes_session = true};
+  const QueryRequest request = MakeRebuildRequest();
   const TimePoint now = GetTime();
   ASSIGN_OR_RETURN(const QueryAnswer answer,
                    executor_.ExecuteQuery(std::move(primary), {envelope, request, nullptr, now,

@@ -3,11 +3,16 @@
 #include <map>
 #include <memory>
 
+#include "base/log_rate_limiter.h"
 #include "database/primary/primary.h"
 
 namespace wakedb {
 
 class PrimaryExecutor;
+struct QueryRequest;
+
+// Returns an empty write. Every write starts with the rebuild.
+QueryRequest MakeRebuildRequest();
 
 // Rebuilds the stale indexes of primaries (sql/stale_indexes.h) in writes that belong to no client.
 // A database that is only read thus gets its indexes back, and no disconnection or rollback can
@@ -21,12 +26,15 @@ class IndexRebuilder {
   // Joins a rebuild that is running or has just failed. Never suspends.
   Completion StartRebuild(const std::shared_ptr<Primary>& primary);
 
+  void LogFailure(std::string_view database_name, std::string_view message);
+
  private:
   Status RunRebuild(std::shared_ptr<Primary> primary);
 
   PrimaryExecutor& executor_;
   std::mutex mutex_;
   std::map<DatabaseId, Completion> completions_;
+  LogRateLimiter log_limiter_;
 };
 
 }  // namespace wakedb

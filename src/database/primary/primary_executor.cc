@@ -171,6 +171,11 @@ class PrimaryExecution final : public TransactionHost {
     return MakeError(ErrorCode::kUnavailable, "the query needs an index that is being rebuilt");
   }
 
+  void ReportRebuildFailure(std::string_view index_name, std::string_view error_code) override {
+    index_rebuilder_.LogFailure(primary_.GetName(), fmt::format("{}: cannot rebuild index {:.200}",
+                                                                error_code, index_name));
+  }
+
   bool HasCommitted() const { return has_committed_; }
 
  private:

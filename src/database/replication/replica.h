@@ -30,12 +30,10 @@ class Replica final : public DatabaseCopy {
   // Whether to forward a read that the replica could finish. Without a subscription the primary may
   // be asleep or unreachable, so only one read a minute tries it.
   bool AdmitOptionalForward() {
-    TimePoint next_time = next_optional_forward_time_;
-    const TimePoint now = GetTime();
-    return is_subscribed_ ||
-           (now >= next_time &&
-            next_optional_forward_time_.compare_exchange_strong(next_time, now + 1min));
+    return is_subscribed_ || TryStartInterval(next_optional_forward_time_, 1min);
   }
+  // Whether to ask the primary now to rebuild the stale indexes.
+  bool AdmitRebuildRequest() { return TryStartInterval(next_rebuild_request_time_, 10s); }
   // `request_probe` makes the subscription's channel send a probe at once, and never suspends.
   // Null once the subscription has ended.
   void SetProbeRequester(std::function<void()> request_probe);
@@ -67,6 +65,14 @@ class Replica final : public DatabaseCopy {
   bool IsClosed() const { return is_closed_; }
 
  private:
+  // Returns true to one caller in each `interval`.
+  static bool TryStartInterval(std::atomic<TimePoint>& end_time, Duration interval) {
+    TimePoint previous_end_time = end_time;
+    const TimePoint now = GetTime();
+    return now >= previous_end_time &&
+           end_time.compare_exchange_strong(previous_end_time, now + interval);
+  }
+
   void NotifyProgress();
 
   std::atomic<Lsn> applied_lsn_;
@@ -74,6 +80,7 @@ class Replica final : public DatabaseCopy {
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
   std::atomic<bool> is_subscribed_ = false;
   std::atomic<TimePoint> next_optional_forward_time_ = TimePoint::min();
+  std::atomic<TimePoint> next_rebuild_request_time_ = TimePoint::min();
   std::atomic<bool> is_closed_ = false;
   Usage reported_usage_;
 

@@ -6,7 +6,7 @@ namespace wakedb {
 namespace {
 
 // A read that scans instead of using a stale index is forwarded after this many time slices, and
-// the primary then rebuilds the index. A shorter one needs no primary (F10).
+// then waits for the rebuild. A shorter one needs no primary (F10).
 constexpr int kMaxStaleIndexSliceCount = 50;
 
 using ProgressCheck = absl::FunctionRef<Status(bool needs_stale_index)>;
@@ -85,8 +85,7 @@ class SnapshotHost final : public TransactionHost {
   }
   FormatLevel GetFormatLevel() const override { return format_level_; }
   Status HandleStaleIndex(bool /*may_stop*/) override {
-    needs_stale_index_ = true;
-    return {};
+    return std::exchange(needs_stale_index_, true) ? Status() : check_progress_(true);
   }
 
  private:
@@ -100,7 +99,8 @@ class SnapshotHost final : public TransactionHost {
   bool needs_stale_index_ = false;
 };
 
-// An error of `check_progress`, which runs after each time slice, stops the program.
+// An error of `check_progress`, which runs after each time slice and at the first need of a stale
+// index, stops the program.
 Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level,
                                       const SnapshotRef& snapshot, const QueryRequest& request,
                                       const SessionState& session, const ByteSink* result_sink,
@@ -166,7 +166,9 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   const ByteSink sink = std::cref(write_events);
   int slice_count = 0;
   const auto check_progress = [&](bool needs_stale_index) -> Status {
-    if (!needs_stale_index || ++slice_count < kMaxStaleIndexSliceCount || snapshot->MayFetch() ||
+    if (!needs_stale_index) return {};
+    if (replica->AdmitRebuildRequest()) request_rebuild_(query.envelope.database_name);
+    if (++slice_count < kMaxStaleIndexSliceCount || snapshot->MayFetch() ||
         !replica->AdmitOptionalForward())
       return {};
     return MakeError(ErrorCode::kUnavailable, "the query needs an index that is stale");

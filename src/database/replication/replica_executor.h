@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -14,7 +15,11 @@ namespace wakedb {
 // background to fetch its pages.
 class ReplicaExecutor {
  public:
-  explicit ReplicaExecutor(const NodeContext& node) : node_(node) {}
+  // Asks the primary to rebuild the stale indexes. Never suspends.
+  using RebuildRequester = std::function<void(const std::string& database_name)>;
+
+  ReplicaExecutor(const NodeContext& node, RebuildRequester request_rebuild)
+      : node_(node), request_rebuild_(std::move(request_rebuild)) {}
 
   // Returns nothing if the query should be forwarded.
   std::optional<Result<QueryAnswer>> TryExecuteQuery(const std::shared_ptr<Replica>& replica,
@@ -24,6 +29,7 @@ class ReplicaExecutor {
   void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);
 
   const NodeContext& node_;
+  const RebuildRequester request_rebuild_;
 };
 
 }  // namespace wakedb

@@ -277,6 +277,16 @@ Result<std::string> QueryRouter::HandleBindingRefresh(std::string_view message) 
   return std::string();
 }
 
+void QueryRouter::RequestIndexRebuild(const std::string& name) {
+  auto charge = ResourceCharge::AcquireAmount(Resource::kRequestFibers, name);
+  if (!charge) return;
+  SpawnFiber([this, name = name, charge = *std::move(charge)] {
+    QueryEnvelope envelope{.database_name = name};
+    // After a failure, a later read of the replica repeats the request.
+    std::ignore = RouteWithRetries(envelope, MakeRebuildRequest(), nullptr, GetTime());
+  });
+}
+
 Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
   if (!query.envelope.session.binding)
     RETURN_IF_ERROR(admission_.AdmitQuery(query.envelope.database_name, query.deadline,

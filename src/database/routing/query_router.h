@@ -56,6 +56,7 @@ class QueryRouter {
   Result<QueryOutcome> DispatchAdmittedQuery(const ActiveQuery& query);
   Result<QueryOutcome> DispatchByManifest(const ActiveQuery& query, bool may_use_replica);
   Result<QueryOutcome> MakeLocalOutcome(Result<QueryAnswer> answer) const;
+  void RequestIndexRebuild(const std::string& name);
 
   const NodeContext& node_;
   Catalog& catalog_;
@@ -63,7 +64,8 @@ class QueryRouter {
   PrimaryResolver& resolver_;
   ReplicaManager& replicas_;
   PrimaryExecutor& primary_executor_;
-  ReplicaExecutor replica_executor_{node_};
+  ReplicaExecutor replica_executor_{node_,
+                                    [this](const std::string& name) { RequestIndexRebuild(name); }};
   ReadSpreader read_spreader_{node_, replicas_};
   const AdmissionController admission_{node_};
   // Primaries that placement in this region does not find.

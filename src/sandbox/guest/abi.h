@@ -82,7 +82,8 @@ enum : uint32_t {
   // In an export and its import: every computed index is stale.
   kUnknownRevision = 3,
   // Added to the revision if the rebuild of the stale indexes has left duplicate keys in a unique
-  // one, or has failed for one.
+  // one, or has failed for one. kHasUnbuiltUniqueIndex implies kHasUnbuiltIndex.
+  kHasUnbuiltUniqueIndex = 0x20,
   kHasDuplicateKeys = 0x40,
   kHasUnbuiltIndex = 0x80,
 };
@@ -161,10 +162,9 @@ struct SharedState {
   uint32_t parameter_count;
   uint32_t is_explain;
 
-  // The host sets these before SQLite reads the file header: whether no node that lacks
-  // kFunctionRevision can open the file, and whether the database did not start as an import.
+  // The host sets this before SQLite reads the file header: whether no node that lacks
+  // kFunctionRevision can open the file.
   uint32_t permits_blob_like;
-  uint32_t was_created_empty;
   // As of that read.
   uint32_t like_matches_blobs;
   uint32_t rebuild_failures;
@@ -173,6 +173,8 @@ struct SharedState {
   // If set, kGuestPrepare sets `reads_stale_index`, and its statement must not run.
   uint32_t plans_with_stale_indexes;
   uint32_t reads_stale_index;
+  // Set when a statement is compiled that fails instead of searching a stale index.
+  uint32_t requires_stale_index;
   // SqlOptions::compares_indexes.
   uint32_t compares_indexes;
 

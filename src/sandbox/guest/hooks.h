@@ -33,7 +33,11 @@ bool IsStoredTable(const struct Index* index);
 // Whether queries must not use `index`. They can still scan a stored table.
 bool IsStaleIndex(const struct Index* index);
 bool MayHaveDuplicateKeys(const struct Index* index);
-bool MayLackEntries(const struct Index* index);
+// Precedes a search of the unique `index` that no scan can replace. Generates an instruction that
+// fails the statement if the index may have wrong entries.
+void RequireValidIndex(struct Parse* parser, const struct Index* index);
+// Returns whether INSERT ... SELECT * may copy the entries of `source` instead of computing them.
+bool PrepareIndexCopy(struct Parse* parser, const struct Index* source);
 // For the header of a new file, which VACUUM creates too.
 int GetFunctionRevisionByte(void);
 void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);

@@ -83,7 +83,17 @@ s/^( {8}pIdx->uniqNotNull)( \?)/\1 \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxDelet
 s/^ {25}pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxInsert *\//
 s/^  nCol = \(prefixOnly && pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IndexKey *\//
 
-/^case OP_IdxDelete: \{/,/^}/ s/^      if\( !sqlite3WritableSchema\(db\)/& \&\& !MayLackEntries(pOp->p4.pIdx)/
+# A stale index may lack the entry of a deleted row. SQLite would scan it and report corruption.
+/^    rc = sqlite3VdbeFindIndexKey\(pCrsr, pOp->p4.pIdx, &r, &res, 0\);/ i\
+    if (IsStaleIndex(pOp->p4.pIdx)) { pC->cacheStatus = CACHE_STALE; pC->seekResult = 0; break; }
+
+# These read an index without the query planner.
+s/^    onError = pIdx->onError;/& if (onError != OE_None) RequireValidIndex(pParse, pIdx); \/* stale uniqueness *\//
+s/^      \*piDataCur = iIdxCur;/& if (op == OP_OpenWrite) RequireValidIndex(pParse, pIdx); \/* stale row *\//
+s/^      sqlite3VdbeAddOp4Int\(v, OP_Found, iCur, iOk,/RequireValidIndex(pParse, pIdx); \/* stale parent *\/ &/
+s/^ {10}sqlite3VdbeAddOp4Int\(v, OP_Found, i, addrOk,/RequireValidIndex(pParse, pIdx); \/* stale foreign_key_check *\/ &/
+/^    if\( pSrcIdx->tnum==pDestIdx->tnum / i\
+    if (!PrepareIndexCopy(pParse, pSrcIdx)) return 0;
 
 # SQLITE_LIKE_DOESNT_MATCH_BLOBS, decided at run time. A search for a prefix also finds BLOBs, so it
 # then does not replace the call.

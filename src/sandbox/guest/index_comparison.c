@@ -1,5 +1,6 @@
-// Compares an index with the sorted entries that its table yields. Unlike integrity_check, this
-// reads both B-trees in order, and evaluates only what the index needs.
+// Checks that an index is in order, and has the same checksum as the entries that its table yields.
+// Unlike integrity_check, this reads both B-trees in order, and evaluates only what the index
+// needs. Unlike a sort, it needs memory for only two entries.
 
 #include "guest.h"
 
@@ -10,88 +11,123 @@ static void CodeResult(Parse* parser, const char* message) {
   sqlite3VdbeAddOp0(parser->pVdbe, OP_Halt);
 }
 
-// Returns the cursor of the sorter.
-static int CodeSortedEntries(Parse* parser, Index* index) {
+static uint64_t MixHash(uint64_t hash, uint64_t word) {
+  hash ^= word;
+  for (int round = 0; round < 3; ++round) hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15 + 1;
+  return hash;
+}
+
+static uint64_t HashValue(uint64_t hash, sqlite3_value* value) {
+  const int type = sqlite3_value_type(value);
+  if (type == SQLITE_NULL) return MixHash(hash, type);
+  if (type == SQLITE_INTEGER || type == SQLITE_FLOAT) {
+    int64_t bits = sqlite3_value_int64(value);
+    const double real = sqlite3_value_double(value);
+    // SQLite can store a REAL value as an integer.
+    const bool is_integer = type == SQLITE_INTEGER || sqlite3IntFloatCompare(bits, real) == 0;
+    if (!is_integer) memcpy(&bits, &real, sizeof(bits));
+    return MixHash(MixHash(hash, is_integer ? SQLITE_INTEGER : SQLITE_FLOAT), bits);
+  }
+  const size_t size_bytes = value->n;
+  hash = MixHash(MixHash(hash, type), size_bytes);
+  for (size_t offset = 0; offset < size_bytes; offset += sizeof(uint64_t)) {
+    uint64_t word = 0;
+    memcpy(&word, value->z + offset, MIN(sizeof(word), size_bytes - offset));
+    hash = MixHash(hash, word);
+  }
+  return hash;
+}
+
+// The checksum is the sum of the entries' hashes, and so does not depend on their order.
+static void AddToChecksum(sqlite3_context* context, int value_count, sqlite3_value** values) {
+  uint64_t hash = 0;
+  for (int index = 0; index < value_count; ++index) {
+    if (ExpandBlob(values[index]) != SQLITE_OK) {
+      sqlite3_result_error_nomem(context);
+      return;
+    }
+    hash = HashValue(hash, values[index]);
+  }
+  uint64_t* const checksum = sqlite3_aggregate_context(context, sizeof(uint64_t));
+  if (checksum != NULL) *checksum += hash;
+}
+
+static void FinishChecksum(sqlite3_context* context) {
+  const int64_t* const checksum = sqlite3_aggregate_context(context, 0);
+  sqlite3_result_int64(context, checksum == NULL ? 0 : *checksum);
+}
+
+static const FuncDef kChecksumFunction = {
+    .nArg = -1, .xSFunc = AddToChecksum, .xFinalize = FinishChecksum, .zName = "checksum"};
+
+// `entry` is the first register of an entry of `index`, and `checksum` that of the aggregate.
+static void CodeChecksumStep(Vdbe* machine, const Index* index, int entry, int checksum) {
+  sqlite3VdbeAddOp4(machine, OP_AggStep, 0, entry, checksum, (const char*)&kChecksumFunction,
+                    P4_FUNCDEF);
+  sqlite3VdbeChangeP5(machine, index->nColumn);
+}
+
+static void CodeTableScan(Parse* parser, Index* index, int checksum) {
   Vdbe* const machine = parser->pVdbe;
-  const int table = parser->nTab++;
-  const int sorter = parser->nTab++;
-  const int record = ++parser->nMem;
-  sqlite3VdbeAddOp1(machine, OP_SorterOpen, sorter);
-  sqlite3VdbeSetP4KeyInfo(parser, index);
-  sqlite3OpenTable(parser, table, 0, index->pTable, OP_OpenRead);
-  const int loop = sqlite3VdbeAddOp1(machine, OP_Rewind, table);
+  const int cursor = parser->nTab++;
+  sqlite3OpenTable(parser, cursor, 0, index->pTable, OP_OpenRead);
+  const int loop = sqlite3VdbeAddOp1(machine, OP_Rewind, cursor);
   int excluded_label = 0;
-  sqlite3GenerateIndexKey(parser, index, table, record, 0, &excluded_label, NULL, 0);
-  sqlite3VdbeAddOp2(machine, OP_SorterInsert, sorter, record);
+  const int entry = sqlite3GenerateIndexKey(parser, index, cursor, 0, 0, &excluded_label, NULL, 0);
+  CodeChecksumStep(machine, index, entry, checksum);
   sqlite3ResolvePartIdxLabel(parser, excluded_label);
-  sqlite3VdbeAddOp2(machine, OP_Next, table, loop + 1);
+  sqlite3VdbeAddOp2(machine, OP_Next, cursor, loop + 1);
   sqlite3VdbeJumpHere(machine, loop);
-  return sorter;
+}
+
+// Ends the program unless each entry is greater than the previous one.
+static void CodeIndexScan(Parse* parser, Index* index, int checksum) {
+  Vdbe* const machine = parser->pVdbe;
+  const int cursor = parser->nTab++;
+  const int column_count = IsStoredTable(index) ? index->nKeyCol : index->nColumn;
+  const int entry = parser->nMem + 1;
+  parser->nMem += column_count;
+  const int end_label = sqlite3VdbeMakeLabel(parser);
+  sqlite3VdbeAddOp3(machine, OP_OpenRead, cursor, (int)index->tnum, 0);
+  sqlite3VdbeSetP4KeyInfo(parser, index);
+  const int loop = 1 + sqlite3VdbeAddOp2(machine, OP_Rewind, cursor, end_label);
+  for (int column = 0; column < column_count; ++column)
+    sqlite3VdbeAddOp3(machine, OP_Column, cursor, column, entry + column);
+  if (!IsStoredTable(index)) CodeChecksumStep(machine, index, entry, checksum);
+  sqlite3VdbeAddOp2(machine, OP_Next, cursor, sqlite3VdbeCurrentAddr(machine) + 2);
+  sqlite3VdbeGoto(machine, end_label);
+
+  const int unordered_label = sqlite3VdbeMakeLabel(parser);
+  sqlite3VdbeAddOp4Int(machine, OP_IdxGT, cursor, loop, entry, index->nKeyCol);
+  sqlite3VdbeAddOp4Int(machine, OP_IdxLE, cursor, unordered_label, entry, column_count);
+  // The keys are equal.
+  if (IsUniqueIndex(index)) {
+    for (int column = 0; column < index->nKeyCol; ++column)
+      sqlite3VdbeAddOp2(machine, OP_IsNull, entry + column, loop);
+    CodeResult(parser, "it is unique, but has duplicate keys");
+  } else {
+    sqlite3VdbeGoto(machine, loop);
+  }
+  sqlite3VdbeResolveLabel(machine, unordered_label);
+  CodeResult(parser, "its entries are not in order");
+  sqlite3VdbeResolveLabel(machine, end_label);
 }
 
 static void CodeComparison(Parse* parser, Index* index) {
   Vdbe* const machine = parser->pVdbe;
-  const int sorter = CodeSortedEntries(parser, index);
-  const int expected = parser->nTab++;
-  const int stored = parser->nTab++;
-  const int record = ++parser->nMem;
-  const int expected_value = ++parser->nMem;
-  const int stored_value = ++parser->nMem;
-  const int mismatch_label = sqlite3VdbeMakeLabel(parser);
-  const int empty_label = sqlite3VdbeMakeLabel(parser);
-  const int entry_label = sqlite3VdbeMakeLabel(parser);
-  const int end_label = sqlite3VdbeMakeLabel(parser);
-  sqlite3VdbeAddOp3(machine, OP_OpenPseudo, expected, record, index->nColumn);
-  sqlite3VdbeAddOp3(machine, OP_OpenRead, stored, (int)index->tnum, 0);
-  sqlite3VdbeSetP4KeyInfo(parser, index);
-  sqlite3VdbeAddOp2(machine, OP_Rewind, stored, empty_label);
-  sqlite3VdbeAddOp2(machine, OP_SorterSort, sorter, mismatch_label);
-
-  sqlite3VdbeResolveLabel(machine, entry_label);
-  sqlite3VdbeAddOp3(machine, OP_SorterData, sorter, record, expected);
-  for (int column = 0; column < index->nColumn; ++column) {
-    sqlite3VdbeAddOp3(machine, OP_Column, expected, column, expected_value);
-    sqlite3VdbeAddOp3(machine, OP_Column, stored, column, stored_value);
-    sqlite3VdbeAddOp3(machine, OP_Ne, expected_value, mismatch_label, stored_value);
-    sqlite3VdbeChangeP5(machine, SQLITE_NULLEQ);
-  }
-  sqlite3VdbeAddOp2(machine, OP_SorterNext, sorter, sqlite3VdbeCurrentAddr(machine) + 3);
-  sqlite3VdbeAddOp2(machine, OP_Next, stored, mismatch_label);
-  sqlite3VdbeGoto(machine, end_label);
-  // The sorter has another entry. It must differ from the previous one if the index is unique.
-  if (IsUniqueIndex(index)) {
-    // SQLite resolves no label in this instruction.
-    const int comparison =
-        sqlite3VdbeAddOp4Int(machine, OP_SorterCompare, sorter, 0, record, index->nKeyCol);
-    CodeResult(parser, "it is unique, but has duplicate keys");
-    sqlite3VdbeJumpHere(machine, comparison);
-  }
-  sqlite3VdbeAddOp2(machine, OP_Next, stored, entry_label);
-  sqlite3VdbeResolveLabel(machine, mismatch_label);
+  const int stored = ++parser->nMem;
+  const int expected = ++parser->nMem;
+  sqlite3VdbeAddOp3(machine, OP_Null, 0, stored, expected);
+  CodeIndexScan(parser, index, stored);
+  // The rows are its entries, so only their order can be wrong.
+  if (IsStoredTable(index)) return;
+  CodeTableScan(parser, index, expected);
+  for (int checksum = stored; checksum <= expected; ++checksum)
+    sqlite3VdbeAddOp4(machine, OP_AggFinal, checksum, 0, 0, (const char*)&kChecksumFunction,
+                      P4_FUNCDEF);
+  const int comparison = sqlite3VdbeAddOp3(machine, OP_Eq, stored, 0, expected);
   CodeResult(parser, "its entries do not match the rows");
-
-  sqlite3VdbeResolveLabel(machine, empty_label);
-  sqlite3VdbeAddOp2(machine, OP_SorterSort, sorter, end_label);
-  sqlite3VdbeGoto(machine, mismatch_label);
-  sqlite3VdbeResolveLabel(machine, end_label);
-}
-
-// The rows are its entries, so only their order can be wrong.
-static void CodeOrderCheck(Parse* parser, Index* index) {
-  Vdbe* const machine = parser->pVdbe;
-  const int cursor = parser->nTab++;
-  const int previous_key = parser->nMem + 1;
-  parser->nMem += index->nKeyCol;
-  const int end_label = sqlite3VdbeMakeLabel(parser);
-  sqlite3OpenTable(parser, cursor, 0, index->pTable, OP_OpenRead);
-  const int loop = 1 + sqlite3VdbeAddOp2(machine, OP_Rewind, cursor, end_label);
-  for (int column = 0; column < index->nKeyCol; ++column)
-    sqlite3VdbeAddOp3(machine, OP_Column, cursor, column, previous_key + column);
-  sqlite3VdbeAddOp2(machine, OP_Next, cursor, sqlite3VdbeCurrentAddr(machine) + 2);
-  sqlite3VdbeGoto(machine, end_label);
-  sqlite3VdbeAddOp4Int(machine, OP_IdxGT, cursor, loop, previous_key, index->nKeyCol);
-  CodeResult(parser, "its rows are not in order");
-  sqlite3VdbeResolveLabel(machine, end_label);
+  sqlite3VdbeJumpHere(machine, comparison);
 }
 
 void CodeIndexComparison(Parse* parser, const char* index_name) {
@@ -102,7 +138,10 @@ void CodeIndexComparison(Parse* parser, const char* index_name) {
   }
   sqlite3CodeVerifySchema(parser, 0);
   parser->okConstFactor = 0;
+  // Without a statement journal, SQLITE_NOMEM would roll back the caller's transaction.
+  sqlite3MultiWrite(parser);
+  sqlite3MayAbort(parser);
   if (index->bHasExpr || index->pPartIdxWhere != NULL || ClassifyIndex(index) != 0)
-    (IsStoredTable(index) ? CodeOrderCheck : CodeComparison)(parser, index);
+    CodeComparison(parser, index);
   CodeResult(parser, "ok");
 }

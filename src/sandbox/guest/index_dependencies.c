@@ -2,28 +2,6 @@
 
 #include "guest.h"
 
-// SQLite 3.40 and 3.53 compute the same text from the same text or integers.
-static const char* const kTextFunctions[] = {"hex",   "instr",     "length", "lower",
-                                             "ltrim", "rtrim",     "substr", "trim",
-                                             "upper", "substring", "unicode"};
-// These convert no value.
-static const char* const kSelectingFunctions[] = {"coalesce", "ifnull",  "iif", "likelihood",
-                                                  "likely",   "max",     "min", "nullif",
-                                                  "typeof",   "unlikely"};
-static const char* const kLikeFunctions[] = {"like", "glob"};
-
-static bool IsCallOf(const Expr* expression, const char* const* names, int name_count) {
-  for (int index = 0; expression->op == TK_FUNCTION && index < name_count; ++index) {
-    if (sqlite3StrICmp(expression->u.zToken, names[index]) == 0) return true;
-  }
-  return false;
-}
-
-static bool IsTextOperation(const Expr* expression) {
-  return expression->op == TK_CONCAT ||
-         IsCallOf(expression, kTextFunctions, ArraySize(kTextFunctions));
-}
-
 // A literal of at most 32 bits.
 static bool IsSmallInteger(const Expr* expression) {
   if (expression->op == TK_UMINUS) expression = expression->pLeft;
@@ -36,7 +14,7 @@ static bool MayBeReal(const Table* table, const Expr* expression) {
   if (expression->op == TK_COLUMN)
     return expression->iColumn >= 0 && table->aCol[expression->iColumn].affinity != SQLITE_AFF_TEXT;
   return expression->op != TK_STRING && expression->op != TK_NULL && !IsSmallInteger(expression) &&
-         !IsTextOperation(expression);
+         expression->op != TK_CONCAT;
 }
 
 // Whether it can yield a floating-point number without an affinity.
@@ -53,7 +31,6 @@ static bool ComputesReal(const Table* table, const Expr* expression) {
     case TK_UMINUS:
     case TK_UPLUS:
       return MayBeReal(table, expression);
-    case TK_FUNCTION:
     case TK_IN:
       for (int index = 0; expression->x.pList != NULL && index < expression->x.pList->nExpr;
            ++index) {
@@ -75,22 +52,14 @@ static int ClassifyColumn(const Table* table, int column_index) {
              : 0;
 }
 
-static int ClassifyCall(const Table* table, const Expr* call) {
+static int ClassifyCall(const Expr* call) {
   const int argument_count = call->x.pList == NULL ? 0 : call->x.pList->nExpr;
   int flags = kUsesRedefinableName;
   if (sqlite3FindFunction(database, call->u.zToken, argument_count, ENC(database), 0) == NULL)
     flags |= kUsesUnknownFunction;
-  if (IsCallOf(call, kLikeFunctions, ArraySize(kLikeFunctions))) flags |= kUsesLike;
-  if (IsCallOf(call, kSelectingFunctions, ArraySize(kSelectingFunctions))) return flags;
-  bool depends_on_version = !IsTextOperation(call);
-  // The positions of substr() had 32 bits.
-  const bool has_positions = sqlite3_strnicmp(call->u.zToken, "substr", 6) == 0;
-  for (int index = 0; index < argument_count; ++index) {
-    const Expr* const argument = call->x.pList->a[index].pExpr;
-    depends_on_version |=
-        has_positions && index > 0 ? !IsSmallInteger(argument) : MayBeReal(table, argument);
-  }
-  return depends_on_version ? flags | kDependsOnVersion : flags;
+  if (sqlite3StrICmp(call->u.zToken, "like") == 0 || sqlite3StrICmp(call->u.zToken, "glob") == 0)
+    flags |= kUsesLike;
+  return flags;
 }
 
 static int ClassifyExpression(Walker* walker, Expr* expression) {
@@ -99,7 +68,7 @@ static int ClassifyExpression(Walker* walker, Expr* expression) {
   if (expression->op == TK_COLUMN && !MayBeReal(table, expression))
     walker->eCode |= kUsesTextColumn;
   if (expression->op == TK_FUNCTION) {
-    walker->eCode |= ClassifyCall(table, expression);
+    walker->eCode |= ClassifyCall(expression);
   } else if (expression->op == TK_COLLATE) {
     walker->eCode |= ClassifyCollation(expression->u.zToken);
   } else if (expression->op == TK_COLUMN && expression->iColumn >= 0) {

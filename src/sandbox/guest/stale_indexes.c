@@ -1,5 +1,6 @@
 // An index is stale if the file header does not show that this build would compute the same
-// entries. Queries do not use it (docs/sql.md, "Computed indexes").
+// entries. No result depends on them: a query scans, a deletion tolerates a missing entry, and a
+// constraint that must search it fails (docs/sql.md, "Computed indexes").
 
 #include "guest.h"
 
@@ -18,11 +19,9 @@ static int GetExpectedRevision(int stored_revision) {
 
 static int GetStaleDependencies(int stored_revision) {
   if (stored_revision == GetExpectedRevision(stored_revision)) return 0;
-  if (shared_state.rebuild_failures != 0) return kAllDependencies;
-  if (stored_revision == kTextLikeRevision) return kUsesLike;
-  if (stored_revision != 0) return kAllDependencies;
-  // Only an imported file can come from an application that has redefined a name.
-  return shared_state.was_created_empty ? kUsesLike | kDependsOnVersion : kAllDependencies;
+  return stored_revision == kTextLikeRevision && shared_state.rebuild_failures == 0
+             ? kUsesLike
+             : kAllDependencies;
 }
 
 bool IsStoredTable(const Index* index) {
@@ -53,10 +52,27 @@ bool MayHaveDuplicateKeys(const Index* index) {
          !IsStoredTable(index) && NeedsRebuild(index, kAllDependencies);
 }
 
-// Deleting a row can then leave its entry behind, but nothing reads an index that is not unique.
-bool MayLackEntries(const Index* index) {
-  return (shared_state.rebuild_failures & kHasUnbuiltIndex) != 0 && !IsUniqueIndex(index) &&
-         NeedsRebuild(index, kAllDependencies);
+void RequireValidIndex(Parse* parser, const Index* index) {
+  const bool has_failed = (shared_state.rebuild_failures & kHasUnbuiltUniqueIndex) != 0;
+  if (!NeedsRebuild(index, has_failed ? kAllDependencies : stale_dependencies)) return;
+  shared_state.requires_stale_index = true;
+  char* const message = sqlite3MPrintf(
+      database, "cannot use index %s: %s", index->zName,
+      has_failed ? "the rebuild of a unique index of this database has failed; drop the index that "
+                   "verify reports, or remove the cause, and run REINDEX"
+                 : "another SQLite build computed it, and its rebuild has not finished");
+  // These two calls give the statement a journal, which undoes its earlier changes.
+  sqlite3MultiWrite(parser);
+  sqlite3MayAbort(parser);
+  sqlite3VdbeAddOp4(sqlite3GetVdbe(parser), OP_Halt, SQLITE_ERROR, OE_Abort, 0, message,
+                    P4_DYNAMIC);
+}
+
+bool PrepareIndexCopy(Parse* parser, const Index* source) {
+  if ((database->mDbFlags & DBFLAG_Vacuum) == 0) return !IsStaleIndex(source);
+  // The copy stays stale, but it would merge the rows of a stored table that have equal keys.
+  if (IsStoredTable(source)) RequireValidIndex(parser, source);
+  return true;
 }
 
 // Returns the stale index after the first `skipped_count`, among those with `root_page` unless that
@@ -118,7 +134,8 @@ void LoadFunctionRevision(BtShared* file, MemPage* first_page) {
   const int previous_byte = GetFunctionRevisionByte();
   const int byte =
       file->nPage > 0 ? first_page->aData[kFunctionRevisionOffset] : GetExpectedRevision(0);
-  shared_state.rebuild_failures = byte & (kHasDuplicateKeys | kHasUnbuiltIndex);
+  shared_state.rebuild_failures =
+      byte & (kHasDuplicateKeys | kHasUnbuiltIndex | kHasUnbuiltUniqueIndex);
   const int revision = byte & ~(int)shared_state.rebuild_failures;
   shared_state.like_matches_blobs = GetExpectedRevision(revision) == kFunctionRevision;
   const int dependencies = GetStaleDependencies(revision);

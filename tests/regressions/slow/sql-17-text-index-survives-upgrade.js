@@ -1,5 +1,5 @@
-// In a database that 0.1.0 created and 0.2.0 wrote to, an index on lower() of text cannot be stale.
-// After the upgrade, queries must use it without any commit.
+// In a database that 0.1.0 created and 0.2.0 wrote to, the first query after the upgrade must use an
+// index on lower() of text. Only that query may cause a commit, which records the index's check.
 import { FIRST_WAKEDB, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
@@ -22,17 +22,17 @@ await cluster.requireSql(node, "shop", [
   "CREATE TABLE person(email TEXT)",
   "CREATE INDEX person_email ON person(lower(email))",
 ]);
-let previousToken;
 for (const binary of [PREVIOUS_WAKEDB, WAKEDB]) {
-  previousToken = (await cluster.requireSql(node, "shop", WRITES)).token;
+  await cluster.requireSql(node, "shop", WRITES);
   await cluster.stopNode(node);
   await cluster.startNode(Object.assign(node, { binary }));
 }
-const { rows, token } = await cluster.requireSql(node, "shop", [
-  `EXPLAIN QUERY PLAN ${QUERY}`,
+const { rows, token: previousToken } = await cluster.requireSql(node, "shop", [
   QUERY,
+  `EXPLAIN QUERY PLAN ${QUERY}`,
 ]);
-const plan = rows[0][0].at(-1);
+const plan = rows[1][0].at(-1);
+const { token } = await cluster.requireSql(node, "shop", QUERY);
 reportVerdict(
   !plan.includes("person_email") || token !== previousToken,
   `plan: ${plan}; token ${token} after ${previousToken}`,
