@@ -17,6 +17,7 @@ constexpr Duration kShortIdleTimeout = 5s;
 constexpr size_t kExemptionPrefixBytes = 4 * kKiB;
 // A proxy can keep its connection open after its client has left, so an older request is cancelled.
 constexpr Duration kMaxUnreadRequestAge = 10s;
+constexpr Duration kDisconnectWaitTimeout = 300ms;
 
 // Closing a socket with unread input sends a reset, which can destroy the response before the
 // client reads it. Discarding input until the client closes avoids that.
@@ -117,10 +118,11 @@ Status ReadRequestHead(const ServerState& state, ServerConnection& connection) {
 }
 
 // Cancels a request that has waited in the socket of a paused process for so long that its client
-// may have sent later writes elsewhere. The wait for earlier requests, until `idle_start_time`,
-// does not count, so a busy connection needs no system call.
+// may have sent later writes elsewhere. The wait for earlier responses does not count, so a busy
+// connection needs no system call.
 void CancelAbandonedRequest(const HttpServerOptions& options, ServerConnection& connection,
-                            TimePoint idle_start_time, TimePoint read_time) {
+                            TimePoint read_time) {
+  const TimePoint idle_start_time = connection.last_write_time;
   Socket& socket = *connection.socket;
   const Duration age =
       idle_start_time > read_time - options.cancellation_delay
@@ -187,8 +189,7 @@ void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
       !state.is_stopped) {
     const std::atomic<bool> closes_connection = true;
     ServerExchange exchange(connection, closes_connection);
-    CancelAbandonedRequest(state.options, connection, TimePoint::min(),
-                           exchange.GetRequest().arrival_time);
+    CancelAbandonedRequest(state.options, connection, exchange.GetRequest().arrival_time);
     if (IsExemptFromConnectionLimit(state.options, exchange)) {
       RunExchange(state, connection, exchange);
       return;
@@ -220,15 +221,14 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
   connection.charge = std::move(charge);
   connection.is_near_limit =
       4 * (registration.GetInitialCount() - 1) >= 3 * state.options.max_connection_count;
-  for (TimePoint idle_start_time = TimePoint::min();; idle_start_time = GetTime()) {
+  while (true) {
     const Status status = ReadRequestHead(state, connection);
     if (!status) return RejectInvalidHead(connection, status.error());
     if (state.is_stopped) {
       return RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped");
     }
     ServerExchange exchange(connection, state.is_draining);
-    CancelAbandonedRequest(state.options, connection, idle_start_time,
-                           exchange.GetRequest().arrival_time);
+    CancelAbandonedRequest(state.options, connection, exchange.GetRequest().arrival_time);
     if (!RunExchange(state, connection, exchange)) return;
     if (const std::optional<size_t> worker_index = BeginMigration(connection)) {
       return GetRuntime().SpawnFiber(
@@ -288,6 +288,12 @@ class ListeningServer final : public HttpServer {
 };
 
 }  // namespace
+
+bool WaitForDisconnect(Socket& socket) {
+  Future<std::monostate>().WaitForValue(GetTime() + kDisconnectWaitTimeout,
+                                        socket.GetDisconnectToken());
+  return socket.PollDisconnect();
+}
 
 Result<std::unique_ptr<HttpServer>> StartHttpServer(HttpServerOptions options,
                                                     HttpHandler handler) {

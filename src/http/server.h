@@ -90,6 +90,9 @@ inline Status ReserveRequestMemory(MemoryReservation& reservation, size_t receiv
              : GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake);
 }
 
+// Like Socket::PollDisconnect(), but first waits for up to the round trip time of a distant client.
+bool WaitForDisconnect(Socket& socket);
+
 // Runs on the connection's worker. Returning without a response closes the connection.
 using HttpHandler = std::function<void(HttpExchange&)>;
 

@@ -58,6 +58,8 @@ class PrefixedSocket final : public Socket {
   }
 
   std::stop_token GetDisconnectToken() override { return socket_->GetDisconnectToken(); }
+  Duration ReadInputAge() override { return socket_->ReadInputAge(); }
+  bool PollDisconnect() override { return socket_->PollDisconnect(); }
 
  private:
   std::string prefix_;
@@ -120,6 +122,11 @@ ServerExchange::ServerExchange(ServerConnection& connection, const std::atomic<b
 
 TimePoint ServerExchange::GetIoDeadline() const { return GetTime() + connection_.io_timeout; }
 
+TimePoint ServerExchange::BeginWrite() {
+  connection_.last_write_time = GetTime();
+  return connection_.last_write_time + connection_.io_timeout;
+}
+
 bool ServerExchange::IsClientAwaitingContinue() const {
   if (has_begun_body_read_ || request_.content_length == 0) return false;
   return !connection_.reader.GetHead().is_http_1_0 &&
@@ -146,23 +153,35 @@ Result<std::string_view> ServerExchange::ReadBody(size_t max_size) {
   MessageReader& reader = connection_.reader;
   const bool is_too_large = request_.content_length > max_size;
   if (!is_too_large) RETURN_IF_ERROR(BeginBodyRead());
-  if (!is_too_large && large_body_.empty() && reader.CanReadBodyInPlace()) {
-    const bool is_buffered = reader.GetRemainingBodySize() <= reader.GetBufferedBytes().size();
+  const bool is_in_place = !is_too_large && large_body_.empty() && reader.CanReadBodyInPlace();
+  const bool is_buffered =
+      is_in_place && reader.GetRemainingBodySize() <= reader.GetBufferedBytes().size();
+  // The process can also be paused between two reads.
+  TimePoint read_time = request_.arrival_time;
+  const auto record_read_time = [&] {
+    const TimePoint previous_time = std::exchange(read_time, GetTime());
+    connection_.is_request_old |= read_time - previous_time >= connection_.cancellation_delay;
+  };
+  if (is_in_place) {
     ASSIGN_OR_RETURN(
         body_, RecordRead(reader.ReadBodyInPlace(is_buffered ? TimePoint() : GetIoDeadline())));
   } else {
     const auto prepare_read = [&]() -> Result<TimePoint> {
       RETURN_IF_ERROR(ReserveRequestMemory(body_reservation_, large_body_.size()));
       ReportProgress(large_body_);
+      record_read_time();
       return GetIoDeadline();
     };
     RETURN_IF_ERROR(RecordRead(reader.ReadWholeBody(large_body_, max_size, prepare_read)));
     large_body_.reserve(large_body_.size() + kBodyPadding);
     body_ = large_body_;
   }
+  if (!is_buffered) record_read_time();
   // The end of the connection can wait behind the body in the client's kernel.
-  if (connection_.is_request_old && connection_.socket->PollDisconnect())
+  if (connection_.is_request_old && (is_buffered ? connection_.socket->PollDisconnect()
+                                                 : WaitForDisconnect(*connection_.socket))) {
     connection_.stop_source.request_stop();
+  }
   return *body_;
 }
 
@@ -245,7 +264,7 @@ void ServerExchange::WriteResponse(std::string_view body) {
   const auto write_part = [&](std::string_view part) {
     if (!part.empty()) ReportProgress(body);
     const std::string_view buffers[] = {std::exchange(head, {}), part};
-    return connection_.socket->WriteBuffers({buffers, part.empty() ? 1U : 2U}, GetIoDeadline());
+    return connection_.socket->WriteBuffers({buffers, part.empty() ? 1U : 2U}, BeginWrite());
   };
   std::ignore = RecordWrite(WriteInParts(body, write_part), ResponseState::kComplete);
 }
@@ -261,7 +280,7 @@ Status ServerExchange::BeginResponse(int status, std::span<const HttpHeaderView>
     return {};
   }
   PrepareResponse(status, headers, content_length);
-  return RecordWrite(connection_.socket->WriteBytes(connection_.response_head, GetIoDeadline()),
+  return RecordWrite(connection_.socket->WriteBytes(connection_.response_head, BeginWrite()),
                      ResponseState::kStreaming);
 }
 
@@ -310,8 +329,8 @@ Status ServerExchange::WriteResponseChunk(std::string_view bytes) {
   Socket& socket = *connection_.socket;
   const auto write_part = [&](std::string_view part) {
     ReportProgress(bytes);
-    return is_response_chunked_ ? WriteChunk(socket, part, GetIoDeadline())
-                                : socket.WriteBytes(part, GetIoDeadline());
+    return is_response_chunked_ ? WriteChunk(socket, part, BeginWrite())
+                                : socket.WriteBytes(part, BeginWrite());
   };
   return RecordWrite(WriteInParts(bytes, write_part), ResponseState::kStreaming);
 }
@@ -328,7 +347,7 @@ Status ServerExchange::FinishResponse() {
         MakeError(ErrorCode::kInternal, "the HTTP response is {} bytes below its content_length",
                   *remaining_response_size_);
   } else if (is_response_chunked_) {
-    status = WriteChunk(*connection_.socket, "", GetIoDeadline());
+    status = WriteChunk(*connection_.socket, "", BeginWrite());
   }
   return RecordWrite(std::move(status), ResponseState::kComplete);
 }

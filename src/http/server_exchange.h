@@ -13,6 +13,7 @@ struct ServerConnection {
       : socket(std::move(accepted_socket)),
         reader(*socket, HTTP_REQUEST, options.max_head_bytes),
         io_timeout(options.io_timeout),
+        cancellation_delay(options.cancellation_delay),
         should_close(options.should_close_connection) {}
 
   // Starts loading the request that `reader` holds, and the response buffer, into the CPU's caches.
@@ -22,13 +23,17 @@ struct ServerConnection {
   std::unique_ptr<Socket> socket;
   MessageReader reader;
   Duration io_timeout;
+  Duration cancellation_delay;
   decltype(HttpServerOptions::should_close_connection) should_close;
   size_t request_count = 0;
   ResourceCharge charge{Resource::kClientConnections};
   // Whether it was accepted near the connection limit, so that `charge` can be refused.
   bool is_near_limit = false;
-  // Whether the current request was already `cancellation_delay` old when its head was read.
+  // Whether a part of the current request may have waited in the socket for `cancellation_delay`.
   bool is_request_old = false;
+  // When the last write of a response began. A time after the write could follow a pause of the
+  // process, during which the client has sent and abandoned its next request.
+  TimePoint last_write_time = TimePoint::min();
   // Reused, so that a response needs no allocation.
   std::string response_head;
   // Likewise, until it is stopped.
@@ -87,6 +92,8 @@ class ServerExchange final : public HttpExchange {
   };
 
   TimePoint GetIoDeadline() const;
+  // Returns the deadline of a write of the response.
+  TimePoint BeginWrite();
   bool IsClientAwaitingContinue() const;
   void PrepareResponse(int status, std::span<const HttpHeaderView> headers,
                        std::optional<uint64_t> content_length);

@@ -20,6 +20,7 @@ constexpr size_t kBytesPerWriteTimeout = 256 * kKiB;
 constexpr Duration kPingInterval = 30s;
 constexpr Duration kSilenceTimeout = 120s;
 constexpr Duration kLingerTimeout = 1s;
+constexpr Duration kMaxUncheckedInputAge = 1s;
 
 std::string ComputeAcceptKey(std::string_view key) {
   const std::string input = std::string(key) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
@@ -212,6 +213,7 @@ Status WebSocket::ReadFrames(TimePoint deadline) {
     Disconnect();
     return MakeError(ErrorCode::kUnavailable, "the WebSocket client disconnected");
   }
+  DetectAbandonedInput();
   if (wslay_event_recv(context_) != 0) {
     EncodeControlFrames();  // wslay has queued a close frame.
     return MakeError(ErrorCode::kUnavailable, "the WebSocket client sent a malformed frame");
@@ -235,12 +237,27 @@ void WebSocket::ReportProgress(TimePoint& report_time) {
   progress_handler_();
 }
 
+// The end of the connection can wait behind any number of messages in the client's kernel. That
+// kernel answers a ping with a reset.
+void WebSocket::DetectAbandonedInput() {
+  if (is_destroying_ || GetTime() - last_receive_time_ < kMaxUncheckedInputAge ||
+      socket_->ReadInputAge() < kMaxUncheckedInputAge) {
+    return;
+  }
+  SendPing();
+  WaitForDisconnect(*socket_);
+}
+
 void WebSocket::CheckLiveness() {
   const Duration silence = GetTime() - last_receive_time_;
   if (silence >= kSilenceTimeout && is_ping_pending_) return Disconnect();
   if (silence < kPingInterval || std::exchange(is_ping_pending_, true)) return;
   // Time spent not reading, under backpressure, does not count against the client.
   last_receive_time_ = GetTime() - kPingInterval;
+  SendPing();
+}
+
+void WebSocket::SendPing() {
   const wslay_event_msg ping{WSLAY_PING, nullptr, 0};
   wslay_event_queue_msg(context_, &ping);
   EncodeControlFrames();

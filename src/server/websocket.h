@@ -61,7 +61,10 @@ class WebSocket {
  private:
   bool IsOpen() const;
   Status ReadFrames(TimePoint deadline);
+  // If the input has waited in the socket of a paused process, updates the disconnect token.
+  void DetectAbandonedInput();
   void CheckLiveness();
+  void SendPing();
   // `report_time` is when the transfer began or was last reported.
   void ReportProgress(TimePoint& report_time);
   void AppendOutput(std::string_view bytes);

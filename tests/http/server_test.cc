@@ -350,6 +350,28 @@ TEST(HttpServer, RequestsAdmissionForEachPipelinedRequest) {
   EXPECT_THAT(bodies, testing::ElementsAre("a", "b"));
 }
 
+TEST(HttpServer, CancelsAStalledRequestWhoseDisconnectFollowsItsBody) {
+  std::vector<bool> cancellations;
+  RunWithServer(
+      [](HttpServer&) {
+        for (const size_t body_size : {10, 100000}) {
+          for (const Duration close_delay : {100ms, 1000ms}) {
+            const auto socket = ConnectAndSend(
+                fmt::format("POST / HTTP/1.1\r\nHost: h\r\nContent-Length: {}\r\n\r\n", body_size));
+            SleepFor(2s);
+            ASSERT_OK(socket->WriteBytes(std::string(body_size, 'x'), kNoDeadline));
+            SleepFor(close_delay);
+          }
+        }
+      },
+      {},
+      [&](HttpExchange& exchange) {
+        ASSERT_OK(exchange.ReadBody(kMiB));
+        cancellations.push_back(exchange.GetStopToken().stop_requested());
+      });
+  EXPECT_THAT(cancellations, testing::ElementsAre(true, false, true, false));
+}
+
 TEST(HttpServer, DrainWaitsForRunningHandler) {
   RunWithServer([](HttpServer& server) {
     const auto socket = ConnectAndSend("GET /slow HTTP/1.1\r\nHost: h\r\n\r\n");
