@@ -102,6 +102,17 @@ StatementKind ClassifyVacuum(Tokenizer& tokenizer) {
   return kVacuum;
 }
 
+// `tokenizer` is positioned after `token`, the first of its statement.
+bool HasTriggerBody(Token token, Tokenizer tokenizer) {
+  for (const std::string_view keyword : {"EXPLAIN", "QUERY", "PLAN"}) {
+    if (token == keyword) token = tokenizer.ReadToken();
+  }
+  if (token != "CREATE") return false;
+  token = tokenizer.ReadToken();
+  if (token == "TEMP" || token == "TEMPORARY") token = tokenizer.ReadToken();
+  return token == "TRIGGER";
+}
+
 }  // namespace
 
 StatementKind ClassifyStatement(std::string_view sql) {
@@ -135,6 +146,11 @@ bool IsLibsqlBeginReadOnly(std::string_view sql) {
 std::string_view SkipStatement(std::string_view sql) {
   Tokenizer tokenizer(sql);
   Token token = tokenizer.ReadFirstToken();
+  if (HasTriggerBody(token, tokenizer)) {
+    // The END of a CASE expression never follows a semicolon.
+    for (Token previous; !token.text.empty() && (previous != ";" || token != "END");)
+      previous = std::exchange(token, tokenizer.ReadToken());
+  }
   while (!token.EndsStatement()) token = tokenizer.ReadToken();
   return tokenizer.GetRemaining();
 }

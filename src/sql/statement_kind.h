@@ -45,7 +45,7 @@ constexpr bool IsBegin(StatementKind kind) {
 // Classifies the first statement of `sql` that is not empty.
 StatementKind ClassifyStatement(std::string_view sql);
 
-// Returns the text after that statement. It splits CREATE TRIGGER at the semicolons of its body.
+// Returns the text after that statement. A CREATE TRIGGER includes its body and its END.
 std::string_view SkipStatement(std::string_view sql);
 
 // Whether the first statement is libSQL's BEGIN READONLY [TRANSACTION], which SQLite cannot parse.

@@ -1,5 +1,6 @@
 #include "sql/program_analysis.h"
 #include "sql/result_writer.h"
+#include "sql/statement_kind.h"
 #include "tests/sql/test_database.h"
 
 namespace wakedb {
@@ -7,6 +8,19 @@ namespace {
 
 using testing::ElementsAre;
 using enum ConditionTerm::Kind;
+
+TEST(SkipStatementTest, SkipsTheBodyOfATrigger) {
+  for (const std::string prefix :
+       {"create", ";CREATE TEMP", "EXPLAIN CREATE", "EXPLAIN QUERY PLAN CREATE TEMPORARY"}) {
+    const std::string sql = prefix +
+                            " TRIGGER end DELETE ON t BEGIN SELECT CASE WHEN 1 THEN '; END;' END; "
+                            "DELETE FROM u; /* ; */ end;COMMIT";
+    EXPECT_EQ(SkipStatement(sql), "COMMIT") << prefix;
+  }
+  EXPECT_EQ(SkipStatement("CREATE TRIGGER r DELETE ON t BEGIN SELECT 1;"), "");
+  EXPECT_EQ(SkipStatement("CREATE TABLE trigger(a);END"), "END");
+  EXPECT_EQ(SkipStatement("DROP TRIGGER r;END"), "END");
+}
 
 SQL_TEST(StatementTest, CachedStatementReportsTheColumnsOfTheNewSchema) {
   TestDatabase database;
