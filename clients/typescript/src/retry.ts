@@ -18,7 +18,7 @@ export class OutcomeUnknownError extends LibsqlError {
 /** The codes of wakedb's own 5xx responses that had no effect. A proxy's 5xx promises nothing. */
 const DEFINITE_ERROR_CODES: Record<number, unknown[] | undefined> = {
   500: ["CORRUPT", "INTERNAL"],
-  503: ["UNAVAILABLE", "TIMEOUT", "FENCED"],
+  503: ["UNAVAILABLE", "TIMEOUT", "FENCED", "OVERLOADED"],
 };
 
 /** Returns undefined unless `response`, whose outcome is known, is a refusal to be retried. */
