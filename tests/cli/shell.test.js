@@ -117,6 +117,7 @@ test("a migration keeps child rows, and changes nothing if it fails", async (con
   for (const [script, expectedError] of [
     [`${rebuild} SELECT absent;`, /line 2: .*no such column/],
     [`${rebuild} COMMIT TRANSACTION early;`, /one transaction/],
+    [`${rebuild}\n.quit\n${rename}`, /rolled back/],
     [`${rebuild} ${rename} DELETE FROM shelf;`, /"book" references a missing row/],
   ]) {
     cli.expectFailure("shell shop --migration", expectedError, script);

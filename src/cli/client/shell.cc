@@ -110,7 +110,8 @@ Status Shell::RunScript(std::istream& input, bool is_migration) {
   is_script_ = true;
   Status status = is_migration ? BeginMigration() : Status();
   if (status) status = RunLines(input);
-  if (status && is_in_migration_) status = CommitMigration();
+  // A redefinition of Prisma commits only at its PRAGMA, because its input may be truncated.
+  if (status && is_migration && !has_quit_) status = CommitMigration();
   // A retry would repeat the statements that took effect.
   if (!status && session_.MayHaveCommitted()) status.error().code = ErrorCode::kInvalidArgument;
   if (!status || !session_.IsInTransaction()) return status;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "cli/client/statement_splitter.h"
+#include "sql/program_effects.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
 
@@ -19,6 +20,13 @@ bool BeginsTransaction(std::string_view sql) {
 using Json = NodeClient::Json;
 
 Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& arguments) {
+  if (has_stream_state_ && baton_.is_null()) {
+    const Status cause = std::exchange(keep_alive_status_, {});
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{}no statement runs without the lost PRAGMAs and temporary tables: restart "
+                     "the shell",
+                     cause ? "" : cause.error().message + "; ");
+  }
   const StatementKind kind = ClassifyStatement(sql);
   const bool ends_transaction = kind == StatementKind::kEndTransaction;
   if (is_transaction_aborted_) {
@@ -33,6 +41,10 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
   }
   const bool was_in_transaction = is_in_transaction_;
   Result<Json> result = SendStatement(sql, arguments);
+  if (result) {
+    const ProgramEffects effects = AnalyzeEffects({.steps = {{.sql = sql}}});
+    has_stream_state_ |= effects.may_assign_pragma || effects.may_create_temporary_state;
+  }
   if (is_in_transaction_) return result;
   if (result) {
     may_have_committed_ |= was_in_transaction || IsWrite(kind);

@@ -6,7 +6,8 @@ namespace wakedb {
 
 // One Hrana stream over HTTP. After a failed request it continues on a new stream, and still never
 // reads an older state. After a failed BEGIN, or a failed request in a transaction, it refuses
-// every statement until ROLLBACK or COMMIT, so that none of them commits alone.
+// every statement until ROLLBACK or COMMIT, so that none of them commits alone. Once it has lost
+// PRAGMA values or temporary objects, it refuses all statements.
 class SqlSession {
  public:
   struct State {
@@ -55,6 +56,8 @@ class SqlSession {
   // The caller has not ended a transaction that the stream does not have.
   bool is_transaction_aborted_ = false;
   bool may_have_committed_ = false;
+  // A statement has assigned a PRAGMA or created a temporary object, which a new stream would lack.
+  bool has_stream_state_ = false;
   Status keep_alive_status_;
 };
 
