@@ -20,13 +20,21 @@ Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, std::string_view da
   size_t expanded_bytes = 0;
   for (HranaRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) {
-      RETURN_IF_ERROR(AddText(*request.sql_id, std::move(*request.sql), database_name));
+      const Status added = AddText(*request.sql_id, std::move(*request.sql), database_name);
+      has_refused_text_ |= added.HasError(ErrorCode::kOverloaded);
+      RETURN_IF_ERROR(added);
     } else if (request.type == RequestType::kCloseSql) {
       if (const auto entry = texts_.extract(*request.sql_id)) byte_count_ -= entry.mapped()->size();
     }
     for (const SqlReference& reference : request.sql_references) {
       const auto entry = texts_.find(reference.sql_id);
       if (entry == texts_.end()) {
+        if (has_refused_text_) {
+          return MakeError(
+              ErrorCode::kOverloaded,
+              "sql_id {} is not stored, and an overload has refused a store_sql request",
+              reference.sql_id);
+        }
         return MakeError(ErrorCode::kInvalidArgument, "sql_id {} is not stored", reference.sql_id);
       }
       expanded_bytes += entry->second->size();

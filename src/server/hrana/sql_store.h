@@ -26,6 +26,8 @@ class SqlStore {
 
   absl::flat_hash_map<int32_t, SharedBytes> texts_;
   size_t byte_count_ = 0;
+  // A text was refused with kOverloaded. Recording each such id would need unbounded memory.
+  bool has_refused_text_ = false;
 };
 
 }  // namespace wakedb

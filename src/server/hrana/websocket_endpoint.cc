@@ -260,7 +260,10 @@ class HranaConnection {
     if (!is_closing) pending.refusal = prepared;
     const Status status =
         pending.refusal || request.step_count > 0 ? DispatchRequest(pending) : prepared;
-    if (!status) SendError(pending, status.error());
+    if (status) return;
+    has_refused_stream_ |=
+        request.type == RequestType::kOpenStream && status.HasError(ErrorCode::kOverloaded);
+    SendError(pending, status.error());
   }
 
   void HandleHello(std::string token) {
@@ -351,6 +354,12 @@ class HranaConnection {
     const auto entry = streams_.find(*request.stream_id);
     if (entry == streams_.end()) {
       RETURN_IF_ERROR(pending.refusal);
+      if (has_refused_stream_) {
+        return MakeError(
+            ErrorCode::kOverloaded,
+            "stream_id {} is not open, and an overload has refused an open_stream request",
+            *request.stream_id);
+      }
       return MakeError(ErrorCode::kInvalidArgument, "stream_id {} is not open", *request.stream_id);
     }
     const std::shared_ptr<Stream> stream = entry->second;
@@ -631,6 +640,8 @@ class HranaConnection {
   SqlStore sql_store_;
   SessionWatermark watermark_;
   std::map<int32_t, std::shared_ptr<Stream>> streams_;
+  // An open_stream got kOverloaded. Recording each such id would need unbounded memory.
+  bool has_refused_stream_ = false;
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
   // The arrival of the latest request within the limits on pending requests.
   TimePoint last_capacity_time_ = GetTime();
