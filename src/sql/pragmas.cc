@@ -158,4 +158,8 @@ SqlStatus SessionPragmas::RecordValue(Instance& instance, const PragmaRule& rule
   return {};
 }
 
+void ResetTransactionPragmas(SessionPragmas::Values& values) {
+  std::erase_if(values, [](const auto& entry) { return entry.first == "defer_foreign_keys"; });
+}
+
 }  // namespace wakedb

@@ -62,4 +62,7 @@ class SessionPragmas {
   bool has_replaced_like_ = false;
 };
 
+// Changes `values` as a ROLLBACK does, for a transaction that has lost its connection.
+void ResetTransactionPragmas(SessionPragmas::Values& values);
+
 }  // namespace wakedb

@@ -234,6 +234,35 @@ TEST_F(HttpStreamLifetimeTest, UnknownOutcomeKeepsTheBatonUnlessItsRequestEndsTh
   }
 }
 
+TEST_F(HttpStreamLifetimeTest, UnknownCommitKeepsThePragmasThatOutliveItsTransaction) {
+  RunWithNodes([&] {
+    ExpectSuccess({"PRAGMA foreign_keys = OFF", "BEGIN", "PRAGMA defer_foreign_keys = ON"});
+    node_index = 1;
+    ExpectSuccess({kInsert});
+    nodes[0].process->SetPaused(true);
+    EXPECT_EQ(ExecuteLikeServerless("COMMIT"), "OUTCOME_UNKNOWN");
+    EXPECT_EQ(ExecuteLikeServerless("ROLLBACK"), "ok");
+    SleepFor(10s);
+    EXPECT_EQ(SelectValue("PRAGMA defer_foreign_keys"), MakeInteger(0));
+    EXPECT_EQ(SelectValue("PRAGMA foreign_keys"), MakeInteger(0));
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, UnknownOutcomeKeepsTheBatonIfItsRequestBeginsAnotherTransaction) {
+  RunWithNodes([&] {
+    ExpectSuccess({"BEGIN"});
+    node_index = 1;
+    ExpectSuccess({kInsert});
+    nodes[0].process->SetPaused(true);
+    const HttpResponse response =
+        SendPipeline({MakeExecute("COMMIT"), MakeExecute("BEGIN"), kGetAutocommit}, baton);
+    ASSERT_EQ(response.status, 200);
+    EXPECT_EQ(GetBodyField(response, "/results/0/error/code"), "OUTCOME_UNKNOWN");
+    baton = GetBodyField(response, "/baton");
+    EXPECT_EQ(ExecuteLikeServerless(kInsert), "STREAM_EXPIRED");
+  });
+}
+
 TEST_F(HttpStreamLifetimeTest, LibsqlContinuesAfterALostResponseWithoutRepeatingAWrite) {
   RunWithNodes([&] {
     extra_headers = {{"x-libsql-client-version", "libsql-remote-0.9.30"}};
@@ -328,6 +357,30 @@ TEST_F(HttpStreamLifetimeTest, StatelessStreamContinuesBesideItsUnreadCursor) {
       EXPECT_TRUE(IsHttpError(SendPipeline({}, used_baton), 400, "STREAM_EXPIRED"));
       EXPECT_EQ(SelectValue("SELECT count(*) FROM t"), MakeInteger(entry_index + 1));
     }
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, RollbackBehindAnUnreadCursorReleasesTheWriteLock) {
+  RunWithNodes([&] {
+    for (const auto& [stream_index, entry_index] : {std::pair(0, 0), {0, 1}, {1, 0}, {1, 1}}) {
+      node_index = stream_index;
+      baton = nullptr;
+      ExpectSuccess({"BEGIN", kInsert});
+      node_index = entry_index;
+      const auto socket = OpenCursor(INT_MAX);
+      ExpectSuccess({"ROLLBACK"});
+      const TimePoint start_time = GetTime();
+      const Json used_baton = baton;
+      ExpectSuccess({kInsert});
+      EXPECT_LT(GetTime() - start_time, 1s);
+      EXPECT_TRUE(
+          IsHttpError(SendPipeline({MakeExecute(kInsert)}, used_baton), 400, "STREAM_EXPIRED"));
+      std::string text;
+      for (std::string buffer(64 * kKiB, 0); !text.ends_with("\r\n0\r\n\r\n");)
+        text.append(buffer, 0, socket->ReadSome(buffer, GetTime() + 10s).value());
+      EXPECT_TRUE(text.contains(R"({"type":"error")"));
+    }
+    EXPECT_EQ(CountRows(), 4);
   });
 }
 

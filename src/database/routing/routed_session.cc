@@ -1,5 +1,6 @@
 #include "database/routing/routed_session.h"
 
+#include "sql/pragmas.h"
 #include "sql/program_effects.h"
 
 namespace wakedb {
@@ -68,6 +69,7 @@ class RoutedSession final : public Session {
     // These need no primary, so that a client can end its transaction during an outage.
     if (IsRollbackOnly(program)) {
       is_expired_ = false;
+      ResetTransactionPragmas(envelope_.session.portable.pragmas);
       return MakeLocalResponse(program);
     }
     if (HasOnlySteps(program, kGetAutocommit) || DescribesRollbackOnly(program))

@@ -7,6 +7,7 @@
 #include "server/hrana/forwarding.h"
 #include "server/hrana/keep_alive.h"
 #include "server/hrana/request_decoder.h"
+#include "sql/pragmas.h"
 #include "sql/program_effects.h"
 
 namespace wakedb {
@@ -133,14 +134,16 @@ Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
 // a new stream. Each of its requests is a cursor, or ends with get_autocommit.
 bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
   if (has_lost_response) return true;
-  const bool has_state = !checkpoint || !is_autocommit || !checkpoint->portable.pragmas.empty();
-  if (!has_state || IsAccessError(error)) return false;
-  // In these two cases, no statement of a transaction can follow.
-  if (error.code == ErrorCode::kOutcomeUnknown &&
-      (is_autocommit || pipeline.UsesStoredSql() ||
-       AnalyzeEffects(pipeline.program).may_commit_or_roll_back)) {
-    return false;
+  const bool has_session_state = !checkpoint || !checkpoint->portable.pragmas.empty();
+  if ((!has_session_state && is_autocommit) || IsAccessError(error)) return false;
+  if (error.code == ErrorCode::kOutcomeUnknown) {
+    const ProgramEffects effects = AnalyzeEffects(pipeline.program);
+    const bool continues_transaction =
+        !is_autocommit && (!effects.may_commit_or_roll_back || effects.leaves_transaction_open);
+    const bool needs_baton = continues_transaction || (has_session_state && !keeps_baton);
+    if (!needs_baton || pipeline.UsesStoredSql()) return false;
   }
+  // The stream cannot resume, and no statement of a transaction can follow.
   if (error.code == ErrorCode::kStreamExpired && !checkpoint &&
       (is_autocommit || StartsWithRollback(pipeline.program))) {
     return false;
@@ -188,7 +191,8 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   const HttpRequestHead& head = exchange.GetRequest();
   Request request{.database_name = database_name,
                   .is_cursor = head.path.ends_with("cursor"),
-                  .is_version_3 = !head.path.ends_with("v2/pipeline")};
+                  .is_version_3 = !head.path.ends_with("v2/pipeline"),
+                  .keeps_baton = IsFromLibsql(head)};
   std::string_view body;
   request.refusal = ReadRequest(exchange, request, body);
   if (!request.refusal) {
@@ -233,8 +237,9 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   if (is_local) {
     const Result<HttpStream*> stream = streams_.AcquireStream(
         baton, database_name, /*is_stateless=*/request.checkpoint && request.is_autocommit);
-    return stream ? ServeOnStream(request, **stream, exchange)
-                  : HandleRefusedBaton(request, baton, stream.error(), exchange);
+    if (stream) return ServeOnStream(request, **stream, exchange);
+    if (request.CanRollBackWithoutStream(stream.error())) streams_.RollBackCursor(baton);
+    return HandleRefusedBaton(request, baton, stream.error(), exchange);
   }
   return is_forwarded ? ResumeStream(request, baton, exchange)
                       : ForwardRequest(request, baton, body, exchange);
@@ -279,9 +284,8 @@ Status HranaHttpEndpoint::MoveStream(Request& request, const Baton& baton, const
 
 Status HranaHttpEndpoint::HandleRefusedBaton(Request& request, const Baton& baton, Error error,
                                              HttpExchange& exchange) {
-  request.has_lost_response = error.code == ErrorCode::kStreamExpired &&
-                              IsFromLibsql(exchange.GetRequest()) && request.checkpoint &&
-                              !request.pipeline.program.steps.empty();
+  request.has_lost_response = error.code == ErrorCode::kStreamExpired && request.keeps_baton &&
+                              request.checkpoint && !request.pipeline.program.steps.empty();
   // Any other request could be a proxy's repetition of the one that has run.
   if (request.has_lost_response && request.pipeline.IsKnownStatelessRead())
     return ResumeStream(request, baton, exchange);
@@ -316,14 +320,22 @@ Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchan
   // No process has the zero incarnation, so the next node resumes the stream from the checkpoint.
   // Nothing can commit the old stream's transaction, which times out.
   const NodeInfo& node = *peers_.GetLocalNode();
-  if (is_rollback && checkpoint) checkpoint->is_in_transaction = false;
-  const std::string baton =
-      EncodeBaton({.node_id = node.id,
-                   .region = node.region,
-                   .checkpoint = checkpoint ? SerializeValue(*checkpoint) : "",
-                   .is_autocommit = request.is_autocommit,
-                   .token = request.token},
-                  request.database_name);
+  if (is_rollback && checkpoint) {
+    checkpoint->is_in_transaction = false;
+    ResetTransactionPragmas(checkpoint->portable.pragmas);
+  }
+  Baton new_baton{.node_id = node.id,
+                  .region = node.region,
+                  .checkpoint = checkpoint ? SerializeValue(*checkpoint) : "",
+                  .is_autocommit = request.is_autocommit,
+                  .token = request.token};
+  if (checkpoint && !checkpoint->is_in_transaction) {
+    // The next request can commit, so one node must record that it has used the baton.
+    new_baton.incarnation = node.incarnation;
+    new_baton.stream_number = streams_.ReserveStreamNumber();
+    new_baton.sequence_number = 1;
+  }
+  const std::string baton = EncodeBaton(std::move(new_baton), request.database_name);
   QueryResponse response = MakeLocalResponse(request.token);
   HttpStream stream{.last_response = response};
   HttpResponder responder(exchange, stream);

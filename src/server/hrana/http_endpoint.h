@@ -24,6 +24,8 @@ class HranaHttpEndpoint {
     std::string_view database_name;
     bool is_cursor = false;
     bool is_version_3 = false;
+    // The client keeps its baton after a status other than 200.
+    bool keeps_baton = false;
     DatabaseAccess access;
     FreshnessHints hints;
     Pipeline pipeline;

@@ -23,6 +23,11 @@ bool MayAdvanceToken(const Program& program, size_t first_index) {
   });
 }
 
+std::unexpected<Error> MakeRolledBackError() {
+  return MakeError(ErrorCode::kStreamExpired,
+                   "a later request has rolled back the cursor's transaction");
+}
+
 void RequestStopAfter(Duration delay, const std::stop_source& stop_source) {
   SpawnFiber([delay, stop_source] {
     Future<std::monostate>().WaitForValue(GetTime() + delay, stop_source.get_token());
@@ -144,7 +149,11 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   CursorEncoder encoder(body_);
   // A driver that reads only the first row would take the write for a success.
   encoder.DiscardFailedWrites(&query.program);
+  // A write that blocks must not keep the transaction's lock after its ROLLBACK was acknowledged.
+  const bool is_in_transaction = stream_.session->IsInTransaction();
+  TaskGroup writer;
   const auto write_events = [&](std::string_view events) -> Status {
+    if (stream_.rollback_token.stop_requested()) return MakeRolledBackError();
     if (is_disconnected) return CheckNotCancelled(query.stop_token);
     RETURN_IF_ERROR(body_reservation_.GrowTo(GetAppendBytes(body_, events)));
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
@@ -155,9 +164,14 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
     }
     if (*is_withheld) return CheckWithheldBody();
     encoder.DiscardFailedWrites(nullptr);
-    const Status sent =
-        is_streaming_ ? SendCursorEntries() : BeginCursorResponse(create_baton(keeps_checkpoint));
-    if (!sent) handle_disconnect();
+    std::optional<Status> sent;
+    if (is_streaming_) {
+      sent = is_in_transaction ? SendEntriesUntilRollback(writer) : SendCursorEntries();
+    } else {
+      sent = BeginCursorResponse(create_baton(keeps_checkpoint));
+    }
+    if (!sent.has_value()) return MakeRolledBackError();
+    if (!*sent) handle_disconnect();
     return {};
   };
   const auto write_head = [&](QueryResponse head) {
@@ -168,6 +182,7 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   const ResultSink sink{write_events, write_head};
   const Status executed = ExecuteProgram(query, &sink);
   stop_source.request_stop();  // Ends the fiber of RequestStopAfter().
+  writer.JoinAll();
   RETURN_IF_ERROR(executed);
   // A client that closed only its output must not take the remaining entries for the whole result.
   if (is_disconnected)
@@ -268,6 +283,13 @@ Status HttpResponder::SendCursorEntries() {
   RETURN_IF_ERROR(exchange_.WriteResponseChunk(std::string_view(body_).substr(0, size)));
   body_.erase(0, size);
   return {};
+}
+
+std::optional<Status> HttpResponder::SendEntriesUntilRollback(TaskGroup& writer) {
+  const auto sent = std::make_shared<Future<Status>>();
+  writer.SpawnTask([this, sent] { sent->SetValue(SendCursorEntries()); });
+  const Status* const status = sent->WaitForValue(kNoDeadline, stream_.rollback_token);
+  return status != nullptr ? std::optional(*status) : std::nullopt;
 }
 
 }  // namespace wakedb

@@ -49,6 +49,9 @@ class HttpResponder {
   void AppendFinalToken();
   Status BeginCursorResponse(const std::string& baton);
   Status SendCursorEntries();
+  // Runs SendCursorEntries() in `writer`. Returns nothing if the stream's `rollback_token` is
+  // stopped first. `body_` is then in use until `writer` is joined.
+  std::optional<Status> SendEntriesUntilRollback(TaskGroup& writer);
   Status ExecuteProgram(const QueryRequest& query, const ResultSink* sink);
   void RecordResponse();
   // Returns `send(headers)`.

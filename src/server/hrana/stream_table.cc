@@ -51,6 +51,8 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
     }
     if (!entry->is_acquired) {
       entry->is_acquired = true;
+      if (entry->rollback_source.stop_requested()) entry->rollback_source = {};
+      entry->stream.rollback_token = entry->rollback_source.get_token();
       acquired_entries_.splice(acquired_entries_.end(), idle_entries_, entry);
       return &entry->stream;
     }
@@ -69,6 +71,22 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
                                     : "the primary of the stream's transaction does not respond");
     }
   }
+}
+
+uint64_t StreamTable::ReserveStreamNumber() {
+  const std::lock_guard lock(mutex_);
+  return next_stream_number_++;
+}
+
+void StreamTable::RollBackCursor(const Baton& baton) {
+  std::unique_lock lock(mutex_);
+  const auto found = entries_by_number_.find(baton.stream_number);
+  if (found == entries_by_number_.end()) return;
+  const Entry& entry = *found->second;
+  if (!entry.is_acquired || entry.stream.sequence_number + 1 != baton.sequence_number) return;
+  const std::stop_source rollback_source = entry.rollback_source;
+  lock.unlock();
+  rollback_source.request_stop();
 }
 
 void StreamTable::ReleaseStream(const HttpStream& stream, bool consumes_baton) {

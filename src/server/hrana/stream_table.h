@@ -26,6 +26,8 @@ struct HttpStream {
   SqlStore sql_store;
   // The token and origin of its last program, which a pipeline without statements repeats.
   std::optional<QueryResponse> last_response;
+  // Stopped by StreamTable::RollBackCursor().
+  std::stop_token rollback_token;
 };
 
 // A node's HTTP streams that outlive a request. A stream is either idle or acquired by one request,
@@ -45,6 +47,12 @@ class StreamTable {
   // own. If the baton has a checkpoint, an expired stream is opened again, without a session.
   Result<HttpStream*> AcquireStream(const Baton& baton, std::string_view database_name,
                                     bool is_stateless);
+
+  // Returns a number that no stream has had. A baton with it and a checkpoint opens its stream.
+  uint64_t ReserveStreamNumber();
+
+  // Asks the running cursor that has sent `baton`, if any, to stop and roll back its transaction.
+  void RollBackCursor(const Baton& baton);
 
   // Without `consumes_baton`, the same baton can be presented again.
   void ReleaseStream(const HttpStream& stream, bool consumes_baton);
@@ -68,6 +76,7 @@ class StreamTable {
     // Another entry continues the stream, and this one has a number that no baton has.
     bool is_superseded = false;
     TimePoint expiry_time;
+    std::stop_source rollback_source;
   };
   using EntryList = std::list<Entry>;
 
