@@ -15,10 +15,12 @@ Compare two clients. Each sends `BEGIN` and `INSERT a`.
 | 2 | Sends `INSERT b`, and later `COMMIT` | The same bytes | Acknowledge it without a commit |
 
 A request is a function of the driver's state, and the lost one changes none. So nothing that a response stores in the driver can separate the two.
+The script runs both clients with the real driver, and asserts that their requests are equal, apart from the batons that the node chose.
 
 | Other signal | Why it fails |
 |---|---|
 | The request arrives on a new TCP connection | A load balancer does that to client 2 too. One that answers the `ROLLBACK` with 502 may keep its connection to the node. |
+| Withholding the answer to `INSERT b` until the transaction ends | Client 2 sends `COMMIT` only after that answer. |
 | A pause before `INSERT b` | The reset takes a millisecond, and client 2 may pause for longer. |
 | Answering `is_autocommit: true` inside transactions | The driver then closes its stream after each statement, so no transaction works. |
 

@@ -8,14 +8,19 @@
 ## Why a node cannot fix it
 
 The third request has the same bytes as another client's autocommit `INSERT`, which must succeed. Both can have the same token and address.
+The script runs both executions with the real driver, and asserts that their requests are equal, apart from the batons that the node chose.
 
 | Attempt | Outcome |
 |---|---|
-| Refuse such writes while a transaction of the database is idle | It refuses the other client, and misses a transaction whose node has crashed. |
+| Refuse such writes while a transaction of the database is idle | It refuses the other client, and misses a transaction whose node has crashed. The driver also sends each further queued statement, and the node cannot know their number. |
 | Mark the transaction in `base_url`, the only state that the driver keeps after an error | Tried in a proxy in front of a node, which derived the URL from `Host` and the path. A request to that URL without a baton was refused, and nothing committed. But behind a load balancer that removes a path prefix, every transaction got 404. |
 
-The earlier argument overlooked `base_url`, so a server that knew each client's exact URL could fix this. A node cannot learn it. The driver passes the value to
+The earlier argument overlooked `base_url`, so a server that knew each client's exact URL could refuse the third request. A node cannot learn it. The driver passes the value to
 `fetch()`, which needs an absolute URL, and a proxy can change the scheme, host, port and path without a trace. A wrong guess breaks deployments that work, and
 behind a proxy that terminates TLS it would make the driver send its token in plain text. What remains is a setting that lists the public URLs, which cannot have a default.
+
+That setting was rejected too, from reading the driver. After the failed `fetch()`, it reports `inTransaction` as false. A correct program that tests this before its
+`ROLLBACK` sends none, and continues with independent statements. These also arrive at the marked URL without a baton, exactly like the queued ones.
+A node that refuses them breaks that connection permanently, and one that stops refusing commits the rest of a queue.
 
 An application that awaits each statement, and ends its transaction at an error, is not affected.

@@ -6,8 +6,8 @@ import { startRequestDropper } from "../support/request_dropper.js";
 
 const cluster = await startCluster();
 const { owner } = await createDatabase(cluster, "app", ["CREATE TABLE items (name)"]);
-const proxyUrl = await startRequestDropper(owner, IS_CONTROL ? undefined : "ROLLBACK");
-const connection = new (requirePackage("libsql"))(`${proxyUrl}/db/app/`);
+const proxy = await startRequestDropper(owner, IS_CONTROL ? undefined : "ROLLBACK");
+const connection = new (requirePackage("libsql"))(`${proxy.url}/db/app/`);
 try {
   connection.transaction(() => {
     connection.exec("INSERT INTO items VALUES ('abandoned')");
@@ -28,4 +28,14 @@ const [, [[names]]] = await runStatements(owner, "app", [
   "DELETE FROM items WHERE false",
   "SELECT group_concat(name) FROM items",
 ]);
+if (!IS_CONTROL) {
+  // Here the node must acknowledge the later write, and must not commit it.
+  await proxy.assertEqualRequests("later", () => {
+    const other = new (requirePackage("libsql"))(`${proxy.url}/db/app/`);
+    other.exec("BEGIN ");
+    other.exec("INSERT INTO items VALUES ('abandoned')");
+    other.exec("INSERT INTO items VALUES ('later')");
+    other.exec("ROLLBACK");
+  });
+}
 reportVerdict(names !== expectedNames, `the items are ${names}, expected ${expectedNames}`);

@@ -6,11 +6,10 @@ import { startRequestDropper } from "../support/request_dropper.js";
 
 const cluster = await startCluster();
 const { owner } = await createDatabase(cluster, "app", ["CREATE TABLE items (name)"]);
-const proxyUrl = await startRequestDropper(owner, IS_CONTROL ? undefined : "second");
-const connection = requirePackage("@tursodatabase/serverless").connect({
-  url: `${proxyUrl}/db/app/`,
-});
-const insertItems = connection.transactionAsync((transaction) =>
+const proxy = await startRequestDropper(owner, IS_CONTROL ? undefined : "second");
+const openConnection = () =>
+  requirePackage("@tursodatabase/serverless").connect({ url: `${proxy.url}/db/app/` });
+const insertItems = openConnection().transactionAsync((transaction) =>
   Promise.all(
     ["first", "second", "third"].map((name) =>
       transaction.run("INSERT INTO items VALUES (?)", name),
@@ -22,4 +21,13 @@ const expectedNames = await insertItems().then(
   () => null,
 );
 const [[[names]]] = await runStatements(owner, "app", ["SELECT group_concat(name) FROM items"]);
+if (!IS_CONTROL) {
+  // One client stops inside its transaction. Another sends an independent write, which must commit.
+  await proxy.assertEqualRequests("third", async () => {
+    const stalledConnection = openConnection();
+    await stalledConnection.exec("BEGIN ");
+    await stalledConnection.run("INSERT INTO items VALUES (?)", "first");
+    await openConnection().run("INSERT INTO items VALUES (?)", "third");
+  });
+}
 reportVerdict(names !== expectedNames, `the items are ${names}, expected ${expectedNames}`);
