@@ -105,7 +105,7 @@ class ClusterAdministration final : public Administration {
       ASSIGN_OR_RETURN(VersionedManifest parent, FindManifest(source.database_name));
       // An earlier state must stay reachable if damage prevents the flush.
       if (parent.manifest.owner && !ContainsTarget(parent.manifest.snapshot, source)) {
-        ASSIGN_OR_RETURN(parent, control_.FlushDatabase(source.database_name, MakeDeadline()));
+        ASSIGN_OR_RETURN(parent, FlushDatabase(source.database_name));
       }
       auto fork =
           CreateFork(name, std::move(manifest), settings, source, parent.manifest, start_time);
@@ -482,11 +482,21 @@ class ClusterAdministration final : public Administration {
                      database_id ? " with id " + database_id->ToString() : "");
   }
 
+  // If damage prevents the flush, the error names the last token that a fork can use without one.
+  Result<VersionedManifest> FlushDatabase(const std::string& name) {
+    Result<VersionedManifest> flushed = control_.FlushDatabase(name, MakeDeadline());
+    if (!flushed.HasError(ErrorCode::kCorrupt)) return flushed;
+    const Result<VersionedManifest> stored = FindManifest(name);
+    if (!stored) return flushed;
+    return MakeDamagedCommitError(
+        flushed.error(), {stored->manifest.database_id, stored->manifest.snapshot.commit.lsn});
+  }
+
   Status ReadFlushedDatabase(
       const std::string& name,
       const std::function<Status(ObjectStore&, const Manifest&)>& read_layers) {
     RETURN_IF_ERROR(ValidateName("database", name));
-    ASSIGN_OR_RETURN(const VersionedManifest stored, control_.FlushDatabase(name, MakeDeadline()));
+    ASSIGN_OR_RETURN(const VersionedManifest stored, FlushDatabase(name));
     const Manifest& manifest = stored.manifest;
     ObjectStore& store = node_.stores.GetStore(manifest.home_region);
     Status status = read_layers(store, manifest);

@@ -142,19 +142,24 @@ Result<TransferPermit> AdmitTransfer(TransferLimiter& limiter, uint64_t size_byt
 }
 
 // Shares no cache with the node.
-std::shared_ptr<FetchQueue> CreatePrivateQueue(ObjectStore& store, const StoredSnapshot& snapshot) {
-  // The writer of the newest layer is the tenant of the requests.
-  const DatabaseId tenant_id =
-      snapshot.layers.empty() ? DatabaseId() : snapshot.layers.back().id.database_id;
+std::shared_ptr<FetchQueue> CreatePrivateQueue(ObjectStore& store, DatabaseId reader_id) {
   return std::make_shared<FetchQueue>(
-      store, tenant_id, std::make_shared<MemoryCache>(kExportIndexCacheBytes), StorageOptions());
+      store, reader_id, std::make_shared<MemoryCache>(kExportIndexCacheBytes), StorageOptions());
+}
+
+// Returns an id of no database, for which CheckLayerIsCurrent() reports each missing layer as
+// corruption: a fork or the history can need a layer that its writer's manifest no longer lists.
+// The low half makes the writer of the newest layer the tenant of the requests.
+DatabaseId MakeSnapshotReaderId(const StoredSnapshot& snapshot) {
+  return {.low = snapshot.layers.empty() ? 0 : snapshot.layers.back().id.database_id.low};
 }
 
 // A page's parent can be anywhere in the file, so the trees of an early layer may be known only at
 // the end. The store holds such layers meanwhile, and their frames are copied without compression.
-Status RewriteProvisionalLayers(ObjectStore& store, LayerWriter& first_writer,
-                                LayerWriter& second_writer, StoredSnapshot& snapshot) {
-  const LayerSet layers(CreatePrivateQueue(store, snapshot), snapshot);
+Status RewriteProvisionalLayers(ObjectStore& store, DatabaseId database_id,
+                                LayerWriter& first_writer, LayerWriter& second_writer,
+                                StoredSnapshot& snapshot) {
+  const LayerSet layers(CreatePrivateQueue(store, database_id), snapshot);
   std::vector<PageSet> page_sets;
   for (const LayerInfo& layer : first_writer.GetProvisionalLayers()) {
     page_sets.push_back(MakePageRange(layer.first_page, layer.last_page));
@@ -198,7 +203,7 @@ Result<StoredSnapshot> ImportPages(FileReader& reader, LayerWriter& writer, uint
 Status VerifyLayer(ObjectStore& store, LayerInfo layer, uint32_t page_size) {
   layer.inline_index.clear();
   const StoredSnapshot snapshot{.page_size = page_size, .layers = {std::move(layer)}};
-  const LayerSet layers(CreatePrivateQueue(store, snapshot), snapshot);
+  const LayerSet layers(CreatePrivateQueue(store, MakeSnapshotReaderId(snapshot)), snapshot);
   ReadContext context{kNoDeadline, StorePriority::kBackground};
   ASSIGN_OR_RETURN(const std::vector<PageSet> page_sets, layers.ReadPageSets(context));
   return layers.StreamPages(page_sets, context, [](const PageBatch&) { return Status(); });
@@ -229,7 +234,8 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
   const auto write_layers = [&]() -> Result<StoredSnapshot> {
     ASSIGN_OR_RETURN(StoredSnapshot snapshot,
                      ImportPages(reader, first_writer, header.page_size, options, limits, permit));
-    RETURN_IF_ERROR(RewriteProvisionalLayers(store, first_writer, second_writer, snapshot));
+    RETURN_IF_ERROR(
+        RewriteProvisionalLayers(store, database_id, first_writer, second_writer, snapshot));
     LimitInlineIndexes(snapshot.layers);
     snapshot.commit.commit_time = GetWallTime();
     return snapshot;
@@ -250,7 +256,7 @@ Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, co
     ASSIGN_OR_RETURN(permit,
                      AdmitTransfer(node_limits->exports, snapshot.GetSizeBytes(), reservation));
   }
-  const LayerSet layers(CreatePrivateQueue(store, snapshot), snapshot);
+  const LayerSet layers(CreatePrivateQueue(store, MakeSnapshotReaderId(snapshot)), snapshot);
   // Each request has its own timeout.
   ReadContext context{kNoDeadline, StorePriority::kBackground};
 

@@ -17,6 +17,8 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
 
 // Writes snapshot.GetSizeBytes() bytes, read from the store and from no cache. It verifies the
 // blocks that it reads, and the checksum of the whole database before it writes the last bytes.
+// Here and in a verification a missing layer is kCorrupt, so the caller must then check whether
+// `snapshot` is still retained.
 Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink,
                           TransferLimits* node_limits = nullptr);
 

@@ -40,6 +40,11 @@ Status ValidateTarget(const Manifest& manifest, const ForkSource& source,
 
 }  // namespace
 
+std::unexpected<Error> MakeDamagedCommitError(const Error& damage, const CommitToken& last_token) {
+  return MakeError(ErrorCode::kCorrupt, "{} (the states up to token {} may be intact)",
+                   damage.message, last_token.ToString());
+}
+
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, WallTime flush_start_time,
                                 StoreContext context, TransferLimiter& limiter,
@@ -89,10 +94,7 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
     }
     // Only the damaged entry has the time of the next commit, so no timestamp selects this one.
     const CommitToken last_token{manifest.database_id, previous->end_lsn};
-    if (source.token != last_token) {
-      return MakeError(ErrorCode::kCorrupt, "{} (the states up to token {} may be intact)",
-                       damage.message, last_token.ToString());
-    }
+    if (source.token != last_token) return MakeDamagedCommitError(damage, last_token);
     records = read_records([&](Lsn lsn, WallTime) { return lsn >= last_token.lsn; });
     // The layers of a bulk commit are listed only in the next entry.
     if (records && records->empty()) return std::unexpected(damage);

@@ -36,4 +36,7 @@ Result<StoredSnapshot> BuildForkSnapshot(StorageEngine& storage, ObjectStore& st
                                          DatabaseId fork_id, const ForkPoint& point,
                                          TimePoint deadline);
 
+// Adds `last_token`, of the last state before the damaged commits, to `damage`.
+std::unexpected<Error> MakeDamagedCommitError(const Error& damage, const CommitToken& last_token);
+
 }  // namespace wakedb
