@@ -138,6 +138,8 @@ class PrimaryExecution final : public TransactionHost {
       return committed;
     }
     observed_lsn_ = lsn;
+    // A deferred transaction that moved to the head has set it again since BeginWrite().
+    cursor_snapshot_.reset();
     has_committed_ = true;
     remaining_wait_time_ = options_.request_timeout;
     // The program's next statement must see this commit, and a bulk commit reaches the head only
