@@ -1,13 +1,18 @@
 #include "allocator/allocator.h"
 #include "cli/commands.h"
 #include "runtime/real/descriptor_limits.h"
+#include "sandbox/memory_clone.h"
 
 namespace {
 
 wakedb::AllocatorHooks InitializeAllocator() {
 #ifdef WAKEDB_USE_MIMALLOC
   wakedb::ConfigureHeap();
-  return {wakedb::TrimHeap, wakedb::TuneHeap, wakedb::ReservePinnedHeap};
+  const auto trim_thread_memory = [] {
+    wakedb::MemoryClone::FreeRetainedMemories();
+    wakedb::TrimHeap();
+  };
+  return {trim_thread_memory, wakedb::TuneHeap, wakedb::ReservePinnedHeap};
 #else
   return {};
 #endif

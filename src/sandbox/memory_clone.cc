@@ -37,6 +37,8 @@ Result<LinearMemory> MemoryClone::AcquireMemory(size_t size_bytes) {
   return memory;
 }
 
+void MemoryClone::FreeRetainedMemories() { retained_memories.clear(); }
+
 MemoryClone::MemoryClone(const Original& original, LinearMemory& memory)
     : original_(original.memory), data_(memory.GetData()) {
   memory.GrowTo(original_.size());

@@ -26,6 +26,8 @@ class MemoryClone {
 
   // Fails like LinearMemory::CreateMemory().
   static Result<LinearMemory> AcquireMemory(size_t size_bytes);
+  // Frees the memories that the calling thread keeps for reuse.
+  static void FreeRetainedMemories();
 
   MemoryClone(const Original& original, LinearMemory& memory);
 
