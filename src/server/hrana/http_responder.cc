@@ -128,10 +128,11 @@ void HttpResponder::CheckCloseRequest(std::span<const HranaRequest> requests,
 Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_baton) {
   const bool is_stateless_read = stream_.session->RunsAsStatelessRead(query.program);
   const ProgramEffects effects = AnalyzeEffects(query.program);
-  const bool has_one_snapshot = stream_.session->IsInTransaction() ? !effects.may_end_transaction
-                                                                   : IsStatelessRead(query.program);
+  const bool is_in_transaction = stream_.session->IsInTransaction();
+  const bool has_no_commit =
+      is_in_transaction ? !effects.may_end_transaction : IsStatelessRead(query.program);
   const bool keeps_checkpoint =
-      has_one_snapshot && !effects.may_assign_pragma && !effects.may_create_temporary_state;
+      has_no_commit && !effects.may_assign_pragma && !effects.may_create_temporary_state;
   // Decided at the first chunk, whose head has the token for the headers.
   std::optional<bool> is_withheld;
   std::stop_source stop_source;
@@ -150,7 +151,6 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   // A driver that reads only the first row would take the write for a success.
   encoder.DiscardFailedWrites(&query.program);
   // A write that blocks must not keep the transaction's lock after its ROLLBACK was acknowledged.
-  const bool is_in_transaction = stream_.session->IsInTransaction();
   TaskGroup writer;
   const auto write_events = [&](std::string_view events) -> Status {
     if (stream_.rollback_token.stop_requested()) return MakeRolledBackError();
@@ -159,8 +159,11 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
     body_reservation_.MarkResident();
     if (!is_withheld.has_value()) {
-      const size_t step_index = std::min(encoder.GetStepIndex(), query.program.steps.size());
-      is_withheld = !has_one_snapshot && MayAdvanceToken(query.program, step_index);
+      // Without a commit, only a later write advances the token, by moving to the head.
+      const size_t first_index = encoder.GetStepIndex() + (has_no_commit ? 1 : 0);
+      is_withheld =
+          (is_in_transaction || !has_no_commit) &&
+          MayAdvanceToken(query.program, std::min(first_index, query.program.steps.size()));
     }
     if (*is_withheld) return CheckWithheldBody();
     encoder.DiscardFailedWrites(nullptr);
