@@ -384,6 +384,30 @@ TEST_F(HttpStreamLifetimeTest, RollbackBehindAnUnreadCursorReleasesTheWriteLock)
   });
 }
 
+TEST_F(HttpStreamLifetimeTest, CompleteJsonInAMalformedBodyRunsOnNoNode) {
+  RunWithNodes([&] {
+    for (const auto& entry_node : nodes) {
+      ExpectSuccess({"BEGIN", kInsert});
+      const auto socket =
+          GetRuntime().GetNetwork().Connect(entry_node.address, kNoDeadline).value();
+      const std::string body = MakePipeline({MakeExecute("COMMIT")}, baton).dump();
+      ASSERT_OK(socket->WriteBytes(
+          fmt::format(
+              "POST /db/shop/v3/pipeline HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {}\r\n"
+              "Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n",
+              token, body.size(), body),
+          kNoDeadline));
+      SleepFor(10ms);
+      ASSERT_OK(socket->WriteBytes("not a chunk size\r\n", kNoDeadline));
+      std::string status_line(12, 0);
+      for (char& byte : status_line) ASSERT_OK(socket->ReadSome({&byte, 1}, kNoDeadline));
+      EXPECT_EQ(status_line, "HTTP/1.1 400");
+      ExpectSuccess({"ROLLBACK"});
+    }
+    EXPECT_EQ(CountRows(), 0);
+  });
+}
+
 TEST_F(HttpStreamLifetimeTest, RequestThatIsRefusedForMemoryKeepsItsBaton) {
   options.database.memory_limit_bytes = kGiB;
   RunWithNodes([&] {

@@ -195,6 +195,7 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
                   .keeps_baton = IsFromLibsql(head)};
   std::string_view body;
   request.refusal = ReadRequest(exchange, request, body);
+  const bool has_read_body = !body.empty();
   if (!request.refusal) {
     const bool is_stalled = request.refusal.HasError(ErrorCode::kTimeout);
     if (body.empty()) body = exchange.PeekBody(is_stalled ? 0 : kMaxBatonPrefixBytes);
@@ -231,8 +232,10 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     const Error& error = request.refusal.error();
     // The stream learns of the refusal if it may have a transaction. Its node repeats the checks.
     const bool is_stateless = request.checkpoint && !request.checkpoint->is_in_transaction;
-    const bool is_complete = request.is_decoded || body.size() == head.content_length;
-    if (is_stateless || (!is_local && !is_complete)) return DetachStream(request, error, exchange);
+    // That node cannot detect a truncated HTTP body whose JSON is complete.
+    const bool can_forward = has_read_body || body.size() == head.content_length ||
+                             (request.is_decoded && IsAccessError(error));
+    if (is_stateless || (!is_local && !can_forward)) return DetachStream(request, error, exchange);
   }
   if (is_local) {
     const Result<HttpStream*> stream = streams_.AcquireStream(
