@@ -29,3 +29,5 @@ The scripts of these ids, and `tests/sql/stale_indexes_test.cc`.
 
 The header cannot name the failed index, so one unbuilt unique index stops inserts into every computed unique index of its database until `REINDEX`.
 A replica's read can wake the primary. A row for which an index's expression fails cannot be deleted before the index is dropped.
+
+[sql-50 and sql-54](bug-sql-50-stale-index-check.md) have since limited the first cost to one table, and replaced the fix of sql-33.

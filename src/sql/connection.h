@@ -42,8 +42,8 @@ class TransactionHost {
   // The cluster's level. Below 3, LIKE must compute what release 0.2.0 does.
   virtual FormatLevel GetFormatLevel() const { return FormatLevel::kNewest; }
 
-  // Called before a write rebuilds the stale indexes (sql/stale_indexes.h), and before a query that
-  // must scan instead of using one. Only for such a query, and if no result has been streamed,
+  // Called before a write rebuilds the stale indexes (sql/stale_indexes.h), and when a read may
+  // scan or fail instead of using one. Only for such a read, and if no result has been streamed,
   // `may_stop` is true. An error then stops the program. Never suspends.
   virtual Status HandleStaleIndex(bool /*may_stop*/) { return {}; }
 

@@ -14,18 +14,25 @@ constexpr std::string_view kPersistentErrorCodes[] = {"SQLITE_CONSTRAINT", "SQLI
                                                       "SQLITE_ERROR",      "SQLITE_FULL",
                                                       "SQLITE_NOMEM",      "SQLITE_TOOBIG"};
 
-SqlResult<std::vector<std::string>> ListStaleIndexes(SqlConnectionState& connection) {
+struct StaleIndex {
+  std::string name;
+  // As in SharedState.
+  uint32_t unique_table_mask;
+};
+
+SqlResult<std::vector<StaleIndex>> ListStaleIndexes(SqlConnectionState& connection) {
   Instance& instance = connection.host.GetInstance();
-  std::vector<std::string> names;
+  std::vector<StaleIndex> indexes;
   size_t size_bytes = 0;
-  while (const uint32_t address = instance.CallGuest(kGuestGetStaleIndexName, names.size())) {
-    names.emplace_back(instance.ViewText(address).value_or(""));
-    size_bytes += sizeof(std::string) + names.back().size();
+  while (const uint32_t address = instance.CallGuest(kGuestGetStaleIndexName, indexes.size())) {
+    indexes.push_back(
+        {std::string(instance.ViewText(address).value_or("")), connection.guest.unique_table_mask});
+    size_bytes += sizeof(StaleIndex) + indexes.back().name.size();
     // The guest is not trusted to end the list.
     if (size_bytes > instance.GetMemoryBytes())
       return MakeSqlError("SQLITE_INTERNAL", "index names exceed the connection's memory");
   }
-  return names;
+  return indexes;
 }
 
 // The comparison needs neither the memory nor the space that REINDEX does, and writes nothing.
@@ -50,7 +57,8 @@ SqlStatus OpenWriteTransaction(SqlConnectionState& connection) {
 
 // Returns the flags for SharedState::rebuild_failures.
 SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, TransactionHost& host,
-                                 const std::string& name) {
+                                 const StaleIndex& index) {
+  const std::string& name = index.name;
   Instance& instance = connection.host.GetInstance();
   const std::string sql = "REINDEX main." + QuoteIdentifier(name);
   // No statement can use an index that needs a missing function or collation.
@@ -86,14 +94,8 @@ SqlResult<uint32_t> RebuildIndex(SqlConnectionState& connection, TransactionHost
   }
   connection.governor.TakeLimitError();
   host.ReportRebuildFailure(name, code);
-  // The index of a constraint has no SQL.
-  ASSIGN_OR_RETURN(
-      const TextRows nonunique_indexes,
-      QueryRows(
-          instance,
-          "SELECT 1 FROM main.sqlite_master WHERE name = ? AND substr(sql, 1, 12) = 'CREATE INDEX'",
-          {name}));
-  return nonunique_indexes.empty() ? kHasUnbuiltIndex | kHasUnbuiltUniqueIndex : kHasUnbuiltIndex;
+  return index.unique_table_mask != 0 ? kHasUnbuiltIndex | kHasUnbuiltUniqueIndex
+                                      : kHasUnbuiltIndex;
 }
 
 }  // namespace
@@ -124,16 +126,19 @@ SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& h
   ASSIGN_OR_RETURN(const auto query_only, QueryText(instance, "PRAGMA query_only"));
   if (query_only == "1") return {};
   ASSIGN_OR_RETURN(const auto defer_foreign_keys, QueryText(instance, "PRAGMA defer_foreign_keys"));
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, ListStaleIndexes(connection));
+  ASSIGN_OR_RETURN(const std::vector<StaleIndex> indexes, ListStaleIndexes(connection));
   connection.governor.StartTimeout(kRebuildTimeout);
   RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
     RETURN_IF_ERROR(OpenWriteTransaction(connection));
     uint32_t failures = 0;
-    for (const std::string& name : names) {
-      ASSIGN_OR_RETURN(const uint32_t failure, RebuildIndex(connection, host, name));
+    uint32_t table_mask = 0;
+    for (const StaleIndex& index : indexes) {
+      ASSIGN_OR_RETURN(const uint32_t failure, RebuildIndex(connection, host, index));
       failures |= failure;
+      if ((failure & kHasUnbuiltUniqueIndex) != 0) table_mask |= index.unique_table_mask;
     }
-    const auto code = static_cast<int>(instance.CallGuest(kGuestStoreFunctionRevision, failures));
+    const auto code =
+        static_cast<int>(instance.CallGuest(kGuestStoreFunctionRevision, failures, table_mask));
     if (code == SQLITE_OK) return {};
     return MakeSqlError(GetResultCodeName(code), "cannot record that the indexes were rebuilt");
   }));

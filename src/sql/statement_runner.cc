@@ -488,6 +488,11 @@ SqlStatus StatementRunner::DrainResults() {
   std::string& results = context_.results;
   if (context_.result_sink == nullptr) return AdmitResults(0);
   if (results.size() < kResultChunkBytes) return {};
+  // The host cannot stop the program later, when the rest of it may need a stale index.
+  if (const SharedState& guest = connection_.guest;
+      !has_streamed_ && guest.has_stale_indexes != 0 &&
+      (program_.steps.size() > 1 || guest.requires_stale_index != 0))
+    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/true)));
   const TimePoint start_time = GetTime();
   has_streamed_ = true;
   const Status status = (*context_.result_sink)(results);

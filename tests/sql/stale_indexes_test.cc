@@ -170,6 +170,86 @@ SQL_TEST(StaleIndexesTest, NoConstraintSearchesAnUnbuiltIndex) {
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM u"), Value(4));
 }
 
+SQL_TEST(StaleIndexesTest, AnUnbuiltUniqueIndexAffectsOnlyTheConstraintsOfItsTable) {
+  const std::string file = MakeForeignFile(R"(
+      WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 5000)
+      INSERT INTO t(name) SELECT 'a' || i FROM n;
+      CREATE UNIQUE INDEX computed ON t(name) WHERE upper(name) = name;
+      CREATE TABLE u(name COLLATE RTRIM UNIQUE))");
+  TestDatabase database(file);
+  TestSession(database, {}, file.size()).RunScript("INSERT INTO u VALUES ('a')");
+  EXPECT_THAT(database.rebuild_failures, testing::ElementsAre("computed SQLITE_FULL"));
+  for (const char* write : {"INSERT INTO u VALUES ('b')", "VACUUM"}) {
+    TestSession(database).RunScript(write);
+    TestSession session(database);
+    EXPECT_STEP_ERROR(session.RunSql("INSERT INTO u VALUES ('A')"), "SQLITE_CONSTRAINT");
+    for (const char* sql : {"ALTER TABLE t RENAME TO renamed", "INSERT INTO t(name) VALUES ('a7')"})
+      EXPECT_STEP_ERROR(session.RunSql(sql), "SQLITE_ERROR", "cannot use index computed");
+  }
+  TestSession(database).RunScript("REINDEX; ALTER TABLE t RENAME TO renamed");
+}
+
+SQL_TEST(StaleIndexesTest, NoJoinIdentifiesRowsByAStaleKey) {
+  TestDatabase database(MakeForeignFile(R"(
+      CREATE TABLE u(name COLLATE RTRIM, id, team, PRIMARY KEY(team, name)) WITHOUT ROWID;
+      INSERT INTO u VALUES ('A', 1, 5), ('a', 2, 5);
+      INSERT INTO other VALUES (1))"));
+  TestSession session(database);
+  for (const char* write : {"", "BEGIN IMMEDIATE; COMMIT"}) {
+    session.RunScript(write);
+    for (const char* sql : {"SELECT id FROM other RIGHT JOIN u ON x = id",
+                            "SELECT id FROM other FULL JOIN u ON x = id"})
+      EXPECT_STEP_ERROR(session.RunSql(sql), "SQLITE_ERROR", "cannot use index");
+    EXPECT_EQ(session.QueryValue("SELECT sum(team) FROM t LEFT JOIN u ON u.name = t.name"),
+              Value(10));
+  }
+}
+
+SQL_TEST(StaleIndexesTest, VacuumKeepsTheEntriesOfDuplicateKeys) {
+  TestDatabase database(MakeForeignFile(R"(
+      CREATE TABLE u(name COLLATE RTRIM NOT NULL UNIQUE, x, y, PRIMARY KEY(x, y)) WITHOUT ROWID;
+      INSERT INTO u VALUES ('a', 5, 2), ('A', 5, 3))"));
+  TestSession session(database);
+  session.RunScript("VACUUM; DELETE FROM u WHERE y = 3");
+  EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+SQL_TEST(StaleIndexesTest, TheComparisonDistinguishesIntegerAndReal) {
+  TestDatabase database(
+      MakeForeignFile("CREATE INDEX computed ON t(iif(upper(name) = name, 5.0, 5))"));
+  TestSession session(database);
+  session.RunScript("BEGIN IMMEDIATE; COMMIT");
+  EXPECT_EQ(session.QueryValue(
+                "SELECT iif(lower(name) = name, 5.0, 5) / 2 FROM t INDEXED BY computed LIMIT 1"),
+            Value(2.5));
+}
+
+SQL_TEST(StaleIndexesTest, TheComparisonAcceptsARealThatSqliteStoresAsAnInteger) {
+  TestDatabase database;
+  TestSession(database).RunScript(R"(
+      CREATE TABLE t(price REAL, copy AS (+price), rounded REAL AS (round(price)));
+      INSERT INTO t VALUES (1), (1);
+      ALTER TABLE t ADD large REAL DEFAULT 9223372036854775807;
+      CREATE INDEX computed ON t(large, price, copy, rounded, +rounded, +price);
+      INSERT INTO t VALUES (2, 1e18))");
+  EXPECT_EQ(TestSession(database, {.compares_indexes = true})
+                .QueryValue("PRAGMA integrity_check(computed)"),
+            Value("ok"));
+}
+
+SQL_TEST(StaleIndexesTest, TheRebuildRetainsNoEarlierJsonDocument) {
+  TestDatabase database;
+  const SqlOptions options{.max_connection_memory_bytes = 32 * kMiB};
+  TestSession(database).RunScript("CREATE TABLE t(body); CREATE INDEX computed ON t(body ->> 0)");
+  for (int count = 0; count < 6; ++count) {
+    TestSession(database, options)
+        .RunScript("INSERT INTO t VALUES (json_array(random(), printf('%.*c', 4000000, 'x')))");
+  }
+  CommitAsEarlierRelease(database);
+  TestSession(database, options).RunScript("REINDEX");
+  EXPECT_THAT(database.rebuild_failures, testing::IsEmpty());
+}
+
 SQL_TEST(StaleIndexesTest, ACopyOfATableChecksItsDuplicateKeys) {
   TestDatabase database(MakeForeignFile(
       "CREATE TABLE u(name COLLATE RTRIM UNIQUE); INSERT INTO u VALUES ('A'), ('a')"));

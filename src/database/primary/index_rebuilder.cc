@@ -27,11 +27,6 @@ struct StepErrorVisitor final : ResultVisitor {
 
 }  // namespace
 
-QueryRequest MakeRebuildRequest() {
-  return {.program = {{{Step::Kind::kSequence, "BEGIN IMMEDIATE; COMMIT"}}},
-          .closes_session = true};
-}
-
 void IndexRebuilder::LogFailure(std::string_view database_name, std::string_view message) {
   if (const auto suppressed_count = log_limiter_.AdmitLine(database_name, GetTime())) {
     spdlog::warn("index_rebuild_failed database={} error={:?} suppressed={}", database_name,
@@ -63,7 +58,8 @@ IndexRebuilder::Completion IndexRebuilder::StartRebuild(const std::shared_ptr<Pr
 
 Status IndexRebuilder::RunRebuild(std::shared_ptr<Primary> primary) {
   const QueryEnvelope envelope{.database_name = primary->GetName()};
-  const QueryRequest request = MakeRebuildRequest();
+  const QueryRequest request{.program = {{{Step::Kind::kSequence, "BEGIN IMMEDIATE; COMMIT"}}},
+                             .closes_session = true};
   const TimePoint now = GetTime();
   ASSIGN_OR_RETURN(const QueryAnswer answer,
                    executor_.ExecuteQuery(std::move(primary), {envelope, request, nullptr, now,

@@ -9,10 +9,6 @@
 namespace wakedb {
 
 class PrimaryExecutor;
-struct QueryRequest;
-
-// Returns an empty write. Every write starts with the rebuild.
-QueryRequest MakeRebuildRequest();
 
 // Rebuilds the stale indexes of primaries (sql/stale_indexes.h) in writes that belong to no client.
 // A database that is only read thus gets its indexes back, and no disconnection or rollback can

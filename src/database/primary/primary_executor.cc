@@ -168,7 +168,8 @@ class PrimaryExecution final : public TransactionHost {
   Status HandleStaleIndex(bool may_stop) override {
     if (awaited_rebuild_) return {};
     IndexRebuilder::Completion completion = index_rebuilder_.StartRebuild(binding_.primary);
-    if (!may_stop || !query_.envelope.is_stateless_read) return {};
+    // The program starts again on another connection.
+    if (!may_stop || query_.envelope.session.binding || has_committed_) return {};
     awaited_rebuild_ = std::move(completion);
     return MakeError(ErrorCode::kUnavailable, "the query needs an index that is being rebuilt");
   }
@@ -231,7 +232,12 @@ class PrimaryExecution final : public TransactionHost {
     {
       ResourceCharge charge(Resource::kWaitingQueries);
       RETURN_IF_ERROR(charge.GrowTo(1));
+      // During a release, the rebuild waits until every activity has ended.
+      const bool had_activity = std::exchange(binding_.activity, nullptr) != nullptr;
       awaited_rebuild_->WaitForValue(GetWaitDeadline(), query_.request.stop_token);
+      if (had_activity) binding_.activity = primary_.BeginActivity();
+      if (had_activity && !binding_.activity)
+        return MakeError(ErrorCode::kFenced, "database {} was released", primary_.GetName());
     }
     cursor_snapshot_.reset();
     context.state = query_.envelope.session.portable;
@@ -383,7 +389,7 @@ class PrimaryExecution final : public TransactionHost {
   // Set during the first execution of a repeatable program.
   std::optional<OptimisticExecution> optimistic_;
   bool has_started_unlocked_ = false;
-  // Set once a stateless read has stopped for it.
+  // Set once the program has stopped for it.
   IndexRebuilder::Completion awaited_rebuild_;
   // As of the program's first wait for the store.
   std::optional<uint64_t> initial_read_bytes_;

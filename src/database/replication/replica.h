@@ -32,8 +32,8 @@ class Replica final : public DatabaseCopy {
   bool AdmitOptionalForward() {
     return is_subscribed_ || TryStartInterval(next_optional_forward_time_, 1min);
   }
-  // Whether to ask the primary now to rebuild the stale indexes.
-  bool AdmitRebuildRequest() { return TryStartInterval(next_rebuild_request_time_, 10s); }
+  // The primary has answered such a read, so the next one may try it too.
+  void RecordForwardSuccess() { next_optional_forward_time_ = TimePoint::min(); }
   // `request_probe` makes the subscription's channel send a probe at once, and never suspends.
   // Null once the subscription has ended.
   void SetProbeRequester(std::function<void()> request_probe);
@@ -80,7 +80,6 @@ class Replica final : public DatabaseCopy {
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
   std::atomic<bool> is_subscribed_ = false;
   std::atomic<TimePoint> next_optional_forward_time_ = TimePoint::min();
-  std::atomic<TimePoint> next_rebuild_request_time_ = TimePoint::min();
   std::atomic<bool> is_closed_ = false;
   Usage reported_usage_;
 

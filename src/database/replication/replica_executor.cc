@@ -5,10 +5,6 @@
 namespace wakedb {
 namespace {
 
-// A read that scans instead of using a stale index is forwarded after this many time slices, and
-// then waits for the rebuild. A shorter one needs no primary (F10).
-constexpr int kMaxStaleIndexSliceCount = 50;
-
 using ProgressCheck = absl::FunctionRef<Status(bool needs_stale_index)>;
 
 std::unexpected<Error> MakeMissError() {
@@ -81,12 +77,10 @@ class SnapshotHost final : public TransactionHost {
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return MakeWriteError(); }
   Status CommitWrite(WriteSet& /*write_set*/) override { return MakeWriteError(); }
   Status FinishTimeSlice(Duration /*virtual_cpu_time*/) override {
-    return check_progress_(needs_stale_index_);
+    return check_progress_(/*needs_stale_index=*/false);
   }
   FormatLevel GetFormatLevel() const override { return format_level_; }
-  Status HandleStaleIndex(bool /*may_stop*/) override {
-    return std::exchange(needs_stale_index_, true) ? Status() : check_progress_(true);
-  }
+  Status HandleStaleIndex(bool may_stop) override { return check_progress_(may_stop); }
 
  private:
   static std::unexpected<Error> MakeWriteError() {
@@ -96,11 +90,10 @@ class SnapshotHost final : public TransactionHost {
   const SnapshotRef snapshot_;
   const FormatLevel format_level_;
   const ProgressCheck check_progress_;
-  bool needs_stale_index_ = false;
 };
 
-// An error of `check_progress`, which runs after each time slice and at the first need of a stale
-// index, stops the program.
+// An error of `check_progress`, which runs after each time slice and when a program that has not
+// streamed needs a stale index, stops the program.
 Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level,
                                       const SnapshotRef& snapshot, const QueryRequest& request,
                                       const SessionState& session, const ByteSink* result_sink,
@@ -136,7 +129,8 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level
 }  // namespace
 
 std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
-    const std::shared_ptr<Replica>& replica, const ActiveQuery& query) {
+    const std::shared_ptr<Replica>& replica, const ActiveQuery& query,
+    absl::FunctionRef<bool()> try_forward) {
   static auto& stale_count = RegisterForwardCounter("stale");
   static auto& cold_count = RegisterForwardCounter("cold");
   if (Status checked = replica->CheckTokenIsNotRevoked(query.request.token_issue_time); !checked)
@@ -164,18 +158,29 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     return query.result_sink->write_events(events);
   };
   const ByteSink sink = std::cref(write_events);
-  int slice_count = 0;
+  bool has_stopped_for_index = false;
   const auto check_progress = [&](bool needs_stale_index) -> Status {
-    if (!needs_stale_index) return {};
-    if (replica->AdmitRebuildRequest()) request_rebuild_(query.envelope.database_name);
-    if (++slice_count < kMaxStaleIndexSliceCount || snapshot->MayFetch() ||
+    if (!needs_stale_index || has_stopped_for_index || snapshot->MayFetch() ||
         !replica->AdmitOptionalForward())
       return {};
+    has_stopped_for_index = true;
     return MakeError(ErrorCode::kUnavailable, "the query needs an index that is stale");
   };
-  Result<QueryAnswer> answer = ExecuteOnSnapshot(
-      *replica, node_.GetFormatLevel(), snapshot, query.request, query.envelope.session,
-      query.result_sink ? &sink : nullptr, StorePriority::kQuery, check_progress);
+  const auto execute = [&] {
+    return ExecuteOnSnapshot(*replica, node_.GetFormatLevel(), snapshot, query.request,
+                             query.envelope.session, query.result_sink ? &sink : nullptr,
+                             StorePriority::kQuery, check_progress);
+  };
+  Result<QueryAnswer> answer = execute();
+  if (has_stopped_for_index) {
+    if (try_forward()) {
+      static auto& index_count = RegisterForwardCounter("index");
+      index_count.Increment();
+      replica->RecordForwardSuccess();
+      return std::nullopt;
+    }
+    answer = execute();  // F10.
+  }
   // A program that broke its connection would do the same on the primary.
   const bool is_program_at_fault =
       answer.HasError(ErrorCode::kLimitExceeded) || answer.HasError(ErrorCode::kInternal);

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <functional>
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 
@@ -15,21 +16,18 @@ namespace wakedb {
 // background to fetch its pages.
 class ReplicaExecutor {
  public:
-  // Asks the primary to rebuild the stale indexes. Never suspends.
-  using RebuildRequester = std::function<void(const std::string& database_name)>;
+  explicit ReplicaExecutor(const NodeContext& node) : node_(node) {}
 
-  ReplicaExecutor(const NodeContext& node, RebuildRequester request_rebuild)
-      : node_(node), request_rebuild_(std::move(request_rebuild)) {}
-
-  // Returns nothing if the query should be forwarded.
+  // Returns nothing if the query should be forwarded. For a query that needs a stale index, it
+  // calls `try_forward`, and returns nothing if that returns true. Otherwise the query scans.
   std::optional<Result<QueryAnswer>> TryExecuteQuery(const std::shared_ptr<Replica>& replica,
-                                                     const ActiveQuery& query);
+                                                     const ActiveQuery& query,
+                                                     absl::FunctionRef<bool()> try_forward);
 
  private:
   void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);
 
   const NodeContext& node_;
-  const RebuildRequester request_rebuild_;
 };
 
 }  // namespace wakedb

@@ -84,23 +84,28 @@ Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const Query
   return answer;
 }
 
+std::optional<ResultSink> QueryRouter::MakeTrackingSink(const ResultSink* sink,
+                                                        bool& has_streamed) const {
+  if (sink == nullptr) return std::nullopt;
+  ResultSink tracking_sink;
+  tracking_sink.write_events = [sink, &has_streamed](std::string_view events) {
+    has_streamed = true;
+    return sink->write_events(events);
+  };
+  tracking_sink.write_head = [this, sink, &has_streamed](QueryResponse head) {
+    has_streamed = true;
+    if (head.node_id.empty()) SetLocalOrigin(head);
+    return sink->write_head(std::move(head));
+  };
+  return tracking_sink;
+}
+
 Result<QueryAnswer> QueryRouter::RouteWithRetries(QueryEnvelope& envelope,
                                                   const QueryRequest& request,
                                                   const ResultSink* result_sink, TimePoint now) {
   const WorkScope scope(ClassifyQuery(envelope));
   bool has_streamed = false;
-  std::optional<ResultSink> tracking_sink;
-  if (result_sink != nullptr) {
-    tracking_sink.emplace().write_events = [&](std::string_view events) {
-      has_streamed = true;
-      return result_sink->write_events(events);
-    };
-    tracking_sink->write_head = [&](QueryResponse head) {
-      has_streamed = true;
-      if (head.node_id.empty()) SetLocalOrigin(head);
-      return result_sink->write_head(std::move(head));
-    };
-  }
+  const std::optional<ResultSink> tracking_sink = MakeTrackingSink(result_sink, has_streamed);
   const ActiveQuery query{envelope, request, tracking_sink ? &*tracking_sink : nullptr, now,
                           now + node_.options.request_timeout};
   envelope.streams_results = result_sink != nullptr;
@@ -241,7 +246,7 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
                  : chunk_sink(events);
     };
     sink = {write_events, [&](QueryResponse head) -> Status {
-              SetLocalOrigin(head);
+              if (head.node_id.empty()) SetLocalOrigin(head);
               return chunk_sink(std::string(kHeadMarker) + SerializeValue(head));
             }};
   }
@@ -277,14 +282,30 @@ Result<std::string> QueryRouter::HandleBindingRefresh(std::string_view message) 
   return std::string();
 }
 
-void QueryRouter::RequestIndexRebuild(const std::string& name) {
-  auto charge = ResourceCharge::AcquireAmount(Resource::kRequestFibers, name);
-  if (!charge) return;
-  SpawnFiber([this, name = name, charge = *std::move(charge)] {
-    QueryEnvelope envelope{.database_name = name};
-    // After a failure, a later read of the replica repeats the request.
-    std::ignore = RouteWithRetries(envelope, MakeRebuildRequest(), nullptr, GetTime());
-  });
+std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuery& query) {
+  const std::string& name = query.envelope.database_name;
+  QueryEnvelope envelope = query.envelope;
+  bool has_streamed = false;
+  const std::optional<ResultSink> sink = MakeTrackingSink(query.result_sink, has_streamed);
+  const ActiveQuery forwarded{envelope, query.request, sink ? &*sink : nullptr, query.arrival_time,
+                              query.deadline};
+  const NodeRef hint =
+      envelope.route.may_use_hint ? remote_primaries_.FindHint(name).value_or(nullptr) : nullptr;
+  Result<QueryOutcome> outcome = hint ? QueryOutcome(QueryRedirect{*hint, {.may_use_hint = false}})
+                                      : DispatchByManifest(forwarded, /*may_use_replica=*/false);
+  // The second redirect finds the node that wakes the database.
+  for (int redirect_count = 0; outcome && redirect_count < 2; ++redirect_count) {
+    const auto* const redirect = std::get_if<QueryRedirect>(&*outcome);
+    if (redirect == nullptr || redirect->node.id == node_.GetLocalNode().id) break;
+    if (redirect_count > 0) InvalidateRoute(name);
+    envelope.route = redirect->route;
+    outcome = SendQuery(redirect->node, forwarded);
+  }
+  query.routing_rounds += forwarded.routing_rounds;
+  if (has_streamed || (outcome && std::holds_alternative<QueryAnswer>(*outcome)))
+    return std::make_optional(std::move(outcome));
+  InvalidateRoute(name);
+  return std::nullopt;
 }
 
 Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
@@ -314,8 +335,14 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
   const bool is_spread =
       envelope.is_stateless_read && read_spreader_.AdmitRead(name, query.arrival_time);
   if (const auto replica = may_use_replica || is_spread ? replicas_.FindReplica(name) : nullptr) {
-    if (auto answer = replica_executor_.TryExecuteQuery(replica, query))
+    std::optional<Result<QueryOutcome>> forwarded;
+    const auto try_forward = [&] {
+      forwarded = TryForwardRead(query);
+      return forwarded.has_value();
+    };
+    if (auto answer = replica_executor_.TryExecuteQuery(replica, query, try_forward))
       return MakeLocalOutcome(*std::move(answer));
+    if (forwarded) return *std::move(forwarded);
   }
 
   const NodeInfo& local_node = node_.GetLocalNode();

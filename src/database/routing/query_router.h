@@ -47,6 +47,8 @@ class QueryRouter {
   void SetLocalOrigin(QueryResponse& response) const;
 
  private:
+  // Wraps `sink`, unless it is null. Every call sets `has_streamed`.
+  std::optional<ResultSink> MakeTrackingSink(const ResultSink* sink, bool& has_streamed) const;
   Result<QueryAnswer> RouteWithRetries(QueryEnvelope& envelope, const QueryRequest& request,
                                        const ResultSink* result_sink, TimePoint now);
   Result<QueryAnswer> FollowRedirects(QueryEnvelope& envelope, const ActiveQuery& query);
@@ -56,7 +58,9 @@ class QueryRouter {
   Result<QueryOutcome> DispatchAdmittedQuery(const ActiveQuery& query);
   Result<QueryOutcome> DispatchByManifest(const ActiveQuery& query, bool may_use_replica);
   Result<QueryOutcome> MakeLocalOutcome(Result<QueryAnswer> answer) const;
-  void RequestIndexRebuild(const std::string& name);
+  // Sends a replica's read to the primary once. Unlike after a redirect, the replica can still
+  // execute it: this returns nothing if the attempt has failed before any result.
+  std::optional<Result<QueryOutcome>> TryForwardRead(const ActiveQuery& query);
 
   const NodeContext& node_;
   Catalog& catalog_;
@@ -64,8 +68,7 @@ class QueryRouter {
   PrimaryResolver& resolver_;
   ReplicaManager& replicas_;
   PrimaryExecutor& primary_executor_;
-  ReplicaExecutor replica_executor_{node_,
-                                    [this](const std::string& name) { RequestIndexRebuild(name); }};
+  ReplicaExecutor replica_executor_{node_};
   ReadSpreader read_spreader_{node_, replicas_};
   const AdmissionController admission_{node_};
   // Primaries that placement in this region does not find.

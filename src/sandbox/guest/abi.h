@@ -28,7 +28,7 @@ enum GuestCall : uint32_t {
   kGuestDiscardSchema,          // (); no virtual table may have buffered changes
   kGuestReleaseFile,            // () -> whether SQLite holds nothing of a transaction any more
   kGuestGetStaleIndexName,      // (count of stale indexes to skip) -> address of text, or 0
-  kGuestStoreFunctionRevision,  // (rebuild failures) -> code; only in a write transaction
+  kGuestStoreFunctionRevision,  // (rebuild failures, table mask) -> code; in a write transaction
   kGuestSpeculateStatement,     // (statement); only in speculation
   kGuestSpeculateCommit,        // (); only in speculation
   kGuestEnableFaults,           // (); defines the SQL functions of fault_functions.c
@@ -82,7 +82,8 @@ enum : uint32_t {
   // In an export and its import: every computed index is stale.
   kUnknownRevision = 3,
   // Added to the revision if the rebuild of the stale indexes has left duplicate keys in a unique
-  // one, or has failed for one. kHasUnbuiltUniqueIndex implies kHasUnbuiltIndex.
+  // one, or has failed for one. kHasUnbuiltUniqueIndex implies kHasUnbuiltIndex, and that the next
+  // three bytes hold a Bloom filter of the names of such indexes' tables.
   kHasUnbuiltUniqueIndex = 0x20,
   kHasDuplicateKeys = 0x40,
   kHasUnbuiltIndex = 0x80,
@@ -168,6 +169,9 @@ struct SharedState {
   // As of that read.
   uint32_t like_matches_blobs;
   uint32_t rebuild_failures;
+  // As of the last kGuestGetStaleIndexName: the table's bits in the Bloom filter of
+  // kHasUnbuiltUniqueIndex, or 0 if the index is not unique.
+  uint32_t unique_table_mask;
   // Whether REINDEX accepts duplicate keys in a computed index.
   uint32_t permits_duplicate_keys;
   // If set, kGuestPrepare sets `reads_stale_index`, and its statement must not run.

@@ -158,7 +158,7 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
     case kGuestGetStaleIndexName:
       return (uintptr_t)GetStaleIndexName(first);
     case kGuestStoreFunctionRevision:
-      return StoreFunctionRevision(first);
+      return StoreFunctionRevision(first, second);
     case kGuestSpeculateStatement:
       SpeculateStatement(statement);
       return 0;

@@ -70,7 +70,14 @@ int ClassifyIndex(const Index* index);
 const char* GetStaleIndexName(uint32_t skipped_count);
 bool HasStaleIndexes(void);
 bool ReadsStaleIndex(const Vdbe* machine);
-int StoreFunctionRevision(uint32_t rebuild_failures);
+int StoreFunctionRevision(uint32_t rebuild_failures, uint32_t table_mask);
+
+// The file format depends on it, through ComputeTableMask().
+static inline uint64_t MixHash(uint64_t hash, uint64_t word) {
+  hash ^= word;
+  for (int round = 0; round < 3; ++round) hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15 + 1;
+  return hash;
+}
 
 int PrepareStatement(const char* sql);
 int BindArguments(sqlite3_stmt* statement, const struct GuestValue* values, uint32_t count);

@@ -38,14 +38,19 @@ bool MayHaveDuplicateKeys(const struct Index* index);
 void RequireValidIndex(struct Parse* parser, const struct Index* index);
 // Returns whether INSERT ... SELECT * may copy the entries of `source` instead of computing them.
 bool PrepareIndexCopy(struct Parse* parser, const struct Index* source);
+// Fails the statement if the file header has the name of `table` in its mask of unbuilt tables.
+void PrepareTableRename(struct Parse* parser, const struct Table* table);
 // For the header of a new file, which VACUUM creates too.
-int GetFunctionRevisionByte(void);
+void WriteFunctionRevision(uint8_t* header);
 void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);
 // Stores the current revision unless an index is stale. Returns a SQLite result code.
 int AdoptFunctionRevision(void);
 
 // Generates a program that returns "ok", or why the index is invalid.
 void CodeIndexComparison(struct Parse* parser, const char* index_name);
+// Precedes the computation of a row's entry in a scan, which then needs no more memory than the
+// row's insertion did. The JSON functions would retain four documents.
+void CodeFunctionCacheReset(struct Parse* parser, const struct Index* index);
 
 // Whether `machine` must not end successfully, because it may have ignored an error of the host.
 bool IsWriteOverLimit(const struct Vdbe* machine);

@@ -61,8 +61,8 @@ s/^      sqlite3VdbeMultiLoad\(v, 1, "s", pMod->zName\);/if (sqlite3_strnicmp(pM
   if (pOp->p2 && shared_state.rejects_writes) { rc = SQLITE_READONLY; goto abort_due_to_error; }
 
 # The file header keeps kFunctionRevision, and the query planner ignores stale indexes.
-s/^  put32bits\(\(\(char\*\)pPg->pData\)\+96, SQLITE_VERSION_NUMBER/& | (u32)((u8*)pPg->pData)[kFunctionRevisionOffset] << 24/
-s/^  memset\(&data\[24\], 0, 100-24\);/& data[kFunctionRevisionOffset] = GetFunctionRevisionByte();/
+s/^  put32bits\(\(\(char\*\)pPg->pData\)\+96, SQLITE_VERSION_NUMBER/if (!(((u8*)pPg->pData)[kFunctionRevisionOffset] \& kHasUnbuiltUniqueIndex)) & | (u32)((u8*)pPg->pData)[kFunctionRevisionOffset] << 24/
+s/^  memset\(&data\[24\], 0, 100-24\);/& WriteFunctionRevision(data);/
 /^static int lockBtree\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pBt->pPage1);/
 /^static void btreeSetNPage\(.*\{$/,/^}/ s/^  pBt->nPage = nPage;/& LoadFunctionRevision(pBt, pPage1);/
 s/^  rc = sqlite3BtreeCreateTable\(pDb->pBt, &pgno, pOp->p3\);/& if (rc == SQLITE_OK) rc = AdoptFunctionRevision();/
@@ -83,6 +83,11 @@ s/^( {8}pIdx->uniqNotNull)( \?)/\1 \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxDelet
 s/^ {25}pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IdxInsert *\//
 s/^  nCol = \(prefixOnly && pIdx->uniqNotNull/& \&\& !MayHaveDuplicateKeys(pIdx) \/* IndexKey *\//
 
+# The key of a stale WITHOUT ROWID table may not identify a row, so only a plain scan is safe. RIGHT
+# JOIN searches for each row by that key, and an automatic index merges rows with equal keys.
+s/^        sqlite3VdbeAddOp2\(v, OP_OpenEphemeral, pRJ->iMatch, pPk/RequireValidIndex(pParse, pPk); \/* stale RIGHT JOIN *\/ &/
+s/^   && !pSrc->fg.isRecursive  /& \&\& (HasRowid(pTab) || !IsStaleIndex(sqlite3PrimaryKeyIndex(pTab))) \/* stale automatic index *\//
+
 # A stale index may lack the entry of a deleted row. SQLite would scan it and report corruption.
 /^    rc = sqlite3VdbeFindIndexKey\(pCrsr, pOp->p4.pIdx, &r, &res, 0\);/ i\
     if (IsStaleIndex(pOp->p4.pIdx)) { pC->cacheStatus = CACHE_STALE; pC->seekResult = 0; break; }
@@ -94,6 +99,7 @@ s/^      sqlite3VdbeAddOp4Int\(v, OP_Found, iCur, iOk,/RequireValidIndex(pParse,
 s/^ {10}sqlite3VdbeAddOp4Int\(v, OP_Found, i, addrOk,/RequireValidIndex(pParse, pIdx); \/* stale foreign_key_check *\/ &/
 /^    if\( pSrcIdx->tnum==pDestIdx->tnum / i\
     if (!PrepareIndexCopy(pParse, pSrcIdx)) return 0;
+s/^  zTabName = pTab->zName;/PrepareTableRename(pParse, pTab); &/
 
 # SQLITE_LIKE_DOESNT_MATCH_BLOBS, decided at run time. A search for a prefix also finds BLOBs, so it
 # then does not replace the call.
@@ -102,6 +108,7 @@ s/^    if\( isComplete \)\{/    if (isComplete \&\& shared_state.like_matches_bl
 
 /^  case PragTyp_INTEGRITY_CHECK: \{/ a\
     if (shared_state.compares_indexes && zRight) { CodeIndexComparison(pParse, zRight); break; }
+s/^  sqlite3GenerateIndexKey\(pParse,pIndex,iTab,regRecord,/CodeFunctionCacheReset(pParse, pIndex); &/
 
 # Some modules ignore the failure of a nested statement. The write is then rolled back at its end.
 /^  if\( p->pFrame && pOp->p1==SQLITE_OK \)\{/ i\

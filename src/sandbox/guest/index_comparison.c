@@ -11,23 +11,13 @@ static void CodeResult(Parse* parser, const char* message) {
   sqlite3VdbeAddOp0(parser->pVdbe, OP_Halt);
 }
 
-static uint64_t MixHash(uint64_t hash, uint64_t word) {
-  hash ^= word;
-  for (int round = 0; round < 3; ++round) hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15 + 1;
-  return hash;
-}
-
+// A query takes a value's type from the index, so 5 and 5.0 must differ.
 static uint64_t HashValue(uint64_t hash, sqlite3_value* value) {
-  const int type = sqlite3_value_type(value);
+  // A record stores MEM_IntReal as an integer.
+  const int type = (value->flags & MEM_IntReal) != 0 ? SQLITE_INTEGER : sqlite3_value_type(value);
   if (type == SQLITE_NULL) return MixHash(hash, type);
-  if (type == SQLITE_INTEGER || type == SQLITE_FLOAT) {
-    int64_t bits = sqlite3_value_int64(value);
-    const double real = sqlite3_value_double(value);
-    // SQLite can store a REAL value as an integer.
-    const bool is_integer = type == SQLITE_INTEGER || sqlite3IntFloatCompare(bits, real) == 0;
-    if (!is_integer) memcpy(&bits, &real, sizeof(bits));
-    return MixHash(MixHash(hash, is_integer ? SQLITE_INTEGER : SQLITE_FLOAT), bits);
-  }
+  if (type == SQLITE_INTEGER || type == SQLITE_FLOAT)
+    return MixHash(MixHash(hash, type), value->u.i);
   const size_t size_bytes = value->n;
   hash = MixHash(MixHash(hash, type), size_bytes);
   for (size_t offset = 0; offset < size_bytes; offset += sizeof(uint64_t)) {
@@ -60,11 +50,44 @@ static void FinishChecksum(sqlite3_context* context) {
 static const FuncDef kChecksumFunction = {
     .nArg = -1, .xSFunc = AddToChecksum, .xFinalize = FinishChecksum, .zName = "checksum"};
 
+// True for a REAL column, and for a virtual column whose expression ends by reading one:
+// sqlite3GenerateIndexKey() omits a final OP_RealAffinity, unlike INSERT.
+static bool MayStoreRealAsInteger(Parse* parser, Index* index, int column) {
+  const int table_column = index->aiColumn[column];
+  if (table_column < 0) return false;
+  if (index->pTable->aCol[table_column].affinity == SQLITE_AFF_REAL) return true;
+  Vdbe* const machine = parser->pVdbe;
+  // The instructions are only inspected.
+  const int jump = sqlite3VdbeAddOp0(machine, OP_Goto);
+  sqlite3ExprCodeLoadIndexColumn(parser, index, 0, column, ++parser->nMem);
+  const bool ends_with_conversion = sqlite3VdbeGetLastOp(machine)->opcode == OP_RealAffinity;
+  sqlite3VdbeJumpHere(machine, jump);
+  return ends_with_conversion;
+}
+
 // `entry` is the first register of an entry of `index`, and `checksum` that of the aggregate.
-static void CodeChecksumStep(Vdbe* machine, const Index* index, int entry, int checksum) {
-  sqlite3VdbeAddOp4(machine, OP_AggStep, 0, entry, checksum, (const char*)&kChecksumFunction,
+static void CodeChecksumStep(Parse* parser, Index* index, int entry, int checksum) {
+  Vdbe* const machine = parser->pVdbe;
+  const int copy = parser->nMem + 1;
+  parser->nMem += index->nColumn;
+  for (int column = 0; column < index->nColumn; ++column) {
+    sqlite3VdbeAddOp2(machine, OP_SCopy, entry + column, copy + column);
+    if (MayStoreRealAsInteger(parser, index, column))
+      sqlite3VdbeAddOp1(machine, OP_RealAffinity, copy + column);
+  }
+  sqlite3VdbeAddOp4(machine, OP_AggStep, 0, copy, checksum, (const char*)&kChecksumFunction,
                     P4_FUNCDEF);
   sqlite3VdbeChangeP5(machine, index->nColumn);
+}
+
+static void ClearFunctionCaches(sqlite3_context* context, int, sqlite3_value**) {
+  sqlite3VdbeDeleteAuxData(database, &context->pVdbe->pAuxData, -1, 0);
+}
+
+void CodeFunctionCacheReset(Parse* parser, const Index* index) {
+  static const FuncDef kFunction = {.xSFunc = ClearFunctionCaches, .zName = "clear_caches"};
+  if ((ClassifyIndex(index) & kUsesRedefinableName) != 0)
+    sqlite3VdbeAddFunctionCall(parser, 0, 0, ++parser->nMem, 0, &kFunction, 0);
 }
 
 static void CodeTableScan(Parse* parser, Index* index, int checksum) {
@@ -72,9 +95,10 @@ static void CodeTableScan(Parse* parser, Index* index, int checksum) {
   const int cursor = parser->nTab++;
   sqlite3OpenTable(parser, cursor, 0, index->pTable, OP_OpenRead);
   const int loop = sqlite3VdbeAddOp1(machine, OP_Rewind, cursor);
+  CodeFunctionCacheReset(parser, index);
   int excluded_label = 0;
   const int entry = sqlite3GenerateIndexKey(parser, index, cursor, 0, 0, &excluded_label, NULL, 0);
-  CodeChecksumStep(machine, index, entry, checksum);
+  CodeChecksumStep(parser, index, entry, checksum);
   sqlite3ResolvePartIdxLabel(parser, excluded_label);
   sqlite3VdbeAddOp2(machine, OP_Next, cursor, loop + 1);
   sqlite3VdbeJumpHere(machine, loop);
@@ -93,7 +117,7 @@ static void CodeIndexScan(Parse* parser, Index* index, int checksum) {
   const int loop = 1 + sqlite3VdbeAddOp2(machine, OP_Rewind, cursor, end_label);
   for (int column = 0; column < column_count; ++column)
     sqlite3VdbeAddOp3(machine, OP_Column, cursor, column, entry + column);
-  if (!IsStoredTable(index)) CodeChecksumStep(machine, index, entry, checksum);
+  if (!IsStoredTable(index)) CodeChecksumStep(parser, index, entry, checksum);
   sqlite3VdbeAddOp2(machine, OP_Next, cursor, sqlite3VdbeCurrentAddr(machine) + 2);
   sqlite3VdbeGoto(machine, end_label);
 

@@ -8,9 +8,27 @@ static_assert(SQLITE_VERSION_NUMBER / 1000 == 3053,
               "another SQLite can compute other index keys: increment kFunctionRevision");
 
 enum { kAllDependencies = kUsesLike | kDependsOnVersion | kUsesRedefinableName };
+enum { kTableMaskBitCount = 24, kTableHashCount = 8 };
 
 // The dependencies that make an index stale.
 static int stale_dependencies;
+// The union of ComputeTableMask() of the tables that have an unbuilt unique index.
+static uint32_t unbuilt_table_mask;
+
+// Part of the file format. Unlike its root page, a table's name survives VACUUM.
+static uint32_t ComputeTableMask(const Table* table) {
+  uint64_t hash = 0;
+  for (const char* character = table->zName; *character != '\0'; ++character)
+    hash = MixHash(hash, sqlite3UpperToLower[(uint8_t)*character]);
+  uint32_t mask = 0;
+  for (int count = 0; count < kTableHashCount; ++count, hash /= kTableMaskBitCount)
+    mask |= 1u << hash % kTableMaskBitCount;
+  return mask;
+}
+
+static bool MayHaveUnbuiltUniqueIndex(const Table* table) {
+  return unbuilt_table_mask != 0 && (ComputeTableMask(table) & ~unbuilt_table_mask) == 0;
+}
 
 static int GetExpectedRevision(int stored_revision) {
   return shared_state.permits_blob_like || stored_revision == kFunctionRevision ? kFunctionRevision
@@ -47,18 +65,21 @@ bool IsStaleIndex(const Index* index) {
 }
 
 bool MayHaveDuplicateKeys(const Index* index) {
-  return (shared_state.permits_duplicate_keys ||
-          (shared_state.rebuild_failures & kHasDuplicateKeys) != 0) &&
-         !IsStoredTable(index) && NeedsRebuild(index, kAllDependencies);
+  if (!shared_state.permits_duplicate_keys &&
+      (shared_state.rebuild_failures & kHasDuplicateKeys) == 0)
+    return false;
+  // Besides the main schema, this covers the copy that VACUUM makes.
+  return index->pSchema != database->aDb[1].pSchema && !IsStoredTable(index) &&
+         (ClassifyIndex(index) & kAllDependencies) != 0;
 }
 
 void RequireValidIndex(Parse* parser, const Index* index) {
-  const bool has_failed = (shared_state.rebuild_failures & kHasUnbuiltUniqueIndex) != 0;
+  const bool has_failed = MayHaveUnbuiltUniqueIndex(index->pTable);
   if (!NeedsRebuild(index, has_failed ? kAllDependencies : stale_dependencies)) return;
   shared_state.requires_stale_index = true;
   char* const message = sqlite3MPrintf(
       database, "cannot use index %s: %s", index->zName,
-      has_failed ? "the rebuild of a unique index of this database has failed; drop the index that "
+      has_failed ? "the rebuild of a unique index of its table has failed; drop the index that "
                    "verify reports, or remove the cause, and run REINDEX"
                  : "another SQLite build computed it, and its rebuild has not finished");
   // These two calls give the statement a journal, which undoes its earlier changes.
@@ -73,6 +94,12 @@ bool PrepareIndexCopy(Parse* parser, const Index* source) {
   // The copy stays stale, but it would merge the rows of a stored table that have equal keys.
   if (IsStoredTable(source)) RequireValidIndex(parser, source);
   return true;
+}
+
+void PrepareTableRename(Parse* parser, const Table* table) {
+  for (const Index* index = table->pIndex; index != NULL; index = index->pNext) {
+    if (IsUniqueIndex(index)) RequireValidIndex(parser, index);
+  }
 }
 
 // Returns the stale index after the first `skipped_count`, among those with `root_page` unless that
@@ -93,7 +120,9 @@ static const Index* FindStaleIndex(int dependencies, uint32_t skipped_count, Pgn
 const char* GetStaleIndexName(uint32_t skipped_count) {
   const Index* const index = FindStaleIndex(
       shared_state.rebuild_failures != 0 ? kAllDependencies : stale_dependencies, skipped_count, 0);
-  return index == NULL ? NULL : index->zName;
+  if (index == NULL) return NULL;
+  shared_state.unique_table_mask = IsUniqueIndex(index) ? ComputeTableMask(index->pTable) : 0;
+  return index->zName;
 }
 
 bool HasStaleIndexes(void) {
@@ -123,9 +152,19 @@ bool ReadsStaleIndex(const Vdbe* machine) {
   return false;
 }
 
-int GetFunctionRevisionByte(void) {
+static int GetFunctionRevisionByte(void) {
   return (int)((shared_state.like_matches_blobs ? kFunctionRevision : kTextLikeRevision) |
                shared_state.rebuild_failures);
+}
+
+static void WriteRevisionWord(uint8_t* header, uint32_t rebuild_failures, uint32_t table_mask) {
+  const uint32_t revision = GetFunctionRevisionByte() & ~shared_state.rebuild_failures;
+  sqlite3Put4byte(header + kFunctionRevisionOffset,
+                  (revision | rebuild_failures) << kTableMaskBitCount | table_mask);
+}
+
+void WriteFunctionRevision(uint8_t* header) {
+  WriteRevisionWord(header, shared_state.rebuild_failures, unbuilt_table_mask);
 }
 
 void LoadFunctionRevision(BtShared* file, MemPage* first_page) {
@@ -139,24 +178,30 @@ void LoadFunctionRevision(BtShared* file, MemPage* first_page) {
   const int revision = byte & ~(int)shared_state.rebuild_failures;
   shared_state.like_matches_blobs = GetExpectedRevision(revision) == kFunctionRevision;
   const int dependencies = GetStaleDependencies(revision);
-  if (dependencies == stale_dependencies && GetFunctionRevisionByte() == previous_byte) return;
+  const uint32_t table_mask = (byte & kHasUnbuiltUniqueIndex) == 0
+                                  ? 0
+                                  : sqlite3Get4byte(first_page->aData + kFunctionRevisionOffset) %
+                                        (1u << kTableMaskBitCount);
+  if (dependencies == stale_dependencies && GetFunctionRevisionByte() == previous_byte &&
+      table_mask == unbuilt_table_mask)
+    return;
   stale_dependencies = dependencies;
+  unbuilt_table_mask = table_mask;
   ++main_file->pSchema->iGeneration;  // Every statement is compiled again.
 }
 
-int StoreFunctionRevision(uint32_t rebuild_failures) {
+int StoreFunctionRevision(uint32_t rebuild_failures, uint32_t table_mask) {
   Btree* const tree = database->aDb[0].pBt;
   if (sqlite3BtreeTxnState(tree) != SQLITE_TXN_WRITE) return SQLITE_OK;
   MemPage* const first_page = tree->pBt->pPage1;
   const int code = sqlite3PagerWrite(first_page->pDbPage);
   if (code != SQLITE_OK) return code;
-  first_page->aData[kFunctionRevisionOffset] =
-      (GetFunctionRevisionByte() & ~shared_state.rebuild_failures) | rebuild_failures;
+  WriteRevisionWord(first_page->aData, rebuild_failures, table_mask);
   LoadFunctionRevision(tree->pBt, first_page);
   return SQLITE_OK;
 }
 
 int AdoptFunctionRevision(void) {
   if (stale_dependencies == 0 || GetStaleIndexName(0) != NULL) return SQLITE_OK;
-  return StoreFunctionRevision(0);
+  return StoreFunctionRevision(0, 0);
 }

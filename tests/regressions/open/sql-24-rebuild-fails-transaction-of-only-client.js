@@ -14,11 +14,15 @@ await cluster.requireSql(node, "db", [
 await cluster.stopNode(node);
 if (!IS_CONTROL) node.binary = WAKEDB;
 await cluster.startNode(node);
+const opened = await cluster.requireSql(node, "db", "BEGIN", { keepOpen: true });
 const { baton } = await cluster.requireSql(
   node,
   "db",
-  ["BEGIN", "SELECT id FROM jobs WHERE body ->> 'priority' > 0"],
-  { keepOpen: true },
+  "SELECT id FROM jobs WHERE body ->> 'priority' > 0",
+  {
+    baton: opened.baton,
+    keepOpen: true,
+  },
 );
 await sleep(200);
 const { status, errors } = await cluster.runSql(

@@ -1,5 +1,5 @@
 // In a database that 0.1.0 created and 0.2.0 wrote to, the first query after the upgrade must use an
-// index on lower() of text. Only that query may cause a commit, which records the index's check.
+// index on lower() of text. It waits for exactly one commit, which records the index's check.
 import { FIRST_WAKEDB, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
@@ -22,18 +22,19 @@ await cluster.requireSql(node, "shop", [
   "CREATE TABLE person(email TEXT)",
   "CREATE INDEX person_email ON person(lower(email))",
 ]);
+let initialToken;
 for (const binary of [PREVIOUS_WAKEDB, WAKEDB]) {
-  await cluster.requireSql(node, "shop", WRITES);
+  initialToken = (await cluster.requireSql(node, "shop", WRITES)).token;
   await cluster.stopNode(node);
   await cluster.startNode(Object.assign(node, { binary }));
 }
-const { rows, token: previousToken } = await cluster.requireSql(node, "shop", [
-  QUERY,
-  `EXPLAIN QUERY PLAN ${QUERY}`,
-]);
-const plan = rows[1][0].at(-1);
-const { token } = await cluster.requireSql(node, "shop", QUERY);
+// A read's token names the commit that it saw, and ends with that commit's number.
+const countCommits = ({ token }) =>
+  parseInt(token.slice(-16), 16) - parseInt(initialToken.slice(-16), 16);
+const firstCount = countCommits(await cluster.requireSql(node, "shop", QUERY));
+const second = await cluster.requireSql(node, "shop", [QUERY, `EXPLAIN QUERY PLAN ${QUERY}`]);
+const plan = second.rows[1][0].at(-1);
 reportVerdict(
-  !plan.includes("person_email") || token !== previousToken,
-  `plan: ${plan}; token ${token} after ${previousToken}`,
+  !plan.includes("person_email") || firstCount !== 1 || countCommits(second) !== 1,
+  `plan: ${plan}; commits after each request: ${firstCount}, ${countCommits(second)}; expected 1, 1`,
 );
