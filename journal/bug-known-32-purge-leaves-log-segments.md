@@ -18,6 +18,6 @@ still recovers the other databases. It skips the live streams of nodes that neve
 
 - A running 0.2.0 writer can copy segments of its current group of 16 into a later summary slot, until its next trim. If it is still retrying the PUT of a rewritten slot, it stops its stream as for a seal.
 - A slot with a damaged header is left to garbage collection.
-- So is the log of a region that the database entered and left before a relocation began.
+- So was the log of a region that the database entered and left before a relocation began, until [ops-40](bug-ops-40-purge-misses-former-region.md).
 
 **Open.** `open/known-32-previous-release-copies-purged-rows.js` shows the first of these, and is expected to fail.

@@ -14,3 +14,5 @@
 
 **Open.** `open/ops-36-late-layer-outlives-purge.js` shows that, and is expected to fail.
 The store has no condition that refuses the late creation of a key.
+With 3% of the store's PUTs delayed, failed or duplicated, 4 of 312 purged databases left a layer or wake pack. A proxy's trace showed the same order for each:
+an abandoned PUT, its successful retry, the purge's DELETE, and then the first PUT's arrival.

@@ -19,6 +19,7 @@
 #include "storage/database_file.h"
 #include "storage/deleted_manifest.h"
 #include "storage/pack/wake_packs.h"
+#include "storage/relocation_record.h"
 #include "storage/verification.h"
 
 namespace wakedb {
@@ -376,10 +377,15 @@ class ClusterAdministration final : public Administration {
     const TimePoint deadline = MakeDeadline();
     const auto update_settings = [&]() -> Result<VersionedManifest> {
       ASSIGN_OR_RETURN(VersionedManifest stored, FindManifest(name));
+      Manifest& manifest = stored.manifest;
+      ObjectStore& home = node_.stores.GetStore(manifest.home_region);
+      const std::string former_region = manifest.primary_region;
+      update(manifest);
+      if (manifest.primary_region != former_region &&
+          &node_.stores.GetStore(former_region) != &home)
+        RETURN_IF_ERROR(MarkFormerRegion(home, manifest.database_id, former_region, {deadline}));
       RETURN_IF_ERROR(CheckNotCancelled(conditions_.stop_token));
-      update(stored.manifest);
-      return SwapManifest(node_.stores.GetStore(stored.manifest.home_region), name, stored,
-                          {deadline});
+      return SwapManifest(home, name, stored, {deadline});
     };
     ASSIGN_OR_RETURN(const auto updated,
                      RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/database_record.h"
 #include "storage/layer_key.h"
 #include "store/partitioned_keys.h"
 
@@ -13,6 +14,12 @@ constexpr size_t kReadConcurrency = 128;
 
 std::string MakeRelocationKey(DatabaseId database_id) {
   return MakePartitionedKey(std::string(kRelocationPrefix) + database_id.ToString());
+}
+
+constexpr ObjectFormat kFormerRegionFormat = {"WKFR", 1};
+
+std::string MakeFormerRegionPrefix(DatabaseId database_id) {
+  return fmt::format("former-regions/{}/", database_id.ToString());
 }
 
 }  // namespace
@@ -58,6 +65,24 @@ Status ExtendRelocationRecord(ObjectStore& store, DatabaseId database_id, const 
   record.storage_ids.push_back(storage_id);
   RETURN_IF_ERROR(store.PutObject(key, ShareBytes(EncodeObject(record)), condition, context));
   return {};
+}
+
+Status MarkFormerRegion(ObjectStore& home, DatabaseId database_id, const std::string& region,
+                        const StoreContext& context) {
+  return PutImmutableObject(home, MakeFormerRegionPrefix(database_id) + region,
+                            EncodeEnvelope(kFormerRegionFormat, ""), context);
+}
+
+Result<std::vector<std::string>> ListFormerRegions(ObjectStore& home, DatabaseId database_id,
+                                                   const StoreContext& context) {
+  const std::string prefix = MakeFormerRegionPrefix(database_id);
+  std::vector<std::string> regions;
+  RETURN_IF_ERROR(
+      VisitPartitionedPaths(home, prefix, kPartitionCount, context, [&](const ObjectInfo& object) {
+        regions.push_back(object.key.substr(prefix.size()));
+        return Status();
+      }));
+  return regions;
 }
 
 LayerId MakeRelocatedLayerId(LayerId id, StorageId storage_id) {

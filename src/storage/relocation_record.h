@@ -31,6 +31,13 @@ Result<DatabaseId> FindDatabaseId(ObjectStore& store, StorageId storage_id,
 Status ExtendRelocationRecord(ObjectStore& store, DatabaseId database_id, const std::string& name,
                               StorageId storage_id, const StoreContext& context);
 
+// A primary writes its log to its own region's bucket, also before a relocation has stored its
+// records. This marker in the home bucket lets a purge find that log after another move.
+Status MarkFormerRegion(ObjectStore& home, DatabaseId database_id, const std::string& region,
+                        const StoreContext& context);
+Result<std::vector<std::string>> ListFormerRegions(ObjectStore& home, DatabaseId database_id,
+                                                   const StoreContext& context);
+
 // Returns the name of the layer's copy under `storage_id`.
 LayerId MakeRelocatedLayerId(LayerId id, StorageId storage_id);
 

@@ -359,6 +359,13 @@ Status PurgeDatabaseObjects(const NodeContext& node, OwnerControl& control, cons
   }
   // Last, so that a repeated request still finds the deleted manifest.
   locations.emplace_back(&home, home_record ? home_record->storage_ids : std::vector{database_id});
+  for (ObjectStore* const store : locations | std::views::keys) {
+    ASSIGN_OR_RETURN(const auto regions, ListFormerRegions(*store, database_id, context));
+    for (const std::string& region : regions) {
+      ObjectStore* const log_store = &node.stores.GetStore(region);
+      if (std::ranges::count(log_stores, log_store) == 0) log_stores.push_back(log_store);
+    }
+  }
   ASSIGN_OR_RETURN(const std::vector<StreamId> unaffected_stream_ids,
                    control.PreparePurge(name, database_id, log_stores, context.deadline));
   for (ObjectStore* const store : log_stores)

@@ -12,10 +12,10 @@ export async function createItemDatabase(cluster, node, name) {
   await cluster.requireSql(node, name, "CREATE TABLE item (value)");
 }
 
-export async function listMarkedKeys(cluster) {
+export async function listMarkedKeys(cluster, region = "us") {
   const markedKeys = [];
-  for (const key of await cluster.listKeys("us")) {
-    const response = await fetch(cluster.buildObjectUrl("us", key));
+  for (const key of await cluster.listKeys(region)) {
+    const response = await fetch(cluster.buildObjectUrl(region, key));
     if (Buffer.from(await response.arrayBuffer()).includes(MARKER)) markedKeys.push(key);
   }
   return markedKeys;
