@@ -43,6 +43,10 @@ constexpr size_t kMaxRequestedPageCount = 1 << 18;
 // windows without an eviction.
 constexpr size_t kMinThrashingPageCount = 128;
 constexpr size_t kWindowsPerGrowth = 8;
+// After this many serial misses of such a statement, only one miss in this many starts a pass. The
+// others read ahead like this serial miss, which fetches 256 KiB.
+constexpr size_t kThrashingMissesPerPass = 32;
+constexpr size_t kThrashingReadAheadMissCount = kReadAheadMissCount + 1;
 constexpr size_t kMinGuessCount = 64;
 
 // Passes spend a budget that grows with the pages that they find and with the time that the program
@@ -305,8 +309,11 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
       std::max(statement_.serial_miss_count, statement_.miss_score / kScorePerSerialMiss);
   if (context.serial_miss_count >= kReadAheadMissCount && scheduler_->IsInWideRound(page_number))
     context.serial_miss_count = 0;
-  probe_context.is_cache_thrashing = context.is_cache_thrashing =
-      statement_.max_window_page_count.has_value();
+  const bool is_thrashing = statement_.max_window_page_count.has_value();
+  const bool skips_pass = is_thrashing && statement_.serial_miss_count >= kThrashingMissesPerPass &&
+                          statement_.miss_count % kThrashingMissesPerPass != 0;
+  if (skips_pass) context.serial_miss_count = kThrashingReadAheadMissCount;
+  probe_context.is_cache_thrashing = context.is_cache_thrashing = is_thrashing && !skips_pass;
   probe_context.serial_miss_count = context.serial_miss_count;
   Result<PageRef> page = snapshot.ReadPage(page_number, probe_context);
   context.request_count += probe_context.request_count;
@@ -315,7 +322,8 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
     return page;
   }
   ++statement_.miss_count;
-  if (!ShouldSpeculate(page_number, snapshot)) return snapshot.ReadPage(page_number, context);
+  if (skips_pass || !ShouldSpeculate(page_number, snapshot))
+    return snapshot.ReadPage(page_number, context);
   const bool is_prefetch_evicted = scheduler_ && !scheduler_->HasLostPrefetches(snapshot) &&
                                    probe_context.has_unrequested_miss &&
                                    scheduler_->HasRequestedPage(page_number);
