@@ -21,6 +21,8 @@ constexpr Duration kPingInterval = 30s;
 constexpr Duration kSilenceTimeout = 120s;
 constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kMaxUncheckedInputAge = 1s;
+constexpr Duration kReadAheadTimeout = 300ms;
+constexpr size_t kMaxReadAheadBytes = 1 * kMiB;
 
 std::string ComputeAcceptKey(std::string_view key) {
   const std::string input = std::string(key) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
@@ -162,6 +164,7 @@ Result<std::string> WebSocket::ReceiveMessage(TimePoint deadline) {
     const Status status = ReadFrames(deadline);
     if (status.HasError(ErrorCode::kTimeout)) CheckLiveness();
     RETURN_IF_ERROR(status);
+    if (has_old_input_) DetectAbandonedInput();
   }
   std::string text = std::move(received_messages_.front());
   received_messages_.pop_front();
@@ -213,7 +216,8 @@ Status WebSocket::ReadFrames(TimePoint deadline) {
     Disconnect();
     return MakeError(ErrorCode::kUnavailable, "the WebSocket client disconnected");
   }
-  DetectAbandonedInput();
+  has_old_input_ = GetTime() - last_receive_time_ >= kMaxUncheckedInputAge &&
+                   socket_->ReadInputAge() >= kMaxUncheckedInputAge;
   if (wslay_event_recv(context_) != 0) {
     EncodeControlFrames();  // wslay has queued a close frame.
     return MakeError(ErrorCode::kUnavailable, "the WebSocket client sent a malformed frame");
@@ -238,14 +242,21 @@ void WebSocket::ReportProgress(TimePoint& report_time) {
 }
 
 // The end of the connection can wait behind any number of messages in the client's kernel. That
-// kernel answers a ping with a reset.
+// kernel answers a ping with a reset. A close frame is found only by reading the messages before
+// it.
 void WebSocket::DetectAbandonedInput() {
-  if (is_destroying_ || GetTime() - last_receive_time_ < kMaxUncheckedInputAge ||
-      socket_->ReadInputAge() < kMaxUncheckedInputAge) {
-    return;
-  }
   SendPing();
-  WaitForDisconnect(*socket_);
+  const TimePoint deadline = GetTime() + kReadAheadTimeout;
+  const size_t max_bytes = has_received_message_ ? kMaxReadAheadBytes : kMaxFirstMessageBytes;
+  // After `deadline`, a busy node still reads the input that has arrived.
+  while (IsOpen()) {
+    if (received_bytes_ >= max_bytes || !ReserveRequestMemory(reservation_, received_bytes_)) {
+      WaitForDisconnect(*socket_);
+      break;
+    }
+    if (!ReadFrames(deadline)) break;
+  }
+  if (!IsOpen()) received_messages_.clear();
 }
 
 void WebSocket::CheckLiveness() {

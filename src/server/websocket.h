@@ -61,7 +61,7 @@ class WebSocket {
  private:
   bool IsOpen() const;
   Status ReadFrames(TimePoint deadline);
-  // If the input has waited in the socket of a paused process, updates the disconnect token.
+  // If the client has left, discards the received messages or stops the disconnect token.
   void DetectAbandonedInput();
   void CheckLiveness();
   void SendPing();
@@ -84,6 +84,8 @@ class WebSocket {
   size_t received_bytes_ = 0;
   MemoryReservation reservation_;
   TimePoint last_receive_time_ = GetTime();
+  // The last read returned input that had waited in the socket, as in a paused process.
+  bool has_old_input_ = false;
   bool is_ping_pending_ = false;
   bool is_receiving_data_frame_ = false;
   TimePoint receive_report_time_;
