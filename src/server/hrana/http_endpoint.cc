@@ -143,8 +143,11 @@ bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
     const bool needs_baton = continues_transaction || (has_session_state && !keeps_baton);
     if (!needs_baton || pipeline.UsesStoredSql()) return false;
   }
+  // The driver sends this after a failed cursor, and hides its status from the application.
+  const bool is_autocommit_probe = pipeline.requests.size() == 1 &&
+                                   pipeline.requests.front().type == RequestType::kGetAutocommit;
   // The stream cannot resume, and no statement of a transaction can follow.
-  if (error.code == ErrorCode::kStreamExpired && !checkpoint &&
+  if (error.code == ErrorCode::kStreamExpired && !checkpoint && !is_autocommit_probe &&
       (is_autocommit || StartsWithRollback(pipeline.program))) {
     return false;
   }
@@ -241,7 +244,11 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     const Result<HttpStream*> stream = streams_.AcquireStream(
         baton, database_name, /*is_stateless=*/request.checkpoint && request.is_autocommit);
     if (stream) return ServeOnStream(request, **stream, exchange);
-    if (request.CanRollBackWithoutStream(stream.error())) streams_.RollBackCursor(baton);
+    // In both cases, the client's next baton no longer names this stream.
+    if (request.CanRollBackWithoutStream(stream.error()) ||
+        (!request.is_autocommit && request.ReportsInResults(stream.error()))) {
+      streams_.RollBackCursor(baton);
+    }
     return HandleRefusedBaton(request, baton, stream.error(), exchange);
   }
   return is_forwarded ? ResumeStream(request, baton, exchange)
