@@ -17,6 +17,8 @@ The independent check of the fixes of sql-31 to sql-37. A review of SQLite's use
 
 The fix of sql-52 also covers sql-24 if `BEGIN` and the query share a request. Its script now sends them separately, and still fails.
 
+The fix of sql-52 was [reverted](bug-sql-60-restart-commits-twice.md).
+
 ## What failed
 
 - For sql-53, a `BINARY` collation for the join's set of matched rows made the result worse. The search by key was the cause.

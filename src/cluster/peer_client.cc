@@ -55,8 +55,10 @@ class OutboundCalls {
         options.stop_token, [&] { connection_.SendControlFrame({FrameType::kCancel, number}); });
 
     Status sink_status;
+    TimePoint chunk_deadline = std::min(deadline, options.first_response_deadline);
     while (sink_status) {
-      const std::optional<std::string> chunk = call.chunks.ReceiveMessage(deadline);
+      const std::optional<std::string> chunk =
+          call.chunks.ReceiveMessage(std::exchange(chunk_deadline, deadline));
       if (!chunk) break;
       if (chunk_sink != nullptr) sink_status = (*chunk_sink)(*chunk);
     }

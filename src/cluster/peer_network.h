@@ -63,6 +63,8 @@ struct CallOptions {
   // What the request was encoded for. A peer that was rolled back below it gets no request, and the
   // call fails with kUnavailable.
   FormatLevel format_level = FormatLevel::kV1;
+  // The call times out unless its first chunk or its result arrives by then.
+  TimePoint first_response_deadline = kNoDeadline;
 };
 
 // Authenticated, multiplexed calls between nodes. It lives as long as the process. Thread-safe.

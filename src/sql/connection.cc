@@ -135,6 +135,8 @@ class SqliteConnection final : public Connection {
     const SqlStatus status = state_->authorizer.RunTrusted(transfer);
     RETURN_IF_ERROR(state_->governor.GetFatalStatus());
     if (status) return {};
+    if (const std::optional<SqlError> limit_error = state_->governor.TakeLimitError())
+      return MakeError(ErrorCode::kLimitExceeded, "{}", limit_error->message);
     return MakeError(ErrorCode::kInternal, "cannot transfer the session's PRAGMA values: {}",
                      status.error().message);
   }

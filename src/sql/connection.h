@@ -15,6 +15,12 @@ class PrefetchList;
 // A program yields after running for this long.
 inline constexpr Duration kSqlTimeSlice = 1ms;
 
+enum class StaleIndexUse : uint8_t {
+  kUnstoppable,  // By a write, or after results were streamed. The host must return no error.
+  kStoppable,    // By a read, before any result was streamed.
+  kPossible,     // The program is about to stream, and a later step may need a stale index.
+};
+
 // Supplies the snapshots and the write lock for one ExecuteProgram() call. A transaction that spans
 // several calls sees an equivalent host in each.
 class TransactionHost {
@@ -43,9 +49,8 @@ class TransactionHost {
   virtual FormatLevel GetFormatLevel() const { return FormatLevel::kNewest; }
 
   // Called before a write rebuilds the stale indexes (sql/stale_indexes.h), and when a read may
-  // scan or fail instead of using one. Only for such a read, and if no result has been streamed,
-  // `may_stop` is true. An error then stops the program. Never suspends.
-  virtual Status HandleStaleIndex(bool /*may_stop*/) { return {}; }
+  // scan or fail instead of using one. An error stops the program. Never suspends.
+  virtual Status HandleStaleIndex(StaleIndexUse) { return {}; }
 
   // Called for each failure of that rebuild that does not fail the write. Never suspends.
   virtual void ReportRebuildFailure(std::string_view /*index_name*/,

@@ -108,6 +108,10 @@ void SnapshotFile::MarkCommitted() {
   if (write_state_ == WriteState::kUncommitted) write_state_ = WriteState::kCommitted;
 }
 
+void SnapshotFile::DiscardCommit() {
+  if (write_state_ == WriteState::kCommitted) write_state_ = WriteState::kUncommitted;
+}
+
 uint64_t SnapshotFile::GetSizeBytes() const {
   if (!IsPinned()) return 0;
   const uint64_t page_count =

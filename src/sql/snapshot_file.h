@@ -38,6 +38,8 @@ class SnapshotFile final : public VfsFile {
   Status PinForWrite();
   // Hands the write set to the host if SQLite committed changes, and drops the pins.
   Status FinishTransaction();
+  // Makes FinishTransaction() drop the changes that SQLite has committed.
+  void DiscardCommit();
 
   bool HasChanges() const { return write_state_ != WriteState::kUnchanged; }
   bool IsPinnedForRead() const { return IsPinned() && !write_set_; }

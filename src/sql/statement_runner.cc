@@ -80,7 +80,11 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
     if (was_in_transaction) transaction.RecordTransactionEnd(sql, status);
     has_failed_begin_ |= IsBegin(kind) && !sql.empty() && !transaction.IsAborted();
     connection_.is_transaction_read_only = false;
-    // A failed statement can commit too: INSERT OR FAIL keeps its earlier rows.
+    // SQLite can reach a limit after its commit, as at the end of VACUUM. Only a constraint may
+    // fail a statement that commits: INSERT OR FAIL keeps its earlier rows.
+    if (!status &&
+        (governor_.HasLimitError() || !status.error().code.starts_with("SQLITE_CONSTRAINT")))
+      file_.DiscardCommit();
     RETURN_IF_ERROR(CheckFatalError(ReleaseSnapshot()));
   } else if (is_describe) {
     // As in SQLite, compiling a statement does not start the transaction's reads.
@@ -175,7 +179,7 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   // foreign_key_check cannot scan instead.
   if (SharedState& guest = connection_.guest;
       guest.has_stale_indexes != 0 && std::exchange(guest.requires_stale_index, 0) != 0 && !status)
-    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/!has_streamed_)));
+    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(GetReadIndexUse())));
   if (status && (IsBegin(kind) || kind == StatementKind::kOtherTransactionControl)) {
     connection_.transaction.RecordControlStatement(sql, was_in_transaction);
   }
@@ -222,7 +226,7 @@ SqlStatus StatementRunner::RebuildIndexesForWrite(StatementKind kind, std::strin
   if (keyword == "DROP" && tokenizer.ReadToken() == "INDEX") return {};
   if (guest.has_stale_indexes == 0 && keyword != "REINDEX") return {};
   if (guest.has_stale_indexes != 0)
-    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/false)));
+    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(StaleIndexUse::kUnstoppable)));
   const SqlStatus status = RebuildStaleIndexes(connection_, context_.host);
   // For RunWithUpgrade(), a conflict of the rebuild is one of this write.
   guest.is_read_only = false;
@@ -236,7 +240,7 @@ SqlStatus StatementRunner::ReportStaleIndexOfQuery() {
   if (connection_.guest.has_stale_indexes == 0 ||
       !WouldReadStaleIndex(connection_, *script_, sql_offset_))
     return {};
-  return CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/!has_streamed_));
+  return CheckFatalError(context_.host.HandleStaleIndex(GetReadIndexUse()));
 }
 
 Status StatementRunner::PinSnapshot(StatementKind kind) {
@@ -491,8 +495,11 @@ SqlStatus StatementRunner::DrainResults() {
   // The host cannot stop the program later, when the rest of it may need a stale index.
   if (const SharedState& guest = connection_.guest;
       !has_streamed_ && guest.has_stale_indexes != 0 &&
-      (program_.steps.size() > 1 || guest.requires_stale_index != 0))
-    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(/*may_stop=*/true)));
+      (program_.steps.size() > 1 || guest.requires_stale_index != 0)) {
+    const auto use =
+        guest.requires_stale_index != 0 ? StaleIndexUse::kStoppable : StaleIndexUse::kPossible;
+    RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(use)));
+  }
   const TimePoint start_time = GetTime();
   has_streamed_ = true;
   const Status status = (*context_.result_sink)(results);

@@ -25,6 +25,9 @@ class StatementRunner {
   std::string_view GetRemainingSql() const {
     return std::string_view(GetStep().sql).substr(sql_offset_);
   }
+  StaleIndexUse GetReadIndexUse() const {
+    return has_streamed_ ? StaleIndexUse::kUnstoppable : StaleIndexUse::kStoppable;
+  }
   bool IsReadOnly() const { return context_.is_read_only || connection_.is_transaction_read_only; }
 
   SqlStatus RunNextStatement(StatementKind kind, StepSummary& summary);

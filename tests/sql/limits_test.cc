@@ -144,6 +144,32 @@ SQL_TEST(LimitsTest, StaysAtomicAtEveryMemoryLimit) {
   EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
 }
 
+SQL_TEST(LimitsTest, VacuumCommitsOnlyIfItSucceeds) {
+  TestDatabase database;
+  TestSession(database).RunScript("CREATE TABLE t AS " + kEndlessRows +
+                                  "SELECT zeroblob(1000) FROM c LIMIT 100");
+  size_t success_count = 0;
+  for (size_t limit = 200 * kKiB; limit < 1500 * kKiB; limit += 8 * kKiB) {
+    TestSession limited(database, {.max_connection_memory_bytes = limit});
+    const Lsn lsn = database.GetHeadLsn();
+    const bool has_succeeded = limited.RunSql("VACUUM").error_code.empty();
+    success_count += has_succeeded;
+    ASSERT_EQ(database.GetHeadLsn(), lsn + has_succeeded) << limit;
+  }
+  EXPECT_GT(success_count, 0);
+  EXPECT_EQ(TestSession(database).QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+SQL_TEST(LimitsTest, ReportsTheMemoryLimitInATransferOfPragmas) {
+  TestDatabase database;
+  TestSession session(database, {.max_connection_memory_bytes = 400 * kKiB});
+  session.RunScript("PRAGMA recursive_triggers = ON");
+  Result<std::vector<StepResult>> results;
+  for (int count = 0; results && count < 20'000; ++count)
+    results = session.TryProgram(MakeProgram({fmt::format("SELECT {}", count), "SAVEPOINT s"}));
+  EXPECT_ERROR(results, ErrorCode::kLimitExceeded, "memory limit");
+}
+
 SQL_TEST(LimitsTest, AllowsOrdinaryNesting) {
   TestDatabase database;
   TestSession session(database);

@@ -22,7 +22,7 @@ class TestDatabase final : public TransactionHost {
   Result<std::shared_ptr<WriteSet>> BeginWrite() override;
   Status CommitWrite(WriteSet& write_set) override;
   FormatLevel GetFormatLevel() const override { return format_level; }
-  Status HandleStaleIndex(bool /*may_stop*/) override {
+  Status HandleStaleIndex(StaleIndexUse) override {
     ++stale_index_report_count;
     return {};
   }

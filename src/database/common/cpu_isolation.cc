@@ -83,8 +83,8 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return context_.host.BeginWrite(); }
   bool RetainWriteLock() override { return context_.host.RetainWriteLock(); }
   FormatLevel GetFormatLevel() const override { return context_.host.GetFormatLevel(); }
-  Status HandleStaleIndex(bool may_stop) override {
-    return context_.host.HandleStaleIndex(may_stop);
+  Status HandleStaleIndex(StaleIndexUse use) override {
+    return context_.host.HandleStaleIndex(use);
   }
   void ReportRebuildFailure(std::string_view index_name, std::string_view error_code) override {
     context_.host.ReportRebuildFailure(index_name, error_code);

@@ -165,11 +165,10 @@ class PrimaryExecution final : public TransactionHost {
 
   FormatLevel GetFormatLevel() const override { return node_.GetFormatLevel(); }
 
-  Status HandleStaleIndex(bool may_stop) override {
+  Status HandleStaleIndex(StaleIndexUse use) override {
     if (awaited_rebuild_) return {};
     IndexRebuilder::Completion completion = index_rebuilder_.StartRebuild(binding_.primary);
-    // The program starts again on another connection.
-    if (!may_stop || query_.envelope.session.binding || has_committed_) return {};
+    if (use != StaleIndexUse::kStoppable || !query_.envelope.is_stateless_read) return {};
     awaited_rebuild_ = std::move(completion);
     return MakeError(ErrorCode::kUnavailable, "the query needs an index that is being rebuilt");
   }
@@ -222,9 +221,7 @@ class PrimaryExecution final : public TransactionHost {
     optimistic_.reset();
     if (!has_conflict) return status;
     read_context_.is_commit_unlikely = false;
-    context.state = query_.envelope.session.portable;
-    context.results.clear();
-    return ExecuteInOrder(context);
+    return RestartProgram(context);
   }
 
   // If the rebuild fails or takes longer than request_timeout, the read scans.
@@ -232,14 +229,18 @@ class PrimaryExecution final : public TransactionHost {
     {
       ResourceCharge charge(Resource::kWaitingQueries);
       RETURN_IF_ERROR(charge.GrowTo(1));
-      // During a release, the rebuild waits until every activity has ended.
-      const bool had_activity = std::exchange(binding_.activity, nullptr) != nullptr;
       awaited_rebuild_->WaitForValue(GetWaitDeadline(), query_.request.stop_token);
-      if (had_activity) binding_.activity = primary_.BeginActivity();
-      if (had_activity && !binding_.activity)
-        return MakeError(ErrorCode::kFenced, "database {} was released", primary_.GetName());
     }
     cursor_snapshot_.reset();
+    return RestartProgram(context);
+  }
+
+  // Every execution after the first starts here.
+  Status RestartProgram(ExecutionContext& context) {
+    if (has_committed_ || has_streamed_) {
+      return MakeError(ErrorCode::kInternal,
+                       "cannot restart a program that has committed or streamed");
+    }
     context.state = query_.envelope.session.portable;
     context.results.clear();
     return ExecuteInOrder(context);
@@ -389,7 +390,7 @@ class PrimaryExecution final : public TransactionHost {
   // Set during the first execution of a repeatable program.
   std::optional<OptimisticExecution> optimistic_;
   bool has_started_unlocked_ = false;
-  // Set once the program has stopped for it.
+  // Set once a stateless read has stopped for it.
   IndexRebuilder::Completion awaited_rebuild_;
   // As of the program's first wait for the store.
   std::optional<uint64_t> initial_read_bytes_;

@@ -30,8 +30,11 @@ class Replica final : public DatabaseCopy {
   // Whether to forward a read that the replica could finish. Without a subscription the primary may
   // be asleep or unreachable, so only one read a minute tries it.
   bool AdmitOptionalForward() {
+    if (GetTime() < forward_resume_time_.load()) return false;
     return is_subscribed_ || TryStartInterval(next_optional_forward_time_, 1min);
   }
+  // A primary that has lost its store keeps the subscription, but answers no cold read.
+  void RecordForwardTimeout() { forward_resume_time_ = GetTime() + 1min; }
   // The primary has answered such a read, so the next one may try it too.
   void RecordForwardSuccess() { next_optional_forward_time_ = TimePoint::min(); }
   // `request_probe` makes the subscription's channel send a probe at once, and never suspends.
@@ -79,6 +82,7 @@ class Replica final : public DatabaseCopy {
   std::atomic<Lsn> confirmed_lsn_ = applied_lsn_.load();
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
   std::atomic<bool> is_subscribed_ = false;
+  std::atomic<TimePoint> forward_resume_time_ = TimePoint::min();
   std::atomic<TimePoint> next_optional_forward_time_ = TimePoint::min();
   std::atomic<bool> is_closed_ = false;
   Usage reported_usage_;

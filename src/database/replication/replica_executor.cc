@@ -80,7 +80,9 @@ class SnapshotHost final : public TransactionHost {
     return check_progress_(/*needs_stale_index=*/false);
   }
   FormatLevel GetFormatLevel() const override { return format_level_; }
-  Status HandleStaleIndex(bool may_stop) override { return check_progress_(may_stop); }
+  Status HandleStaleIndex(StaleIndexUse use) override {
+    return check_progress_(use != StaleIndexUse::kUnstoppable);
+  }
 
  private:
   static std::unexpected<Error> MakeWriteError() {
@@ -179,6 +181,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
       replica->RecordForwardSuccess();
       return std::nullopt;
     }
+    if (GetTime() >= query.deadline) replica->RecordForwardTimeout();
     answer = execute();  // F10.
   }
   // A program that broke its connection would do the same on the primary.

@@ -154,7 +154,8 @@ Result<QueryAnswer> QueryRouter::FollowRedirects(QueryEnvelope& envelope,
                    envelope.database_name, kMaxRedirectCount);
 }
 
-Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const ActiveQuery& query) {
+Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const ActiveQuery& query,
+                                            TimePoint first_response_deadline) {
   if (target.id == node_.GetLocalNode().id) return DispatchQuery(query);
   // A write that is sent to a paused node ends with an unknown outcome. An unsent one is retried.
   if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding) {
@@ -205,7 +206,8 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   ASSIGN_OR_RETURN(const std::string reply,
                    node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
                                         query.result_sink ? &chunk_sink : nullptr,
-                                        {query.request.stop_token, query.IsIdempotent(), level}));
+                                        {query.request.stop_token, query.IsIdempotent(), level,
+                                         first_response_deadline}));
   if (target.region != node_.GetLocalNode().region) ++query.routing_rounds.cross_region_count;
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
   if (!outcome) {
@@ -299,7 +301,7 @@ std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuer
     if (redirect == nullptr || redirect->node.id == node_.GetLocalNode().id) break;
     if (redirect_count > 0) InvalidateRoute(name);
     envelope.route = redirect->route;
-    outcome = SendQuery(redirect->node, forwarded);
+    outcome = SendQuery(redirect->node, forwarded, query.deadline);
   }
   query.routing_rounds += forwarded.routing_rounds;
   if (has_streamed || (outcome && std::holds_alternative<QueryAnswer>(*outcome)))

@@ -52,14 +52,15 @@ class QueryRouter {
   Result<QueryAnswer> RouteWithRetries(QueryEnvelope& envelope, const QueryRequest& request,
                                        const ResultSink* result_sink, TimePoint now);
   Result<QueryAnswer> FollowRedirects(QueryEnvelope& envelope, const ActiveQuery& query);
-  Result<QueryOutcome> SendQuery(const NodeInfo& target, const ActiveQuery& query);
+  Result<QueryOutcome> SendQuery(const NodeInfo& target, const ActiveQuery& query,
+                                 TimePoint first_response_deadline = kNoDeadline);
   // Executes the query on this node, or says where to send it.
   Result<QueryOutcome> DispatchQuery(const ActiveQuery& query);
   Result<QueryOutcome> DispatchAdmittedQuery(const ActiveQuery& query);
   Result<QueryOutcome> DispatchByManifest(const ActiveQuery& query, bool may_use_replica);
   Result<QueryOutcome> MakeLocalOutcome(Result<QueryAnswer> answer) const;
   // Sends a replica's read to the primary once. Unlike after a redirect, the replica can still
-  // execute it: this returns nothing if the attempt has failed before any result.
+  // execute it: this returns nothing if the attempt has failed or timed out before any result.
   std::optional<Result<QueryOutcome>> TryForwardRead(const ActiveQuery& query);
 
   const NodeContext& node_;

@@ -71,6 +71,11 @@ static inline bool IgnoreIntegrityError(void) {
   return IsSpeculating();
 }
 
+// Whether values that are equal under `collation` are equal under the collation `name`, which is
+// null if it is unknown.
+#define IMPLIES_EQUALITY(collation, name) \
+  (sqlite3IsBinary(collation) || sqlite3_stricmp((collation)->zName, name) == 0)
+
 // Evaluates `move`, which moves `cursor`, and counts the entry unless the tree is a transient one.
 #define COUNT_VISIT(cursor, move)                                                     \
   ({                                                                                  \

@@ -119,3 +119,8 @@ s/^  if\( pRtree->nAux && rc!=SQLITE_NOMEM \)/  if( pRtree->nAux \&\& rc==SQLITE
 # A full-text index with external content, or with none, does not own the table NAME_content.
 s/^  return pMod->pModule->xShadowName\(zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, zName+nName+1)/
 s/^     && pMod->pModule->xShadowName\(pOther->zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, pOther->zName+nName+1)/
+
+# Columns that are equal under one collation can differ under that of an index.
+s/^           && pScan->nEquiv<ArraySize\(pScan->aiCur\)/& \&\& IMPLIES_EQUALITY(sqlite3ExprCompareCollSeq(pWC->pWInfo->pParse, pTerm->pExpr), pScan->zCollName)/
+# The result column of a subquery can decide the collation of IN.
+s/^(    CollSeq \*pRet = )(sqlite3ExprCompareCollSeq\(pParse, pX\);)/\1ExprUseXSelect(pX) ? sqlite3BinaryCompareCollSeq(pParse, pX->pLeft, pX->x.pSelect->pEList->a[0].pExpr) \/* IN collation *\/ : \2/

@@ -11,11 +11,14 @@ static void CodeResult(Parse* parser, const char* message) {
   sqlite3VdbeAddOp0(parser->pVdbe, OP_Halt);
 }
 
-// A query takes a value's type from the index, so 5 and 5.0 must differ.
-static uint64_t HashValue(uint64_t hash, sqlite3_value* value) {
+// A query takes a value's type from the index, so 5 and 5.0 differ unless `ignores_numeric_type`.
+static uint64_t HashValue(uint64_t hash, sqlite3_value* value, bool ignores_numeric_type) {
   // A record stores MEM_IntReal as an integer.
   const int type = (value->flags & MEM_IntReal) != 0 ? SQLITE_INTEGER : sqlite3_value_type(value);
   if (type == SQLITE_NULL) return MixHash(hash, type);
+  if (type == SQLITE_FLOAT && ignores_numeric_type &&
+      sqlite3IntFloatCompare(sqlite3_value_int64(value), value->u.r) == 0)
+    return MixHash(MixHash(hash, SQLITE_INTEGER), sqlite3_value_int64(value));
   if (type == SQLITE_INTEGER || type == SQLITE_FLOAT)
     return MixHash(MixHash(hash, type), value->u.i);
   const size_t size_bytes = value->n;
@@ -29,14 +32,15 @@ static uint64_t HashValue(uint64_t hash, sqlite3_value* value) {
 }
 
 // The checksum is the sum of the entries' hashes, and so does not depend on their order.
+// The last value is `ignores_numeric_type`.
 static void AddToChecksum(sqlite3_context* context, int value_count, sqlite3_value** values) {
   uint64_t hash = 0;
-  for (int index = 0; index < value_count; ++index) {
+  for (int index = 0; index < value_count - 1; ++index) {
     if (ExpandBlob(values[index]) != SQLITE_OK) {
       sqlite3_result_error_nomem(context);
       return;
     }
-    hash = HashValue(hash, values[index]);
+    hash = HashValue(hash, values[index], values[value_count - 1]->u.i != 0);
   }
   uint64_t* const checksum = sqlite3_aggregate_context(context, sizeof(uint64_t));
   if (checksum != NULL) *checksum += hash;
@@ -49,6 +53,18 @@ static void FinishChecksum(sqlite3_context* context) {
 
 static const FuncDef kChecksumFunction = {
     .nArg = -1, .xSFunc = AddToChecksum, .xFinalize = FinishChecksum, .zName = "checksum"};
+
+// INSERT passes a whole value of a generated REAL column to expressions as an integer. Versions of
+// SQLite differ in the type of DEFAULT 1e15 in a column without affinity.
+static bool HasAmbiguousNumericType(const Table* table) {
+  for (const Column* column = table->aCol; column < table->aCol + table->nCol; ++column) {
+    const bool is_generated = (column->colFlags & COLFLAG_GENERATED) != 0;
+    if (column->iDflt != 0 &&
+        column->affinity == (is_generated ? SQLITE_AFF_REAL : SQLITE_AFF_BLOB))
+      return true;
+  }
+  return false;
+}
 
 // True for a REAL column, and for a virtual column whose expression ends by reading one:
 // sqlite3GenerateIndexKey() omits a final OP_RealAffinity, unlike INSERT.
@@ -70,6 +86,7 @@ static void CodeChecksumStep(Parse* parser, Index* index, int entry, int checksu
   Vdbe* const machine = parser->pVdbe;
   const int copy = parser->nMem + 1;
   parser->nMem += index->nColumn;
+  sqlite3VdbeAddOp2(machine, OP_Integer, HasAmbiguousNumericType(index->pTable), ++parser->nMem);
   for (int column = 0; column < index->nColumn; ++column) {
     sqlite3VdbeAddOp2(machine, OP_SCopy, entry + column, copy + column);
     if (MayStoreRealAsInteger(parser, index, column))
@@ -77,7 +94,7 @@ static void CodeChecksumStep(Parse* parser, Index* index, int entry, int checksu
   }
   sqlite3VdbeAddOp4(machine, OP_AggStep, 0, copy, checksum, (const char*)&kChecksumFunction,
                     P4_FUNCDEF);
-  sqlite3VdbeChangeP5(machine, index->nColumn);
+  sqlite3VdbeChangeP5(machine, index->nColumn + 1);
 }
 
 static void ClearFunctionCaches(sqlite3_context* context, int, sqlite3_value**) {
