@@ -46,6 +46,8 @@ class HttpExchange {
   // Returns the start of a body that ReadBody() has not returned, without consuming it. Waits for
   // `size` bytes for at most `io_timeout`, and can return more.
   virtual std::string_view PeekBody(size_t /*size*/) { return {}; }
+  // Whether the end of the body has been received.
+  virtual bool IsBodyComplete() const { return true; }
 
   // Adds Content-Length. A write failure closes the connection. A small response is written when
   // the handler returns.

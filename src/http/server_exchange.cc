@@ -206,6 +206,10 @@ std::string_view ServerExchange::PeekBody(size_t size) {
   return large_body_;
 }
 
+bool ServerExchange::IsBodyComplete() const {
+  return connection_.reader.GetRemainingBodySize() == 0;
+}
+
 Status ServerExchange::ChargeConnection(std::string_view database_name) {
   if (!connection_.is_near_limit) connection_.charge.SetAmount(1, database_name);
   Status status = connection_.charge.GrowTo(1, database_name);

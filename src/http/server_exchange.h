@@ -63,6 +63,7 @@ class ServerExchange final : public HttpExchange {
   Result<std::string_view> ReadBody(size_t max_size) override;
   Result<size_t> ReadBodyChunk(std::span<char> buffer) override;
   std::string_view PeekBody(size_t size) override;
+  bool IsBodyComplete() const override;
   void SendResponse(int status, std::span<const HttpHeaderView> headers,
                     std::string_view body) override;
   Status BeginResponse(int status, std::span<const HttpHeaderView> headers,

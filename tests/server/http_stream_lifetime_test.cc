@@ -65,6 +65,23 @@ class HttpStreamLifetimeTest : public NodeFixture {
     return socket;
   }
 
+  // The malformed chunk follows the JSON after `delay`. Returns the start of the status line.
+  std::string SendCommitInMalformedBody(const TestNode& entry_node, Duration delay) {
+    const auto socket = GetRuntime().GetNetwork().Connect(entry_node.address, kNoDeadline).value();
+    const std::string body = MakePipeline({MakeExecute("COMMIT")}, baton).dump();
+    EXPECT_OK(socket->WriteBytes(
+        fmt::format(
+            "POST /db/shop/v3/pipeline HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {}\r\n"
+            "Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n",
+            token, body.size(), body),
+        kNoDeadline));
+    SleepFor(delay);
+    EXPECT_OK(socket->WriteBytes("not a chunk size\r\n", kNoDeadline));
+    std::string status_line(12, 0);
+    for (char& byte : status_line) EXPECT_OK(socket->ReadSome({&byte, 1}, kNoDeadline));
+    return status_line;
+  }
+
   Json baton;
 };
 
@@ -388,22 +405,22 @@ TEST_F(HttpStreamLifetimeTest, CompleteJsonInAMalformedBodyRunsOnNoNode) {
   RunWithNodes([&] {
     for (const auto& entry_node : nodes) {
       ExpectSuccess({"BEGIN", kInsert});
-      const auto socket =
-          GetRuntime().GetNetwork().Connect(entry_node.address, kNoDeadline).value();
-      const std::string body = MakePipeline({MakeExecute("COMMIT")}, baton).dump();
-      ASSERT_OK(socket->WriteBytes(
-          fmt::format(
-              "POST /db/shop/v3/pipeline HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {}\r\n"
-              "Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n",
-              token, body.size(), body),
-          kNoDeadline));
-      SleepFor(10ms);
-      ASSERT_OK(socket->WriteBytes("not a chunk size\r\n", kNoDeadline));
-      std::string status_line(12, 0);
-      for (char& byte : status_line) ASSERT_OK(socket->ReadSome({&byte, 1}, kNoDeadline));
-      EXPECT_EQ(status_line, "HTTP/1.1 400");
+      EXPECT_EQ(SendCommitInMalformedBody(entry_node, 10ms), "HTTP/1.1 400");
       ExpectSuccess({"ROLLBACK"});
     }
+    EXPECT_EQ(CountRows(), 0);
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, MalformedBodyIsNotForwardedAfterAnAccessError) {
+  RunWithNodes([&] {
+    ExpectSuccess({"BEGIN", kInsert});
+    node_index = 1;
+    // The token becomes valid while the entry node waits for the body.
+    const auto start_time = std::chrono::ceil<std::chrono::seconds>(GetWallTime() + 500ms);
+    token = SignClaims({{"admin", true}, {"nbf", start_time.time_since_epoch().count()}});
+    EXPECT_EQ(SendCommitInMalformedBody(nodes[1], 2s), "HTTP/1.1 401");
+    ExpectSuccess({"ROLLBACK"});
     EXPECT_EQ(CountRows(), 0);
   });
 }

@@ -198,7 +198,6 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
                   .keeps_baton = IsFromLibsql(head)};
   std::string_view body;
   request.refusal = ReadRequest(exchange, request, body);
-  const bool has_read_body = !body.empty();
   if (!request.refusal) {
     const bool is_stalled = request.refusal.HasError(ErrorCode::kTimeout);
     if (body.empty()) body = exchange.PeekBody(is_stalled ? 0 : kMaxBatonPrefixBytes);
@@ -236,8 +235,7 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     // The stream learns of the refusal if it may have a transaction. Its node repeats the checks.
     const bool is_stateless = request.checkpoint && !request.checkpoint->is_in_transaction;
     // That node cannot detect a truncated HTTP body whose JSON is complete.
-    const bool can_forward = has_read_body || body.size() == head.content_length ||
-                             (request.is_decoded && IsAccessError(error));
+    const bool can_forward = exchange.IsBodyComplete();
     if (is_stateless || (!is_local && !can_forward)) return DetachStream(request, error, exchange);
   }
   if (is_local) {
