@@ -20,6 +20,8 @@
 namespace wakedb {
 namespace {
 
+// For what cannot be refused: reads in flight, commits, a flush, and new client connections.
+constexpr size_t kMinMemoryHeadroomBytes = 24 * kMiB;
 constexpr size_t kMinClusterSecretSize = 16;
 constexpr size_t kMaxThreadCount = 1024;
 constexpr std::string_view kDevClusterSecret = "wakedb insecure development secret";
@@ -65,6 +67,7 @@ void FillDerivedDefaults(ServeConfig& config) {
       database.storage.base_layer_bytes, ComputeTransferBufferBytes(database.memory_limit_bytes));
   database.storage.max_resident_write_set_bytes =
       std::min(database.storage.max_resident_write_set_bytes, database.memory_limit_bytes / 16);
+  database.min_memory_headroom_bytes = kMinMemoryHeadroomBytes;
   config.scheduler.max_read_window_bytes = database.memory_limit_bytes / 16;
   // Clients must not take the descriptors of the store and the peers, or the memory of the cache. A
   // connection with a queued request uses about a quarter of this.

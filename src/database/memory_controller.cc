@@ -40,7 +40,7 @@ size_t GetMaxSqlConnectionCount() { return GetMaxLinearMemoryCount() * 23 / 24; 
 void MemoryController::StartFibers() {
   const size_t limit_bytes = node_.options.memory_limit_bytes;
   RegisterGauge("wakedb_memory_limit_bytes", "The setting memory_limit.").Set(limit_bytes);
-  budget_.SetLimit(limit_bytes);
+  budget_.SetLimit(limit_bytes, node_.options.min_memory_headroom_bytes);
   ledger_.SetCapacity(Resource::kSqlConnections, GetMaxSqlConnectionCount());
   ledger_.SetCapacity(Resource::kSessions, node_.options.max_bound_sessions);
   ledger_.SetCapacity(Resource::kWaitingQueries, node_.options.max_waiting_queries);
@@ -58,7 +58,7 @@ void MemoryController::StartFibers() {
   SpawnFiberOnAnyWorker([this, limit_bytes] {
     const size_t max_count = node_.options.max_open_databases;
     const size_t target_count = max_count - (max_count + 9) / 10;
-    for (;; SleepFor(kAdjustmentInterval)) {
+    for (;; WaitForNextAdjustment()) {
       if (limit_bytes > 0) AdjustMemoryUse();
       LimitConnectionCount();
       if (budget_.IsAbove(MemoryBudget::kCacheGrowth)) {
@@ -75,8 +75,26 @@ void MemoryController::StartFibers() {
 void MemoryController::SampleResidentBytes() {
   static auto& reserved =
       RegisterGauge("wakedb_memory_reserved_bytes", "Memory reserved by large requests.");
-  budget_.SetResidentBytes(GetRuntime().ReadResidentBytes());
+  budget_.SampleResidentBytes();
   reserved.Set(budget_.GetReservedBytes());
+}
+
+size_t MemoryController::GetMinCacheBytes() const {
+  return std::min(node_.options.storage.memory_cache_bytes, node_.options.memory_limit_bytes / 8);
+}
+
+void MemoryController::WaitForNextAdjustment() {
+  if (!budget_.IsNearLimit()) return SleepFor(kAdjustmentInterval);
+  for (const TimePoint end_time = GetTime() + kAdjustmentInterval; GetTime() < end_time;) {
+    SleepFor(kSampleInterval);
+    const size_t resident_bytes = budget_.GetResidentBytes();
+    const size_t max_bytes = budget_.GetThresholdBytes(MemoryBudget::kOptionalTransfer);
+    if (resident_bytes <= max_bytes) continue;
+    const size_t cache_bytes = node_.storage.GetCache().GetSizeBytes();
+    ResizeCache(std::max(GetMinCacheBytes(),
+                         cache_bytes - std::min(cache_bytes, resident_bytes - max_bytes)));
+    TrimLinearMemoryPool(kUrgentUnmapCount, /*min_age=*/0);
+  }
 }
 
 void MemoryController::AdjustMemoryUse() {
@@ -98,7 +116,7 @@ void MemoryController::AdjustMemoryUse() {
     return;
   }
 
-  const size_t min_cache_bytes = std::min(max_cache_bytes, node_.options.memory_limit_bytes / 8);
+  const size_t min_cache_bytes = GetMinCacheBytes();
   const size_t cache_bytes = std::max(min_cache_bytes, node_.storage.GetCache().GetSizeBytes());
   const size_t released_bytes = std::min(cache_bytes - min_cache_bytes,
                                          refused_bytes > 0 ? std::max(2 * step_bytes, refused_bytes)

@@ -20,6 +20,9 @@ class MemoryController {
 
  private:
   void SampleResidentBytes();
+  size_t GetMinCacheBytes() const;
+  // Meanwhile it shrinks the cache after a burst, which is faster than the adjustments.
+  void WaitForNextAdjustment();
   void AdjustMemoryUse();
   void ResizeCache(size_t capacity_bytes);
   void SampleDiskCapacity();

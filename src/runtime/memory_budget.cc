@@ -10,13 +10,38 @@ namespace {
 // reservations.
 constexpr size_t kIdleNodeDivisor = 10;
 constexpr Duration kContentionDuration = 10s;
+// With less headroom, the allocations between two periodic samples could pass the limit.
+constexpr size_t kResamplingHeadroomBytes = 256 * kMiB;
+constexpr Duration kMaxSampleAge = 1ms;
+
+RefusalReporter& GetReporter() {
+  static RefusalReporter reporter("memory");
+  return reporter;
+}
 
 }  // namespace
 
-void MemoryBudget::SetLimit(size_t limit_bytes) {
+void MemoryBudget::SetLimit(size_t limit_bytes, size_t min_headroom_bytes) {
   limit_bytes_ = limit_bytes;
+  max_resident_bytes_ = limit_bytes == 0
+                            ? SIZE_MAX
+                            : std::min(GetThresholdBytes(kQuery), limit_bytes - min_headroom_bytes);
   GetRuntime().GetLedger()->SetCapacity(Resource::kMemory,
                                         limit_bytes == 0 ? UINT64_MAX : GetThresholdBytes(kQuery));
+}
+
+void MemoryBudget::SampleResidentBytes() const {
+  sample_expiry_time_ = GetTime() + kMaxSampleAge;
+  resident_bytes_ = GetRuntime().ReadResidentBytes();
+}
+
+bool MemoryBudget::IsNearLimit() const {
+  return limit_bytes_ != 0 && resident_bytes_ + kResamplingHeadroomBytes > limit_bytes_;
+}
+
+size_t MemoryBudget::GetResidentBytes() const {
+  if (IsNearLimit() && GetTime() >= sample_expiry_time_.load()) SampleResidentBytes();
+  return resident_bytes_;
 }
 
 bool MemoryBudget::TryStartTransfer(size_t size_bytes, TransferPriority priority) {
@@ -54,9 +79,16 @@ bool MemoryBudget::CanNeverFit(size_t size_bytes, size_t held_bytes) const {
 }
 
 Status MemoryBudget::RefuseRequest(Threshold threshold, std::string_view database_name) {
-  static RefusalReporter reporter("memory");
-  return reporter.RefuseRequest(
+  return GetReporter().RefuseRequest(
       database_name, fmt::format("the node uses more than {}% of memory_limit", int{threshold}));
+}
+
+Status MemoryBudget::CheckHeadroom(std::string_view database_name) const {
+  const size_t resident_bytes = GetResidentBytes();
+  if (resident_bytes <= max_resident_bytes_) return {};
+  return GetReporter().RefuseRequest(
+      database_name, fmt::format("the node has {} resident bytes, too many for memory_limit={}",
+                                 resident_bytes, GetLimitBytes()));
 }
 
 Status MemoryReservation::ReserveBytes(size_t size_bytes) {

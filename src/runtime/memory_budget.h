@@ -38,22 +38,36 @@ class MemoryBudget {
     kQuery = 95,
   };
 
-  // A `limit_bytes` of 0, the initial value, admits everything.
-  void SetLimit(size_t limit_bytes);
+  // A `limit_bytes` of 0, the initial value, admits everything. CheckHeadroom() requires at
+  // least `min_headroom_bytes`, which must not exceed `limit_bytes`.
+  void SetLimit(size_t limit_bytes, size_t min_headroom_bytes = 0);
   void SetResidentBytes(size_t size_bytes) { resident_bytes_ = size_bytes; }
+  // Reads the resident set size. After the first call, GetResidentBytes() repeats it near the limit
+  // if the sample is older than 1 ms.
+  void SampleResidentBytes() const;
 
+  // Whether a burst between two periodic samples could pass the limit.
+  bool IsNearLimit() const;
+  size_t GetResidentBytes() const;
   size_t GetLimitBytes() const { return limit_bytes_; }
   size_t GetReservedBytes() const { return reserved_bytes_; }
-  size_t GetUsedBytes() const { return resident_bytes_ + reserved_bytes_; }
+  size_t GetUsedBytes() const { return GetResidentBytes() + reserved_bytes_; }
   size_t GetThresholdBytes(Threshold threshold) const { return limit_bytes_ / 100 * threshold; }
 
   bool IsAbove(Threshold threshold) const {
     return limit_bytes_ != 0 && GetUsedBytes() > GetThresholdBytes(threshold);
   }
+  // Ignores reservations, which can briefly count twice.
+  bool IsResidentAbove(Threshold threshold) const {
+    return limit_bytes_ != 0 && GetResidentBytes() > GetThresholdBytes(threshold);
+  }
   // Refuses a request with kOverloaded if IsAbove(). `database_name` is for the log.
   Status CheckUsage(Threshold threshold, std::string_view database_name = {}) const {
     return IsAbove(threshold) ? RefuseRequest(threshold, database_name) : Status();
   }
+  // Refuses a request with kOverloaded if the resident set is above kQuery or leaves less than the
+  // minimum headroom.
+  Status CheckHeadroom(std::string_view database_name = {}) const;
 
   // Admits a transfer whose buffers take up to `size_bytes`, if they fit beside the usage and the
   // buffers of all admitted transfers. For other work those count only once they are resident.
@@ -81,7 +95,9 @@ class MemoryBudget {
 
   std::mutex reservation_mutex_;
   std::atomic<size_t> limit_bytes_ = 0;
-  std::atomic<size_t> resident_bytes_ = 0;
+  std::atomic<size_t> max_resident_bytes_ = SIZE_MAX;
+  mutable std::atomic<size_t> resident_bytes_ = 0;
+  mutable std::atomic<TimePoint> sample_expiry_time_ = kNoDeadline;
   std::atomic<size_t> reserved_bytes_ = 0;
   std::atomic<size_t> transfer_bytes_ = 0;
   size_t refused_bytes_ ABSL_GUARDED_BY(reservation_mutex_) = 0;

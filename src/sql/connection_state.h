@@ -14,15 +14,15 @@ namespace wakedb {
 // The parts of a Connection that last from one program to the next.
 struct SqlConnectionState {
   SqlConnectionState(LinearMemory memory, uint64_t max_size_bytes, const SqlOptions& options)
-      : governor(options),
+      : governor(options, authorizer),
         file(governor, max_size_bytes),
         host(std::move(memory), governor, file, authorizer),
         guest(host.GetInstance().GetSharedState()) {}
   // The guest's objects disappear with its memory.
   ~SqlConnectionState() { host.GetInstance().StopGuest(); }
 
-  ResourceGovernor governor;
   SqlAuthorizer authorizer;
+  ResourceGovernor governor;
   SessionPragmas pragmas;
   TransactionTracker transaction;
   ReuseTracker reuse;

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "runtime/runtime.h"
+#include "sql/authorizer.h"
 
 namespace wakedb {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 // Results are copied when their buffer grows, and again when the server encodes them.
 constexpr size_t kResultCopyCount = 3;
+// A program grows by this much between two checks of the resident set.
+constexpr size_t kUncheckedBytes = 32 * kKiB;
+constexpr size_t kMaxSmallProgramBytes = 128 * kKiB;
 
 // After this time, allocated memory is part of a sample of the resident set.
 constexpr Duration kResidentDelay = 50ms;
@@ -36,12 +40,13 @@ void ResourceGovernor::StartProgram(ExecutionContext& context) {
   context_ = &context;
   initial_heap_bytes_ = heap_bytes_;
   initial_charged_bytes_ = memory_charge_.GetAmount();
-  buffered_bytes_ = 0;
+  buffered_bytes_ = checked_bytes_ = 0;
   resident_bytes_ = pending_resident_bytes_ = 0;
   has_yielded_ = false;
 }
 
 void ResourceGovernor::FinishProgram(bool is_in_transaction) {
+  is_in_transaction_ = is_in_transaction;
   uncommitted_bytes_ = is_in_transaction ? uncommitted_bytes_ + buffered_bytes_ : 0;
   buffered_bytes_ = 0;
   context_ = nullptr;
@@ -70,6 +75,14 @@ void ResourceGovernor::MarkEarlierBytesResident() {
   reservation_.MarkResident(resident_bytes_ + context_->results.size());
 }
 
+Status ResourceGovernor::CheckResidentMemory(bool is_small_program) const {
+  const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
+  const bool has_session_state = is_in_transaction_ || authorizer_.HasCreatedTemporaryObject();
+  if (has_session_state && (is_small_program || !budget.IsResidentAbove(MemoryBudget::kQuery)))
+    return {};
+  return budget.CheckHeadroom();
+}
+
 bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {
   if (context_ == nullptr) return true;
   const size_t size_bytes =
@@ -79,6 +92,11 @@ bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {
   // The connection keeps the bytes that a reservation exempts, so they add up over its programs.
   if (status && GetHeldBytes() > initial_charged_bytes_)
     status = memory_charge_.GrowTo(initial_charged_bytes_ + MemoryReservation::kExemptBytes);
+  if (status && size_bytes > checked_bytes_ + kUncheckedBytes) {
+    checked_bytes_ = size_bytes;
+    // A COMMIT adds only buffered bytes.
+    status = CheckResidentMemory(size_bytes - buffered_bytes_ <= kMaxSmallProgramBytes);
+  }
   if (!status) RecordFatalError(status.error());
   return status.has_value();
 }

@@ -10,6 +10,8 @@
 
 namespace wakedb {
 
+class SqlAuthorizer;
+
 // False in the simulation, where a timer tick must have no effect so that a seed replays.
 inline bool CanPreemptFibers() { return GetRuntime().GetFiberCpuTime() != Duration::zero(); }
 
@@ -17,7 +19,8 @@ inline bool CanPreemptFibers() { return GetRuntime().GetFiberCpuTime() != Durati
 // SQLite's result codes cannot carry.
 class ResourceGovernor {
  public:
-  explicit ResourceGovernor(const SqlOptions& options) : options_(options) {}
+  ResourceGovernor(const SqlOptions& options, const SqlAuthorizer& authorizer)
+      : options_(options), authorizer_(authorizer) {}
 
   const SqlOptions& GetOptions() const { return options_; }
 
@@ -31,6 +34,10 @@ class ResourceGovernor {
   bool IsRunningProgram() const { return context_ != nullptr; }
   // Covers the heap, the buffers and the results. Returns false after a refusal.
   bool ReserveMemory(size_t added_result_bytes = 0);
+  // Fails with kOverloaded if the node has no memory for another query, because the exempt bytes of
+  // hundreds of admitted programs add up. A session with a transaction or temporary objects is
+  // refused later, and never if `is_small_program`.
+  Status CheckResidentMemory(bool is_small_program) const;
   // Counts bytes written to the write set, which buffers them.
   void RecordBufferedBytes(size_t size_bytes);
 
@@ -71,6 +78,7 @@ class ResourceGovernor {
   void MarkEarlierBytesResident();
 
   const SqlOptions options_;
+  const SqlAuthorizer& authorizer_;
   size_t heap_bytes_ = 0;
   // Null outside a program.
   ExecutionContext* context_ = nullptr;
@@ -81,6 +89,8 @@ class ResourceGovernor {
   size_t initial_heap_bytes_ = 0;
   size_t initial_charged_bytes_ = 0;
   size_t buffered_bytes_ = 0;
+  // The size of the program at its last check of the resident set.
+  size_t checked_bytes_ = 0;
   // Of GetAddedBytes(). The second replaces the first at `resident_time_`.
   size_t resident_bytes_ = 0;
   size_t pending_resident_bytes_ = 0;
@@ -96,6 +106,8 @@ class ResourceGovernor {
   // Consecutive calls of YieldIfDue() that read the same time.
   uint32_t same_time_count_ = 0;
   bool has_yielded_ = false;
+  // As of the end of the previous program.
+  bool is_in_transaction_ = false;
   std::optional<SqlError> limit_error_;
   Status fatal_status_;
 };

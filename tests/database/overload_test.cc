@@ -285,6 +285,37 @@ TEST(MemoryLimit, RefusedResultsAndWritesHaveNoEffectAndReleaseTheirReservations
   });
 }
 
+TEST(MemoryLimit, RefusesQueriesWithinTheMinimumHeadroomBeforeTheNextPeriodicSample) {
+  TestClusterOptions options = MakeOptions();
+  options.database.min_memory_headroom_bytes = 9 * kMiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      SetMemoryUse(cluster, 50);
+      ASSERT_OK(ExecuteOn(cluster, "db"));
+      cluster.GetProcess("us-0").SetResidentBytes(92 * kMiB);
+      SleepFor(1ms);
+      EXPECT_ERROR(ExecuteOn(cluster, "db"), ErrorCode::kOverloaded, "resident bytes");
+    }
+  });
+}
+
+TEST(MemoryLimit, RunningProgramStopsGrowingBelowItsExemptBytes) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const std::string sql =
+        FormatSeries(200'000) + "SELECT zeroblob(10000) FROM n WHERE i % 20000 = 0";
+    const TimePoint start_time = GetTime();
+    ASSERT_OK(ExecuteOn(cluster, "db", sql));
+    TaskGroup tasks;
+    tasks.SpawnTask([&, duration = GetTime() - start_time] {
+      SleepFor(duration / 2);
+      SetMemoryUse(cluster, 97);
+    });
+    EXPECT_ERROR(ExecuteOn(cluster, "db", sql), ErrorCode::kOverloaded, "resident bytes");
+  });
+}
+
 TEST(MemoryLimit, TenantsShareOneBudget) {
   RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
     CreateDatabases(cluster, 8);

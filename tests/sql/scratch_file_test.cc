@@ -1,6 +1,7 @@
 #include "sql/scratch_file.h"
 
 #include "base/metrics.h"
+#include "sql/authorizer.h"
 #include "tests/sql/test_database.h"
 
 namespace wakedb {
@@ -29,7 +30,8 @@ DiskUsage GetDiskUsage(const char* operation, const DiskUsage& initial_usage = {
 }
 
 SQL_TEST(ScratchFileTest, MatchesStringUnderRandomAccess) {
-  ResourceGovernor governor({.max_temporary_bytes = 1200});
+  const SqlAuthorizer authorizer;
+  ResourceGovernor governor({.max_temporary_bytes = 1200}, authorizer);
   ScratchFile file(governor, {.block_bytes = 16,
                               .max_buffered_block_count = 10,
                               .max_read_ahead_block_count = 4,

@@ -89,6 +89,8 @@ struct DatabaseOptions {
 
   // Limit on the resident set size of the process. 0 means none.
   size_t memory_limit_bytes = 0;
+  // Queries are refused while less of `memory_limit_bytes` is free.
+  size_t min_memory_headroom_bytes = 0;
   // A query that a saturated worker cannot start within this time gets kOverloaded. 0 starts every
   // query at once, so that overload delays all of them.
   Duration admission_timeout = 1s;

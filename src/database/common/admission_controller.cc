@@ -43,7 +43,9 @@ Status AdmissionController::AdmitQuery(std::string_view database_name, TimePoint
     return reporter.RefuseRequest(database_name, "the node has no CPU time for the query");
   }
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
-  return GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kQuery, database_name);
+  const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
+  RETURN_IF_ERROR(budget.CheckUsage(MemoryBudget::kQuery, database_name));
+  return budget.CheckHeadroom(database_name);
 }
 
 void AdmissionController::RequestWake(const std::string& database_name, TimePoint arrival_time,

@@ -322,6 +322,8 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
     return page;
   }
   ++statement_.miss_count;
+  // A miss takes a clone, lists of pages and fetches, which are not part of the program's size.
+  RETURN_IF_ERROR(governor_.CheckResidentMemory(statement_.miss_count <= kMaxSkippedMissCount));
   if (skips_pass || !ShouldSpeculate(page_number, snapshot))
     return snapshot.ReadPage(page_number, context);
   const bool is_prefetch_evicted = scheduler_ && !scheduler_->HasLostPrefetches(snapshot) &&

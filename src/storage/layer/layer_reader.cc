@@ -153,6 +153,8 @@ void LayerReader::PredecodePages(const Fetch& fetch) const {
       !fetch.outcome.status) {
     return;
   }
+  // The blocks wait for the thread pool outside the cache's limit.
+  if (GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer)) return;
   RunBlocking([&] {
     std::optional<BlockReader> reader;
     for (uint32_t previous_block = UINT32_MAX; const Fetch::Page& page : fetch.predecoded_pages) {

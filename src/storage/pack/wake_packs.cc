@@ -238,7 +238,11 @@ void WakePacks::LoadPack(PackKind kind, std::string bytes) {
   cache_->InsertEntry(slot.data_key, {data}, data->size());
   slot.data = data;
   // Scans of other databases can turn a small cache over before the first query has ended.
-  if (GetPendingFetchCount() > 0) SpawnFiber([data] { SleepFor(kPinDuration); }, WorkTag());
+  // An evicted pack that is pinned is outside the cache's limit.
+  if (GetPendingFetchCount() > 0 &&
+      !GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer)) {
+    SpawnFiber([data] { SleepFor(kPinDuration); }, WorkTag());
+  }
   slot.data_bytes = data->size();
   std::unique_lock lock(mutex_);
   std::swap(slots_[kind], slot);

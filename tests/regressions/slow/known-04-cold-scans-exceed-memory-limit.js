@@ -1,5 +1,4 @@
 // 900 clients of 200 cold databases, a quarter of which scan, must not take a node past the smallest memory_limit.
-// Such loads have peaked at 240 to 290 MiB, so the script fails only in some runs.
 import { reportVerdict, runPipeline, sendAdmin, sleep, startCluster } from "../support/harness.js";
 import { createDatabase, readMemoryMib } from "../support/stress_common.js";
 
