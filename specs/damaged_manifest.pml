@@ -1,5 +1,5 @@
 /* C6: once a purge has replaced an unreadable manifest, no node commits to its database or holds a
- * lease for it. The purge cannot tell which node is the owner. */
+ * lease for it. The purge cannot tell which node is the owner. Each node is one process. */
 
 #ifndef NODE_COUNT
 #define NODE_COUNT 2
@@ -14,11 +14,14 @@ bool has_primary[NODE_COUNT], is_active[NODE_COUNT];
 /* The state of the stream that each node's primary uses. */
 bool is_stopped[NODE_COUNT], is_closed[NODE_COUNT], has_lease[NODE_COUNT];
 
+/* Whether the node has a trim mark, which is never deleted (G2). */
+bool has_trim_mark[NODE_COUNT];
+
 active [NODE_COUNT] proctype RunNode() {
   byte seen_etag;
   atomic { !is_damaged && !is_tombstone && !is_owned -> seen_etag = etag };
   /* After a closure, the node has opened a new stream (A5). */
-  atomic { has_primary[_pid] = true; is_closed[_pid] = false };
+  atomic { has_trim_mark[_pid] = true; has_primary[_pid] = true; is_closed[_pid] = false };
   atomic { etag == seen_etag -> etag++; seen_etag = etag; is_owned = true; is_damaged = false };
   is_active[_pid] = true;
   do
@@ -45,8 +48,14 @@ active proctype DamageManifest() {
   }
 }
 
+inline CloseStream(node) {
+  is_closed[node] = !NO_C6_CLOSURE;
+  has_lease[node] = has_lease[node] && NO_C6_LEASE_WAIT
+}
+
 active proctype PurgeDatabase() {
   byte seen_etag, node;
+  bool is_unlisted[NODE_COUNT];
   atomic { is_damaged -> seen_etag = etag };
   for (node : 0 .. NODE_COUNT - 1) {
     if
@@ -54,8 +63,15 @@ active proctype PurgeDatabase() {
     :: is_stopped[node] =
            (NO_C6_CLAIMING_PRIMARY -> is_active[node] : has_primary[node]) && !NO_C6_STOP
     /* The node seems to be down, and may only be paused. */
-    :: is_closed[node] = !NO_C6_CLOSURE;
-       has_lease[node] = has_lease[node] && NO_C6_LEASE_WAIT
+    :: CloseStream(node)
+    /* The list of nodes omits it: another process has taken its id, or it is long down. */
+    :: is_unlisted[node] = true
+    fi
+  };
+  for (node : 0 .. NODE_COUNT - 1) {
+    if
+    :: is_unlisted[node] && has_trim_mark[node] && !NO_C6_UNLISTED_STREAMS -> CloseStream(node)
+    :: else
     fi
   };
   atomic { etag == seen_etag || NO_C6_CAS -> etag++; is_tombstone = true }

@@ -26,7 +26,6 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kOperationTimeout = 30s;
-constexpr Duration kPurgeTimeout = 2min;
 constexpr Duration kHintRemovalTimeout = 1s;
 constexpr Duration kDiscardTimeout = 3s;
 constexpr Duration kUsageReadTimeout = 3s;

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
 
 #include "log/stream_objects.h"
 #include "runtime/memory_budget.h"
@@ -17,13 +18,26 @@ constexpr size_t kSlotConcurrency = 64;
 // A smaller object is read whole without a look at its header.
 constexpr uint64_t kMaxDirectReadBytes = 64 * kKiB;
 
+// Calls `visit_segment` with the stream id, slot and size of each slot that is not a seal.
+Status VisitSegments(ObjectStore& store, const StoreContext& context,
+                     const std::function<Status(StreamId, SlotNumber, uint64_t)>& visit_segment) {
+  const auto visit_object = [&](const ObjectInfo& object) -> Status {
+    const std::vector<std::string> components = absl::StrSplit(object.key, '/');
+    SlotNumber slot = 0;
+    if (components.size() != 3 || !absl::SimpleAtoi(components[2], &slot)) return {};
+    const std::optional<StreamId> stream_id = UniqueId::ParseHex(components[1]);
+    if (!stream_id || object.size == EncodeSeal(*stream_id, slot).size()) return {};
+    return visit_segment(*stream_id, slot, object.size);
+  };
+  return VisitPartitionedPaths(store, "log/", kSlotConcurrency, context, visit_object);
+}
+
 class RecordEraser {
  public:
   RecordEraser(ObjectStore& store, DatabaseId database_id, const StoreContext& context)
       : store_(store), database_id_(database_id), context_(context) {}
 
   Status EraseRecords(StreamId stream_id, SlotNumber slot, uint64_t size_bytes) {
-    if (size_bytes == EncodeSeal(stream_id, slot).size()) return {};
     if (size_bytes <= kMaxDirectReadBytes) return RewriteSlot(stream_id, slot, size_bytes);
     // The header of a summary slot does not list the records in its copies.
     if (slot % kSlotGroupSize != kSlotGroupSize - 1) {
@@ -73,22 +87,28 @@ class RecordEraser {
 Status EraseLogRecords(ObjectStore& store, DatabaseId database_id,
                        std::span<const StreamId> skipped_stream_ids, const StoreContext& context) {
   RecordEraser eraser(store, database_id, context);
-  const auto erase_records = [&](const ObjectInfo& object) -> Status {
-    const std::vector<std::string> components = absl::StrSplit(object.key, '/');
-    SlotNumber slot = 0;
-    if (components.size() != 3 || !absl::SimpleAtoi(components[2], &slot)) return {};
-    const std::optional<StreamId> stream_id = UniqueId::ParseHex(components[1]);
-    if (!stream_id ||
-        std::ranges::any_of(skipped_stream_ids, std::bind_front(AreInSameStreamGroup, *stream_id)))
+  const auto erase_records = [&](StreamId stream_id, SlotNumber slot,
+                                 uint64_t size_bytes) -> Status {
+    if (std::ranges::any_of(skipped_stream_ids, std::bind_front(AreInSameStreamGroup, stream_id)))
       return {};
     // Repeating the whole scan could meet another slot that a trim is deleting.
     Status status;
     do {
-      status = eraser.EraseRecords(*stream_id, slot, object.size);
+      status = eraser.EraseRecords(stream_id, slot, size_bytes);
     } while (status.HasError(ErrorCode::kPreconditionFailed) && GetTime() < context.deadline);
     return status;
   };
-  return VisitPartitionedPaths(store, "log/", kSlotConcurrency, context, erase_records);
+  return VisitSegments(store, context, erase_records);
+}
+
+Result<std::vector<StreamId>> ListStreamsWithSegments(ObjectStore& store,
+                                                      const StoreContext& context) {
+  std::set<StreamId> stream_ids;
+  RETURN_IF_ERROR(VisitSegments(store, context, [&](StreamId stream_id, SlotNumber, uint64_t) {
+    stream_ids.insert(stream_id);
+    return Status();
+  }));
+  return std::vector(stream_ids.begin(), stream_ids.end());
 }
 
 }  // namespace wakedb

@@ -32,8 +32,22 @@ auto RetryTransientErrors(TimePoint deadline, const Function& function) {
 
 }  // namespace
 
+constexpr std::string_view kTrimMarkPrefix = "streams/";
+
 std::string MakeTrimMarkKey(StreamId stream_id) {
-  return MakePartitionedKey("streams/" + stream_id.ToString());
+  return MakePartitionedKey(std::string(kTrimMarkPrefix) + stream_id.ToString());
+}
+
+Result<std::vector<StreamId>> ListAllStreams(ObjectStore& store, const StoreContext& context) {
+  std::vector<StreamId> stream_ids;
+  const auto add_stream = [&](const ObjectInfo& object) {
+    if (const auto stream_id = UniqueId::ParseHex(object.key.substr(kTrimMarkPrefix.size())))
+      stream_ids.push_back(*stream_id);
+    return Status();
+  };
+  RETURN_IF_ERROR(VisitPartitionedPaths(store, std::string(kTrimMarkPrefix), kPartitionCount,
+                                        context, add_stream));
+  return stream_ids;
 }
 
 Result<std::optional<StoredObject>> StreamObjects::ReadObject(

@@ -26,6 +26,9 @@ struct TrimMark {
 
 std::string MakeTrimMarkKey(StreamId stream_id);
 
+// Returns every stream that was ever created in `store`, because trim marks are never deleted (G2).
+Result<std::vector<StreamId>> ListAllStreams(ObjectStore& store, const StoreContext& context);
+
 // The slots and the trim mark of one stream. Each call repeats requests that decide nothing until
 // the deadline of `context`. Thread-safe. `store` must outlive it.
 class StreamObjects {

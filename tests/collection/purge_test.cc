@@ -277,6 +277,33 @@ TEST(Purge, IgnoresTheHintOfADatabaseThatIsStillLive) {
   RunWithFixture(test, options);
 }
 
+TEST(Purge, CollectionOfAHintKeepsTheLogOfALiveDatabase) {
+  TestClusterOptions options = MakePurgeOptions();
+  options.regions = {"us", "eu"};
+  options.database.collection = MakeShortPeriodOptions().database.collection;
+  options.database.collection.grace_period = 40s;
+  options.database.idle_timeout = 1h;
+  const auto test = [](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(WritePurgeHint(*fixture.store, "db", fixture.GetManifest("db").GetStorageId(),
+                             {kNoDeadline}));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                         DatabaseSettings{.primary_region = "eu"}));
+    SleepFor(30s);
+    ASSERT_OK(fixture.ExecuteSql("db", kInsertItem));
+    ASSERT_FALSE(fixture.ListPaths("purge-hints/").empty());
+    SleepFor(30s);
+    ASSERT_TRUE(fixture.ListPaths("purge-hints/").empty());
+    cluster.KillNode("eu-0");
+    cluster.StartNode("eu-0");
+    const auto result = cluster.ExecuteSql("eu-0", {kCountItems});
+    ASSERT_OK(result);
+    EXPECT_EQ(result->GetInteger(), 41);
+  };
+  RunWithFixture(test, options);
+}
+
 TEST(Purge, ErasesEveryBucketOfARelocatedDatabaseWithADamagedManifest) {
   TestClusterOptions options = MakePurgeOptions();
   options.regions = {"us", "eu"};

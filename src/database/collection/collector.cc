@@ -1,5 +1,6 @@
 #include "database/collection/collector.h"
 
+#include "database/collection/deleted_databases.h"
 #include "database/collection/layer_collection.h"
 #include "database/collection/object_scan.h"
 #include "database/collection/pins.h"
@@ -45,7 +46,11 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
   ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
   ASSIGN_OR_RETURN(const auto state,
                    ReadDatabaseState(context.store, database_id, context.request));
-  if (state.phase == DatabasePhase::kDeleted) return CollectDeletedDatabase(context, state);
+  if (state.phase == DatabasePhase::kDeleted) {
+    return CollectDeletedDatabase(context, state, [&] {
+      return ResumeLogErasure(services.node, services.control, context.store, state.record);
+    });
+  }
   if (state.phase == DatabasePhase::kCreating &&
       context.HasElapsed(records.front().modified_time, context.options.creation_timeout) &&
       !IsRelocationTarget(services, context, state.record.name)) {

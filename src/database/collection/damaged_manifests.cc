@@ -53,7 +53,7 @@ Result<Manifest> ReconstructManifest(const RegionalStores& stores, ObjectStore& 
   if (storage_id != manifest.database_id) manifest.snapshot.lineage.storage_id = storage_id;
   // A region without an entry has the default bucket.
   for (const auto& [region, region_store] : stores.stores_by_region) {
-    if (region_store.get() == &store) manifest.home_region = manifest.primary_region = region;
+    if (region_store.get() == &store) manifest.home_region = region;
   }
   return manifest;
 }

@@ -141,6 +141,18 @@ Result<std::optional<DatabaseId>> FindLiveDatabaseId(const RegionalStores& store
   return MakeError(ErrorCode::kPreconditionFailed, "database {} changed during the purge", name);
 }
 
+// M5: a storage id that a live database has left counts as deleted too. Returns nothing for it.
+Result<std::optional<Manifest>> ReconstructDeletedManifest(const RegionalStores& stores,
+                                                           ObjectStore& store,
+                                                           const DatabaseRecord& record,
+                                                           const StoreContext& context) {
+  ASSIGN_OR_RETURN(const auto live_id, FindLiveDatabaseId(stores, record.name, context));
+  ASSIGN_OR_RETURN(Manifest manifest,
+                   ReconstructManifest(stores, store, record.database_id, context));
+  if (live_id == manifest.database_id) return std::nullopt;
+  return manifest;
+}
+
 // A later database of the name replaces that tombstone. The records of `database_id` remain until
 // its purge has finished.
 Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, const std::string& name,
@@ -151,10 +163,9 @@ Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, cons
     for (const StorageId id : relocation ? relocation->storage_ids : std::vector{database_id}) {
       ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(*store, id, context));
       if (state.phase != DatabasePhase::kDeleted || state.record.name != name) continue;
-      // M5: a storage id that a live database has left counts as deleted too.
-      ASSIGN_OR_RETURN(const auto live_id, FindLiveDatabaseId(node.stores, name, context));
-      ASSIGN_OR_RETURN(Manifest manifest, ReconstructManifest(node.stores, *store, id, context));
-      if (manifest.database_id != database_id || live_id == database_id) return std::nullopt;
+      ASSIGN_OR_RETURN(auto manifest,
+                       ReconstructDeletedManifest(node.stores, *store, state.record, context));
+      if (manifest && manifest->database_id != database_id) return std::nullopt;
       return manifest;
     }
   }
@@ -225,6 +236,44 @@ Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::s
     RETURN_IF_ERROR(purged);
   }
   return {};
+}
+
+using StorageLocations = std::vector<std::pair<ObjectStore*, std::vector<StorageId>>>;
+
+// G6. Returns the locations of the database's other objects.
+Result<StorageLocations> EraseDatabaseLogs(const NodeContext& node, OwnerControl& control,
+                                           const std::string& name, const Manifest& manifest,
+                                           const StoreContext& context) {
+  const DatabaseId database_id = manifest.database_id;
+  ObjectStore& home = node.stores.GetStore(manifest.home_region);
+  ASSIGN_OR_RETURN(const auto home_record, ReadRelocationRecord(home, database_id, context));
+  StorageLocations locations;
+  std::vector<ObjectStore*> log_stores;
+  for (ObjectStore* const store : node.stores.GetDistinctStores()) {
+    std::optional<RelocationRecord> record;
+    if (home_record && store != &home) {
+      ASSIGN_OR_RETURN(record, ReadRelocationRecord(*store, database_id, context));
+    }
+    if (record) locations.emplace_back(store, record->storage_ids);
+    // A reconstructed manifest has no primary region.
+    if (record || store == &home || manifest.primary_region.empty() ||
+        store == &node.stores.GetStore(manifest.primary_region))
+      log_stores.push_back(store);
+  }
+  // Last, so that a repeated request still finds the deleted manifest.
+  locations.emplace_back(&home, home_record ? home_record->storage_ids : std::vector{database_id});
+  for (ObjectStore* const store : locations | std::views::keys) {
+    ASSIGN_OR_RETURN(const auto regions, ListFormerRegions(*store, database_id, context));
+    for (const std::string& region : regions) {
+      ObjectStore* const log_store = &node.stores.GetStore(region);
+      if (std::ranges::count(log_stores, log_store) == 0) log_stores.push_back(log_store);
+    }
+  }
+  ASSIGN_OR_RETURN(const std::vector<StreamId> unaffected_stream_ids,
+                   control.PreparePurge(name, database_id, log_stores, context.deadline));
+  for (ObjectStore* const store : log_stores)
+    RETURN_IF_ERROR(EraseLogRecords(*store, database_id, unaffected_stream_ids, context));
+  return locations;
 }
 
 }  // namespace
@@ -343,35 +392,21 @@ Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
 
 Status PurgeDatabaseObjects(const NodeContext& node, OwnerControl& control, const std::string& name,
                             const Manifest& manifest, const StoreContext& context) {
-  const DatabaseId database_id = manifest.database_id;
-  ObjectStore& home = node.stores.GetStore(manifest.home_region);
-  ASSIGN_OR_RETURN(const auto home_record, ReadRelocationRecord(home, database_id, context));
-  std::vector<std::pair<ObjectStore*, std::vector<StorageId>>> locations;
-  std::vector<ObjectStore*> log_stores;
-  for (ObjectStore* const store : node.stores.GetDistinctStores()) {
-    std::optional<RelocationRecord> record;
-    if (home_record && store != &home) {
-      ASSIGN_OR_RETURN(record, ReadRelocationRecord(*store, database_id, context));
-    }
-    if (record) locations.emplace_back(store, record->storage_ids);
-    if (record || store == &home || store == &node.stores.GetStore(manifest.primary_region))
-      log_stores.push_back(store);
-  }
-  // Last, so that a repeated request still finds the deleted manifest.
-  locations.emplace_back(&home, home_record ? home_record->storage_ids : std::vector{database_id});
-  for (ObjectStore* const store : locations | std::views::keys) {
-    ASSIGN_OR_RETURN(const auto regions, ListFormerRegions(*store, database_id, context));
-    for (const std::string& region : regions) {
-      ObjectStore* const log_store = &node.stores.GetStore(region);
-      if (std::ranges::count(log_stores, log_store) == 0) log_stores.push_back(log_store);
-    }
-  }
-  ASSIGN_OR_RETURN(const std::vector<StreamId> unaffected_stream_ids,
-                   control.PreparePurge(name, database_id, log_stores, context.deadline));
-  for (ObjectStore* const store : log_stores)
-    RETURN_IF_ERROR(EraseLogRecords(*store, database_id, unaffected_stream_ids, context));
+  ASSIGN_OR_RETURN(const auto locations, EraseDatabaseLogs(node, control, name, manifest, context));
   for (const auto& [store, storage_ids] : locations)
     RETURN_IF_ERROR(PurgeStorageIds(node, *store, name, storage_ids, context));
+  return {};
+}
+
+Status ResumeLogErasure(const NodeContext& node, OwnerControl& control, ObjectStore& store,
+                        const DatabaseRecord& record) {
+  const StoreContext context{GetTime() + kPurgeTimeout, StorePriority::kBackground};
+  ASSIGN_OR_RETURN(const bool has_hint,
+                   HasObject(store, MakePurgeHintPath(record.name, record.database_id), context));
+  if (!has_hint) return {};
+  ASSIGN_OR_RETURN(const auto manifest,
+                   ReconstructDeletedManifest(node.stores, store, record, context));
+  if (manifest) RETURN_IF_ERROR(EraseDatabaseLogs(node, control, record.name, *manifest, context));
   return {};
 }
 

@@ -5,9 +5,12 @@
 #include "database/api/administration.h"
 #include "database/common/node_context.h"
 #include "database/routing/owner_control.h"
+#include "storage/database_record.h"
 #include "storage/manifest.h"
 
 namespace wakedb {
+
+inline constexpr Duration kPurgeTimeout = 2min;
 
 // Implements Administration::ListDeletedDatabases().
 Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
@@ -33,5 +36,9 @@ Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
 // Deletes the wake packs and log records of a deleted database, and its layers that no fork pins.
 Status PurgeDatabaseObjects(const NodeContext& node, OwnerControl& control, const std::string& name,
                             const Manifest& manifest, const StoreContext& context);
+
+// G6 for a deleted database whose purge hint shows that a purge may have been interrupted.
+Status ResumeLogErasure(const NodeContext& node, OwnerControl& control, ObjectStore& store,
+                        const DatabaseRecord& record);
 
 }  // namespace wakedb

@@ -165,7 +165,8 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
   return {};
 }
 
-Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state) {
+Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state,
+                              const std::function<Status()>& erase_log) {
   const DatabaseRecord& record = state.record;
   const Manifest& manifest = state.stored.manifest;
   if (manifest.is_restorable) {
@@ -189,6 +190,7 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
                      IsDatabasePurged(context.store, record.database_id, context.request));
     if (!is_purged) return {};
   }
+  RETURN_IF_ERROR(erase_log());
   return PurgeDeletedDatabase(context, record);
 }
 

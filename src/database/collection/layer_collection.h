@@ -3,6 +3,8 @@
 // Deletes the layers and pins of one database (G4). An object that is found to be garbage stays
 // garbage, so any number of collectors may run concurrently and pause at any point.
 
+#include <functional>
+
 #include "database/collection/collection_context.h"
 #include "storage/database_record.h"
 
@@ -20,8 +22,10 @@ Result<LayerSizes> ListStoredLayers(ObjectStore& store, StorageId storage_id,
 Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,
                            bool finds_orphans);
 
-// Purges the database once its retention and grace periods have passed.
-Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state);
+// Purges the database once its retention and grace periods have passed. It first calls `erase_log`,
+// because no purge request finds the database afterwards.
+Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state,
+                              const std::function<Status()>& erase_log);
 
 // D2: ends the restorability of a deleted database and deletes its unpinned layers. Retires it if
 // no fork needs its layers or those that it inherited.

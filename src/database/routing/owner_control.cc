@@ -5,6 +5,8 @@
 #include "cluster/heartbeat_reader.h"
 #include "database/common/retry.h"
 #include "database/revocation_clock.h"
+#include "log/record_erasure.h"
+#include "log/stream_objects.h"
 
 namespace wakedb {
 namespace {
@@ -14,11 +16,18 @@ constexpr Duration kUsageStoreTimeout = kInspectTimeout / 2;
 // How long a node may refuse or drop connections before a notice skips it.
 constexpr Duration kNoticeRetryTimeout = 1s;
 constexpr Duration kPurgePreparationTimeout = 1min;
+constexpr size_t kFenceConcurrency = 256;
 
 // Whether a node of an earlier release has refused a request that it cannot decode.
 bool IsUnreadableRequest(const Result<std::string>& reply) {
   return reply.HasError(ErrorCode::kCorrupt) &&
          reply.error().message.starts_with("control request is malformed");
+}
+
+// G6: a damaged heartbeat or trim mark must not block every purge.
+Status ConvertPurgeFenceStatus(Status fenced) {
+  if (fenced.HasError(ErrorCode::kTimeout)) fenced.error().code = ErrorCode::kUnavailable;
+  return fenced.HasError(ErrorCode::kCorrupt) ? Status() : fenced;
 }
 
 }  // namespace
@@ -186,12 +195,9 @@ Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name
   RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
     const NodeInfo& peer = *nodes[index].node;
     if (std::ranges::count(stores, &node_.stores.GetStore(peer.region)) == 0) return {};
-    if (nodes[index].state == NodeState::kDown) {
-      // It may be paused. Its damaged heartbeat or trim mark must not block every purge.
-      Status fenced = FenceDownNode(peer, deadline);
-      if (fenced.HasError(ErrorCode::kTimeout)) fenced.error().code = ErrorCode::kUnavailable;
-      return fenced.HasError(ErrorCode::kCorrupt) ? Status() : fenced;
-    }
+    // It may be paused.
+    if (nodes[index].state == NodeState::kDown)
+      return ConvertPurgeFenceStatus(FenceDownNode(peer, deadline));
     const auto reply =
         SendRequest(peer, {ControlOperation::kPreparePurge, name, database_id}, deadline);
     if (IsUnreadableRequest(reply)) return {};
@@ -201,12 +207,20 @@ Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name
     if (stream_id) stream_ids.push_back(*stream_id);
     return {};
   }));
+  for (ObjectStore* const store : stores) {
+    ASSIGN_OR_RETURN(const auto stored_ids,
+                     ListStreamsWithSegments(*store, {deadline, StorePriority::kBackground}));
+    RETURN_IF_ERROR(RunConcurrently(stored_ids.size(), kFenceConcurrency, [&](size_t index) {
+      return ConvertPurgeFenceStatus(
+          FenceUnlistedStream(*store, stored_ids[index], nodes, deadline));
+    }));
+  }
   return stream_ids;
 }
 
 Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadline) {
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
-  return RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
+  RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
     const NodeInfo& peer = *nodes[index].node;
     if (nodes[index].state != NodeState::kDown) {
       const auto reply = SendRequest(peer, {ControlOperation::kStopOwnerStream, name}, deadline);
@@ -218,7 +232,39 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
       return {};
     }
     return FenceDownNode(peer, deadline);
-  });
+  }));
+  for (ObjectStore* const store : node_.stores.GetDistinctStores()) {
+    ASSIGN_OR_RETURN(const auto stream_ids, ListAllStreams(*store, {deadline}));
+    RETURN_IF_ERROR(RunConcurrently(stream_ids.size(), kFenceConcurrency, [&](size_t index) {
+      return FenceUnlistedStream(*store, stream_ids[index], nodes, deadline);
+    }));
+  }
+  return {};
+}
+
+Status OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
+                                         std::span<const NodeStatus> nodes, TimePoint deadline) {
+  ASSIGN_OR_RETURN(const TrimMark mark, StreamObjects(store, stream_id).ReadTrimMark({deadline}));
+  const Result<Heartbeat> heartbeat =
+      FetchHeartbeat(store, MakeHeartbeatKey(mark.writer_region, mark.writer_node_id), deadline);
+  if (heartbeat) {
+    const auto is_writer = [&](const NodeStatus& status) {
+      return status.node->incarnation == heartbeat->node.incarnation;
+    };
+    if (std::ranges::any_of(nodes, is_writer) &&
+        std::ranges::any_of(heartbeat->stream_ids,
+                            std::bind_front(AreInSameStreamGroup, stream_id)))
+      return {};
+  } else if (!heartbeat.HasError(ErrorCode::kNotFound) &&
+             !heartbeat.HasError(ErrorCode::kCorrupt)) {
+    return std::unexpected(heartbeat.error());
+  }
+  ASSIGN_OR_RETURN(
+      const bool is_fenced,
+      resolver_.FenceFailedOwner({mark.writer_node_id, mark.writer_region, stream_id}, deadline));
+  if (is_fenced) return {};
+  return MakeError(ErrorCode::kUnavailable, "node {} may still write to log stream {}",
+                   mark.writer_node_id, stream_id.ToString());
 }
 
 Status OwnerControl::FenceDownNode(const NodeInfo& peer, TimePoint deadline) {

@@ -93,6 +93,10 @@ class OwnerControl {
                      TimePoint deadline, const std::stop_token& stop_token = {});
   // T1 to T4 for each stream that the heartbeat of `peer` names.
   Status FenceDownNode(const NodeInfo& peer, TimePoint deadline);
+  // T1 to T4 for a stream in `store`, unless the heartbeat of a process in `nodes` names it. A
+  // paused process is missing from `nodes` if another has taken its id, or if it is long down.
+  Status FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
+                             std::span<const NodeStatus> nodes, TimePoint deadline);
   Status ControlPrimary(const Request& request, const std::stop_token& stop_token);
 
   const NodeContext& node_;
