@@ -19,6 +19,14 @@ with the one that first showed its bug, where that was kept. It ran only the scr
 | `sql-18`, `sql-19`, `sql-26` | The timeout applies after the setup; 413, 429 and 503 are accepted; `STREAM_EXPIRED` is accepted. | The same verdicts on wrong answers. `sql-19` and `sql-26` failed in runs without their fixes. |
 | The slow query test of `tests/cli/usage.test.js` | It deletes the location hint, and turns hedging off. | As strict: the same assertions. |
 | `allocatePort` | Another range, and a reservation. | No fault, timing or assertion changed. |
+| `sql-17-text-index-survives-upgrade`, `StaleIndexesTest.WithoutAnImportOnlyNumbersAndLikeCanDiffer` | Exactly one commit after the upgrade instead of none, and five more cases are stale. | **A weaker contract.** The inference that spared those indexes gave wrong answers (`sql-36`). |
+| `StaleIndexesTest.TheRebuildReachesTheSizeLimit` | `DELETE` succeeds, and `INSERT` is refused. | As strict. |
+| `sql-24` (open) | `BEGIN` is a separate request. | The same assertion. It failed in a run. |
+| `Relocation.PurgeBeforeTheCatalogUpdateDoesNotUnfreezeTheSource` | It crashes after the tombstone is stored, and asserts that. | As strict. Both forms caught the same planted bug, and only with an owner. |
+| `client-38` | It uses the Knex client of the manual. | **Narrower.** `@libsql/knex-libsql` still fails. |
+| `client-44` (open) | `exec()` instead of `prepare().run()`. | The same verdict, on one of the two paths. |
+| `sql-42` | It counts rounds and passes instead of time. | Another criterion. The timed script passed in 3 of 3 runs. |
+| `client-40`, `ops-32`, `driver-01`, `driver-02` | More conditions. | Stricter, or as strict. |
 
 ## Limits of the check for hangs
 
