@@ -99,7 +99,8 @@ class SnapshotHost final : public TransactionHost {
 Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level,
                                       const SnapshotRef& snapshot, const QueryRequest& request,
                                       const SessionState& session, const ByteSink* result_sink,
-                                      StorePriority priority, ProgressCheck check_progress) {
+                                      StorePriority priority, ProgressCheck check_progress,
+                                      bool may_fetch) {
   SnapshotHost host(snapshot, format_level, check_progress);
   ReadContext read_context{.priority = priority};
   QueryAnswer answer{{.token = {replica.GetId(), snapshot->GetCommit().lsn}, .is_replica = true},
@@ -111,8 +112,7 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level
     ConnectionPool& pool = replica.GetConnections().SelectPool(request.is_read_only);
     ASSIGN_OR_RETURN(const auto outcome, pool.TryWarmRead(request.program, metered));
     if (outcome == ConnectionPool::ReadOutcome::kFinished) return {};
-    // A read without `result_sink` may not fetch the page.
-    if (outcome == ConnectionPool::ReadOutcome::kMissed) return MakeMissError();
+    if (outcome == ConnectionPool::ReadOutcome::kMissed && !may_fetch) return MakeMissError();
     ASSIGN_OR_RETURN(auto connection, pool.AcquireConnection());
     RETURN_IF_ERROR(connection->ExecuteProgram(request.program, metered));
     if (!connection->IsBoundToSession()) pool.ReleaseConnection(std::move(connection));
@@ -150,8 +150,9 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     return std::nullopt;
   }
   replica->GetRequestCounter().RecordRequest(query.arrival_time, /*is_read=*/true);
+  bool has_streamed = false;
   const auto write_events = [&](std::string_view events) -> Status {
-    if (!snapshot->MayFetch()) {
+    if (!std::exchange(has_streamed, true)) {
       // The client now gets results, so the query can no longer start again elsewhere.
       snapshot->AllowFetching();
       RETURN_IF_ERROR(query.result_sink->write_head(
@@ -162,7 +163,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   const ByteSink sink = std::cref(write_events);
   bool has_stopped_for_index = false;
   const auto check_progress = [&](bool needs_stale_index) -> Status {
-    if (!needs_stale_index || has_stopped_for_index || snapshot->MayFetch() ||
+    if (!needs_stale_index || has_stopped_for_index || has_streamed ||
         !replica->AdmitOptionalForward())
       return {};
     has_stopped_for_index = true;
@@ -171,7 +172,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   const auto execute = [&] {
     return ExecuteOnSnapshot(*replica, node_.GetFormatLevel(), snapshot, query.request,
                              query.envelope.session, query.result_sink ? &sink : nullptr,
-                             StorePriority::kQuery, check_progress);
+                             StorePriority::kQuery, check_progress, snapshot->MayFetch());
   };
   Result<QueryAnswer> answer = execute();
   if (has_stopped_for_index) {
@@ -181,14 +182,17 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
       replica->RecordForwardSuccess();
       return std::nullopt;
     }
-    if (GetTime() >= query.deadline) replica->RecordForwardTimeout();
+    if (GetTime() >= query.deadline) {
+      replica->RecordForwardTimeout();
+      // After its deadline, the query cannot be forwarded again for a cache miss.
+      snapshot->AllowFetching();
+    }
     answer = execute();  // F10.
   }
   // A program that broke its connection would do the same on the primary.
   const bool is_program_at_fault =
       answer.HasError(ErrorCode::kLimitExceeded) || answer.HasError(ErrorCode::kInternal);
-  if (answer || snapshot->MayFetch() || is_program_at_fault ||
-      query.request.stop_token.stop_requested()) {
+  if (answer || has_streamed || is_program_at_fault || query.request.stop_token.stop_requested()) {
     return std::make_optional(std::move(answer));
   }
   cold_count.Increment();
@@ -215,9 +219,9 @@ void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
     request.stop_token = {};  // Its client may disconnect as soon as the primary has answered.
     const ByteSink discard = [](std::string_view) { return Status(); };
     // After a failure the next read misses again and repeats this.
-    std::ignore =
-        ExecuteOnSnapshot(*replica, format_level, replica->GetPages().GetVisibleSnapshot(), request,
-                          session, &discard, StorePriority::kPrefetch, check_progress);
+    std::ignore = ExecuteOnSnapshot(
+        *replica, format_level, replica->GetPages().GetVisibleSnapshot(), request, session,
+        &discard, StorePriority::kPrefetch, check_progress, /*may_fetch=*/true);
   });
 }
 

@@ -76,6 +76,23 @@ static inline bool IgnoreIntegrityError(void) {
 #define IMPLIES_EQUALITY(collation, name) \
   (sqlite3IsBinary(collation) || sqlite3_stricmp((collation)->zName, name) == 0)
 
+// Whether `comparison` uses the collation `name`.
+#define USES_COLLATION(parser, comparison, name)                                                   \
+  (sqlite3StrICmp(                                                                                 \
+       (sqlite3ExprCompareCollSeq(parser, comparison) ?: (parser)->db->pDfltColl)->zName, name) == \
+   0)
+
+// Whether `equality`, its left operand and `operand` all have the same collation.
+#define PRESERVES_COLLATION(parser, equality, operand)            \
+  (sqlite3ExprCollSeqMatch(parser, (equality)->pLeft, operand) && \
+   USES_COLLATION(parser, equality, sqlite3ExprNNCollSeq(parser, operand)->zName))
+
+// Reduces `comparison` of two row values to their first elements, for USES_COLLATION().
+#define GET_FIRST_COMPARISON(comparison)                               \
+  (&(Expr){.flags = (comparison)->flags & EP_Commuted,                 \
+           .pLeft = sqlite3VectorFieldSubexpr((comparison)->pLeft, 0), \
+           .pRight = sqlite3VectorFieldSubexpr((comparison)->pRight, 0)})
+
 // Evaluates `move`, which moves `cursor`, and counts the entry unless the tree is a transient one.
 #define COUNT_VISIT(cursor, move)                                                     \
   ({                                                                                  \

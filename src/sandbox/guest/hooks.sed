@@ -121,6 +121,16 @@ s/^  return pMod->pModule->xShadowName\(zName\+nName\+1\)/& \&\& !IsUnusedShadow
 s/^     && pMod->pModule->xShadowName\(pOther->zName\+nName\+1\)/& \&\& !IsUnusedShadowName(pTab, pOther->zName+nName+1)/
 
 # Columns that are equal under one collation can differ under that of an index.
-s/^           && pScan->nEquiv<ArraySize\(pScan->aiCur\)/& \&\& IMPLIES_EQUALITY(sqlite3ExprCompareCollSeq(pWC->pWInfo->pParse, pTerm->pExpr), pScan->zCollName)/
+s/^           && pScan->nEquiv<ArraySize\(pScan->aiCur\)/& \&\& IMPLIES_EQUALITY(sqlite3ExprCompareCollSeq(pWC->pWInfo->pParse, pTerm->pExpr), pScan->zCollName ? pScan->zCollName : pWC->pWInfo->order_collation)/
+# The search that proves an ORDER BY term constant has no index, and uses the term's collation.
+s/^  WhereClause sWC; +\/\* Decomposition/  const char *order_collation;\n&/
+/^      pTerm = sqlite3WhereFindTerm\(&pWInfo->sWC, iCur, pOBExpr->iColumn,$/{
+  N
+  s/.*;$/      pWInfo->order_collation = sqlite3ExprNNCollSeq(pWInfo->pParse, pOrderBy->a[i].pExpr)->zName;\n&\n      pWInfo->order_collation = 0;/
+}
+# An OR of equalities becomes an IN, which compares with the collation of its left operand.
+s/^(          if\( )(affRight!=0 && affRight!=affLeft)/\1(\2) || !PRESERVES_COLLATION(pParse, pOrTerm->pExpr, pLeft)/
+# The first elements of two row values decide which index their comparison can search.
+s/^ {16}pColl = sqlite3ExprCompareCollSeq\(pParse, pX\);/& if( sqlite3ExprIsVector(pX->pLeft) \&\& !USES_COLLATION(pParse, GET_FIRST_COMPARISON(pX), pScan->zCollName) ) continue;/
 # The result column of a subquery can decide the collation of IN.
 s/^(    CollSeq \*pRet = )(sqlite3ExprCompareCollSeq\(pParse, pX\);)/\1ExprUseXSelect(pX) ? sqlite3BinaryCompareCollSeq(pParse, pX->pLeft, pX->x.pSelect->pEList->a[0].pExpr) \/* IN collation *\/ : \2/
