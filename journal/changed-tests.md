@@ -27,6 +27,8 @@ with the one that first showed its bug, where that was kept. It ran only the scr
 | `client-44` (open) | `exec()` instead of `prepare().run()`. | The same verdict, on one of the two paths. |
 | `sql-42` | It counts rounds and passes instead of time. | Another criterion. The timed script passed in 3 of 3 runs. |
 | `client-40`, `ops-32`, `driver-01`, `driver-02` | More conditions. | Stricter, or as strict. |
+| `sql-43` | It accepts the documented error inside the transaction. | **Looser.** It still requires the right rows afterwards. |
+| `sql-63` | Any one read may be slow, instead of the first. | **Looser in time.** The first script still fails: its second read waits for `request_timeout`. |
 
 ## Limits of the check for hangs
 
