@@ -1,11 +1,12 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import { closeSync, mkdtempSync, openSync, readFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { allocatePort } from "../../history/dist/faults/ports.js";
+import { removeDirectory } from "./directories.js";
 
 export const REPOSITORY_ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 export const WAKEDB_PATH = join(
@@ -45,7 +46,7 @@ export class TestEnvironment {
     context.after(async () => {
       for (const { child } of this.#processes) child.kill("SIGKILL");
       await Promise.all(this.#processes.map(({ exited }) => exited));
-      rmSync(this.directory, { recursive: true, force: true, maxRetries: 10 });
+      removeDirectory(this.directory);
     });
   }
 

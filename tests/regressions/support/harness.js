@@ -7,6 +7,7 @@ import os from "node:os";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { removeDirectory } from "../../e2e/support/directories.js";
 
 export { sleep };
 export { allocatePort as findFreePort } from "../../history/dist/faults/ports.js";
@@ -37,8 +38,7 @@ const temporaryDirectories = [];
 process.on("exit", () => {
   for (const child of children) child.kill("SIGKILL");
   if (process.env.KEEP_DATA) return;
-  for (const directory of temporaryDirectories)
-    fs.rmSync(directory, { recursive: true, force: true, maxRetries: 10 });
+  for (const directory of temporaryDirectories) removeDirectory(directory);
 });
 for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, () => process.exit(2));
 for (const event of ["uncaughtException", "unhandledRejection"]) {
