@@ -15,9 +15,7 @@ add_test(NAME simulation.Seeds COMMAND simulate --seed-count 300 --jobs 2)
 add_test(NAME simulation.SeedsReplayInAnotherProcess COMMAND bash -ec
   "first=$($0 $@); second=$($0 $@); diff <(echo \"$first\") <(echo \"$second\")"
   $<TARGET_FILE:simulate> --seed-count 30 --print-summaries)
-# The open bug core-19. Its expected failure is reported as a skip, and any other violation fails.
+# The seed that found core-19.
 if(NOT WAKEDB_SANITIZE)
   add_test(NAME simulation.ReadAfterUndeletion COMMAND simulate --first-seed 82038332)
-  set_tests_properties(simulation.ReadAfterUndeletion PROPERTIES
-    SKIP_REGULAR_EXPRESSION "NOT_FOUND.*was deleted during the request")
 endif()

@@ -103,20 +103,20 @@ class RoutedSession final : public Session {
         RETURN_IF_ERROR(CheckStreamingAccess(request));
         return result_sink->write_events(events);
       };
-      // The client sees these rows even if the program then fails.
-      recording_sink = {write_events, [&](QueryResponse head) {
-                          has_streamed_ = true;
-                          RecordToken(head.token);
-                          return result_sink->write_head(std::move(head));
-                        }};
+      const auto write_head = [&](QueryResponse head) -> Status {
+        RETURN_IF_ERROR(CheckReadAccess(request, head.token));
+        has_streamed_ = true;
+        // The client sees these rows even if the program then fails.
+        RecordToken(head.token);
+        return result_sink->write_head(std::move(head));
+      };
+      recording_sink = {write_events, write_head};
     }
     Result<QueryAnswer> answer = RouteQuery(request, recording_sink ? &*recording_sink : nullptr);
     if (answer.HasError(ErrorCode::kUnauthenticated)) {
       revocations_.StartRefresh(envelope_.database_name);
-    } else if (answer && envelope_.is_stateless_read) {
-      // R6. Any other program ends with its epoch.
-      Status access = revocations_.CheckAccess(envelope_.database_name, request.token_issue_time,
-                                               answer->response.token.database_id);
+    } else if (answer) {
+      Status access = CheckReadAccess(request, answer->response.token);
       if (!access) answer = std::unexpected(std::move(access).error());
     }
     const bool was_in_transaction =
@@ -140,6 +140,17 @@ class RoutedSession final : public Session {
         (has_temporary_objects_ || AnalyzeEffects(request.program).may_create_temporary_state);
     RecordToken(answer->response.token);
     return std::move(answer->response);
+  }
+
+  // R6 for a stateless read of the state `token`. Any other program ends with its epoch.
+  Status CheckReadAccess(const QueryRequest& request, const CommitToken& token) {
+    if (!envelope_.is_stateless_read) return {};
+    Status access = revocations_.CheckAccess(envelope_.database_name, request.token_issue_time,
+                                             token.database_id);
+    // The name may have had its next database before the request arrived.
+    if (!has_streamed_ && access.HasError(ErrorCode::kNotFound))
+      access.error().code = ErrorCode::kUnavailable;
+    return access;
   }
 
   // R5 and R6: the client of a streaming read decides how long that outlives its epoch.
