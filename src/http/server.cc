@@ -17,6 +17,8 @@ constexpr Duration kShortIdleTimeout = 5s;
 constexpr size_t kExemptionPrefixBytes = 4 * kKiB;
 // A proxy can keep its connection open after its client has left, so an older request is cancelled.
 constexpr Duration kMaxUnreadRequestAge = 10s;
+// How long a resumed process may take to read the requests that arrived during its pause.
+constexpr Duration kPauseBacklogDuration = 2s;
 constexpr Duration kDisconnectWaitTimeout = 300ms;
 
 // Closing a socket with unread input sends a reset, which can destroy the response before the
@@ -128,7 +130,11 @@ void CancelAbandonedRequest(const HttpServerOptions& options, ServerConnection& 
       idle_start_time > read_time - options.cancellation_delay
           ? Duration::zero()
           : read_time - std::max(idle_start_time, read_time - socket.ReadInputAge());
-  connection.is_request_old = age >= options.cancellation_delay;
+  // `age` is that of the newest bytes, which can be the end of the body or a TLS close_notify.
+  const TimePoint pause_end_time = GetRuntime().DetectLastPauseEnd();
+  connection.is_request_old =
+      age >= options.cancellation_delay ||
+      pause_end_time > std::max(idle_start_time, read_time - kPauseBacklogDuration);
   if (age >= kMaxUnreadRequestAge || (connection.is_request_old && socket.PollDisconnect()))
     connection.stop_source.request_stop();
 }

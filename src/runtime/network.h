@@ -58,7 +58,8 @@ class Socket {
   // The token is stopped once the peer has ended its output or reset the connection, even if input
   // is unread. Its callbacks may run outside a fiber, and then can only resume fibers.
   virtual std::stop_token GetDisconnectToken() { return {}; }
-  // The time since the kernel last received data, or zero if unknown. It takes a system call.
+  // The time since the kernel last received data, or zero if unknown. Unread input can be older.
+  // It takes a system call.
   virtual Duration ReadInputAge() { return {}; }
   // Whether the peer has disconnected, also if the worker has not polled since.
   virtual bool PollDisconnect() { return GetDisconnectToken().stop_requested(); }

@@ -45,6 +45,8 @@ class Fiber {
 
 class Runtime {
  public:
+  static constexpr Duration kMinPauseDuration = 1s;
+
   virtual ~Runtime() = default;
 
   virtual TimePoint GetTime() = 0;
@@ -52,6 +54,8 @@ class Runtime {
   // A time that is not before the last forward step of the wall clock against GetTime(). Such a
   // step is the only sign of a pause that a hypervisor has hidden from GetTime().
   virtual TimePoint DetectLastClockStep() { return TimePoint::min(); }
+  // When the process last resumed after it had not run for at least kMinPauseDuration.
+  virtual TimePoint DetectLastPauseEnd() = 0;
   // The total time for which the caller's worker has run or waited for a CPU. It takes system
   // calls.
   virtual Duration ReadWorkerBusyTime() = 0;

@@ -23,6 +23,8 @@ constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kMaxUncheckedInputAge = 1s;
 constexpr Duration kReadAheadTimeout = 300ms;
 constexpr size_t kMaxReadAheadBytes = 1 * kMiB;
+constexpr Duration kPauseBacklogTimeout = 10s;
+constexpr Duration kPongTimeout = 1s;
 
 std::string ComputeAcceptKey(std::string_view key) {
   const std::string input = std::string(key) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
@@ -94,7 +96,9 @@ Result<std::unique_ptr<Socket>> AcceptWebSocket(HttpExchange& exchange,
 }
 
 WebSocket::WebSocket(std::unique_ptr<Socket> socket, size_t max_message_bytes)
-    : socket_(std::move(socket)), read_buffer_(kReadBufferSize, '\0') {
+    : socket_(std::move(socket)),
+      max_message_bytes_(max_message_bytes),
+      read_buffer_(kReadBufferSize, '\0') {
   // wslay only moves bytes between buffers, so no callback suspends.
   wslay_event_callbacks callbacks{};
   callbacks.recv_callback = [](wslay_event_context* context, uint8_t* buffer, size_t capacity, int,
@@ -123,12 +127,16 @@ WebSocket::WebSocket(std::unique_ptr<Socket> socket, size_t max_message_bytes)
                                       const wslay_event_on_msg_recv_arg* message, void* self) {
     WebSocket& websocket = *static_cast<WebSocket*>(self);
     websocket.is_receiving_data_frame_ = false;
+    const std::string_view payload(reinterpret_cast<const char*>(message->msg),
+                                   message->msg_length);
+    websocket.is_last_ping_answered_ |=
+        message->opcode == WSLAY_PONG && payload == std::to_string(websocket.ping_count_);
     websocket.has_received_binary_ |= message->opcode == WSLAY_BINARY_FRAME;
     if (message->opcode != WSLAY_TEXT_FRAME || websocket.has_received_binary_) return;
     websocket.has_received_message_ = true;
     std::string& text = websocket.received_messages_.emplace_back();
     text.reserve(message->msg_length + kMessagePadding);
-    text.append(reinterpret_cast<const char*>(message->msg), message->msg_length);
+    text.append(payload);
   };
   WAKEDB_CHECK(wslay_event_context_server_init(&context_, &callbacks, this) == 0);
   wslay_event_config_set_max_recv_msg_length(context_, max_message_bytes);
@@ -149,7 +157,13 @@ WebSocket::~WebSocket() {
 }
 
 Result<std::string> WebSocket::ReceiveMessage(TimePoint deadline) {
-  while (received_messages_.empty()) {
+  while (true) {
+    const TimePoint pause_end_time = GetRuntime().DetectLastPauseEnd();
+    if (!received_messages_.empty()) {
+      if (pause_end_time == checked_pause_end_time_) break;
+      CheckInputAfterPause();
+      continue;
+    }
     if (has_received_binary_)
       Close(CloseCode::kUnsupportedData, "binary messages are not supported");
     if (!has_received_message_ && received_bytes_ > kMaxFirstMessageBytes) {
@@ -162,9 +176,12 @@ Result<std::string> WebSocket::ReceiveMessage(TimePoint deadline) {
     if (!IsOpen()) return MakeError(ErrorCode::kUnavailable, "the WebSocket is closed");
     WaitForSendCapacity();  // Each ping queues a pong.
     const Status status = ReadFrames(deadline);
-    if (status.HasError(ErrorCode::kTimeout)) CheckLiveness();
+    if (status.HasError(ErrorCode::kTimeout)) {
+      if (!is_receiving_data_frame_) checked_pause_end_time_ = pause_end_time;
+      CheckLiveness();
+    }
     RETURN_IF_ERROR(status);
-    if (has_old_input_) DetectAbandonedInput();
+    if (has_old_input_ && !HasUncheckedPause()) DetectAbandonedInput();
   }
   std::string text = std::move(received_messages_.front());
   received_messages_.pop_front();
@@ -245,18 +262,44 @@ void WebSocket::ReportProgress(TimePoint& report_time) {
 // kernel answers a ping with a reset. A close frame is found only by reading the messages before
 // it.
 void WebSocket::DetectAbandonedInput() {
-  SendPing();
-  const TimePoint deadline = GetTime() + kReadAheadTimeout;
-  const size_t max_bytes = has_received_message_ ? kMaxReadAheadBytes : kMaxFirstMessageBytes;
-  // After `deadline`, a busy node still reads the input that has arrived.
-  while (IsOpen()) {
-    if (received_bytes_ >= max_bytes || !ReserveRequestMemory(reservation_, received_bytes_)) {
-      WaitForDisconnect(*socket_);
-      break;
-    }
-    if (!ReadFrames(deadline)) break;
-  }
+  if (!ReadBacklog(kMaxReadAheadBytes, kReadAheadTimeout)) WaitForDisconnect(*socket_);
   if (!IsOpen()) received_messages_.clear();
+}
+
+bool WebSocket::CheckInputAfterPause() {
+  const TimePoint pause_end_time = GetRuntime().DetectLastPauseEnd();
+  if (!ReadBacklog(max_message_bytes_ + kMaxReadAheadBytes, kPauseBacklogTimeout)) {
+    Close(CloseCode::kTryAgainLater,
+          "the node was paused, and cannot read all requests that were sent meanwhile");
+  }
+  if (!IsOpen()) {
+    received_messages_.clear();
+    return false;
+  }
+  checked_pause_end_time_ = pause_end_time;
+  return true;
+}
+
+bool WebSocket::ReadBacklog(size_t max_bytes, Duration timeout) {
+  SendPing();
+  const TimePoint deadline = GetTime() + timeout;
+  if (!has_received_message_) max_bytes = kMaxFirstMessageBytes;
+  size_t queued_bytes = 0;
+  for (const std::string& text : received_messages_) queued_bytes += text.size();
+  received_bytes_ = std::max(received_bytes_, queued_bytes);
+  while (IsOpen() && !is_last_ping_answered_) {
+    const size_t size_bytes = received_bytes_ + received_messages_.size() * kMessagePadding;
+    if (size_bytes >= max_bytes || !ReserveRequestMemory(reservation_, size_bytes)) return false;
+    // After `deadline`, a busy node still reads the input that has arrived.
+    const bool is_expired = GetTime() >= deadline;
+    const Status status =
+        ReadFrames(is_expired ? deadline : GetTime() + std::min(timeout, kPongTimeout));
+    if (status) continue;
+    if (is_expired || !status.HasError(ErrorCode::kTimeout)) return !IsOpen();
+    // A synchronous client answers a ping only when it next reads.
+    if (!is_receiving_data_frame_) break;
+  }
+  return true;
 }
 
 void WebSocket::CheckLiveness() {
@@ -269,7 +312,10 @@ void WebSocket::CheckLiveness() {
 }
 
 void WebSocket::SendPing() {
-  const wslay_event_msg ping{WSLAY_PING, nullptr, 0};
+  is_last_ping_answered_ = false;
+  const std::string payload = std::to_string(++ping_count_);
+  const wslay_event_msg ping{WSLAY_PING, reinterpret_cast<const uint8_t*>(payload.data()),
+                             payload.size()};
   wslay_event_queue_msg(context_, &ping);
   EncodeControlFrames();
 }

@@ -43,6 +43,15 @@ class WebSocket {
   // every few seconds at least: it also pings a silent client, and disconnects one that stays so.
   Result<std::string> ReceiveMessage(TimePoint deadline);
 
+  // Whether the client may have closed the connection during a pause of the process.
+  bool HasUncheckedPause() const {
+    return GetRuntime().DetectLastPauseEnd() != checked_pause_end_time_;
+  }
+  // Discards the received messages and closes the connection, unless the input that arrived during
+  // a pause of the process can be read to its end and has no close frame. Returns whether the
+  // connection is open. For the receiving fiber; ReceiveMessage() also calls it.
+  bool CheckInputAfterPause();
+
   // Queues the message without suspending. Messages queued together share one write.
   void SendMessage(std::string text);
   // Suspends while the client is behind on reading. Call it before producing a message.
@@ -63,6 +72,9 @@ class WebSocket {
   Status ReadFrames(TimePoint deadline);
   // If the client has left, discards the received messages or stops the disconnect token.
   void DetectAbandonedInput();
+  // Sends a ping and queues the messages before its pong. Returns false if it reaches `max_bytes`,
+  // `timeout` or the memory limit before the end of the input.
+  bool ReadBacklog(size_t max_bytes, Duration timeout);
   void CheckLiveness();
   void SendPing();
   // `report_time` is when the transfer began or was last reported.
@@ -73,6 +85,7 @@ class WebSocket {
   void Disconnect();
 
   const std::unique_ptr<Socket> socket_;
+  const size_t max_message_bytes_;
   wslay_event_context* context_ = nullptr;
 
   std::string read_buffer_;
@@ -84,8 +97,13 @@ class WebSocket {
   size_t received_bytes_ = 0;
   MemoryReservation reservation_;
   TimePoint last_receive_time_ = GetTime();
-  // The last read returned input that had waited in the socket, as in a paused process.
+  // The last read returned input that had waited in the socket, as under backpressure.
   bool has_old_input_ = false;
+  // A pause that ended by this time has left no unchecked input.
+  TimePoint checked_pause_end_time_ = GetRuntime().DetectLastPauseEnd();
+  // The payload of each ping is its number.
+  uint64_t ping_count_ = 0;
+  bool is_last_ping_answered_ = false;
   bool is_ping_pending_ = false;
   bool is_receiving_data_frame_ = false;
   TimePoint receive_report_time_;

@@ -334,6 +334,104 @@ TEST_F(HranaWebSocketTest, DrainClosesIdleConnection) {
   });
 }
 
+class PausedNodeTest : public HranaWebSocketTest {
+ protected:
+  // Sends 200 kB per write, and resumes the node after 2 s. Returns the last request id.
+  int SendWritesDuringPause(Client& client, int write_count) {
+    nodes[0].process->SetPaused(true);
+    SpawnFiber([&] {
+      SleepFor(2s);
+      nodes[0].process->SetPaused(false);
+    });
+    const Json request = MakeExecute("INSERT INTO t VALUES (NULL) --" + std::string(200000, 'x'));
+    int request_id = 0;
+    for (int index = 0; index < write_count; ++index) request_id = client.SendRequest(request);
+    return request_id;
+  }
+};
+
+TEST_F(PausedNodeTest, DiscardsTheWritesBeforeACloseFrame) {
+  RunWithNodes([&] {
+    for (const int write_count : {1, 20}) {
+      Client client = OpenConnection();
+      SendWritesDuringPause(client, write_count);
+      // An unsolicited pong does not end the backlog.
+      client.SendFrame(Client::kFinalBit | Client::kPong, "");
+      SleepFor(500ms);
+      client.SendFrame(Client::kFinalBit | Client::kClose, "");
+      SleepFor(10s);
+      EXPECT_EQ(CountRows(), 0);
+    }
+  });
+}
+
+TEST_F(PausedNodeTest, ExecutesTheWritesOfAClientThatWaits) {
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    for (const bool sends_pong : {false, true}) {
+      const int request_id = SendWritesDuringPause(client, 20);
+      if (sends_pong)
+        client.SendFrame(Client::kFinalBit | Client::kPong, client.ReceiveFrame().second);
+      EXPECT_EQ(client.WaitForResponse(request_id)["type"], "response_ok");
+    }
+    EXPECT_EQ(CountRows(), 40);
+  });
+}
+
+TEST_F(PausedNodeTest, ClosesAConnectionWhoseBacklogExceedsTheLimit) {
+  options.hrana.max_request_bytes = 1 * kMiB;
+  RunWithNodes([&] {
+    Client client = OpenConnection();
+    SendWritesDuringPause(client, 20);
+    EXPECT_EQ(client.ReceiveCloseCode(), 1013);
+    EXPECT_EQ(CountRows(), 0);
+  });
+}
+
+TEST_F(PausedNodeTest, QueuedRequestsContinueUnderBackpressureAndDuringADrain) {
+  options.hrana.max_websocket_requests = 4;
+  RunWithNodes([&] {
+    for (const bool drains : {false, true}) {
+      Client client = OpenConnection();
+      nodes[0].process->SetAdmissionDelay(drains ? 300ms : 20ms);
+      std::vector<int> request_ids;
+      while (request_ids.size() < (drains ? 3 : 10))
+        request_ids.push_back(client.SendRequest(MakeExecute("SELECT 1")));
+      SleepFor(5ms);
+      nodes[0].should_drain = drains;
+      if (drains) SleepFor(200ms);
+      client.SendRequest(MakeOpenStream(), 3);
+      SleepFor(5ms);
+      SendWritesDuringPause(client, 0);
+      for (const int request_id : request_ids)
+        EXPECT_EQ(client.WaitForResponse(request_id)["type"], "response_ok");
+    }
+  });
+}
+
+TEST_F(PausedNodeTest, CancelsAnHttpRequestWhoseLastBytesAreRecent) {
+  RunWithNodes([&] {
+    const std::string body =
+        MakePipeline({MakeExecute("INSERT INTO t VALUES (NULL)")}, nullptr).dump();
+    for (const bool disconnects : {true, false}) {
+      const auto socket = GetRuntime().GetNetwork().Connect(nodes[0].address, kNoDeadline).value();
+      nodes[0].process->SetPaused(true);
+      ASSERT_OK(socket->WriteBytes(
+          fmt::format("POST /db/shop/v2/pipeline HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer "
+                      "{}\r\nContent-Length: {}\r\n\r\n",
+                      token, body.size()),
+          kNoDeadline));
+      SleepFor(2s);
+      ASSERT_OK(socket->WriteBytes(body, kNoDeadline));
+      if (disconnects) socket->Close();
+      SleepFor(100ms);
+      nodes[0].process->SetPaused(false);
+      SleepFor(10s);
+      EXPECT_EQ(CountRows(), disconnects ? 0 : 1);
+    }
+  });
+}
+
 TEST_F(HranaWebSocketTest, RefusesAnInvalidHandshakeAndNamesItsVersion) {
   RunWithNodes([&] {
     for (const auto& [key, version] :

@@ -10,6 +10,7 @@
 
 #include "runtime/real/clock_step_detector.h"
 #include "runtime/real/low_priority_policy.h"
+#include "runtime/real/pause_detector.h"
 #include "runtime/real/process_memory.h"
 #include "runtime/real/real_disk.h"
 #include "runtime/real/real_network.h"
@@ -58,6 +59,7 @@ class RealRuntime final : public Runtime {
   }
 
   TimePoint DetectLastClockStep() override { return clock_steps_.DetectLastStep(); }
+  TimePoint DetectLastPauseEnd() override { return pauses_.DetectLastPauseEnd(); }
 
   Duration ReadWorkerBusyTime() override {
     int64_t running_ns = 0;
@@ -178,6 +180,7 @@ class RealRuntime final : public Runtime {
 
   const RealRuntimeOptions options_;
   ClockStepDetector clock_steps_;
+  PauseDetector pauses_;
   const LowPriorityPolicy low_priority_policy_{options_.low_priority_niceness,
                                                options_.low_priority_cpu_percent};
   std::deque<Worker> workers_;

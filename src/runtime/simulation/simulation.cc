@@ -76,7 +76,13 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
     // The scheduler never returns to a fiber of a killed process.
     if (current_runtime == this) GetCurrentFiber().Suspend(kNoDeadline);
   }
-  void SetPaused(bool paused) override { scheduler_.SetPaused(state_, paused); }
+  void SetPaused(bool paused) override {
+    if (paused && !state_.paused) pause_start_time_ = GetTime();
+    if (!paused && state_.paused && GetTime() - pause_start_time_ >= kMinPauseDuration)
+      pause_end_time_ = GetTime();
+    scheduler_.SetPaused(state_, paused);
+  }
+  TimePoint DetectLastPauseEnd() override { return pause_end_time_; }
   void SetClockRate(double rate) override { scheduler_.SetClockRate(state_, rate); }
   void SetCpuUtilization(double utilization) override {
     busy_time_ = ReadWorkerBusyTime();
@@ -143,6 +149,8 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   // As of `utilization_change_time_`.
   Duration busy_time_{};
   Duration wall_clock_offset_{};
+  TimePoint pause_start_time_;
+  TimePoint pause_end_time_ = TimePoint::min();
   bool disk_full_ = false;
   Duration disk_read_delay_{};
   size_t resident_bytes_ = 0;

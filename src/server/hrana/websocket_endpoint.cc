@@ -113,21 +113,23 @@ class HranaConnection {
     for (const auto& [id, cursor] : cursors_) cursor->close_source.request_stop();
     streams_.clear();
     state_changed_.NotifyAll();
+    pause_checked_.NotifyAll();
     stream_tasks_.JoinAll();
   }
 
   void ReceiveMessages(const std::atomic<bool>& is_draining) {
     const TimePoint hello_deadline = GetTime() + kHelloTimeout;
-    while (!is_closed_) {
+    while (!is_closed_ && CheckPendingRequestsAfterPause()) {
       if (is_draining && WaitUntilIdle())
         return Close(CloseCode::kGoingAway, "the node is shutting down");
       if (!token_ && GetTime() >= hello_deadline)
         return Close(CloseCode::kPolicyViolation, "timeout before hello");
       if (token_) memory_charge_.SetAmount(GetChargedBytes(), database_name_);
       if (GetTime() >= reauthentication_deadline_) {
-        state_changed_.WaitUntil([&] { return pending_count_ == 0; },
-                                 GetTime() + context_.options.stream_idle_timeout,
-                                 disconnect_token_);
+        state_changed_.WaitUntil(
+            [&] { return pending_count_ == 0 || websocket_.HasUncheckedPause(); },
+            GetTime() + context_.options.stream_idle_timeout, disconnect_token_);
+        if (pending_count_ > 0 && websocket_.HasUncheckedPause()) continue;
         return Close(CloseCode::kPolicyViolation, "the token has expired or was revoked");
       }
       if (!WaitForReceiveCapacity()) return;
@@ -149,6 +151,15 @@ class HranaConnection {
   void Close(CloseCode code, std::string_view reason) {
     is_closed_ = true;
     websocket_.Close(code, reason);
+  }
+
+  // Lets the streams continue, or returns false if the connection has closed.
+  bool CheckPendingRequestsAfterPause() {
+    while (pending_count_ > 0 && websocket_.HasUncheckedPause()) {
+      if (!websocket_.CheckInputAfterPause()) return false;
+    }
+    pause_checked_.NotifyAll();
+    return true;
   }
 
   size_t GetChargedBytes(size_t added_bytes = 0) const {
@@ -179,7 +190,7 @@ class HranaConnection {
   bool WaitForReceiveCapacity() {
     TimePoint deadline = last_capacity_time_ + kBackpressureTimeout;
     while (!state_changed_.WaitUntil([&] { return HasCapacity(); }, deadline, disconnect_token_)) {
-      if (disconnect_token_.stop_requested()) return false;
+      if (disconnect_token_.stop_requested() || !CheckPendingRequestsAfterPause()) return false;
       if (HasCapacity(/*limit_factor=*/2) && NeedsMoreMessages()) return true;
       deadline = GetTime() + kPollInterval;
     }
@@ -198,8 +209,11 @@ class HranaConnection {
 
   // Returns whether closing now would interrupt nothing.
   bool WaitUntilIdle() {
-    state_changed_.WaitUntil([&] { return pending_count_ == 0 || NeedsMoreMessages(); },
-                             kNoDeadline, disconnect_token_);
+    state_changed_.WaitUntil(
+        [&] {
+          return pending_count_ == 0 || NeedsMoreMessages() || websocket_.HasUncheckedPause();
+        },
+        kNoDeadline, disconnect_token_);
     return disconnect_token_.stop_requested() || (pending_count_ == 0 && !NeedsMoreMessages());
   }
 
@@ -420,6 +434,13 @@ class HranaConnection {
       websocket_.WaitForSendCapacity();
       auto [pending, cursor] = std::move(stream.queue.front());
       stream.queue.pop_front();
+      // The receiving fiber, which makes the check, runs no such request.
+      if (pending.refusal && pending.GetRequest().step_count > 0 &&
+          websocket_.HasUncheckedPause()) {
+        state_changed_.NotifyAll();
+        pause_checked_.WaitUntil([&] { return is_closed_ || !websocket_.HasUncheckedPause(); });
+        if (is_closed_) break;
+      }
       if (!pending.refusal) {
         ApplyRefusal(stream, GetRefusalEffect(pending));
         SendError(pending, pending.refusal.error());
@@ -654,6 +675,7 @@ class HranaConnection {
   ResourceCharge fiber_charge_{Resource::kRequestFibers};
   bool is_closed_ = false;
   WorkerCondition state_changed_;
+  WorkerCondition pause_checked_;
   TaskGroup stream_tasks_;
 };
 
