@@ -334,6 +334,26 @@ TEST_F(HranaWebSocketTest, DrainClosesIdleConnection) {
   });
 }
 
+TEST_F(HranaWebSocketTest, StoredSqlAboveItsShareIsRefusedOnlyDuringTheOverload) {
+  options.hrana.max_stored_sql_bytes = 3000;
+  RunWithNodes([&] {
+    const auto make_store_sql = [](int sql_id, size_t size) {
+      return Json{{"type", "store_sql"},
+                  {"sql_id", sql_id},
+                  {"sql", "SELECT 1 --" + std::string(size, 'x')}};
+    };
+    const Json statement = {{"type", "execute"}, {"stmt", {{"sql_id", 2}}}};
+    Client client = OpenConnection();
+    for (const int sql_id : {1, 2})
+      EXPECT_EQ(client.ExecuteRequest(make_store_sql(sql_id, 2000))["type"], "response_ok");
+    EXPECT_EQ(client.ExecuteRequest(statement)["error"]["code"], "OVERLOADED");
+    client.ExecuteRequest({{"type", "close_sql"}, {"sql_id", 1}});
+    EXPECT_EQ(client.ExecuteRequest(statement, 2)["type"], "response_ok");
+    client.SendRequest(make_store_sql(3, kMiB));
+    EXPECT_EQ(client.ReceiveCloseCode(), 1013);
+  });
+}
+
 class PausedNodeTest : public HranaWebSocketTest {
  protected:
   // Sends 200 kB per write, and resumes the node after 2 s. Returns the last request id.

@@ -5,12 +5,13 @@
 namespace wakedb {
 namespace {
 
-Result<SharedBytes> AllocateChargedText(std::string sql, std::string_view database_name) {
+Result<SharedBytes> AllocateChargedText(const std::string& sql, Resource resource,
+                                        std::string_view database_name) {
   constexpr size_t kOverheadBytes = 128;
-  ASSIGN_OR_RETURN(auto charge, ResourceCharge::AcquireAmount(Resource::kStoredSql, database_name,
+  ASSIGN_OR_RETURN(auto charge, ResourceCharge::AcquireAmount(resource, database_name,
                                                               sql.size() + kOverheadBytes));
   const auto owner =
-      std::make_shared<std::pair<std::string, ResourceCharge>>(std::move(sql), std::move(charge));
+      std::make_shared<std::pair<std::string, ResourceCharge>>(sql, std::move(charge));
   return SharedBytes(owner, &owner->first);
 }
 
@@ -20,22 +21,20 @@ Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, std::string_view da
   size_t expanded_bytes = 0;
   for (HranaRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) {
-      const Status added = AddText(*request.sql_id, std::move(*request.sql), database_name);
-      has_refused_text_ |= added.HasError(ErrorCode::kOverloaded);
-      RETURN_IF_ERROR(added);
+      RETURN_IF_ERROR(AddText(*request.sql_id, *request.sql, database_name));
     } else if (request.type == RequestType::kCloseSql) {
       if (const auto entry = texts_.extract(*request.sql_id)) byte_count_ -= entry.mapped()->size();
+      deferred_ids_.erase(*request.sql_id);
     }
     for (const SqlReference& reference : request.sql_references) {
       const auto entry = texts_.find(reference.sql_id);
       if (entry == texts_.end()) {
-        if (has_refused_text_) {
-          return MakeError(
-              ErrorCode::kOverloaded,
-              "sql_id {} is not stored, and an overload has refused a store_sql request",
-              reference.sql_id);
-        }
         return MakeError(ErrorCode::kInvalidArgument, "sql_id {} is not stored", reference.sql_id);
+      }
+      if (deferred_ids_.contains(reference.sql_id)) {
+        ASSIGN_OR_RETURN(entry->second,
+                         AllocateChargedText(*entry->second, Resource::kStoredSql, database_name));
+        deferred_ids_.erase(reference.sql_id);
       }
       expanded_bytes += entry->second->size();
       if (expanded_bytes > kMaxExpandedBytes) {
@@ -49,7 +48,7 @@ Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, std::string_view da
   return expanded_bytes;
 }
 
-Status SqlStore::AddText(int32_t sql_id, std::string sql, std::string_view database_name) {
+Status SqlStore::AddText(int32_t sql_id, const std::string& sql, std::string_view database_name) {
   if (texts_.contains(sql_id)) {
     return MakeError(ErrorCode::kInvalidArgument, "sql_id {} is already in use", sql_id);
   }
@@ -57,11 +56,16 @@ Status SqlStore::AddText(int32_t sql_id, std::string sql, std::string_view datab
     return MakeError(ErrorCode::kLimitExceeded, "stored SQL is limited to {} texts and {} bytes",
                      kMaxTextCount, kMaxBytes);
   }
-  ASSIGN_OR_RETURN(SharedBytes text, database_name.empty()
-                                         ? ShareBytes(std::move(sql))
-                                         : AllocateChargedText(std::move(sql), database_name));
-  byte_count_ += text->size();
-  texts_.emplace(sql_id, std::move(text));
+  Result<SharedBytes> text = database_name.empty()
+                                 ? ShareBytes(sql)
+                                 : AllocateChargedText(sql, Resource::kStoredSql, database_name);
+  if (!text && byte_count_ + sql.size() <= max_deferring_bytes_) {
+    text = AllocateChargedText(sql, Resource::kMemory, database_name);
+    if (text) deferred_ids_.insert(sql_id);
+  }
+  if (!text) return std::unexpected(std::move(text).error());
+  byte_count_ += sql.size();
+  texts_.emplace(sql_id, *std::move(text));
   return {};
 }
 

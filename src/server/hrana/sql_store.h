@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/bytes.h"
 #include "server/hrana/request.h"
@@ -15,6 +16,11 @@ class SqlStore {
   // Limit on the text that the references of one pipeline expand to.
   static constexpr size_t kMaxExpandedBytes = 64 * kMiB;
 
+  SqlStore() = default;
+  // While the store is within `max_deferring_bytes`, a text that Resource::kStoredSql refuses is
+  // charged as memory. Statements that refer to it fail until that resource accepts it.
+  explicit SqlStore(size_t max_deferring_bytes) : max_deferring_bytes_(max_deferring_bytes) {}
+
   // Applies the pipeline's store_sql and close_sql requests in order, and copies the text into each
   // step that refers to one. Returns the number of bytes copied. The texts are charged to
   // `database_name`, which is empty for a store that ends with the request.
@@ -22,12 +28,13 @@ class SqlStore {
   bool IsEmpty() const { return texts_.empty(); }
 
  private:
-  Status AddText(int32_t sql_id, std::string sql, std::string_view database_name);
+  Status AddText(int32_t sql_id, const std::string& sql, std::string_view database_name);
 
   absl::flat_hash_map<int32_t, SharedBytes> texts_;
   size_t byte_count_ = 0;
-  // A text was refused with kOverloaded. Recording each such id would need unbounded memory.
-  bool has_refused_text_ = false;
+  size_t max_deferring_bytes_ = 0;
+  // The texts that are charged as memory.
+  absl::flat_hash_set<int32_t> deferred_ids_;
 };
 
 }  // namespace wakedb

@@ -29,6 +29,8 @@ constexpr size_t kRequestBytes = 1 * kKiB;
 constexpr size_t kFiberBytes = 24 * kKiB;
 // A connection is charged in whole units, which keeps most requests away from the ledger's lock.
 constexpr size_t kChargeUnitBytes = 64 * kKiB;
+// @libsql/client stores up to 100 texts of under 5,000 characters, and repeats no failed store_sql.
+constexpr size_t kDriverSqlCacheBytes = 512 * kKiB;
 
 static_assert(WebSocket::kMessagePadding >= kJsonPadding);
 
@@ -264,6 +266,11 @@ class HranaConnection {
     if (pending.GetRequest().type == RequestType::kStoreSql &&
         prepared.HasError(ErrorCode::kInvalidArgument)) {
       return Close(CloseCode::kProtocolError, prepared.error().message);
+    }
+    // After an error, a driver would fail that statement for as long as the connection lasts.
+    if (pending.GetRequest().type == RequestType::kStoreSql &&
+        prepared.HasError(ErrorCode::kOverloaded)) {
+      return Close(CloseCode::kTryAgainLater, prepared.error().message);
     }
     ++pending_count_;
     pending_bytes_ += pending.size_bytes;
@@ -658,7 +665,7 @@ class HranaConnection {
   std::optional<std::string> token_;
   // Refused requests must not keep the connection and its stored SQL charged to the database.
   TimePoint reauthentication_deadline_ = kNoDeadline;
-  SqlStore sql_store_;
+  SqlStore sql_store_{kDriverSqlCacheBytes};
   SessionWatermark watermark_;
   std::map<int32_t, std::shared_ptr<Stream>> streams_;
   // An open_stream got kOverloaded. Recording each such id would need unbounded memory.

@@ -38,4 +38,8 @@ for (const [flag, addLoad] of Object.entries(LOADS)) {
   await sleep(2000);
   outcomes.push(`${flag}: ${outcomeUnderLoad}, and after the load ${await runQuery()}`);
 }
-reportVerdict(/INVALID_ARGUMENT/.test(outcomes), outcomes.join("; "));
+reportVerdict(
+  /INVALID_ARGUMENT/.test(outcomes) ||
+    !outcomes.every((outcome) => outcome.endsWith("after the load ok")),
+  outcomes.join("; "),
+);
