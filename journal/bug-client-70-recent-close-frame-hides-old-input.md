@@ -5,7 +5,7 @@
 - **Cause:** `RealSocket::ReadInputAge` is the age of the newest TCP segment, so the close frame reset it. Over HTTP, the end of a body or a TLS `close_notify` does the same.
 - **Fix:** The node detects its own pause, as a gap of 1 s between the clock readings of a separate thread (`PauseDetector`). A worker's event loop was rejected for
   that, because an idle one blocks for any time.
-  - After a pause, a WebSocket is [read to the end of its backlog](bug-client-62-paused-node-executes-writes-before-close-frame.md) before a statement starts.
+  - After a pause, a WebSocket is [read to the end of its backlog](bug-client-62-close-frame-behind-writes.md) before a statement starts.
     That includes statements that were already queued on a stream, which had the same symptom.
   - An HTTP request counts as old if it is read within 2 s of the pause, on a connection without a response since.
 - **Tests:** `tests/regressions/slow/client-70-*.js`, `PausedNodeTest`.

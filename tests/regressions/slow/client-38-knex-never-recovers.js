@@ -20,7 +20,8 @@ const createDocumentedKnex = new Function(
   "require",
   "url",
   "authToken",
-  `${documentedCode}return knex;`,
+  // Without its _query(), the class has the same behavior as that of @libsql/knex-libsql 0.1.
+  `${documentedCode}${process.env.STOCK_KNEX ? "delete WakedbClient.prototype._query;" : ""}return knex;`,
 );
 const TRIGGERS = {
   "a transaction that is idle for 6 s before COMMIT": (knex) =>
