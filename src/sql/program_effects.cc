@@ -44,6 +44,7 @@ bool NamesSavepoint(Tokenizer& tokenizer) {
 void AddStatementEffects(std::string_view sql, bool is_conditional, ProgramEffects& effects) {
   Tokenizer tokenizer(sql);
   const Token keyword = tokenizer.ReadFirstToken();
+  effects.may_write = effects.may_write || IsWrite(ClassifyStatement(sql));
   if (keyword == "BEGIN" || keyword == "SAVEPOINT") {
     effects.leaves_transaction_open |= !is_conditional;
   } else if (keyword == "COMMIT" || keyword == "END" || keyword == "RELEASE" ||

@@ -12,6 +12,8 @@ struct ProgramEffects {
   bool may_end_transaction = false;
   // The same without RELEASE.
   bool may_commit_or_roll_back = false;
+  // A statement that takes the write lock.
+  bool may_write = false;
   bool may_assign_pragma = false;
   // State that cannot move to another connection: a temporary object or an auto_vacuum assignment.
   bool may_create_temporary_state = false;

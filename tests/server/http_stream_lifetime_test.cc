@@ -56,13 +56,23 @@ class HttpStreamLifetimeTest : public NodeFixture {
 
   // Reads only the baton.
   std::unique_ptr<Socket> OpenCursor(int row_count) {
-    auto socket = StartRequest(
-        "cursor", {{"baton", baton}, {"batch", MakeBatch({MakeSeriesQuery(row_count)})}});
+    return OpenCursor(MakeSeriesQuery(row_count));
+  }
+  std::unique_ptr<Socket> OpenCursor(const std::string& sql) {
+    auto socket = StartRequest("cursor", {{"baton", baton}, {"batch", MakeBatch({sql})}});
     std::string text;
     for (char byte = 0; byte != '}' && socket->ReadSome({&byte, 1}, kNoDeadline) == 1;)
       text += byte;
     baton = Json::parse(text.substr(text.find('{'))).at("baton");
     return socket;
+  }
+
+  // Reads the rest of a chunked response.
+  static std::string ReadResponse(Socket& socket) {
+    std::string text;
+    for (std::string buffer(64 * kKiB, 0); !text.ends_with("\r\n0\r\n\r\n");)
+      text.append(buffer, 0, socket.ReadSome(buffer, GetTime() + 10s).value());
+    return text;
   }
 
   // The malformed chunk follows the JSON after `delay`. Returns the start of the status line.
@@ -392,10 +402,46 @@ TEST_F(HttpStreamLifetimeTest, RollbackBehindAnUnreadCursorReleasesTheWriteLock)
       EXPECT_LT(GetTime() - start_time, 1s);
       EXPECT_TRUE(
           IsHttpError(SendPipeline({MakeExecute(kInsert)}, used_baton), 400, "STREAM_EXPIRED"));
-      std::string text;
-      for (std::string buffer(64 * kKiB, 0); !text.ends_with("\r\n0\r\n\r\n");)
-        text.append(buffer, 0, socket->ReadSome(buffer, GetTime() + 10s).value());
-      EXPECT_TRUE(text.contains(R"({"type":"error")"));
+      EXPECT_TRUE(ReadResponse(*socket).contains(R"({"type":"error")"));
+    }
+    EXPECT_EQ(CountRows(), 4);
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, UnreadCursorLosesOnlyAWriteTransaction) {
+  RunWithNodes([&] {
+    for (const auto& [stream_index, entry_index] : {std::pair(0, 0), {0, 1}, {1, 0}, {1, 1}}) {
+      for (const bool writes : {true, false}) {
+        node_index = stream_index;
+        baton = nullptr;
+        ExpectSuccess({"BEGIN", writes ? kInsert : "SELECT 1", "SELECT 2"});
+        node_index = entry_index;
+        const auto socket =
+            OpenCursor("SELECT hex(zeroblob(5000)) FROM (" + MakeSeriesQuery(1000) + ")");
+        SleepFor(options.database.idle_transaction_timeout + 2s);
+        const TimePoint start_time = GetTime();
+        EXPECT_EQ(ExecuteSql(kInsert).status, 200);
+        EXPECT_LT(GetTime() - start_time, 1s);
+        EXPECT_EQ(ReadResponse(*socket).contains("STREAM_EXPIRED"), writes);
+        writes ? ExpectExpiry({kInsert, "COMMIT"}) : ExpectSuccess({"COMMIT"});
+      }
+    }
+    EXPECT_EQ(CountRows(), 8);
+  });
+}
+
+TEST_F(HttpStreamLifetimeTest, WriteTransactionSurvivesTheSlowTransferOfACursorRow) {
+  RunWithNodes([&] {
+    for (const TestNode& node : nodes)
+      running_simulation->SetLinkBandwidth(node.address.host, "main", kMiB);
+    for (const auto& [stream_index, entry_index] : {std::pair(0, 0), {0, 1}, {1, 0}, {1, 1}}) {
+      node_index = stream_index;
+      baton = nullptr;
+      ExpectSuccess({"BEGIN", kInsert});
+      node_index = entry_index;
+      const auto socket = OpenCursor("SELECT hex(zeroblob(5000000)) FROM (VALUES (1), (2))");
+      EXPECT_FALSE(ReadResponse(*socket).contains("STREAM_EXPIRED"));
+      ExpectSuccess({"COMMIT"});
     }
     EXPECT_EQ(CountRows(), 4);
   });

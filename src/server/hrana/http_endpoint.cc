@@ -430,7 +430,8 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
     return CreateBaton(request, stream, has_checkpoint,
                        /*is_autocommit=*/has_checkpoint && !stream.session->IsInTransaction());
   };
-  return request.is_cursor ? responder.ExecuteCursor(query, create_baton)
+  return request.is_cursor ? responder.ExecuteCursor(query, create_baton,
+                                                     context_.options.idle_transaction_timeout)
                            : responder.ExecutePipeline(query, pipeline.requests, create_baton);
 }
 

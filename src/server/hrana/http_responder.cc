@@ -78,6 +78,10 @@ void HttpResponder::RecordResponse() {
                            .is_replica = response_->is_replica};
 }
 
+void HttpResponder::RecordWrites(const ProgramEffects& effects, bool was_in_transaction) {
+  stream_.may_have_written = (was_in_transaction && stream_.may_have_written) || effects.may_write;
+}
+
 Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                                       BatonFactory create_baton) {
   query.stop_token = exchange_.GetStopToken();
@@ -87,6 +91,8 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
   } else {
     const bool was_in_transaction = stream_.session->IsInTransaction();
     RETURN_IF_ERROR(ExecuteProgram(query, nullptr));
+    if (response_->is_in_transaction)
+      RecordWrites(AnalyzeEffects(query.program), was_in_transaction);
     RETURN_IF_ERROR(pipeline_encoder_.EncodeResults(std::move(response_->results), query.program));
     CheckCloseRequest(requests, was_in_transaction);
   }
@@ -125,10 +131,15 @@ void HttpResponder::CheckCloseRequest(std::span<const HranaRequest> requests,
   if (has_refused_close_) stream_.session->AbortTransaction();
 }
 
-Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_baton) {
+Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_baton,
+                                    Duration idle_timeout) {
   const bool is_stateless_read = stream_.session->RunsAsStatelessRead(query.program);
   const ProgramEffects effects = AnalyzeEffects(query.program);
   const bool is_in_transaction = stream_.session->IsInTransaction();
+  RecordWrites(effects, is_in_transaction);
+  const bool may_hold_lock =
+      stream_.may_have_written &&
+      (effects.leaves_transaction_open || (is_in_transaction && !effects.may_commit_or_roll_back));
   const bool has_no_commit =
       is_in_transaction ? !effects.may_end_transaction : IsStatelessRead(query.program);
   const bool keeps_checkpoint =
@@ -153,7 +164,7 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   // A write that blocks must not keep the transaction's lock after its ROLLBACK was acknowledged.
   TaskGroup writer;
   const auto write_events = [&](std::string_view events) -> Status {
-    if (stream_.rollback_token.stop_requested()) return MakeRolledBackError();
+    if (has_idle_cursor_ || stream_.rollback_token.stop_requested()) return MakeRolledBackError();
     if (is_disconnected) return CheckNotCancelled(query.stop_token);
     RETURN_IF_ERROR(body_reservation_.GrowTo(GetAppendBytes(body_, events)));
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
@@ -167,14 +178,15 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
     }
     if (*is_withheld) return CheckWithheldBody();
     encoder.DiscardFailedWrites(nullptr);
-    std::optional<Status> sent;
-    if (is_streaming_) {
-      sent = is_in_transaction ? SendEntriesUntilRollback(writer) : SendCursorEntries();
-    } else {
-      sent = BeginCursorResponse(create_baton(keeps_checkpoint));
+    bool is_sent = is_streaming_ || BeginCursorResponse(create_baton(keeps_checkpoint));
+    if (is_sent && (is_in_transaction || may_hold_lock)) {
+      ASSIGN_OR_RETURN(is_sent,
+                       SendEntriesUntilRollback(
+                           writer, may_hold_lock ? std::optional(idle_timeout) : std::nullopt));
+    } else if (is_sent) {
+      is_sent = SendCursorEntries().has_value();
     }
-    if (!sent.has_value()) return MakeRolledBackError();
-    if (!*sent) handle_disconnect();
+    if (!is_sent) handle_disconnect();
     return {};
   };
   const auto write_head = [&](QueryResponse head) {
@@ -274,9 +286,8 @@ void HttpResponder::PrependBatonLine(const std::string& baton) {
 Status HttpResponder::BeginCursorResponse(const std::string& baton) {
   is_streaming_ = true;
   PrependBatonLine(baton);
-  RETURN_IF_ERROR(CallWithHeaders(
-      [&](auto headers) { return exchange_.BeginResponse(200, headers, std::nullopt); }));
-  return SendCursorEntries();
+  return CallWithHeaders(
+      [&](auto headers) { return exchange_.BeginResponse(200, headers, std::nullopt); });
 }
 
 Status HttpResponder::SendCursorEntries() {
@@ -288,11 +299,22 @@ Status HttpResponder::SendCursorEntries() {
   return {};
 }
 
-std::optional<Status> HttpResponder::SendEntriesUntilRollback(TaskGroup& writer) {
+Result<bool> HttpResponder::SendEntriesUntilRollback(TaskGroup& writer,
+                                                     std::optional<Duration> idle_timeout) {
   const auto sent = std::make_shared<Future<Status>>();
   writer.SpawnTask([this, sent] { sent->SetValue(SendCursorEntries()); });
-  const Status* const status = sent->WaitForValue(kNoDeadline, stream_.rollback_token);
-  return status != nullptr ? std::optional(*status) : std::nullopt;
+  for (TimePoint start_time = GetTime();; start_time = stream_.cursor_progress_time) {
+    const TimePoint deadline = idle_timeout ? start_time + *idle_timeout : kNoDeadline;
+    if (const Status* const status = sent->WaitForValue(deadline, stream_.rollback_token))
+      return status->has_value();
+    if (stream_.rollback_token.stop_requested()) return MakeRolledBackError();
+    if (stream_.cursor_progress_time.load() <= start_time) {
+      has_idle_cursor_ = true;
+      return MakeError(
+          ErrorCode::kStreamExpired,
+          "the transaction was rolled back: its cursor was not read for idle_transaction_timeout");
+    }
+  }
 }
 
 }  // namespace wakedb

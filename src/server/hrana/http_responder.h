@@ -3,6 +3,7 @@
 #include "http/server.h"
 #include "server/hrana/result_encoder.h"
 #include "server/hrana/stream_table.h"
+#include "sql/program_effects.h"
 
 namespace wakedb {
 
@@ -24,8 +25,9 @@ class HttpResponder {
 
   Status ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                          BatonFactory create_baton);
-  // Starts sending the response if the results exceed one chunk.
-  Status ExecuteCursor(QueryRequest& query, BatonFactory create_baton);
+  // Starts sending the response if the results exceed one chunk. Rolls back a write transaction if
+  // that makes no progress for `idle_timeout`.
+  Status ExecuteCursor(QueryRequest& query, BatonFactory create_baton, Duration idle_timeout);
 
   // These replace the response, of which nothing must have been sent, by one with status 200.
   // The first reports `error` as the result of each request, or as the entries of a cursor.
@@ -49,9 +51,11 @@ class HttpResponder {
   void AppendFinalToken();
   Status BeginCursorResponse(const std::string& baton);
   Status SendCursorEntries();
-  // Runs SendCursorEntries() in `writer`. Returns nothing if the stream's `rollback_token` is
-  // stopped first. `body_` is then in use until `writer` is joined.
-  std::optional<Status> SendEntriesUntilRollback(TaskGroup& writer);
+  // Runs SendCursorEntries() in `writer`, and returns whether it succeeded. Fails if the stream's
+  // `rollback_token` is stopped first, or after `idle_timeout` without progress. `body_` is then in
+  // use until `writer` is joined.
+  Result<bool> SendEntriesUntilRollback(TaskGroup& writer, std::optional<Duration> idle_timeout);
+  void RecordWrites(const ProgramEffects& effects, bool was_in_transaction);
   Status ExecuteProgram(const QueryRequest& query, const ResultSink* sink);
   void RecordResponse();
   // Returns `send(headers)`.
@@ -69,6 +73,7 @@ class HttpResponder {
   ResponseEncoder pipeline_encoder_;
   MemoryReservation body_reservation_{kExemptResponseBytes};
   bool is_streaming_ = false;
+  bool has_idle_cursor_ = false;
   bool has_refused_close_ = false;
 };
 

@@ -133,6 +133,8 @@ void StreamTable::KeepStreamAlive(const Baton& baton) {
   const auto found = entries_by_number_.find(baton.stream_number);
   if (found == entries_by_number_.end()) return;
   const EntryList::iterator entry = found->second;
+  if (entry->stream.sequence_number + 1 == baton.sequence_number)
+    entry->stream.cursor_progress_time = GetTime();
   if (entry->is_acquired || entry->stream.sequence_number != baton.sequence_number) return;
   entry->is_acquired = entry->is_keeping_alive = true;
   acquired_entries_.splice(acquired_entries_.end(), idle_entries_, entry);

@@ -28,6 +28,10 @@ struct HttpStream {
   std::optional<QueryResponse> last_response;
   // Stopped by StreamTable::RollBackCursor().
   std::stop_token rollback_token;
+  // Whether its open transaction, if it has one, may hold the write lock.
+  bool may_have_written = false;
+  // When StreamTable::KeepStreamAlive() last got the baton of its running cursor.
+  std::atomic<TimePoint> cursor_progress_time = TimePoint::min();
 };
 
 // A node's HTTP streams that outlive a request. A stream is either idle or acquired by one request,
