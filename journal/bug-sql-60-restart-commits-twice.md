@@ -15,4 +15,4 @@ The independent check of [those fixes](bug-sql-50-stale-index-check.md). No rele
 
 ## Tests
 
-The scripts of these ids, and `open/sql-47`. SQLite 3.40.1 reads `DEFAULT 1e15` as an integer and 3.53 as a `REAL`, so such a file shows sql-47 too.
+The scripts of these ids, and of [sql-47](bug-sql-47-index-value-differs-from-row.md). SQLite 3.40.1 reads `DEFAULT 1e15` as an integer and 3.53 as a `REAL`, so such a file shows sql-47 too.

@@ -102,7 +102,7 @@ ByteSource PrepareImportSource(const ByteSource& file, bool& is_export) {
         ASSIGN_OR_RETURN(const size_t size, file(buffer));
         if (const auto index = FindFunctionRevision(offset, size)) {
           is_export = buffer[*index] != 0;
-          if (buffer[*index] != kUnknownRevision) buffer[*index] = kTextLikeRevision;
+          if (buffer[*index] != kUnknownRevision) buffer[*index] = kImportedRevision;
         }
         offset += size;
         return size;
@@ -121,8 +121,9 @@ Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& mani
     offset += bytes.size();
     if (!index) return sink(bytes);
     std::string copy(bytes);
-    const bool has_valid_indexes =
-        copy[*index] == kFunctionRevision || copy[*index] == kTextLikeRevision;
+    const bool has_valid_indexes = copy[*index] == kFunctionRevision ||
+                                   copy[*index] == kTextLikeRevision ||
+                                   copy[*index] == kImportedRevision;
     copy[*index] = has_valid_indexes ? marker : char{kUnknownRevision};
     return sink(copy);
   };

@@ -5,7 +5,7 @@
 
 namespace wakedb {
 
-// Returns `file` with kTextLikeRevision in its header, which CheckImportedSchema() then justifies.
+// Returns `file` with kImportedRevision in its header, which CheckImportedSchema() then justifies.
 // An export with kUnknownRevision keeps that, so its indexes are rebuilt instead of checked.
 // Reading the header sets `is_export` if PrepareExportSink() has marked the file.
 ByteSource PrepareImportSource(const ByteSource& file, bool& is_export);

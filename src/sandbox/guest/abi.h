@@ -81,6 +81,8 @@ enum : uint32_t {
   kTextLikeRevision = 1,
   // In an export and its import: every computed index is stale.
   kUnknownRevision = 3,
+  // Like kTextLikeRevision, but an index may have 2 for a column's default of 2.0.
+  kImportedRevision = 4,
   // Added to the revision if the rebuild of the stale indexes has left duplicate keys in a unique
   // one, or has failed for one. kHasUnbuiltUniqueIndex implies kHasUnbuiltIndex, and that the next
   // three bytes hold a Bloom filter of the names of such indexes' tables.

@@ -58,13 +58,21 @@ enum IndexDependency {
   // A function or a collation other than BINARY.
   kUsesRedefinableName = 4,
   kUsesUnknownFunction = 8,
+  // A column for which HasRealDefault() holds.
+  kUsesRealDefault = 16,
   // Only within ClassifyIndex().
-  kUsesVirtualColumn = 16,
-  kUsesTextColumn = 32,
-  kComputesReal = 64,
+  kUsesVirtualColumn = 32,
+  kUsesTextColumn = 64,
+  kComputesReal = 128,
 };
 // Returns a combination of IndexDependency.
 int ClassifyIndex(const Index* index);
+
+// Whether `column` has no affinity and a default such as 2.0, which SQLite 3.40 reads as 2.
+bool HasRealDefault(Table* table, Column* column);
+// Whether SQLite can store 5 for 5.0 in that key: it uses such a default, a generated REAL column,
+// or a virtual column that may read a REAL one.
+bool HasAmbiguousNumericType(const Index* index, int key_index);
 
 // After a failed rebuild, this lists every index that it could have affected.
 const char* GetStaleIndexName(uint32_t skipped_count);

@@ -10,12 +10,14 @@ extern struct SharedState shared_state;
 
 struct BtCursor;
 struct BtShared;
+struct Column;
 struct Index;
 struct MemPage;
 struct Parse;
 struct Table;
 struct Vdbe;
 struct VdbeOp;
+struct sqlite3_value;  // NOLINT(readability-identifier-naming)
 
 static inline bool IsSpeculating(void) {
   return __builtin_expect(shared_state.speculation.is_active, 0);
@@ -51,6 +53,27 @@ void CodeIndexComparison(struct Parse* parser, const char* index_name);
 // Precedes the computation of a row's entry in a scan, which then needs no more memory than the
 // row's insertion did. The JSON functions would retain four documents.
 void CodeFunctionCacheReset(struct Parse* parser, const struct Index* index);
+
+// Whether a query may read the expression or virtual column at `key_index` from `index`.
+bool StoresExpressionValue(const struct Index* index, int key_index);
+// Copies register `source` to `target` as a read of the stored `column` would yield it, and returns
+// `target`. While `codes_stored_values` is set, expressions read the row of a write this way.
+int CodeStoredValue(struct Parse* parser, const struct Column* column, int source, int target);
+extern bool codes_stored_values;
+#define WITH_STORED_VALUES(is_enabled, call)      \
+  ({                                              \
+    const bool was_enabled = codes_stored_values; \
+    codes_stored_values = (is_enabled);           \
+    (call);                                       \
+    codes_stored_values = was_enabled;            \
+  })
+// That conversion, in place. `value` already has its column's `affinity`.
+void ConvertToStoredValue(struct sqlite3_value* value, int affinity);
+
+// While an UPDATE computes generated columns, negative for each unchanged column. Otherwise null.
+extern const int* changed_columns;
+#define WITH_CHANGED_COLUMNS(columns, call) \
+  (changed_columns = (columns), (call), changed_columns = 0)
 
 // Whether `machine` must not end successfully, because it may have ignored an error of the host.
 bool IsWriteOverLimit(const struct Vdbe* machine);

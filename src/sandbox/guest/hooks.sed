@@ -110,6 +110,38 @@ s/^    if\( isComplete \)\{/    if (isComplete \&\& shared_state.like_matches_bl
     if (shared_state.compares_indexes && zRight) { CodeIndexComparison(pParse, zRight); break; }
 s/^  sqlite3GenerateIndexKey\(pParse,pIndex,iTab,regRecord,/CodeFunctionCacheReset(pParse, pIndex); &/
 
+# The registers of a write have a JSON subtype, an encoding and a numeric form that its row loses.
+s/^ {8}(sqlite3ExprCodeCopy\(pParse, pIdx->aColExpr->a\[i\].pExpr, regIdx\+i\));/WITH_STORED_VALUES(true, \1);/
+/^      sqlite3ExprIfFalseDup\(pParse, pIdx->pPartIdxWhere, addrUniqueOk,$/{
+  N
+  s/^ *(.*);$/WITH_STORED_VALUES(true, \1);/
+}
+s/^  (sqlite3ExprCodeCopy\(pParse, sqlite3ColumnExpr\(pTab,pCol\), regOut\));/WITH_STORED_VALUES(pCol->colFlags \& COLFLAG_VIRTUAL, \1);/
+/^          iSrc = sqlite3TableColumnToStorage\(pTab, iCol\) - pParse->iSelfTab;/ a\
+          if (codes_stored_values && !(pCol->colFlags & (COLFLAG_VIRTUAL | COLFLAG_NOTAVAIL))) return CodeStoredValue(pParse, pCol, iSrc, target);
+/^case OP_ClrSubtype:/,/^}/ s/^  break;/if (pOp->p2) ConvertToStoredValue(pIn1, pOp->p2); &/
+# A column that a row lacks has the value that it would have after an UPDATE has stored it.
+s/^      sqlite3VdbeAppendP4\(v, pValue, P4_MEM\);/ConvertToStoredValue(pValue, pCol->affinity); &/
+# UPDATE does not maintain the indexes of a STORED column whose inputs are unchanged, so it must
+# keep that value. Computing it again can yield another one.
+/^SQLITE_PRIVATE void sqlite3Update\($/,/^}/ {
+  s/^ +if\( pTab->aCol\[i\].colFlags & COLFLAG_VIRTUAL \) k--;/& else if (aXRef[i] < 0) sqlite3ExprCodeGetColumnOfTable(v, pTab, iDataCur, i, k);/
+  s/sqlite3ComputeGeneratedColumns\(pParse, regNew, pTab\)/WITH_CHANGED_COLUMNS(aXRef, &)/
+}
+s/sqlite3ComputeGeneratedColumns\(pParse, regNewData\+1, pTab\)/WITH_CHANGED_COLUMNS(aiChng, &)/
+s/^      pTab->aCol\[i\].colFlags \|= COLFLAG_NOTAVAIL;/if (!changed_columns || changed_columns[i] >= 0 || (pTab->aCol[i].colFlags \& COLFLAG_VIRTUAL)) &/
+# An index entry has no subtype, and can have another numeric type than its expression.
+s/^    if\( sqlite3ExprIsConstant\(0,pExpr\) \) continue;/& if (!StoresExpressionValue(pIdx, i)) continue;/
+/^static int exprNodeCanReturnSubtype\(/,/^}/ s/^  if\( pExpr->op!=TK_FUNCTION \)/if (pExpr->op == TK_COLUMN \&\& pExpr->iColumn >= 0 \&\& pExpr->y.pTab \&\& (pExpr->y.pTab->aCol[pExpr->iColumn].colFlags \& COLFLAG_VIRTUAL)) pWalker->eCode = 1; \/* virtual subtype *\/ &/
+/^expr_code_doover:/ a\
+  if (pExpr && pParse->pIdxEpr && ExprHasProperty(pExpr, EP_SubtArg) && sqlite3ExprCanReturnSubtype(pParse, pExpr)) {\
+    IndexedExpr* const indexed_expressions = pParse->pIdxEpr;\
+    pParse->pIdxEpr = 0;\
+    inReg = sqlite3ExprCodeTarget(pParse, pExpr, target);\
+    pParse->pIdxEpr = indexed_expressions;\
+    return inReg;\
+  }
+
 # Some modules ignore the failure of a nested statement. The write is then rolled back at its end.
 /^  if\( p->pFrame && pOp->p1==SQLITE_OK \)\{/ i\
   if (pOp->p1 == SQLITE_OK && IsWriteOverLimit(p)) { rc = SQLITE_INTERRUPT; goto abort_due_to_error; }

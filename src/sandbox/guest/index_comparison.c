@@ -32,7 +32,7 @@ static uint64_t HashValue(uint64_t hash, sqlite3_value* value, bool ignores_nume
 }
 
 // The checksum is the sum of the entries' hashes, and so does not depend on their order.
-// The last value is `ignores_numeric_type`.
+// The last value is a BLOB with one byte of `ignores_numeric_type` for each other value.
 static void AddToChecksum(sqlite3_context* context, int value_count, sqlite3_value** values) {
   uint64_t hash = 0;
   for (int index = 0; index < value_count - 1; ++index) {
@@ -40,7 +40,7 @@ static void AddToChecksum(sqlite3_context* context, int value_count, sqlite3_val
       sqlite3_result_error_nomem(context);
       return;
     }
-    hash = HashValue(hash, values[index], values[value_count - 1]->u.i != 0);
+    hash = HashValue(hash, values[index], values[value_count - 1]->z[index] != 0);
   }
   uint64_t* const checksum = sqlite3_aggregate_context(context, sizeof(uint64_t));
   if (checksum != NULL) *checksum += hash;
@@ -54,31 +54,13 @@ static void FinishChecksum(sqlite3_context* context) {
 static const FuncDef kChecksumFunction = {
     .nArg = -1, .xSFunc = AddToChecksum, .xFinalize = FinishChecksum, .zName = "checksum"};
 
-// INSERT passes a whole value of a generated REAL column to expressions as an integer. Versions of
-// SQLite differ in the type of DEFAULT 1e15 in a column without affinity.
-static bool HasAmbiguousNumericType(const Table* table) {
-  for (const Column* column = table->aCol; column < table->aCol + table->nCol; ++column) {
-    const bool is_generated = (column->colFlags & COLFLAG_GENERATED) != 0;
-    if (column->iDflt != 0 &&
-        column->affinity == (is_generated ? SQLITE_AFF_REAL : SQLITE_AFF_BLOB))
-      return true;
-  }
-  return false;
-}
-
-// True for a REAL column, and for a virtual column whose expression ends by reading one:
-// sqlite3GenerateIndexKey() omits a final OP_RealAffinity, unlike INSERT.
-static bool MayStoreRealAsInteger(Parse* parser, Index* index, int column) {
-  const int table_column = index->aiColumn[column];
-  if (table_column < 0) return false;
-  if (index->pTable->aCol[table_column].affinity == SQLITE_AFF_REAL) return true;
-  Vdbe* const machine = parser->pVdbe;
-  // The instructions are only inspected.
-  const int jump = sqlite3VdbeAddOp0(machine, OP_Goto);
-  sqlite3ExprCodeLoadIndexColumn(parser, index, 0, column, ++parser->nMem);
-  const bool ends_with_conversion = sqlite3VdbeGetLastOp(machine)->opcode == OP_RealAffinity;
-  sqlite3VdbeJumpHere(machine, jump);
-  return ends_with_conversion;
+// No query reads an ambiguous expression from the index, but it does read a column with a default.
+// The rebuild, which alone compares in a write transaction, corrects the type of that column.
+static bool IgnoresNumericType(const Index* index, int key_index) {
+  const int column_index = index->aiColumn[key_index];
+  if (column_index >= 0 && HasRealDefault(index->pTable, &index->pTable->aCol[column_index]))
+    return sqlite3BtreeTxnState(database->aDb[0].pBt) != SQLITE_TXN_WRITE;
+  return HasAmbiguousNumericType(index, key_index);
 }
 
 // `entry` is the first register of an entry of `index`, and `checksum` that of the aggregate.
@@ -86,12 +68,16 @@ static void CodeChecksumStep(Parse* parser, Index* index, int entry, int checksu
   Vdbe* const machine = parser->pVdbe;
   const int copy = parser->nMem + 1;
   parser->nMem += index->nColumn;
-  sqlite3VdbeAddOp2(machine, OP_Integer, HasAmbiguousNumericType(index->pTable), ++parser->nMem);
+  char* const ignores_numeric_type = sqlite3DbMallocZero(database, index->nColumn);
+  if (ignores_numeric_type == NULL) return;
   for (int column = 0; column < index->nColumn; ++column) {
+    ignores_numeric_type[column] = (char)IgnoresNumericType(index, column);
     sqlite3VdbeAddOp2(machine, OP_SCopy, entry + column, copy + column);
-    if (MayStoreRealAsInteger(parser, index, column))
+    if (sqlite3TableColumnAffinity(index->pTable, index->aiColumn[column]) == SQLITE_AFF_REAL)
       sqlite3VdbeAddOp1(machine, OP_RealAffinity, copy + column);
   }
+  sqlite3VdbeAddOp4(machine, OP_Blob, index->nColumn, ++parser->nMem, 0, ignores_numeric_type,
+                    P4_DYNAMIC);
   sqlite3VdbeAddOp4(machine, OP_AggStep, 0, copy, checksum, (const char*)&kChecksumFunction,
                     P4_FUNCDEF);
   sqlite3VdbeChangeP5(machine, index->nColumn + 1);

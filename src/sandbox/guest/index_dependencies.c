@@ -46,10 +46,11 @@ static int ClassifyCollation(const char* name) {
   return name == NULL || sqlite3StrICmp(name, sqlite3StrBINARY) == 0 ? 0 : kUsesRedefinableName;
 }
 
-static int ClassifyColumn(const Table* table, int column_index) {
-  return column_index >= 0 && (table->aCol[column_index].colFlags & COLFLAG_VIRTUAL) != 0
-             ? kUsesVirtualColumn
-             : 0;
+static int ClassifyColumn(Table* table, int column_index) {
+  if (column_index < 0) return 0;
+  Column* const column = &table->aCol[column_index];
+  if ((column->colFlags & COLFLAG_VIRTUAL) != 0) return kUsesVirtualColumn;
+  return HasRealDefault(table, column) ? kUsesRealDefault : 0;
 }
 
 static int ClassifyCall(const Expr* call) {
@@ -87,7 +88,7 @@ static void ClassifyVirtualColumns(Walker* walker) {
   Table* const table = walker->u.pTab;
   const int unknown_function_flag = walker->eCode & kUsesUnknownFunction;
   for (int index = 0; index < table->nCol; ++index) {
-    if (ClassifyColumn(table, index) == 0) continue;
+    if (ClassifyColumn(table, index) != kUsesVirtualColumn) continue;
     Column* const column = &table->aCol[index];
     Expr* const expression = sqlite3ColumnExpr(table, column);
     if (expression == NULL) continue;

@@ -7,7 +7,7 @@
 static_assert(SQLITE_VERSION_NUMBER / 1000 == 3053,
               "another SQLite can compute other index keys: increment kFunctionRevision");
 
-enum { kAllDependencies = kUsesLike | kDependsOnVersion | kUsesRedefinableName };
+enum { kAllDependencies = kUsesLike | kDependsOnVersion | kUsesRedefinableName | kUsesRealDefault };
 enum { kTableMaskBitCount = 24, kTableHashCount = 8 };
 
 // The dependencies that make an index stale.
@@ -37,6 +37,8 @@ static int GetExpectedRevision(int stored_revision) {
 
 static int GetStaleDependencies(int stored_revision) {
   if (stored_revision == GetExpectedRevision(stored_revision)) return 0;
+  if (stored_revision == kImportedRevision)
+    return kUsesRealDefault | (shared_state.permits_blob_like ? kUsesLike : 0);
   return stored_revision == kTextLikeRevision && shared_state.rebuild_failures == 0
              ? kUsesLike
              : kAllDependencies;
