@@ -13,3 +13,7 @@ Closing the predecessor's streams at startup was rejected: a second restart lose
 
 **Cost and limits.** Such a purge closes every former stream of the cluster, 256 at a time. Each takes one lease wait, and 64 permanent seals the first time. With `stream_per_database`, they can be too many for the request's timeout.
 Any damaged trim mark fails it with `CORRUPT`, because that stream cannot be closed. It gets 503 while a stream's writer is neither listed nor known to be down.
+
+**A second case.** Found by reading, during the fix of ops-46. With `stream_per_database`, the purge closed only the stream that a down node's heartbeat lists, and then skipped the rest of its group as named.
+The resumed owner acknowledged a write to the purged database in 3 of 3 runs. Now only the heartbeat of a process that has answered exempts a stream, also for G6.
+The tests are the script `ops-42-purge-skips-stream-per-database` and `Purge.ClosesTheStreamPerDatabaseOfThePausedOwnerOfADamagedManifest`.

@@ -11,4 +11,4 @@
 **Tests.** The script `ops-44`, and `Purge.CollectionOfAHintKeepsTheLogOfALiveDatabase`.
 
 **Cost and limits.** One request per collected database. The objects of an interrupted purge remain while a running node of any region is unreachable.
-By reading, the purge of a fork's source can still retire such a fork without erasing its log (D4).
+The purge of a fork's source had the same mistake (ops-48).

@@ -55,22 +55,21 @@ inline CloseStream(node) {
 
 active proctype PurgeDatabase() {
   byte seen_etag, node;
-  bool is_unlisted[NODE_COUNT];
+  bool is_unlisted[NODE_COUNT], has_listed_mark[NODE_COUNT];
   atomic { is_damaged -> seen_etag = etag };
+  for (node : 0 .. NODE_COUNT - 1) { has_listed_mark[node] = has_trim_mark[node] };
   for (node : 0 .. NODE_COUNT - 1) {
     if
     /* The node answers. */
     :: is_stopped[node] =
            (NO_C6_CLAIMING_PRIMARY -> is_active[node] : has_primary[node]) && !NO_C6_STOP
-    /* The node seems to be down, and may only be paused. */
-    :: CloseStream(node)
-    /* The list of nodes omits it: another process has taken its id, or it is long down. */
+    /* The node seems to be down, or another process has taken its id. It may only be paused. */
     :: is_unlisted[node] = true
     fi
   };
   for (node : 0 .. NODE_COUNT - 1) {
     if
-    :: is_unlisted[node] && has_trim_mark[node] && !NO_C6_UNLISTED_STREAMS -> CloseStream(node)
+    :: is_unlisted[node] && has_listed_mark[node] && !NO_C6_UNLISTED_STREAMS -> CloseStream(node)
     :: else
     fi
   };

@@ -399,11 +399,8 @@ uint64_t JitterFlushThreshold(uint64_t threshold) {
 }
 
 Result<std::shared_ptr<StreamWriter>> CreateStream(ObjectStore& store, const StreamOptions& options,
-                                                   TimePoint deadline,
-                                                   std::optional<StreamId> group_stream_id) {
+                                                   TimePoint deadline, StreamId stream_id) {
   RETURN_IF_ERROR(ValidateOptions(options));
-  StreamId stream_id = GenerateUniqueId();
-  if (group_stream_id) stream_id.high = group_stream_id->high;
   const StreamObjects objects(store, stream_id);
   const TrimMark mark{objects.GetId(),       0,
                       options.window,        options.lease_duration,

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "log/record.h"
+#include "runtime/runtime.h"
 #include "store/object_store.h"
 
 namespace wakedb {
@@ -108,11 +109,10 @@ class StreamWriter {
 // Returns 75% to 100% of `threshold`, so that databases that woke together do not flush together.
 uint64_t JitterFlushThreshold(uint64_t threshold);
 
-// Creates a stream with a new id and its trim mark. `store` must outlive the writer's fibers, which
-// run until the stream stops. The first lease arrives one GET later. The stream joins the group of
-// `group_stream_id`, if that is set.
+// Creates a stream and its trim mark. `stream_id` must be new. `store` must outlive the writer's
+// fibers, which run until the stream stops. The first lease arrives one GET later.
 Result<std::shared_ptr<StreamWriter>> CreateStream(ObjectStore& store, const StreamOptions& options,
                                                    TimePoint deadline,
-                                                   std::optional<StreamId> group_stream_id = {});
+                                                   StreamId stream_id = GenerateUniqueId());
 
 }  // namespace wakedb

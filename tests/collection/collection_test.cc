@@ -168,6 +168,8 @@ TEST(Collection, ForkThatReplacedItsInheritedLayersReleasesItsPin) {
     ASSERT_OK(fixture.ReplaceAllLayers("fork"));
     WaitForCollection();
     EXPECT_EQ(fixture.ListPaths("pins/"), PathSet());
+    // The pin lasts for most of that wait, and only one visit in 16 finds the layers that it kept.
+    WaitForCollection();
     EXPECT_EQ(fixture.ListPaths("layers/"), fixture.ListLivePaths({"db", "fork"}));
   });
 }

@@ -1,6 +1,7 @@
 #include <absl/strings/str_split.h>
 
 #include "log/stream_objects.h"
+#include "storage/database_record.h"
 #include "storage/deleted_manifest.h"
 #include "store/partitioned_keys.h"
 #include "tests/collection/collection_fixture.h"
@@ -46,6 +47,16 @@ void DamageObject(ObjectStore& store, const std::string& key) {
   std::string bytes = store.GetObject(key, {}, {kNoDeadline}).value().bytes;
   bytes[10] ^= 1;
   ASSERT_OK(store.PutObject(key, ShareBytes(std::move(bytes)), {}, {kNoDeadline}));
+}
+
+void DamageRecord(CollectionFixture& fixture, StorageId storage_id) {
+  DamageObject(*fixture.store, MakePartitionedKey(MakeDatabaseRecordPath(storage_id)));
+}
+
+void DamagePin(CollectionFixture& fixture, const std::string& fork_name) {
+  const auto state =
+      ReadDatabaseState(*fixture.store, fixture.GetManifest(fork_name).database_id, {kNoDeadline});
+  DamageObject(*fixture.store, MakePartitionedKey(state.value().record.pin_path));
 }
 
 // Leaves unflushed commits of "db" and "neighbor" in shared slots. Returns the id of "db".
@@ -188,6 +199,108 @@ TEST(Purge, ErasesTheLayersOfADatabaseWhoseRecordIsLost) {
   RunWithFixture(test, MakePurgeOptions());
 }
 
+TEST(Purge, DamagedRecordsKeepALiveForkAndDoNotHideItsPurgedAncestors) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    const std::string expected_file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(fixture.ForkDatabase("child", {"db"}));
+    ASSERT_OK(fixture.ForkDatabase("grandchild", {"child"}));
+    const DatabaseId child_id = fixture.GetManifest("child").database_id;
+    for (const char* name : {"db", "child", "grandchild"})
+      DamageRecord(fixture, fixture.GetManifest(name).database_id);
+    for (const char* name : {"db", "child"}) ASSERT_OK(DeleteAndPurge(fixture, name));
+    EXPECT_TRUE(fixture.HasContent("grandchild", expected_file));
+    DamageRecord(fixture, child_id);
+    ASSERT_OK(DeleteAndPurge(fixture, "grandchild"));
+    fixture.ExpectNoDatabaseObjects();
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, HintWithADamagedRecordSelectsOnlyADeletedDatabase) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    VersionedManifest stored = ReadManifest(*fixture.store, "db", {kNoDeadline}).value();
+    const DatabaseId deleted_id = stored.manifest.database_id;
+    ConvertToTombstone(stored.manifest, DeletionMode::kPermanent, GetWallTime());
+    ASSERT_OK(SwapManifest(*fixture.store, "db", stored, {kNoDeadline}));
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    for (const DatabaseId id : {deleted_id, fixture.GetManifest("db").database_id}) {
+      ASSERT_OK(WritePurgeHint(*fixture.store, "db", id, {kNoDeadline}));
+      DamageRecord(fixture, id);
+    }
+    ASSERT_OK(fixture.ExecuteSql("db", kInsertItem));
+    ASSERT_OK(fixture.cluster.CallAdministration("us-0", &Administration::PurgeDeletedDatabases,
+                                                 "db", std::nullopt));
+    EXPECT_EQ(fixture.ListPaths("layers/" + deleted_id.ToString()), PathSet());
+    RestartNode(fixture);
+    EXPECT_EQ(CountItems(fixture, "db"), 41);
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
+TEST(Purge, DamagedPinKeepsOnlyTheLayersThatTheHistoryOfItsForkNeeds) {
+  TestClusterOptions options = MakeShortPeriodOptions();
+  options.database.collection = MakePurgeOptions().database.collection;
+  const auto test = [](CollectionFixture& fixture) {
+    const DatabaseId source_id = fixture.CreateDatabase("db").value().database_id;
+    const std::string expected_file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    const CommitToken token = fixture.ForkDatabase("fork", {"db"}).value().token;
+    const PathSet expected_paths = fixture.ListLivePaths({"fork"});
+    for (const char* name : {"db", "fork"}) ASSERT_OK(fixture.ReplaceAllLayers(name));
+    DamagePin(fixture, "fork");
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    EXPECT_EQ(fixture.ListPaths("layers/" + source_id.ToString()), expected_paths);
+    ASSERT_OK(fixture.ForkDatabase("restored", {"fork", token}));
+    EXPECT_TRUE(fixture.HasContent("restored", expected_file));
+  };
+  RunWithFixture(test, options);
+}
+
+TEST(Purge, DamagedPinKeepsTheLayersOfASiblingOrDescendantOfItsFork) {
+  for (const bool is_sibling : {false, true}) {
+    RunWithFixture([&](CollectionFixture& fixture) {
+      ASSERT_OK(fixture.CreateDatabase("db"));
+      ASSERT_OK(fixture.SleepDatabase("db"));
+      const std::string expected_file = fixture.ExportDatabase("db").value();
+      std::string damaged_name = "first";
+      std::string intact_name = "second";
+      const DatabaseStatus first = fixture.ForkDatabase("first", {"db"}).value();
+      const DatabaseStatus second =
+          fixture.ForkDatabase("second", {is_sibling ? "db" : "first"}).value();
+      // The first pin of a version stands for the others.
+      if (is_sibling && second.token.database_id.ToString() < first.token.database_id.ToString())
+        std::swap(damaged_name, intact_name);
+      ASSERT_OK(fixture.ReplaceAllLayers(damaged_name));
+      ASSERT_OK(fixture.SleepDatabase(damaged_name));
+      DamagePin(fixture, damaged_name);
+      VersionedManifest stored = ReadManifest(*fixture.store, damaged_name, {kNoDeadline}).value();
+      stored.manifest.min_retained_version = stored.manifest.snapshot.lineage.version;
+      ASSERT_OK(SwapManifest(*fixture.store, damaged_name, stored, {kNoDeadline}));
+      ASSERT_OK(DeleteAndPurge(fixture, "db"));
+      WaitForCollection();
+      EXPECT_TRUE(fixture.HasContent(intact_name, expected_file));
+    });
+  }
+}
+
+TEST(Purge, DamagedPinOfARestorableForkDeletesNoLayer) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
+    DamagePin(fixture, "fork");
+    ASSERT_OK(fixture.DeleteDatabase("fork"));
+    const PathSet expected_paths = fixture.ListPaths("layers/");
+    EXPECT_ERROR(DeleteAndPurge(fixture, "db"), ErrorCode::kCorrupt, "pins/");
+    EXPECT_EQ(fixture.ListPaths("layers/"), expected_paths);
+    ASSERT_OK(DeleteAndPurge(fixture, "fork"));
+    fixture.ExpectNoDatabaseObjects();
+  };
+  RunWithFixture(test, MakePurgeOptions());
+}
+
 TEST(Purge, StopsTheOwnerOfADamagedManifestAndKeepsItsOtherDatabases) {
   const auto test = [](CollectionFixture& fixture) {
     const DatabaseId database_id = WriteSharedSlots(fixture);
@@ -225,6 +338,40 @@ TEST(Purge, FencesThePausedOwnerOfADamagedManifest) {
     cluster.GetProcess(owner_id).SetPaused(false);
     EXPECT_FALSE(cluster.ExecuteSql(owner_id, {kInsertItem}));
   });
+}
+
+TEST(Purge, ClosesTheStreamPerDatabaseOfThePausedOwnerOfADamagedManifest) {
+  TestClusterOptions options = MakePurgeOptions();
+  options.nodes_per_region = 3;
+  options.database.stream_per_database = true;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CollectionFixture fixture(cluster);
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    const std::string owner_id = fixture.GetManifest("db").owner->node_id;
+    DamageObject(*fixture.store, MakeManifestKey("db"));
+    cluster.GetProcess(owner_id).SetPaused(true);
+    SleepFor(10s);
+    EXPECT_OK(cluster.CallAdministration(cluster.GetOtherNodeId(owner_id),
+                                         &Administration::DeleteAndPurgeDatabase, "db"));
+    cluster.GetProcess(owner_id).SetPaused(false);
+    EXPECT_FALSE(cluster.ExecuteSql(owner_id, {kInsertItem}));
+  });
+}
+
+TEST(Purge, KeepsADamagedManifestUntilADamagedTrimMarkIsDeleted) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    const Manifest manifest = fixture.GetManifest("db");
+    const std::string mark_key = MakeTrimMarkKey(manifest.owner->stream_id);
+    RestartNode(fixture);
+    DamageObject(*fixture.store, MakeManifestKey("db"));
+    DamageObject(*fixture.store, mark_key);
+    EXPECT_ERROR(DeleteAndPurge(fixture, "db"), ErrorCode::kCorrupt, "delete this trim mark");
+    ASSERT_OK(fixture.store->DeleteObject(mark_key, {kNoDeadline}));
+    ASSERT_OK(DeleteAndPurge(fixture, "db"));
+    EXPECT_EQ(CountReadableChunks(fixture, manifest.database_id), 0);
+  };
+  RunWithFixture(test, MakePurgeOptions());
 }
 
 TEST(Purge, ByIdSkipsALiveDatabaseThatHasLeftABucketAndADatabaseOfAnotherName) {

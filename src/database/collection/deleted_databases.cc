@@ -8,6 +8,7 @@
 #include <set>
 
 #include "database/collection/damaged_manifests.h"
+#include "database/collection/damaged_records.h"
 #include "database/collection/layer_collection.h"
 #include "database/common/catalog_entry.h"
 #include "database/common/frozen_manifest.h"
@@ -153,6 +154,22 @@ Result<std::optional<Manifest>> ReconstructDeletedManifest(const RegionalStores&
   return manifest;
 }
 
+// Whether `storage_id` counts as deleted under `name`. If its record is damaged, a purge hint or
+// `relocation` shows only that its database has had that name.
+Result<bool> MayBeDeletedUnderName(ObjectStore& store, const std::string& name,
+                                   StorageId storage_id,
+                                   const std::optional<RelocationRecord>& relocation,
+                                   const StoreContext& context) {
+  const Result<DatabaseState> state = ReadDatabaseState(store, storage_id, context);
+  if (state.HasError(ErrorCode::kCorrupt)) {
+    ASSIGN_OR_RETURN(const bool has_hint,
+                     HasObject(store, MakePurgeHintPath(name, storage_id), context));
+    if (has_hint || (relocation && relocation->name == name)) return true;
+  }
+  RETURN_IF_ERROR(state);
+  return state->phase == DatabasePhase::kDeleted && state->record.name == name;
+}
+
 // A later database of the name replaces that tombstone. The records of `database_id` remain until
 // its purge has finished.
 Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, const std::string& name,
@@ -161,10 +178,11 @@ Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, cons
   for (ObjectStore* const store : node.stores.GetDistinctStores()) {
     ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(*store, database_id, context));
     for (const StorageId id : relocation ? relocation->storage_ids : std::vector{database_id}) {
-      ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(*store, id, context));
-      if (state.phase != DatabasePhase::kDeleted || state.record.name != name) continue;
+      ASSIGN_OR_RETURN(const bool is_candidate,
+                       MayBeDeletedUnderName(*store, name, id, relocation, context));
+      if (!is_candidate) continue;
       ASSIGN_OR_RETURN(auto manifest,
-                       ReconstructDeletedManifest(node.stores, *store, state.record, context));
+                       ReconstructDeletedManifest(node.stores, *store, {id, name}, context));
       if (manifest && manifest->database_id != database_id) return std::nullopt;
       return manifest;
     }
@@ -180,8 +198,9 @@ Result<std::set<DatabaseId>> FindHintedDatabaseIds(const RegionalStores& stores,
   for (ObjectStore* const store : stores.GetDistinctStores()) {
     ASSIGN_OR_RETURN(const auto storage_ids, ListPurgeHints(*store, name, context));
     for (const StorageId storage_id : storage_ids) {
-      ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(*store, storage_id, context));
-      if (state.phase != DatabasePhase::kDeleted) continue;
+      ASSIGN_OR_RETURN(const bool is_candidate,
+                       MayBeDeletedUnderName(*store, name, storage_id, std::nullopt, context));
+      if (!is_candidate) continue;
       ASSIGN_OR_RETURN(const DatabaseId database_id, FindDatabaseId(*store, storage_id, context));
       database_ids.insert(database_id);
     }
@@ -213,7 +232,8 @@ Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::s
                        std::span<const StorageId> storage_ids, const StoreContext& context) {
   RETURN_IF_ERROR(DeleteUnusedPacks(store, name, context));
   for (const StorageId storage_id : storage_ids) {
-    ASSIGN_OR_RETURN(DatabaseState state, ReadDatabaseState(store, storage_id, context));
+    ASSIGN_OR_RETURN(DatabaseState state,
+                     ReadDeletedDatabaseState(store, name, storage_id, context));
     // The deletion has overtaken a relocation from or into this bucket.
     if (state.phase == DatabasePhase::kLive && state.stored.manifest.relocation) {
       RETURN_IF_ERROR(FinishRelocation(node.stores, name, state.stored, context));
@@ -224,7 +244,7 @@ Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::s
     }
     if (state.phase == DatabasePhase::kUnknown) {
       // The record was lost, or a relocation stopped before it stored one.
-      state.record = {storage_id, name};
+      ASSIGN_OR_RETURN(state.record, ReconstructRecord(store, name, storage_id, context));
     } else if (state.phase != DatabasePhase::kDeleted) {
       continue;
     }

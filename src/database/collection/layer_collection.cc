@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "database/collection/damaged_records.h"
 #include "database/collection/pins.h"
 #include "database/common/retry.h"
 #include "storage/deleted_manifest.h"
@@ -89,11 +90,22 @@ Status FinishPurge(const CollectionContext& context, const DatabaseRecord& recor
   // After the layers, so that a repeated purge request still finds the database.
   for (const std::string& path : {MakeDeletedManifestPath(record.name, record.database_id),
                                   MakePurgeHintPath(record.name, record.database_id)}) {
-    RETURN_IF_ERROR(context.store.DeleteObject(MakePartitionedKey(path), context.request));
+    // The name of an ancestor with a damaged record is unknown.
+    if (!record.name.empty())
+      RETURN_IF_ERROR(context.store.DeleteObject(MakePartitionedKey(path), context.request));
   }
   if (!is_unpinned) return {};
   RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
   return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});
+}
+
+// The purge marker proves the deletion, also if the record or the name's manifest is damaged.
+Result<DatabaseState> ReadPurgedDatabaseState(const CollectionContext& context,
+                                              StorageId storage_id) {
+  Result<DatabaseState> state = ReadDatabaseState(context.store, storage_id, context.request);
+  if (!state.HasError(ErrorCode::kCorrupt)) return state;
+  ASSIGN_OR_RETURN(auto record, ReconstructRecord(context.store, "", storage_id, context.request));
+  return DatabaseState{DatabasePhase::kDeleted, std::move(record)};
 }
 
 }  // namespace
@@ -212,11 +224,13 @@ Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source
     // A fork that was live is in the name's manifest, or has left one of these objects (D1, M5).
     if (state.phase != DatabasePhase::kDeleted || state.stored.manifest.database_id == fork_id)
       return {};
-    ASSIGN_OR_RETURN(
-        const bool is_archived,
-        HasObject(store, MakeDeletedManifestPath(record.name, fork_id), context.request));
+    for (const std::string& path :
+         {MakeDeletedManifestPath(record.name, fork_id), MakePurgeHintPath(record.name, fork_id)}) {
+      ASSIGN_OR_RETURN(const bool is_stored, HasObject(store, path, context.request));
+      if (is_stored) return {};
+    }
     ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(store, fork_id, context.request));
-    return is_archived || relocation ? Status() : PurgeDeletedDatabase(context, record);
+    return relocation ? Status() : PurgeDeletedDatabase(context, record);
   };
   return VisitPins(store, source_id, context.request, [&](const auto& path, DatabaseId fork_id) {
     Status status = discard_fork(path, fork_id);
@@ -233,8 +247,7 @@ Status PurgeWithAncestors(const CollectionContext& context, const DatabaseRecord
     ASSIGN_OR_RETURN(const bool is_purged,
                      IsDatabasePurged(context.store, *source_id, context.request));
     if (!is_purged) break;
-    ASSIGN_OR_RETURN(const auto source,
-                     ReadDatabaseState(context.store, *source_id, context.request));
+    ASSIGN_OR_RETURN(const auto source, ReadPurgedDatabaseState(context, *source_id));
     if (source.phase != DatabasePhase::kDeleted) break;
     ASSIGN_OR_RETURN(const bool is_source_unpinned, PurgeLayers(context, source.record));
     chain.emplace_back(source.record, is_source_unpinned);

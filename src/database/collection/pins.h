@@ -29,8 +29,12 @@ Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
                  const std::function<Status(const std::string&, DatabaseId)>& visit_pin);
 
+// Returns the path of the pin of `fork_id`, or an empty string. It lists every pin in `store`.
+Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
+                                const StoreContext& context);
+
 // Includes the layers that the source inherited. Reads one pin per pinned snapshot, whatever the
-// number of forks.
+// number of forks. A damaged pin fails the call unless its fork is live and intact (G4).
 Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
                                            const StoreContext& context);
 

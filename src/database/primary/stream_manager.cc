@@ -16,17 +16,18 @@ StreamOptions StreamManager::MakeStreamOptions() const {
 Result<std::shared_ptr<StreamWriter>> StreamManager::AcquirePrimaryStream(TimePoint deadline) {
   ASSIGN_OR_RETURN(auto live_stream, WaitForStream(deadline));
   if (!node_.options.stream_per_database) return live_stream;
-  return CreateStream(node_.GetLocalStore(), MakeStreamOptions(), deadline, live_stream->GetId());
+  StreamId stream_id = GenerateUniqueId();
+  stream_id.high = live_stream->GetId().high;  // Joins the group that the heartbeat names.
+  return CreateStream(node_.GetLocalStore(), MakeStreamOptions(), deadline, stream_id);
 }
 
 Status StreamManager::OpenStreamBeside(std::vector<StreamId> running_ids, TimePoint deadline) {
-  ASSIGN_OR_RETURN(auto stream, CreateStream(node_.GetLocalStore(), MakeStreamOptions(), deadline));
-  running_ids.push_back(stream->GetId());
-  // Any node may take over from a stream that the heartbeat does not name.
-  if (Status published = node_.membership.PublishStreams(running_ids, deadline); !published) {
-    stream->CloseStream(deadline);
-    return published;
-  }
+  const StreamId stream_id = GenerateUniqueId();
+  running_ids.push_back(stream_id);
+  // First, because any node may close a stream that has a trim mark and that no heartbeat names.
+  RETURN_IF_ERROR(node_.membership.PublishStreams(running_ids, deadline));
+  ASSIGN_OR_RETURN(auto stream,
+                   CreateStream(node_.GetLocalStore(), MakeStreamOptions(), deadline, stream_id));
   SpawnFiber([this, stream] { ReplaceWhenStopped(*stream); });
   const std::lock_guard lock(mutex_);
   stream_ = std::move(stream);

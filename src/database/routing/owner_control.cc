@@ -219,37 +219,44 @@ Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name
 }
 
 Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadline) {
-  const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
-  RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
-    const NodeInfo& peer = *nodes[index].node;
-    if (nodes[index].state != NodeState::kDown) {
-      const auto reply = SendRequest(peer, {ControlOperation::kStopOwnerStream, name}, deadline);
-      if (IsUnreadableRequest(reply)) {
-        return MakeError(ErrorCode::kUnavailable,
-                         "the purge of a damaged manifest needs release 0.3.0 on node {}", peer.id);
-      }
-      RETURN_IF_ERROR(reply);
-      return {};
-    }
-    return FenceDownNode(peer, deadline);
-  }));
+  // A claim with a later stream conflicts with the caller's CAS of the manifest.
+  std::vector<std::pair<ObjectStore*, StreamId>> streams;
   for (ObjectStore* const store : node_.stores.GetDistinctStores()) {
     ASSIGN_OR_RETURN(const auto stream_ids, ListAllStreams(*store, {deadline}));
-    RETURN_IF_ERROR(RunConcurrently(stream_ids.size(), kFenceConcurrency, [&](size_t index) {
-      return FenceUnlistedStream(*store, stream_ids[index], nodes, deadline);
-    }));
+    for (const StreamId stream_id : stream_ids) streams.emplace_back(store, stream_id);
   }
-  return {};
+  const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
+  RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
+    if (nodes[index].state == NodeState::kDown) return {};
+    const NodeInfo& peer = *nodes[index].node;
+    const auto reply = SendRequest(peer, {ControlOperation::kStopOwnerStream, name}, deadline);
+    if (IsUnreadableRequest(reply)) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the purge of a damaged manifest needs release 0.3.0 on node {}", peer.id);
+    }
+    RETURN_IF_ERROR(reply);
+    return {};
+  }));
+  return RunConcurrently(streams.size(), kFenceConcurrency, [&](size_t index) {
+    return FenceUnlistedStream(*streams[index].first, streams[index].second, nodes, deadline);
+  });
 }
 
 Status OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
                                          std::span<const NodeStatus> nodes, TimePoint deadline) {
-  ASSIGN_OR_RETURN(const TrimMark mark, StreamObjects(store, stream_id).ReadTrimMark({deadline}));
+  Result<TrimMark> stored_mark = StreamObjects(store, stream_id).ReadTrimMark({deadline});
+  if (stored_mark.HasError(ErrorCode::kCorrupt)) {
+    stored_mark.error().message +=
+        " (the stream's writer cannot be fenced: if no wakedb process is paused or cut off, delete "
+        "this trim mark and repeat the request)";
+  }
+  ASSIGN_OR_RETURN(const TrimMark mark, std::move(stored_mark));
   const Result<Heartbeat> heartbeat =
       FetchHeartbeat(store, MakeHeartbeatKey(mark.writer_region, mark.writer_node_id), deadline);
   if (heartbeat) {
     const auto is_writer = [&](const NodeStatus& status) {
-      return status.node->incarnation == heartbeat->node.incarnation;
+      return status.state != NodeState::kDown &&
+             status.node->incarnation == heartbeat->node.incarnation;
     };
     if (std::ranges::any_of(nodes, is_writer) &&
         std::ranges::any_of(heartbeat->stream_ids,
@@ -259,10 +266,17 @@ Status OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
              !heartbeat.HasError(ErrorCode::kCorrupt)) {
     return std::unexpected(heartbeat.error());
   }
-  ASSIGN_OR_RETURN(
-      const bool is_fenced,
-      resolver_.FenceFailedOwner({mark.writer_node_id, mark.writer_region, stream_id}, deadline));
-  if (is_fenced) return {};
+  const Owner writer{mark.writer_node_id, mark.writer_region, stream_id};
+  if (&store == &node_.stores.GetStore(writer.region)) {
+    ASSIGN_OR_RETURN(const bool is_fenced, resolver_.FenceFailedOwner(writer, deadline));
+    if (is_fenced) return {};
+  } else if (node_.membership.IsStreamAbandoned(writer.region, writer.node_id, stream_id,
+                                                deadline)) {
+    // The region has changed its bucket. That may hold a later copy of the stream, so takeovers
+    // must not find this one in their cache.
+    RETURN_IF_ERROR(SealStream(store, stream_id, deadline));
+    return {};
+  }
   return MakeError(ErrorCode::kUnavailable, "node {} may still write to log stream {}",
                    mark.writer_node_id, stream_id.ToString());
 }
@@ -275,9 +289,11 @@ Status OwnerControl::FenceDownNode(const NodeInfo& peer, TimePoint deadline) {
   // It has stopped its streams itself.
   if (heartbeat->state == NodeState::kDown) return {};
   for (const StreamId stream_id : heartbeat->stream_ids) {
-    ASSIGN_OR_RETURN(const bool is_fenced,
-                     resolver_.FenceFailedOwner({peer.id, peer.region, stream_id}, deadline));
-    if (!is_fenced) return MakeError(ErrorCode::kUnavailable, "node {} has resumed", peer.id);
+    const auto is_fenced = resolver_.FenceFailedOwner({peer.id, peer.region, stream_id}, deadline);
+    // The node may have stopped before it stored this trim mark.
+    if (is_fenced.HasError(ErrorCode::kCorrupt)) continue;
+    RETURN_IF_ERROR(is_fenced);
+    if (!*is_fenced) return MakeError(ErrorCode::kUnavailable, "node {} has resumed", peer.id);
   }
   return {};
 }

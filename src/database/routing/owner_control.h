@@ -79,6 +79,7 @@ class OwnerControl {
                                              std::span<ObjectStore* const> stores,
                                              TimePoint deadline);
   // C6 for an unreadable manifest: stops the stream of every node that may own the name's database.
+  // The caller must have read the ETag that it will replace.
   Status FenceUnknownOwner(const std::string& name, TimePoint deadline);
 
   Result<std::string> HandlePeerRequest(std::string_view message,
@@ -93,8 +94,9 @@ class OwnerControl {
                      TimePoint deadline, const std::stop_token& stop_token = {});
   // T1 to T4 for each stream that the heartbeat of `peer` names.
   Status FenceDownNode(const NodeInfo& peer, TimePoint deadline);
-  // T1 to T4 for a stream in `store`, unless the heartbeat of a process in `nodes` names it. A
-  // paused process is missing from `nodes` if another has taken its id, or if it is long down.
+  // T1 to T4 for a stream in `store`, unless the heartbeat of a running process in `nodes` names
+  // it. A paused process is missing from `nodes` if another has taken its id, or if it is long
+  // down.
   Status FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
                              std::span<const NodeStatus> nodes, TimePoint deadline);
   Status ControlPrimary(const Request& request, const std::stop_token& stop_token);
