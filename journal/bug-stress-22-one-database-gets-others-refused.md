@@ -1,8 +1,23 @@
-# Cold joins of one database make a small node refuse the others (stress-22, open)
+# Cold joins of one database made a small node refuse the others (stress-22)
 
 - **Found by:** the independent check of the fix of known-04.
-- **Symptom:** Beside 60 clients that join scattered rows of a 240 MB database, a node with 256 MiB answered 429 to 65, 123 and 167 of about 4,500 warm reads of another database.
-  Without that fix, one run had 1,790 refusals and exceeded the limit, but three lighter loads that now cause 15 to 83 refusals had none.
-- **Likely cause, not profiled:** Runahead's memory is not charged to its database. One run with `runahead = false` had no refusal.
-- **Fix:** None was attempted. Speculation could stop at less resident memory than admission does.
-- **Tests:** `tests/regressions/open/stress-22-*.js`.
+- **Symptom:** Beside 60 clients that join scattered rows of a 240 MB database, a node with 256 MiB answered 429 to between 65 and 1,620 of about 4,500 warm reads of another database.
+- **Wrong guess:** Runahead's clones. In `smaps`, guest memories shrank to 11 MiB while the heap grew to 181 MiB, beside over 2,000 stacks.
+- **Cause:** Three kinds of memory were outside the cache's limit.
+  - A fetch that a reader started out of order stayed in its queue, with its blocks, until it reached the front.
+  - One database could have 4,096 running and 32,768 queued prefetches at any memory use, even of queries that had already failed.
+  - Each waiting program kept up to 2 MiB of page images between its passes.
+- **Fix:** A fetch leaves the queue when it starts. Above 78% resident, a database has 1/32 of its limits on prefetches. Above 70%, a pass releases its images.
+
+  | Changes | Runs | Refused reads | Peak MiB (refusals start at 232) |
+  |---|---|---|---|
+  | None | 1 | 1,620 | 256 |
+  | The first | 1 | 361 | 237 |
+  | The first two | 2 | 0 | 217 to 223 |
+  | All | 5 | 0 | 211 to 216 |
+
+  One run each with 16 and 300 clients, and with 100 clients and 512 MiB, had no refusal either.
+- **Not chosen:** Charging prefetches to the database. Its optional work would then get its own queries refused.
+- **Cost:** Above 78%, a database prefetches 1.5 MiB or 128 requests at a time. In one run each on a busy machine, 4 clients finished 25 joins instead of 31, and 16 clients 3 instead of none.
+  With 60 clients no join finishes, before and after the fix.
+- **Tests:** `slow/stress-22`, `FetchQueueTest.ReleasesAFetchThatAReaderStartsOutOfOrder` and `FetchQueueTest.MemoryPressureLimitsRunningAndQueuedPrefetches`.

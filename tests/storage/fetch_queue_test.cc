@@ -1,5 +1,8 @@
 #include <numeric>
 
+#include "runtime/memory_budget.h"
+#include "storage/layer/layer_set.h"
+#include "storage/layer_key.h"
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
@@ -60,6 +63,52 @@ SIMULATED_TEST(FetchQueueTest, QueryUsesAnEarlierPrefetchOfLowerPriority) {
   EXPECT_EQ(std::string_view(image.get(), kPageSize), database.model[19]);
   EXPECT_LT(database.context.wait_time, 20ms);
   SleepFor(1s);
+}
+
+// Has requested 2,048 blocks of 2 KiB, each with its own fetch. About a quarter may start.
+struct QueuedFetches : ModeledPageStore {
+  explicit QueuedFetches(size_t resident_percent) {
+    LoadPages(1, kPageCount / 2);
+    StorageOptions options = MakeSmallOptions();
+    options.merge_adjacent_blocks = false;
+    queue = std::make_shared<FetchQueue>(store, id, std::make_shared<MemoryCache>(kMiB), options);
+    const OpenSnapshot snapshot(queue, *pages->GetBase());
+    PageLocator locator(snapshot);
+    std::vector<PageNumber> page_numbers;
+    for (PageNumber number = 1; number < kPageCount / 2; number += 4)
+      page_numbers.push_back(number);
+    auto requests = GetValueOrAbort(locator.LocatePages(page_numbers, context));
+    GetRuntime().GetMemoryBudget().SetLimit(100 * kMiB);
+    GetRuntime().GetMemoryBudget().SetResidentBytes(resident_percent * kMiB);
+    queue->RequestBlocks(requests, CachePolicy::kFill, context);
+    for (const BlockRequest& request : requests) fetches.push_back(request.fetch);
+  }
+
+  std::shared_ptr<FetchQueue> queue;
+  std::vector<FetchRef> fetches;
+};
+
+SIMULATED_TEST(FetchQueueTest, ReleasesAFetchThatAReaderStartsOutOfOrder) {
+  QueuedFetches database(/*resident_percent=*/0);
+  const std::weak_ptr<Fetch> fetch = database.fetches.at(1500);
+  ASSERT_FALSE(fetch.lock()->is_started);
+  ASSERT_TRUE(database.queue->WaitForFetch(fetch.lock(), kNoDeadline));
+  database.fetches.clear();
+  SleepFor(1s);
+  EXPECT_TRUE(fetch.expired());
+}
+
+SIMULATED_TEST(FetchQueueTest, MemoryPressureLimitsRunningAndQueuedPrefetches) {
+  for (const bool has_pressure : {false, true}) {
+    QueuedFetches database(/*resident_percent=*/has_pressure ? 80 : 0);
+    EXPECT_EQ(std::ranges::count_if(database.fetches, &Fetch::is_started) <= 128, has_pressure);
+    EXPECT_EQ(database.queue->IsFull(), has_pressure);
+    for (const FetchRef& fetch : database.fetches) {
+      ASSERT_TRUE(database.queue->WaitForFetch(fetch, GetTime() + 1s));
+      ASSERT_OK(fetch->outcome.status);
+    }
+    SleepFor(1s);
+  }
 }
 
 }  // namespace

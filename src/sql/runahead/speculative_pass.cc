@@ -55,6 +55,11 @@ class SpeculativeHost final : public GuestHost {
       result_.speculation = GetState();
     });
     handle_new_pages_(new_pages_);
+    // Between passes, these would keep up to 2 MiB per waiting program outside the cache's limit.
+    if (GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kReclaim)) {
+      history_.images.clear();
+      history_.outlines.clear();
+    }
     return result_;
   }
 

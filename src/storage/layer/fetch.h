@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 
 #include "storage/layer/layer_index.h"
 
@@ -56,6 +57,8 @@ struct Fetch {
 
   // Guarded by the mutex of the queue.
   bool is_started = false;
+  // Valid until `is_started`.
+  std::list<std::shared_ptr<Fetch>>::iterator queue_position;
   absl::InlinedVector<std::function<void()>, 1> completion_handlers;
 
   // Afterwards `outcome` is immutable.

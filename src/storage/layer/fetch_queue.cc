@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "runtime/memory_budget.h"
 #include "storage/pack/wake_packs.h"
 
 namespace wakedb {
@@ -21,6 +22,9 @@ constexpr size_t kMaxRunningBytes = 48 * kMiB;
 constexpr size_t kMaxRunningCount = 4096;
 // Beyond this, prefetches are dropped.
 constexpr size_t kMaxQueuedCount = 32768;
+// With their fibers and buffers, that many fetches take over 100 MiB outside the cache's limit. So
+// memory pressure divides these three limits.
+constexpr size_t kMemoryPressureDivisor = 32;
 
 // Receiving this much costs less than another request.
 constexpr size_t kMaxGapBytes = 32 * kKiB;
@@ -46,6 +50,12 @@ constexpr size_t kWideRoundRequestCount = 16;
 constexpr size_t kBurstRequestCount = 64;
 constexpr Duration kCpuTimePerRequest = 250us;
 constexpr Duration kMaxHedgePostponement = 50ms;
+
+size_t GetLimitDivisor() {
+  return GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer)
+             ? kMemoryPressureDivisor
+             : 1;
+}
 
 // A burst uses the CPU time and the idle connections of all workers with its reader's priority.
 // A long statement keeps its own worker busy, so that one is left out.
@@ -90,9 +100,9 @@ class FetchQueue::Coalescer {
       if (IsInLastFetch(*request.layer, request.block_number)) AttachToLastFetch(request);
     }
     std::ranges::stable_sort(new_fetches_, {}, &NewFetch::first_request_index);
-    for (NewFetch& entry : new_fetches_) {
-      queue_.GetLane(policy_).queue.push_back(std::move(entry.fetch));
-    }
+    std::list<FetchRef>& queue = queue_.GetLane(policy_).queue;
+    for (const NewFetch& entry : new_fetches_)
+      entry.fetch->queue_position = queue.insert(queue.end(), entry.fetch);
   }
 
  private:
@@ -292,7 +302,7 @@ bool FetchQueue::IsPrefetching(PageNumber page_number) {
 
 bool FetchQueue::IsFull() {
   const std::lock_guard lock(mutex_);
-  return GetLane(CachePolicy::kFill).queue.size() >= kMaxQueuedCount;
+  return GetLane(CachePolicy::kFill).queue.size() >= kMaxQueuedCount / GetLimitDivisor();
 }
 
 void FetchQueue::DropPrefetches() {
@@ -301,7 +311,7 @@ void FetchQueue::DropPrefetches() {
   std::erase_if(lane.queue, [&](const FetchRef& fetch) {
     // The queue has one reference, and `fetches_` has one for each block.
     const bool has_reader = fetch.use_count() > 1 + fetch->end_block - fetch->first_block;
-    if (fetch->is_started || has_reader) return false;
+    if (has_reader) return false;
     std::vector<FetchRef> replacements;
     UnregisterFetch(*fetch, replacements);
     return true;
@@ -312,11 +322,13 @@ void FetchQueue::DropPrefetches() {
 }
 
 void FetchQueue::StartQueuedFetches(Lane& lane) {
-  const size_t max_unclaimed_bytes =
-      &lane == &GetLane(CachePolicy::kFill) ? max_unclaimed_bytes_ : SIZE_MAX;
+  // A transfer has been admitted with the memory of its fetches.
+  const bool is_transfer = &lane == &GetLane(CachePolicy::kBypass);
+  const size_t max_unclaimed_bytes = is_transfer ? SIZE_MAX : max_unclaimed_bytes_;
+  const size_t divisor = is_transfer ? 1 : GetLimitDivisor();
   for (; !lane.queue.empty(); lane.queue.pop_front()) {
-    if (lane.queue.front()->is_started) continue;
-    if (lane.running_count >= kMaxRunningCount || lane.running_bytes >= kMaxRunningBytes ||
+    if (lane.running_count >= kMaxRunningCount / divisor ||
+        lane.running_bytes >= kMaxRunningBytes / divisor ||
         lane.unclaimed_bytes >= max_unclaimed_bytes) {
       break;
     }
@@ -421,7 +433,7 @@ bool FetchQueue::WaitForFetch(const FetchRef& fetch, TimePoint deadline,
     StartFetch(fetch);
     // Only a reader that has reached the queue's front has consumed what was fetched before.
     if (lane.queue.front() == fetch) lane.unclaimed_bytes = 0;
-    if (lane.queue.back() == fetch) lane.queue.pop_back();
+    lane.queue.erase(fetch->queue_position);
     StartQueuedFetches(lane);
   }
   if (deadline <= GetTime()) return false;

@@ -66,7 +66,7 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
 
   // One for each CachePolicy, so that a query never queues behind a transfer.
   struct Lane {
-    // May hold fetches that a reader has started out of order.
+    // Holds no started fetch, whose blocks would stay in memory after the cache has evicted them.
     std::list<FetchRef> queue;
     size_t running_count = 0;
     size_t running_bytes = 0;
