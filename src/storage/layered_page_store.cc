@@ -167,6 +167,10 @@ class LayeredPageStore final : public PageStore {
         const TransferPermit permit,
         AcquireTransferPermit(resources_.transfer_limits->flushes,
                               pages.cardinality() * snapshot.page_size, context.deadline));
+    const uint64_t size_bytes = pages.cardinality() * snapshot.page_size + GetTailBytes();
+    ASSIGN_OR_RETURN(const auto small_permit,
+                     resources_.transfer_limits->small_flushes.AcquirePermit(
+                         permit ? 0 : size_bytes, context.deadline));
     const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
       return visible->ReadPages(page_numbers, CachePolicy::kBypass, context);
     };
@@ -232,6 +236,9 @@ class LayeredPageStore final : public PageStore {
     ASSIGN_OR_RETURN(const TransferPermit permit,
                      AcquireTransferPermit(resources_.transfer_limits->compactions,
                                            pages.cardinality() * base.page_size, context.deadline));
+    ASSIGN_OR_RETURN(const auto small_permit,
+                     resources_.transfer_limits->small_compactions.AcquirePermit(
+                         permit ? 0 : pages.cardinality() * base.page_size, context.deadline));
     const auto stream_pages = [&](auto output_sets, const PageBatchConsumer& consumer) {
       return layers.StreamPages(output_sets, context, consumer);
     };
@@ -246,7 +253,7 @@ class LayeredPageStore final : public PageStore {
     const std::shared_ptr<PageHistory> history = GetHistory();
     const std::shared_ptr<Generation> generation = history->GetState().generation;
     const HistorySnapshot base(history, generation, generation->GetBase().commit);
-    RETURN_IF_ERROR(UpdateWorkingSetPack(base, *packs, context));
+    RETURN_IF_ERROR(UpdateWorkingSetPack(base, *packs, *resources_.transfer_limits, context));
     return UpdateTreePack(base, *packs, *resources_.transfer_limits, context);
   }
 

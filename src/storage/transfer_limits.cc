@@ -1,5 +1,7 @@
 #include "storage/transfer_limits.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -14,7 +16,16 @@ constexpr size_t kMemoryLimitDivisor = 64;
 // A transfer holds two chunks of its source, and the frames and the encoding of one layer.
 constexpr size_t kBuffersPerTransfer = 4;
 constexpr size_t kBatchesPerTransfer = 3;
+// Its source, its compressed form, and the object.
+constexpr size_t kCopiesPerSmallTransfer = 3;
 constexpr Duration kPollInterval = 20ms;
+
+std::unexpected<Error> RefuseTransfer() {
+  static RefusalReporter reporter("transfers");
+  return reporter.RefuseRequest(
+      /*database_name=*/{},
+      "the node is at its limit of concurrent large transfers, or has no memory for another");
+}
 
 }  // namespace
 
@@ -61,10 +72,39 @@ Result<TransferPermit> AcquireTransferPermit(TransferLimiter& limiter, uint64_t 
       kBuffersPerTransfer * std::min<uint64_t>(size_bytes, GetTransferBufferBytes()) +
       kBatchesPerTransfer * kPageBatchBytes;
   if (TransferPermit permit = limiter.AcquirePermit(memory_bytes, deadline)) return permit;
-  static RefusalReporter reporter("transfers");
-  return reporter.RefuseRequest(
-      /*database_name=*/{},
-      "the node is at its limit of concurrent large transfers, or has no memory for another");
+  return RefuseTransfer();
+}
+
+void SmallTransferLimiter::Releaser::operator()(SmallTransferLimiter* limiter) const {
+  GetRuntime().GetMemoryBudget().FinishTransfer(memory_bytes);
+  const std::lock_guard lock(limiter->mutex_);
+  limiter->running_bytes_ -= memory_bytes;
+  limiter->released_.NotifyAll();
+}
+
+Result<SmallTransferLimiter::Permit> SmallTransferLimiter::AcquirePermit(uint64_t size_bytes,
+                                                                         TimePoint deadline) {
+  if (size_bytes == 0) return Permit();
+  const size_t memory_bytes = kCopiesPerSmallTransfer * size_bytes;
+  if (!queue_head_.AcquirePermit(deadline)) return RefuseTransfer();
+  const absl::Cleanup leave_queue = [&] { queue_head_.ReleasePermit(); };
+  std::unique_lock lock(mutex_);
+  while (!TryStartTransfer(memory_bytes)) {
+    if (GetTime() >= deadline) return RefuseTransfer();
+    // The end of the memory pressure sends no notification.
+    released_.WaitForNotification(lock, std::min(deadline, GetTime() + kPollInterval));
+  }
+  return Permit(this, {memory_bytes});
+}
+
+bool SmallTransferLimiter::TryStartTransfer(size_t memory_bytes) {
+  MemoryBudget& budget = GetRuntime().GetMemoryBudget();
+  const bool is_within_share = running_bytes_ == 0 || running_bytes_ + memory_bytes <=
+                                                          budget.GetLimitBytes() / limit_divisor_;
+  const bool is_admitted = budget.TryStartTransfer(
+      memory_bytes, is_within_share ? TransferPriority::kRequired : TransferPriority::kOptional);
+  if (is_admitted) running_bytes_ += memory_bytes;
+  return is_admitted;
 }
 
 }  // namespace wakedb

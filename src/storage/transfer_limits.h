@@ -48,8 +48,36 @@ class TransferLimiter {
   size_t running_count_ = 0;
 };
 
-// Limits the transfers of more than one batch that a node runs at once. Each kind has its own
-// permits, so a slow client cannot delay a flush.
+// Admits transfers of less than one batch in arrival order, since hundreds of databases can start
+// one at the same time. Under memory pressure, their buffers take at most the memory limit divided
+// by `limit_divisor`, but one transfer always runs. Thread-safe.
+class SmallTransferLimiter {
+ public:
+  struct Releaser {
+    void operator()(SmallTransferLimiter* limiter) const;
+    size_t memory_bytes;
+  };
+  using Permit = std::unique_ptr<SmallTransferLimiter, Releaser>;
+
+  explicit SmallTransferLimiter(size_t limit_divisor) : limit_divisor_(limit_divisor) {}
+
+  // Fails with kOverloaded at `deadline`. A `size_bytes` of 0 gets a null permit at once.
+  Result<Permit> AcquirePermit(uint64_t size_bytes, TimePoint deadline);
+
+ private:
+  // Needs `mutex_`.
+  bool TryStartTransfer(size_t memory_bytes);
+
+  const size_t limit_divisor_;
+  // The oldest waiter holds it.
+  Semaphore queue_head_{1};
+  std::mutex mutex_;
+  ConditionVariable released_;
+  size_t running_bytes_ = 0;
+};
+
+// Limits the transfers that a node runs at once. Each kind has its own permits, so a slow client
+// cannot delay a flush.
 struct TransferLimits {
   // These two free the memory of a log tail or a write set.
   TransferLimiter flushes{8, TransferPriority::kRequired};
@@ -63,6 +91,9 @@ struct TransferLimits {
   TransferLimiter tree_packs{4};
   // Finished layers whose PUT runs while their writer builds the next one.
   TransferLimiter background_uploads{16, TransferPriority::kOptional};
+  SmallTransferLimiter small_flushes{32};
+  SmallTransferLimiter small_compactions{128};
+  SmallTransferLimiter working_set_packs{128};
 };
 
 // A transfer smaller than one batch needs no permit, and gets a null one.

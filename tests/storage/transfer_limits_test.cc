@@ -55,5 +55,27 @@ SIMULATED_TEST(MemoryBudgetTest, RefusalIsFinalOnlyWithoutRecentContention) {
   EXPECT_ERROR(reservation.GrowTo(40 * kMiB), ErrorCode::kLimitExceeded, "memory_limit");
 }
 
+SIMULATED_TEST(TransferLimitsTest, SmallTransfersHaveAFixedShareUnderMemoryPressure) {
+  MemoryBudget& budget = PrepareBudget(96 * kMiB);
+  SmallTransferLimiter limiter(/*limit_divisor=*/16);
+  ASSERT_OK_AND_ASSIGN(const auto first_permit, limiter.AcquirePermit(kMiB, GetTime()));
+  ASSERT_OK_AND_ASSIGN(const auto second_permit, limiter.AcquirePermit(kMiB, GetTime()));
+  EXPECT_ERROR(limiter.AcquirePermit(kMiB, GetTime() + 1s), ErrorCode::kOverloaded, "memory");
+  budget.SetResidentBytes(60 * kMiB);
+  EXPECT_OK(limiter.AcquirePermit(4 * kMiB - kKiB, GetTime()));
+  EXPECT_ERROR(limiter.AcquirePermit(5 * kMiB, GetTime()), ErrorCode::kOverloaded, "memory");
+}
+
+SIMULATED_TEST(TransferLimitsTest, SmallTransferAboveTheShareRunsAloneAndIsNotOvertaken) {
+  PrepareBudget(96 * kMiB);
+  SmallTransferLimiter limiter(/*limit_divisor=*/16);
+  ASSERT_OK_AND_ASSIGN(auto permit, limiter.AcquirePermit(kKiB, GetTime()));
+  TaskGroup group;
+  group.SpawnTask([&] { EXPECT_OK(limiter.AcquirePermit(3 * kMiB, GetTime() + 1min)); });
+  SleepFor(1s);
+  EXPECT_ERROR(limiter.AcquirePermit(kKiB, GetTime() + 1s), ErrorCode::kOverloaded, "memory");
+  permit.reset();
+}
+
 }  // namespace
 }  // namespace wakedb

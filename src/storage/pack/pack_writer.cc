@@ -52,7 +52,7 @@ bool IsTreePackDue(const LayerSet& layers, const PackDirectory* directory) {
 }  // namespace
 
 Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
-                            ReadContext& context) {
+                            TransferLimits& limits, ReadContext& context) {
   const size_t max_page_bytes = packs.GetMaxPageBytes(kWorkingSetPack);
   const size_t max_page_count = max_page_bytes * kMaxCompressionRatio / snapshot.GetPageSize();
   const LayerSet& layers = snapshot.GetGeneration().GetLayers();
@@ -92,6 +92,10 @@ Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
     return !snapshot.HasPage(page_number) || !visited_pages.addChecked(page_number);
   });
   candidates.resize(std::min(candidates.size(), max_page_count));
+  ASSIGN_OR_RETURN(
+      const auto permit,
+      limits.working_set_packs.AcquirePermit(
+          std::min(max_page_bytes, candidates.size() * snapshot.GetPageSize()), context.deadline));
   PackBuilder builder(*layers.GetSnapshot(), max_page_bytes);
   const auto find_image = [&](PageNumber page_number) {
     return snapshot.FindCachedPage(page_number);

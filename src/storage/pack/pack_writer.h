@@ -11,7 +11,7 @@ namespace wakedb {
 // Packs the pages that queries used in this awake period, then those of earlier periods. It reads
 // pages only from memory.
 Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
-                            ReadContext& context);
+                            TransferLimits& limits, ReadContext& context);
 
 // Packs the layer indexes, the schema, and the parts of the B-trees that PlanTreePack() selects.
 Status UpdateTreePack(const HistorySnapshot& snapshot, WakePacks& packs, TransferLimits& limits,
