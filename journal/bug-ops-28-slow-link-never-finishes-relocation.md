@@ -21,8 +21,5 @@ A fork with large records has `write_statement_timeout` to store them. The GETs 
 
 ## Cost and limits
 
-Such a fork or restore can outlast `request_timeout`, and a restore holds the write lock meanwhile. It notices that its client has gone between two parts of 4 MiB.
+Such a fork or restore can outlast `request_timeout`, and a restore [held the write lock](bug-ops-28-slow-restore-blocks-writes.md) meanwhile. It notices that its client has gone between two parts of 4 MiB.
 A takeover still repeats a slow GET with twice the time, so it finishes but downloads several times its tail.
-
-**Open.** `open/ops-28-slow-restore-blocks-writes.js` shows a write that gets 429 during such a restore, and is expected to fail.
-A fix must copy the pages before it takes the write lock, and then compare those that were written meanwhile. That was not tried.

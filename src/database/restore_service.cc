@@ -11,6 +11,20 @@ namespace wakedb {
 namespace {
 
 constexpr int kMaxRedirectCount = 3;
+// Writers continue during the rest of a longer download of the target's history.
+constexpr Duration kMaxLockedDownloadTime = 2s;
+
+// Returns the result of `function`. Releases the write lock of `transaction` if `function` is still
+// running at `deadline` or when `stop_token` is stopped.
+template <typename Function>
+auto RunWithLockDeadline(WriteTransaction& transaction, TimePoint deadline,
+                         const std::stop_token& stop_token, Function function) {
+  Future<decltype(function())> result;
+  TaskGroup group;
+  group.SpawnTask([&] { result.SetValue(function()); });
+  if (!result.WaitForValue(deadline, stop_token)) transaction.ReleaseLock();
+  return std::move(*result.WaitForValue());
+}
 
 std::unexpected<Error> MakeNotOwnerError(const Primary& primary) {
   return MakeError(ErrorCode::kFenced, "this node no longer owns database {}", primary.GetName());
@@ -94,10 +108,10 @@ Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const Fork
   if (!activity) return MakeNotOwnerError(primary);
   primary.RecordUse(GetTime());
   ASSIGN_OR_RETURN(auto transaction, primary.BeginWrite(stop_token));
+  ReadContext context{GetTime() + node_.options.sql.write_statement_timeout, StorePriority::kFlush};
+  const Result<Lsn> target_lsn = FillWriteSet(primary, target, transaction, context, stop_token);
   WriteSet& write_set = transaction->GetWriteSet();
   const Lsn previous_lsn = write_set.GetBase()->GetCommit().lsn;
-  ReadContext context{GetTime() + node_.options.sql.write_statement_timeout, StorePriority::kFlush};
-  const Result<Lsn> target_lsn = FillWriteSet(primary, target, write_set, context, stop_token);
   Status appended =
       target_lsn ? primary.CommitWrite(write_set, context) : std::unexpected(target_lsn.error());
   transaction.reset();
@@ -117,24 +131,51 @@ Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const Fork
                        .previous_token = {primary.GetId(), previous_lsn}};
 }
 
-Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& target,
-                                         WriteSet& write_set, ReadContext& context,
-                                         const std::stop_token& stop_token) {
+Result<Manifest> RestoreService::FlushHistory(Primary& primary, WriteTransaction& transaction) {
   // Under the write lock, this puts the whole history into the manifest.
   RETURN_IF_ERROR(primary.FlushTail());
-  const auto make_context = [&] { return StoreContext{GetTime() + node_.options.request_timeout}; };
-  ASSIGN_OR_RETURN(const VersionedManifest stored,
-                   catalog_.FindManifest(primary.GetName(), make_context()));
-  const Manifest& manifest = stored.manifest;
-  if (manifest.database_id != primary.GetId() ||
-      manifest.snapshot.commit != write_set.GetBase()->GetCommit())
-    return MakeNotOwnerError(primary);
-  // Waiting for a permit would block writes. RestoreDatabase() retries without the write lock.
   ASSIGN_OR_RETURN(
-      const ForkPoint point,
-      FindForkPoint(node_, manifest, target, node_.clock.GetCommitTime(),
-                    {.deadline = make_context().deadline, .stop_token = stop_token},
-                    node_.storage.GetTransferLimits().restores, /*permit_deadline=*/GetTime()));
+      VersionedManifest stored,
+      catalog_.FindManifest(primary.GetName(), {GetTime() + node_.options.request_timeout}));
+  if (stored.manifest.database_id != primary.GetId() ||
+      stored.manifest.snapshot.commit != transaction.GetWriteSet().GetBase()->GetCommit())
+    return MakeNotOwnerError(primary);
+  return std::move(stored.manifest);
+}
+
+Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& target,
+                                         std::shared_ptr<WriteTransaction>& transaction,
+                                         ReadContext& context, const std::stop_token& stop_token) {
+  if (const std::lock_guard lock(mutex_); !restoring_ids_.insert(primary.GetId()).second) {
+    return MakeError(ErrorCode::kOverloaded, "another restore of database {} is running",
+                     primary.GetName());
+  }
+  const absl::Cleanup unregister_restore = [&] {
+    const std::lock_guard lock(mutex_);
+    restoring_ids_.erase(primary.GetId());
+  };
+  const auto make_context = [&] { return StoreContext{GetTime() + node_.options.request_timeout}; };
+  ASSIGN_OR_RETURN(Manifest manifest, FlushHistory(primary, *transaction));
+  const WallTime flush_time = node_.clock.GetCommitTime();
+  // RestoreDatabase() retries if there is no permit.
+  const auto find_point = [&] {
+    return FindForkPoint(node_, manifest, target, flush_time,
+                         {.deadline = make_context().deadline, .stop_token = stop_token},
+                         node_.storage.GetTransferLimits().restores, /*permit_deadline=*/GetTime());
+  };
+  ASSIGN_OR_RETURN(const ForkPoint point,
+                   RunWithLockDeadline(*transaction, GetTime() + kMaxLockedDownloadTime, stop_token,
+                                       find_point));
+  if (!transaction->IsLocked()) {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+    ASSIGN_OR_RETURN(transaction, primary.BeginWrite(stop_token));
+    ASSIGN_OR_RETURN(Manifest current_manifest, FlushHistory(primary, *transaction));
+    // A relocation has moved the layers of `point`.
+    if (current_manifest.GetStorageId() != manifest.GetStorageId())
+      return MakeNotOwnerError(primary);
+    manifest = std::move(current_manifest);
+  }
+  WriteSet& write_set = transaction->GetWriteSet();
 
   // An id of its own keeps the target's pages apart from the primary's in the cache.
   const DatabaseId cache_id = GenerateUniqueId();
@@ -149,9 +190,12 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
                      "the restored state has {} bytes, which exceeds max_size_bytes={}", size_bytes,
                      manifest.max_size_bytes);
   }
-  const Status restored = RestorePages(*snapshot, write_set, context, [&]() -> Status {
+  const auto check_progress = [&]() -> Status {
     RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     return primary.GetState() <= Primary::State::kQuiescing ? Status() : MakeNotOwnerError(primary);
+  };
+  const Status restored = RunWithLockDeadline(*transaction, kNoDeadline, stop_token, [&] {
+    return RestorePages(*snapshot, write_set, context, check_progress);
   });
   // The pages are copied, so the target needs no pin. A collected layer only fails the attempt.
   if (restored.HasError(ErrorCode::kCorrupt)) {
@@ -159,6 +203,7 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
                                            point.base.lineage.version, make_context()));
   }
   RETURN_IF_ERROR(restored);
+  // A cancelled restore may have released the write lock.
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   return snapshot->GetCommit().lsn;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+#include <set>
 #include <variant>
 
 #include "database/api/administration.h"
@@ -33,13 +35,19 @@ class RestoreService {
                                       const std::stop_token& stop_token);
   Result<RestoreReport> CommitRestore(Primary& primary, const ForkSource& target,
                                       const std::stop_token& stop_token);
-  // Returns the LSN of the target commit.
-  Result<Lsn> FillWriteSet(Primary& primary, const ForkSource& target, WriteSet& write_set,
-                           ReadContext& context, const std::stop_token& stop_token);
+  // Returns a manifest whose last commit is the base of the locked `transaction`.
+  Result<Manifest> FlushHistory(Primary& primary, WriteTransaction& transaction);
+  // Returns the LSN of the target commit. It may replace `transaction` with a later one.
+  Result<Lsn> FillWriteSet(Primary& primary, const ForkSource& target,
+                           std::shared_ptr<WriteTransaction>& transaction, ReadContext& context,
+                           const std::stop_token& stop_token);
 
   const NodeContext& node_;
   Catalog& catalog_;
   PrimaryResolver& resolver_;
+  std::mutex mutex_;
+  // No restore may overtake one that has released the write lock.
+  std::set<DatabaseId> restoring_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -98,5 +98,89 @@ TEST(RestoreInPlace, InvalidTargetCommitsNothing) {
   });
 }
 
+// Starts a restore of database "db" whose GETs of layer objects with `priority` are held back.
+struct HeldRestore {
+  HeldRestore(CollectionFixture& fixture, StorePriority priority) {
+    EXPECT_OK(fixture.CreateDatabase("db"));
+    EXPECT_OK(fixture.UpdateRow("db"));
+    target = {"db", fixture.UpdateRow("db").value()};
+    EXPECT_OK(fixture.UpdateRow("db"));
+    EXPECT_OK(fixture.UpdateAllRows("db"));
+    EXPECT_OK(fixture.ForkDatabase("expected", target));
+    EXPECT_OK(fixture.ExecuteSql("db", "SELECT max(hex(value)) FROM items"));
+    fixture.HoldRequests(StoreOperation::kGet, target.token->database_id.ToString(), priority);
+    group.SpawnTask([&] {
+      report = fixture.cluster.CallService("us-1", [&](DatabaseService& service) {
+        return service.GetAdministration()
+            .BindConditions({stop_source.get_token()})
+            ->RestoreDatabase(target);
+      });
+    });
+    fixture.WaitForHeldRequest();
+  }
+
+  ForkSource target;
+  std::stop_source stop_source;
+  Result<RestoreReport> report;
+  TaskGroup group;
+};
+
+TestClusterOptions MakeHeldRestoreOptions() {
+  TestClusterOptions options;
+  options.database.storage.max_write_set_memory_bytes = 64 * kKiB;
+  return options;
+}
+
+TEST(RestoreInPlace, ReplacesTheWritesDuringASlowDownloadOfItsHistory) {
+  const auto test = [](CollectionFixture& fixture) {
+    HeldRestore restore(fixture, StorePriority::kQuery);
+    const TimePoint start_time = GetTime();
+    const auto token = fixture.ExecuteSql("db", "CREATE TABLE late AS SELECT randomblob(9000)");
+    EXPECT_LT(GetTime() - start_time, 3s);
+    fixture.ReleaseRequests();
+    restore.group.JoinAll();
+    ASSERT_OK(token);
+    ASSERT_OK(restore.report);
+    EXPECT_EQ(restore.report->previous_token, *token);
+    EXPECT_TRUE(ExportWithoutCookie(fixture, "db") == ExportWithoutCookie(fixture, "expected"));
+  };
+  RunWithFixture(test, MakeHeldRestoreOptions());
+}
+
+TEST(RestoreInPlace, DoesNotOvertakeASlowRestore) {
+  const auto test = [](CollectionFixture& fixture) {
+    HeldRestore restore(fixture, StorePriority::kQuery);
+    const CommitToken token = fixture.cluster.InspectDatabase("us-0").token;
+    restore.group.SpawnTask([&] {
+      SleepFor(5s);
+      fixture.ReleaseRequests();
+    });
+    ASSERT_OK_AND_ASSIGN(const RestoreReport report, RestoreDatabase(fixture, {"db", token}));
+    restore.group.JoinAll();
+    ASSERT_OK(restore.report);
+    EXPECT_EQ(report.previous_token, restore.report->token);
+  };
+  RunWithFixture(test, MakeHeldRestoreOptions());
+}
+
+TEST(RestoreInPlace, CancellationReleasesTheWriteLockDuringADownload) {
+  // These are the priorities of the history and of the pages.
+  for (const StorePriority priority : {StorePriority::kQuery, StorePriority::kFlush}) {
+    const auto test = [&](CollectionFixture& fixture) {
+      HeldRestore restore(fixture, priority);
+      restore.stop_source.request_stop();
+      const TimePoint start_time = GetTime();
+      const Result<CommitToken> token = fixture.UpdateRow("db");
+      EXPECT_LT(GetTime() - start_time, 1s);
+      fixture.ReleaseRequests();
+      restore.group.JoinAll();
+      ASSERT_OK(token);
+      EXPECT_ERROR(restore.report, ErrorCode::kUnavailable, "cancelled");
+      EXPECT_EQ(fixture.cluster.InspectDatabase("us-0").token, *token);
+    };
+    RunWithFixture(test, MakeHeldRestoreOptions());
+  }
+}
+
 }  // namespace
 }  // namespace wakedb

@@ -14,6 +14,7 @@ class WriteTransaction {
   ~WriteTransaction() { ReleaseLock(); }
 
   WriteSet& GetWriteSet() { return *write_set_; }
+  bool IsLocked() const { return is_locked_; }
 
   void ReleaseLock() {
     if (std::exchange(is_locked_, false)) pipeline_->ReleaseWriteLock();

@@ -1,4 +1,4 @@
-// A restore reads 10 MB over a link of 250 kB/s, and holds the write lock meanwhile. A write is refused after request_timeout.
+// A restore reads 10 MB of history over a link of 250 kB/s. A write must succeed meanwhile.
 // CONTROL=1 creates a fork of the same state instead.
 import { IS_CONTROL, reportVerdict, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
