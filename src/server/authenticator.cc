@@ -24,13 +24,13 @@ void DatabaseAccess::RestrictQuery(QueryRequest& query) const {
   query.is_read_only = is_read_only;
   query.token_issue_time = token_issue_time;
   if (!token_issue_time) return;
-  auto& [max_staleness, min_token] = query.freshness;
-  max_staleness = std::min(max_staleness.value_or(kMaxRevocationDelay), kMaxRevocationDelay);  // R5
+  Freshness& freshness = query.freshness;
+  freshness.LowerMaxStaleness(kMaxRevocationDelay);  // R5
   // R4: a copy from before the token was issued can be that of an earlier database of this name. A
   // commit token excludes that by its database id.
-  if (min_token || max_staleness == Duration::zero()) return;
+  if (freshness.min_token || freshness.max_staleness == Duration::zero()) return;
   const Duration token_age = std::max<Duration>(GetWallTime() - *token_issue_time, 0s);
-  max_staleness = std::min(*max_staleness, token_age);
+  freshness.LowerMaxStaleness(token_age);
 }
 
 Authenticator::Authenticator(AuthenticationOptions options, RevocationTracker* revocations)

@@ -8,6 +8,7 @@
 #include "base/decimal.h"
 #include "server/json_writer.h"
 #include "server/text.h"
+#include "sql/program_analysis.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
 
@@ -113,13 +114,21 @@ Result<FreshnessHints> ParseFreshnessHeaders(std::span<const HttpHeaderView> hea
 
 Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints& defaults) {
   Freshness freshness{.max_staleness = std::nullopt};
-  for (TextSlicer slicer; const Step& step : program.steps) {
+  // The lowest nonzero bound of the reads that may use the snapshot of an open transaction.
+  std::optional<Duration> max_snapshot_age;
+  bool may_be_in_transaction = true;
+  TextSlicer slicer;
+  for (size_t index = 0; index < program.steps.size(); ++index) {
+    const Step& step = program.steps[index];
     slicer.CountBytes(step.sql.size());
     if (step.kind == Step::Kind::kGetAutocommit) continue;
     std::string_view sql = step.sql;
     do {
       FreshnessHints hints;
       ASSIGN_OR_RETURN(const Token keyword, ReadLeadingHints(sql, hints));
+      const std::string_view statement = sql;
+      if (IsTransactionControl(keyword) && AlwaysEndsTransaction(program, index))
+        may_be_in_transaction = false;
       sql = step.kind == Step::Kind::kSequence ? SkipStatement(sql) : std::string_view();
       const bool has_hints = hints.max_staleness || hints.min_token;
       if (!has_hints && (keyword.EndsStatement() || IsTransactionControl(keyword))) continue;
@@ -129,11 +138,19 @@ Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints&
       }
       RETURN_IF_ERROR(MergeToken(hints.min_token, defaults.min_token));
       RETURN_IF_ERROR(TightenFreshness(freshness, hints));
+      if (may_be_in_transaction && hints.max_staleness > Duration::zero() &&
+          hints.max_staleness < max_snapshot_age.value_or(Duration::max())) {
+        const StatementKind kind = ClassifyStatement(statement);
+        if (NeedsSnapshot(kind) && !IsWrite(kind)) max_snapshot_age = hints.max_staleness;
+      }
     } while (!sql.empty());
   }
   if (!freshness.max_staleness && !freshness.min_token) {
     RETURN_IF_ERROR(TightenFreshness(freshness, defaults));
   }
+  if (const Duration age = max_snapshot_age.value_or(Duration::zero());
+      age != freshness.GetMaxSnapshotAge())
+    freshness.max_snapshot_age = age;
   return freshness;
 }
 

@@ -52,6 +52,27 @@ TEST(FreshnessHintsTest, FindsAHintAfterAnythingThatSqliteSkips) {
   }
 }
 
+TEST(FreshnessHintsTest, OnlyTheBoundsOfReadsInTheOpenTransactionLimitItsSnapshot) {
+  const std::string hint = "/*+ max_staleness_ms=100 */ ";
+  const std::pair<std::vector<std::string>, Duration> cases[] = {
+      {{"SELECT 1"}, 0ms},
+      {{hint + "SELECT 1"}, 100ms},
+      {{"SELECT 1", hint + "SELECT 1", "/*+ max_staleness_ms=0 */ SELECT 1", "COMMIT"}, 100ms},
+      {{"SELECT 1", hint + "DELETE FROM t"}, 0ms},
+      {{"SELECT 1", "COMMIT", hint + "SELECT 1"}, 0ms},
+      {{"/*+ max_staleness_ms=900 */ SELECT 1", "COMMIT", hint + "SELECT 1"}, 900ms},
+      {{MakeTokenQuery(MakeToken(3))}, 0ms}};
+  for (const auto& [statements, expected_age] : cases) {
+    Freshness freshness = ComputeForStatements(statements).value();
+    EXPECT_EQ(freshness.GetMaxSnapshotAge(), expected_age) << testing::PrintToString(statements);
+    freshness.LowerMaxStaleness(0ms);
+    const auto forwarded = DeserializeValue<Freshness>(SerializeValue(freshness), "freshness");
+    EXPECT_EQ(forwarded.value().GetMaxSnapshotAge(), expected_age);
+    EXPECT_EQ(SerializeValue(freshness, FormatLevel::kV2),
+              SerializeValue(Freshness{0ms, freshness.min_token}));
+  }
+}
+
 TEST(FreshnessHintsTest, IgnoresHintsThatDoNotLead) {
   for (const char* sql :
        {"SELECT '/*+ max_staleness_ms=5 */'", "-- /*+ max_staleness_ms=5 */", "/**/", "/*/",

@@ -33,11 +33,25 @@ inline bool IsForeignTokenError(const Error& error, const CommitToken& token,
 
 // What a read must include. The default is linearizable.
 struct Freshness {
+  // The bound on the snapshot of an open transaction, or zero if it has none.
+  Duration GetMaxSnapshotAge() const {
+    return max_snapshot_age.value_or(max_staleness.value_or(Duration::zero()));
+  }
+  // Applies a bound that is not the client's, so GetMaxSnapshotAge() does not change.
+  void LowerMaxStaleness(Duration bound) {
+    if (max_staleness && *max_staleness <= bound) return;
+    max_snapshot_age = GetMaxSnapshotAge();
+    max_staleness = bound;
+  }
+
   // Every write acknowledged more than this long before the read arrived. Absent: no time bound.
   std::optional<Duration> max_staleness = Duration::zero();
   std::optional<CommitToken> min_token;
+  // Overrides `max_staleness` for GetMaxSnapshotAge().
+  std::optional<Duration> max_snapshot_age;
 
   WAKEDB_FIELDS(max_staleness, min_token)
+  WAKEDB_FIELDS_V3(max_snapshot_age)
 };
 
 }  // namespace wakedb

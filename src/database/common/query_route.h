@@ -67,17 +67,22 @@ struct ActiveQuery {
   bool IsIdempotent() const { return envelope.is_stateless_read || request.is_read_only; }
   bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
 
-  // The query's max_staleness on a clock that is as slow as the protocol allows.
-  Duration GetLocalBound() const {
-    return *envelope.freshness.max_staleness / 100 * (100 - kClockRateMarginPercent);
+  // Returns `bound` on a clock that is as slow as the protocol allows.
+  static Duration ToLocalBound(Duration bound) {
+    return bound / 100 * (100 - kClockRateMarginPercent);
   }
+  Duration GetLocalBound() const { return ToLocalBound(*envelope.freshness.max_staleness); }
 
   // Whether a copy that is fresh as of `time` satisfies the staleness bound. The minimum time
   // means that nothing is known about the copy yet.
   bool AcceptsFreshTime(TimePoint time) const {
+    return IsWithinBound(time, envelope.freshness.max_staleness);
+  }
+  bool IsWithinBound(TimePoint time, std::optional<Duration> bound) const {
     if (time == TimePoint::min()) return false;
-    if (!envelope.freshness.max_staleness || time >= arrival_time) return true;
-    return arrival_time - time <= GetLocalBound() && time >= GetRuntime().DetectLastClockStep();
+    if (!bound || time >= arrival_time) return true;
+    return arrival_time - time <= ToLocalBound(*bound) &&
+           time >= GetRuntime().DetectLastClockStep();
   }
 };
 

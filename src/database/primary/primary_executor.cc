@@ -57,10 +57,11 @@ class PrimaryExecution final : public TransactionHost {
     read_context_.handle_wait = [this] { HandlePageMiss(); };
     Status executed = is_repeatable_ ? ExecuteOptimistically(context) : ExecuteInOrder(context);
     if (!executed && awaited_rebuild_) executed = ExecuteAfterIndexRebuild(context);
-    primary_.GetUsageMeter().RecordProgram(
-        read_context_,
-        context.state.total_change_count - query_.envelope.session.portable.total_change_count,
-        !query_.request.program.steps.empty());
+    const bool is_final = executed || !MayRouterRetry(executed.error().code);
+    const uint64_t change_count =
+        context.state.total_change_count - query_.envelope.session.portable.total_change_count;
+    primary_.GetUsageMeter().RecordProgram(read_context_, is_final ? change_count : 0,
+                                           is_final && !query_.request.program.steps.empty());
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
     if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(WaitForLease());
     RETURN_IF_ERROR(executed);
@@ -185,6 +186,13 @@ class PrimaryExecution final : public TransactionHost {
     using enum CpuIsolation::ProgramKind;
     if (query_.envelope.is_stateless_read) return kStatelessRead;
     return binding_.connection ? kBound : kUnbound;
+  }
+
+  // As in QueryRouter::RouteWithRetries(). The last attempt then counts the request.
+  bool MayRouterRetry(ErrorCode code) const {
+    return IsRetryable(code) && code != ErrorCode::kOverloaded && !has_committed_ &&
+           !has_streamed_ && !query_.envelope.session.binding &&
+           !query_.request.stop_token.stop_requested();
   }
 
   static Status MakeConflictError() {
@@ -325,13 +333,15 @@ class PrimaryExecution final : public TransactionHost {
     if (!pinned_lsn) return {};
     if (*pinned_lsn >= primary_.GetPipeline().GetShownLsn())
       binding_.snapshot_fresh_time = query_.arrival_time;
-    if (query_.IsLinearizable() || query_.AcceptsFreshTime(binding_.snapshot_fresh_time) ||
+    const Duration max_age = query_.envelope.freshness.GetMaxSnapshotAge();
+    if (max_age == Duration::zero() ||
+        query_.IsWithinBound(binding_.snapshot_fresh_time, max_age) ||
         !ReadsInOpenTransaction(query_.request.program)) {
       return {};
     }
     return MakeError(ErrorCode::kInvalidArgument,
                      "the snapshot of the open transaction is older than max_staleness_ms={}",
-                     *query_.envelope.freshness.max_staleness / 1ms);
+                     max_age / 1ms);
   }
 
   // F5.

@@ -14,7 +14,7 @@ class SessionWatermark {
     query.observed_token = token_;
     // On a primary, a cursor's later rows can be newer than the token of its head. A linearizable
     // read covers them.
-    if (covered_chunk_count_ < chunk_count_) query.freshness.max_staleness = Duration::zero();
+    if (covered_chunk_count_ < chunk_count_) query.freshness.LowerMaxStaleness(Duration::zero());
     // An open transaction keeps its older snapshot, so its token covers nothing new.
     return is_in_transaction ? covered_chunk_count_ : chunk_count_;
   }

@@ -11,7 +11,8 @@ void PromiseChecker::CheckFreshness(const SentRequest& request, const CommitToke
     ReportViolation(
         fmt::format("wrong database: {} answered for {}", database.name, request.database_name));
   }
-  const auto& [max_staleness, min_token] = request.freshness;
+  const std::optional<Duration>& max_staleness = request.freshness.max_staleness;
+  const std::optional<CommitToken>& min_token = request.freshness.min_token;
   if (min_token && (min_token->database_id != token.database_id || min_token->lsn > token.lsn)) {
     ReportViolation(fmt::format("ignored token: got {}, expected at least {}", token.ToString(),
                                 min_token->ToString()));
