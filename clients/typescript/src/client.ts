@@ -90,8 +90,8 @@ class SessionClient implements Client {
 
 type BatchStatement = libsql.InStatement | [string, libsql.InArgs?];
 
-async function isFirstOfStream(request: Request): Promise<boolean> {
-  return !((await request.clone().json()) as { baton?: string | null }).baton;
+function isFirstOfStream(body: string): boolean {
+  return !(JSON.parse(body) as { baton?: string | null }).baton;
 }
 
 /** Creates a client for one session on the database at `config.url`. */
@@ -116,11 +116,12 @@ export function createClient(config: Config): Client {
       () => retryingClient.closed,
     ),
   );
-  // A transaction keeps the snapshot of its first request, which a later token could exceed.
-  const sendTransactionRequest = addSessionTracking(sendRequest, session, isFirstOfStream);
-  const transactionClient = openClient((request) => {
+  const transactionClient = openClient(async (request) => {
     request.headers.set("Wakedb-Max-Staleness-Ms", "0");
-    return sendTransactionRequest(request);
+    const body = await request.text();
+    // A transaction keeps the snapshot of its first request, which a later token could exceed.
+    const sendTransactionRequest = addSessionTracking(sendRequest, session, isFirstOfStream(body));
+    return sendTransactionRequest(new Request(request, { body }));
   });
   return new SessionClient(session, retryingClient, transactionClient, freshness);
 }

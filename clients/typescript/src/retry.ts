@@ -29,27 +29,26 @@ function getRetryDelayMs(response: Response): number | undefined {
   return Number.isNaN(delayMs) ? undefined : delayMs;
 }
 
-async function isOutcomeKnown(response: Response): Promise<boolean> {
-  if (response.status < 500) return true;
-  const body = (await response
-    .clone()
-    .json()
-    .catch(() => null)) as { code?: unknown } | null;
-  return DEFINITE_ERROR_CODES[response.status]?.includes(body?.code) ?? false;
+async function isOutcomeKnown(status: number, bytes: ArrayBuffer): Promise<boolean> {
+  if (status < 500) return true;
+  const body = (await new Response(bytes).json().catch(() => null)) as { code?: unknown } | null;
+  return DEFINITE_ERROR_CODES[status]?.includes(body?.code) ?? false;
 }
 
 /** Wraps `sendRequest` so that it throws OutcomeUnknownError unless it gets a definite response. */
 export function addOutcomeCheck(sendRequest: Fetch): Fetch {
   return async (request) => {
     let response: Response;
+    let bytes: ArrayBuffer;
     try {
       const streamingResponse = await sendRequest(request);
       // The connection can also break inside the body.
-      response = new Response(await streamingResponse.arrayBuffer(), streamingResponse);
+      bytes = await streamingResponse.arrayBuffer();
+      response = new Response(bytes, streamingResponse);
     } catch (error) {
       throw new OutcomeUnknownError(String(error), error);
     }
-    if (await isOutcomeKnown(response)) return response;
+    if (await isOutcomeKnown(response.status, bytes)) return response;
     const body = await response.text();
     throw new OutcomeUnknownError(`HTTP status ${response.status} ${body.slice(0, 500)}`);
   };
@@ -59,8 +58,10 @@ export function addOutcomeCheck(sendRequest: Fetch): Fetch {
 export function addRetries(sendRequest: Fetch, timeoutMs: number, isClosed: () => boolean): Fetch {
   return async (request) => {
     const deadline = performance.now() + timeoutMs;
+    // In some releases of Node, the garbage collection of a clone() makes the original unusable.
+    const body = await request.arrayBuffer();
     for (let attemptIndex = 0; !isClosed(); attemptIndex++) {
-      const response = await sendRequest(request.clone());
+      const response = await sendRequest(new Request(request, { body }));
       const minDelayMs = getRetryDelayMs(response);
       if (minDelayMs === undefined) return response;
       const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** attemptIndex, MAX_BACKOFF_MS);

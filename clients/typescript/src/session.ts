@@ -34,17 +34,13 @@ export class Session {
 }
 
 /**
- * Wraps `sendRequest` so that responses advance the session's token, and the requests that satisfy
- * `needsToken` carry it.
+ * Wraps `sendRequest` so that responses advance the session's token. With `needsToken`, requests
+ * carry it.
  */
-export function addSessionTracking(
-  sendRequest: Fetch,
-  session: Session,
-  needsToken: (request: Request) => boolean | Promise<boolean> = () => true,
-): Fetch {
+export function addSessionTracking(sendRequest: Fetch, session: Session, needsToken = true): Fetch {
   return async (request) => {
     const minToken = session.exportToken();
-    if (minToken && (await needsToken(request))) request.headers.set("Wakedb-Min-Token", minToken);
+    if (minToken && needsToken) request.headers.set("Wakedb-Min-Token", minToken);
     const response = await sendRequest(request);
     const commitToken = response.headers.get("Wakedb-Commit-Token");
     if (commitToken) session.importToken(commitToken);

@@ -62,6 +62,14 @@ test("repeats a refused request unchanged, no earlier than Retry-After", async (
   assert.ok(requests[1].timeMs - requests[0].timeMs >= 990);
 });
 
+test("clones no request or response, which garbage collection could invalidate", async (context) => {
+  const clones = [Request, Response].map((type) => context.mock.method(type.prototype, "clone"));
+  const { client } = await startMockServer(context, [replyWithError(503, "UNAVAILABLE", "0")]);
+  await client.execute(INSERT);
+  await (await client.transaction()).execute(INSERT);
+  for (const clone of clones) assert.equal(clone.mock.callCount(), 0);
+});
+
 for (const [status, code, retryAfter] of [
   [429, "OVERLOADED", "3600"], // Beyond retryTimeoutMs.
   [400, "INVALID_ARGUMENT", "0"],
