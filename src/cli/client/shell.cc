@@ -6,6 +6,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <iostream>
+
 #include "cli/client/line_editor.h"
 #include "cli/client/local_file.h"
 #include "cli/client/terminal_output.h"
@@ -121,7 +123,12 @@ Status Shell::RunScript(std::istream& input, bool is_migration) {
 
 Status Shell::RunLines(std::istream& input) {
   Status status;
-  for (std::string line; status && !has_quit_ && std::getline(input, line);) {
+  for (std::string line; status && !has_quit_;) {
+    std::getline(input, line);
+    // std::cin reads through stdio, and reports an error as the end of the input.
+    if (&input == &std::cin && ferror(stdin) != 0) return MakeFileError("read", "stdin");
+    if (input.bad()) return MakeFileError("read", "the script");
+    if (!input) break;
     status = ProcessLine(line + '\n');
   }
   if (const ScriptStatement last = splitter_.TakeRemainder(); status && last.line_number != 0) {

@@ -32,8 +32,15 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
   if (is_transaction_aborted_) {
     const Status cause = std::exchange(keep_alive_status_, {});
     is_transaction_aborted_ = !ends_transaction;
+    const bool is_unknown =
+        std::exchange(has_unknown_commit_, has_unknown_commit_ && !ends_transaction);
     if (ends_transaction && Tokenizer(sql).ReadFirstToken() == "ROLLBACK")
       return Json{{"cols", Json::array()}, {"rows", Json::array()}};
+    if (is_unknown) {
+      return MakeError(ErrorCode::kOutcomeUnknown,
+                       "the transaction has ended, and may have committed{}",
+                       ends_transaction ? "" : "; no statement runs until ROLLBACK");
+    }
     return MakeError(
         ErrorCode::kInvalidArgument, "{}the transaction was rolled back; {}",
         cause ? "" : cause.error().message + ": ",
@@ -50,6 +57,8 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
     may_have_committed_ |= was_in_transaction || IsWrite(kind);
   } else {
     is_transaction_aborted_ = was_in_transaction ? !ends_transaction : BeginsTransaction(sql);
+    has_unknown_commit_ = is_transaction_aborted_ && result.HasError(ErrorCode::kOutcomeUnknown) &&
+                          AnalyzeEffects({.steps = {{.sql = sql}}}).may_end_transaction;
   }
   return result;
 }

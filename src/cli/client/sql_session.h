@@ -55,6 +55,9 @@ class SqlSession {
   bool is_in_transaction_ = false;
   // The caller has not ended a transaction that the stream does not have.
   bool is_transaction_aborted_ = false;
+  // That transaction ended with the unknown outcome of a statement that can commit, such as
+  // RELEASE.
+  bool has_unknown_commit_ = false;
   bool may_have_committed_ = false;
   // A statement has assigned a PRAGMA or created a temporary object, which a new stream would lack.
   bool has_stream_state_ = false;
