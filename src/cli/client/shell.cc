@@ -106,6 +106,24 @@ bool MayEndTransaction(std::string_view sql) {
   return token.EndsStatement();
 }
 
+// False only if the statement is certain to leave no further row without its parent row.
+bool MayViolateForeignKey(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  Token token = tokenizer.ReadFirstToken();
+  if (token.EndsStatement() || token == "CREATE" || token == "PRAGMA" || token == "SELECT")
+    return false;
+  if (token != "ALTER") return true;
+  for (int index = 0; index < 3; ++index) token = tokenizer.ReadToken();  // TABLE name ADD
+  if (token != "ADD") return true;
+  bool has_reference = false;
+  bool has_value = false;
+  for (; !token.EndsStatement(); token = tokenizer.ReadToken()) {
+    has_reference |= token == "REFERENCES";
+    has_value |= token == "DEFAULT" || token == "AS";
+  }
+  return has_reference && has_value;
+}
+
 }  // namespace
 
 Status Shell::RunScript(std::istream& input, bool is_migration) {
@@ -143,10 +161,11 @@ Status Shell::BeginMigration() {
   RETURN_IF_ERROR(session_.ExecuteStatement("PRAGMA foreign_keys = OFF"));
   RETURN_IF_ERROR(session_.ExecuteStatement("BEGIN IMMEDIATE"));
   is_in_migration_ = true;
+  needs_foreign_key_check_ = false;
   return {};
 }
 
-Status Shell::CommitMigration() {
+Status Shell::CheckForeignKeys() {
   ASSIGN_OR_RETURN(
       const Json violations,
       session_.ExecuteStatement(R"(SELECT "table", parent FROM pragma_foreign_key_check LIMIT 1)"));
@@ -156,6 +175,12 @@ Status Shell::CommitMigration() {
         "a row of table {:?} references a missing row of table {:?}: the migration was rolled back",
         FormatTableValue(rows.at(0).at(0)), FormatTableValue(rows.at(0).at(1)));
   }
+  return {};
+}
+
+Status Shell::CommitMigration() {
+  // It reads every table with a foreign key, under the write lock.
+  if (needs_foreign_key_check_) RETURN_IF_ERROR(CheckForeignKeys());
   RETURN_IF_ERROR(session_.ExecuteStatement("COMMIT"));
   is_in_migration_ = false;
   is_in_prisma_redefinition_ = false;
@@ -228,6 +253,7 @@ Status Shell::RunStatement(const ScriptStatement& statement) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "a migration runs as one transaction: remove its BEGIN, COMMIT and ROLLBACK");
   }
+  needs_foreign_key_check_ |= is_in_migration_ && MayViolateForeignKey(statement.sql);
   Result<Json> executed = session_.ExecuteStatement(statement.sql);
   // A dump creates its virtual tables, such as those of FTS5, by writing to sqlite_schema.
   if (!executed && executed.error().message.contains("writable_schema"))

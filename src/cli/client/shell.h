@@ -24,6 +24,7 @@ class Shell {
   Status RunLines(std::istream& input);
   Status BeginMigration();
   Status CommitMigration();
+  Status CheckForeignKeys();
   // `line` includes its newline.
   Status ProcessLine(const std::string& line);
   Status RunStatement(const ScriptStatement& statement);
@@ -36,6 +37,7 @@ class Shell {
   bool has_quit_ = false;
   bool is_script_ = false;
   bool is_in_migration_ = false;
+  bool needs_foreign_key_check_ = false;
   bool is_in_prisma_redefinition_ = false;
   // The incomplete statement started on a line after a statement that failed.
   bool skips_next_statement_ = false;
