@@ -59,8 +59,7 @@ Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId datab
   const bool is_live = !stored.manifest.is_tombstone && stored.manifest.database_id == database_id;
   return DatabaseState{.phase = is_live ? DatabasePhase::kLive : DatabasePhase::kDeleted,
                        .record = {database_id, record->name},
-                       .stored = std::move(stored),
-                       .has_relocation_record = true};
+                       .stored = std::move(stored)};
 }
 
 Result<bool> IsDatabaseRetired(ObjectStore& store, DatabaseId database_id,

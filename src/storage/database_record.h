@@ -38,15 +38,14 @@ struct DatabaseState {
   // Both are set from kCreating to kDeleted. Unless kLive, the manifest may be another database's.
   DatabaseRecord record;
   VersionedManifest stored;
-  // Set by ReadStateByDatabaseId(). Another bucket may then have the live manifest.
-  bool has_relocation_record = false;
 };
 
 std::string MakeDatabaseRecordPath(DatabaseId database_id);
 
 Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id,
                                         const StoreContext& context);
-// Finds the database in `store` under any storage id. Its phase there need not only advance.
+// Finds the database in `store` under any storage id. Its phase there need not only advance,
+// and another bucket may have the live manifest.
 Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId database_id,
                                             const StoreContext& context);
 

@@ -15,6 +15,11 @@ void ConvertToTombstone(Manifest& manifest, DeletionMode mode, WallTime deletion
   manifest.snapshot.lineage.RecordDrop(deletion_time);
 }
 
+Manifest MakeInitialTombstone() {
+  return {.revision = static_cast<uint64_t>(GetWallTime().time_since_epoch().count()),
+          .is_tombstone = true};
+}
+
 std::string MakeManifestKey(std::string_view database_name) {
   return MakePartitionedKey(fmt::format("manifests/{}", database_name));
 }
@@ -31,7 +36,7 @@ Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store,
                                                   std::string_view database_name,
                                                   const StoreContext& context) {
   auto stored = ReadManifest(store, database_name, context);
-  if (stored.HasError(ErrorCode::kNotFound)) return VersionedManifest{{.is_tombstone = true}};
+  if (stored.HasError(ErrorCode::kNotFound)) return VersionedManifest{MakeInitialTombstone()};
   return stored;
 }
 

@@ -110,6 +110,10 @@ enum class DeletionMode : uint8_t { kRestorable, kPermanent };
 void ConvertToTombstone(Manifest& manifest, DeletionMode mode,
                         WallTime deletion_time = GetWallTime());
 
+// For a key whose manifest is missing or damaged. Its revision is the wall time, because a lost
+// manifest's revisions must not be reused (G5), and absence does not show that there was none.
+Manifest MakeInitialTombstone();
+
 std::string MakeManifestKey(std::string_view database_name);
 
 inline std::unexpected<Error> MakeMissingManifestError(std::string_view database_name) {
@@ -120,7 +124,7 @@ inline std::unexpected<Error> MakeMissingManifestError(std::string_view database
 Result<VersionedManifest> ReadManifest(ObjectStore& store, std::string_view database_name,
                                        const StoreContext& context);
 
-// Represents a manifest that does not exist as a tombstone without an ETag.
+// Represents a manifest that does not exist as an initial tombstone without an ETag.
 Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store,
                                                   std::string_view database_name,
                                                   const StoreContext& context);

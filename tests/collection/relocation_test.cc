@@ -67,6 +67,24 @@ void SetLocationHint(CollectionFixture& fixture, const std::string& region,
   ASSERT_OK(SwapManifest(*bucket, "db", stored, {kNoDeadline}));
 }
 
+Status DeletePath(CollectionFixture& fixture, const std::string& region, const std::string& path) {
+  return OpenBucket(fixture, region)->DeleteObject(MakePartitionedKey(path), {kNoDeadline});
+}
+
+std::string GetRelocationRecordPath(CollectionFixture& fixture) {
+  return "relocated/" + fixture.GetManifest("db").database_id.ToString();
+}
+
+// Gives the tombstone revision 1, as release 0.2.0 does when it replaces a lost one.
+Status ResetTombstone(CollectionFixture& fixture, const std::string& region,
+                      const std::string& name) {
+  const auto bucket = OpenBucket(fixture, region);
+  ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(*bucket, name, {kNoDeadline}));
+  RETURN_IF_ERROR(
+      SwapManifest(*bucket, name, {{.is_tombstone = true}, stored.etag}, {kNoDeadline}));
+  return {};
+}
+
 void RunWithRegions(const std::function<void(CollectionFixture&)>& test,
                     const TestClusterOptions& options = MakeRegionOptions()) {
   RunWithFixture(
@@ -381,6 +399,94 @@ TEST(Relocation, LogOfARelocatedDatabaseIsNotTrimmedBeforeRecovery) {
     EXPECT_EQ(fixture.cluster.ExecuteSql("eu-0", {kCountItems}).value().GetInteger(), 41);
   };
   RunWithRegions(test, options);
+}
+
+TEST(Relocation, LogIsNotTrimmedBeforeRecoveryIfARelocationRecordIsMissing) {
+  for (const bool is_first_id_retired : {false, true}) {
+    SCOPED_TRACE(is_first_id_retired);
+    TestClusterOptions options = MakeRegionOptions();
+    options.database.collection.pass_interval = 10min;
+    options.database.flush_interval = 1min;
+    const auto test = [&](CollectionFixture& fixture) {
+      for (const char* region : {"eu", "us"}) ASSERT_OK(RelocateDatabase(fixture, "db", region));
+      while (is_first_id_retired && CountObjects(fixture, "us", "retired/") == 0) SleepFor(10s);
+      ASSERT_EQ(CountObjects(fixture, "us", "retired/"), is_first_id_retired ? 1 : 0);
+      ASSERT_OK(DeletePath(fixture, "us", GetRelocationRecordPath(fixture)));
+      ASSERT_OK(fixture.cluster.ExecuteSql("us-0", {kInsertItem}));
+      fixture.cluster.KillNode("us-0");
+      fixture.cluster.StartNode("us-0");
+      SleepFor(1min);
+      EXPECT_FALSE(fixture.GetManifest("db").owner);
+      EXPECT_EQ(fixture.cluster.ExecuteSql("us-0", {kCountItems}).value().GetInteger(), 41);
+    };
+    RunWithRegions(test, options);
+  }
+}
+
+TEST(Relocation, PurgeErasesEveryBucketIfTheRelocationRecordOfTheHomeIsMissing) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    ASSERT_OK(DeletePath(fixture, "eu", GetRelocationRecordPath(fixture)));
+    ASSERT_OK(
+        fixture.cluster.CallAdministration("us-0", &Administration::DeleteAndPurgeDatabase, "db"));
+    for (const char* region : {"us", "eu"}) EXPECT_EQ(CountObjects(fixture, region, "layers/"), 0);
+  });
+}
+
+TEST(Relocation, ReplacedTombstoneDoesNotRepeatACancelledStorageId) {
+  for (const bool resets_revision : {false, true}) {
+    SCOPED_TRACE(resets_revision);
+    RunWithRegions([&](CollectionFixture& fixture) {
+      const auto replace_tombstone = [&] {
+        return resets_revision ? ResetTombstone(fixture, "eu", "db")
+                               : DeletePath(fixture, "eu", "manifests/db");
+      };
+      const std::string file = fixture.ExportDatabase("db").value();
+      SleepFor(2s);
+      ASSERT_OK(replace_tombstone());
+      ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+      while (CountObjects(fixture, "eu", "layers/") == 0) SleepFor(10ms);
+      fixture.cluster.KillNode("eu-0");
+      ASSERT_OK(MoveDatabase(fixture, "db", "us"));
+      fixture.cluster.StartNode("eu-0");
+      WaitForCollection();
+      ASSERT_EQ(CountObjects(fixture, "eu", "retired/"), 1);
+      ASSERT_OK(replace_tombstone());
+      ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+      WaitForCollection();
+      EXPECT_GT(CountObjects(fixture, "eu", "layers/"), 0);
+      EXPECT_TRUE(fixture.HasContent("db", file));
+    });
+  }
+}
+
+TEST(LocationHint, ReplacementExceedsTheLostRevision) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    const auto read_revision = [&] {
+      SleepFor(2s);
+      return ReadManifest(*OpenBucket(fixture, "eu"), "db", {kNoDeadline})
+          .value()
+          .manifest.revision;
+    };
+    const uint64_t lost_revision = read_revision();
+    ASSERT_OK(DeletePath(fixture, "eu", "manifests/db"));
+    ASSERT_OK(fixture.cluster.ExecuteSql("eu-0", {kCountItems}));
+    EXPECT_GT(read_revision(), lost_revision);
+  });
+}
+
+TEST(LocationHint, LowerRevisionDoesNotPurgeADeletedForkWithItsSource) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    const std::string file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
+    ASSERT_OK(fixture.DeleteDatabase("fork"));
+    ASSERT_OK(ResetTombstone(fixture, "us", "fork"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteAndPurgeDatabase, "db"));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UndeleteDatabase,
+                                         UndeleteRequest{{"fork"}}));
+    EXPECT_TRUE(fixture.HasContent("fork", file));
+  });
 }
 
 TEST(Relocation, DeletionIsRestorableAndPurgeErasesEveryBucket) {

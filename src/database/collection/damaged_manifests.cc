@@ -10,6 +10,8 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kReadConcurrency = 256;
+// An upper bound on the number of revisions of one database's manifest.
+constexpr uint64_t kLostRevisionCount = uint64_t{1} << 32;
 
 // Returns the records of the creators that competed for the name's last tombstone (G5). Records are
 // stored by id, so it reads all of them.
@@ -92,8 +94,10 @@ Result<std::vector<Manifest>> ReplaceDamagedManifest(const NodeContext& node, Ow
   VersionedManifest tombstone{manifests.front(), object->etag};
   const WallTime now = node.clock.GetCommitTime();
   ConvertToTombstone(tombstone.manifest, DeletionMode::kPermanent, now);
-  // Exceeds the lost revision, which must not be reused (G5).
-  tombstone.manifest.revision = now.time_since_epoch().count();
+  // Exceeds the lost revision, which must not be reused (G5). That may have started from a clock
+  // that was ahead.
+  tombstone.manifest.revision = std::max<uint64_t>(
+      now.time_since_epoch().count(), records.front().tombstone_revision + kLostRevisionCount);
   RETURN_IF_ERROR(SwapManifest(home, name, std::move(tombstone), context));
   return manifests;
 }

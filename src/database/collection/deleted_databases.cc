@@ -266,7 +266,10 @@ Result<StorageLocations> EraseDatabaseLogs(const NodeContext& node, OwnerControl
                                            const StoreContext& context) {
   const DatabaseId database_id = manifest.database_id;
   ObjectStore& home = node.stores.GetStore(manifest.home_region);
-  ASSIGN_OR_RETURN(const auto home_record, ReadRelocationRecord(home, database_id, context));
+  ASSIGN_OR_RETURN(auto home_record, ReadRelocationRecord(home, database_id, context));
+  // The record was lost. The manifest still shows the relocation and the last storage id.
+  if (!home_record && manifest.GetStorageId() != database_id)
+    home_record = RelocationRecord{name, {database_id, manifest.GetStorageId()}};
   StorageLocations locations;
   std::vector<ObjectStore*> log_stores;
   for (ObjectStore* const store : node.stores.GetDistinctStores()) {

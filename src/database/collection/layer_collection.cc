@@ -217,12 +217,9 @@ Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source
     ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, fork_id, context.request));
     if (state.phase == DatabasePhase::kRetired) return context.DeletePaths(std::array{pin_path});
     const DatabaseRecord& record = state.record;
-    if (state.phase == DatabasePhase::kCreating) {
-      RETURN_IF_ERROR(SwapManifest(store, record.name, state.stored, context.request));
-      return PurgeDeletedDatabase(context, record);
-    }
     // A fork that was live is in the name's manifest, or has left one of these objects (D1, M5).
-    if (state.phase != DatabasePhase::kDeleted || state.stored.manifest.database_id == fork_id)
+    if (state.phase == DatabasePhase::kUnknown || state.phase == DatabasePhase::kLive ||
+        state.stored.manifest.database_id == fork_id)
       return {};
     for (const std::string& path :
          {MakeDeletedManifestPath(record.name, fork_id), MakePurgeHintPath(record.name, fork_id)}) {
@@ -230,7 +227,12 @@ Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source
       if (is_stored) return {};
     }
     ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(store, fork_id, context.request));
-    return relocation ? Status() : PurgeDeletedDatabase(context, record);
+    if (relocation) return {};
+    // After those checks: a deleted fork has this phase too if the name's tombstone was lost and
+    // replaced with a lower revision.
+    if (state.phase == DatabasePhase::kCreating)
+      RETURN_IF_ERROR(SwapManifest(store, record.name, state.stored, context.request));
+    return PurgeDeletedDatabase(context, record);
   };
   return VisitPins(store, source_id, context.request, [&](const auto& path, DatabaseId fork_id) {
     Status status = discard_fork(path, fork_id);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "database/common/catalog_entry.h"
 #include "log/stream_objects.h"
 #include "log/stream_recovery.h"
 
@@ -11,22 +12,42 @@ namespace {
 constexpr size_t kRecoveryConcurrency = 8;
 constexpr Duration kRecoveryTimeout = 30s;
 
+// M5: only the name's live manifest shows whether a database that has left a bucket still exists.
+Result<DatabaseState> FindStateByName(const NodeContext& node, Catalog& catalog,
+                                      const DatabaseRecord& record, const StoreContext& context) {
+  Result<VersionedManifest> stored = catalog.FindManifest(record.name, context);
+  if (stored.HasError(ErrorCode::kNotFound)) {
+    // The name has had a database, so a missing entry is damage and proves no deletion.
+    ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, record.name, context));
+    if (entry.home == nullptr) return MakeMissingEntryError(record.name);
+    return DatabaseState{DatabasePhase::kDeleted};
+  }
+  RETURN_IF_ERROR(stored);
+  if (stored->manifest.database_id != record.database_id)
+    return DatabaseState{DatabasePhase::kDeleted};
+  return DatabaseState{DatabasePhase::kLive, record, *std::move(stored)};
+}
+
 // A database whose primary region was changed has its home in another bucket than its log.
 Result<DatabaseState> FindDatabaseState(const NodeContext& node, Catalog& catalog,
                                         DatabaseId database_id, const StoreContext& context) {
-  std::vector<ObjectStore*> stores = {&node.GetLocalStore(), node.stores.default_store.get()};
-  for (const auto& [region, store] : node.stores.stores_by_region) stores.push_back(store.get());
+  std::vector<ObjectStore*> stores = node.stores.GetDistinctStores();
+  std::erase(stores, &node.GetLocalStore());
+  stores.insert(stores.begin(), &node.GetLocalStore());
+  bool is_retired = false;
   for (ObjectStore* const store : stores) {
     ASSIGN_OR_RETURN(DatabaseState state, ReadStateByDatabaseId(*store, database_id, context));
     if (state.phase < DatabasePhase::kLive) continue;
-    if (!state.has_relocation_record) return state;
-    // M5: only the name's live manifest shows whether a relocated database still exists.
-    Result<VersionedManifest> stored = catalog.FindManifest(state.record.name, context);
-    if (stored.HasError(ErrorCode::kNotFound)) return DatabaseState{DatabasePhase::kDeleted};
-    RETURN_IF_ERROR(stored);
-    if (stored->manifest.database_id != database_id) return DatabaseState{DatabasePhase::kDeleted};
-    return DatabaseState{DatabasePhase::kLive, state.record, *std::move(stored)};
+    // A relocation retires the first storage id too, and this bucket's relocation record may be
+    // lost. Another bucket then has one.
+    if (state.phase == DatabasePhase::kRetired) {
+      is_retired = true;
+      continue;
+    }
+    if (state.phase == DatabasePhase::kLive && state.stored.manifest.IsLive()) return state;
+    return FindStateByName(node, catalog, state.record, context);
   }
+  if (is_retired) return DatabaseState{DatabasePhase::kRetired};
   return MakeError(ErrorCode::kCorrupt, "object {} is missing",
                    MakeDatabaseRecordPath(database_id));
 }
@@ -34,8 +55,11 @@ Result<DatabaseState> FindDatabaseState(const NodeContext& node, Catalog& catalo
 Status TrimAbandonedStream(const CollectionContext& context, const NodeContext& node,
                            Catalog& catalog, OwnerControl& control, StreamId stream_id) {
   const auto end_epoch = [&](const RecordRange& range) -> Status {
+    const StoreContext lookup_context{
+        std::min(context.request.deadline, GetTime() + kRecoveryTimeout),
+        StorePriority::kBackground};
     ASSIGN_OR_RETURN(const auto state,
-                     FindDatabaseState(node, catalog, range.database_id, context.request));
+                     FindDatabaseState(node, catalog, range.database_id, lookup_context));
     const Manifest& manifest = state.stored.manifest;
     if (state.phase != DatabasePhase::kLive || !manifest.owner || manifest.epoch > range.epoch) {
       return {};

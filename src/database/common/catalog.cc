@@ -112,9 +112,7 @@ struct ManifestLookup {
     // The object may be a live manifest whose catalog entry was lost.
     if (stored.HasError(ErrorCode::kNotFound)) return std::unexpected(damage);
     if (!stored || !object || DecodeObject<Manifest>(object->bytes, key)) return stored;
-    VersionedManifest tombstone{{.is_tombstone = true}, object->etag};
-    // Exceeds the lost revision, which must not be reused (G5).
-    tombstone.manifest.revision = GetWallTime().time_since_epoch().count();
+    VersionedManifest tombstone{MakeInitialTombstone(), object->etag};
     if (node.GetFormatLevel() >= FormatLevel::kV2)
       tombstone.manifest.location_hint = stored->manifest.GetLocation();
     std::ignore = SwapManifest(store, name, std::move(tombstone), context);
@@ -287,6 +285,13 @@ Result<Relocation> Catalog::BeginRelocation(const std::string& name, const Manif
   std::string inputs;
   WriteFields(inputs, manifest.GetStorageId(), manifest.primary_region, revision);
   const StorageId storage_id{ComputeChecksum(inputs, 1), ComputeChecksum(inputs, 2)};
+  // Release 0.2.0 replaces a lost tombstone with revision 1, which can repeat a cancelled id.
+  ASSIGN_OR_RETURN(const bool is_purged, IsDatabasePurged(target, storage_id, context));
+  if (is_purged) {
+    RETURN_IF_ERROR(SwapManifest(target, name, std::move(tombstone), context));
+    return MakeError(ErrorCode::kPreconditionFailed, "storage id {} of database {} was purged",
+                     storage_id.ToString(), name);
+  }
   RETURN_IF_ERROR(
       ExtendRelocationRecord(source, manifest.database_id, name, manifest.GetStorageId(), context));
   RETURN_IF_ERROR(ExtendRelocationRecord(target, manifest.database_id, name, storage_id, context));

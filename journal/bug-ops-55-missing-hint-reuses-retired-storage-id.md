@@ -1,0 +1,11 @@
+# After a lost location hint, a move reused a retired storage id (ops-55)
+
+- **Found by:** the independent check of the operator's tools.
+- **Symptom:** A move was reverted, the target bucket's hint was lost, and the move was repeated. Collection deleted every layer of the live database.
+- **Cause:** The storage id follows from the revision of the target's tombstone, which holds the hint. Its replacement started at revision 1 again, so the move got the cancelled id, which had a retirement marker.
+- **Fix:** `ReadManifestOrTombstone` gives a missing manifest the wall time as its revision, which covers hints, creations and relocations.
+  Release 0.2.0 still writes revision 1, so `BeginRelocation` also skips an id with a purge marker. That check alone would race with a collector that is about to store the marker.
+  Revisions now depend on the creator's clock, so the replacement of a damaged manifest also exceeds the revision in the name's last database record.
+- **The same mistake elsewhere:** With a lower revision, a restorable fork counted as unfinished, and its source's purge erased it. `DiscardUnfinishedForks` now looks for its deleted manifest first.
+- **Cost:** 7 bytes per manifest and database record, and one GET per relocation attempt. If a replacement still gets a lower revision, the name's deleted databases in that bucket are not collected.
+- **Tests:** The script `ops-55`, `Relocation.ReplacedTombstoneDoesNotRepeatACancelledStorageId`, `LocationHint.ReplacementExceedsTheLostRevision` and `LocationHint.LowerRevisionDoesNotPurgeADeletedForkWithItsSource`.
