@@ -240,50 +240,18 @@ TEST(Purge, HintWithADamagedRecordSelectsOnlyADeletedDatabase) {
   RunWithFixture(test, MakePurgeOptions());
 }
 
-TEST(Purge, DamagedPinKeepsOnlyTheLayersThatTheHistoryOfItsForkNeeds) {
-  TestClusterOptions options = MakeShortPeriodOptions();
-  options.database.collection = MakePurgeOptions().database.collection;
-  const auto test = [](CollectionFixture& fixture) {
-    const DatabaseId source_id = fixture.CreateDatabase("db").value().database_id;
+TEST(Purge, DamagedPinOfALiveForkDeletesNoLayer) {
+  RunWithFixture([](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
     const std::string expected_file = fixture.ExportDatabase("db").value();
-    ASSERT_OK(fixture.SleepDatabase("db"));
-    const CommitToken token = fixture.ForkDatabase("fork", {"db"}).value().token;
-    const PathSet expected_paths = fixture.ListLivePaths({"fork"});
-    for (const char* name : {"db", "fork"}) ASSERT_OK(fixture.ReplaceAllLayers(name));
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
     DamagePin(fixture, "fork");
-    ASSERT_OK(DeleteAndPurge(fixture, "db"));
-    EXPECT_EQ(fixture.ListPaths("layers/" + source_id.ToString()), expected_paths);
-    ASSERT_OK(fixture.ForkDatabase("restored", {"fork", token}));
-    EXPECT_TRUE(fixture.HasContent("restored", expected_file));
-  };
-  RunWithFixture(test, options);
-}
-
-TEST(Purge, DamagedPinKeepsTheLayersOfASiblingOrDescendantOfItsFork) {
-  for (const bool is_sibling : {false, true}) {
-    RunWithFixture([&](CollectionFixture& fixture) {
-      ASSERT_OK(fixture.CreateDatabase("db"));
-      ASSERT_OK(fixture.SleepDatabase("db"));
-      const std::string expected_file = fixture.ExportDatabase("db").value();
-      std::string damaged_name = "first";
-      std::string intact_name = "second";
-      const DatabaseStatus first = fixture.ForkDatabase("first", {"db"}).value();
-      const DatabaseStatus second =
-          fixture.ForkDatabase("second", {is_sibling ? "db" : "first"}).value();
-      // The first pin of a version stands for the others.
-      if (is_sibling && second.token.database_id.ToString() < first.token.database_id.ToString())
-        std::swap(damaged_name, intact_name);
-      ASSERT_OK(fixture.ReplaceAllLayers(damaged_name));
-      ASSERT_OK(fixture.SleepDatabase(damaged_name));
-      DamagePin(fixture, damaged_name);
-      VersionedManifest stored = ReadManifest(*fixture.store, damaged_name, {kNoDeadline}).value();
-      stored.manifest.min_retained_version = stored.manifest.snapshot.lineage.version;
-      ASSERT_OK(SwapManifest(*fixture.store, damaged_name, stored, {kNoDeadline}));
-      ASSERT_OK(DeleteAndPurge(fixture, "db"));
-      WaitForCollection();
-      EXPECT_TRUE(fixture.HasContent(intact_name, expected_file));
-    });
-  }
+    const PathSet expected_paths = fixture.ListPaths("layers/");
+    EXPECT_ERROR(DeleteAndPurge(fixture, "db"), ErrorCode::kCorrupt, "pins/");
+    WaitForCollection();
+    EXPECT_EQ(fixture.ListPaths("layers/"), expected_paths);
+    EXPECT_TRUE(fixture.HasContent("fork", expected_file));
+  });
 }
 
 TEST(Purge, DamagedPinOfARestorableForkDeletesNoLayer) {
@@ -358,16 +326,18 @@ TEST(Purge, ClosesTheStreamPerDatabaseOfThePausedOwnerOfADamagedManifest) {
   });
 }
 
-TEST(Purge, KeepsADamagedManifestUntilADamagedTrimMarkIsDeleted) {
+TEST(Purge, KeepsADamagedManifestUntilADamagedTrimMarkIsRestored) {
   const auto test = [](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));
     const Manifest manifest = fixture.GetManifest("db");
     const std::string mark_key = MakeTrimMarkKey(manifest.owner->stream_id);
     RestartNode(fixture);
     DamageObject(*fixture.store, MakeManifestKey("db"));
+    const auto mark = fixture.store->GetObject(mark_key, std::nullopt, {kNoDeadline}).value();
     DamageObject(*fixture.store, mark_key);
-    EXPECT_ERROR(DeleteAndPurge(fixture, "db"), ErrorCode::kCorrupt, "delete this trim mark");
-    ASSERT_OK(fixture.store->DeleteObject(mark_key, {kNoDeadline}));
+    EXPECT_ERROR(DeleteAndPurge(fixture, "db"), ErrorCode::kCorrupt, mark_key);
+    ASSERT_OK(
+        fixture.store->PutObject(mark_key, ShareBytes(std::string(mark.bytes)), {}, {kNoDeadline}));
     ASSERT_OK(DeleteAndPurge(fixture, "db"));
     EXPECT_EQ(CountReadableChunks(fixture, manifest.database_id), 0);
   };

@@ -34,7 +34,7 @@ Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
                                 const StoreContext& context);
 
 // Includes the layers that the source inherited. Reads one pin per pinned snapshot, whatever the
-// number of forks. A damaged pin fails the call unless its fork is live and intact (G4).
+// number of forks. A damaged pin fails the call.
 Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
                                            const StoreContext& context);
 

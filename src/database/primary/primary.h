@@ -66,6 +66,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // have started the epoch after `observed_epoch`. A node below format level 3 sends none.
   Status CheckObservedEpoch(std::optional<Epoch> observed_epoch) const;
 
+  StreamId GetStreamId() const { return stream_->GetId(); }
   State GetState() const { return state_; }
   bool IsClosedForDeletion() const {
     return release_mode_ != ReleaseMode::kSleep && state_ == State::kClosed;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "cluster/heartbeat_reader.h"
 #include "database/common/retry.h"
 #include "database/revocation_clock.h"
@@ -17,6 +19,7 @@ constexpr Duration kUsageStoreTimeout = kInspectTimeout / 2;
 constexpr Duration kNoticeRetryTimeout = 1s;
 constexpr Duration kPurgePreparationTimeout = 1min;
 constexpr size_t kFenceConcurrency = 256;
+constexpr size_t kReleaseConcurrency = 128;
 
 // Whether a node of an earlier release has refused a request that it cannot decode.
 bool IsUnreadableRequest(const Result<std::string>& reply) {
@@ -222,10 +225,20 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
   // A claim with a later stream conflicts with the caller's CAS of the manifest.
   std::vector<std::pair<ObjectStore*, StreamId>> streams;
   for (ObjectStore* const store : node_.stores.GetDistinctStores()) {
-    ASSIGN_OR_RETURN(const auto stream_ids, ListAllStreams(*store, {deadline}));
+    std::set<StreamId> stream_ids;
+    // A stream that has a segment but no trim mark must fail the call.
+    for (const auto list_streams : {ListStreamsWithSegments, ListAllStreams}) {
+      ASSIGN_OR_RETURN(const auto listed_ids, list_streams(*store, {deadline}));
+      stream_ids.insert(listed_ids.begin(), listed_ids.end());
+    }
     for (const StreamId stream_id : stream_ids) streams.emplace_back(store, stream_id);
   }
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
+  // Only its heartbeat names an idle stream whose trim mark is missing.
+  RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
+    return nodes[index].state == NodeState::kDown ? FenceDownNode(*nodes[index].node, deadline)
+                                                  : Status();
+  }));
   RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
     if (nodes[index].state == NodeState::kDown) return {};
     const NodeInfo& peer = *nodes[index].node;
@@ -242,15 +255,35 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
   });
 }
 
+Status OwnerControl::StopOwnerStream(const std::string& name, TimePoint deadline) {
+  const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
+  if (!primary) return {};
+  const StreamId stream_id = primary->GetStreamId();
+  // Without its trim mark, no database of a stopped stream can be taken over.
+  RETURN_IF_ERROR(StreamObjects(node_.GetLocalStore(), stream_id).ReadTrimMark({deadline}));
+  // A takeover would also need the stream's segments, which may be damaged too.
+  const auto primaries = primaries_.ListPrimaries();
+  const auto release_primary = [&](size_t index) -> Status {
+    Primary& other = *primaries[index];
+    if (&other == primary.get() || other.GetStreamId() != stream_id) return {};
+    // The release of a damaged manifest never ends.
+    const auto stored = catalog_.FindManifest(other.GetName(), {deadline});
+    if (stored.HasError(ErrorCode::kCorrupt) || stored.HasError(ErrorCode::kNotFound)) return {};
+    RETURN_IF_ERROR(stored);
+    other.StartRelease(Primary::ReleaseMode::kSleep);
+    if (other.WaitForState(Primary::State::kClosed, deadline)) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "database {} shares the log stream and has not been released yet",
+                     other.GetName());
+  };
+  RETURN_IF_ERROR(RunConcurrently(primaries.size(), kReleaseConcurrency, release_primary));
+  primary->StopStream(GetTime() + kInspectTimeout);
+  return {};
+}
+
 Status OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
                                          std::span<const NodeStatus> nodes, TimePoint deadline) {
-  Result<TrimMark> stored_mark = StreamObjects(store, stream_id).ReadTrimMark({deadline});
-  if (stored_mark.HasError(ErrorCode::kCorrupt)) {
-    stored_mark.error().message +=
-        " (the stream's writer cannot be fenced: if no wakedb process is paused or cut off, delete "
-        "this trim mark and repeat the request)";
-  }
-  ASSIGN_OR_RETURN(const TrimMark mark, std::move(stored_mark));
+  ASSIGN_OR_RETURN(const TrimMark mark, StreamObjects(store, stream_id).ReadTrimMark({deadline}));
   const Result<Heartbeat> heartbeat =
       FetchHeartbeat(store, MakeHeartbeatKey(mark.writer_region, mark.writer_node_id), deadline);
   if (heartbeat) {
@@ -288,14 +321,18 @@ Status OwnerControl::FenceDownNode(const NodeInfo& peer, TimePoint deadline) {
   RETURN_IF_ERROR(heartbeat);
   // It has stopped its streams itself.
   if (heartbeat->state == NodeState::kDown) return {};
+  Status status;
   for (const StreamId stream_id : heartbeat->stream_ids) {
     const auto is_fenced = resolver_.FenceFailedOwner({peer.id, peer.region, stream_id}, deadline);
-    // The node may have stopped before it stored this trim mark.
-    if (is_fenced.HasError(ErrorCode::kCorrupt)) continue;
+    if (is_fenced.HasError(ErrorCode::kCorrupt)) {
+      status = MakeError(ErrorCode::kCorrupt, "node {} is down and cannot be fenced: {}", peer.id,
+                         is_fenced.error().message);
+      continue;
+    }
     RETURN_IF_ERROR(is_fenced);
     if (!*is_fenced) return MakeError(ErrorCode::kUnavailable, "node {} has resumed", peer.id);
   }
-  return {};
+  return status;
 }
 
 Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manifest,
@@ -353,8 +390,7 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     return SerializeValue(stream_id);
   }
   if (request.operation == ControlOperation::kStopOwnerStream) {
-    if (const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name))
-      primary->StopStream(GetTime() + kInspectTimeout);
+    RETURN_IF_ERROR(StopOwnerStream(name, GetTime() + kPurgePreparationTimeout));
     return std::string();
   }
   if (request.operation == ControlOperation::kDropCache) {

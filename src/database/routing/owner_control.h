@@ -92,7 +92,9 @@ class OwnerControl {
                                   TimePoint deadline, const std::stop_token& stop_token = {});
   Status SendToOwner(const std::string& name, const Manifest& manifest, ControlOperation operation,
                      TimePoint deadline, const std::stop_token& stop_token = {});
-  // T1 to T4 for each stream that the heartbeat of `peer` names.
+  // If this node has the primary of `name`, releases its stream's other primaries and stops it.
+  Status StopOwnerStream(const std::string& name, TimePoint deadline);
+  // T1 to T4 for each stream that the heartbeat of `peer` names, also after kCorrupt for one.
   Status FenceDownNode(const NodeInfo& peer, TimePoint deadline);
   // T1 to T4 for a stream in `store`, unless the heartbeat of a running process in `nodes` names
   // it. A paused process is missing from `nodes` if another has taken its id, or if it is long

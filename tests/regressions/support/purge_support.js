@@ -48,3 +48,17 @@ export function delayFirstPuts(cluster, node, isDelayed) {
     deliverPuts: () => Promise.all([...deliveries.values()].map((deliverPut) => deliverPut())),
   };
 }
+
+/** Overwrites the first object of the default bucket whose key matches `pattern`. Returns a function that restores it. */
+export async function damageObject(cluster, pattern) {
+  const [key] = await cluster.listKeys("us", pattern);
+  if (!key) throw new Error(`no key matches ${pattern}`);
+  const url = cluster.buildObjectUrl("us", key);
+  const putObject = async (body) => {
+    if (!(await fetch(url, { method: "PUT", body })).ok)
+      throw new Error(`the PUT of ${key} failed`);
+  };
+  const bytes = await (await fetch(url)).arrayBuffer();
+  await putObject(Buffer.alloc(1));
+  return () => putObject(bytes);
+}
