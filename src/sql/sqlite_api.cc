@@ -2,6 +2,7 @@
 
 #include "runtime/memory_budget.h"
 #include "sql/statement_values.h"
+#include "sql/table_copy.h"
 
 namespace wakedb {
 
@@ -93,6 +94,14 @@ SqlResult<CompiledStatement> GuestScript::CompileStatement(size_t& offset) {
     ASSIGN_OR_RETURN(text_, AllocateGuestBuffer(instance_, sql_.size() + 1));
     const std::span text = instance_.ViewBytes(text_.GetAddress(), sql_.size() + 1);
     text[sql_.copy(text.data(), sql_.size())] = '\0';
+  }
+  // SQLite takes an unknown name in double quotes for a string, so a table's rebuild would fill
+  // that column with its own name. A name in backticks must exist.
+  for (const std::string_view column : FindCopiedColumns(std::string_view(sql_).substr(offset))) {
+    if (!column.starts_with('"') || column.find_first_of("\"`", 1) != column.size() - 1) continue;
+    const std::span name =
+        instance_.ViewBytes(text_.GetAddress() + (column.data() - sql_.data()), column.size());
+    if (!name.empty()) name.front() = name.back() = '`';
   }
   if (instance_.CallGuest(kGuestPrepare, text_.GetAddress() + offset) != SQLITE_OK ||
       instance_.IsStopped()) {

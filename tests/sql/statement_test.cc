@@ -225,6 +225,28 @@ SQL_TEST(ResultsTest, StreamsWholeEventsPastTheSizeLimit) {
   EXPECT_ERROR(session.TryProgram(program), ErrorCode::kUnavailable);
 }
 
+TEST(StatementTest, TableCopyTakesNoMissingColumnForAString) {
+  RunSimulation(1, [&](Simulation&) {
+    TestDatabase database;
+    TestSession session(database);
+    for (const char* sql : {"CREATE TABLE old (id)", "CREATE TABLE new (id, name)",
+                            R"(CREATE VIEW names AS SELECT id, "name" AS name FROM old)",
+                            R"(CREATE TRIGGER copy AFTER INSERT ON old BEGIN
+                  INSERT INTO new ("name") SELECT "name" FROM old; END)",
+                            "INSERT INTO old VALUES (1)",
+                            R"(INSERT INTO new ("id", "name") SELECT "id", "name" FROM names)",
+                            R"(INSERT INTO new ("id", "name") SELECT "id", "other" FROM old)",
+                            R"(INSERT INTO new ("name") SELECT "name")"}) {
+      session.RunScript(sql);
+    }
+    EXPECT_STEP_ERROR(
+        session.RunSql(R"(INSERT INTO `new`("id", "name") SELECT "id", "name" FROM old)"),
+        "SQLITE_ERROR", "no such column: name");
+    EXPECT_EQ(session.QueryValue("SELECT group_concat(name) FROM new"),
+              Value(std::string("name,name,other,name")));
+  });
+}
+
 TEST(StatementTest, TakesTimeAndRandomnessFromTheRuntime) {
   const auto query_random_values = [](uint64_t seed) {
     Value value;
