@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <shared_mutex>
 
 #include "base/metrics.h"
 #include "cluster/eviction.h"
@@ -12,6 +13,7 @@
 #include "cluster/heartbeat_reader.h"
 #include "cluster/placement_table.h"
 #include "cluster/suspect_tracker.h"
+#include "runtime/read_mostly_mutex.h"
 
 namespace wakedb {
 namespace {
@@ -171,6 +173,11 @@ class HeartbeatMembership final : public Membership {
     return status && member != nullptr && !IsStreamLive(*member, stream_id);
   }
 
+  bool HasHeartbeatStopped(std::string_view node_id) override {
+    const std::shared_lock lock(stopped_ids_mutex_);
+    return std::ranges::binary_search(stopped_ids_, node_id);
+  }
+
   void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) override {
     const std::lock_guard lock(mutex_);
     suspects_.SetHandler(std::move(handler));
@@ -251,6 +258,7 @@ class HeartbeatMembership final : public Membership {
       member.is_probed = true;
       SpawnSystemFiber([this, node = member.node] { RunProbes(node); });
     }
+    RefreshStoppedIds();
     const bool have_suspects_changed = suspects_.RefreshSuspects(detector_, local_node_->region);
     std::vector<NodeStatus> view = detector_.ListNodes();
     if (view == view_ && !have_suspects_changed) return;
@@ -262,6 +270,17 @@ class HeartbeatMembership final : public Membership {
     last_drain_time_ =
         has_draining_node ? kNoDeadline : std::min(last_drain_time_.load(), GetTime());
     placement_.SetNodes(SelectPlaceableNodes(view_));
+  }
+
+  // Needs mutex_.
+  void RefreshStoppedIds() {
+    std::vector<std::string> ids;
+    for (const auto& [id, member] : detector_.GetMembers()) {
+      if (member.has_stopped) ids.push_back(id);
+    }
+    if (ids == stopped_ids_) return;
+    const std::lock_guard lock(stopped_ids_mutex_);
+    stopped_ids_ = std::move(ids);
   }
 
   // Whether the node runs a release that cannot read what the cluster already writes.
@@ -527,6 +546,9 @@ class HeartbeatMembership final : public Membership {
   std::atomic<bool> is_superseded_ = false;
   std::atomic<TimePoint> last_drain_time_ = TimePoint::min();
   bool is_predecessor_evicted_ = false;
+  ReadMostlyMutex stopped_ids_mutex_;
+  // Sorted. A change needs `mutex_` too.
+  std::vector<std::string> stopped_ids_;
 
   std::mutex mutex_;
   FailureDetector detector_;

@@ -89,6 +89,10 @@ class Membership {
   virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
                                  StreamId stream_id, TimePoint deadline) = 0;
 
+  // Whether the store has shown that the node's heartbeat stopped, and no newer one is known. Such
+  // a node may still answer its peers. This node learns it of itself from them.
+  virtual bool HasHeartbeatStopped(std::string_view node_id) = 0;
+
   // `handler` is called once for each live stream of the suspect. `get_next_slot` informs the
   // handlers of the other nodes.
   virtual void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) = 0;

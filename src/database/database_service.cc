@@ -88,7 +88,10 @@ class NodeDatabaseService final : public DatabaseService {
   Administration& GetAdministration() override { return *administration_; }
   RevocationTracker& GetRevocations() override { return revocations_; }
 
-  bool IsReady() override { return !primaries_.IsDraining() && streams_.GetLiveStreamId(); }
+  bool IsReady() override {
+    return !primaries_.IsDraining() && streams_.GetLiveStreamId() &&
+           !node_.membership.HasHeartbeatStopped(node_.GetLocalNode().id);
+  }
 
   void DrainDatabases(TimePoint deadline) override {
     // Peers that miss the announcement are redirected.

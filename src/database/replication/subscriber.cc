@@ -74,12 +74,19 @@ class Subscriber::Link {
   }
 
  private:
+  // An owner without the store cannot notice a takeover, so it would never end a subscription.
+  Status CheckHeartbeat(const NodeInfo& owner) const {
+    if (!node_.membership.HasHeartbeatStopped(owner.id)) return {};
+    return MakeError(ErrorCode::kUnavailable, "the heartbeat of node {} has stopped", owner.id);
+  }
+
   Status ExchangeMessages(const NodeInfo& owner) {
+    RETURN_IF_ERROR(CheckHeartbeat(owner));
     ASSIGN_OR_RETURN(channel_, node_.peers.OpenChannel(owner, GetTime() + kConnectTimeout));
     is_connected_ = true;
     TaskGroup group;
     group.SpawnTask([this] { RecordFailure(ReceiveMessages()); });
-    Status failure = SendMessages();
+    Status failure = SendMessages(owner);
     RecordFailure(failure);
     return failure;
   }
@@ -98,8 +105,9 @@ class Subscriber::Link {
     if (!std::exchange(is_probe_requested_, true)) changed_.NotifyAll();
   }
 
-  Status SendMessages() {
+  Status SendMessages(const NodeInfo& owner) {
     for (TimePoint probe_time = GetTime(), earliest_probe_time = probe_time;;) {
+      RETURN_IF_ERROR(CheckHeartbeat(owner));
       std::unique_lock lock(mutex_);
       const TimePoint deadline =
           subscriptions_.empty() ? GetTime() + kUnusedLinkTimeout : probe_time;

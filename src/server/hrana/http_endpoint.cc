@@ -265,7 +265,9 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
   if (!node) return DetachStream(request, node.error(), exchange);
   const bool is_idempotent = is_stateless && request.pipeline.IsKnownStatelessRead();
   // A paused node could execute a forwarded write after the stream's later writes elsewhere.
-  if (is_stateless && !is_idempotent) return MoveStream(request, baton, *node, exchange);
+  // One whose heartbeat has stopped lacks the store, so it would fail a read.
+  if (is_stateless && (!is_idempotent || membership_.HasHeartbeatStopped(baton.node_id)))
+    return MoveStream(request, baton, *node, exchange);
   Result<Status> forwarded =
       ForwardHranaRequest(peers_, **node, request.database_name, body, is_idempotent, exchange);
   if (forwarded) return *forwarded;

@@ -78,6 +78,9 @@ class FaultyMembership final : public Membership {
   void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) override {
     backend_->SetSuspectHandler(std::move(handler), std::move(get_next_slot));
   }
+  bool HasHeartbeatStopped(std::string_view node_id) override {
+    return backend_->HasHeartbeatStopped(node_id);
+  }
   bool IsSuspect(std::string_view node_id) override { return backend_->IsSuspect(node_id); }
   bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
     return backend_->WaitWhileSuspect(node_id, deadline);
