@@ -55,17 +55,24 @@ class OutboundCalls {
         options.stop_token, [&] { connection_.SendControlFrame({FrameType::kCancel, number}); });
 
     Status sink_status;
-    TimePoint chunk_deadline = std::min(deadline, options.first_response_deadline);
-    while (sink_status) {
+    std::optional<TimePoint> chunk_deadline = options.first_response_timeout.deadline;
+    while (sink_status && chunk_deadline) {
       const std::optional<std::string> chunk =
-          call.chunks.ReceiveMessage(std::exchange(chunk_deadline, deadline));
-      if (!chunk) break;
+          call.chunks.ReceiveMessage(std::min(*chunk_deadline, deadline));
+      if (!chunk) {
+        if (call.result || deadline <= *chunk_deadline) break;
+        chunk_deadline = options.first_response_timeout.extend_deadline();
+        continue;
+      }
+      chunk_deadline = deadline;
       if (chunk_sink != nullptr) sink_status = (*chunk_sink)(*chunk);
     }
-    if (!call.result) {
-      connection_.SendControlFrame({FrameType::kCancel, number});
-      FinishCall(number, MakeError(ErrorCode::kOutcomeUnknown,
-                                   "node {} did not answer before the deadline", node_id));
+    // A result that has arrived during extend_deadline() would lack its chunks.
+    if (!call.result || !chunk_deadline) {
+      if (!call.result) connection_.SendControlFrame({FrameType::kCancel, number});
+      call.result = MakeError(ErrorCode::kOutcomeUnknown,
+                              "node {} did not answer before the deadline", node_id);
+      FinishCall(number, *call.result);
     }
     if (sink_status) return std::move(*call.result);
     // The handler has run, so the sink's error must not be retryable.

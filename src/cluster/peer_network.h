@@ -54,6 +54,13 @@ struct PeerNetworkOptions {
   size_t max_calls_per_worker = 8192;
 };
 
+struct ResponseTimeout {
+  TimePoint deadline = kNoDeadline;
+  // Runs if neither a chunk nor the result has arrived by `deadline`, and may suspend. It returns
+  // the next deadline, or nothing to end the call with a timeout.
+  std::function<std::optional<TimePoint>()> extend_deadline;
+};
+
 struct CallOptions {
   // A stop request is passed on to the handler. The call still returns the handler's result.
   std::stop_token stop_token;
@@ -63,8 +70,7 @@ struct CallOptions {
   // What the request was encoded for. A peer that was rolled back below it gets no request, and the
   // call fails with kUnavailable.
   FormatLevel format_level = FormatLevel::kV1;
-  // The call times out unless its first chunk or its result arrives by then.
-  TimePoint first_response_deadline = kNoDeadline;
+  ResponseTimeout first_response_timeout;
 };
 
 // Authenticated, multiplexed calls between nodes. It lives as long as the process. Thread-safe.

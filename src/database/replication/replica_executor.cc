@@ -132,7 +132,7 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level
 
 std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     const std::shared_ptr<Replica>& replica, const ActiveQuery& query,
-    absl::FunctionRef<bool()> try_forward) {
+    absl::FunctionRef<bool(const ResponseTimeout&)> try_forward) {
   static auto& stale_count = RegisterForwardCounter("stale");
   static auto& cold_count = RegisterForwardCounter("cold");
   if (Status checked = replica->CheckTokenIsNotRevoked(query.request.token_issue_time); !checked)
@@ -175,8 +175,21 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
                              StorePriority::kQuery, check_progress, snapshot->MayFetch());
   };
   Result<QueryAnswer> answer = execute();
+  const auto is_answer_final = [&] {
+    // A program that broke its connection would do the same on the primary.
+    return answer || has_streamed || answer.HasError(ErrorCode::kLimitExceeded) ||
+           answer.HasError(ErrorCode::kInternal) || query.request.stop_token.stop_requested();
+  };
   if (has_stopped_for_index) {
-    if (try_forward()) {
+    // Either node may have lost its store, so the primary continues while the replica fetches
+    // pages.
+    const auto try_scan = [&]() -> std::optional<TimePoint> {
+      answer = execute();
+      if (is_answer_final()) return std::nullopt;
+      StartWarming(replica, query);
+      return GetTime() + node_.options.request_timeout;
+    };
+    if (try_forward({query.deadline, std::cref(try_scan)})) {
       static auto& index_count = RegisterForwardCounter("index");
       index_count.Increment();
       replica->RecordForwardSuccess();
@@ -187,14 +200,9 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
       // After its deadline, the query cannot be forwarded again for a cache miss.
       snapshot->AllowFetching();
     }
-    answer = execute();  // F10.
+    if (!is_answer_final()) answer = execute();  // F10.
   }
-  // A program that broke its connection would do the same on the primary.
-  const bool is_program_at_fault =
-      answer.HasError(ErrorCode::kLimitExceeded) || answer.HasError(ErrorCode::kInternal);
-  if (answer || has_streamed || is_program_at_fault || query.request.stop_token.stop_requested()) {
-    return std::make_optional(std::move(answer));
-  }
+  if (is_answer_final()) return std::make_optional(std::move(answer));
   cold_count.Increment();
   StartWarming(replica, query);
   return std::nullopt;

@@ -20,9 +20,10 @@ class ReplicaExecutor {
 
   // Returns nothing if the query should be forwarded. For a query that needs a stale index, it
   // calls `try_forward`, and returns nothing if that returns true. Otherwise the query scans.
-  std::optional<Result<QueryAnswer>> TryExecuteQuery(const std::shared_ptr<Replica>& replica,
-                                                     const ActiveQuery& query,
-                                                     absl::FunctionRef<bool()> try_forward);
+  // The timeout that it passes ends the forward only once a scan has answered the query.
+  std::optional<Result<QueryAnswer>> TryExecuteQuery(
+      const std::shared_ptr<Replica>& replica, const ActiveQuery& query,
+      absl::FunctionRef<bool(const ResponseTimeout&)> try_forward);
 
  private:
   void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);

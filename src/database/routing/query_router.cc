@@ -155,7 +155,7 @@ Result<QueryAnswer> QueryRouter::FollowRedirects(QueryEnvelope& envelope,
 }
 
 Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const ActiveQuery& query,
-                                            TimePoint first_response_deadline) {
+                                            const ResponseTimeout& timeout) {
   if (target.id == node_.GetLocalNode().id) return DispatchQuery(query);
   // A write that is sent to a paused node ends with an unknown outcome. An unsent one is retried.
   if (node_.membership.IsSuspect(target.id) && !query.envelope.session.binding) {
@@ -203,11 +203,11 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
     return status;
   };
   // The target enforces the statement timeouts, and the connection detects its failure.
-  ASSIGN_OR_RETURN(const std::string reply,
-                   node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
-                                        query.result_sink ? &chunk_sink : nullptr,
-                                        {query.request.stop_token, query.IsIdempotent(), level,
-                                         first_response_deadline}));
+  ASSIGN_OR_RETURN(
+      const std::string reply,
+      node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
+                           query.result_sink ? &chunk_sink : nullptr,
+                           {query.request.stop_token, query.IsIdempotent(), level, timeout}));
   if (target.region != node_.GetLocalNode().region) ++query.routing_rounds.cross_region_count;
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
   if (!outcome) {
@@ -284,7 +284,8 @@ Result<std::string> QueryRouter::HandleBindingRefresh(std::string_view message) 
   return std::string();
 }
 
-std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuery& query) {
+std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuery& query,
+                                                                const ResponseTimeout& timeout) {
   const std::string& name = query.envelope.database_name;
   QueryEnvelope envelope = query.envelope;
   bool has_streamed = false;
@@ -301,7 +302,7 @@ std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuer
     if (redirect == nullptr || redirect->node.id == node_.GetLocalNode().id) break;
     if (redirect_count > 0) InvalidateRoute(name);
     envelope.route = redirect->route;
-    outcome = SendQuery(redirect->node, forwarded, query.deadline);
+    outcome = SendQuery(redirect->node, forwarded, timeout);
   }
   query.routing_rounds += forwarded.routing_rounds;
   if (has_streamed || (outcome && std::holds_alternative<QueryAnswer>(*outcome)))
@@ -338,8 +339,8 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
       envelope.is_stateless_read && read_spreader_.AdmitRead(name, query.arrival_time);
   if (const auto replica = may_use_replica || is_spread ? replicas_.FindReplica(name) : nullptr) {
     std::optional<Result<QueryOutcome>> forwarded;
-    const auto try_forward = [&] {
-      forwarded = TryForwardRead(query);
+    const auto try_forward = [&](const ResponseTimeout& timeout) {
+      forwarded = TryForwardRead(query, timeout);
       return forwarded.has_value();
     };
     if (auto answer = replica_executor_.TryExecuteQuery(replica, query, try_forward))

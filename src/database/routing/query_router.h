@@ -53,7 +53,7 @@ class QueryRouter {
                                        const ResultSink* result_sink, TimePoint now);
   Result<QueryAnswer> FollowRedirects(QueryEnvelope& envelope, const ActiveQuery& query);
   Result<QueryOutcome> SendQuery(const NodeInfo& target, const ActiveQuery& query,
-                                 TimePoint first_response_deadline = kNoDeadline);
+                                 const ResponseTimeout& timeout = {});
   // Executes the query on this node, or says where to send it.
   Result<QueryOutcome> DispatchQuery(const ActiveQuery& query);
   Result<QueryOutcome> DispatchAdmittedQuery(const ActiveQuery& query);
@@ -61,7 +61,8 @@ class QueryRouter {
   Result<QueryOutcome> MakeLocalOutcome(Result<QueryAnswer> answer) const;
   // Sends a replica's read to the primary once. Unlike after a redirect, the replica can still
   // execute it: this returns nothing if the attempt has failed or timed out before any result.
-  std::optional<Result<QueryOutcome>> TryForwardRead(const ActiveQuery& query);
+  std::optional<Result<QueryOutcome>> TryForwardRead(const ActiveQuery& query,
+                                                     const ResponseTimeout& timeout);
 
   const NodeContext& node_;
   Catalog& catalog_;
