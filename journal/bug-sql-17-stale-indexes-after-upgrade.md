@@ -51,7 +51,7 @@ The independent check of this fix found these. Each has a script of its id.
 | sql-25 | A replica forwarded a read that needed a stale index, and so refused it without a primary. | It scans. |
 | sql-30 | With that correction alone, a join that only a replica received timed out forever. | A replica forwards a long scan; without a subscription, one a minute, which fails if the primary is unreachable. |
 | sql-29 | A `TEXT` column compared with a computed number, integer literals above 64 bits, `replace()` and large positions of `substr()` also differ in SQLite 3.40. | They count as stale. |
-| sql-24 | Open: the rebuild's commit can fail the deferred transaction whose query started it, once, with `SQLITE_BUSY_SNAPSHOT`. | Starting none there would leave a database that is read only in transactions without its indexes. |
+| sql-24 | [Fixed later](bug-sql-24-rebuild-fails-statements.md): the rebuild's commit can fail the deferred transaction whose query started it, once, with `SQLITE_BUSY_SNAPSHOT`. | Starting none there would leave a database that is read only in transactions without its indexes. |
 | sql-26 | A temporary index with `LIKE` over BLOBs missed rows if its stream outlived the rise to level 3. | The stream expires if the SQL of an indexed temporary table contains `like` or `glob`. |
 
 ## Tests

@@ -34,15 +34,16 @@ SqlResult<uint64_t> ComputeResultChecksum(Instance& instance, const Step& step) 
 
 }  // namespace
 
-void ReadLog::AddQuery(const Step& step, uint64_t result_checksum) {
+void ReadLog::AddQuery(const Step& step, uint64_t result_checksum, uint32_t stale_dependencies) {
   size_bytes_ += sizeof(Entry) + step.sql.size();
   for (const Value& value : step.positional_arguments) size_bytes_ += GetValueBytes(value);
   for (const auto& [name, value] : step.named_arguments)
     size_bytes_ += sizeof(std::string) + name.size() + GetValueBytes(value);
   if (size_bytes_ > kMaxLogBytes) MarkIncomplete();
   if (!is_complete_) return;
-  entries_.push_back(
-      {{step.kind, step.sql, step.positional_arguments, step.named_arguments}, result_checksum});
+  entries_.push_back({{step.kind, step.sql, step.positional_arguments, step.named_arguments},
+                      result_checksum,
+                      stale_dependencies});
 }
 
 void ReadLog::MarkIncomplete() {
@@ -50,9 +51,13 @@ void ReadLog::MarkIncomplete() {
   entries_.clear();
 }
 
-bool ReadLog::VerifyResults(Instance& instance) const {
+bool ReadLog::VerifyResults(Instance& instance, SharedState& guest) const {
   return is_complete_ && std::ranges::all_of(entries_, [&](const Entry& entry) {
-           return ComputeResultChecksum(instance, entry.step) == entry.result_checksum;
+           // An index that has been rebuilt since would return the rows in another order.
+           guest.ignored_dependencies = entry.stale_dependencies;
+           const SqlResult<uint64_t> checksum = ComputeResultChecksum(instance, entry.step);
+           guest.ignored_dependencies = 0;
+           return checksum == entry.result_checksum;
          });
 }
 

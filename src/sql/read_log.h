@@ -11,18 +11,20 @@ namespace wakedb {
 class ReadLog {
  public:
   // `result_checksum` chains ComputeChecksum() over the columns event and each row event.
-  void AddQuery(const Step& step, uint64_t result_checksum);
+  // `stale_dependencies` is the value in SharedState.
+  void AddQuery(const Step& step, uint64_t result_checksum, uint32_t stale_dependencies);
   // For a statement whose result or effect the log cannot represent.
   void MarkIncomplete();
   bool IsComplete() const { return is_complete_; }
 
   // Runs the queries on the pinned snapshot. Returns whether all give their recorded results.
-  bool VerifyResults(Instance& instance) const;
+  bool VerifyResults(Instance& instance, SharedState& guest) const;
 
  private:
   struct Entry {
     Step step;
     uint64_t result_checksum;
+    uint32_t stale_dependencies;
   };
 
   std::vector<Entry> entries_;

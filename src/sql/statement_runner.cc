@@ -131,7 +131,7 @@ SqlStatus StatementRunner::RunWithUpgrade(StatementKind kind, StepSummary& summa
     if (status.error().code == "SQLITE_BUSY") status.error().code = "SQLITE_BUSY_SNAPSHOT";
   }
   if (status && result_checksum_) {
-    read_log.AddQuery(GetStep(), *result_checksum_);
+    read_log.AddQuery(GetStep(), *result_checksum_, connection_.guest.stale_dependencies);
   } else if (file_.IsPinnedForRead() && kind != StatementKind::kOtherTransactionControl &&
              GetStep().kind != Step::Kind::kDescribe) {
     read_log.MarkIncomplete();
@@ -141,8 +141,8 @@ SqlStatus StatementRunner::RunWithUpgrade(StatementKind kind, StepSummary& summa
 
 bool StatementRunner::VerifyReadLog() {
   LoadSessionCounters();
-  const bool is_verified =
-      EnterStatement(StatementKind::kQuery) && connection_.read_log.VerifyResults(instance_);
+  const bool is_verified = EnterStatement(StatementKind::kQuery) &&
+                           connection_.read_log.VerifyResults(instance_, connection_.guest);
   if (instance_.CallGuest(kGuestReleaseFile) != 0) return is_verified;
   governor_.RecordFatalError({ErrorCode::kInternal, "SQLite has not released the head snapshot"});
   return false;
@@ -176,7 +176,7 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   ASSIGN_OR_RETURN(PreparedStatement* const prepared, PrepareNextStatement(kind, owner));
   if (is_describe) return WriteDescription(prepared->compiled, kind);
   SqlStatus status = ExecuteStatement(*prepared, kind, summary);
-  // foreign_key_check cannot scan instead.
+  // A RIGHT JOIN to a WITHOUT ROWID table cannot scan instead.
   if (SharedState& guest = connection_.guest;
       guest.has_stale_indexes != 0 && std::exchange(guest.requires_stale_index, 0) != 0 && !status)
     RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(GetReadIndexUse())));

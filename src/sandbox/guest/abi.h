@@ -171,6 +171,9 @@ struct SharedState {
   // As of that read.
   uint32_t like_matches_blobs;
   uint32_t rebuild_failures;
+  uint32_t stale_dependencies;
+  // An earlier value of `stale_dependencies`, whose indexes queries ignore too.
+  uint32_t ignored_dependencies;
   // As of the last kGuestGetStaleIndexName: the table's bits in the Bloom filter of
   // kHasUnbuiltUniqueIndex, or 0 if the index is not unique.
   uint32_t unique_table_mask;

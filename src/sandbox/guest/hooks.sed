@@ -96,7 +96,7 @@ s/^   && !pSrc->fg.isRecursive  /& \&\& (HasRowid(pTab) || !IsStaleIndex(sqlite3
 s/^    onError = pIdx->onError;/& if (onError != OE_None) RequireValidIndex(pParse, pIdx); \/* stale uniqueness *\//
 s/^      \*piDataCur = iIdxCur;/& if (op == OP_OpenWrite) RequireValidIndex(pParse, pIdx); \/* stale row *\//
 s/^      sqlite3VdbeAddOp4Int\(v, OP_Found, iCur, iOk,/RequireValidIndex(pParse, pIdx); \/* stale parent *\/ &/
-s/^ {10}sqlite3VdbeAddOp4Int\(v, OP_Found, i, addrOk,/RequireValidIndex(pParse, pIdx); \/* stale foreign_key_check *\/ &/
+/^  case PragTyp_FOREIGN_KEY_CHECK: \{/,/^  break;/ s/^ {12}sqlite3VdbeSetP4KeyInfo\(pParse, pIdx\);/& ReplaceStaleParentIndex(pParse, pTab, pIdx, i);/
 /^    if\( pSrcIdx->tnum==pDestIdx->tnum / i\
     if (!PrepareIndexCopy(pParse, pSrcIdx)) return 0;
 s/^  zTabName = pTab->zName;/PrepareTableRename(pParse, pTab); &/

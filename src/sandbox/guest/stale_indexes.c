@@ -63,7 +63,8 @@ bool IsStaleIndex(const Index* index) {
   if ((failures & kHasUnbuiltIndex) != 0 ||
       (failures != 0 && IsUniqueIndex(index) && !IsStoredTable(index)))
     return NeedsRebuild(index, kAllDependencies);
-  return !shared_state.plans_with_stale_indexes && NeedsRebuild(index, stale_dependencies);
+  return !shared_state.plans_with_stale_indexes &&
+         NeedsRebuild(index, stale_dependencies | (int)shared_state.ignored_dependencies);
 }
 
 bool MayHaveDuplicateKeys(const Index* index) {
@@ -75,9 +76,15 @@ bool MayHaveDuplicateKeys(const Index* index) {
          (ClassifyIndex(index) & kAllDependencies) != 0;
 }
 
+static bool MayHaveWrongEntries(const Index* unique_index) {
+  return NeedsRebuild(unique_index, MayHaveUnbuiltUniqueIndex(unique_index->pTable)
+                                        ? kAllDependencies
+                                        : stale_dependencies);
+}
+
 void RequireValidIndex(Parse* parser, const Index* index) {
+  if (!MayHaveWrongEntries(index)) return;
   const bool has_failed = MayHaveUnbuiltUniqueIndex(index->pTable);
-  if (!NeedsRebuild(index, has_failed ? kAllDependencies : stale_dependencies)) return;
   shared_state.requires_stale_index = true;
   char* const message = sqlite3MPrintf(
       database, "cannot use index %s: %s", index->zName,
@@ -89,6 +96,28 @@ void RequireValidIndex(Parse* parser, const Index* index) {
   sqlite3MayAbort(parser);
   sqlite3VdbeAddOp4(sqlite3GetVdbe(parser), OP_Halt, SQLITE_ERROR, OE_Abort, 0, message,
                     P4_DYNAMIC);
+}
+
+void ReplaceStaleParentIndex(Parse* parser, Table* child, Index* index, int cursor) {
+  if (!MayHaveWrongEntries(index)) return;
+  Vdbe* const machine = parser->pVdbe;
+  // The check of a later table can overwrite any register that this allocates.
+  parser->okConstFactor = 0;
+  const int record = ++parser->nMem;
+  parser->nMem += index->nKeyCol;
+  sqlite3VdbeAddOp1(machine, OP_Close, cursor);
+  sqlite3VdbeAddOp2(machine, OP_OpenEphemeral, cursor, index->nKeyCol);
+  sqlite3VdbeSetP4KeyInfo(parser, index);
+  sqlite3OpenTable(parser, 0, 0, index->pTable, OP_OpenRead);
+  const int loop = sqlite3VdbeAddOp1(machine, OP_Rewind, 0);
+  for (int column = 0; column < index->nKeyCol; ++column)
+    sqlite3ExprCodeLoadIndexColumn(parser, index, 0, column, record + 1 + column);
+  sqlite3VdbeAddOp3(machine, OP_MakeRecord, record + 1, index->nKeyCol, record);
+  sqlite3VdbeAddOp2(machine, OP_IdxInsert, cursor, record);
+  sqlite3VdbeAddOp2(machine, OP_Next, 0, loop + 1);
+  sqlite3VdbeJumpHere(machine, loop);
+  sqlite3OpenTable(parser, 0, 0, child, OP_OpenRead);
+  sqlite3ClearTempRegCache(parser);
 }
 
 bool PrepareIndexCopy(Parse* parser, const Index* source) {
@@ -187,7 +216,7 @@ void LoadFunctionRevision(BtShared* file, MemPage* first_page) {
   if (dependencies == stale_dependencies && GetFunctionRevisionByte() == previous_byte &&
       table_mask == unbuilt_table_mask)
     return;
-  stale_dependencies = dependencies;
+  shared_state.stale_dependencies = stale_dependencies = dependencies;
   unbuilt_table_mask = table_mask;
   ++main_file->pSchema->iGeneration;  // Every statement is compiled again.
 }
