@@ -160,6 +160,31 @@ SQL_TEST(LimitsTest, VacuumCommitsOnlyIfItSucceeds) {
   EXPECT_EQ(TestSession(database).QueryValue("PRAGMA integrity_check"), Value("ok"));
 }
 
+SQL_TEST(LimitsTest, OrFailKeepsNoChangeAfterALimitError) {
+  const std::string insert = "INSERT OR FAIL INTO t " + kEndlessRows +
+                             "SELECT iif(n < 60, hex(zeroblob(500))) FROM c LIMIT 60;";
+  for (const std::string begin : {"", "BEGIN"}) {
+    std::set<std::string> codes;
+    // The padding of the SQL text occupies a part of the memory.
+    for (size_t padding_bytes = 0; padding_bytes < 900 * kKiB; padding_bytes += 2 * kKiB) {
+      TestDatabase database;
+      TestSession session(database, {.max_connection_memory_bytes = 900 * kKiB});
+      session.RunScript(R"(
+          CREATE TABLE t(x NOT NULL); CREATE TEMP TABLE copy(x);
+          CREATE TEMP TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO copy VALUES (new.x); END;)" +
+                        begin);
+      const std::string code = session.RunSql(insert + std::string(padding_bytes, ' ')).error_code;
+      codes.insert(code);
+      session.RunSql("COMMIT");
+      session.RunSql("ROLLBACK");
+      ASSERT_EQ(session.QueryValue("SELECT count(*) FROM copy"),
+                Value(code == "SQLITE_NOMEM" ? 0 : 59))
+          << begin << padding_bytes;
+    }
+    EXPECT_THAT(codes, testing::ElementsAre("SQLITE_CONSTRAINT", "SQLITE_NOMEM"));
+  }
+}
+
 SQL_TEST(LimitsTest, ReportsTheMemoryLimitInATransferOfPragmas) {
   TestDatabase database;
   TestSession session(database, {.max_connection_memory_bytes = 400 * kKiB});

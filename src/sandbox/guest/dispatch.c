@@ -36,8 +36,8 @@ static int CheckProgress(void*) {
 }
 
 bool IsWriteOverLimit(const Vdbe* machine) {
-  return machine == running_statement && !machine->readOnly && machine->pFrame == NULL &&
-         !IsSpeculating() && CallHost(kHostHasExceededLimit, 0, 0, 0, 0) != 0;
+  return machine == running_statement && !machine->readOnly && !IsSpeculating() &&
+         CallHost(kHostHasExceededLimit, 0, 0, 0, 0) != 0;
 }
 
 // Runs once per process. Every instance starts as a copy of the resulting memory.

@@ -142,9 +142,10 @@ s/^    if\( sqlite3ExprIsConstant\(0,pExpr\) \) continue;/& if (!StoresExpressio
     return inReg;\
   }
 
-# Some modules ignore the failure of a nested statement. The write is then rolled back at its end.
+# Some modules ignore the failure of a nested statement. The write is then rolled back at its end,
+# also if that is OR FAIL, which would keep its changes.
 /^  if\( p->pFrame && pOp->p1==SQLITE_OK \)\{/ i\
-  if (pOp->p1 == SQLITE_OK && IsWriteOverLimit(p)) { rc = SQLITE_INTERRUPT; goto abort_due_to_error; }
+  if ((pOp->p1 == SQLITE_OK ? !p->pFrame : pOp->p2 == OE_Fail) && IsWriteOverLimit(p)) { rc = SQLITE_INTERRUPT; goto abort_due_to_error; }
 # An R*Tree with auxiliary columns would be connected without its statements.
 s/^  if\( pRtree->nAux && rc!=SQLITE_NOMEM \)/  if( pRtree->nAux \&\& rc==SQLITE_OK )/
 
