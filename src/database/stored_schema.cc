@@ -101,8 +101,8 @@ ByteSource PrepareImportSource(const ByteSource& file, bool& is_export) {
       [&file, &is_export, offset = uint64_t{0}](std::span<char> buffer) mutable -> Result<size_t> {
         ASSIGN_OR_RETURN(const size_t size, file(buffer));
         if (const auto index = FindFunctionRevision(offset, size)) {
-          is_export = buffer[*index] != 0;
-          if (buffer[*index] != kUnknownRevision) buffer[*index] = kImportedRevision;
+          is_export = buffer[*index] == kUnknownRevision;
+          if (!is_export) buffer[*index] = kImportedRevision;
         }
         offset += size;
         return size;
@@ -115,7 +115,7 @@ Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& mani
       CheckSchema(node, manifest, SchemaCheckScope::kAllObjects, IndexCheck::kNever);
   // The export itself reports damage, and must not depend on a schema that SQLite can load.
   if (!status && IsRetryable(status.error().code)) return std::unexpected(status.error());
-  const char marker = status.HasError(ErrorCode::kInvalidArgument) ? char{kFunctionRevision} : '\0';
+  const char marker = status.HasError(ErrorCode::kInvalidArgument) ? char{kUnknownRevision} : '\0';
   return [&sink, marker, offset = uint64_t{0}](std::string_view bytes) mutable {
     const auto index = FindFunctionRevision(offset, bytes.size());
     offset += bytes.size();
@@ -130,9 +130,9 @@ Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& mani
 }
 
 Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest, bool is_export) {
-  Status status = CheckSchema(
-      node, manifest, is_export ? SchemaCheckScope::kStoredData : SchemaCheckScope::kAllObjects,
-      IndexCheck::kUnlessStale);
+  Status status = CheckSchema(node, manifest,
+                              is_export ? SchemaCheckScope::kSyntax : SchemaCheckScope::kAllObjects,
+                              IndexCheck::kUnlessStale);
   if (status) return {};
   node.storage.DropCachedData(manifest.database_id);
   const std::vector<LayerInfo>& layers = manifest.snapshot.layers;

@@ -11,8 +11,8 @@ namespace wakedb {
 ByteSource PrepareImportSource(const ByteSource& file, bool& is_export);
 
 // Checks the schema and the computed indexes of an uploaded file that is not registered yet. One
-// that this node cannot use is kInvalidArgument. With `is_export`, only its tables and indexes must
-// be usable. After any failure, the layers of `manifest` are deleted.
+// that this node cannot use is kInvalidArgument. With `is_export`, SQLite must only be able to
+// load it. After any failure, the layers of `manifest` are deleted.
 Status CheckImportedSchema(const NodeContext& node, const Manifest& manifest, bool is_export);
 
 // Returns a sink that passes the file of `manifest` to `sink` without kFunctionRevision. If an

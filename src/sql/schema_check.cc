@@ -90,6 +90,7 @@ class SchemaChecker {
       return MakeError(ErrorCode::kInvalidArgument, "SQLite cannot read the schema: {}",
                        objects.error);
     }
+    if (scope == SchemaCheckScope::kSyntax) return {};
     for (const auto& object : objects.rows) {
       if (object[0] == "view" && scope == SchemaCheckScope::kStoredData) continue;
       RETURN_IF_ERROR(CheckReads(object[0], object[1]));

@@ -8,7 +8,9 @@
 namespace wakedb {
 
 enum class SchemaCheckScope : uint8_t {
-  // Reads of tables and indexes.
+  // SQLite can load the schema.
+  kSyntax,
+  // Also reads of tables and indexes.
   kStoredData,
   // Also views, triggers, defaults and CHECK constraints.
   kAllObjects,

@@ -49,6 +49,43 @@ SQL_TEST(IndexValuesTest, AnIndexedVirtualColumnKeepsItsSubtype) {
   }
 }
 
+SQL_TEST(IndexValuesTest, AnIndexedArgumentOfAnAggregateKeepsItsSubtype) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(MakeScript("a", "json_array(a)", "1"));
+  EXPECT_EQ(
+      session.QueryValue("SELECT json_group_array(json_array(a)) FROM t INDEXED BY i GROUP BY a"),
+      Value("[[1]]"));
+}
+
+SQL_TEST(IndexValuesTest, AnAddedColumnDoesNotReplaceADoubleQuotedString) {
+  ExpectIndexMatchesTable(MakeScript("a", R"("a" || "B")", "1") + "ALTER TABLE t ADD b", "a || b");
+}
+
+SQL_TEST(IndexValuesTest, FormatLevel3RebuildsAnIndexOnAMathFunction) {
+  TestDatabase database;
+  database.format_level = FormatLevel::kV2;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE t AS WITH RECURSIVE n(a) AS (SELECT 1 UNION ALL SELECT a + 1 FROM n LIMIT 1000) SELECT a FROM n;
+      CREATE INDEX i ON t(cos(a)))");
+  TestSession temporary(database);
+  temporary.RunScript("CREATE TEMP TABLE u(a); CREATE INDEX j ON u(cos(a))");
+  database.format_level = FormatLevel::kV3;
+  EXPECT_ERROR(temporary.TryProgram({{{.sql = "SELECT * FROM u"}}}), ErrorCode::kStreamExpired,
+               "temporary index");
+  for (const char* write : {"", "BEGIN IMMEDIATE; COMMIT"}) {
+    session.RunScript(write);
+    EXPECT_EQ(session.QueryValue(
+                  "SELECT count(*) FROM t AS u NOT INDEXED CROSS JOIN t WHERE cos(t.a) = cos(u.a)"),
+              Value(1000));
+  }
+  EXPECT_EQ(
+      session.QueryValue(
+          "SELECT count(*) FROM t WHERE a <= 22 AND log10(pow(10, a)) = a AND log2(pow(2, a)) = a"),
+      Value(22));
+}
+
 SQL_TEST(IndexValuesTest, AnIndexedExpressionKeepsItsNumericType) {
   for (const char* columns : {"a, g REAL AS (a) STORED", "a, g REAL AS (a)", "a REAL, g AS (+a)"}) {
     for (const char* key : {"g", "coalesce(g, 0)"}) {

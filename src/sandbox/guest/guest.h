@@ -60,10 +60,12 @@ enum IndexDependency {
   kUsesUnknownFunction = 8,
   // A column for which HasRealDefault() holds.
   kUsesRealDefault = 16,
+  // One of math_functions.c.
+  kUsesMathFunction = 32,
   // Only within ClassifyIndex().
-  kUsesVirtualColumn = 32,
-  kUsesTextColumn = 64,
-  kComputesReal = 128,
+  kUsesVirtualColumn = 64,
+  kUsesTextColumn = 128,
+  kComputesReal = 256,
 };
 // Returns a combination of IndexDependency.
 int ClassifyIndex(const Index* index);
@@ -77,6 +79,7 @@ bool HasAmbiguousNumericType(const Index* index, int key_index);
 // After a failed rebuild, this lists every index that it could have affected.
 const char* GetStaleIndexName(uint32_t skipped_count);
 bool HasStaleIndexes(void);
+bool HasTemporaryMathIndex(void);
 bool ReadsStaleIndex(const Vdbe* machine);
 int StoreFunctionRevision(uint32_t rebuild_failures, uint32_t table_mask);
 

@@ -130,11 +130,13 @@ s/^      sqlite3VdbeAppendP4\(v, pValue, P4_MEM\);/ConvertToStoredValue(pValue, 
 }
 s/sqlite3ComputeGeneratedColumns\(pParse, regNewData\+1, pTab\)/WITH_CHANGED_COLUMNS(aiChng, &)/
 s/^      pTab->aCol\[i\].colFlags \|= COLFLAG_NOTAVAIL;/if (!changed_columns || changed_columns[i] >= 0 || (pTab->aCol[i].colFlags \& COLFLAG_VIRTUAL)) &/
+/^SQLITE_PRIVATE void sqlite3AlterFinishAddColumn\(.*\{$/,/^}/ s/^    renameReloadSchema\(/RequoteIndexStrings(pParse, pTab, pCol); &/
 # An index entry has no subtype, and can have another numeric type than its expression.
 s/^    if\( sqlite3ExprIsConstant\(0,pExpr\) \) continue;/& if (!StoresExpressionValue(pIdx, i)) continue;/
 /^static int exprNodeCanReturnSubtype\(/,/^}/ s/^  if\( pExpr->op!=TK_FUNCTION \)/if (pExpr->op == TK_COLUMN \&\& pExpr->iColumn >= 0 \&\& pExpr->y.pTab \&\& (pExpr->y.pTab->aCol[pExpr->iColumn].colFlags \& COLFLAG_VIRTUAL)) pWalker->eCode = 1; \/* virtual subtype *\/ &/
+s/^      if\( pParse->pIdxEpr==0 \) break;/& if (NEEDS_SUBTYPE(pParse, pExpr)) break;/
 /^expr_code_doover:/ a\
-  if (pExpr && pParse->pIdxEpr && ExprHasProperty(pExpr, EP_SubtArg) && sqlite3ExprCanReturnSubtype(pParse, pExpr)) {\
+  if (pExpr && pParse->pIdxEpr && NEEDS_SUBTYPE(pParse, pExpr)) {\
     IndexedExpr* const indexed_expressions = pParse->pIdxEpr;\
     pParse->pIdxEpr = 0;\
     inReg = sqlite3ExprCodeTarget(pParse, pExpr, target);\

@@ -54,12 +54,17 @@ static void FinishChecksum(sqlite3_context* context) {
 static const FuncDef kChecksumFunction = {
     .nArg = -1, .xSFunc = AddToChecksum, .xFinalize = FinishChecksum, .zName = "checksum"};
 
+// Only the rebuild compares in a write transaction.
+static bool IsRebuilding(void) {
+  return sqlite3BtreeTxnState(database->aDb[0].pBt) == SQLITE_TXN_WRITE;
+}
+
 // No query reads an ambiguous expression from the index, but it does read a column with a default.
-// The rebuild, which alone compares in a write transaction, corrects the type of that column.
+// The rebuild corrects the type of that column.
 static bool IgnoresNumericType(const Index* index, int key_index) {
   const int column_index = index->aiColumn[key_index];
   if (column_index >= 0 && HasRealDefault(index->pTable, &index->pTable->aCol[column_index]))
-    return sqlite3BtreeTxnState(database->aDb[0].pBt) != SQLITE_TXN_WRITE;
+    return !IsRebuilding();
   return HasAmbiguousNumericType(index, key_index);
 }
 
@@ -168,7 +173,12 @@ void CodeIndexComparison(Parse* parser, const char* index_name) {
   // Without a statement journal, SQLITE_NOMEM would roll back the caller's transaction.
   sqlite3MultiWrite(parser);
   sqlite3MayAbort(parser);
-  if (index->bHasExpr || index->pPartIdxWhere != NULL || ClassifyIndex(index) != 0)
+  const int dependencies = ClassifyIndex(index);
+  // Entries from another C library are no damage.
+  const bool awaits_rebuild = (dependencies & kUsesMathFunction) != 0 &&
+                              shared_state.rebuild_failures == 0 && IsStaleIndex(index) &&
+                              !IsRebuilding();
+  if (!awaits_rebuild && (index->bHasExpr || index->pPartIdxWhere != NULL || dependencies != 0))
     CodeComparison(parser, index);
   CodeResult(parser, "ok");
 }

@@ -67,3 +67,13 @@ bool StoresExpressionValue(const Index* index, int key_index) {
   }
   return !HasAmbiguousNumericType(index, key_index);
 }
+
+void RequoteIndexStrings(Parse* parser, const Table* table, const Column* column) {
+  const char* const schema_name =
+      database->aDb[sqlite3SchemaToIndex(database, table->pSchema)].zDbSName;
+  sqlite3NestedParse(parser,
+                     "UPDATE \"%w\".sqlite_master SET sql = sqlite_rename_quotefix(%Q, sql) "
+                     "WHERE type = 'index' AND tbl_name = %Q COLLATE NOCASE "
+                     "AND instr(lower(sql), lower('\"%q\"'))",
+                     schema_name, schema_name, table->zName, column->zCnName);
+}

@@ -8,6 +8,8 @@ static_assert(SQLITE_VERSION_NUMBER / 1000 == 3053,
               "another SQLite can compute other index keys: increment kFunctionRevision");
 
 enum { kAllDependencies = kUsesLike | kDependsOnVersion | kUsesRedefinableName | kUsesRealDefault };
+// What differs between kTextLikeRevision and kFunctionRevision.
+enum { kRevisedDependencies = kUsesLike | kUsesMathFunction };
 enum { kTableMaskBitCount = 24, kTableHashCount = 8 };
 
 // The dependencies that make an index stale.
@@ -38,9 +40,9 @@ static int GetExpectedRevision(int stored_revision) {
 static int GetStaleDependencies(int stored_revision) {
   if (stored_revision == GetExpectedRevision(stored_revision)) return 0;
   if (stored_revision == kImportedRevision)
-    return kUsesRealDefault | (shared_state.permits_blob_like ? kUsesLike : 0);
+    return kUsesRealDefault | (shared_state.permits_blob_like ? kRevisedDependencies : 0);
   return stored_revision == kTextLikeRevision && shared_state.rebuild_failures == 0
-             ? kUsesLike
+             ? kRevisedDependencies
              : kAllDependencies;
 }
 
@@ -171,6 +173,14 @@ bool HasStaleIndexes(void) {
                             schema->schema_cookie, schema->iGeneration};
   }
   return cache.has_stale_indexes;
+}
+
+bool HasTemporaryMathIndex(void) {
+  const Hash* const indexes = &database->aDb[1].pSchema->idxHash;
+  for (HashElem* entry = sqliteHashFirst(indexes); entry != NULL; entry = sqliteHashNext(entry)) {
+    if ((ClassifyIndex(sqliteHashData(entry)) & kUsesMathFunction) != 0) return true;
+  }
+  return false;
 }
 
 bool ReadsStaleIndex(const Vdbe* machine) {
