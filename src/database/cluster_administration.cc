@@ -175,6 +175,7 @@ class ClusterAdministration final : public Administration {
           RETURN_IF_ERROR(
               VerifyDatabaseFile(store, manifest.snapshot, node_.storage.GetTransferLimits()));
           RETURN_IF_ERROR(VerifyStoredSchema(node_, manifest));
+          RETURN_IF_ERROR(CheckRequiredPins(store, name, manifest, {MakeDeadline()}));
           ASSIGN_OR_RETURN(report.damaged_pack_keys, ListDamagedPacks(store, name));
           return includes_history ? VerifyRestoreHistory(store, name, manifest) : Status();
         }));

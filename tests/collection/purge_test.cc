@@ -53,10 +53,14 @@ void DamageRecord(CollectionFixture& fixture, StorageId storage_id) {
   DamageObject(*fixture.store, MakePartitionedKey(MakeDatabaseRecordPath(storage_id)));
 }
 
-void DamagePin(CollectionFixture& fixture, const std::string& fork_name) {
+std::string GetPinKey(CollectionFixture& fixture, const std::string& fork_name) {
   const auto state =
       ReadDatabaseState(*fixture.store, fixture.GetManifest(fork_name).database_id, {kNoDeadline});
-  DamageObject(*fixture.store, MakePartitionedKey(state.value().record.pin_path));
+  return MakePartitionedKey(state.value().record.pin_path);
+}
+
+void DamagePin(CollectionFixture& fixture, const std::string& fork_name) {
+  DamageObject(*fixture.store, GetPinKey(fixture, fork_name));
 }
 
 // Leaves unflushed commits of "db" and "neighbor" in shared slots. Returns the id of "db".
@@ -252,6 +256,30 @@ TEST(Purge, DamagedPinOfALiveForkDeletesNoLayer) {
     EXPECT_EQ(fixture.ListPaths("layers/"), expected_paths);
     EXPECT_TRUE(fixture.HasContent("fork", expected_file));
   });
+}
+
+TEST(Purge, FailsAfterTheCollectorHasFoundTheMissingPinOfAForkOrItsAncestor) {
+  for (const std::string name : {"child", "grandchild"}) {
+    RunWithFixture([&](CollectionFixture& fixture) {
+      ASSERT_OK(fixture.CreateDatabase("db"));
+      const std::string expected_file = fixture.ExportDatabase("db").value();
+      ASSERT_OK(fixture.ForkDatabase("child", {"db"}));
+      ASSERT_OK(fixture.ForkDatabase("grandchild", {"child"}));
+      const std::string key = GetPinKey(fixture, name);
+      const auto pin = fixture.store->GetObject(key, std::nullopt, {kNoDeadline}).value();
+      const bool is_ancestor = name == "child";
+      ASSERT_OK(DeleteAndPurge(fixture, is_ancestor ? "child" : "db"));
+      ASSERT_OK(fixture.store->DeleteObject(key, {kNoDeadline}));
+      WaitForCollection();
+      EXPECT_ERROR(DeleteAndPurge(fixture, is_ancestor ? "db" : "child"), ErrorCode::kCorrupt, key);
+      WaitForCollection();
+      ASSERT_OK(
+          fixture.store->PutObject(key, ShareBytes(std::string(pin.bytes)), {}, {kNoDeadline}));
+      EXPECT_TRUE(fixture.HasContent("grandchild", expected_file));
+      ASSERT_OK(DeleteAndPurge(fixture, "grandchild"));
+      fixture.ExpectNoDatabaseObjects();
+    });
+  }
 }
 
 TEST(Purge, DamagedPinOfARestorableForkDeletesNoLayer) {

@@ -71,7 +71,9 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
     return RecoverDatabase(services.control, state);
   }
   services.handle_live_database(name, manifest);
-  return CollectLiveDatabase(context, state, is_full_visit);
+  Status pin_status = CheckRequiredPins(context.store, name, manifest, context.request);
+  RETURN_IF_ERROR(CollectLiveDatabase(context, state, is_full_visit));
+  return pin_status;
 }
 
 Status VisitStream(const CollectorServices& services, const CollectionContext& context,

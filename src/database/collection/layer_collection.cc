@@ -73,6 +73,23 @@ Result<bool> HasReturnedWithinGracePeriod(const CollectionContext& context,
          !context.HasElapsed(listing.objects.front().modified_time, context.options.grace_period);
 }
 
+Result<std::optional<WallTime>> FindRestorableDeletionTime(const CollectionContext& context,
+                                                           const DatabaseState& state) {
+  const std::string& name = state.record.name;
+  const StorageId storage_id = state.record.database_id;
+  ASSIGN_OR_RETURN(const std::optional<Manifest> deleted,
+                   ReadDeletedManifest(context.store, MakeDeletedManifestPath(name, storage_id),
+                                       context.request));
+  if (deleted) return deleted->GetDeletionTime();
+  // The deleted manifest may be lost, unless a relocation or a purge wrote the tombstone.
+  const Manifest& tombstone = state.stored.manifest;
+  if (tombstone.GetStorageId() != storage_id || tombstone.location_hint) return std::nullopt;
+  ASSIGN_OR_RETURN(const bool has_purge_hint,
+                   HasObject(context.store, MakePurgeHintPath(name, storage_id), context.request));
+  if (has_purge_hint) return std::nullopt;
+  return tombstone.GetDeletionTime();
+}
+
 // Returns whether no layer is pinned.
 Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord& record) {
   // While forks pin its layers, each pass comes here again, and must cost no PUT.
@@ -191,12 +208,9 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
   }
   ASSIGN_OR_RETURN(const bool has_returned, HasReturnedWithinGracePeriod(context, state));
   if (has_returned) return {};
-  ASSIGN_OR_RETURN(
-      const std::optional<Manifest> deleted,
-      ReadDeletedManifest(context.store, MakeDeletedManifestPath(record.name, record.database_id),
-                          context.request));
-  if (deleted && !context.HasElapsed(deleted->GetDeletionTime(),
-                                     options.retention_period + options.grace_period)) {
+  ASSIGN_OR_RETURN(const auto deletion_time, FindRestorableDeletionTime(context, state));
+  if (deletion_time &&
+      !context.HasElapsed(*deletion_time, options.retention_period + options.grace_period)) {
     // Only an interrupted purge is continued.
     ASSIGN_OR_RETURN(const bool is_purged,
                      IsDatabasePurged(context.store, record.database_id, context.request));

@@ -23,6 +23,24 @@ std::string MakeSourcePrefix(DatabaseId source_id) {
   return fmt::format("{}{}/", kPinPrefix, source_id.ToString());
 }
 
+// The placeholder does not decode, so ListPinnedLayers() fails for its source in every release.
+Status CheckPin(ObjectStore& store, const std::string& path,
+                const std::function<Status()>& check_is_required, const StoreContext& context) {
+  const std::string key = MakePartitionedKey(path);
+  const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
+  if (!object.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(object);
+    RETURN_IF_ERROR(DecodeObject<Pin>(object->bytes, key));
+    return {};
+  }
+  // After the GET, because the pin may have been released since the caller read its manifest.
+  RETURN_IF_ERROR(check_is_required());
+  const auto etag = store.PutObject(key, ShareBytes("placeholder for a missing pin"),
+                                    PutCondition::RequireAbsent(), context);
+  return MakeError(ErrorCode::kCorrupt, "pin {} is missing: {}", key,
+                   etag ? "a placeholder now keeps its source's layers" : etag.error().message);
+}
+
 }  // namespace
 
 std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_id) {
@@ -58,6 +76,28 @@ Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const
   return MakeError(ErrorCode::kUnavailable,
                    "snapshot version {} of database {} expired during the operation", version,
                    name);
+}
+
+Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Manifest& manifest,
+                         const StoreContext& context) {
+  const auto check_is_required = [&] {
+    return CheckVersionIsRetained(store, name, manifest, manifest.snapshot.lineage.version,
+                                  context);
+  };
+  std::set<StorageId> layer_owner_ids;
+  for (const LayerInfo& layer : manifest.snapshot.layers)
+    layer_owner_ids.insert(layer.id.database_id);
+  for (std::optional<StorageId> id = manifest.GetStorageId(); id;) {
+    layer_owner_ids.erase(*id);
+    if (layer_owner_ids.empty()) break;
+    const Result<DatabaseState> state = ReadDatabaseState(store, *id, context);
+    // A fork needs neither a record nor an ancestor's manifest.
+    if (state.HasError(ErrorCode::kCorrupt)) break;
+    RETURN_IF_ERROR(state);
+    id = ParsePinSourceId(state->record.pin_path);
+    if (id) RETURN_IF_ERROR(CheckPin(store, state->record.pin_path, check_is_required, context));
+  }
+  return {};
 }
 
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,

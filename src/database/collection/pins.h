@@ -25,6 +25,12 @@ Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapsho
 Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const Manifest& source,
                               uint64_t version, const StoreContext& context);
 
+// Fails with kCorrupt if a pin that the snapshot of the live `manifest` needs is damaged or
+// missing, also one of an ancestor. It replaces a missing pin with a placeholder, which counts as
+// damaged.
+Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Manifest& manifest,
+                         const StoreContext& context);
+
 // Calls `visit_pin` concurrently with the path and the fork id of each pin on `source_id`.
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
                  const std::function<Status(const std::string&, DatabaseId)>& visit_pin);
