@@ -192,7 +192,12 @@ SqlStatus StatementRunner::RunAlterColumn(const AlterColumnStatement& statement)
   if (!step.positional_arguments.empty() || !step.named_arguments.empty()) {
     return MakeSqlError("ARGS_INVALID", "ALTER COLUMN takes no arguments");
   }
-  if (step.kind != Step::Kind::kDescribe) RETURN_IF_ERROR(AlterColumn(connection_, statement));
+  if (step.kind != Step::Kind::kDescribe) {
+    const SqlStatus status = AlterColumn(connection_, statement);
+    // For RunWithUpgrade(): its last nested statement, which ends the savepoint, is read-only.
+    connection_.guest.is_read_only = false;
+    RETURN_IF_ERROR(status);
+  }
   if (step.kind != Step::Kind::kSequence) writer_.VisitColumns({});
   if (step.kind == Step::Kind::kDescribe) writer_.VisitDescription({});
   return {};
