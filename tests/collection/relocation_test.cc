@@ -475,6 +475,23 @@ TEST(LocationHint, ReplacementExceedsTheLostRevision) {
   });
 }
 
+TEST(LocationHint, PurgeOfADamagedManifestExceedsARevisionFromAClockThatWasAhead) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    SleepFor(2s);
+    const auto bucket = OpenBucket(fixture, "eu");
+    VersionedManifest hint = ReadManifest(*bucket, "db", {kNoDeadline}).value();
+    hint.manifest.revision = (GetWallTime() + 24h).time_since_epoch().count();
+    ASSERT_OK(SwapManifest(*bucket, "db", hint, {kNoDeadline}));
+    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+    SleepFor(2s);
+    const Manifest lost = ReadManifest(*bucket, "db", {kNoDeadline}).value().manifest;
+    ASSERT_OK(bucket->PutObject(MakeManifestKey("db"), ShareBytes("damaged"), {}, {kNoDeadline}));
+    ASSERT_OK(
+        fixture.cluster.CallAdministration("eu-0", &Administration::DeleteAndPurgeDatabase, "db"));
+    EXPECT_GT(ReadManifest(*bucket, "db", {kNoDeadline}).value().manifest.revision, lost.revision);
+  });
+}
+
 TEST(LocationHint, LowerRevisionDoesNotPurgeADeletedForkWithItsSource) {
   RunWithoutCollection([](CollectionFixture& fixture) {
     TestCluster& cluster = fixture.cluster;
