@@ -22,6 +22,9 @@ namespace {
 
 // For what cannot be refused: reads in flight, commits, a flush, and new client connections.
 constexpr size_t kMinMemoryHeadroomBytes = 24 * kMiB;
+// One purge, takeover or sweep starts hundreds of requests at once, and fails if one is shed. One
+// database may use half of the queue.
+constexpr size_t kMinStoreQueueLength = 2048;
 constexpr size_t kMinClusterSecretSize = 16;
 constexpr size_t kMaxThreadCount = 1024;
 constexpr std::string_view kDevClusterSecret = "wakedb insecure development secret";
@@ -100,6 +103,9 @@ Status CheckRanges(const ServeConfig& config) {
   RETURN_IF_ERROR(CheckCondition(node.database.memory_limit_bytes >= kMinMemoryLimitBytes,
                                  "memory_limit must be at least {} MiB",
                                  kMinMemoryLimitBytes / kMiB));
+  RETURN_IF_ERROR(CheckCondition(config.scheduler.max_queue_length >= kMinStoreQueueLength,
+                                 "store_max_queue_length must be at least {}",
+                                 kMinStoreQueueLength));
   const std::string& mode = config.preallocation_mode;
   RETURN_IF_ERROR(CheckCondition(mode == "auto" || mode == "on" || mode == "off",
                                  "preallocate_memory must be auto, on or off, not {:?}", mode));

@@ -65,7 +65,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
   add_settings("Object store", {
     BindSetting("store_max_concurrency", scheduler.max_concurrency, "Requests in flight per bucket, for reads and for writes."),
     BindSetting("store_max_connections", config.store_max_connections, "Open connections to all buckets, except those of commits and heartbeats."),
-    BindSetting("store_max_queue_length", scheduler.max_queue_length, "Queued requests per bucket and priority."),
+    BindSetting("store_max_queue_length", scheduler.max_queue_length, "Queued requests per bucket and priority. At least 2048."),
     BindSetting("hedge_requests", scheduler.hedge_requests, "Send a slow store request again."),
     BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again. A query that waits for at most 4 blocks doubles each 0. Under congestion, only the slowest tenth are, and once."),
     BindSetting("steady_get_hedge_quantiles", scheduler.steady_get_hedge_quantiles, "The same for a database that has been awake for 2 s, and for scans of log streams."),
