@@ -292,8 +292,7 @@ std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuer
   const std::optional<ResultSink> sink = MakeTrackingSink(query.result_sink, has_streamed);
   const ActiveQuery forwarded{envelope, query.request, sink ? &*sink : nullptr, query.arrival_time,
                               query.deadline};
-  const NodeRef hint =
-      envelope.route.may_use_hint ? remote_primaries_.FindHint(name).value_or(nullptr) : nullptr;
+  const NodeRef hint = envelope.route.may_use_hint ? FindPrimaryHint(name) : nullptr;
   Result<QueryOutcome> outcome = hint ? QueryOutcome(QueryRedirect{*hint, {.may_use_hint = false}})
                                       : DispatchByManifest(forwarded, /*may_use_replica=*/false);
   // The second redirect finds the node that wakes the database.
@@ -349,8 +348,7 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
   }
 
   const NodeInfo& local_node = node_.GetLocalNode();
-  const NodeRef hint =
-      envelope.route.may_use_hint ? remote_primaries_.FindHint(name).value_or(nullptr) : nullptr;
+  const NodeRef hint = envelope.route.may_use_hint ? FindPrimaryHint(name) : nullptr;
   const bool prefers_replica = may_use_replica && hint && hint->region != local_node.region;
   if (!envelope.route.is_placed && (!hint || prefers_replica)) {
     const NodeRef placement = node_.membership.GetPlacement(local_node.region, name);
@@ -420,9 +418,14 @@ void QueryRouter::SetLocalOrigin(QueryResponse& response) const {
   response.region = node_.GetLocalNode().region;
 }
 
+NodeRef QueryRouter::FindPrimaryHint(const std::string& name) {
+  const NodeRef hint = remote_primaries_.FindHint(name).value_or(nullptr);
+  // A node without the store accepts a query, and then fails it at its deadline.
+  return hint && !node_.membership.HasHeartbeatStopped(hint->id) ? hint : nullptr;
+}
+
 bool QueryRouter::HasRoute(const std::string& name) {
-  return primaries_.FindPrimary(name) || replicas_.FindReplica(name) ||
-         remote_primaries_.FindHint(name);
+  return primaries_.FindPrimary(name) || replicas_.FindReplica(name) || FindPrimaryHint(name);
 }
 
 }  // namespace wakedb

@@ -47,6 +47,8 @@ class QueryRouter {
   void SetLocalOrigin(QueryResponse& response) const;
 
  private:
+  // Returns null if there is no usable hint.
+  NodeRef FindPrimaryHint(const std::string& name);
   // Wraps `sink`, unless it is null. Every call sets `has_streamed`.
   std::optional<ResultSink> MakeTrackingSink(const ResultSink* sink, bool& has_streamed) const;
   Result<QueryAnswer> RouteWithRetries(QueryEnvelope& envelope, const QueryRequest& request,
