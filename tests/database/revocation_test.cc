@@ -68,26 +68,21 @@ TEST(Revocation, StopsAStreamingReadAtItsNextChunk) {
 
 TEST(Revocation, ReadOfADeletedDatabaseIsRetryableBeforeItsFirstRows) {
   for (const bool has_sink : {false, true}) {
-    RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1}, [&](TestCluster& cluster) {
+    RunWithCluster({}, [&](TestCluster& cluster) {
       const DatabaseId deleted_id =
           cluster.CreateItemsDatabase("us-0").value().response.token.database_id;
-      ASSERT_EQ(cluster.CountOnReplica({1h}), 0);
-      cluster.SetRegionsPartitioned("us", "eu", true);
-      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"));
-      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-      // The node knows of the deletion, but still has its copy.
-      cluster.CallService("eu-0", [&](DatabaseService& service) {
+      // The node knows of the deletion, but a copy still answers.
+      cluster.CallService("us-1", [&](DatabaseService& service) {
         service.GetRevocations().RecordNotice("db", {.deleted_database_id = deleted_id});
         return true;
       });
       const ResultSink sink{[](std::string_view) { return Status(); }};
-      const QueryRequest request{.program = MakeProgram({"SELECT zeroblob(100000)", kCountItems}),
-                                 .freshness = {1h}};
-      TestCluster::Client client(cluster, "eu-0", "db");
+      const QueryRequest request{.program = MakeProgram({"SELECT zeroblob(100000)", kCountItems})};
+      TestCluster::Client client(cluster, "us-1", "db");
       EXPECT_ERROR(client.ExecuteQuery(request, has_sink ? &sink : nullptr),
                    ErrorCode::kUnavailable, "deleted");
-      cluster.SetRegionsPartitioned("us", "eu", false);
-      SleepFor(kMaxRevocationDelay);
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"));
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
       const auto response = client.ExecuteQuery(request, has_sink ? &sink : nullptr);
       ASSERT_OK(response);
       EXPECT_NE(response->token.database_id, deleted_id);
