@@ -5,4 +5,4 @@
 - **Cause:** For every database, Knex reports that error only through `executionPromise`, which a transaction without a callback discards.
 - **Fix:** The documented client's `commit()` awaits that promise.
 - **Tests:** `tests/regressions/slow/client-75-*.js` runs the documented code.
-- **Cost and limits:** With `@libsql/knex-libsql`, the application must await `executionPromise` itself.
+- **Cost and limits:** With `@libsql/knex-libsql`, the application must await `executionPromise` itself (`tests/regressions/open/client-75-*.js`).

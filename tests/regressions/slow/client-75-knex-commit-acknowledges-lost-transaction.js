@@ -8,7 +8,13 @@ import * as harness from "../support/harness.js";
 const documentedCode = /## Knex[^]*?```js\n([^]*?)```/
   .exec(fs.readFileSync(path.join(harness.PROJECT_DIRECTORY, "docs/orms.md"), "utf8"))[1]
   .replace(/^import (\w+) from (.*);$/gm, "const $1 = require($2);");
-const createKnex = new Function("require", "url", "authToken", `${documentedCode}return knex;`);
+const createKnex = new Function(
+  "require",
+  "url",
+  "authToken",
+  // Without its transaction(), the class uses Knex's own transactions, as @libsql/knex-libsql 0.1 does.
+  `${documentedCode}${process.env.STOCK_KNEX ? "delete WakedbClient.prototype.transaction;" : ""}return knex;`,
+);
 const TRIGGERS = {
   "idle for 7 s": () => harness.sleep(7000),
   "crash of the primary": (owner) => process.kill(owner.pid, "SIGKILL") && harness.sleep(200),

@@ -1,0 +1,3 @@
+// Without the client class of docs/orms.md, commit() resolves after a failed COMMIT. CONTROL=1 omits each trigger.
+process.env.STOCK_KNEX = "1";
+await import("../slow/client-75-knex-commit-acknowledges-lost-transaction.js");
