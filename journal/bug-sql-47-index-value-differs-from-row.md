@@ -24,7 +24,7 @@ The rebuild after an upgrade corrects the entries that earlier releases wrote. A
 
 A plain index on a `STORED` column is not compared, so one that sql-91 has damaged earlier needs `REINDEX`. `integrity_check` reports it.
 
-Open as sql-95: a virtual column also loses its subtype in the sort of a `GROUP BY`, because no record stores a subtype. `json()` around the column restores it. No fix was attempted.
+A virtual column also lost its subtype under `GROUP BY`: see [sql-95](bug-sql-95-group-by-loses-subtype.md).
 
 ## Tests
 

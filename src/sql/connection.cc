@@ -145,7 +145,7 @@ class SqliteConnection final : public Connection {
   // except for the one that ends it.
   bool IsAutocommitForCondition(const Step& step) const {
     if (!state_->transaction.IsAborted()) return !state_->IsInTransaction();
-    return ClassifyStatement(step.sql) != StatementKind::kEndTransaction;
+    return !IsCommitOrRollback(step.sql);
   }
 
   Status RunSteps(const Program& program, ExecutionContext& context) {

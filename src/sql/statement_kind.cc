@@ -137,6 +137,21 @@ StatementKind ClassifyStatement(std::string_view sql) {
   return kUnknown;
 }
 
+bool BeginsTransaction(std::string_view sql) {
+  const Token keyword = Tokenizer(sql).ReadFirstToken();
+  return keyword == "BEGIN" || keyword == "SAVEPOINT";
+}
+
+bool IsCommitOrRollback(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  Token token = tokenizer.ReadFirstToken();
+  if (token != "COMMIT" && token != "END" && token != "ROLLBACK") return false;
+  token = tokenizer.ReadToken();
+  if (token != "TRANSACTION") return token.EndsStatement();
+  token = tokenizer.ReadToken();
+  return token.EndsStatement() || (token != "TO" && tokenizer.ReadToken().EndsStatement());
+}
+
 bool IsLibsqlBeginReadOnly(std::string_view sql) {
   Tokenizer tokenizer(sql);
   if (tokenizer.ReadFirstToken() != "BEGIN" || tokenizer.ReadToken() != "READONLY") return false;

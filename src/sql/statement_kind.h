@@ -48,6 +48,12 @@ StatementKind ClassifyStatement(std::string_view sql);
 // Returns the text after that statement. A CREATE TRIGGER includes its body and its END.
 std::string_view SkipStatement(std::string_view sql);
 
+// Whether the first statement is BEGIN or SAVEPOINT. It may not parse.
+bool BeginsTransaction(std::string_view sql);
+
+// Like kEndTransaction, but also true with a transaction name, which may not parse.
+bool IsCommitOrRollback(std::string_view sql);
+
 // Whether the first statement is libSQL's BEGIN READONLY [TRANSACTION], which SQLite cannot parse.
 bool IsLibsqlBeginReadOnly(std::string_view sql);
 

@@ -47,7 +47,10 @@ SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
   if (context_.result_sink != nullptr) RETURN_IF_ERROR(DrainResults());
   if (step.kind == Step::Kind::kGetAutocommit) return {};
   // SQLite would ignore the text after it, such as a WHERE clause.
-  if (step.sql.contains('\0')) return MakeSqlError("SQLITE_ERROR", "SQL contains a NUL character");
+  if (step.sql.contains('\0')) {
+    if (step.kind != Step::Kind::kDescribe) DetectFailedBegin(step.sql);
+    return MakeSqlError("SQLITE_ERROR", "SQL contains a NUL character");
+  }
   StatementKind kind = ClassifyStatement(step.sql);
   if (step.kind != Step::Kind::kSequence) return RunNextStatement(kind, summary);
   for (; kind != StatementKind::kEmpty; kind = ClassifyStatement(GetRemainingSql())) {
@@ -67,9 +70,11 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   const std::string_view sql = is_describe ? "" : GetRemainingSql();
   if (has_failed_begin_ && !sql.empty()) {
-    has_failed_begin_ = !IsBegin(kind) && kind != StatementKind::kEndTransaction;
-    if (has_failed_begin_ && GetStep().condition.empty())
-      return MakeSqlError("SQLITE_ABORT", "the BEGIN of this statement's transaction failed");
+    has_failed_begin_ = !IsBegin(kind) && !IsCommitOrRollback(sql);
+    if (has_failed_begin_ && GetStep().condition.empty()) {
+      return MakeSqlError("SQLITE_ABORT",
+                          "the BEGIN or SAVEPOINT of this statement's transaction failed");
+    }
   }
   SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
                          ? RunAfterAbort(kind, summary)
@@ -78,7 +83,7 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   RecordOutcome(is_describe ? StatementKind::kExplain : kind, sql, status);
   if (!connection_.IsInTransaction()) {
     if (was_in_transaction) transaction.RecordTransactionEnd(sql, status);
-    has_failed_begin_ |= IsBegin(kind) && !sql.empty() && !transaction.IsAborted();
+    if (!status) DetectFailedBegin(sql);
     connection_.is_transaction_read_only = false;
     // SQLite can reach a limit after its commit, as at the end of VACUUM. Only a constraint may
     // fail a statement that commits: INSERT OR FAIL keeps its earlier rows.
@@ -93,6 +98,11 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
     connection_.is_transaction_read_only = true;
   }
   return status;
+}
+
+void StatementRunner::DetectFailedBegin(std::string_view sql) {
+  if (!connection_.IsInTransaction() && !connection_.transaction.IsAborted())
+    has_failed_begin_ |= BeginsTransaction(sql);
 }
 
 SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summary) {

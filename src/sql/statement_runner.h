@@ -31,6 +31,8 @@ class StatementRunner {
   bool IsReadOnly() const { return context_.is_read_only || connection_.is_transaction_read_only; }
 
   SqlStatus RunNextStatement(StatementKind kind, StepSummary& summary);
+  // `sql` starts with a statement that has failed.
+  void DetectFailedBegin(std::string_view sql);
   SqlStatus RunAfterAbort(StatementKind kind, StepSummary& summary);
   // Runs the statement again if it needs a newer snapshot that the transaction can move to.
   SqlStatus RunWithUpgrade(StatementKind kind, StepSummary& summary);

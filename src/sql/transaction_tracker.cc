@@ -20,16 +20,16 @@ using Kind = ControlStatement::Kind;
 ControlStatement ParseControlStatement(std::string_view sql) {
   Tokenizer tokenizer(sql);
   const Token keyword = tokenizer.ReadFirstToken();
+  if (IsCommitOrRollback(sql)) return {keyword == "ROLLBACK" ? Kind::kRollback : Kind::kCommit};
   Token token = tokenizer.ReadToken();
   Kind kind = Kind::kSavepoint;
-  if (keyword == "COMMIT" || keyword == "END" || keyword == "ROLLBACK") {
+  if (keyword == "ROLLBACK") {
     if (token == "TRANSACTION") {
       token = tokenizer.ReadToken();
       // SQLite ignores a transaction name.
       if (!token.EndsStatement() && token != "TO") token = tokenizer.ReadToken();
     }
-    if (token.EndsStatement()) return {keyword == "ROLLBACK" ? Kind::kRollback : Kind::kCommit};
-    if (keyword != "ROLLBACK" || token != "TO") return {};
+    if (token != "TO") return {};
     kind = Kind::kRollbackTo;
     token = tokenizer.ReadToken();
   } else if (keyword == "RELEASE") {

@@ -82,6 +82,47 @@ SQL_TEST(AbortedTransactionTest, StatementsBehindAFailedBeginDoNotAutocommit) {
   EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2));
 }
 
+SQL_TEST(AbortedTransactionTest, EveryFailedTransactionStartRefusesLaterStatements) {
+  using std::string_literals::operator""s;
+  for (const std::string& begin : {"SAVEPOINT a-1"s, "SAVEPOINT a; SELECT 1"s, "BEGIN\0"s}) {
+    SCOPED_TRACE(begin);
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(kSchema);
+    const Program program{{{.sql = begin}, {.sql = "INSERT INTO t VALUES (1)"}}};
+    EXPECT_STEP_ERROR(session.RunProgram(program).at(1), "SQLITE_ABORT");
+    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
+
+    // An open transaction continues.
+    session.RunScript("BEGIN");
+    session.RunProgram(program);
+    session.RunScript("COMMIT");
+    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(1));
+  }
+}
+
+SQL_TEST(AbortedTransactionTest, AFailedBeginEndsAtANamedCommitOrRollback) {
+  for (const char* end : {"COMMIT TRANSACTION x", "ROLLBACK TRANSACTION 'x';"}) {
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(kSchema);
+    session.RunProgram(MakeProgram({"BEGIN CONCURRENT", "ROLLBACK TRANSACTION x TO a",
+                                    "INSERT INTO t VALUES (1)", end, "INSERT INTO t VALUES (2)"}));
+    EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2)) << end;
+  }
+}
+
+SQL_TEST(AbortedTransactionTest, EndsAtAGuardedRollbackWithAName) {
+  using enum ConditionTerm::Kind;
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kSchema);
+  Program program = MakeProgram({"BEGIN", kAbortingSql, "ROLLBACK TRANSACTION x"});
+  program.steps.back().condition = {{kIsAutocommit}, {kNot}};
+  session.RunProgram(program);
+  EXPECT_TRUE(session.RunStep({Step::Kind::kGetAutocommit}).summary.is_autocommit);
+}
+
 SQL_TEST(AbortedTransactionTest, EndsAtTheOutermostSavepoint) {
   TestDatabase database;
   TestSession session(database);

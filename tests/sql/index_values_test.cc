@@ -58,6 +58,33 @@ SQL_TEST(IndexValuesTest, AnIndexedArgumentOfAnAggregateKeepsItsSubtype) {
       Value("[[1]]"));
 }
 
+SQL_TEST(IndexValuesTest, AnOperatorForwardsTheSubtypeOfAnIndexedExpression) {
+  for (const char* expression : {"CASE WHEN a THEN json_array(a) END", "+json_array(a)",
+                                 "CAST(json_array(a) AS TEXT)", "json_array(a) COLLATE NOCASE"}) {
+    for (const char* key : {"json_array(a)", expression})
+      ExpectIndexMatchesTable(MakeScript("a", key, "1"), fmt::format("json_array({})", expression));
+  }
+}
+
+SQL_TEST(IndexValuesTest, AVirtualColumnKeepsItsSubtypeUnderGroupBy) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE t(a, b, v AS (b + 1), g AS (iif(b, json_array(b), '[0]')));
+      CREATE INDEX i ON t(a, g);
+      INSERT INTO t VALUES (1, 0), (1, 1), (1, 0))");
+  for (const char* plan : {"INDEXED BY i", "NOT INDEXED"}) {
+    const auto query_groups = [&](std::string_view result, std::string_view key) {
+      return session.QueryValue(fmt::format("SELECT {} FROM t {} GROUP BY {}", result, plan, key));
+    };
+    for (const char* key : {"a", "a + 0"}) {
+      EXPECT_EQ(query_groups("sum(v) || max(g) || json_group_array(g ORDER BY b)", key),
+                Value(R"(4[1]["[0]","[0]",[1]])"));
+    }
+    EXPECT_EQ(query_groups("g || json_array(g)", "g HAVING max(b)"), Value("[1][[1]]"));
+  }
+}
+
 SQL_TEST(IndexValuesTest, AnAddedColumnDoesNotReplaceADoubleQuotedString) {
   ExpectIndexMatchesTable(MakeScript("a", R"("a" || "B")", "1") + "ALTER TABLE t ADD b", "a || b");
 }

@@ -8,14 +8,6 @@
 #include "sql/tokenizer.h"
 
 namespace wakedb {
-namespace {
-
-bool BeginsTransaction(std::string_view sql) {
-  const Token keyword = Tokenizer(sql).ReadFirstToken();
-  return keyword == "BEGIN" || keyword == "SAVEPOINT";
-}
-
-}  // namespace
 
 using Json = NodeClient::Json;
 
@@ -28,7 +20,7 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
                      cause ? "" : cause.error().message + "; ");
   }
   const StatementKind kind = ClassifyStatement(sql);
-  const bool ends_transaction = kind == StatementKind::kEndTransaction;
+  const bool ends_transaction = IsCommitOrRollback(sql);
   if (is_transaction_aborted_) {
     const Status cause = std::exchange(keep_alive_status_, {});
     is_transaction_aborted_ = !ends_transaction;

@@ -8,9 +8,11 @@
 
 extern struct SharedState shared_state;
 
+struct AggInfo;
 struct BtCursor;
 struct BtShared;
 struct Column;
+struct Expr;
 struct Index;
 struct MemPage;
 struct Parse;
@@ -77,6 +79,22 @@ void ConvertToStoredValue(struct sqlite3_value* value, int affinity);
 // Whether a function reads the subtype of `expression`, which an index does not store.
 #define NEEDS_SUBTYPE(parser, expression) \
   (ExprHasProperty(expression, EP_SubtArg) && sqlite3ExprCanReturnSubtype(parser, expression))
+
+// Whether `expression` is an operator whose result can have the subtype of an operand.
+bool ForwardsSubtype(const struct Expr* expression);
+// If the subtype of such an operator is read, so are those of its operands.
+void MarkSubtypeOperands(struct Expr* expression);
+// An aggregate query computes a column once, with its subtype if any `reference` needs that.
+void PropagateSubtypeUse(struct AggInfo* aggregate, int column_index, const struct Expr* reference);
+
+// The records that GROUP BY sorts end with one field for the subtype of each virtual column.
+// Counts those of the first `column_count` columns.
+int CountSubtypeFields(const struct AggInfo* aggregate, int column_count);
+// The record's registers start at `first_register`, and its other fields are computed.
+void CodeSubtypeFields(struct Vdbe* machine, const struct AggInfo* aggregate, int first_register);
+// `target` has the value of that column in the current sorted record.
+void CodeSubtypeRestore(struct Parse* parser, const struct AggInfo* aggregate, int column_index,
+                        int target);
 
 // For ADD COLUMN: an index of `table` keeps its meaning if it has the name of `column` as a
 // double-quoted string.

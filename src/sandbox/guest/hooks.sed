@@ -133,7 +133,9 @@ s/^      pTab->aCol\[i\].colFlags \|= COLFLAG_NOTAVAIL;/if (!changed_columns || 
 /^SQLITE_PRIVATE void sqlite3AlterFinishAddColumn\(.*\{$/,/^}/ s/^    renameReloadSchema\(/RequoteIndexStrings(pParse, pTab, pCol); &/
 # An index entry has no subtype, and can have another numeric type than its expression.
 s/^    if\( sqlite3ExprIsConstant\(0,pExpr\) \) continue;/& if (!StoresExpressionValue(pIdx, i)) continue;/
-/^static int exprNodeCanReturnSubtype\(/,/^}/ s/^  if\( pExpr->op!=TK_FUNCTION \)/if (pExpr->op == TK_COLUMN \&\& pExpr->iColumn >= 0 \&\& pExpr->y.pTab \&\& (pExpr->y.pTab->aCol[pExpr->iColumn].colFlags \& COLFLAG_VIRTUAL)) pWalker->eCode = 1; \/* virtual subtype *\/ &/
+/^static int exprNodeCanReturnSubtype\(/,/^}/ s/^  if\( pExpr->op!=TK_FUNCTION \)/if ((pExpr->op == TK_COLUMN || pExpr->op == TK_AGG_COLUMN) \&\& pExpr->iColumn >= 0 \&\& pExpr->y.pTab \&\& (pExpr->y.pTab->aCol[pExpr->iColumn].colFlags \& COLFLAG_VIRTUAL)) pWalker->eCode = 1; \/* virtual subtype *\/ if (ForwardsSubtype(pExpr)) return WRC_Continue; &/
+/^static int resolveExprStep\(.*\{$/ a\
+  MarkSubtypeOperands(pExpr);
 s/^      if\( pParse->pIdxEpr==0 \) break;/& if (NEEDS_SUBTYPE(pParse, pExpr)) break;/
 /^expr_code_doover:/ a\
   if (pExpr && pParse->pIdxEpr && NEEDS_SUBTYPE(pParse, pExpr)) {\
@@ -143,6 +145,19 @@ s/^      if\( pParse->pIdxEpr==0 \) break;/& if (NEEDS_SUBTYPE(pParse, pExpr)) b
     pParse->pIdxEpr = indexed_expressions;\
     return inReg;\
   }
+
+# A virtual column keeps its subtype whether GROUP BY sorts the rows or reads them in order.
+/^fix_up_expr:/ a\
+  PropagateSubtypeUse(pAggInfo, k, pExpr);
+s/^( {44}0, pAggInfo->nColumn)\);/\1 + CountSubtypeFields(pAggInfo, pAggInfo->nColumn));/
+/^        groupBySort = 1;/,/^        pAggInfo->useSortingIdx = 1;/ {
+  s/regBase = sqlite3GetTempRange/nCol += CountSubtypeFields(pAggInfo, pAggInfo->nColumn); &/
+  s/regRecord = sqlite3GetTempReg/CodeSubtypeFields(v, pAggInfo, regBase); &/
+}
+s/^ {30}pCol->iSorterColumn, target\);/& CodeSubtypeRestore(pParse, pAggInfo, pExpr->iAgg, target);/
+
+# At a savepoint, FTS3 and FTS4 write their buffered terms with an INSERT of their own.
+/^static int fts3SavepointMethod\(/,/^}/ s/rc = sqlite3_exec\(.*;/const i64 saved_rowid = pTab->db->lastRowid; & pTab->db->lastRowid = saved_rowid;/
 
 # Some modules ignore the failure of a nested statement. The write is then rolled back at its end,
 # also if that is OR FAIL, which would keep its changes.

@@ -1,4 +1,4 @@
-// As in SQLite, a virtual column loses its JSON subtype in the sort of a GROUP BY, so json_group_array() quotes it
+// A virtual column loses its JSON subtype in the sort of a GROUP BY, so json_group_array() quotes it
 // unless an index replaces that sort. CONTROL=1 passes it through json().
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
