@@ -114,12 +114,10 @@ SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection) {
       SELECT name FROM temp.sqlite_master
       WHERE type != 'trigger' AND (instr(lower(sql), 'like') OR instr(lower(sql), 'glob'))
         AND tbl_name IN (SELECT tbl_name FROM temp.sqlite_master WHERE type = 'index'))sql");
-  if (name && !*name && connection.host.GetInstance().CallGuest(kGuestHasTemporaryMathIndex) == 0)
-    return {};
-  connection.governor.RecordFatalError(
-      {ErrorCode::kStreamExpired,
-       "the upgrade has changed LIKE, GLOB and the math functions, "
-       "which a temporary index may use: open a new stream"});
+  if (name && !*name) return {};
+  connection.governor.RecordFatalError({ErrorCode::kStreamExpired,
+                                        "the upgrade has changed LIKE and GLOB, which a temporary "
+                                        "index may use: open a new stream"});
   return MakeSqlError("SQLITE_IOERR", "a temporary index is stale");
 }
 

@@ -9,8 +9,8 @@ namespace wakedb {
 // Whether the statement at `offset` of `script` would read one of them after their rebuild.
 bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, size_t offset);
 
-// Call it after the function revision has changed. If a temporary index may depend on that, it
-// fails the connection, because a read cannot rebuild the index.
+// Call it after the behavior of LIKE has changed. If a temporary index may depend on that, it fails
+// the connection, because a read cannot rebuild the index.
 SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection);
 
 // Atomically rebuilds those that differ from their tables, and records that in the file header,

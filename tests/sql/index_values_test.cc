@@ -85,32 +85,18 @@ SQL_TEST(IndexValuesTest, AVirtualColumnKeepsItsSubtypeUnderGroupBy) {
   }
 }
 
-SQL_TEST(IndexValuesTest, AnAddedColumnDoesNotReplaceADoubleQuotedString) {
-  ExpectIndexMatchesTable(MakeScript("a", R"("a" || "B")", "1") + "ALTER TABLE t ADD b", "a || b");
-}
-
-SQL_TEST(IndexValuesTest, FormatLevel3RebuildsAnIndexOnAMathFunction) {
-  TestDatabase database;
-  database.format_level = FormatLevel::kV2;
-  TestSession session(database);
-  session.RunScript(R"(
-      CREATE TABLE t AS WITH RECURSIVE n(a) AS (SELECT 1 UNION ALL SELECT a + 1 FROM n LIMIT 1000) SELECT a FROM n;
-      CREATE INDEX i ON t(cos(a)))");
-  TestSession temporary(database);
-  temporary.RunScript("CREATE TEMP TABLE u(a); CREATE INDEX j ON u(cos(a))");
-  database.format_level = FormatLevel::kV3;
-  EXPECT_ERROR(temporary.TryProgram({{{.sql = "SELECT * FROM u"}}}), ErrorCode::kStreamExpired,
-               "temporary index");
-  for (const char* write : {"", "BEGIN IMMEDIATE; COMMIT"}) {
-    session.RunScript(write);
-    EXPECT_EQ(session.QueryValue(
-                  "SELECT count(*) FROM t AS u NOT INDEXED CROSS JOIN t WHERE cos(t.a) = cos(u.a)"),
-              Value(1000));
+SQL_TEST(IndexValuesTest, AnIndexCoversAVirtualColumnWithARealInput) {
+  for (const char* expression : {"a * 1", "abs(a)"}) {
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(MakeScript(fmt::format("a REAL, g AS ({})", expression), "g", "5"));
+    for (const char* rebuild : {"", "REINDEX"}) {
+      session.RunScript(rebuild);
+      const char* sql = "SELECT quote(g) FROM t INDEXED BY i";
+      EXPECT_EQ(session.QueryValue(sql), Value("5.0"));
+      EXPECT_EQ(session.RunSql(sql).summary.rows_read, 1);
+    }
   }
-  EXPECT_EQ(
-      session.QueryValue(
-          "SELECT count(*) FROM t WHERE a <= 22 AND log10(pow(10, a)) = a AND log2(pow(2, a)) = a"),
-      Value(22));
 }
 
 SQL_TEST(IndexValuesTest, AnIndexedExpressionKeepsItsNumericType) {
@@ -122,18 +108,6 @@ SQL_TEST(IndexValuesTest, AnIndexedExpressionKeepsItsNumericType) {
   }
   ExpectIndexMatchesTable(MakeScript("a, g INTEGER AS (CAST(a AS REAL))", "g", "5"),
                           "CAST(a AS REAL)");
-}
-
-SQL_TEST(IndexValuesTest, AnUpdateOfAnotherColumnKeepsAStoredValue) {
-  for (const char* update :
-       {"UPDATE t SET b = 1", "UPDATE OR REPLACE t SET b = NULL", "UPDATE t SET a = 2",
-        "CREATE TRIGGER r BEFORE UPDATE OF b ON t BEGIN UPDATE t SET a = json('[2]'); END;"
-        "UPDATE t SET b = 1"}) {
-    ExpectIndexMatchesTable(
-        MakeScript("a, b NOT NULL DEFAULT 0, g AS (json_array(a)) STORED", "g", "json('[1]')") +
-            update,
-        "g");
-  }
 }
 
 SQL_TEST(IndexValuesTest, AnUpdateThatStoresADefaultKeepsItsEntry) {

@@ -28,7 +28,6 @@ enum GuestCall : uint32_t {
   kGuestDiscardSchema,          // (); no virtual table may have buffered changes
   kGuestReleaseFile,            // () -> whether SQLite holds nothing of a transaction any more
   kGuestGetStaleIndexName,      // (count of stale indexes to skip) -> address of text, or 0
-  kGuestHasTemporaryMathIndex,  // () -> bool; the schema must be loaded
   kGuestStoreFunctionRevision,  // (rebuild failures, table mask) -> code; in a write transaction
   kGuestSpeculateStatement,     // (statement); only in speculation
   kGuestSpeculateCommit,        // (); only in speculation
@@ -78,7 +77,7 @@ enum : uint32_t {
   // of SQLite's version number, which every other build clears when it commits.
   kFunctionRevision = 2,
   kFunctionRevisionOffset = 96,
-  // As in release 0.2.0, LIKE and GLOB match no BLOB, and the host computes the math functions.
+  // The same functions, but as in release 0.2.0, LIKE and GLOB match no BLOB.
   kTextLikeRevision = 1,
   // In an export and its import: every computed index is stale.
   kUnknownRevision = 3,

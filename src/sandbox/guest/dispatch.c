@@ -157,8 +157,6 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
       return ReleaseFile();
     case kGuestGetStaleIndexName:
       return (uintptr_t)GetStaleIndexName(first);
-    case kGuestHasTemporaryMathIndex:
-      return HasTemporaryMathIndex();
     case kGuestStoreFunctionRevision:
       return StoreFunctionRevision(first, second);
     case kGuestSpeculateStatement:

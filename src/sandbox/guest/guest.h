@@ -58,20 +58,20 @@ enum IndexDependency {
   // A function or a collation other than BINARY.
   kUsesRedefinableName = 4,
   kUsesUnknownFunction = 8,
-  // A column for which HasRealDefault() holds.
-  kUsesRealDefault = 16,
-  // One of math_functions.c.
-  kUsesMathFunction = 32,
+  // A column for which HasAmbiguousDefault() holds.
+  kUsesAmbiguousDefault = 16,
   // Only within ClassifyIndex().
-  kUsesVirtualColumn = 64,
-  kUsesTextColumn = 128,
-  kComputesReal = 256,
+  kUsesVirtualColumn = 32,
+  kUsesTextColumn = 64,
+  kComputesReal = 128,
 };
 // Returns a combination of IndexDependency.
 int ClassifyIndex(const Index* index);
 
-// Whether `column` has no affinity and a default such as 2.0, which SQLite 3.40 reads as 2.
-bool HasRealDefault(Table* table, Column* column);
+// Whether another build may read the default of `column` as another value. SQLite 3.40 does for an
+// untyped 2.0, a TEXT FALSE and 0xFFFFFFFF. Only this build rounds a large integer of a REAL
+// column.
+bool HasAmbiguousDefault(Table* table, Column* column);
 // Whether SQLite can store 5 for 5.0 in that key: it uses such a default, a generated REAL column,
 // or a virtual column that may read a REAL one.
 bool HasAmbiguousNumericType(const Index* index, int key_index);
@@ -79,7 +79,6 @@ bool HasAmbiguousNumericType(const Index* index, int key_index);
 // After a failed rebuild, this lists every index that it could have affected.
 const char* GetStaleIndexName(uint32_t skipped_count);
 bool HasStaleIndexes(void);
-bool HasTemporaryMathIndex(void);
 bool ReadsStaleIndex(const Vdbe* machine);
 int StoreFunctionRevision(uint32_t rebuild_failures, uint32_t table_mask);
 

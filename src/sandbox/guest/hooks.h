@@ -96,16 +96,6 @@ void CodeSubtypeFields(struct Vdbe* machine, const struct AggInfo* aggregate, in
 void CodeSubtypeRestore(struct Parse* parser, const struct AggInfo* aggregate, int column_index,
                         int target);
 
-// For ADD COLUMN: an index of `table` keeps its meaning if it has the name of `column` as a
-// double-quoted string.
-void RequoteIndexStrings(struct Parse* parser, const struct Table* table,
-                         const struct Column* column);
-
-// While an UPDATE computes generated columns, negative for each unchanged column. Otherwise null.
-extern const int* changed_columns;
-#define WITH_CHANGED_COLUMNS(columns, call) \
-  (changed_columns = (columns), (call), changed_columns = 0)
-
 // Whether `machine` must not end successfully, because it may have ignored an error of the host.
 bool IsWriteOverLimit(const struct Vdbe* machine);
 
@@ -202,22 +192,23 @@ static inline bool IgnoreIntegrityError(void) {
     }                                                                                             \
   }
 
-// math_functions.c defines these.
-#define acos ComputeAcos
-#define acosh ComputeAcosh
-#define asin ComputeAsin
-#define asinh ComputeAsinh
-#define atan ComputeAtan
-#define atan2 ComputeAtan2
-#define atanh ComputeAtanh
-#define cos ComputeCos
-#define cosh ComputeCosh
-#define exp ComputeExp
-#define log ComputeLog
-#define log10 ComputeLog10
-#define log2 ComputeLog2
-#define pow ComputePow
-#define sin ComputeSin
-#define sinh ComputeSinh
-#define tan ComputeTan
-#define tanh ComputeTanh
+// The host's C library computes these. An index on such an expression needs the same last bit as
+// the SQLite that built it.
+#define acos NativeAcos
+#define acosh NativeAcosh
+#define asin NativeAsin
+#define asinh NativeAsinh
+#define atan NativeAtan
+#define atan2 NativeAtan2
+#define atanh NativeAtanh
+#define cos NativeCos
+#define cosh NativeCosh
+#define exp NativeExp
+#define log NativeLog
+#define log10 NativeLog10
+#define log2 NativeLog2
+#define pow NativePow
+#define sin NativeSin
+#define sinh NativeSinh
+#define tan NativeTan
+#define tanh NativeTanh

@@ -122,21 +122,13 @@ s/^  (sqlite3ExprCodeCopy\(pParse, sqlite3ColumnExpr\(pTab,pCol\), regOut\));/WI
 /^case OP_ClrSubtype:/,/^}/ s/^  break;/if (pOp->p2) ConvertToStoredValue(pIn1, pOp->p2); &/
 # A column that a row lacks has the value that it would have after an UPDATE has stored it.
 s/^      sqlite3VdbeAppendP4\(v, pValue, P4_MEM\);/ConvertToStoredValue(pValue, pCol->affinity); &/
-# UPDATE does not maintain the indexes of a STORED column whose inputs are unchanged, so it must
-# keep that value. Computing it again can yield another one.
-/^SQLITE_PRIVATE void sqlite3Update\($/,/^}/ {
-  s/^ +if\( pTab->aCol\[i\].colFlags & COLFLAG_VIRTUAL \) k--;/& else if (aXRef[i] < 0) sqlite3ExprCodeGetColumnOfTable(v, pTab, iDataCur, i, k);/
-  s/sqlite3ComputeGeneratedColumns\(pParse, regNew, pTab\)/WITH_CHANGED_COLUMNS(aXRef, &)/
-}
-s/sqlite3ComputeGeneratedColumns\(pParse, regNewData\+1, pTab\)/WITH_CHANGED_COLUMNS(aiChng, &)/
-s/^      pTab->aCol\[i\].colFlags \|= COLFLAG_NOTAVAIL;/if (!changed_columns || changed_columns[i] >= 0 || (pTab->aCol[i].colFlags \& COLFLAG_VIRTUAL)) &/
-/^SQLITE_PRIVATE void sqlite3AlterFinishAddColumn\(.*\{$/,/^}/ s/^    renameReloadSchema\(/RequoteIndexStrings(pParse, pTab, pCol); &/
 # An index entry has no subtype, and can have another numeric type than its expression.
 s/^    if\( sqlite3ExprIsConstant\(0,pExpr\) \) continue;/& if (!StoresExpressionValue(pIdx, i)) continue;/
 /^static int exprNodeCanReturnSubtype\(/,/^}/ s/^  if\( pExpr->op!=TK_FUNCTION \)/if ((pExpr->op == TK_COLUMN || pExpr->op == TK_AGG_COLUMN) \&\& pExpr->iColumn >= 0 \&\& pExpr->y.pTab \&\& (pExpr->y.pTab->aCol[pExpr->iColumn].colFlags \& COLFLAG_VIRTUAL)) pWalker->eCode = 1; \/* virtual subtype *\/ if (ForwardsSubtype(pExpr)) return WRC_Continue; &/
 /^static int resolveExprStep\(.*\{$/ a\
   MarkSubtypeOperands(pExpr);
 s/^      if\( pParse->pIdxEpr==0 \) break;/& if (NEEDS_SUBTYPE(pParse, pExpr)) break;/
+/^static Expr \*substExpr\($/,/^}/ s/ExprClearProperty\(pNew, EP_Collate\);/& if (pNew->op == TK_COLUMN) pNew->flags |= pExpr->flags \& EP_SubtArg; \/* view subtype *\//
 /^expr_code_doover:/ a\
   if (pExpr && pParse->pIdxEpr && NEEDS_SUBTYPE(pParse, pExpr)) {\
     IndexedExpr* const indexed_expressions = pParse->pIdxEpr;\

@@ -59,12 +59,21 @@ static bool IsRebuilding(void) {
   return sqlite3BtreeTxnState(database->aDb[0].pBt) == SQLITE_TXN_WRITE;
 }
 
-// No query reads an ambiguous expression from the index, but it does read a column with a default.
-// The rebuild corrects the type of that column.
-static bool IgnoresNumericType(const Index* index, int key_index) {
+static bool IsRealKey(const Index* index, int key_index) {
+  return sqlite3TableColumnAffinity(index->pTable, index->aiColumn[key_index]) == SQLITE_AFF_REAL;
+}
+
+static bool IsAmbiguousDefaultKey(const Index* index, int key_index) {
   const int column_index = index->aiColumn[key_index];
-  if (column_index >= 0 && HasRealDefault(index->pTable, &index->pTable->aCol[column_index]))
-    return !IsRebuilding();
+  return column_index >= 0 &&
+         HasAmbiguousDefault(index->pTable, &index->pTable->aCol[column_index]);
+}
+
+// No query reads an ambiguous expression from the index, but it does read a column with a default.
+// The rebuild corrects the type of that column, unless its affinity does.
+static bool IgnoresNumericType(const Index* index, int key_index) {
+  if (IsAmbiguousDefaultKey(index, key_index))
+    return !IsRebuilding() || IsRealKey(index, key_index);
   return HasAmbiguousNumericType(index, key_index);
 }
 
@@ -78,7 +87,8 @@ static void CodeChecksumStep(Parse* parser, Index* index, int entry, int checksu
   for (int column = 0; column < index->nColumn; ++column) {
     ignores_numeric_type[column] = (char)IgnoresNumericType(index, column);
     sqlite3VdbeAddOp2(machine, OP_SCopy, entry + column, copy + column);
-    if (sqlite3TableColumnAffinity(index->pTable, index->aiColumn[column]) == SQLITE_AFF_REAL)
+    // The conversion would hide an entry whose default is not rounded.
+    if (IsRealKey(index, column) && !IsAmbiguousDefaultKey(index, column))
       sqlite3VdbeAddOp1(machine, OP_RealAffinity, copy + column);
   }
   sqlite3VdbeAddOp4(machine, OP_Blob, index->nColumn, ++parser->nMem, 0, ignores_numeric_type,
@@ -174,8 +184,8 @@ void CodeIndexComparison(Parse* parser, const char* index_name) {
   sqlite3MultiWrite(parser);
   sqlite3MayAbort(parser);
   const int dependencies = ClassifyIndex(index);
-  // Entries from another C library are no damage.
-  const bool awaits_rebuild = (dependencies & kUsesMathFunction) != 0 &&
+  // Entries with another build's value of a default are no damage.
+  const bool awaits_rebuild = (dependencies & kUsesAmbiguousDefault) != 0 &&
                               shared_state.rebuild_failures == 0 && IsStaleIndex(index) &&
                               !IsRebuilding();
   if (!awaits_rebuild && (index->bHasExpr || index->pPartIdxWhere != NULL || dependencies != 0))

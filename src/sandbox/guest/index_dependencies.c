@@ -50,17 +50,7 @@ static int ClassifyColumn(Table* table, int column_index) {
   if (column_index < 0) return 0;
   Column* const column = &table->aCol[column_index];
   if ((column->colFlags & COLFLAG_VIRTUAL) != 0) return kUsesVirtualColumn;
-  return HasRealDefault(table, column) ? kUsesRealDefault : 0;
-}
-
-static bool IsMathFunction(const char* name) {
-  static const char* const kNames[] = {"acos", "acosh", "asin", "asinh", "atan", "atan2", "atanh",
-                                       "cos",  "cosh",  "exp",  "ln",    "log",  "log10", "log2",
-                                       "pow",  "power", "sin",  "sinh",  "tan",  "tanh"};
-  for (int index = 0; index < ArraySize(kNames); ++index) {
-    if (sqlite3StrICmp(name, kNames[index]) == 0) return true;
-  }
-  return false;
+  return HasAmbiguousDefault(table, column) ? kUsesAmbiguousDefault : 0;
 }
 
 static int ClassifyCall(const Expr* call) {
@@ -70,7 +60,6 @@ static int ClassifyCall(const Expr* call) {
     flags |= kUsesUnknownFunction;
   if (sqlite3StrICmp(call->u.zToken, "like") == 0 || sqlite3StrICmp(call->u.zToken, "glob") == 0)
     flags |= kUsesLike;
-  if (IsMathFunction(call->u.zToken)) flags |= kUsesMathFunction;
   return flags;
 }
 

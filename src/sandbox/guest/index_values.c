@@ -1,6 +1,8 @@
 // Makes a computed value the same whether a write computes it from its registers, a scan computes
 // it from the stored row, or a query reads it from an index.
 
+#include <float.h>
+
 #include "guest.h"
 
 bool codes_stored_values;
@@ -21,22 +23,34 @@ void ConvertToStoredValue(sqlite3_value* value, int affinity) {
   if ((value->flags & MEM_Int) != 0 && affinity == SQLITE_AFF_REAL) sqlite3VdbeMemRealify(value);
 }
 
-bool HasRealDefault(Table* table, Column* column) {
+bool HasAmbiguousDefault(Table* table, Column* column) {
   // Only a column that ALTER TABLE has added can be missing from a row.
-  if (column->affinity != SQLITE_AFF_BLOB ||
-      (column->colFlags & (COLFLAG_GENERATED | COLFLAG_PRIMKEY | COLFLAG_UNIQUE)) != 0)
+  if ((column->colFlags & (COLFLAG_GENERATED | COLFLAG_PRIMKEY | COLFLAG_UNIQUE)) != 0)
     return false;
   const Expr* value = sqlite3ColumnExpr(table, column);
   while (value != NULL && (value->op == TK_SPAN || value->op == TK_UPLUS || value->op == TK_UMINUS))
     value = value->pLeft;
-  return value != NULL && value->op == TK_FLOAT;
+  if (value == NULL) return false;
+  const bool is_real = column->affinity == SQLITE_AFF_REAL;
+  switch (value->op) {
+    case TK_FLOAT:
+      return column->affinity == SQLITE_AFF_BLOB;
+    case TK_TRUEFALSE:
+      return column->affinity == SQLITE_AFF_TEXT;
+    case TK_INTEGER:
+      return !ExprHasProperty(value, EP_IntValue) && (is_real || value->u.zToken[0] == '0');
+    case TK_STRING:
+      return is_real && strlen(value->u.zToken) > DBL_DIG;
+    default:
+      return value->op == TK_CAST;
+  }
 }
 
 static int FindAmbiguousColumn(Walker* walker, Expr* expression) {
   if (expression->op != TK_COLUMN || expression->iColumn < 0) return WRC_Continue;
   Table* const table = walker->u.pTab;
   Column* const column = &table->aCol[expression->iColumn];
-  if (HasRealDefault(table, column)) return WRC_Abort;
+  if (HasAmbiguousDefault(table, column)) return WRC_Abort;
   const bool is_in_virtual_column = walker->walkerDepth > 0;
   if (column->affinity == SQLITE_AFF_REAL &&
       (is_in_virtual_column || (column->colFlags & COLFLAG_GENERATED) != 0))
@@ -55,25 +69,32 @@ bool HasAmbiguousNumericType(const Index* index, int key_index) {
                                                             : &column) == WRC_Abort;
 }
 
+// Whether its result is never just the register of an operand.
+static bool ComputesNewValue(const Expr* expression) {
+  if (expression->op != TK_FUNCTION) {
+    return expression->op == TK_PLUS || expression->op == TK_MINUS || expression->op == TK_STAR ||
+           expression->op == TK_SLASH;
+  }
+  const ExprList* const arguments = expression->x.pList;
+  const FuncDef* const function = sqlite3FindFunction(
+      database, expression->u.zToken, arguments == NULL ? 0 : arguments->nExpr, ENC(database), 0);
+  return function != NULL && (function->funcFlags & SQLITE_FUNC_INLINE) == 0;
+}
+
 bool StoresExpressionValue(const Index* index, int key_index) {
   const int column_index = index->aiColumn[key_index];
   if (column_index >= 0) {
     // The entry of a virtual column has its expression's value after the column's affinity.
     Column* const column = &index->pTable->aCol[column_index];
-    const Expr* const expression = sqlite3ColumnExpr(index->pTable, column);
+    Expr* const expression = sqlite3ColumnExpr(index->pTable, column);
     if (column->affinity >= SQLITE_AFF_NUMERIC &&
         sqlite3ExprAffinity(expression) != SQLITE_AFF_INTEGER)
       return false;
+    // REINDEX omits the conversion of a REAL input only if that is the key's last instruction.
+    if (ComputesNewValue(expression)) {
+      Walker walker = {.xExprCallback = FindAmbiguousColumn, .u.pTab = index->pTable};
+      return sqlite3WalkExpr(&walker, expression) != WRC_Abort;
+    }
   }
   return !HasAmbiguousNumericType(index, key_index);
-}
-
-void RequoteIndexStrings(Parse* parser, const Table* table, const Column* column) {
-  const char* const schema_name =
-      database->aDb[sqlite3SchemaToIndex(database, table->pSchema)].zDbSName;
-  sqlite3NestedParse(parser,
-                     "UPDATE \"%w\".sqlite_master SET sql = sqlite_rename_quotefix(%Q, sql) "
-                     "WHERE type = 'index' AND tbl_name = %Q COLLATE NOCASE "
-                     "AND instr(lower(sql), lower('\"%q\"'))",
-                     schema_name, schema_name, table->zName, column->zCnName);
 }

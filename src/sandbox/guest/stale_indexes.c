@@ -7,9 +7,9 @@
 static_assert(SQLITE_VERSION_NUMBER / 1000 == 3053,
               "another SQLite can compute other index keys: increment kFunctionRevision");
 
-enum { kAllDependencies = kUsesLike | kDependsOnVersion | kUsesRedefinableName | kUsesRealDefault };
-// What differs between kTextLikeRevision and kFunctionRevision.
-enum { kRevisedDependencies = kUsesLike | kUsesMathFunction };
+enum {
+  kAllDependencies = kUsesLike | kDependsOnVersion | kUsesRedefinableName | kUsesAmbiguousDefault
+};
 enum { kTableMaskBitCount = 24, kTableHashCount = 8 };
 
 // The dependencies that make an index stale.
@@ -40,9 +40,9 @@ static int GetExpectedRevision(int stored_revision) {
 static int GetStaleDependencies(int stored_revision) {
   if (stored_revision == GetExpectedRevision(stored_revision)) return 0;
   if (stored_revision == kImportedRevision)
-    return kUsesRealDefault | (shared_state.permits_blob_like ? kRevisedDependencies : 0);
+    return kUsesAmbiguousDefault | (shared_state.permits_blob_like ? kUsesLike : 0);
   return stored_revision == kTextLikeRevision && shared_state.rebuild_failures == 0
-             ? kRevisedDependencies
+             ? kUsesLike
              : kAllDependencies;
 }
 
@@ -105,6 +105,10 @@ void ReplaceStaleParentIndex(Parse* parser, Table* child, Index* index, int curs
   Vdbe* const machine = parser->pVdbe;
   // The check of a later table can overwrite any register that this allocates.
   parser->okConstFactor = 0;
+  // The check reserves its cursors only later, and an IN list in the key allocates one.
+  int cursor_count = 1;
+  for (const FKey* key = child->u.tab.pFKey; key != NULL; key = key->pNextFrom) ++cursor_count;
+  parser->nTab = MAX(parser->nTab, cursor_count);
   const int record = ++parser->nMem;
   parser->nMem += index->nKeyCol;
   sqlite3VdbeAddOp1(machine, OP_Close, cursor);
@@ -173,14 +177,6 @@ bool HasStaleIndexes(void) {
                             schema->schema_cookie, schema->iGeneration};
   }
   return cache.has_stale_indexes;
-}
-
-bool HasTemporaryMathIndex(void) {
-  const Hash* const indexes = &database->aDb[1].pSchema->idxHash;
-  for (HashElem* entry = sqliteHashFirst(indexes); entry != NULL; entry = sqliteHashNext(entry)) {
-    if ((ClassifyIndex(sqliteHashData(entry)) & kUsesMathFunction) != 0) return true;
-  }
-  return false;
 }
 
 bool ReadsStaleIndex(const Vdbe* machine) {

@@ -21,12 +21,6 @@ const CASES = {
     "CREATE TABLE post (body)",
     "CREATE VIRTUAL TABLE search USING fts4(body, compress=zip, uncompress=unzip)",
   ],
-  "double-quoted-string": [
-    "CREATE TABLE account (status TEXT)",
-    'CREATE INDEX active_account ON account (status) WHERE status = "active"',
-    "INSERT INTO account VALUES ('active')",
-    "ALTER TABLE account ADD COLUMN active",
-  ],
 };
 const cluster = await ManualCluster.start();
 const node = await cluster.addNode("a", "us");
