@@ -186,7 +186,7 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   ASSIGN_OR_RETURN(PreparedStatement* const prepared, PrepareNextStatement(kind, owner));
   if (is_describe) return WriteDescription(prepared->compiled, kind);
   SqlStatus status = ExecuteStatement(*prepared, kind, summary);
-  // A RIGHT JOIN to a WITHOUT ROWID table cannot scan instead.
+  // foreign_key_check and a RIGHT JOIN to a WITHOUT ROWID table cannot scan instead.
   if (SharedState& guest = connection_.guest;
       guest.has_stale_indexes != 0 && std::exchange(guest.requires_stale_index, 0) != 0 && !status)
     RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(GetReadIndexUse())));

@@ -152,14 +152,14 @@ SQL_TEST(StaleIndexesTest, NoConstraintSearchesAnUnbuiltIndex) {
          {"INSERT INTO u VALUES ('aa', 2)", "INSERT OR IGNORE INTO u VALUES ('aa', 2)",
           "REPLACE INTO u VALUES ('aa', 2)",
           "INSERT INTO u VALUES ('aa', 2) ON CONFLICT DO NOTHING", "UPDATE u SET x = 2",
-          "DELETE FROM u WHERE name = 'aa'", "INSERT INTO child VALUES (NULL), ('aa')"}) {
+          "DELETE FROM u WHERE name = 'aa'", "INSERT INTO child VALUES (NULL), ('aa')",
+          "PRAGMA foreign_key_check"}) {
       SCOPED_TRACE(sql);
       EXPECT_STEP_ERROR(session.RunSql(sql), "SQLITE_ERROR",
                         "cannot use index sqlite_autoindex_u_1");
     }
   }
   session.RunScript("COMMIT");
-  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM pragma_foreign_key_check"), Value(0));
   EXPECT_STEP_ERROR(session.RunSql("VACUUM"), "SQLITE_ERROR", "cannot use index");
   EXPECT_EQ(session.QueryValue("SELECT sum(x) FROM u"), Value(5));
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM child"), Value(1));
@@ -267,28 +267,11 @@ SQL_TEST(StaleIndexesTest, ForeignKeysWaitForTheRebuild) {
   for (const char* write : {"INSERT INTO u(name) VALUES ('e')", "DROP TABLE u"}) {
     TestDatabase database(file);
     TestSession session(database);
-    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM pragma_foreign_key_check"), Value(0));
+    EXPECT_STEP_ERROR(session.RunSql("PRAGMA foreign_key_check"), "SQLITE_ERROR",
+                      "has not finished");
+    EXPECT_EQ(database.stale_index_report_count, 1);
     session.RunScript(write);
     EXPECT_EQ(session.QueryValue("SELECT count(*) FROM pragma_foreign_key_check"), Value(0));
-  }
-}
-
-SQL_TEST(StaleIndexesTest, ForeignKeyCheckFindsTheSameRowsBeforeTheRebuild) {
-  TestDatabase database(MakeForeignFile(R"(
-      PRAGMA foreign_keys = OFF;
-      CREATE UNIQUE INDEX computed ON t(folded);
-      CREATE TABLE u(name COLLATE RTRIM UNIQUE, size REAL, PRIMARY KEY(size DESC, name)) WITHOUT ROWID;
-      INSERT INTO u VALUES ('B', 1), ('C', 1), ('D', 2), ('a', 1);
-      CREATE TABLE first(name REFERENCES u(name), size, FOREIGN KEY(size, name) REFERENCES u);
-      INSERT INTO first VALUES ('A', '1'), ('d', 1), ('e', NULL), (NULL, 5);
-      CREATE TABLE second(name REFERENCES t(folded));
-      INSERT INTO second VALUES ('a'), ('A'))"));
-  TestSession session(database);
-  for (const char* script : {"BEGIN", "INSERT INTO other VALUES (1); COMMIT"}) {
-    session.RunScript(script);
-    EXPECT_EQ(session.QueryValue(R"(
-        SELECT group_concat("table" || rowid ORDER BY "table", rowid) FROM pragma_foreign_key_check)"),
-              Value("first2,first3,second2"));
   }
 }
 

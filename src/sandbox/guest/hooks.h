@@ -40,10 +40,6 @@ bool MayHaveDuplicateKeys(const struct Index* index);
 // Precedes a search of the unique `index` that no scan can replace. Generates an instruction that
 // fails the statement if the index may have wrong entries.
 void RequireValidIndex(struct Parse* parser, const struct Index* index);
-// For foreign_key_check, which has cursor 0 on `child` and `cursor` on `index`. If that index may
-// have wrong entries, this reopens `cursor` on a transient index of the parent's keys.
-void ReplaceStaleParentIndex(struct Parse* parser, struct Table* child, struct Index* index,
-                             int cursor);
 // Returns whether INSERT ... SELECT * may copy the entries of `source` instead of computing them.
 bool PrepareIndexCopy(struct Parse* parser, const struct Index* source);
 // Fails the statement if the file header has the name of `table` in its mask of unbuilt tables.

@@ -96,7 +96,7 @@ s/^   && !pSrc->fg.isRecursive  /& \&\& (HasRowid(pTab) || !IsStaleIndex(sqlite3
 s/^    onError = pIdx->onError;/& if (onError != OE_None) RequireValidIndex(pParse, pIdx); \/* stale uniqueness *\//
 s/^      \*piDataCur = iIdxCur;/& if (op == OP_OpenWrite) RequireValidIndex(pParse, pIdx); \/* stale row *\//
 s/^      sqlite3VdbeAddOp4Int\(v, OP_Found, iCur, iOk,/RequireValidIndex(pParse, pIdx); \/* stale parent *\/ &/
-/^  case PragTyp_FOREIGN_KEY_CHECK: \{/,/^  break;/ s/^ {12}sqlite3VdbeSetP4KeyInfo\(pParse, pIdx\);/& ReplaceStaleParentIndex(pParse, pTab, pIdx, i);/
+s/^ {10}sqlite3VdbeAddOp4Int\(v, OP_Found, i, addrOk,/RequireValidIndex(pParse, pIdx); \/* stale foreign_key_check *\/ &/
 /^    if\( pSrcIdx->tnum==pDestIdx->tnum / i\
     if (!PrepareIndexCopy(pParse, pSrcIdx)) return 0;
 s/^  zTabName = pTab->zName;/PrepareTableRename(pParse, pTab); &/
@@ -155,6 +155,8 @@ s/^ {30}pCol->iSorterColumn, target\);/& CodeSubtypeRestore(pParse, pAggInfo, pE
 # also if that is OR FAIL, which would keep its changes.
 /^  if\( p->pFrame && pOp->p1==SQLITE_OK \)\{/ i\
   if ((pOp->p1 == SQLITE_OK ? !p->pFrame : pOp->p2 == OE_Fail) && IsWriteOverLimit(p)) { rc = SQLITE_INTERRUPT; goto abort_due_to_error; }
+/^    if\( \(rc&0xff\)==SQLITE_CONSTRAINT && pOp->p4.pVtab->bConstraint / i\
+    if ((rc & 0xff) == SQLITE_CONSTRAINT && pOp->p5 == OE_Fail && IsWriteOverLimit(p)) rc = SQLITE_INTERRUPT;
 # An R*Tree with auxiliary columns would be connected without its statements.
 s/^  if\( pRtree->nAux && rc!=SQLITE_NOMEM \)/  if( pRtree->nAux \&\& rc==SQLITE_OK )/
 

@@ -100,32 +100,6 @@ void RequireValidIndex(Parse* parser, const Index* index) {
                     P4_DYNAMIC);
 }
 
-void ReplaceStaleParentIndex(Parse* parser, Table* child, Index* index, int cursor) {
-  if (!MayHaveWrongEntries(index)) return;
-  Vdbe* const machine = parser->pVdbe;
-  // The check of a later table can overwrite any register that this allocates.
-  parser->okConstFactor = 0;
-  // The check reserves its cursors only later, and an IN list in the key allocates one.
-  int cursor_count = 1;
-  for (const FKey* key = child->u.tab.pFKey; key != NULL; key = key->pNextFrom) ++cursor_count;
-  parser->nTab = MAX(parser->nTab, cursor_count);
-  const int record = ++parser->nMem;
-  parser->nMem += index->nKeyCol;
-  sqlite3VdbeAddOp1(machine, OP_Close, cursor);
-  sqlite3VdbeAddOp2(machine, OP_OpenEphemeral, cursor, index->nKeyCol);
-  sqlite3VdbeSetP4KeyInfo(parser, index);
-  sqlite3OpenTable(parser, 0, 0, index->pTable, OP_OpenRead);
-  const int loop = sqlite3VdbeAddOp1(machine, OP_Rewind, 0);
-  for (int column = 0; column < index->nKeyCol; ++column)
-    sqlite3ExprCodeLoadIndexColumn(parser, index, 0, column, record + 1 + column);
-  sqlite3VdbeAddOp3(machine, OP_MakeRecord, record + 1, index->nKeyCol, record);
-  sqlite3VdbeAddOp2(machine, OP_IdxInsert, cursor, record);
-  sqlite3VdbeAddOp2(machine, OP_Next, 0, loop + 1);
-  sqlite3VdbeJumpHere(machine, loop);
-  sqlite3OpenTable(parser, 0, 0, child, OP_OpenRead);
-  sqlite3ClearTempRegCache(parser);
-}
-
 bool PrepareIndexCopy(Parse* parser, const Index* source) {
   if ((database->mDbFlags & DBFLAG_Vacuum) == 0) return !IsStaleIndex(source);
   // The copy stays stale, but it would merge the rows of a stored table that have equal keys.
