@@ -18,4 +18,4 @@ Marking every export would avoid that, but every restored database would start w
 
 ## Tests
 
-The script `ops-51`, and `open/ops-50`.
+The script `ops-51`, `open/ops-50` and `open/ops-51`.

@@ -7,3 +7,4 @@
   The region keeps a bucket of its own: in the default bucket, the location hints would count as tombstones of the lost databases.
 - **Cost:** A full stop. The lost databases give `CORRUPT` and cannot be deleted or purged. One that lost only its log keeps its layers in the other bucket.
 - **Tests:** The script `ops-52`. It now performs these steps, where the original removed the entry and expected the node to start. It also checks that no lost database returns older content.
+  `open/ops-52` shows the refused purge.

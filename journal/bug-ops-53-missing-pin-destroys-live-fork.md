@@ -1,4 +1,4 @@
-# A missing pin let collection destroy a live fork (ops-53, partly open)
+# A missing pin let collection destroy a live fork (ops-53, open for objects of earlier releases)
 
 - **Found by:** the independent check of the operator's tools.
 - **Symptom:** With its pin missing, a fork passed `verify`, and became permanently `CORRUPT` once its deleted source was collected.
@@ -10,7 +10,14 @@
   A database without a deleted manifest is kept for the retention period if its name's tombstone is its own, and shows neither a relocation nor a purge.
 - **Cost:** Three GETs per visit of a fork and ancestor that it inherits through. A placeholder fails the source's purge.
   A deletion by 0.1.0 and an interrupted purge by 0.2.0 leave no purge hint, and are now collected after the retention period.
-- **Still open:** The source's layers can be deleted between the loss and the fork's next visit, and a pass can take hours. A pin that only restore history or a deleted fork needs is not checked.
-  To notice the loss itself, each deletion would have to read every record of the bucket, or each fork would have to store a second object.
-  A lost deleted manifest still ends retention if the name was reused, because no other object has the time or mode of that deletion.
-- **Tests:** The four scripts `ops-53`, of which two are expected to fail, and `Purge.FailsAfterTheCollectorHasFoundTheMissingPinOfAForkOrItsAncestor`.
+- **Second fix:** That left two losses: a deletion of the source's layers before the fork's next visit, and a lost deleted manifest whose name was reused.
+  Each fork now stores its pin twice, which also covers the pins that only restore history or a deleted fork needs. The copy is under the same prefix, so it needs no further listing, and earlier releases respect it.
+  Each restorable deletion also stores an empty marker. Retention then counts from the name's revocation time, which is at least the deletion time, and the source's purge keeps such a fork.
+- **Its cost:** One concurrent PUT per fork, one more GET per pinned version whenever layers are deleted, and one serial PUT per restorable deletion. Each object also takes a DELETE.
+  If 0.2.0 releases a pin, the copy keeps the layers until the fork is retired. A purge by 0.2.0 or a delayed PUT can leave an empty marker forever.
+- **Rejected:** Finding the forks by their records takes 400,000 GETs per purge or collection of one database, and 1.6e11 per pass if each of 400,000 databases has garbage.
+  Using the revocation time without a marker would keep a cancelled import's layers for as long as its name is deleted daily.
+- **Still open:** Forks and deletions by earlier releases have no second object, so only the first fix applies to them. The loss of both objects is not covered either.
+  A collector that adds the copies would race with the release of the pin, and the late copy would keep a purged source's layers.
+- **Tests:** The four scripts `ops-53`, `Purge.FailsAfterTheCollectorHasFoundTheMissingPinOfAForkOrItsAncestor` and `Purge.KeepsARestorableForkOfAReusedNameWhileOneOfItsObjectsIsMissing`.
+  `open/ops-53-previous-release-fork-loses-pin.js` is expected to fail.

@@ -1,4 +1,4 @@
-# The purge of a damaged manifest skipped a stream without a trim mark (ops-70, partly open)
+# The purge of a damaged manifest skipped a stream without a trim mark (ops-70, open for objects of earlier releases)
 
 - **Found by:** the independent check of the fixes of ops-41 and ops-46 to ops-48.
 - **Symptom:** A paused owner whose trim mark was missing resumed after the purge, returned purged rows and acknowledged a write that was lost.
@@ -6,6 +6,9 @@
 - **Fix:** The purge reads the heartbeats of down nodes again, and now also lists the streams that have a segment. It gets 500 if one of those has no mark. The advice is removed.
 - **Cost:** That purge lists the log of every bucket. A down node's damaged heartbeat blocks it again (ops-46).
   So does a node that crashed between its heartbeat and its new mark, until it restarts: that state equals the loss of a mark.
-- **Still open:** A stream that has lost its mark, has no segment, and is in no listed node's heartbeat: with `stream_per_database`, or if its writer has lost its node id or is long down.
-  Only the damaged manifest names such a stream, except for the old heartbeat of a node that is long down. A general fix needs a second object per stream.
-- **Tests:** The three scripts `ops-70`, of which `without-objects` is expected to fail.
+- **Second fix:** That missed a stream that has lost its mark, has no segment, and is in no listed node's heartbeat: with `stream_per_database`, or if its writer has lost its node id or is long down.
+  Each stream now has an empty marker, which the purge also lists. It is stored after the trim mark, so a crash in between blocks no purge.
+- **Its cost:** One serial PUT and one permanent object per stream: per start or rotation, and per wake with `stream_per_database`.
+  The lost mark of any former stream now blocks the purge of a damaged manifest, as a damaged mark does (ops-46).
+- **Still open:** A stream of release 0.2.0 has no marker, so a paused owner of that release can still be missed. So can one whose stream has lost both objects.
+- **Tests:** The three scripts `ops-70`.

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/backoff.h"
 #include "runtime/sync.h"
@@ -33,21 +34,25 @@ auto RetryTransientErrors(TimePoint deadline, const Function& function) {
 }  // namespace
 
 constexpr std::string_view kTrimMarkPrefix = "streams/";
+constexpr std::string_view kStreamMarkerPrefix = "stream-ids/";
+constexpr ObjectFormat kStreamMarkerFormat = {"WSID", 1};
 
 std::string MakeTrimMarkKey(StreamId stream_id) {
   return MakePartitionedKey(std::string(kTrimMarkPrefix) + stream_id.ToString());
 }
 
 Result<std::vector<StreamId>> ListAllStreams(ObjectStore& store, const StoreContext& context) {
-  std::vector<StreamId> stream_ids;
-  const auto add_stream = [&](const ObjectInfo& object) {
-    if (const auto stream_id = UniqueId::ParseHex(object.key.substr(kTrimMarkPrefix.size())))
-      stream_ids.push_back(*stream_id);
-    return Status();
-  };
-  RETURN_IF_ERROR(VisitPartitionedPaths(store, std::string(kTrimMarkPrefix), kPartitionCount,
-                                        context, add_stream));
-  return stream_ids;
+  std::set<StreamId> stream_ids;
+  for (const std::string_view prefix : {kTrimMarkPrefix, kStreamMarkerPrefix}) {
+    const auto add_stream = [&](const ObjectInfo& object) {
+      if (const auto stream_id = UniqueId::ParseHex(object.key.substr(prefix.size())))
+        stream_ids.insert(*stream_id);
+      return Status();
+    };
+    RETURN_IF_ERROR(
+        VisitPartitionedPaths(store, std::string(prefix), kPartitionCount, context, add_stream));
+  }
+  return std::vector(stream_ids.begin(), stream_ids.end());
 }
 
 Result<std::optional<StoredObject>> StreamObjects::ReadObject(
@@ -173,6 +178,10 @@ Status StreamObjects::CreateTrimMark(const TrimMark& mark, const StoreContext& c
   ASSIGN_OR_RETURN(const auto other_bytes,
                    CreateObject(key, ShareBytes(EncodeObject(mark)), context));
   if (other_bytes) return MakeError(ErrorCode::kInternal, "object {} already exists", key);
+  // C6: after the mark, so that a stream marker without a mark proves the loss of that mark.
+  RETURN_IF_ERROR(
+      CreateObject(MakePartitionedKey(std::string(kStreamMarkerPrefix) + stream_id_.ToString()),
+                   ShareBytes(EncodeEnvelope(kStreamMarkerFormat, "")), context));
   return {};
 }
 

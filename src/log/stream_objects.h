@@ -27,6 +27,7 @@ struct TrimMark {
 std::string MakeTrimMarkKey(StreamId stream_id);
 
 // Returns every stream that was ever created in `store`, because trim marks are never deleted (G2).
+// Stream markers name those whose trim mark is lost.
 Result<std::vector<StreamId>> ListAllStreams(ObjectStore& store, const StoreContext& context);
 
 // The slots and the trim mark of one stream. Each call repeats requests that decide nothing until
@@ -57,6 +58,7 @@ class StreamObjects {
   // Uses LIST, so it is only for garbage collection.
   Result<std::vector<SlotNumber>> ListSlots(TimePoint deadline) const;
 
+  // Also stores the stream marker.
   Status CreateTrimMark(const TrimMark& mark, const StoreContext& context) const;
   // A missing mark is kCorrupt, because marks are never deleted (G2).
   Result<TrimMark> ReadTrimMark(const StoreContext& context, std::string* etag = nullptr) const;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr ObjectFormat kPurgeMarkerFormat = {"WKPG", 1};
 constexpr ObjectFormat kPurgeHintFormat = {"WKPU", 1};
+constexpr ObjectFormat kDeletionMarkerFormat = {"WKDM", 1};
 
 std::string MakePurgeMarkerPath(StorageId storage_id) { return "purged/" + storage_id.ToString(); }
 
@@ -21,11 +22,17 @@ std::string MakeDeletedManifestPath(std::string_view name, StorageId storage_id)
   return fmt::format("{}{}/{}", kDeletedManifestPrefix, name, storage_id.ToString());
 }
 
+std::string MakeDeletionMarkerPath(StorageId storage_id) {
+  return "restorable/" + storage_id.ToString();
+}
+
 Result<VersionedManifest> ArchiveTombstone(ObjectStore& store, const std::string& name,
                                            VersionedManifest tombstone,
                                            const StoreContext& context) {
   Manifest& manifest = tombstone.manifest;
   if (!manifest.is_restorable) return tombstone;
+  RETURN_IF_ERROR(PutImmutableObject(store, MakeDeletionMarkerPath(manifest.GetStorageId()),
+                                     EncodeEnvelope(kDeletionMarkerFormat, ""), context));
   RETURN_IF_ERROR(PutImmutableObject(store, MakeDeletedManifestPath(name, manifest.GetStorageId()),
                                      EncodeObject(manifest), context));
   manifest.is_restorable = false;

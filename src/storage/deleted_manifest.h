@@ -12,6 +12,10 @@ inline constexpr std::string_view kDeletedManifestPrefix = "deleted/";
 // Returns "deleted/<name>/<storage id>".
 std::string MakeDeletedManifestPath(std::string_view name, StorageId storage_id);
 
+// The marker is stored beside each deleted manifest. Without it, a database whose deleted manifest
+// is lost would look like a cancelled creation once its name is reused.
+std::string MakeDeletionMarkerPath(StorageId storage_id);
+
 // D1: copies a restorable tombstone to its deleted manifest, and then removes the snapshot from the
 // tombstone. Returns a tombstone that a creator may replace. Has the outcomes of SwapManifest().
 Result<VersionedManifest> ArchiveTombstone(ObjectStore& store, const std::string& name,

@@ -106,8 +106,8 @@ PathSet CollectionFixture::ListLivePaths(const std::vector<std::string>& names) 
 }
 
 void CollectionFixture::ExpectNoDatabaseObjects() {
-  for (const char* prefix :
-       {"layers/", "pins/", "databases/", "packs/", "tree-packs/", "deleted/", "purge-hints/"}) {
+  for (const char* prefix : {"layers/", "pins/", "databases/", "packs/", "tree-packs/", "deleted/",
+                             "purge-hints/", "restorable/"}) {
     EXPECT_EQ(ListPaths(prefix), PathSet());
   }
 }

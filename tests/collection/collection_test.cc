@@ -164,7 +164,7 @@ TEST(Collection, ForkThatReplacedItsInheritedLayersReleasesItsPin) {
     ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
     ASSERT_OK(fixture.ReplaceAllLayers("db"));
     WaitForCollection();
-    EXPECT_EQ(fixture.ListPaths("pins/").size(), 1);
+    EXPECT_EQ(fixture.ListPaths("pins/").size(), 2);
     ASSERT_OK(fixture.ReplaceAllLayers("fork"));
     WaitForCollection();
     EXPECT_EQ(fixture.ListPaths("pins/"), PathSet());

@@ -178,7 +178,7 @@ TEST(Purge, CancelsAnUnfinishedForkAndKeepsARestorableOne) {
     });
     fixture.WaitForHeldRequest();
     EXPECT_OK(DeleteAndPurge(fixture, "db"));
-    EXPECT_EQ(fixture.ListPaths("pins/").size(), 2);
+    EXPECT_EQ(fixture.ListPaths("pins/").size(), 4);
     fixture.ReleaseRequests();
     creator.JoinAll();
     for (const std::string name : {"reused", "deleted"}) {
@@ -278,6 +278,34 @@ TEST(Purge, FailsAfterTheCollectorHasFoundTheMissingPinOfAForkOrItsAncestor) {
       EXPECT_TRUE(fixture.HasContent("grandchild", expected_file));
       ASSERT_OK(DeleteAndPurge(fixture, "grandchild"));
       fixture.ExpectNoDatabaseObjects();
+    });
+  }
+}
+
+TEST(Purge, KeepsARestorableForkOfAReusedNameWhileOneOfItsObjectsIsMissing) {
+  for (size_t path_index = 0; path_index < 4; ++path_index) {
+    RunWithFixture([&](CollectionFixture& fixture) {
+      ASSERT_OK(fixture.CreateDatabase("db"));
+      const std::string expected_file = fixture.ExportDatabase("db").value();
+      ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
+      ASSERT_OK(fixture.DeleteDatabase("fork"));
+      ASSERT_OK(fixture.CreateDatabase("fork"));
+      std::vector<std::string> paths;
+      for (const char* prefix : {"deleted/", "pins/", "restorable/"})
+        std::ranges::copy(fixture.ListPaths(prefix), std::back_inserter(paths));
+      ASSERT_LT(path_index, paths.size());
+      const std::string key = MakePartitionedKey(paths[path_index]);
+      SCOPED_TRACE(key);
+      const auto object = fixture.store->GetObject(key, std::nullopt, {kNoDeadline}).value();
+      ASSERT_OK(fixture.store->DeleteObject(key, {kNoDeadline}));
+      ASSERT_OK(DeleteAndPurge(fixture, "db"));
+      SleepFor(10s);
+      ASSERT_OK(
+          fixture.store->PutObject(key, ShareBytes(std::string(object.bytes)), {}, {kNoDeadline}));
+      ASSERT_OK(fixture.cluster.CallAdministration(
+          "us-0", &Administration::UndeleteDatabase,
+          UndeleteRequest{.source = {"fork"}, .new_name = "copy"}));
+      EXPECT_TRUE(fixture.HasContent("copy", expected_file));
     });
   }
 }

@@ -135,7 +135,7 @@ TEST(StreamWriterTest, F1IdleStreamKeepsItsLeaseWithoutPuts) {
       for (const TimePoint end_time = GetTime() + 600s; GetTime() < end_time; SleepFor(5ms)) {
         ASSERT_TRUE(log.writer->HasLease());
       }
-      EXPECT_EQ(log.store->GetStatistics().put_count, 1);
+      EXPECT_EQ(log.store->GetStatistics().put_count, 2);  // Trim mark and stream marker.
     });
   }
 }

@@ -5,9 +5,11 @@
 #include "database/collection/object_scan.h"
 #include "database/collection/pins.h"
 #include "database/collection/stream_collection.h"
+#include "database/common/catalog_entry.h"
 #include "database/common/frozen_manifest.h"
 #include "storage/deleted_manifest.h"
 #include "storage/pack/pack_format.h"
+#include "storage/relocation_record.h"
 
 namespace wakedb {
 namespace {
@@ -41,12 +43,35 @@ bool IsRelocationTarget(const CollectorServices& services, const CollectionConte
          &services.node.stores.GetStore(stored->manifest.primary_region) == &context.store;
 }
 
+// A delayed location hint can replace a lost manifest. Its tombstone names no database, so it looks
+// like a cancelled relocation, but the catalog entry points to a target only after the commit (M4).
+Status CheckManifestWasNotLost(const NodeContext& node, const CollectionContext& context,
+                               const DatabaseState& state) {
+  if (state.stored.manifest.database_id != DatabaseId()) return {};
+  const std::string& name = state.record.name;
+  const StorageId storage_id = state.record.database_id;
+  ASSIGN_OR_RETURN(const bool is_purged,
+                   IsDatabasePurged(context.store, storage_id, context.request));
+  if (is_purged) return {};
+  const StoreContext entry_context{GetTime() + node.options.request_timeout,
+                                   StorePriority::kBackground};
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, name, entry_context));
+  if (entry.home != &context.store) return {};
+  ASSIGN_OR_RETURN(const DatabaseId database_id,
+                   FindDatabaseId(context.store, storage_id, context.request));
+  if (database_id == storage_id) return {};
+  return MakeError(ErrorCode::kCorrupt,
+                   "a location hint has replaced manifest {} of database id {}",
+                   MakeManifestKey(name), database_id.ToString());
+}
+
 Status VisitDatabase(const CollectorServices& services, const CollectionContext& context,
                      const std::string& component, Objects records) {
   ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
   ASSIGN_OR_RETURN(const auto state,
                    ReadDatabaseState(context.store, database_id, context.request));
   if (state.phase == DatabasePhase::kDeleted) {
+    RETURN_IF_ERROR(CheckManifestWasNotLost(services.node, context, state));
     return CollectDeletedDatabase(context, state, [&] {
       return ResumeLogErasure(services.node, services.control, context.store, state.record);
     });

@@ -37,6 +37,12 @@ Status RaiseMinRetainedVersion(const CollectionContext& context, const DatabaseR
   });
 }
 
+// The copy first, because a live fork's next visit repeats the call only if the pin is stored.
+Status DeletePin(const CollectionContext& context, const std::string& path) {
+  RETURN_IF_ERROR(context.DeletePaths(std::array{MakePinCopyPath(path)}));
+  return context.DeletePaths(std::array{path});
+}
+
 // Deletes the `candidates` that no fork pins and, with `releases_pin`, the database's own pin
 // unless a fork inherits layers through it. The manifest or a purge marker must already refuse new
 // pins on all of them. Returns whether no layer is pinned.
@@ -49,7 +55,8 @@ Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const Datab
     if (!pinned.contains(layer_id)) paths.push_back(MakeLayerPath(layer_id));
   }
   const auto is_inherited = [&](const LayerId& id) { return id.database_id != record.database_id; };
-  if (releases_pin && std::ranges::none_of(pinned, is_inherited)) paths.push_back(record.pin_path);
+  if (releases_pin && std::ranges::none_of(pinned, is_inherited))
+    RETURN_IF_ERROR(DeletePin(context, record.pin_path));
   RETURN_IF_ERROR(context.DeletePaths(paths));
   return pinned.empty();
 }
@@ -73,6 +80,7 @@ Result<bool> HasReturnedWithinGracePeriod(const CollectionContext& context,
          !context.HasElapsed(listing.objects.front().modified_time, context.options.grace_period);
 }
 
+// Returns an upper bound if the deleted manifest may be lost.
 Result<std::optional<WallTime>> FindRestorableDeletionTime(const CollectionContext& context,
                                                            const DatabaseState& state) {
   const std::string& name = state.record.name;
@@ -81,13 +89,18 @@ Result<std::optional<WallTime>> FindRestorableDeletionTime(const CollectionConte
                    ReadDeletedManifest(context.store, MakeDeletedManifestPath(name, storage_id),
                                        context.request));
   if (deleted) return deleted->GetDeletionTime();
-  // The deleted manifest may be lost, unless a relocation or a purge wrote the tombstone.
-  const Manifest& tombstone = state.stored.manifest;
-  if (tombstone.GetStorageId() != storage_id || tombstone.location_hint) return std::nullopt;
+  const Manifest& manifest = state.stored.manifest;
+  ASSIGN_OR_RETURN(const bool has_marker,
+                   HasObject(context.store, MakeDeletionMarkerPath(storage_id), context.request));
+  // R1: the revocation time of the name's later databases is at least the deletion time.
+  if (has_marker) return manifest.GetRevocationTime();
+  // Release 0.2.0 stores no marker. Its deleted manifest may be lost, unless a relocation or a
+  // purge wrote the tombstone.
+  if (manifest.GetStorageId() != storage_id || manifest.location_hint) return std::nullopt;
   ASSIGN_OR_RETURN(const bool has_purge_hint,
                    HasObject(context.store, MakePurgeHintPath(name, storage_id), context.request));
   if (has_purge_hint) return std::nullopt;
-  return tombstone.GetDeletionTime();
+  return manifest.GetDeletionTime();
 }
 
 // Returns whether no layer is pinned.
@@ -105,7 +118,8 @@ Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord&
 Status FinishPurge(const CollectionContext& context, const DatabaseRecord& record,
                    bool is_unpinned) {
   // After the layers, so that a repeated purge request still finds the database.
-  for (const std::string& path : {MakeDeletedManifestPath(record.name, record.database_id),
+  for (const std::string& path : {MakeDeletionMarkerPath(record.database_id),
+                                  MakeDeletedManifestPath(record.name, record.database_id),
                                   MakePurgeHintPath(record.name, record.database_id)}) {
     // The name of an ancestor with a damaged record is unknown.
     if (!record.name.empty())
@@ -229,14 +243,15 @@ Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source
   ObjectStore& store = context.store;
   const auto discard_fork = [&](const std::string& pin_path, DatabaseId fork_id) -> Status {
     ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, fork_id, context.request));
-    if (state.phase == DatabasePhase::kRetired) return context.DeletePaths(std::array{pin_path});
+    if (state.phase == DatabasePhase::kRetired) return DeletePin(context, pin_path);
     const DatabaseRecord& record = state.record;
     // A fork that was live is in the name's manifest, or has left one of these objects (D1, M5).
     if (state.phase == DatabasePhase::kUnknown || state.phase == DatabasePhase::kLive ||
         state.stored.manifest.database_id == fork_id)
       return {};
     for (const std::string& path :
-         {MakeDeletedManifestPath(record.name, fork_id), MakePurgeHintPath(record.name, fork_id)}) {
+         {MakeDeletionMarkerPath(fork_id), MakeDeletedManifestPath(record.name, fork_id),
+          MakePurgeHintPath(record.name, fork_id)}) {
       ASSIGN_OR_RETURN(const bool is_stored, HasObject(store, path, context.request));
       if (is_stored) return {};
     }

@@ -1,5 +1,7 @@
 #include "database/collection/pins.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "runtime/sync.h"
 #include "storage/database_record.h"
 #include "storage/deleted_manifest.h"
@@ -10,6 +12,7 @@ namespace {
 
 constexpr size_t kListPageSize = 256;
 constexpr size_t kReadConcurrency = 16;
+constexpr const char* kCopySuffix = "-copy";
 
 struct Pin {
   static constexpr ObjectFormat kFormat = {"WKPN", 1};
@@ -21,6 +24,10 @@ struct Pin {
 
 std::string MakeSourcePrefix(DatabaseId source_id) {
   return fmt::format("{}{}/", kPinPrefix, source_id.ToString());
+}
+
+std::string RemoveCopySuffix(const std::string& path) {
+  return absl::StrReplaceAll(path, {{kCopySuffix, ""}});
 }
 
 // The placeholder does not decode, so ListPinnedLayers() fails for its source in every release.
@@ -47,6 +54,11 @@ std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_
   return fmt::format("{}{}/{}", MakeSourcePrefix(source_id), version, fork_id.ToString());
 }
 
+std::string MakePinCopyPath(std::string path) {
+  path.insert(std::min(path.rfind('/'), path.size()), kCopySuffix);
+  return path;
+}
+
 std::optional<StorageId> ParsePinSourceId(std::string_view path) {
   if (!path.starts_with(kPinPrefix)) return std::nullopt;
   path.remove_prefix(kPinPrefix.size());
@@ -57,7 +69,10 @@ Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapsho
                 const StoreContext& context) {
   Pin pin;
   for (const LayerInfo& layer : snapshot.layers) pin.layer_ids.push_back(layer.id);
-  return PutImmutableObject(store, path, EncodeObject(pin), context);
+  const std::array paths = {path, MakePinCopyPath(path)};
+  return RunConcurrently(paths.size(), paths.size(), [&](size_t index) {
+    return PutImmutableObject(store, paths[index], EncodeObject(pin), context);
+  });
 }
 
 Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const Manifest& source,
@@ -102,10 +117,12 @@ Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Mani
 
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
                  const std::function<Status(const std::string&, DatabaseId)>& visit_pin) {
+  std::set<DatabaseId> visited_ids;
   return VisitPartitionedPaths(
       store, MakeSourcePrefix(source_id), kReadConcurrency, context, [&](const ObjectInfo& object) {
         const auto fork_id = DatabaseId::ParseHex(object.key.substr(object.key.rfind('/') + 1));
-        return fork_id ? visit_pin(object.key, *fork_id) : Status();
+        if (!fork_id || !visited_ids.insert(*fork_id).second) return Status();
+        return visit_pin(RemoveCopySuffix(object.key), *fork_id);
       });
 }
 
@@ -114,7 +131,7 @@ Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
   const std::string suffix = '/' + fork_id.ToString();
   std::string path;
   const auto check_pin = [&](const ObjectInfo& object) {
-    if (object.key.ends_with(suffix)) path = object.key;
+    if (object.key.ends_with(suffix)) path = RemoveCopySuffix(object.key);
     return Status();
   };
   RETURN_IF_ERROR(

@@ -14,9 +14,13 @@ inline constexpr std::string_view kPinPrefix = "pins/";
 
 // Returns "pins/<source id>/<version>/<fork id>".
 std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_id);
+// Returns "pins/<source id>/<version>-copy/<fork id>". Every release reads that object as a pin, so
+// the loss of either object releases no layer. Forks of earlier releases have no copy.
+std::string MakePinCopyPath(std::string path);
 // Returns nothing if `path` is not a pin's.
 std::optional<StorageId> ParsePinSourceId(std::string_view path);
 
+// Stores the pin and its copy.
 Status WritePin(ObjectStore& store, const std::string& path, const StoredSnapshot& snapshot,
                 const StoreContext& context);
 
@@ -31,7 +35,8 @@ Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const
 Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Manifest& manifest,
                          const StoreContext& context);
 
-// Calls `visit_pin` concurrently with the path and the fork id of each pin on `source_id`.
+// Calls `visit_pin` concurrently with the path and the fork id of each pin on `source_id`, also if
+// only its copy is stored.
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
                  const std::function<Status(const std::string&, DatabaseId)>& visit_pin);
 

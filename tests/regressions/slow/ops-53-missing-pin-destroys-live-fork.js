@@ -18,7 +18,7 @@ await cluster.requireSql(node, "source", [
   "INSERT INTO orders VALUES (1)",
 ]);
 await cluster.requireAdmin(node, "PUT", "/databases/copy", { fork_from: { database: "source" } });
-const [pinKey] = await cluster.listKeys("us", /\/pins\//);
+const [pinKey] = await cluster.listKeys("us", /\/pins\/\w+\/\d+\//);
 if (!pinKey) throw new Error("the fork has no pin");
 const pinUrl = cluster.buildObjectUrl("us", pinKey);
 const pinBytes = await (await fetch(pinUrl)).arrayBuffer();

@@ -7,7 +7,7 @@ const cluster = await ManualCluster.start({ settings: { collection_step_interval
 const node = await cluster.addNode("us-1", "us");
 await createItemDatabase(cluster, node, "source");
 await cluster.requireAdmin(node, "PUT", "/databases/copy", { fork_from: { database: "source" } });
-const [pinKey] = await cluster.listKeys("us", /\/pins\//);
+const [pinKey] = await cluster.listKeys("us", /\/pins\/\w+\/\d+\//);
 await fetch(cluster.buildObjectUrl("us", pinKey), { method: "DELETE" });
 if (IS_CONTROL) await cluster.sendAdmin(node, "POST", "/databases/copy/verify");
 const purge = await cluster.sendAdmin(node, "DELETE", "/databases/source?purge=true");
