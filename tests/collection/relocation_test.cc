@@ -476,21 +476,25 @@ TEST(LocationHint, ReplacementExceedsTheLostRevision) {
 }
 
 TEST(LocationHint, ReplacementOfALostRelocatedManifestKeepsItsLayers) {
-  RunWithRegions([](CollectionFixture& fixture) {
-    const std::string expected_file = fixture.ExportDatabase("db").value();
-    ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
-    SleepFor(2s);
-    ASSERT_OK(fixture.SleepDatabase("db"));
-    const auto bucket = OpenBucket(fixture, "eu");
-    const VersionedManifest lost = ReadManifest(*bucket, "db", {kNoDeadline}).value();
-    VersionedManifest hint{MakeInitialTombstone(), lost.etag};
-    hint.manifest.location_hint = {"us", "us"};
-    ASSERT_OK(SwapManifest(*bucket, "db", hint, {kNoDeadline}));
-    WaitForCollection();
-    ASSERT_OK(bucket->PutObject(MakeManifestKey("db"), ShareBytes(EncodeObject(lost.manifest)), {},
-                                {kNoDeadline}));
-    EXPECT_TRUE(fixture.HasContent("db", expected_file));
-  });
+  for (const bool has_lower_revision : {false, true}) {
+    SCOPED_TRACE(has_lower_revision);
+    RunWithRegions([&](CollectionFixture& fixture) {
+      const std::string expected_file = fixture.ExportDatabase("db").value();
+      ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
+      SleepFor(2s);
+      ASSERT_OK(fixture.SleepDatabase("db"));
+      const auto bucket = OpenBucket(fixture, "eu");
+      const VersionedManifest lost = ReadManifest(*bucket, "db", {kNoDeadline}).value();
+      VersionedManifest hint{MakeInitialTombstone(), lost.etag};
+      hint.manifest.location_hint = {"us", "us"};
+      if (has_lower_revision) hint.manifest.revision = 0;
+      ASSERT_OK(SwapManifest(*bucket, "db", hint, {kNoDeadline}));
+      WaitForCollection();
+      ASSERT_OK(bucket->PutObject(MakeManifestKey("db"), ShareBytes(EncodeObject(lost.manifest)),
+                                  {}, {kNoDeadline}));
+      EXPECT_TRUE(fixture.HasContent("db", expected_file));
+    });
+  }
 }
 
 TEST(LocationHint, PurgeOfADamagedManifestExceedsARevisionFromAClockThatWasAhead) {

@@ -1,5 +1,6 @@
 #include "database/collection/collector.h"
 
+#include "database/collection/damaged_manifests.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/layer_collection.h"
 #include "database/collection/object_scan.h"
@@ -34,11 +35,15 @@ Result<UniqueId> ParseId(const std::string& component) {
   return MakeError(ErrorCode::kInvalidArgument, "path component {} is not an id", component);
 }
 
+StoreContext MakeLookupContext(const NodeContext& node) {
+  return {GetTime() + node.options.request_timeout, StorePriority::kBackground};
+}
+
 // A relocation may take longer than `creation_timeout`, and its next attempt reuses the copies.
 bool IsRelocationTarget(const CollectorServices& services, const CollectionContext& context,
                         const std::string& name) {
-  const Result<VersionedManifest> stored = services.catalog.FindManifest(
-      name, {GetTime() + services.node.options.request_timeout, StorePriority::kBackground});
+  const Result<VersionedManifest> stored =
+      services.catalog.FindManifest(name, MakeLookupContext(services.node));
   return stored &&
          &services.node.stores.GetStore(stored->manifest.primary_region) == &context.store;
 }
@@ -53,9 +58,8 @@ Status CheckManifestWasNotLost(const NodeContext& node, const CollectionContext&
   ASSIGN_OR_RETURN(const bool is_purged,
                    IsDatabasePurged(context.store, storage_id, context.request));
   if (is_purged) return {};
-  const StoreContext entry_context{GetTime() + node.options.request_timeout,
-                                   StorePriority::kBackground};
-  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node.stores, name, entry_context));
+  ASSIGN_OR_RETURN(const CatalogEntry entry,
+                   ReadCatalogEntry(node.stores, name, MakeLookupContext(node)));
   if (entry.home != &context.store) return {};
   ASSIGN_OR_RETURN(const DatabaseId database_id,
                    FindDatabaseId(context.store, storage_id, context.request));
@@ -63,6 +67,28 @@ Status CheckManifestWasNotLost(const NodeContext& node, const CollectionContext&
   return MakeError(ErrorCode::kCorrupt,
                    "a location hint has replaced manifest {} of database id {}",
                    MakeManifestKey(name), database_id.ToString());
+}
+
+// G5: a new revision of the tombstone fences the creator. The next pass treats the id as deleted.
+Status CancelCreation(const CollectorServices& services, const CollectionContext& context,
+                      DatabaseState state) {
+  const DatabaseRecord& record = state.record;
+  Manifest& manifest = state.stored.manifest;
+  if (manifest.revision < record.tombstone_revision) {
+    // It replaces a lost manifest. That may have been live, unless the name has had a database here
+    // since, or has its home elsewhere.
+    if (manifest.database_id == DatabaseId()) {
+      const StoreContext lookup_context = MakeLookupContext(services.node);
+      RETURN_IF_ERROR(services.catalog.FinishPendingChange(record.name, lookup_context));
+      ASSIGN_OR_RETURN(const CatalogEntry entry,
+                       ReadCatalogEntry(services.node.stores, record.name, lookup_context));
+      if (entry.home == nullptr || entry.home == &context.store) return {};
+    }
+    manifest.revision = record.tombstone_revision + kLostRevisionCount;
+  }
+  RETURN_IF_ERROR(
+      SwapManifest(context.store, record.name, std::move(state.stored), context.request));
+  return {};
 }
 
 Status VisitDatabase(const CollectorServices& services, const CollectionContext& context,
@@ -79,8 +105,7 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
   if (state.phase == DatabasePhase::kCreating &&
       context.HasElapsed(records.front().modified_time, context.options.creation_timeout) &&
       !IsRelocationTarget(services, context, state.record.name)) {
-    // G5: a new revision of the tombstone fences the creator. The next pass deletes its objects.
-    RETURN_IF_ERROR(SwapManifest(context.store, state.record.name, state.stored, context.request));
+    return CancelCreation(services, context, state);
   }
   if (state.phase != DatabasePhase::kLive) return {};
   const NodeContext& node = services.node;

@@ -10,8 +10,6 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kReadConcurrency = 256;
-// An upper bound on the number of revisions of one database's manifest.
-constexpr uint64_t kLostRevisionCount = uint64_t{1} << 32;
 
 // Returns the records of the creators that competed for the name's last tombstone (G5). Records are
 // stored by id, so it reads all of them.

@@ -7,6 +7,9 @@
 
 namespace wakedb {
 
+// An upper bound on the number of revisions of one database's manifest.
+inline constexpr uint64_t kLostRevisionCount = uint64_t{1} << 32;
+
 Result<Manifest> ReconstructManifest(const RegionalStores& stores, ObjectStore& store,
                                      StorageId storage_id, const StoreContext& context);
 

@@ -58,6 +58,20 @@ Status CheckEntryWasNotLost(const RegionalStores& stores, ObjectStore& checked_s
   return MakeMissingEntryError(name);
 }
 
+// M4 without the frozen manifest. While the entry is unchanged, a live manifest in another bucket
+// shows that a relocation to it has committed.
+Status RepairCatalogEntry(const RegionalStores& stores, const std::string& name,
+                          const std::string& home_region, const StoreContext& context) {
+  ObjectStore& home = stores.GetStore(home_region);
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
+  if (entry.home == nullptr || entry.home == &home) return {};
+  ASSIGN_OR_RETURN(const auto source, ReadManifestOrTombstone(*entry.home, name, context));
+  if (!source.etag.empty()) return {};
+  ASSIGN_OR_RETURN(const VersionedManifest target, ReadManifest(home, name, context));
+  if (!target.manifest.IsLive()) return {};
+  return SwapCatalogEntry(stores, name, entry, home_region, context);
+}
+
 // The serial store requests that find one name's live manifest.
 struct ManifestLookup {
   const NodeContext& node;
@@ -316,9 +330,12 @@ void Catalog::FinishPastRelocation(const std::string& name, const Manifest& mani
   const StorageId storage_id = manifest.GetStorageId();
   if (storage_id == manifest.database_id || finished_relocations_.FindHint(name) == storage_id)
     return;
-  publisher_.SpawnBoundedTask([this, name, storage_id](const StoreContext& context) {
-    if (FinishPendingChange(name, context)) finished_relocations_.StoreHint(name, storage_id);
-  });
+  publisher_.SpawnBoundedTask(
+      [this, name, storage_id, home_region = manifest.home_region](const StoreContext& context) {
+        if (FinishPendingChange(name, context) &&
+            RepairCatalogEntry(node_.stores, name, home_region, context))
+          finished_relocations_.StoreHint(name, storage_id);
+      });
 }
 
 Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Manifest& manifest,

@@ -1,5 +1,6 @@
 #include "database/common/location_publisher.h"
 
+#include "database/common/catalog_entry.h"
 #include "database/common/retry.h"
 
 namespace wakedb {
@@ -8,10 +9,15 @@ namespace {
 constexpr size_t kMaxTaskCount = 1024;
 constexpr Duration kTaskTimeout = 10s;
 
-Status WriteLocationHint(ObjectStore& store, const std::string& name,
+Status WriteLocationHint(const RegionalStores& stores, ObjectStore& store, const std::string& name,
                          const std::optional<LocationHint>& location, const StoreContext& context) {
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
   if (!stored.manifest.is_tombstone || stored.manifest.location_hint == location) return {};
+  if (stored.etag.empty()) {
+    // N5: in the entry's bucket, a tombstone for a lost manifest would show that the name is free.
+    ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
+    if (entry.home == &store) return {};
+  }
   stored.manifest.location_hint = location;
   // A new revision would cancel the creations and relocations into this bucket (G5).
   if (!stored.etag.empty()) --stored.manifest.revision;
@@ -27,12 +33,12 @@ LocationPublisher::Completion LocationPublisher::PublishLocation(
   // A tombstone must not take the place of a lost manifest.
   if (location) std::erase(stores, &node_.stores.GetStore(location->home_region));
   return SpawnBoundedTask(
-      [name, location, stores = std::move(stores)](const StoreContext& context) {
+      [this, name, location, stores = std::move(stores)](const StoreContext& context) {
         TaskGroup writes;
         for (ObjectStore* const store : stores) {
           writes.SpawnTask([&, store] {
             std::ignore = RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
-              return WriteLocationHint(*store, name, location, context);
+              return WriteLocationHint(node_.stores, *store, name, location, context);
             });
           });
         }
