@@ -183,7 +183,13 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   if (has_stopped_for_index) {
     // Either node may have lost its store, so the primary continues while the replica fetches
     // pages.
+    bool has_scanned = false;
     const auto try_scan = [&]() -> std::optional<TimePoint> {
+      // The pages may not fit in the cache together. Without a store, a fetch would only delay the
+      // primary's answer.
+      if (std::exchange(has_scanned, true) &&
+          !node_.membership.HasHeartbeatStopped(node_.GetLocalNode().id))
+        snapshot->AllowFetching();
       answer = execute();
       if (is_answer_final()) return std::nullopt;
       StartWarming(replica, query);
