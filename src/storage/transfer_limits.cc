@@ -19,6 +19,8 @@ constexpr size_t kBatchesPerTransfer = 3;
 // Its source, its compressed form, and the object.
 constexpr size_t kCopiesPerSmallTransfer = 3;
 constexpr Duration kPollInterval = 20ms;
+// A small transfer that runs for longer is stalled: it retries requests to the store.
+constexpr Duration kStallTimeout = 2s;
 
 std::unexpected<Error> RefuseTransfer() {
   static RefusalReporter reporter("transfers");
@@ -76,9 +78,9 @@ Result<TransferPermit> AcquireTransferPermit(TransferLimiter& limiter, uint64_t 
 }
 
 void SmallTransferLimiter::Releaser::operator()(SmallTransferLimiter* limiter) const {
-  GetRuntime().GetMemoryBudget().FinishTransfer(memory_bytes);
+  GetRuntime().GetMemoryBudget().FinishTransfer(transfer->memory_bytes);
   const std::lock_guard lock(limiter->mutex_);
-  limiter->running_bytes_ -= memory_bytes;
+  limiter->running_transfers_.erase(transfer);
   limiter->released_.NotifyAll();
 }
 
@@ -94,17 +96,30 @@ Result<SmallTransferLimiter::Permit> SmallTransferLimiter::AcquirePermit(uint64_
     // The end of the memory pressure sends no notification.
     released_.WaitForNotification(lock, std::min(deadline, GetTime() + kPollInterval));
   }
-  return Permit(this, {memory_bytes});
+  return Permit(this, {std::prev(running_transfers_.end())});
 }
 
 bool SmallTransferLimiter::TryStartTransfer(size_t memory_bytes) {
   MemoryBudget& budget = GetRuntime().GetMemoryBudget();
-  const bool is_within_share = running_bytes_ == 0 || running_bytes_ + memory_bytes <=
-                                                          budget.GetLimitBytes() / limit_divisor_;
+  const size_t charged_bytes = GetChargedBytes();
+  const bool is_within_share =
+      charged_bytes == 0 || charged_bytes + memory_bytes <= budget.GetLimitBytes() / limit_divisor_;
   const bool is_admitted = budget.TryStartTransfer(
       memory_bytes, is_within_share ? TransferPriority::kRequired : TransferPriority::kOptional);
-  if (is_admitted) running_bytes_ += memory_bytes;
+  if (is_admitted) running_transfers_.push_back({memory_bytes, GetTime()});
   return is_admitted;
+}
+
+size_t SmallTransferLimiter::GetChargedBytes() const {
+  // This bounds the buffers of stalled transfers during an outage of the whole store.
+  const bool includes_stalled = GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kWake);
+  const TimePoint now = GetTime();
+  size_t charged_bytes = 0;
+  for (const Transfer& transfer : running_transfers_) {
+    if (includes_stalled || now - transfer.start_time < kStallTimeout)
+      charged_bytes += transfer.memory_bytes;
+  }
+  return charged_bytes;
 }
 
 }  // namespace wakedb

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "base/bytes.h"
@@ -50,12 +51,17 @@ class TransferLimiter {
 
 // Admits transfers of less than one batch in arrival order, since hundreds of databases can start
 // one at the same time. Under memory pressure, their buffers take at most the memory limit divided
-// by `limit_divisor`, but one transfer always runs. Thread-safe.
+// by `limit_divisor`, but one transfer always runs. While the node has memory for a wake, stalled
+// transfers do not count towards that share. Thread-safe.
 class SmallTransferLimiter {
  public:
+  struct Transfer {
+    size_t memory_bytes;
+    TimePoint start_time;
+  };
   struct Releaser {
     void operator()(SmallTransferLimiter* limiter) const;
-    size_t memory_bytes;
+    std::list<Transfer>::iterator transfer;
   };
   using Permit = std::unique_ptr<SmallTransferLimiter, Releaser>;
 
@@ -65,15 +71,16 @@ class SmallTransferLimiter {
   Result<Permit> AcquirePermit(uint64_t size_bytes, TimePoint deadline);
 
  private:
-  // Needs `mutex_`.
+  // These need `mutex_`.
   bool TryStartTransfer(size_t memory_bytes);
+  size_t GetChargedBytes() const;
 
   const size_t limit_divisor_;
   // The oldest waiter holds it.
   Semaphore queue_head_{1};
   std::mutex mutex_;
   ConditionVariable released_;
-  size_t running_bytes_ = 0;
+  std::list<Transfer> running_transfers_;
 };
 
 // Limits the transfers that a node runs at once. Each kind has its own permits, so a slow client

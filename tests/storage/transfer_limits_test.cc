@@ -77,5 +77,18 @@ SIMULATED_TEST(TransferLimitsTest, SmallTransferAboveTheShareRunsAloneAndIsNotOv
   permit.reset();
 }
 
+SIMULATED_TEST(TransferLimitsTest, StalledSmallTransfersBlockOthersOnlyAboveTheWakeThreshold) {
+  MemoryBudget& budget = PrepareBudget(85 * kMiB);
+  SmallTransferLimiter limiter(/*limit_divisor=*/16);
+  ASSERT_OK_AND_ASSIGN(const auto first_permit, limiter.AcquirePermit(3 * kMiB, GetTime()));
+  EXPECT_ERROR(limiter.AcquirePermit(kMiB, GetTime() + 1s), ErrorCode::kOverloaded, "memory");
+  ASSERT_OK_AND_ASSIGN(const auto second_permit, limiter.AcquirePermit(3 * kMiB, GetTime() + 2s));
+  EXPECT_ERROR(limiter.AcquirePermit(kMiB, GetTime() + 1s), ErrorCode::kOverloaded, "memory");
+  budget.SetResidentBytes(91 * kMiB);
+  EXPECT_ERROR(limiter.AcquirePermit(kMiB, GetTime() + 1min), ErrorCode::kOverloaded, "memory");
+  budget.SetResidentBytes(85 * kMiB);
+  EXPECT_OK(limiter.AcquirePermit(kMiB, GetTime()));
+}
+
 }  // namespace
 }  // namespace wakedb
