@@ -187,6 +187,21 @@ bool FailureDetector::IsUnresponsive(const Member& member) const {
   return (IsSilent(member) || member.refusal_sequence) && member.is_verified && !IsDown(member);
 }
 
+bool FailureDetector::IsReplaceable(const Member& member) const {
+  if (!member.has_stopped) return false;
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    const Member& peer = entry.second;
+    if (peer.node->region != member.node->region || peer.has_stopped || !peer.is_verified ||
+        peer.state != NodeState::kActive) {
+      return false;
+    }
+    // Only an announcement shows the stop of a node that this one does not probe.
+    if (!peer.is_probed && peer.node != local_node_) return true;
+    // A stopped node gets no announcement of another stop, so `has_stopped` is not sufficient.
+    return GetTime() - peer.advance_time < std::max(options_.failure_timeout, peer.failure_timeout);
+  });
+}
+
 ReachabilityReport FailureDetector::GetReachability() const {
   ReachabilityReport report;
   for (const auto& [id, member] : members_) {

@@ -69,6 +69,8 @@ class FailureDetector {
   bool IsDown(const Member& member) const;
   // Whether the node is not down yet, but answers no probe or refuses connections.
   bool IsUnresponsive(const Member& member) const;
+  // See Membership::IsReplaceable().
+  bool IsReplaceable(const Member& member) const;
   ReachabilityReport GetReachability() const;
   std::vector<NodeStatus> ListNodes() const;
 

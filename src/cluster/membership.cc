@@ -178,6 +178,11 @@ class HeartbeatMembership final : public Membership {
     return std::ranges::binary_search(stopped_ids_, node_id);
   }
 
+  bool IsReplaceable(std::string_view node_id) override {
+    const std::shared_lock lock(stopped_ids_mutex_);
+    return std::ranges::binary_search(replaceable_ids_, node_id);
+  }
+
   void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) override {
     const std::lock_guard lock(mutex_);
     suspects_.SetHandler(std::move(handler));
@@ -275,12 +280,15 @@ class HeartbeatMembership final : public Membership {
   // Needs mutex_.
   void RefreshStoppedIds() {
     std::vector<std::string> ids;
+    std::vector<std::string> replaceable_ids;
     for (const auto& [id, member] : detector_.GetMembers()) {
       if (member.has_stopped) ids.push_back(id);
+      if (detector_.IsReplaceable(member)) replaceable_ids.push_back(id);
     }
-    if (ids == stopped_ids_) return;
+    if (ids == stopped_ids_ && replaceable_ids == replaceable_ids_) return;
     const std::lock_guard lock(stopped_ids_mutex_);
     stopped_ids_ = std::move(ids);
+    replaceable_ids_ = std::move(replaceable_ids);
   }
 
   // Whether the node runs a release that cannot read what the cluster already writes.
@@ -547,8 +555,9 @@ class HeartbeatMembership final : public Membership {
   std::atomic<TimePoint> last_drain_time_ = TimePoint::min();
   bool is_predecessor_evicted_ = false;
   ReadMostlyMutex stopped_ids_mutex_;
-  // Sorted. A change needs `mutex_` too.
+  // Both are sorted. A change needs `mutex_` too.
   std::vector<std::string> stopped_ids_;
+  std::vector<std::string> replaceable_ids_;
 
   std::mutex mutex_;
   FailureDetector detector_;

@@ -92,6 +92,9 @@ class Membership {
   // Whether the store has shown that the node's heartbeat stopped, and no newer one is known. Such
   // a node may still answer its peers. This node learns it of itself from them.
   virtual bool HasHeartbeatStopped(std::string_view node_id) = 0;
+  // Whether its heartbeat has stopped while that of an active node of its region advances, so that
+  // the other node can take over. False during an outage of the region's bucket.
+  virtual bool IsReplaceable(std::string_view node_id) = 0;
 
   // `handler` is called once for each live stream of the suspect. `get_next_slot` informs the
   // handlers of the other nodes.

@@ -90,7 +90,7 @@ class NodeDatabaseService final : public DatabaseService {
 
   bool IsReady() override {
     return !primaries_.IsDraining() && streams_.GetLiveStreamId() &&
-           !node_.membership.HasHeartbeatStopped(node_.GetLocalNode().id);
+           !node_.membership.IsReplaceable(node_.GetLocalNode().id);
   }
 
   void DrainDatabases(TimePoint deadline) override {

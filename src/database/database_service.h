@@ -26,7 +26,7 @@ class DatabaseService {
   virtual Administration& GetAdministration() = 0;
   virtual RevocationTracker& GetRevocations() = 0;
 
-  // Whether the node has a live log stream, is not draining, and knows of no stop of its heartbeat.
+  // Whether the node has a live log stream, is not draining, and is not replaceable (Membership).
   virtual bool IsReady() = 0;
 
   // Leaves placement and releases every database. Sessions keep working by forwarding.

@@ -307,6 +307,29 @@ TEST(Membership, ReachableNodeThatCannotWriteIsAbandoned) {
       100);
 }
 
+TEST(Membership, StoppedNodeIsReplaceableOnlyWhileAnotherNodeOfItsRegionWrites) {
+  RunSeeds("aab", [](TestCluster& cluster) {
+    for (const bool is_peer_writing : {false, true, false}) {
+      cluster.store->SetInterceptor(
+          [=](const InterceptedRequest& request, RequestBehavior& behavior) {
+            RemoveStall(request, behavior);
+            const bool is_affected = request.key.ends_with("node0") ||
+                                     (!is_peer_writing && request.key.ends_with("node1"));
+            if (IsWrite(request.operation) && is_affected) SleepUntil(kNoDeadline);
+          });
+      SleepFor(15s);
+      EXPECT_TRUE(cluster.nodes[2].IsStreamAbandoned(cluster.nodes[0]));
+      for (const TestNode& node : cluster.nodes) {
+        const auto verdicts = node.RunInProcess([&](TimePoint) {
+          return std::tuple(node.membership->IsReplaceable("node0"),
+                            node.membership->IsReplaceable("node1"));
+        });
+        EXPECT_EQ(verdicts, std::tuple(is_peer_writing, false)) << node.info.id;
+      }
+    }
+  });
+}
+
 TEST(Membership, StoreStallsAtMostDoubleTheTimeoutOfAKilledNode) {
   const auto test = [](TestCluster& cluster) {
     cluster.nodes[0].process->Kill();

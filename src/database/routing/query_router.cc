@@ -421,7 +421,7 @@ void QueryRouter::SetLocalOrigin(QueryResponse& response) const {
 NodeRef QueryRouter::FindPrimaryHint(const std::string& name) {
   const NodeRef hint = remote_primaries_.FindHint(name).value_or(nullptr);
   // A node without the store accepts a query, and then fails it at its deadline.
-  return hint && !node_.membership.HasHeartbeatStopped(hint->id) ? hint : nullptr;
+  return hint && !node_.membership.IsReplaceable(hint->id) ? hint : nullptr;
 }
 
 bool QueryRouter::HasRoute(const std::string& name) {

@@ -265,8 +265,8 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
   if (!node) return DetachStream(request, node.error(), exchange);
   const bool is_idempotent = is_stateless && request.pipeline.IsKnownStatelessRead();
   // A paused node could execute a forwarded write after the stream's later writes elsewhere.
-  // One whose heartbeat has stopped lacks the store, so it would fail a read.
-  if (is_stateless && (!is_idempotent || membership_.HasHeartbeatStopped(baton.node_id)))
+  // A replaceable one lacks the store, so it would fail a read.
+  if (is_stateless && (!is_idempotent || membership_.IsReplaceable(baton.node_id)))
     return MoveStream(request, baton, *node, exchange);
   Result<Status> forwarded =
       ForwardHranaRequest(peers_, **node, request.database_name, body, is_idempotent, exchange);

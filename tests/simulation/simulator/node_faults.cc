@@ -81,6 +81,7 @@ class FaultyMembership final : public Membership {
   bool HasHeartbeatStopped(std::string_view node_id) override {
     return backend_->HasHeartbeatStopped(node_id);
   }
+  bool IsReplaceable(std::string_view node_id) override { return backend_->IsReplaceable(node_id); }
   bool IsSuspect(std::string_view node_id) override { return backend_->IsSuspect(node_id); }
   bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
     return backend_->WaitWhileSuspect(node_id, deadline);
