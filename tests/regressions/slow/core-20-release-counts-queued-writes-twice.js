@@ -14,7 +14,7 @@ const initialCount = await readRequestCount();
 const { baton } = await cluster.requireSql(node, "shop", "BEGIN IMMEDIATE", { keepOpen: true });
 const sentCount = 2 + WRITE_COUNT;
 const writes = Array.from({ length: WRITE_COUNT }, () =>
-  cluster.runSql(node, "shop", "INSERT INTO t VALUES (1)"),
+  cluster.requireSql(node, "shop", "INSERT INTO t VALUES (1)"),
 );
 await sleep(500);
 const release = IS_CONTROL || cluster.requireAdmin(node, "POST", "/databases/shop/sleep");
