@@ -64,8 +64,19 @@ bool IsHintComment(std::string_view comment) {
   return name_end != text.npos && absl::ascii_isalpha(text[name_begin]) && text[name_end] == '=';
 }
 
+// The combination of a statement's comments and the request's headers.
+struct StatementHints : FreshnessHints {
+  void AddBound(std::optional<Duration> bound) {
+    if (!bound) return;
+    max_staleness = std::min(*bound, max_staleness.value_or(Duration::max()));
+    if (*bound > Duration::zero()) min_nonzero_bound = std::min(*bound, min_nonzero_bound);
+  }
+
+  Duration min_nonzero_bound = Duration::max();
+};
+
 // Adds the hints before the first token of the statement to `hints`, and returns that token.
-Result<Token> ReadLeadingHints(std::string_view sql, FreshnessHints& hints) {
+Result<Token> ReadLeadingHints(std::string_view sql, StatementHints& hints) {
   for (Tokenizer tokenizer(sql);;) {
     const std::string_view comment = tokenizer.ReadComment();
     if (comment.empty()) {
@@ -77,10 +88,7 @@ Result<Token> ReadLeadingHints(std::string_view sql, FreshnessHints& hints) {
       FreshnessHints added;
       RETURN_IF_ERROR(ParseHintComment(comment.substr(3, comment.size() - 5), added));
       RETURN_IF_ERROR(MergeToken(hints.min_token, added.min_token));
-      if (added.max_staleness) {
-        hints.max_staleness =
-            std::min(*added.max_staleness, hints.max_staleness.value_or(Duration::max()));
-      }
+      hints.AddBound(added.max_staleness);
     }
   }
 }
@@ -124,7 +132,7 @@ Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints&
     if (step.kind == Step::Kind::kGetAutocommit) continue;
     std::string_view sql = step.sql;
     do {
-      FreshnessHints hints;
+      StatementHints hints;
       ASSIGN_OR_RETURN(const Token keyword, ReadLeadingHints(sql, hints));
       const std::string_view statement = sql;
       if (IsTransactionControl(keyword) && AlwaysEndsTransaction(program, index))
@@ -132,16 +140,13 @@ Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints&
       sql = step.kind == Step::Kind::kSequence ? SkipStatement(sql) : std::string_view();
       const bool has_hints = hints.max_staleness || hints.min_token;
       if (!has_hints && (keyword.EndsStatement() || IsTransactionControl(keyword))) continue;
-      if (defaults.max_staleness) {
-        hints.max_staleness =
-            std::min(*defaults.max_staleness, hints.max_staleness.value_or(Duration::max()));
-      }
+      hints.AddBound(defaults.max_staleness);
       RETURN_IF_ERROR(MergeToken(hints.min_token, defaults.min_token));
       RETURN_IF_ERROR(TightenFreshness(freshness, hints));
-      if (may_be_in_transaction && hints.max_staleness > Duration::zero() &&
-          hints.max_staleness < max_snapshot_age.value_or(Duration::max())) {
+      if (may_be_in_transaction &&
+          hints.min_nonzero_bound < max_snapshot_age.value_or(Duration::max())) {
         const StatementKind kind = ClassifyStatement(statement);
-        if (NeedsSnapshot(kind) && !IsWrite(kind)) max_snapshot_age = hints.max_staleness;
+        if (NeedsSnapshot(kind) && !IsWrite(kind)) max_snapshot_age = hints.min_nonzero_bound;
       }
     } while (!sql.empty());
   }

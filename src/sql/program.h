@@ -71,9 +71,6 @@ struct Program {
 // retried. False if unknown. This decides routing only: the TransactionHost enforces access.
 bool IsStatelessRead(const Program& program);
 
-// Whether `program`, started inside a transaction, may run a statement that only reads in it.
-bool ReadsInOpenTransaction(const Program& program);
-
 // Whether every statement of `program`, started in autocommit mode, is a write or part of a
 // transaction that writes. It is only a scheduling hint: conditions and failures are ignored.
 bool HoldsWriteLockThroughout(const Program& program);

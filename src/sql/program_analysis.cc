@@ -68,21 +68,6 @@ bool IsStatelessRead(const Program& program) {
   return !may_be_in_transaction;
 }
 
-bool ReadsInOpenTransaction(const Program& program) {
-  TextSlicer slicer;
-  for (size_t index = 0; index < program.steps.size(); ++index) {
-    const Step& step = program.steps[index];
-    slicer.CountBytes(step.sql.size());
-    if (!RunsSql(step)) continue;
-    if (AlwaysEndsTransaction(program, index)) return false;
-    for (std::string_view sql = step.sql; !sql.empty(); sql = SkipStatement(sql)) {
-      const StatementKind kind = ClassifyStatement(sql);
-      if (NeedsSnapshot(kind) && !IsWrite(kind)) return true;
-    }
-  }
-  return false;
-}
-
 bool HoldsWriteLockThroughout(const Program& program) {
   bool is_in_transaction = false;
   bool has_written = false;

@@ -57,6 +57,8 @@ TEST(FreshnessHintsTest, OnlyTheBoundsOfReadsInTheOpenTransactionLimitItsSnapsho
   const std::pair<std::vector<std::string>, Duration> cases[] = {
       {{"SELECT 1"}, 0ms},
       {{hint + "SELECT 1"}, 100ms},
+      {{hint + "/*+ max_staleness_ms=0 */ SELECT 1"}, 100ms},
+      {{"/*+ max_staleness_ms=0 */" + hint + "SELECT 1"}, 100ms},
       {{"SELECT 1", hint + "SELECT 1", "/*+ max_staleness_ms=0 */ SELECT 1", "COMMIT"}, 100ms},
       {{"SELECT 1", hint + "DELETE FROM t"}, 0ms},
       {{"SELECT 1", "COMMIT", hint + "SELECT 1"}, 0ms},

@@ -75,7 +75,6 @@ TEST(TextSlicingTest, AnalysisYieldsWithinAndBetweenSteps) {
     const Program program{std::vector(step_count, step)};
     EXPECT_TRUE(YieldsRepeatedly([&] { EXPECT_OK(ComputeFreshness(program, {})); }));
     EXPECT_TRUE(YieldsRepeatedly([&] { EXPECT_TRUE(IsStatelessRead(program)); }));
-    EXPECT_TRUE(YieldsRepeatedly([&] { EXPECT_FALSE(ReadsInOpenTransaction(program)); }));
     EXPECT_TRUE(
         YieldsRepeatedly([&] { EXPECT_FALSE(AnalyzeEffects(program).may_end_transaction); }));
   }

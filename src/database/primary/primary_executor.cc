@@ -4,6 +4,7 @@
 
 #include "database/primary/optimistic_execution.h"
 #include "runtime/time_slicer.h"
+#include "sql/statement_kind.h"
 
 namespace wakedb {
 namespace {
@@ -27,7 +28,7 @@ class PrimaryExecution final : public TransactionHost {
 
   Result<QueryAnswer> RunProgram() {
     RETURN_IF_ERROR(CheckToken());
-    RETURN_IF_ERROR(CheckSnapshotAge());
+    UpdateSnapshotFreshTime();
     FinishWait(query_.deadline);
     // Proven first, so that the read stays valid if the database is released while it runs.
     is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease();
@@ -79,6 +80,22 @@ class PrimaryExecution final : public TransactionHost {
         .cpu_time = read_context_.cpu_time,
         .store_read_bytes = initial_read_bytes_ ? GetStoreReadBytes() - *initial_read_bytes_ : 0};
     return answer;
+  }
+
+  // An open transaction keeps its snapshot until it writes, so it must refuse a read whose bound
+  // that exceeds. The later statements of a sequence need no check, because they return no rows.
+  Status CheckStep(const Step& step) const override {
+    const Duration max_age = query_.envelope.freshness.GetMaxSnapshotAge();
+    if (max_age == Duration::zero() || step.kind == Step::Kind::kDescribe ||
+        binding_.pinned_snapshot.expired() ||
+        query_.IsWithinBound(binding_.snapshot_fresh_time, max_age)) {
+      return {};
+    }
+    const StatementKind kind = ClassifyStatement(step.sql);
+    if (!NeedsSnapshot(kind) || IsWrite(kind)) return {};
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the snapshot of the open transaction is older than max_staleness_ms={}",
+                     max_age / 1ms);
   }
 
   SnapshotRef BeginRead(bool may_write) override {
@@ -327,21 +344,10 @@ class PrimaryExecution final : public TransactionHost {
 
   Status WaitForLease() { return primary_.WaitForLease(GetWaitDeadline()); }
 
-  // An open transaction keeps its snapshot, so it must refuse a read whose bound that exceeds.
-  Status CheckSnapshotAge() {
+  void UpdateSnapshotFreshTime() {
     const std::optional<Lsn> pinned_lsn = GetPinnedLsn();
-    if (!pinned_lsn) return {};
-    if (*pinned_lsn >= primary_.GetPipeline().GetShownLsn())
+    if (pinned_lsn && *pinned_lsn >= primary_.GetPipeline().GetShownLsn())
       binding_.snapshot_fresh_time = query_.arrival_time;
-    const Duration max_age = query_.envelope.freshness.GetMaxSnapshotAge();
-    if (max_age == Duration::zero() ||
-        query_.IsWithinBound(binding_.snapshot_fresh_time, max_age) ||
-        !ReadsInOpenTransaction(query_.request.program)) {
-      return {};
-    }
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the snapshot of the open transaction is older than max_staleness_ms={}",
-                     max_age / 1ms);
   }
 
   // F5.
