@@ -33,6 +33,7 @@ ResourcePolicy& GetPolicy(Resource resource) {
       {"temporary files (the open file limit)", 2, 1024, RefusalReporter("temporary_files")},
       {"running WebSocket or forwarded requests", 1, 1024, RefusalReporter("request_fibers")},
       {"reads that warm a replica", 1, 128, RefusalReporter("warming_reads")},
+      {"bytes of SQL above max_stored_sql_bytes", 1, 1024, RefusalReporter("deferred_sql")},
   }};
   return policies[std::to_underlying(resource)];
 }

@@ -28,8 +28,9 @@ enum class Resource : uint8_t {
   kTemporaryFiles,
   kRequestFibers,  // Of requests that share a connection: from a WebSocket or another node.
   kWarmingReads,
+  kDeferredSql,  // Bytes of the texts that kStoredSql has refused.
 };
-inline constexpr size_t kResourceCount = 11;
+inline constexpr size_t kResourceCount = 12;
 
 // Records what each database holds, and refuses the largest holder first: a database gets more only
 // while it holds at most a fixed multiple of what remains free, and the last tenth is reserved for

@@ -28,6 +28,8 @@ WorkClass GuessWorkClass(std::string_view body) {
   return WorkClass::kRead;
 }
 
+constexpr size_t kMaxDeferredSqlBytes = 16 * kMiB;
+
 class NodeImpl final : public Node {
  public:
   NodeImpl(NodeOptions options, RegionalStores stores)
@@ -37,6 +39,7 @@ class NodeImpl final : public Node {
     const TimePoint deadline = GetTime() + options_.start_timeout;
     GetRuntime().GetLedger()->SetCapacity(Resource::kStoredSql,
                                           options_.hrana.max_stored_sql_bytes);
+    GetRuntime().GetLedger()->SetCapacity(Resource::kDeferredSql, kMaxDeferredSqlBytes);
     GetRuntime().GetLedger()->SetCapacity(Resource::kClientConnections,
                                           options_.http.max_connection_count);
     HttpServerOptions http_options = options_.http;

@@ -179,8 +179,13 @@ Status Shell::CheckForeignKeys() {
 }
 
 Status Shell::CommitMigration() {
-  // It reads every table with a foreign key, under the write lock.
-  if (needs_foreign_key_check_) RETURN_IF_ERROR(CheckForeignKeys());
+  if (needs_foreign_key_check_) {
+    // It reads every table with a foreign key, under the write lock.
+    RETURN_IF_ERROR(CheckForeignKeys());
+  } else {
+    // Compiling the check reads no row, and fails if a parent key is missing or not unique.
+    RETURN_IF_ERROR(session_.ExecuteStatement("EXPLAIN PRAGMA foreign_key_check"));
+  }
   RETURN_IF_ERROR(session_.ExecuteStatement("COMMIT"));
   is_in_migration_ = false;
   is_in_prisma_redefinition_ = false;

@@ -60,7 +60,7 @@ Status SqlStore::AddText(int32_t sql_id, const std::string& sql, std::string_vie
                                  ? ShareBytes(sql)
                                  : AllocateChargedText(sql, Resource::kStoredSql, database_name);
   if (!text && byte_count_ + sql.size() <= max_deferring_bytes_) {
-    text = AllocateChargedText(sql, Resource::kMemory, database_name);
+    text = AllocateChargedText(sql, Resource::kDeferredSql, database_name);
     if (text) deferred_ids_.insert(sql_id);
   }
   if (!text) return std::unexpected(std::move(text).error());

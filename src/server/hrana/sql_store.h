@@ -18,7 +18,7 @@ class SqlStore {
 
   SqlStore() = default;
   // While the store is within `max_deferring_bytes`, a text that Resource::kStoredSql refuses is
-  // charged as memory. Statements that refer to it fail until that resource accepts it.
+  // charged to kDeferredSql. Statements that refer to it fail until kStoredSql accepts it.
   explicit SqlStore(size_t max_deferring_bytes) : max_deferring_bytes_(max_deferring_bytes) {}
 
   // Applies the pipeline's store_sql and close_sql requests in order, and copies the text into each
@@ -33,7 +33,7 @@ class SqlStore {
   absl::flat_hash_map<int32_t, SharedBytes> texts_;
   size_t byte_count_ = 0;
   size_t max_deferring_bytes_ = 0;
-  // The texts that are charged as memory.
+  // The texts that are charged to Resource::kDeferredSql.
   absl::flat_hash_set<int32_t> deferred_ids_;
 };
 
