@@ -49,7 +49,7 @@ bool MemoryBudget::TryStartTransfer(size_t size_bytes, TransferPriority priority
   const Threshold threshold = priority < TransferPriority::kNormal ? kOptionalTransfer : kWake;
   if (limit_bytes_ != 0 && priority != TransferPriority::kRequired &&
       GetUsedBytes() + transfer_bytes_ + size_bytes > GetThresholdBytes(threshold)) {
-    if (priority != TransferPriority::kOptional)
+    if (priority != TransferPriority::kOptional && priority != TransferPriority::kReclaiming)
       refused_bytes_ = std::max(refused_bytes_, size_bytes);
     return false;
   }

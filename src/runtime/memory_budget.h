@@ -18,6 +18,8 @@ enum class TransferPriority : uint8_t {
   // Another transfer of its kind runs. It has the threshold of kOptional.
   kAdditional,
   kNormal,
+  // It frees memory. It has the threshold of kNormal, but does not displace the cache.
+  kReclaiming,
   // It is admitted at any usage.
   kRequired,
 };

@@ -105,7 +105,7 @@ bool SmallTransferLimiter::TryStartTransfer(size_t memory_bytes) {
   const bool is_within_share =
       charged_bytes == 0 || charged_bytes + memory_bytes <= budget.GetLimitBytes() / limit_divisor_;
   const bool is_admitted = budget.TryStartTransfer(
-      memory_bytes, is_within_share ? TransferPriority::kRequired : TransferPriority::kOptional);
+      memory_bytes, is_within_share ? TransferPriority::kRequired : excess_priority_);
   if (is_admitted) running_transfers_.push_back({memory_bytes, GetTime()});
   return is_admitted;
 }

@@ -65,7 +65,10 @@ class SmallTransferLimiter {
   };
   using Permit = std::unique_ptr<SmallTransferLimiter, Releaser>;
 
-  explicit SmallTransferLimiter(size_t limit_divisor) : limit_divisor_(limit_divisor) {}
+  // `excess_priority` applies to a transfer that exceeds the share.
+  explicit SmallTransferLimiter(size_t limit_divisor,
+                                TransferPriority excess_priority = TransferPriority::kOptional)
+      : limit_divisor_(limit_divisor), excess_priority_(excess_priority) {}
 
   // Fails with kOverloaded at `deadline`. A `size_bytes` of 0 gets a null permit at once.
   Result<Permit> AcquirePermit(uint64_t size_bytes, TimePoint deadline);
@@ -76,6 +79,7 @@ class SmallTransferLimiter {
   size_t GetChargedBytes() const;
 
   const size_t limit_divisor_;
+  const TransferPriority excess_priority_;
   // The oldest waiter holds it.
   Semaphore queue_head_{1};
   std::mutex mutex_;
@@ -98,7 +102,7 @@ struct TransferLimits {
   TransferLimiter tree_packs{4};
   // Finished layers whose PUT runs while their writer builds the next one.
   TransferLimiter background_uploads{16, TransferPriority::kOptional};
-  SmallTransferLimiter small_flushes{32};
+  SmallTransferLimiter small_flushes{32, TransferPriority::kReclaiming};
   SmallTransferLimiter small_compactions{128};
   SmallTransferLimiter working_set_packs{128};
 };

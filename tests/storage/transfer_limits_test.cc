@@ -90,5 +90,15 @@ SIMULATED_TEST(TransferLimitsTest, StalledSmallTransfersBlockOthersOnlyAboveTheW
   EXPECT_OK(limiter.AcquirePermit(kMiB, GetTime()));
 }
 
+SIMULATED_TEST(TransferLimitsTest, SmallFlushesUseMemoryUpToTheWakeThresholdAndKeepTheCache) {
+  MemoryBudget& budget = PrepareBudget(74 * kMiB);
+  TransferLimits limits;
+  std::vector<SmallTransferLimiter::Permit> permits;
+  while (auto permit = limits.small_flushes.AcquirePermit(kMiB, GetTime()))
+    permits.push_back(*std::move(permit));
+  EXPECT_EQ(permits.size(), (90 - 74) / 3);
+  EXPECT_EQ(budget.TakeRefusedBytes(), 0);
+}
+
 }  // namespace
 }  // namespace wakedb
