@@ -51,7 +51,7 @@ std::string_view SkipStatement(std::string_view sql);
 // Whether the first statement is BEGIN or SAVEPOINT. It may not parse.
 bool BeginsTransaction(std::string_view sql);
 
-// Like kEndTransaction, but also true with a transaction name, which may not parse.
+// Like kEndTransaction, but also true with a valid transaction name.
 bool IsCommitOrRollback(std::string_view sql);
 
 // Whether the first statement is libSQL's BEGIN READONLY [TRANSACTION], which SQLite cannot parse.

@@ -112,6 +112,18 @@ SQL_TEST(AbortedTransactionTest, AFailedBeginEndsAtANamedCommitOrRollback) {
   }
 }
 
+SQL_TEST(AbortedTransactionTest, AFailedBeginDoesNotEndAtACommitWithAnInvalidName) {
+  for (const std::string name : {"1", "1x", "?", "$x", "*", "select", "WHERE", "'x''", "[x"}) {
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(kSchema);
+    const std::string commit = "COMMIT TRANSACTION " + name;
+    session.RunProgram(
+        {{{.sql = "BEGIN CONCURRENT"}, {.sql = commit}, {.sql = "INSERT INTO t VALUES (1)"}}});
+    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0)) << name;
+  }
+}
+
 SQL_TEST(AbortedTransactionTest, EndsAtAGuardedRollbackWithAName) {
   using enum ConditionTerm::Kind;
   TestDatabase database;

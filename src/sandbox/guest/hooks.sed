@@ -138,6 +138,9 @@ s/^      if\( pParse->pIdxEpr==0 \) break;/& if (NEEDS_SUBTYPE(pParse, pExpr)) b
     return inReg;\
   }
 
+# An aggregate needs the operands of an indexed expression in a subquery or an outer join.
+/^static int analyzeAggregate\(/,/^}/ s/^      if\( pIEpr==0 \) break;/& if (pWalker->walkerDepth > 0 || pIEpr->bMaybeNullRow) break;/
+
 # A virtual column keeps its subtype whether GROUP BY sorts the rows or reads them in order.
 /^fix_up_expr:/ a\
   PropagateSubtypeUse(pAggInfo, k, pExpr);
