@@ -13,3 +13,4 @@
   Since ops-80 the hint's writer also reads the entry, so this takes a PUT that is delayed during the relocation and the loss.
   The name then gets 404 until the manifest is put back. Reusing the name releases the layers, and unflushed commits can be trimmed. `LocationHint.ReplacementOfALostRelocatedManifestKeepsItsLayers` tests it.
 - **Tests:** The script `ops-55`, `Relocation.ReplacedTombstoneDoesNotRepeatACancelledStorageId`, `LocationHint.ReplacementExceedsTheLostRevision` and `LocationHint.LowerRevisionDoesNotPurgeADeletedForkWithItsSource`.
+  `open/ops-55-delayed-hint-replaces-lost-manifest.js` shows the 404, and is expected to fail.

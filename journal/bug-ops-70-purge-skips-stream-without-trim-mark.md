@@ -11,4 +11,4 @@
 - **Its cost:** One serial PUT and one permanent object per stream: per start or rotation, and per wake with `stream_per_database`.
   The lost mark of any former stream now blocks the purge of a damaged manifest, as a damaged mark does (ops-46).
 - **Still open:** A stream of release 0.2.0 has no marker, so a paused owner of that release can still be missed. So can one whose stream has lost both objects.
-- **Tests:** The three scripts `ops-70`.
+- **Tests:** The three scripts `ops-70`. `open/ops-70-purge-skips-previous-release-stream.js` is expected to fail.

@@ -37,7 +37,13 @@ Status RaiseMinRetainedVersion(const CollectionContext& context, const DatabaseR
   });
 }
 
-// The copy first, because a live fork's next visit repeats the call only if the pin is stored.
+// Release 0.2.0 deletes a pin without its copy.
+Result<bool> HasPinOrCopy(const CollectionContext& context, const std::string& path) {
+  ASSIGN_OR_RETURN(const bool has_pin, HasObject(context.store, path, context.request));
+  if (has_pin) return true;
+  return HasObject(context.store, MakePinCopyPath(path), context.request);
+}
+
 Status DeletePin(const CollectionContext& context, const std::string& path) {
   RETURN_IF_ERROR(context.DeletePaths(std::array{MakePinCopyPath(path)}));
   return context.DeletePaths(std::array{path});
@@ -196,8 +202,7 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
     if (layer.id.database_id != manifest.GetStorageId()) releases_pin = false;
   }
   if (releases_pin) {
-    ASSIGN_OR_RETURN(releases_pin,
-                     HasObject(context.store, state.record.pin_path, context.request));
+    ASSIGN_OR_RETURN(releases_pin, HasPinOrCopy(context, state.record.pin_path));
   }
   if (candidates.empty() && !releases_pin && !is_due(oldest)) return {};
   uint64_t garbage_bytes = 0;

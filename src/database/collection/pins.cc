@@ -30,6 +30,16 @@ std::string RemoveCopySuffix(const std::string& path) {
   return absl::StrReplaceAll(path, {{kCopySuffix, ""}});
 }
 
+// Accepts a missing copy, because a fork of an earlier release has none.
+Status CheckPinCopy(ObjectStore& store, const std::string& pin_path, const StoreContext& context) {
+  const std::string key = MakePartitionedKey(MakePinCopyPath(pin_path));
+  const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
+  if (object.HasError(ErrorCode::kNotFound)) return {};
+  RETURN_IF_ERROR(object);
+  RETURN_IF_ERROR(DecodeObject<Pin>(object->bytes, key));
+  return {};
+}
+
 // The placeholder does not decode, so ListPinnedLayers() fails for its source in every release.
 Status CheckPin(ObjectStore& store, const std::string& path,
                 const std::function<Status()>& check_is_required, const StoreContext& context) {
@@ -38,7 +48,7 @@ Status CheckPin(ObjectStore& store, const std::string& path,
   if (!object.HasError(ErrorCode::kNotFound)) {
     RETURN_IF_ERROR(object);
     RETURN_IF_ERROR(DecodeObject<Pin>(object->bytes, key));
-    return {};
+    return CheckPinCopy(store, path, context);
   }
   // After the GET, because the pin may have been released since the caller read its manifest.
   RETURN_IF_ERROR(check_is_required());

@@ -31,7 +31,7 @@ Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const
 
 // Fails with kCorrupt if a pin that the snapshot of the live `manifest` needs is damaged or
 // missing, also one of an ancestor. It replaces a missing pin with a placeholder, which counts as
-// damaged.
+// damaged. A damaged copy fails the call too.
 Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Manifest& manifest,
                          const StoreContext& context);
 
