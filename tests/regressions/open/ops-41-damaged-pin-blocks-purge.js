@@ -29,7 +29,7 @@ for (const [forkName, prepareFork] of Object.entries(preparationsByFork)) {
     fork_from: { database: name },
   });
   await prepareFork();
-  const restorePin = await damageObject(cluster, new RegExp(`/pins/.*${id}$`));
+  const restorePin = await damageObject(cluster, new RegExp(`/pins/\\w+/\\d+/${id}$`));
   let purge = await sendPurge();
   if (IS_CONTROL) {
     await restorePin();

@@ -18,7 +18,7 @@ await cluster.requireSql(node, "source", "INSERT INTO item VALUES (2)");
 await cluster.requireAdmin(node, "PUT", "/databases/child", {
   fork_from: { database: "source", token },
 });
-const [pinKey] = await cluster.listKeys("us", /pins\//);
+const [pinKey] = await cluster.listKeys("us", /\/pins\/\w+\/\d+\//);
 if (!IS_CONTROL)
   await sendRequest(cluster.buildObjectUrl("us", pinKey), { method: "PUT", body: Buffer.alloc(1) });
 let isDelayed = true;
