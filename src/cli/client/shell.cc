@@ -184,7 +184,8 @@ Status Shell::CommitMigration() {
     RETURN_IF_ERROR(CheckForeignKeys());
   } else {
     // Compiling the check reads no row, and fails if a parent key is missing or not unique.
-    RETURN_IF_ERROR(session_.ExecuteStatement("EXPLAIN PRAGMA foreign_key_check"));
+    RETURN_IF_ERROR(session_.ExecuteStatement("EXPLAIN PRAGMA foreign_key_check",
+                                              NodeClient::Json::array(), /*returns_rows=*/false));
   }
   RETURN_IF_ERROR(session_.ExecuteStatement("COMMIT"));
   is_in_migration_ = false;

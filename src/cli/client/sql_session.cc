@@ -11,7 +11,8 @@ namespace wakedb {
 
 using Json = NodeClient::Json;
 
-Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& arguments) {
+Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& arguments,
+                                          bool returns_rows) {
   if (has_stream_state_ && baton_.is_null()) {
     const Status cause = std::exchange(keep_alive_status_, {});
     return MakeError(ErrorCode::kInvalidArgument,
@@ -39,7 +40,7 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
         ends_transaction ? "nothing was committed" : "no statement runs until ROLLBACK");
   }
   const bool was_in_transaction = is_in_transaction_;
-  Result<Json> result = SendStatement(sql, arguments);
+  Result<Json> result = SendStatement(sql, arguments, returns_rows);
   if (result) {
     const ProgramEffects effects = AnalyzeEffects({.steps = {{.sql = sql}}});
     has_stream_state_ |= effects.may_assign_pragma || effects.may_create_temporary_state;
@@ -59,11 +60,13 @@ void SqlSession::RecordSkippedStatement(std::string_view sql) {
   is_transaction_aborted_ |= !is_in_transaction_ && BeginsTransaction(sql);
 }
 
-Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& arguments) {
+Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& arguments,
+                                       bool returns_rows) {
   // The statement was written for session state that no longer exists.
   RETURN_IF_ERROR(std::exchange(keep_alive_status_, {}));
   RETURN_IF_ERROR(ValidateSqlText(sql));
-  const Json execute = {{"type", "execute"}, {"stmt", {{"sql", sql}, {"args", arguments}}}};
+  Json execute = {{"type", "execute"}, {"stmt", {{"sql", sql}, {"args", arguments}}}};
+  if (!returns_rows) execute["stmt"]["want_rows"] = false;
   ASSIGN_OR_RETURN(Json results,
                    SendPipeline(Json::array({execute, {{"type", "get_autocommit"}}})));
   const bool was_in_transaction = std::exchange(

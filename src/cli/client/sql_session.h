@@ -25,9 +25,11 @@ class SqlSession {
         state_(std::move(state)) {}
 
   // Returns Hrana's StmtResult, with an infinite float as the string "1e999" or "-1e999".
-  // `arguments` are Hrana values. A SQL error is kInvalidArgument.
+  // `arguments` are Hrana values. A SQL error is kInvalidArgument. Unless `returns_rows`, the node
+  // omits the rows.
   Result<NodeClient::Json> ExecuteStatement(
-      const std::string& sql, const NodeClient::Json& arguments = NodeClient::Json::array());
+      const std::string& sql, const NodeClient::Json& arguments = NodeClient::Json::array(),
+      bool returns_rows = true);
 
   // Records that the caller omits `sql`. An omitted BEGIN counts as a failed one.
   void RecordSkippedStatement(std::string_view sql);
@@ -45,7 +47,8 @@ class SqlSession {
   State& GetState() { return state_; }
 
  private:
-  Result<NodeClient::Json> SendStatement(const std::string& sql, const NodeClient::Json& arguments);
+  Result<NodeClient::Json> SendStatement(const std::string& sql, const NodeClient::Json& arguments,
+                                         bool returns_rows);
   Result<NodeClient::Json> SendPipeline(NodeClient::Json requests);
 
   NodeClient& client_;

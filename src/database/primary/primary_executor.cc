@@ -85,14 +85,22 @@ class PrimaryExecution final : public TransactionHost {
   // An open transaction keeps its snapshot until it writes, so it must refuse a read whose bound
   // that exceeds. The later statements of a sequence need no check, because they return no rows.
   Status CheckStep(const Step& step) const override {
-    const Duration max_age = query_.envelope.freshness.GetMaxSnapshotAge();
-    if (max_age == Duration::zero() || step.kind == Step::Kind::kDescribe ||
-        binding_.pinned_snapshot.expired() ||
-        query_.IsWithinBound(binding_.snapshot_fresh_time, max_age)) {
+    if (step.kind == Step::Kind::kDescribe || binding_.pinned_snapshot.expired() ||
+        binding_.snapshot_fresh_time >= query_.arrival_time) {
       return {};
     }
     const StatementKind kind = ClassifyStatement(step.sql);
+    has_tried_to_end_transaction_ |= kind == StatementKind::kEndTransaction;
     if (!NeedsSnapshot(kind) || IsWrite(kind)) return {};
+    // GetMaxSnapshotAge() omits the hints that follow a COMMIT, so this read's bound is unknown.
+    if (has_tried_to_end_transaction_ && std::string_view(step.sql).contains("max_staleness_ms=")) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "a read with max_staleness_ms follows a failed COMMIT or ROLLBACK, and the "
+                       "snapshot of the open transaction is outdated");
+    }
+    const Duration max_age = query_.envelope.freshness.GetMaxSnapshotAge();
+    if (max_age == Duration::zero() || query_.IsWithinBound(binding_.snapshot_fresh_time, max_age))
+      return {};
     return MakeError(ErrorCode::kInvalidArgument,
                      "the snapshot of the open transaction is older than max_staleness_ms={}",
                      max_age / 1ms);
@@ -420,6 +428,8 @@ class PrimaryExecution final : public TransactionHost {
   bool has_streamed_ = false;
   bool has_committed_ = false;
   bool is_fresh_ = false;
+  // CheckStep() has seen a COMMIT or ROLLBACK. It has failed if the old snapshot is still pinned.
+  mutable bool has_tried_to_end_transaction_ = false;
   Duration commit_wait_time_{};
   // What routing, the write queue and the lock have left of request_timeout. Executing statements
   // does not use it, and a commit renews it.

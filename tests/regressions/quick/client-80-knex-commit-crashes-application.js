@@ -25,4 +25,7 @@ const { status, stdout, stderr } = spawnSync(process.execPath, ["--input-type=mo
   cwd: PROJECT_DIRECTORY,
 });
 console.log(`${stdout}${stderr}`.slice(0, 600));
-reportVerdict(status !== 0, `the application exited with code ${status}`);
+const isExpectedOutput = IS_CONTROL
+  ? stdout.length === 0
+  : stdout.includes("handled SQLITE_CONSTRAINT");
+reportVerdict(status !== 0 || !isExpectedOutput, `the application exited with code ${status}`);

@@ -16,10 +16,16 @@ const { owner } = await createDatabase(await startCluster(), "shop", [
 ]);
 const sql = `ALTER TABLE posts ADD editor REFERENCES users (${IS_CONTROL ? "id" : "email"})`;
 const argv = ["shell", "shop", "--migration", "--url", owner.url, sql];
-const { status } = spawnSync(WAKEDB, argv, { env: {} });
+const { status, stderr } = spawnSync(WAKEDB, argv, { env: {} });
+const isExpectedExit = IS_CONTROL
+  ? status === 0
+  : status > 0 && stderr.includes("foreign key mismatch");
 const { errors } = await runPipeline(owner, "shop", [
   "INSERT INTO posts (title) VALUES ('first')",
   "DELETE FROM users WHERE id = 1",
 ]);
 const messages = errors.flatMap((error) => error?.message ?? []);
-reportVerdict(messages.length > 0, `exit code ${status}; errors of later writes: ${messages}`);
+reportVerdict(
+  !isExpectedExit || messages.length > 0,
+  `exit code ${status}, ${stderr}; errors of later writes: ${messages}`,
+);

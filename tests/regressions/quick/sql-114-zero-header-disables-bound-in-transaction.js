@@ -18,8 +18,11 @@ for (const [headerMs, commentMs] of [
   await sleep(1000);
   const hint = commentMs || !IS_CONTROL ? `/*+ max_staleness_ms=${commentMs} */ ` : "";
   const headers = headerMs || !IS_CONTROL ? { "wakedb-max-staleness-ms": `${headerMs}` } : {};
-  const { rows } = await cluster.runSql(node, "db", hint + READ, { baton: first.baton, headers });
-  if (String(rows[0]) === String(first.rows[1]))
-    failures.push(`stale row with header ${headerMs} and comment ${commentMs}`);
+  const { status, json } = await cluster.runSql(node, "db", hint + READ, {
+    baton: first.baton,
+    headers,
+  });
+  if (status !== 400 || !json.message.includes("older than max_staleness_ms=100"))
+    failures.push(`header ${headerMs}, comment ${commentMs}: ${status} ${JSON.stringify(json)}`);
 }
-reportVerdict(failures.length > 0, failures.join("; ") || "no stale row");
+reportVerdict(failures.length > 0, failures.join("; ") || "each stale read was refused");
