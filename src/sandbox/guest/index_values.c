@@ -28,8 +28,14 @@ bool HasAmbiguousDefault(Table* table, Column* column) {
   if ((column->colFlags & (COLFLAG_GENERATED | COLFLAG_PRIMKEY | COLFLAG_UNIQUE)) != 0)
     return false;
   const Expr* value = sqlite3ColumnExpr(table, column);
-  while (value != NULL && (value->op == TK_SPAN || value->op == TK_UPLUS || value->op == TK_UMINUS))
+  while (value != NULL &&
+         (value->op == TK_SPAN || value->op == TK_UPLUS || value->op == TK_UMINUS)) {
+    // Versions format a negated real differently. This one parses -(+1.50) as -1.50.
+    if (value->op == TK_UMINUS && column->affinity == SQLITE_AFF_TEXT &&
+        !ExprHasProperty(value->pLeft, EP_IntValue))
+      return true;
     value = value->pLeft;
+  }
   if (value == NULL) return false;
   const bool is_real = column->affinity == SQLITE_AFF_REAL;
   switch (value->op) {
