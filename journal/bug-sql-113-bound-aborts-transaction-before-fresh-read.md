@@ -6,5 +6,5 @@
 - **Fix:** `TransactionHost::CheckStep()` checks the age before each read. While the old snapshot is pinned, the request has committed nothing.
 - **Cost:** Two virtual calls per step.
 - **Limits:** A request still has one bound, so an unhinted read of the old snapshot before such a write gets 400.
-  A write's bound is not checked, also for `CREATE TEMP TABLE ... AS SELECT`, which reads the old snapshot.
+  A write's bound is not checked, also for `CREATE TEMP TABLE ... AS SELECT`, which reads the old snapshot ([sql-116](bug-sql-116-temporary-copy-ignores-bound.md)).
 - **Test:** `quick/sql-113-bound-aborts-transaction-before-fresh-read`.
