@@ -47,8 +47,9 @@ class OutboundCalls {
     }
     const uint64_t number = next_stream_number_++;
     const auto ping_offset = options.is_idempotent ? std::optional(SendPingIfDue()) : std::nullopt;
-    RETURN_IF_ERROR(connection_.SendFrame(
-        {FrameType::kRequest, number, request, std::to_underlying(method)}, deadline));
+    RETURN_IF_ERROR(
+        connection_.SendFrame({FrameType::kRequest, number, request, std::to_underlying(method)},
+                              deadline, options.stop_token));
     Call call{{connection_, number, MessageStream::kCallWindowSize}, ping_offset};
     calls_.emplace_hint(calls_.end(), number, &call);
     const std::stop_callback cancel_call(

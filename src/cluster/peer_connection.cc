@@ -12,6 +12,7 @@ constexpr size_t kMaxRetainedBufferSize = 256 * kKiB;
 constexpr size_t kReadSize = 64 * kKiB;
 constexpr int kPingsPerTimeout = 6;
 constexpr Duration kIdlePingInterval = 10s;
+constexpr Duration kPauseBacklogTimeout = 10s;
 
 void ClearBuffer(std::string& buffer) {
   buffer.clear();
@@ -43,14 +44,18 @@ Error PeerConnection::ServeFrames(const FrameHandler& handle_frame,
   return *end_cause_;
 }
 
-Status PeerConnection::SendFrame(const Frame& frame, TimePoint deadline) {
+Status PeerConnection::SendFrame(const Frame& frame, TimePoint deadline,
+                                 const std::stop_token& stop_token) {
   RETURN_IF_ERROR(ValidatePayloadSize(frame.payload.size()));
   std::unique_lock lock(mutex_);
+  const bool was_full = output_.size() >= kMaxQueuedSize;
   if (!output_taken_.WaitUntil(lock, deadline,
                                [&] { return closing_ || output_.size() < kMaxQueuedSize; })) {
     return MakeError(ErrorCode::kUnavailable, "send queue to node {} is full", peer_.id);
   }
   if (closing_) return MakeError(ErrorCode::kUnavailable, "connection to node {} ended", peer_.id);
+  if (was_full && stop_token.stop_requested())
+    return MakeError(ErrorCode::kUnavailable, "an unsent call to node {} was cancelled", peer_.id);
   EnqueueFrame(frame);
   return {};
 }
@@ -65,10 +70,39 @@ void PeerConnection::FlushPongs() {
   output_taken_.WaitUntil(lock, kNoDeadline, [&] { return closing_ || !has_queued_pong_; });
 }
 
+Status PeerConnection::WaitForPauseBacklog() {
+  std::unique_lock lock(mutex_);
+  const auto is_backlog_read = [&] {
+    if (const TimePoint time = GetRuntime().DetectLastPauseEnd(); time != pause_end_time_) {
+      pause_end_time_ = time;
+      required_pong_count_ = ping_count_ + 1;
+      EnqueueFrame({FrameType::kPing});
+    }
+    return pong_count_ >= required_pong_count_;
+  };
+  if (is_backlog_read()) return {};
+  if (pause_backlog_read_.WaitUntil(lock, GetTime() + kPauseBacklogTimeout,
+                                    [&] { return closing_ || is_backlog_read(); }) &&
+      !closing_) {
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "the node was paused, and cannot read all that node {} sent meanwhile",
+                   peer_.id);
+}
+
+void PeerConnection::HandlePong() {
+  const std::lock_guard lock(mutex_);
+  if (++pong_count_ == required_pong_count_) pause_backlog_read_.NotifyAll();
+  // A full send queue may have dropped earlier pongs.
+  if (pong_count_ < required_pong_count_ && !closing_) EnqueueFrame({FrameType::kPing});
+}
+
 void PeerConnection::EnqueueFrame(const Frame& frame) {
   const bool is_liveness_frame = frame.type <= FrameType::kPong;
   if (is_liveness_frame && output_.size() >= kMaxQueuedSize) return;
   AppendFrame(output_, frame);
+  if (frame.type == FrameType::kPing) ++ping_count_;
   has_queued_pong_ |= frame.type == FrameType::kPong;
   output_queued_.NotifyOne();
   if (is_monitor_idle_ && !is_liveness_frame) monitor_wakeup_.NotifyOne();
@@ -77,6 +111,7 @@ void PeerConnection::EnqueueFrame(const Frame& frame) {
 void PeerConnection::Close() {
   const std::lock_guard lock(mutex_);
   closing_ = true;
+  pause_backlog_read_.NotifyAll();
   output_queued_.NotifyAll();
   output_taken_.NotifyAll();
 }
@@ -104,6 +139,7 @@ Status PeerConnection::ReadFrames(const FrameHandler& handle_frame) {
       ASSIGN_OR_RETURN(const std::optional<Frame> frame, ParseFrame(remaining));
       if (!frame) break;
       if (frame->type == FrameType::kPing) SendControlFrame({FrameType::kPong});
+      if (frame->type == FrameType::kPong) HandlePong();
       if (frame->type > FrameType::kPong) RETURN_IF_ERROR(handle_frame(*frame));
     }
     has_partial_frame_ = !remaining.empty();

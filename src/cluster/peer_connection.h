@@ -19,12 +19,16 @@ class PeerConnection {
   // `is_in_use` returns true, and rarely otherwise. Neither function may suspend.
   Error ServeFrames(const FrameHandler& handle_frame, const std::function<bool()>& is_in_use);
 
-  // Suspends while the send queue is full. After an error the frame was not queued.
-  Status SendFrame(const Frame& frame, TimePoint deadline);
+  // Suspends while the send queue is full, and then fails if `stop_token` is stopped. After an
+  // error the frame was not queued.
+  Status SendFrame(const Frame& frame, TimePoint deadline, const std::stop_token& stop_token = {});
   // Never suspends. For small frames whose number is bounded by other traffic.
   void SendControlFrame(const Frame& frame);
   // Suspends until the answers to all received pings have been passed to the socket.
   void FlushPongs();
+  // Suspends until the frames that the peer had queued by the end of this process's last pause have
+  // been handled. Fails with kUnavailable. Only for the socket's worker.
+  Status WaitForPauseBacklog();
   // Ends the connection once the queued frames are written.
   void Close();
 
@@ -36,6 +40,7 @@ class PeerConnection {
   Status ReadFrames(const FrameHandler& handle_frame);
   Status WriteFrames();
   Status MonitorLiveness(const std::function<bool()>& is_in_use);
+  void HandlePong();
   void EnqueueFrame(const Frame& frame);
   void AbortConnection(Status cause);
 
@@ -43,16 +48,22 @@ class PeerConnection {
   const NodeInfo peer_;
   const Duration ping_interval_;
   const Duration silence_timeout_;
-  // Only the socket's worker uses these three.
+  // Only the socket's worker uses these four.
   uint64_t received_byte_count_ = 0;
   int unanswered_ping_count_ = 0;
   bool has_partial_frame_ = false;
+  TimePoint pause_end_time_ = GetRuntime().DetectLastPauseEnd();
 
   std::mutex mutex_;
   ConditionVariable output_queued_;
   ConditionVariable output_taken_;
   ConditionVariable monitor_wakeup_;
+  ConditionVariable pause_backlog_read_;
   std::string output_;
+  uint64_t ping_count_ = 0;
+  uint64_t pong_count_ = 0;
+  // One more than `ping_count_` after the last pause, so one of that many pongs was queued later.
+  uint64_t required_pong_count_ = 0;
   bool has_queued_pong_ = false;
   bool is_monitor_idle_ = false;
   bool closing_ = false;

@@ -165,15 +165,19 @@ Status PeerServer::StartCall(const std::shared_ptr<InboundCalls>& calls, const F
   if (!is_new) return MakeError(ErrorCode::kCorrupt, "stream {} is in use", frame.stream_number);
   ++load.call_count;
   load.request_size += frame.payload.size();
-  SpawnFiber([calls, entry, handler, &load,
-              is_charged = IsChargedToDatabase(PeerMethod{frame.method}),
+  SpawnFiber([calls, entry, handler, &load, method = PeerMethod{frame.method},
               request = std::string(frame.payload)] {
+    // After a pause of this process, the call's kCancel can wait behind any amount of input.
+    const Status backlog_status =
+        method == PeerMethod::kMembership ? Status() : calls->connection.WaitForPauseBacklog();
+    const bool is_charged = IsChargedToDatabase(method);
     if (is_charged) load.request_size -= request.size();
     calls->connection.FlushPongs();  // For CallOptions::is_idempotent.
     InboundCall& call = entry->second;
     const ByteSink sink = [&](std::string_view chunk) { return call.chunks.SendMessage(chunk); };
     SendResult(calls->connection, entry->first,
-               (*handler)(request, sink, call.stop_source.get_token()));
+               backlog_status ? (*handler)(request, sink, call.stop_source.get_token())
+                              : std::unexpected(backlog_status.error()));
     calls->streams.erase(entry);
     --load.call_count;
     if (!is_charged) load.request_size -= request.size();

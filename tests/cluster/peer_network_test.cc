@@ -164,6 +164,35 @@ TEST_F(PeerNetworkTest, DetectsPausedPeerThenFailsFastUntilItResumes) {
   });
 }
 
+TEST_F(PeerNetworkTest, ResumedPeerReadsCancellationsBeforeItStartsCalls) {
+  // The second size fills the caller's send queue.
+  for (const size_t request_size : {100 * kKiB, 2 * kMiB}) {
+    RunTest([&](Simulation&) {
+      execution_count_ = 0;
+      server_->SetCancellableCallHandler(kMethod, [&](auto, const auto&, const auto& stop_token) {
+        if (!stop_token.stop_requested()) ++execution_count_;
+        return "";
+      });
+      ASSERT_OK(CallServer());
+      server_process_->SetPaused(true);
+      std::stop_source stop_source;
+      TaskGroup group;
+      group.SpawnTask([&] { EXPECT_OK(CallServer()); });
+      for (int index = 0; index < 10; ++index) {
+        group.SpawnTask([&] {
+          std::ignore = client_->CallPeer(server_node_, kMethod, std::string(request_size, 'x'),
+                                          kNoDeadline, nullptr, {stop_source.get_token()});
+        });
+      }
+      SleepFor(1200ms);
+      stop_source.request_stop();
+      server_process_->SetPaused(false);
+      group.JoinAll();
+      EXPECT_EQ(execution_count_, 2) << request_size;
+    });
+  }
+}
+
 TEST_F(PeerNetworkTest, NeverResendsRequestToRestartedPeer) {
   handler_duration_ = 1s;
   RunTest([&](Simulation& simulation) {
