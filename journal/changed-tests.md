@@ -29,6 +29,11 @@ with the one that first showed its bug, where that was kept. It ran only the scr
 | `client-40`, `ops-32`, `driver-01`, `driver-02` | More conditions. | Stricter, or as strict. |
 | `sql-43` | It accepts the documented error inside the transaction. | **Looser.** It still requires the right rows afterwards. |
 | `sql-63` | Any one read may be slow, instead of the first. | **Looser in time.** The first script still fails: its second read waits for `request_timeout`. |
+| `Collection.ForkThatReplacedItsInheritedLayersReleasesItsPin` | It waits for the layers for 600 s instead of 300 s. | **Looser in time.** Of 60 seeds, 6 need over 300 s, and none over 438 s. |
+| `stress-23` | It uses the smallest store queue that a node now accepts, instead of 32. | **Narrower.** The setting is refused, and a purge that is shed still restarts. |
+| `ops-52` | It follows the new runbook. | It excludes the state of `ops-80`, which has its own script. |
+| `core-30` | Every node must be ready, and the read through the owner's regional peer may fail. | **Narrower.** That read is the open `core-41`. |
+| Counts of pins, and `F1IdleStreamKeepsItsLeaseWithoutPuts` | They include a pin's copy and a stream's marker. | As strict. |
 
 ## Limits of the check for hangs
 
