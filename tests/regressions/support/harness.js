@@ -50,7 +50,8 @@ for (const event of ["uncaughtException", "unhandledRejection"]) {
 }
 
 export function reportVerdict(isBugPresent, figure) {
-  console.log(`${isBugPresent ? "FAIL" : "PASS"}: ${figure}`);
+  // The runner reads only the last line.
+  console.log(`${isBugPresent ? "FAIL" : "PASS"}: ${figure}`.replaceAll("\n", " "));
   process.exit(isBugPresent ? 1 : 0);
 }
 
