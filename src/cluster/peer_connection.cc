@@ -94,14 +94,23 @@ Status PeerConnection::WaitForPauseBacklog() {
 void PeerConnection::HandlePong() {
   const std::lock_guard lock(mutex_);
   if (++pong_count_ == required_pong_count_) pause_backlog_read_.NotifyAll();
-  // A full send queue may have dropped earlier pongs.
+  // The peer's full send queue may have deferred pongs until the next ping. 0.2.0 drops them.
   if (pong_count_ < required_pong_count_ && !closing_) EnqueueFrame({FrameType::kPing});
 }
 
 void PeerConnection::EnqueueFrame(const Frame& frame) {
   const bool is_liveness_frame = frame.type <= FrameType::kPong;
-  if (is_liveness_frame && output_.size() >= kMaxQueuedSize) return;
+  if (is_liveness_frame && output_.size() >= kMaxQueuedSize) {
+    if (frame.type == FrameType::kPong) ++deferred_pong_count_;
+    return;
+  }
   AppendFrame(output_, frame);
+  // The peer's WaitForPauseBacklog() counts pongs.
+  while (frame.type == FrameType::kPong && deferred_pong_count_ > 0 &&
+         output_.size() < kMaxQueuedSize) {
+    AppendFrame(output_, frame);
+    --deferred_pong_count_;
+  }
   if (frame.type == FrameType::kPing) ++ping_count_;
   has_queued_pong_ |= frame.type == FrameType::kPong;
   output_queued_.NotifyOne();

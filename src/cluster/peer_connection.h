@@ -62,6 +62,8 @@ class PeerConnection {
   std::string output_;
   uint64_t ping_count_ = 0;
   uint64_t pong_count_ = 0;
+  // Pongs that did not fit in `output_`. They are sent with the next one.
+  uint64_t deferred_pong_count_ = 0;
   // One more than `ping_count_` after the last pause, so one of that many pongs was queued later.
   uint64_t required_pong_count_ = 0;
   bool has_queued_pong_ = false;

@@ -98,7 +98,11 @@ class PrimaryExecution final : public TransactionHost {
                        "a read with max_staleness_ms follows a failed COMMIT or ROLLBACK, and the "
                        "snapshot of the open transaction is outdated");
     }
-    const Duration max_age = query_.envelope.freshness.GetMaxSnapshotAge();
+    const Freshness& freshness = query_.envelope.freshness;
+    Duration max_age = freshness.GetMaxSnapshotAge();
+    // It omits the header's bound for such a read too.
+    if (has_tried_to_end_transaction_ && max_age == Duration::zero())
+      max_age = freshness.max_staleness.value_or(Duration::zero());
     if (max_age == Duration::zero() || query_.IsWithinBound(binding_.snapshot_fresh_time, max_age))
       return {};
     return MakeError(ErrorCode::kInvalidArgument,
