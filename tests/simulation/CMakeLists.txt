@@ -15,7 +15,14 @@ add_test(NAME simulation.Seeds COMMAND simulate --seed-count 300 --jobs 2)
 add_test(NAME simulation.SeedsReplayInAnotherProcess COMMAND bash -ec
   "first=$($0 $@); second=$($0 $@); diff <(echo \"$first\") <(echo \"$second\")"
   $<TARGET_FILE:simulate> --seed-count 30 --print-summaries)
-# The seed that found core-19.
 if(NOT WAKEDB_SANITIZE)
+  # The seed that found core-19.
   add_test(NAME simulation.ReadAfterUndeletion COMMAND simulate --first-seed 82038332)
+  # The open bugs core-51 and core-52. Each expected failure is reported as a skip.
+  add_test(NAME simulation.VerifyOutlastsRetention COMMAND simulate --first-seed 85028766)
+  set_tests_properties(simulation.VerifyOutlastsRetention PROPERTIES
+    SKIP_REGULAR_EXPRESSION "no progress.*expired during the operation")
+  add_test(NAME simulation.RelocationAfterFaults COMMAND simulate --first-seed 85079034)
+  set_tests_properties(simulation.RelocationAfterFaults PROPERTIES
+    SKIP_REGULAR_EXPRESSION "no progress.*the data is still in")
 endif()
