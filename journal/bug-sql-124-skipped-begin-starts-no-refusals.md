@@ -1,7 +1,8 @@
-# A `BEGIN` that a failed sequence skips starts no refusals (sql-124, open)
+# A `BEGIN` that a failed sequence skipped started no refusals (sql-124)
 
 - **Found by:** The independent check of the SQL fixes.
-- **Symptom:** The sequence `SELECT 1; BEGIN;` with a NUL character fails. The request's next `INSERT` autocommits despite a later `ROLLBACK`.
-- **Cause:** Only the statement at which a sequence fails counts as a failed `BEGIN`. With a NUL character, that is the first one.
-- **Fix:** None was tried. Any error before a sequence's `BEGIN` has this effect, so a fix must track the transactions of the skipped text.
-- **Test:** The script of this id in `tests/regressions/open`.
+- **Symptom:** The sequence `SELECT 1; BEGIN;` with a NUL character failed. The request's next `INSERT` autocommitted despite a later `ROLLBACK`.
+- **Cause:** Only the statement at which a sequence failed counted as a failed `BEGIN`. Any error before the `BEGIN` had this effect.
+- **Fix:** `LeavesTransactionOpen()` scans the skipped text, and the refusals start if that would have left a transaction open.
+- **Cost:** One scan of a failed sequence. If it reuses its outermost savepoint's name inside another savepoint, later statements can be refused needlessly.
+- **Tests:** `quick/sql-124-*`. `AFailedSequenceRefusesTheTransactionThatItWouldLeaveOpen` compares 343 scripts with SQLite.

@@ -69,16 +69,17 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   const bool was_pinned = file_.IsPinned();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   const std::string_view sql = is_describe ? "" : GetRemainingSql();
-  if (has_failed_begin_ && !sql.empty()) {
-    has_failed_begin_ = !IsBegin(kind) && !IsCommitOrRollback(sql);
-    if (has_failed_begin_ && GetStep().condition.empty()) {
-      return MakeSqlError("SQLITE_ABORT",
-                          "the BEGIN or SAVEPOINT of this statement's transaction failed");
-    }
+  const bool may_end_refusals =
+      has_failed_begin_ && !sql.empty() && (IsBegin(kind) || IsCommitOrRollback(sql));
+  if (has_failed_begin_ && !sql.empty() && !may_end_refusals && GetStep().condition.empty()) {
+    return MakeSqlError("SQLITE_ABORT",
+                        "the BEGIN or SAVEPOINT of this statement's transaction failed");
   }
+  has_started_statement_ = false;
   SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
                          ? RunAfterAbort(kind, summary)
                          : RunWithUpgrade(kind, summary);
+  if (may_end_refusals && (status || has_started_statement_)) has_failed_begin_ = false;
   connection_.statements.TrimTo(kMaxStatementCacheBytes);
   RecordOutcome(is_describe ? StatementKind::kExplain : kind, sql, status);
   if (!connection_.IsInTransaction()) {
@@ -101,13 +102,14 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
 }
 
 void StatementRunner::DetectFailedBegin(std::string_view sql) {
-  if (!connection_.IsInTransaction() && !connection_.transaction.IsAborted())
-    has_failed_begin_ |= BeginsTransaction(sql);
+  if (connection_.IsInTransaction() || connection_.transaction.IsAborted()) return;
+  has_failed_begin_ = has_failed_begin_ || BeginsTransaction(sql) ||
+                      (GetStep().kind == Step::Kind::kSequence && LeavesTransactionOpen(sql));
 }
 
 SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summary) {
   using enum TransactionTracker::Action;
-  // A ROLLBACK ends the aborted transaction only if it succeeds.
+  // A ROLLBACK ends the aborted transaction only if it succeeds, and a COMMIT only if it would run.
   TransactionTracker updated = connection_.transaction;
   const auto action = updated.InterceptStatement(GetRemainingSql());
   if (action && *action != kExecute) {
@@ -115,6 +117,10 @@ SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summar
     if (*action == kRestartSavepoint)
       RETURN_IF_ERROR(QueryText(instance_, updated.GetSavepointSql()));
     if (GetStep().kind == Step::Kind::kExecute) writer_.VisitColumns({});
+  } else if (!action && !updated.IsAborted()) {
+    RETURN_IF_ERROR(SkipCurrentStatement());
+    if (!GetStep().positional_arguments.empty() || !GetStep().named_arguments.empty())
+      return MakeSqlError("ARGS_INVALID", "COMMIT and RELEASE take no arguments");
   }
   connection_.transaction = std::move(updated);
   RETURN_IF_ERROR(action);
@@ -410,6 +416,7 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
     if (program_.steps.size() > 1) prepared.lookup_profile.is_refuted = true;
     file_.SetStoppableStatement(&prepared.lookup_profile);
   }
+  has_started_statement_ = true;
   const SqlStatus status = StepToCompletion(prepared);
   file_.SetStoppableStatement(nullptr);
   if (guest.visited_row_count > kMaxLookupRowCount) prepared.lookup_profile.is_refuted = true;

@@ -31,7 +31,7 @@ class StatementRunner {
   bool IsReadOnly() const { return context_.is_read_only || connection_.is_transaction_read_only; }
 
   SqlStatus RunNextStatement(StatementKind kind, StepSummary& summary);
-  // `sql` starts with a statement that has failed.
+  // `sql` starts with a statement that has failed. A sequence skips the rest of it.
   void DetectFailedBegin(std::string_view sql);
   SqlStatus RunAfterAbort(StatementKind kind, StepSummary& summary);
   // Runs the statement again if it needs a newer snapshot that the transaction can move to.
@@ -86,6 +86,8 @@ class StatementRunner {
 
   // The rest of that transaction in this program would autocommit.
   bool has_failed_begin_ = false;
+  // The current statement has compiled, and its arguments are valid.
+  bool has_started_statement_ = false;
   bool has_streamed_ = false;
   size_t step_index_ = 0;
   size_t sql_offset_ = 0;

@@ -94,4 +94,25 @@ void TransactionTracker::ClearFailedCommit() {
   if (state_ == State::kCommitFailed) state_ = State::kNormal;
 }
 
+bool LeavesTransactionOpen(std::string_view sql) {
+  // Absent after a BEGIN.
+  std::optional<std::string> outermost_name;
+  // The BEGIN, or the savepoints named `outermost_name`. It is too high if a RELEASE or ROLLBACK TO
+  // of another name has removed one of those.
+  size_t open_count = 0;
+  for (; !sql.empty(); sql = SkipStatement(sql)) {
+    const auto [kind, name] = ParseControlStatement(sql);
+    if (kind == Kind::kCommit || kind == Kind::kRollback) {
+      open_count = 0;
+    } else if (open_count == 0) {
+      open_count = BeginsTransaction(sql) ? 1 : 0;
+      outermost_name = name;
+    } else if (name == outermost_name) {
+      if (kind == Kind::kSavepoint) ++open_count;
+      if (kind == Kind::kRelease) --open_count;
+    }
+  }
+  return open_count > 0;
+}
+
 }  // namespace wakedb

@@ -44,4 +44,7 @@ class TransactionTracker {
   std::string savepoint_sql_;
 };
 
+// Whether the script `sql` would end in a transaction, if it started outside one and succeeded.
+bool LeavesTransactionOpen(std::string_view sql);
+
 }  // namespace wakedb

@@ -124,6 +124,53 @@ SQL_TEST(AbortedTransactionTest, AFailedBeginDoesNotEndAtACommitWithAnInvalidNam
   }
 }
 
+SQL_TEST(AbortedTransactionTest, ACommitThatCannotRunEndsNoRefusals) {
+  const Step commits[] = {{.sql = "COMMIT; SELECT 1"},
+                          {.sql = "ROLLBACK; SELECT 1"},
+                          {.sql = "COMMIT", .positional_arguments = {Value(1)}}};
+  for (const Step& commit : commits) {
+    for (Program program :
+         {MakeProgram({"BEGIN CONCURRENT"}), MakeProgram({"BEGIN", kAbortingSql})}) {
+      SCOPED_TRACE(program.steps.back().sql + ", " + commit.sql);
+      TestDatabase database;
+      TestSession session(database);
+      session.RunScript(kSchema);
+      program.steps.insert(program.steps.end(), {commit,
+                                                 {.sql = "INSERT INTO t VALUES (1)"},
+                                                 {.sql = "ROLLBACK"},
+                                                 {.sql = "INSERT INTO t VALUES (2)"}});
+      session.RunProgram(program);
+      EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2));
+    }
+  }
+}
+
+// SQLite decides which scripts are valid and which of them leave a transaction open.
+SQL_TEST(AbortedTransactionTest, AFailedSequenceRefusesTheTransactionThatItWouldLeaveOpen) {
+  const std::string statements[] = {"SELECT 'BEGIN';", "BEGIN;",       "COMMIT;",
+                                    "SAVEPOINT a;",    "SAVEPOINT b;", "RELEASE A;",
+                                    "ROLLBACK TO a;"};
+  TestDatabase database;
+  TestSession session(database);
+  const auto check_script = [&](const std::string& script) {
+    const bool is_valid = session.RunStep({Step::Kind::kSequence, script}).error_code.empty();
+    const bool is_open = session.connection->IsInTransaction();
+    if (is_open) session.RunScript("ROLLBACK");
+    if (!is_valid) return;
+    for (const std::string& sql : {"SELECT missing;" + script, "SELECT 1;" + script + '\0'}) {
+      const auto results =
+          session.RunProgram({{{Step::Kind::kSequence, sql}, {.sql = "SELECT 1"}}});
+      EXPECT_EQ(results.at(1).error_code, is_open ? "SQLITE_ABORT" : "") << sql;
+    }
+  };
+  for (const std::string& first : statements) {
+    for (const std::string& second : statements) {
+      for (const std::string& third : statements)
+        check_script(fmt::format("{}{}{}", first, second, third));
+    }
+  }
+}
+
 SQL_TEST(AbortedTransactionTest, EndsAtAGuardedRollbackWithAName) {
   using enum ConditionTerm::Kind;
   TestDatabase database;
