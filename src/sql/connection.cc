@@ -159,7 +159,6 @@ class SqliteConnection final : public Connection {
                        EvaluateCondition(program.steps[index].condition, {outcomes.data(), index},
                                          IsAutocommitForCondition(program.steps[index])));
       if (!is_enabled) continue;
-      RETURN_IF_ERROR(context.host.CheckStep(program.steps[index]));
       if (index > 0) state_->governor.YieldIfDue();
       // Covers the errors and columns of the earlier steps.
       if (!state_->governor.ReserveMemory()) return state_->governor.GetFatalStatus();

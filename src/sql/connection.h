@@ -25,8 +25,9 @@ enum class StaleIndexUse : uint8_t {
 // several calls sees an equivalent host in each.
 class TransactionHost {
  public:
-  // Called before each step that is not skipped. An error stops the program.
-  virtual Status CheckStep(const Step&) const { return {}; }
+  // Fails if the snapshot of the open transaction is too old for the first statement of `sql`. The
+  // error stops the program if that statement reads the snapshot.
+  virtual Status CheckSnapshotAge(std::string_view /*sql*/) const { return {}; }
 
   // `may_write` is true for an explicit deferred transaction, which may be upgraded later.
   virtual SnapshotRef BeginRead(bool may_write) = 0;

@@ -34,8 +34,7 @@ bool EndsTransaction(const Step& step) {
          ClassifyStatement(SkipStatement(step.sql)) == StatementKind::kEmpty;
 }
 
-}  // namespace
-
+// Whether the transaction has ended after step `step_index`, whatever the earlier steps return.
 // Drivers end a batch with a conditional COMMIT, then a ROLLBACK that runs unless it succeeded.
 bool AlwaysEndsTransaction(const Program& program, size_t step_index) {
   if (!EndsTransaction(program.steps[step_index])) return false;
@@ -46,6 +45,8 @@ bool AlwaysEndsTransaction(const Program& program, size_t step_index) {
           size_t{condition[0].operand} + 1 == step_index &&
           EndsTransaction(program.steps[step_index - 1]));
 }
+
+}  // namespace
 
 bool IsStatelessRead(const Program& program) {
   bool may_be_in_transaction = false;

@@ -12,9 +12,6 @@ enum class StepOutcome : uint8_t { kSkipped, kSucceeded, kFailed };
 Result<bool> EvaluateCondition(std::span<const ConditionTerm> condition,
                                std::span<const StepOutcome> outcomes, bool is_autocommit);
 
-// Whether the transaction has ended after step `step_index`, whatever the earlier steps return.
-bool AlwaysEndsTransaction(const Program& program, size_t step_index);
-
 // Finds out whether a program writes later in its open transaction. It scans each statement at most
 // once, so positions must not decrease from call to call.
 class WriteLookahead {

@@ -182,6 +182,10 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   const std::string_view sql = GetRemainingSql();
   const bool was_in_transaction = connection_.IsInTransaction();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
+  snapshot_age_status_ = file_.IsPinnedForRead() && NeedsSnapshot(kind) && !is_describe
+                             ? context_.host.CheckSnapshotAge(sql)
+                             : Status();
+  if (!IsWrite(kind)) RETURN_IF_ERROR(CheckFatalError(snapshot_age_status_));
   RETURN_IF_ERROR(EnterStatement(is_describe ? StatementKind::kExplain : kind));
   if (IsWrite(kind) && !is_describe) RETURN_IF_ERROR(RebuildIndexesForWrite(kind, sql));
   if (kind == StatementKind::kQuery && !is_describe) RETURN_IF_ERROR(ReportStaleIndexOfQuery());
@@ -443,6 +447,11 @@ SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
   if (writes_columns && statement.has_columns) RETURN_IF_ERROR(AdmitResults(0));
   for (uint64_t row_count = 0;; ++row_count) {
     const uint32_t code = statement.CallGuest(kGuestStep, writes_rows);
+    // A write to the main database leaves the old snapshot or fails. The first step can compile the
+    // statement again, so only then are its tables known. The error discards its effects.
+    if (row_count == 0 && !snapshot_age_status_ &&
+        statement.CallGuest(kGuestIsTemporaryWriteFromMain) != 0)
+      return CheckFatalError(snapshot_age_status_);
     if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(instance_);
     // SQLite ignores some failures of nested statements and of allocations, and then returns wrong
     // rows. The guest makes this check before a write takes effect.

@@ -89,6 +89,8 @@ class StatementRunner {
   // The current statement has compiled, and its arguments are valid.
   bool has_started_statement_ = false;
   bool has_streamed_ = false;
+  // An error if the transaction's snapshot exceeds the current statement's staleness bound.
+  Status snapshot_age_status_;
   size_t step_index_ = 0;
   size_t sql_offset_ = 0;
   std::optional<GuestScript> script_;

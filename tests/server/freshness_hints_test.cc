@@ -52,21 +52,20 @@ TEST(FreshnessHintsTest, FindsAHintAfterAnythingThatSqliteSkips) {
   }
 }
 
-TEST(FreshnessHintsTest, OnlyTheBoundsOfReadsInTheOpenTransactionLimitItsSnapshot) {
-  const std::string hint = "/*+ max_staleness_ms=100 */ ";
-  const std::pair<std::vector<std::string>, Duration> cases[] = {
-      {{"SELECT 1"}, 0ms},
-      {{hint + "SELECT 1"}, 100ms},
-      {{hint + "/*+ max_staleness_ms=0 */ SELECT 1"}, 100ms},
-      {{"/*+ max_staleness_ms=0 */" + hint + "SELECT 1"}, 100ms},
-      {{"SELECT 1", hint + "SELECT 1", "/*+ max_staleness_ms=0 */ SELECT 1", "COMMIT"}, 100ms},
-      {{"SELECT 1", hint + "DELETE FROM t"}, 0ms},
-      {{"SELECT 1", "COMMIT", hint + "SELECT 1"}, 0ms},
-      {{"/*+ max_staleness_ms=900 */ SELECT 1", "COMMIT", hint + "SELECT 1"}, 900ms},
-      {{MakeTokenQuery(MakeToken(3))}, 0ms}};
-  for (const auto& [statements, expected_age] : cases) {
-    Freshness freshness = ComputeForStatements(statements).value();
-    EXPECT_EQ(freshness.GetMaxSnapshotAge(), expected_age) << testing::PrintToString(statements);
+TEST(FreshnessHintsTest, ForwardsTheBoundOfTheHeaderForTheSnapshot) {
+  const std::string hinted = "/*+ max_staleness_ms=100 */ SELECT 1";
+  const std::pair<std::string, std::optional<Duration>> cases[] = {
+      {"SELECT 1", std::nullopt},
+      {"SELECT 1", 900ms},
+      {hinted, std::nullopt},
+      {hinted, 0ms},
+      {hinted, 900ms},
+      {"/*+ max_staleness_ms=0 */ SELECT 1", 900ms},
+      {MakeTokenQuery(MakeToken(3)), std::nullopt}};
+  for (const auto& [sql, header_bound] : cases) {
+    const Duration expected_age = header_bound.value_or(0ms);
+    Freshness freshness = ComputeForStatements({"COMMIT", sql}, {header_bound}).value();
+    EXPECT_EQ(freshness.GetMaxSnapshotAge(), expected_age) << sql;
     freshness.LowerMaxStaleness(0ms);
     const auto forwarded = DeserializeValue<Freshness>(SerializeValue(freshness), "freshness");
     EXPECT_EQ(forwarded.value().GetMaxSnapshotAge(), expected_age);

@@ -129,8 +129,9 @@ SQL_TEST(AbortedTransactionTest, ACommitThatCannotRunEndsNoRefusals) {
                           {.sql = "ROLLBACK; SELECT 1"},
                           {.sql = "COMMIT", .positional_arguments = {Value(1)}}};
   for (const Step& commit : commits) {
-    for (Program program :
+    for (const Program& prefix :
          {MakeProgram({"BEGIN CONCURRENT"}), MakeProgram({"BEGIN", kAbortingSql})}) {
+      Program program = prefix;
       SCOPED_TRACE(program.steps.back().sql + ", " + commit.sql);
       TestDatabase database;
       TestSession session(database);

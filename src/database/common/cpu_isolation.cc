@@ -79,7 +79,9 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
   }
   bool IsInterrupted() const { return placement_ == Placement::kInterrupted; }
 
-  Status CheckStep(const Step& step) const override { return context_.host.CheckStep(step); }
+  Status CheckSnapshotAge(std::string_view sql) const override {
+    return context_.host.CheckSnapshotAge(sql);
+  }
   SnapshotRef BeginRead(bool may_write) override { return context_.host.BeginRead(may_write); }
   Result<std::shared_ptr<WriteSet>> BeginWrite() override { return context_.host.BeginWrite(); }
   bool RetainWriteLock() override { return context_.host.RetainWriteLock(); }

@@ -2,9 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "database/api/statement_hints.h"
 #include "database/primary/optimistic_execution.h"
 #include "runtime/time_slicer.h"
-#include "sql/statement_kind.h"
 
 namespace wakedb {
 namespace {
@@ -83,27 +83,15 @@ class PrimaryExecution final : public TransactionHost {
   }
 
   // An open transaction keeps its snapshot until it writes, so it must refuse a read whose bound
-  // that exceeds. The later statements of a sequence need no check, because they return no rows.
-  Status CheckStep(const Step& step) const override {
-    if (step.kind == Step::Kind::kDescribe || binding_.pinned_snapshot.expired() ||
-        binding_.snapshot_fresh_time >= query_.arrival_time) {
+  // that exceeds. A bound of 0 is the default, and accepts the snapshot.
+  Status CheckSnapshotAge(std::string_view sql) const override {
+    if (binding_.pinned_snapshot.expired() || binding_.snapshot_fresh_time >= query_.arrival_time)
       return {};
-    }
-    const StatementKind kind = ClassifyStatement(step.sql);
-    has_tried_to_end_transaction_ |= kind == StatementKind::kEndTransaction;
-    if (!NeedsSnapshot(kind) || IsWrite(kind)) return {};
-    // GetMaxSnapshotAge() omits the hints that follow a COMMIT, so this read's bound is unknown.
-    if (has_tried_to_end_transaction_ && std::string_view(step.sql).contains("max_staleness_ms=")) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "a read with max_staleness_ms follows a failed COMMIT or ROLLBACK, and the "
-                       "snapshot of the open transaction is outdated");
-    }
-    const Freshness& freshness = query_.envelope.freshness;
-    Duration max_age = freshness.GetMaxSnapshotAge();
-    // It omits the header's bound for such a read too.
-    if (has_tried_to_end_transaction_ && max_age == Duration::zero())
-      max_age = freshness.max_staleness.value_or(Duration::zero());
-    if (max_age == Duration::zero() || query_.IsWithinBound(binding_.snapshot_fresh_time, max_age))
+    StatementHints hints;
+    RETURN_IF_ERROR(ReadLeadingHints(sql, hints));
+    hints.AddBound(query_.envelope.freshness.GetMaxSnapshotAge());
+    const Duration max_age = hints.min_nonzero_bound;
+    if (max_age == Duration::max() || query_.IsWithinBound(binding_.snapshot_fresh_time, max_age))
       return {};
     return MakeError(ErrorCode::kInvalidArgument,
                      "the snapshot of the open transaction is older than max_staleness_ms={}",
@@ -432,8 +420,6 @@ class PrimaryExecution final : public TransactionHost {
   bool has_streamed_ = false;
   bool has_committed_ = false;
   bool is_fresh_ = false;
-  // CheckStep() has seen a COMMIT or ROLLBACK. It has failed if the old snapshot is still pinned.
-  mutable bool has_tried_to_end_transaction_ = false;
   Duration commit_wait_time_{};
   // What routing, the write queue and the lock have left of request_timeout. Executing statements
   // does not use it, and a commit renews it.

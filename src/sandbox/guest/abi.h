@@ -33,6 +33,8 @@ enum GuestCall : uint32_t {
   kGuestSpeculateCommit,        // (); only in speculation
   kGuestEnableFaults,           // (); defines the SQL functions of fault_functions.c
   kGuestEnterClone,             // (); the first call of a clone, which lacks the `page_slabs`
+  // (statement) -> whether it writes only temporary tables, and may read the main database
+  kGuestIsTemporaryWriteFromMain,
 };
 
 // Calls of the guest.

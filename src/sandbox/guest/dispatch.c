@@ -106,6 +106,24 @@ static int ConfigureInstance(int page_size, Pgno max_page_count) {
   return code;
 }
 
+// The OP_Transaction instructions of a statement also cover its triggers.
+static bool IsTemporaryWriteFromMain(const Vdbe* machine) {
+  bool may_read_main = false;
+  bool writes_temporary = false;
+  for (const Op* instruction = machine->aOp; instruction < machine->aOp + machine->nOp;
+       ++instruction) {
+    // A temporary virtual table, such as one of fts5vocab, can read a table of the main database.
+    may_read_main |= instruction->opcode == OP_VOpen;
+    if (instruction->opcode != OP_Transaction) continue;
+    const bool is_main = instruction->p1 == 0;
+    const bool is_write = instruction->p2 != 0;
+    if (is_main && is_write) return false;
+    may_read_main |= is_main;
+    writes_temporary |= is_write;
+  }
+  return may_read_main && writes_temporary;
+}
+
 static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t second,
                             uint32_t third) {
   sqlite3_stmt* const statement = (sqlite3_stmt*)first;
@@ -168,6 +186,8 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
     case kGuestEnterClone:
       EnterClone();
       return 0;
+    case kGuestIsTemporaryWriteFromMain:
+      return IsTemporaryWriteFromMain((const Vdbe*)statement);
     case kGuestEnableFaults:
       DefineFaultFunctions();
       return 0;
