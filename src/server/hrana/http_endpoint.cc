@@ -428,9 +428,12 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
   request.access.RestrictQuery(query);
 
-  const auto create_baton = [&](bool has_checkpoint) {
-    return CreateBaton(request, stream, has_checkpoint,
-                       /*is_autocommit=*/has_checkpoint && !stream.session->IsInTransaction());
+  const auto create_baton = [&](HttpResponder::BatonState state) {
+    using enum HttpResponder::BatonState;
+    const bool has_checkpoint = state == kCheckpoint;
+    const bool is_autocommit =
+        has_checkpoint ? !stream.session->IsInTransaction() : state == kAutocommit;
+    return CreateBaton(request, stream, has_checkpoint, is_autocommit);
   };
   return request.is_cursor ? responder.ExecuteCursor(query, create_baton,
                                                      context_.options.idle_transaction_timeout)

@@ -11,6 +11,8 @@ namespace {
 
 // The headers can name a commit only if they wait for it.
 constexpr size_t kMaxBytesBeforeCommit = 256 * kMiB;
+// A cursor that changes its session has a checkpoint only at its end. Larger results stream anyway.
+constexpr size_t kMaxEventBytesBeforeCheckpoint = 256 * kKiB;
 
 // Whether a step from `first_index` on can commit, or can replace the snapshot of a cursor's reads.
 bool MayAdvanceToken(const Program& program, size_t first_index) {
@@ -98,7 +100,7 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
   }
   const bool is_closed = query.closes_session && !has_refused_close_;
   body_ = pipeline_encoder_.FormatPipelineBody(
-      requests, is_closed ? std::nullopt : std::optional(create_baton(/*has_checkpoint=*/true)));
+      requests, is_closed ? std::nullopt : std::optional(create_baton(BatonState::kCheckpoint)));
   return {};
 }
 
@@ -146,6 +148,7 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
       has_no_commit && !effects.may_assign_pragma && !effects.may_create_temporary_state;
   // Decided at the first chunk, whose head has the token for the headers.
   std::optional<bool> is_withheld;
+  size_t event_bytes = 0;
   std::stop_source stop_source;
   query.stop_token = stop_source.get_token();
   // A client that has the baton closes a cursor by disconnecting, and then continues its stream.
@@ -170,15 +173,23 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
     RETURN_IF_ERROR(encoder.EncodeEvents(events));
     body_reservation_.MarkResident();
     if (!is_withheld.has_value()) {
-      // Without a commit, only a later write advances the token, by moving to the head.
-      const size_t first_index = encoder.GetStepIndex() + (has_no_commit ? 1 : 0);
+      // Without a commit, only a write that has not started advances the token, by moving to the
+      // head.
+      const size_t first_index =
+          encoder.GetStepIndex() + (has_no_commit && encoder.HasColumns() ? 1 : 0);
       is_withheld =
           (is_in_transaction || !has_no_commit) &&
           MayAdvanceToken(query.program, std::min(first_index, query.program.steps.size()));
     }
     if (*is_withheld) return CheckWithheldBody();
+    event_bytes += events.size();
+    BatonState baton_state = BatonState::kCheckpoint;
+    if (!keeps_checkpoint) {
+      if (event_bytes <= kMaxEventBytesBeforeCheckpoint) return {};
+      baton_state = encoder.IsAutocommit() ? BatonState::kAutocommit : BatonState::kUnknown;
+    }
     encoder.DiscardFailedWrites(nullptr);
-    bool is_sent = is_streaming_ || BeginCursorResponse(create_baton(keeps_checkpoint));
+    bool is_sent = is_streaming_ || BeginCursorResponse(create_baton(baton_state));
     if (is_sent && (is_in_transaction || may_hold_lock)) {
       ASSIGN_OR_RETURN(is_sent,
                        SendEntriesUntilRollback(
@@ -206,7 +217,7 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
                                         GetAppendBytes(body_, response_->results), query.program));
   RETURN_IF_ERROR(encoder.EncodeEvents(response_->results));
   body_reservation_.MarkResident();
-  if (!is_streaming_) PrependBatonLine(create_baton(/*has_checkpoint=*/true));
+  if (!is_streaming_) PrependBatonLine(create_baton(BatonState::kCheckpoint));
   AppendFinalToken();
   return {};
 }

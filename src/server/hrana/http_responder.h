@@ -16,9 +16,10 @@ inline bool IsFromLibsql(const HttpRequestHead& head) {
 // release the stream before the client sees the end of the response.
 class HttpResponder {
  public:
-  // Returns the next baton. `has_checkpoint` is false while the program can still change the
-  // session.
-  using BatonFactory = absl::FunctionRef<std::string(bool has_checkpoint)>;
+  // What is known about the session's state after the program.
+  enum class BatonState : uint8_t { kUnknown, kAutocommit, kCheckpoint };
+  // Returns the next baton.
+  using BatonFactory = absl::FunctionRef<std::string(BatonState)>;
 
   HttpResponder(HttpExchange& exchange, HttpStream& stream)
       : exchange_(exchange), stream_(stream) {}

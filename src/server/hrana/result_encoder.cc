@@ -312,12 +312,14 @@ void CursorEncoder::VisitRow(std::span<const ValueView> values) {
 
 void CursorEncoder::VisitStepEnd(const StepSummary& summary) {
   if (!has_columns_) VisitColumns({});
+  is_autocommit_ = summary.is_autocommit;
   output_ += R"({"type":"step_end")";
   AppendSummary(output_, summary);
   output_ += "}\n";
 }
 
 void CursorEncoder::VisitStepError(std::string_view code, std::string_view message) {
+  is_autocommit_ = false;
   if (program_ != nullptr && step_index_ < program_->steps.size() &&
       IsWrite(ClassifyStatement(program_->steps[step_index_].sql))) {
     output_.resize(step_offset_);

@@ -98,6 +98,10 @@ class CursorEncoder final : private ResultVisitor {
 
   // The step of the latest event.
   size_t GetStepIndex() const { return step_index_; }
+  // Whether that step's statement has started to return results.
+  bool HasColumns() const { return has_columns_; }
+  // Whether the latest finished step has succeeded and left no transaction open.
+  bool IsAutocommit() const { return is_autocommit_; }
 
   // Appends the entry that ends a cursor whose program failed.
   void EncodeError(const Error& error);
@@ -113,6 +117,7 @@ class CursorEncoder final : private ResultVisitor {
   std::string& output_;
   uint32_t step_index_ = 0;
   bool has_columns_ = false;
+  bool is_autocommit_ = false;
   const Program* program_ = nullptr;
   size_t step_offset_ = 0;
 };

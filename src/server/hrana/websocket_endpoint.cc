@@ -312,7 +312,10 @@ class HranaConnection {
 
   // Stored SQL and the token apply in order of arrival, however long the request then queues.
   Status PrepareRequest(PendingRequest& pending) {
-    ASSIGN_OR_RETURN(pending.access, AuthorizeToken());
+    // After a refused close_sql, a request behind the next hello could run the earlier text.
+    if (pending.GetRequest().type != RequestType::kCloseSql) {
+      ASSIGN_OR_RETURN(pending.access, AuthorizeToken());
+    }
     ASSIGN_OR_RETURN(const size_t sql_bytes,
                      sql_store_.ResolveSqlTexts(pending.pipeline, database_name_));
     pending.size_bytes += sql_bytes;
