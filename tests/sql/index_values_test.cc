@@ -132,5 +132,116 @@ SQL_TEST(IndexValuesTest, AnEntryReadsABlobInTheEncodingOfItsDatabase) {
   }
 }
 
+SQL_TEST(IndexValuesTest, AnUpdateOfAnotherColumnMaintainsTheIndexesOfAStoredColumn) {
+  for (const char* key : {"g", "b, length(g)", "w", "length(v)"}) {
+    for (const char* update : {"UPDATE t SET c = 1", "UPDATE t SET c = 1 WHERE g > ''",
+                               "INSERT INTO t(id) VALUES (1) ON CONFLICT DO UPDATE SET c = 1"}) {
+      ExpectIndexMatchesTable(
+          MakeScript("id INTEGER PRIMARY KEY, a, b, c, w AS (v || 1), v AS (g || 1), "
+                     "g AS (json_array(a)) STORED",
+                     key, "json_array(1)") +
+              "CREATE INDEX partial ON t(b) WHERE g = '[[1]]';" + update,
+          "g || w");
+    }
+  }
+}
+
+SQL_TEST(IndexValuesTest, AnAggregateOrderedByItsIndexedArgumentKeepsTheSubtype) {
+  for (const char* key : {"json_array(a)", "g", "coalesce(g, 0)"}) {
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(MakeScript("a, g AS (json_array(a))", key, "4"));
+    for (const char* quantifier : {"ALL", "DISTINCT"}) {
+      for (const char* grouping : {"", "GROUP BY a"}) {
+        const std::string sql =
+            fmt::format("SELECT json_group_array({0} {1} ORDER BY {1}) FROM t INDEXED BY i {2}",
+                        quantifier, key, grouping);
+        EXPECT_EQ(session.QueryValue(sql), Value("[[4]]")) << sql;
+      }
+    }
+    EXPECT_EQ(session.QueryValue(
+                  fmt::format("SELECT max({0}) || json_array(max({0})) FROM t INDEXED BY i", key)),
+              Value("[4][[4]]"));
+  }
+}
+
+SQL_TEST(IndexValuesTest, AComputedRealKeepsItsTypeInARecord) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE t(a UNIQUE, x, r REAL, g REAL AS (a + 1), h AS (coalesce(g, 0)), n AS (a + 1));
+      CREATE INDEX i ON t(a) WHERE r = 3;
+      CREATE TABLE copy(x);
+      CREATE TRIGGER copy_row AFTER INSERT ON t BEGIN INSERT INTO copy VALUES (new.h); END;
+      INSERT INTO t VALUES (2, 0, 3), (2, 0, 3) ON CONFLICT DO UPDATE SET x = excluded.h)");
+  for (const char* sql :
+       {"SELECT g FROM t ORDER BY -a", "SELECT h FROM t ORDER BY -a",
+        "SELECT g FROM t UNION SELECT 4", "SELECT max(g) OVER () FROM t",
+        "SELECT max(h) FROM t GROUP BY -a", "SELECT x FROM copy", "SELECT x FROM t",
+        "SELECT r FROM t INDEXED BY i WHERE r = 3 ORDER BY -a"}) {
+    EXPECT_EQ(session.QueryValue(sql), Value(3.0)) << sql;
+  }
+  EXPECT_EQ(session.QueryValue("SELECT n FROM t ORDER BY -a"), Value(3));
+}
+
+struct Alteration {
+  const char* columns;
+  const char* index;
+  const char* action;
+};
+
+void CreateIndexedRow(TestSession& session, const Alteration& alteration) {
+  session.RunScript(
+      fmt::format("CREATE TABLE t({}); CREATE INDEX i ON t{}; INSERT INTO t(a) VALUES ('b')",
+                  alteration.columns, alteration.index));
+}
+
+SQL_TEST(IndexValuesTest, AlterTableRefusesToChangeTheMeaningOfAnIndex) {
+  for (const Alteration& alteration :
+       std::initializer_list<Alteration>{{"a", "(\"b\")", "ADD B"},
+                                         {"a", "(a || \"b\")", "ADD b"},
+                                         {"a", "(a) WHERE a IN (\"b\", 1)", "ADD b AS (1)"},
+                                         {"a, w AS (v), v AS (a = \"b\")", "(w)", "ADD b"},
+                                         {"a, v AS (a = \"b\") UNIQUE", "(a)", "ADD b"},
+                                         {"a", "(a) WHERE a > true", "ADD \"true\""},
+                                         {"a", "(a) WHERE oid > 0", "ADD oid"},
+                                         {"a", "(a) WHERE t.oid > 0", "ADD oid"},
+                                         {"a, c", "(a) WHERE oid > 0", "RENAME c TO oid"},
+                                         {"a, c", "(\"b\" COLLATE NOCASE)", "RENAME c TO b"},
+                                         {"a, oid", "(a) WHERE oid > 0", "DROP oid"}}) {
+    SCOPED_TRACE(fmt::format("{} {}", alteration.index, alteration.action));
+    TestDatabase database;
+    TestSession session(database);
+    CreateIndexedRow(session, alteration);
+    const char* schema_sql = "SELECT group_concat(sql) FROM sqlite_schema";
+    const Value schema = session.QueryValue(schema_sql);
+    const StepResult result = session.RunSql(fmt::format("ALTER TABLE t {}", alteration.action));
+    EXPECT_TRUE(result.error_message.contains(" uses ")) << result.error_message;
+    EXPECT_EQ(session.QueryValue(schema_sql), schema);
+    EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+  }
+}
+
+SQL_TEST(IndexValuesTest, AlterTableAcceptsANameThatChangesNoEntry) {
+  for (const Alteration& alteration : std::initializer_list<Alteration>{
+           {"a", "(\"a\") WHERE a = 'b'", "ADD b"},
+           {"a", "(\"b\")", "ADD c"},
+           {"a DEFAULT \"b\", v AS (\"b\")", "(a)", "ADD b"},
+           {"a, g AS (\"b\") STORED", "(g)", "ADD b"},
+           {"id INTEGER PRIMARY KEY, a", "(id + 1) WHERE rowid > 0", "ADD oid"},
+           {"a, c", "(a) WHERE a = \"b\"", "RENAME c TO b"},
+           {"a, oid", "(a) WHERE rowid > 0", "DROP oid"}}) {
+    SCOPED_TRACE(fmt::format("{} {}", alteration.index, alteration.action));
+    TestDatabase database;
+    TestSession session(database);
+    CreateIndexedRow(session, alteration);
+    session.RunScript(fmt::format("ALTER TABLE t {}; UPDATE t SET a = a", alteration.action));
+    EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+  }
+  ExpectIndexMatchesTable(R"(CREATE TABLE t(a); CREATE INDEX i ON t("b"); ALTER TABLE t ADD b;
+                             INSERT INTO t VALUES (1, 2))",
+                          "b");
+}
+
 }  // namespace
 }  // namespace wakedb

@@ -72,9 +72,29 @@ extern bool codes_stored_values;
 // That conversion, in place. `value` already has its column's `affinity`.
 void ConvertToStoredValue(struct sqlite3_value* value, int affinity);
 
+// REAL affinity only flags a whole number as a REAL, and a record stores it as an INTEGER. These
+// convert such a value in register `target`, the second only if `reference` is a virtual column.
+void CodeRealConversion(struct Parse* parser, int target);
+void CodeVirtualRealConversion(struct Parse* parser, const struct Expr* reference, int target);
+
+// Whether a key or the condition of `index` uses a STORED column, also through virtual columns.
+bool DependsOnStoredColumn(const struct Index* index);
+// Generates instructions that fail the statement if `table` has rows, and a column `name` would
+// change the meaning of an index.
+void CheckNewColumnName(struct Parse* parser, struct Table* table, const char* name,
+                        bool is_rename);
+// Fails the statement and returns false if an index uses the column, but would still parse without
+// it because its name also means the rowid, TRUE or FALSE.
+bool CheckDroppedColumn(struct Parse* parser, struct Table* table, int dropped_index);
+
 // Whether a function reads the subtype of `expression`, which an index does not store.
 #define NEEDS_SUBTYPE(parser, expression) \
   (ExprHasProperty(expression, EP_SubtArg) && sqlite3ExprCanReturnSubtype(parser, expression))
+
+// Whether the aggregate `call` needs the subtype of its argument, and `equal_call` does not.
+#define NEEDS_OWN_ARGUMENT(parser, call, equal_call)                                             \
+  ((call)->x.pList != NULL && !ExprHasProperty((equal_call)->x.pList->a[0].pExpr, EP_SubtArg) && \
+   NEEDS_SUBTYPE(parser, (call)->x.pList->a[0].pExpr))
 
 // Whether `expression` is an operator whose result can have the subtype of an operand.
 bool ForwardsSubtype(const struct Expr* expression);

@@ -138,8 +138,33 @@ s/^      if\( pParse->pIdxEpr==0 \) break;/& if (NEEDS_SUBTYPE(pParse, pExpr)) b
     return inReg;\
   }
 
+# An ordered aggregate reuses its only sort key as its only argument if they are equal.
+s/^ {10}resolveSetExprSubtypeArg\(pList\);/& if (n == 1 \&\& pExpr->pLeft \&\& pExpr->pLeft->x.pList \&\& pExpr->pLeft->x.pList->nExpr == 1) resolveSetExprSubtypeArg(pExpr->pLeft->x.pList);/
+# Equal aggregate calls are computed once.
+s/^          if\( sqlite3ExprCompare\(0, pItem->pFExpr, pExpr, -1\)==0/& \&\& !NEEDS_OWN_ARGUMENT(pParse, pExpr, pItem->pFExpr)/
+
+# A REAL that is not read from a record must keep its type when it is sorted or stored.
+/^case OP_RealAffinity:/,/^}/ s/\(MEM_Int\|MEM_IntReal\)/(pOp->p2 ? MEM_IntReal : &)/
+s/^ {31}pExpr->op2\);/& CodeVirtualRealConversion(pParse, pExpr, iReg);/
+/^      if\( iCol>=0 && pTab->aCol\[iCol\].affinity==SQLITE_AFF_REAL \)\{/ i\
+      CodeVirtualRealConversion(pParse, pExpr, target);
+s/^ {24}\(const char\*\)&p->aff, 1\);/& if (p->aff == SQLITE_AFF_REAL) CodeRealConversion(pParse, ret);/
+/^  \/\* excluded\.\* columns of type REAL/,/^  }/ s/^    \}$/& else if (pTab->aCol[i].colFlags \& COLFLAG_VIRTUAL) CodeRealConversion(pParse, pTop->regData + sqlite3TableColumnToStorage(pTab, i));/
+
+# An UPDATE computes every STORED column again, and can get another value from unassigned inputs.
+s/^        if\( indexColumnIsBeingUpdated\(pIdx, i, aXRef, chngRowid\)/& || (i == 0 \&\& DependsOnStoredColumn(pIdx))/
+
+# ALTER TABLE must not change what an identifier in an index means.
+/^  \/\* Modify the CREATE TABLE statement\. \*\// i\
+  CheckNewColumnName(pParse, pTab, pCol->zCnName, false);
+s/^  if\( !zNew \) goto exit_rename_column;/& CheckNewColumnName(pParse, pTab, zNew, true);/
+/^  \/\* Do not allow the number of columns to go to zero \*\// i\
+  if (!CheckDroppedColumn(pParse, pTab, iCol)) goto exit_drop_column;
+
 # An aggregate needs the operands of an indexed expression in a subquery or an outer join.
 /^static int analyzeAggregate\(/,/^}/ s/^      if\( pIEpr==0 \) break;/& if (pWalker->walkerDepth > 0 || pIEpr->bMaybeNullRow) break;/
+# The entry of a virtual column replaces its expression only if both have the same affinity.
+/^static int analyzeAggregate\(/,/^}/ s/pIEpr->pExpr, iDataCur\)==0/& \&\& pIEpr->aff == MIN(MAX(sqlite3ExprAffinity(pExpr), SQLITE_AFF_BLOB), SQLITE_AFF_NUMERIC)/
 
 # A virtual column keeps its subtype whether GROUP BY sorts the rows or reads them in order.
 /^fix_up_expr:/ a\

@@ -6,7 +6,6 @@
 #include "guest.h"
 
 bool codes_stored_values;
-const int* changed_columns;
 
 int CodeStoredValue(Parse* parser, const Column* column, int source, int target) {
   Vdbe* const machine = parser->pVdbe;
@@ -21,6 +20,26 @@ void ConvertToStoredValue(sqlite3_value* value, int affinity) {
   if ((value->flags & MEM_Blob) != 0) value->enc = ENC(database);
   if ((value->flags & MEM_IntReal) != 0) MemSetTypeFlag(value, MEM_Int);
   if ((value->flags & MEM_Int) != 0 && affinity == SQLITE_AFF_REAL) sqlite3VdbeMemRealify(value);
+}
+
+void CodeRealConversion(Parse* parser, int target) {
+  // With P2, it leaves an INTEGER unchanged.
+  sqlite3VdbeAddOp2(parser->pVdbe, OP_RealAffinity, target, true);
+}
+
+void CodeVirtualRealConversion(Parse* parser, const Expr* reference, int target) {
+  const Table* const table = reference->y.pTab;
+  // Index keys and generated columns, for which iSelfTab is set, must keep their stored values.
+  if (parser->iSelfTab != 0 || reference->iColumn < 0 ||
+      (table->aCol[reference->iColumn].colFlags & COLFLAG_VIRTUAL) == 0)
+    return;
+  // An untyped virtual column can return the value of another one.
+  for (const Column* column = table->aCol; column < table->aCol + table->nCol; ++column) {
+    if ((column->colFlags & COLFLAG_VIRTUAL) != 0 && column->affinity == SQLITE_AFF_REAL) {
+      CodeRealConversion(parser, target);
+      return;
+    }
+  }
 }
 
 bool HasAmbiguousDefault(Table* table, Column* column) {

@@ -11,14 +11,18 @@ await cluster.requireSql(node, "shop", [
   'CREATE TABLE account (status TEXT, is_active AS (status = "active"))',
   "CREATE INDEX active_account ON account (is_active)",
   "INSERT INTO account VALUES ('active')",
-  `ALTER TABLE account ADD COLUMN ${IS_CONTROL ? "note" : "active"}`,
 ]);
+await cluster.runSql(
+  node,
+  "shop",
+  `ALTER TABLE account ADD COLUMN ${IS_CONTROL ? "note" : "active"}`,
+);
 const verification = await cluster.sendAdmin(node, "POST", "/databases/shop/verify");
 const exportPath = path.join(cluster.directory, "shop.db");
 const backup = await cluster.runCli(node, "export", "shop", exportPath);
 if (backup.exitCode !== 0) throw new Error(`the export failed: ${backup.stderr}`);
 const recovery = await cluster.runCli(node, "import", "copy", exportPath);
 reportVerdict(
-  recovery.exitCode !== 0,
+  verification.status !== 200 || recovery.exitCode !== 0,
   `verify got ${verification.status}, and the import exit code ${recovery.exitCode} ${recovery.stderr.split("\n")[0]}`,
 );

@@ -1,5 +1,5 @@
-// An index is created on quoted columns before they are added. SQLite reads a single-quoted key as a column, so
-// ADD COLUMN still corrupts the index, or fails if there are two such keys. CONTROL=1 creates the indexes last.
+// An index is created on quoted columns before they are added. ADD COLUMN would corrupt it, and must be refused
+// exactly for the table that has a row. CONTROL=1 creates the indexes last.
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
@@ -16,7 +16,10 @@ const { rows, errors } = await cluster.runSql(node, "db", [
     : [...indexStatements, ...alterStatements]),
   "PRAGMA integrity_check",
 ]);
+const [refusal] = IS_CONTROL ? [] : errors.splice(4, 1);
 reportVerdict(
-  errors.some(Boolean) || String(rows[7]) !== "ok",
-  `error: ${errors.find(Boolean)?.message ?? "none"}; integrity_check: ${rows[7]}`,
+  (!IS_CONTROL && !refusal?.message.includes("index i uses")) ||
+    errors.some(Boolean) ||
+    String(rows[7]) !== "ok",
+  `refused: ${Boolean(refusal)}; other error: ${errors.find(Boolean)?.message ?? "none"}; integrity_check: ${rows[7]}`,
 );

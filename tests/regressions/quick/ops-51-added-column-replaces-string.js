@@ -1,4 +1,4 @@
-// Statements that all succeed leave a database whose export succeeds, but cannot be imported.
+// Unless it is refused, the ADD COLUMN leaves a database whose export succeeds, but cannot be imported.
 // CONTROL=1 omits the last statement of each case.
 import path from "node:path";
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
@@ -17,7 +17,8 @@ const node = await cluster.addNode("a", "us");
 const failures = [];
 for (const [name, statements] of Object.entries(CASES)) {
   await cluster.requireAdmin(node, "PUT", `/databases/${name}`, {});
-  await cluster.requireSql(node, name, IS_CONTROL ? statements.slice(0, -1) : statements);
+  await cluster.requireSql(node, name, statements.slice(0, -1));
+  if (!IS_CONTROL) await cluster.runSql(node, name, statements.at(-1));
   const exportPath = path.join(cluster.directory, `${name}.db`);
   const backup = await cluster.runCli(node, "export", name, exportPath);
   if (backup.exitCode !== 0) throw new Error(`export of ${name}: ${backup.stderr}`);
