@@ -4,7 +4,6 @@
 - **Symptom:** After a failover to a node without FMA, lookups through an index on `cos()` missed 28 of 50,000 rows, and import refused the export.
 - **Cause:** The guest called the host's C library, which selects its implementation by CPU features.
 - **Attempt:** From format level 3, the guest's own library computed these functions, and such indexes were rebuilt.
-- **Why it was undone:** The independent check of the SQL fixes found that this library differs from glibc in the last bit of 3% to 14% of results.
-  An export then failed a native `integrity_check`, and 0.2.0 missed 30 of its 1,000 rows (sql-100). An imported `CHECK (b = cos(a))` failed.
-  `acosh()` also returned numbers for negative arguments (sql-101). These needed no second kind of CPU.
-- **Tests:** `open/ops-49`, and the scripts of sql-100 and sql-101.
+- **Why it was undone:** It caused [sql-100](bug-sql-100-export-with-math-index-is-corrupt.md) and [sql-101](bug-sql-101-acosh-of-negative-number.md), and an imported `CHECK (b = cos(a))` failed. These needed no second kind of CPU.
+  A fix must reproduce the results of glibc with FMA on every host.
+- **Tests:** `open/ops-49`.

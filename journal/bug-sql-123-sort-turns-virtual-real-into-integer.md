@@ -1,7 +1,8 @@
-# A sort turns a virtual `REAL` into an integer (sql-123, open)
+# A sort turned a virtual `REAL` into an integer (sql-123)
 
 - **Found by:** The independent check of the SQL fixes.
-- **Symptom:** With `g REAL AS (a + 1)`, `SELECT g FROM t ORDER BY a` returns the integer 3 instead of 3.0. Native SQLite 3.53 does too.
-- **Cause:** Probably, the affinity only flags the integer as a real, and the sorted record drops that flag.
-- **Fix:** None was tried. The same code computes index keys, so a change must be checked against stored indexes. A `STORED` column is not affected.
-- **Test:** The script of this id in `tests/regressions/open`.
+- **Symptom:** With `g REAL AS (a + 1)`, `SELECT g FROM t ORDER BY a` returned 3 instead of 3.0, as in native SQLite 3.53. So did windows, `UNION`, and a `REAL` column whose value came from the condition of a partial index.
+- **Cause:** The affinity only flags the integer as a real, and a record drops that flag.
+- **Fix:** A reference outside an index key or a generated column converts the value. In 3,204 random schemas, the program of `REINDEX` was unchanged.
+- **Cost:** One instruction for each reference to a virtual column of such a table. An untyped `STORED` column that copies the value still stores the integer, because existing rows and indexes do.
+- **Tests:** The script of this id, and `tests/sql/index_values_test.cc`.

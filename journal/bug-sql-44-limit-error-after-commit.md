@@ -1,8 +1,8 @@
-# Wrong errors at the memory limit (sql-44, sql-45, sql-94)
+# Wrong errors at the memory limit (sql-44, sql-45)
 
 ## Found by
 
-The independent check of the core, with `max_connection_memory_bytes` at 1,500 KiB. A sweep of the free memory over writes to temporary tables found sql-94.
+The independent check of the core, with `max_connection_memory_bytes` at 1,500 KiB.
 
 ## Symptom, cause and fix
 
@@ -10,11 +10,10 @@ The independent check of the core, with `max_connection_memory_bytes` at 1,500 K
 |---|---|---|
 | sql-44 | `VACUUM` committed and reported `SQLITE_NOMEM`. It commits before its last instruction, which checks for a refused allocation. Other writes commit after that check. | The host discards the write set of any failed statement that SQLite has committed, except after a constraint error, with which `OR FAIL` keeps its rows. |
 | sql-45 | A request got 500 `INTERNAL` when the transfer of its session's PRAGMAs reached the limit. | It gets `LIMIT_EXCEEDED`, with the limit in the message. |
-| sql-94 | `INSERT OR FAIL` ignored a refused allocation, violated a constraint, and reported `SQLITE_NOMEM`. It kept its changes of temporary tables, which have no write set. | The check at the end of a write also precedes `OR FAIL`, and rolls back its whole transaction. |
 
 An error of the whole request after a commit was already `OUTCOME_UNKNOWN`.
 The cost of the fix of sql-44 is that such a `VACUUM` loses its work.
 
 ## Tests
 
-`VacuumCommitsOnlyIfItSucceeds`, `OrFailKeepsNoChangeAfterALimitError` and `ReportsTheMemoryLimitInATransferOfPragmas` in `tests/sql/limits_test.cc`.
+`VacuumCommitsOnlyIfItSucceeds` and `ReportsTheMemoryLimitInATransferOfPragmas` in `tests/sql/limits_test.cc`.

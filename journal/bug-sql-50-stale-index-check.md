@@ -28,7 +28,7 @@ The fix of sql-52 was [reverted](bug-sql-60-restart-commits-twice.md).
 ## UTF-16
 
 Some random UTF-16 databases with expression indexes fail `integrity_check` after plain writes. An unpatched native build of the same SQLite sources
-gave the same `integrity_check` output for each of 6,500 random scripts. It reported errors for 504 of them, 3 of those in UTF-8. The cause is thus in SQLite: [sql-93](bug-sql-47-index-value-differs-from-row.md).
+gave the same `integrity_check` output for each of 6,500 random scripts. It reported errors for 504 of them, 3 of those in UTF-8. The cause is thus in SQLite: [sql-93](bug-sql-93-utf16-index-reads-blob-as-utf8.md).
 
 ## Tests
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The work on [sql-92](bug-sql-47-index-value-differs-from-row.md).
+The work on [sql-92](bug-sql-92-indexed-virtual-column-loses-subtype.md).
 
 ## Symptom
 
