@@ -5,6 +5,6 @@
 - **Cause:** The flush kept its permit while it retried, and that filled the share of small flushes. The others waited for a usage below 78%, which only they could cause.
 - **Fix:** A small flush, compaction or pack rewrite that has run for 2 s does not count towards its share while the usage is below 90%.
   Without that condition, an outage of the whole store would admit another share every 2 s, without a bound.
-- **Cost:** During such an outage, stalled transfers can take the node to 90% plus their share. Each full share of stalled transfers delays the queue by 2 s.
+- **Cost:** During such an outage, stalled transfers could take the node to 90% plus their share, until the fix of [core-40](bug-core-40-stalled-flushes-stop-all-queries.md). Each full share of stalled transfers delays the queue by 2 s.
 - **Limits:** Above 90%, a stalled flush that fills the share still blocks the others until its PUT succeeds or times out after 120 s. Large writes are refused from 85%.
 - **Tests:** `slow/stress-30-*` and `TransferLimitsTest.StalledSmallTransfers*`.

@@ -21,6 +21,8 @@ constexpr size_t kCopiesPerSmallTransfer = 3;
 constexpr Duration kPollInterval = 20ms;
 // A small transfer that runs for longer is stalled: it retries requests to the store.
 constexpr Duration kStallTimeout = 2s;
+// Under memory pressure, this many shares of stalled transfers imply an outage of the whole store.
+constexpr size_t kMaxStalledShareCount = 2;
 
 std::unexpected<Error> RefuseTransfer() {
   static RefusalReporter reporter("transfers");
@@ -80,6 +82,8 @@ Result<TransferPermit> AcquireTransferPermit(TransferLimiter& limiter, uint64_t 
 void SmallTransferLimiter::Releaser::operator()(SmallTransferLimiter* limiter) const {
   GetRuntime().GetMemoryBudget().FinishTransfer(transfer->memory_bytes);
   const std::lock_guard lock(limiter->mutex_);
+  if (GetTime() - transfer->start_time < kStallTimeout)
+    limiter->last_progress_time_ = std::max(limiter->last_progress_time_, transfer->start_time);
   limiter->running_transfers_.erase(transfer);
   limiter->released_.NotifyAll();
 }
@@ -101,7 +105,7 @@ Result<SmallTransferLimiter::Permit> SmallTransferLimiter::AcquirePermit(uint64_
 
 bool SmallTransferLimiter::TryStartTransfer(size_t memory_bytes) {
   MemoryBudget& budget = GetRuntime().GetMemoryBudget();
-  const size_t charged_bytes = GetChargedBytes();
+  const size_t charged_bytes = GetChargedBytes(memory_bytes);
   const bool is_within_share =
       charged_bytes == 0 || charged_bytes + memory_bytes <= budget.GetLimitBytes() / limit_divisor_;
   const bool is_admitted = budget.TryStartTransfer(
@@ -110,14 +114,24 @@ bool SmallTransferLimiter::TryStartTransfer(size_t memory_bytes) {
   return is_admitted;
 }
 
-size_t SmallTransferLimiter::GetChargedBytes() const {
-  // This bounds the buffers of stalled transfers during an outage of the whole store.
-  const bool includes_stalled = GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kWake);
+size_t SmallTransferLimiter::GetChargedBytes(size_t requested_bytes) const {
+  const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
+  const bool includes_stalled = budget.IsAbove(MemoryBudget::kWake);
+  const bool has_pressure = budget.GetUsedBytes() + requested_bytes >
+                            budget.GetThresholdBytes(MemoryBudget::kOptionalTransfer);
+  // During an outage of the whole store, further transfers would only take the memory of queries.
+  const size_t max_stalled_bytes =
+      has_pressure ? kMaxStalledShareCount * (budget.GetLimitBytes() / limit_divisor_) : SIZE_MAX;
   const TimePoint now = GetTime();
   size_t charged_bytes = 0;
+  size_t stalled_bytes = 0;
   for (const Transfer& transfer : running_transfers_) {
-    if (includes_stalled || now - transfer.start_time < kStallTimeout)
+    if (includes_stalled || now - transfer.start_time < kStallTimeout ||
+        stalled_bytes >= max_stalled_bytes) {
       charged_bytes += transfer.memory_bytes;
+    } else if (transfer.start_time > last_progress_time_) {
+      stalled_bytes += transfer.memory_bytes;
+    }
   }
   return charged_bytes;
 }

@@ -52,7 +52,8 @@ class TransferLimiter {
 // Admits transfers of less than one batch in arrival order, since hundreds of databases can start
 // one at the same time. Under memory pressure, their buffers take at most the memory limit divided
 // by `limit_divisor`, but one transfer always runs. While the node has memory for a wake, stalled
-// transfers do not count towards that share. Thread-safe.
+// transfers do not count towards that share. Under memory pressure, that applies to only two shares
+// of those that no later transfer has overtaken. Thread-safe.
 class SmallTransferLimiter {
  public:
   struct Transfer {
@@ -76,7 +77,7 @@ class SmallTransferLimiter {
  private:
   // These need `mutex_`.
   bool TryStartTransfer(size_t memory_bytes);
-  size_t GetChargedBytes() const;
+  size_t GetChargedBytes(size_t requested_bytes) const;
 
   const size_t limit_divisor_;
   const TransferPriority excess_priority_;
@@ -85,6 +86,8 @@ class SmallTransferLimiter {
   std::mutex mutex_;
   ConditionVariable released_;
   std::list<Transfer> running_transfers_;
+  // The latest start of a transfer that has ended without stalling.
+  TimePoint last_progress_time_ = TimePoint::min();
 };
 
 // Limits the transfers that a node runs at once. Each kind has its own permits, so a slow client

@@ -90,6 +90,30 @@ SIMULATED_TEST(TransferLimitsTest, StalledSmallTransfersBlockOthersOnlyAboveTheW
   EXPECT_OK(limiter.AcquirePermit(kMiB, GetTime()));
 }
 
+SIMULATED_TEST(TransferLimitsTest, StoreOutageUnderMemoryPressureAdmitsThreeShares) {
+  PrepareBudget(80 * kMiB);
+  SmallTransferLimiter limiter(/*limit_divisor=*/16);
+  std::vector<SmallTransferLimiter::Permit> permits;
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    if (auto permit = limiter.AcquirePermit(3 * kMiB, GetTime() + 10s))
+      permits.push_back(*std::move(permit));
+  }
+  EXPECT_EQ(permits.size(), 3);
+}
+
+SIMULATED_TEST(TransferLimitsTest, StalledSmallTransfersDoNotCountAfterALaterOneHasFinished) {
+  MemoryBudget& budget = PrepareBudget(65 * kMiB);
+  SmallTransferLimiter limiter(/*limit_divisor=*/16);
+  std::vector<SmallTransferLimiter::Permit> permits;
+  while (permits.size() < 10) {
+    ASSERT_OK_AND_ASSIGN(auto permit, limiter.AcquirePermit(3 * kMiB, GetTime() + 3s));
+    permits.push_back(std::move(permit));
+  }
+  permits.pop_back();
+  budget.SetResidentBytes(85 * kMiB);
+  EXPECT_OK(limiter.AcquirePermit(3 * kMiB, GetTime()));
+}
+
 SIMULATED_TEST(TransferLimitsTest, SmallFlushesUseMemoryUpToTheWakeThresholdAndKeepTheCache) {
   MemoryBudget& budget = PrepareBudget(74 * kMiB);
   TransferLimits limits;
