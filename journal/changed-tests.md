@@ -32,7 +32,7 @@ with the one that first showed its bug, where that was kept. It ran only the scr
 | `Collection.ForkThatReplacedItsInheritedLayersReleasesItsPin` | It waits for the layers for 600 s instead of 300 s. | **Looser in time.** Of 60 seeds, 6 need over 300 s, and none over 438 s. |
 | `stress-23` | It uses the smallest store queue that a node now accepts, instead of 32. | **Narrower.** The setting is refused, and a purge that is shed still restarts. |
 | `ops-52` | It follows the new runbook. | It excludes the state of `ops-80`, which has its own script. |
-| `core-30` | Every node must be ready, and the read through the owner's regional peer may fail. | **Narrower.** That read is the open `core-41`. |
+| `core-30` | Every node must be ready, and the read through the owner's regional peer may fail. | It was narrower until the fix of `core-41`, and requires that read again. |
 | Counts of pins, and `F1IdleStreamKeepsItsLeaseWithoutPuts` | They include a pin's copy and a stream's marker. | As strict. |
 
 ## Limits of the check for hangs

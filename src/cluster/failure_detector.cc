@@ -202,6 +202,12 @@ bool FailureDetector::IsReplaceable(const Member& member) const {
   });
 }
 
+bool FailureDetector::IsInLocalWriteOutage(const Member& member) const {
+  return member.has_stopped && member.state != NodeState::kDown &&
+         member.node->region == local_node_->region &&
+         GetLocalWriteAge() > options_.failure_timeout && !IsReplaceable(member);
+}
+
 ReachabilityReport FailureDetector::GetReachability() const {
   ReachabilityReport report;
   for (const auto& [id, member] : members_) {

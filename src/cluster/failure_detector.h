@@ -71,6 +71,8 @@ class FailureDetector {
   bool IsUnresponsive(const Member& member) const;
   // See Membership::IsReplaceable().
   bool IsReplaceable(const Member& member) const;
+  // Whether its heartbeat has stopped while no node of its region, including this one, writes any.
+  bool IsInLocalWriteOutage(const Member& member) const;
   ReachabilityReport GetReachability() const;
   std::vector<NodeStatus> ListNodes() const;
 

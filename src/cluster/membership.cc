@@ -170,7 +170,10 @@ class HeartbeatMembership final : public Membership {
     if (status.HasError(ErrorCode::kNotFound) || status.HasError(ErrorCode::kCorrupt)) {
       return member == nullptr || member->HasEnded();
     }
-    return status && member != nullptr && !IsStreamLive(*member, stream_id);
+    if (!status || member == nullptr) return false;
+    // This node could not seal the stream, whose writer may still answer reads.
+    if (HasStream(*member, stream_id) && detector_.IsInLocalWriteOutage(*member)) return false;
+    return !IsStreamLive(*member, stream_id);
   }
 
   bool HasHeartbeatStopped(std::string_view node_id) override {

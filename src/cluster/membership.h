@@ -85,6 +85,7 @@ class Membership {
 
   // Takeover policy: whether the node's heartbeat has stopped, or a heartbeat read during this call
   // no longer names `stream_id`, or its region agrees that it is unreachable. False if unknown.
+  // A stop does not count during a write outage of the bucket of this node's own region.
   // Makes no request while the view shows the node alive with that stream.
   virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
                                  StreamId stream_id, TimePoint deadline) = 0;

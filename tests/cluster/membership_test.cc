@@ -307,16 +307,20 @@ TEST(Membership, ReachableNodeThatCannotWriteIsAbandoned) {
       100);
 }
 
+// Stalls the heartbeat writes of node0 and, unless `is_peer_writing`, of node1.
+auto MakeHeartbeatStall(bool is_peer_writing) {
+  return [=](const InterceptedRequest& request, RequestBehavior& behavior) {
+    RemoveStall(request, behavior);
+    const bool is_affected =
+        request.key.ends_with("node0") || (!is_peer_writing && request.key.ends_with("node1"));
+    if (IsWrite(request.operation) && is_affected) SleepUntil(kNoDeadline);
+  };
+}
+
 TEST(Membership, StoppedNodeIsReplaceableOnlyWhileAnotherNodeOfItsRegionWrites) {
   RunSeeds("aab", [](TestCluster& cluster) {
     for (const bool is_peer_writing : {false, true, false}) {
-      cluster.store->SetInterceptor(
-          [=](const InterceptedRequest& request, RequestBehavior& behavior) {
-            RemoveStall(request, behavior);
-            const bool is_affected = request.key.ends_with("node0") ||
-                                     (!is_peer_writing && request.key.ends_with("node1"));
-            if (IsWrite(request.operation) && is_affected) SleepUntil(kNoDeadline);
-          });
+      cluster.store->SetInterceptor(MakeHeartbeatStall(is_peer_writing));
       SleepFor(15s);
       EXPECT_TRUE(cluster.nodes[2].IsStreamAbandoned(cluster.nodes[0]));
       for (const TestNode& node : cluster.nodes) {
@@ -326,6 +330,16 @@ TEST(Membership, StoppedNodeIsReplaceableOnlyWhileAnotherNodeOfItsRegionWrites) 
         });
         EXPECT_EQ(verdicts, std::tuple(is_peer_writing, false)) << node.info.id;
       }
+    }
+  });
+}
+
+TEST(Membership, NodeThatCannotWriteDoesNotAbandonItsStoppedRegionalPeer) {
+  RunSeeds("aab", [](TestCluster& cluster) {
+    for (const bool is_peer_writing : {true, false, true}) {
+      cluster.store->SetInterceptor(MakeHeartbeatStall(is_peer_writing));
+      SleepFor(15s);
+      EXPECT_EQ(cluster.nodes[1].IsStreamAbandoned(cluster.nodes[0]), is_peer_writing);
     }
   });
 }

@@ -12,9 +12,6 @@ const { nodes } = cluster;
 await cluster.requireAdmin(nodes[0], "PUT", "/databases/shop");
 await cluster.requireSql(nodes[0], "shop", "CREATE TABLE t(x)");
 for (const node of [...nodes, ...nodes]) await cluster.requireSql(node, "shop", READ);
-const { owner } = await cluster.requireAdmin(nodes[0], "GET", "/databases/shop");
-// The read through the owner's regional peer is the open bug core-41.
-const requiredIds = process.env.EVERY_NODE ? nodes.map(({ id }) => id) : [owner, "us-1"];
 
 for (const node of nodes) {
   node.proxy.intercept = ({ method, url }) =>
@@ -25,8 +22,7 @@ await sleep(8000);
 const readiness = await Promise.all(nodes.map((node) => sendRequest(`${node.url}/readyz`)));
 const reads = await Promise.all(nodes.map((node) => cluster.runSql(node, "shop", READ)));
 reportVerdict(
-  readiness.some(({ status }) => status !== 200) ||
-    requiredIds.some((id) => reads[nodes.findIndex((node) => node.id === id)].status !== 200),
+  [...readiness, ...reads].some(({ status }) => status !== 200),
   nodes
     .map(({ id }, index) => `${id}: readyz ${readiness[index].status}, read ${reads[index].status}`)
     .join("; "),
