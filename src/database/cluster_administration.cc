@@ -520,8 +520,16 @@ class ClusterAdministration final : public Administration {
     Status status = VerifyHistory(store, min_time, manifest.min_retained_version,
                                   node_.storage.GetTransferLimits(), cursor);
     if (!status.HasError(ErrorCode::kCorrupt)) return status;
-    RETURN_IF_ERROR(
-        CheckVersionIsRetained(store, name, manifest, cursor.link->base_version, {MakeDeadline()}));
+    const uint64_t version = cursor.link->base_version;
+    if (Status retained = CheckVersionIsRetained(store, name, manifest, version, {MakeDeadline()});
+        !retained) {
+      ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store, name, {MakeDeadline()}));
+      // The newest entry is verified first, so no retained entry follows an expired one.
+      const bool has_expired = !stored.manifest.is_tombstone &&
+                               stored.manifest.GetStorageId() == manifest.GetStorageId() &&
+                               stored.manifest.min_retained_version > version;
+      return has_expired ? Status() : retained;
+    }
     return MakeError(ErrorCode::kCorrupt,
                      "{} (the current state is intact, but restores before token {} can fail)",
                      status.error().message,

@@ -1,3 +1,4 @@
+#include "cluster/format_negotiator.h"
 #include "database/common/catalog_entry.h"
 #include "database/common/frozen_manifest.h"
 #include "store/partitioned_keys.h"
@@ -603,6 +604,28 @@ TEST(Relocation, DeletionIsRestorableAfterAReturnToTheFirstBucket) {
     ASSERT_OK(fixture.cluster.CallAdministration("us-0", &Administration::UndeleteDatabase,
                                                  UndeleteRequest{{"db"}}));
     EXPECT_TRUE(fixture.HasContent("db", file));
+  });
+}
+
+TEST(Relocation, WakeBeforeTheFormatLevelIsKnownResumesIt) {
+  RunWithoutCollection([](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    const auto set_interceptors = [&](const auto& interceptor) {
+      for (const char* region : {"us", "eu"})
+        fixture.cluster.GetBucket(region).SetInterceptor(interceptor);
+    };
+    set_interceptors([](const InterceptedRequest& request, RequestBehavior&) {
+      if (request.key == kFormatLevelKey) SleepUntil(kNoDeadline);
+    });
+    // The crash loses the move's request for a relocation.
+    fixture.cluster.KillNode("eu-0");
+    ASSERT_OK(MoveDatabase(fixture, "db", "eu"));
+    SleepFor(30s);
+    fixture.cluster.StartNode("eu-0");
+    ASSERT_OK(fixture.cluster.ExecuteSql("eu-0", {kCountItems}));
+    EXPECT_TRUE(WaitForRelocation(fixture, "db").HasError(ErrorCode::kTimeout));
+    set_interceptors(nullptr);
+    EXPECT_OK(WaitForRelocation(fixture, "db"));
   });
 }
 

@@ -230,6 +230,28 @@ TEST(Restore, VerificationCoversDroppedLayersWhileTheyAreRetained) {
   });
 }
 
+TEST(Restore, VerificationSucceedsIfUnreadHistoryExpires) {
+  TestClusterOptions options = MakeShortPeriodOptions();
+  options.database.collection.retention_period = 3s;
+  options.database.collection.grace_period = 2s;
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    const std::string path = MakeLayerPath(fixture.GetManifest("db").snapshot.layers.back().id);
+    ASSERT_OK(fixture.ReplaceAllLayers("db"));
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    fixture.HoldRequests(StoreOperation::kGet, path);
+    TaskGroup verification;
+    verification.SpawnTask([&] { EXPECT_OK(VerifyDatabase(fixture)); });
+    fixture.WaitForHeldRequest();
+    const TimePoint deadline = GetTime() + 55s;
+    while (fixture.ListPaths("layers/").contains(path) && GetTime() < deadline) SleepFor(100ms);
+    EXPECT_FALSE(fixture.ListPaths("layers/").contains(path));
+    fixture.ReleaseRequests();
+  };
+  RunWithFixture(test, options);
+}
+
 TEST(Restore, VerificationListsADamagedWakePackUntilASleepRewritesIt) {
   RunWithFixture([](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));

@@ -18,11 +18,7 @@ add_test(NAME simulation.SeedsReplayInAnotherProcess COMMAND bash -ec
 if(NOT WAKEDB_SANITIZE)
   # The seed that found core-19.
   add_test(NAME simulation.ReadAfterUndeletion COMMAND simulate --first-seed 82038332)
-  # The open bugs core-51 and core-52. Each expected failure is reported as a skip.
+  # The seeds that found core-51 and core-52.
   add_test(NAME simulation.VerifyOutlastsRetention COMMAND simulate --first-seed 85028766)
-  set_tests_properties(simulation.VerifyOutlastsRetention PROPERTIES
-    SKIP_REGULAR_EXPRESSION "no progress.*expired during the operation")
   add_test(NAME simulation.RelocationAfterFaults COMMAND simulate --first-seed 85079034)
-  set_tests_properties(simulation.RelocationAfterFaults PROPERTIES
-    SKIP_REGULAR_EXPRESSION "no progress.*the data is still in")
 endif()

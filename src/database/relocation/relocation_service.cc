@@ -44,11 +44,14 @@ std::unexpected<Error> MakeInUseError(const std::string& name) {
 
 void RelocationService::SendRequest(const std::string& name, const Manifest& manifest,
                                     bool skips_delay) {
-  if (node_.GetFormatLevel() < FormatLevel::kV2) return;
-  if (!NeedsRelocation(node_.stores, manifest))
-    return catalog_.FinishPastRelocation(name, manifest);
-  if (manifest.primary_region == node_.GetLocalNode().region && primaries_.FindPrimary(name))
+  const bool is_needed = NeedsRelocation(node_.stores, manifest);
+  // At any format level: a node that has just started may not have read the cluster's level yet.
+  if (is_needed && manifest.primary_region == node_.GetLocalNode().region &&
+      primaries_.FindPrimary(name)) {
     return EnqueueDatabase(name, skips_delay);
+  }
+  if (node_.GetFormatLevel() < FormatLevel::kV2) return;
+  if (!is_needed) return catalog_.FinishPastRelocation(name, manifest);
   SpawnFiber([this, name, manifest, skips_delay] {
     const TimePoint deadline = GetTime() + node_.options.request_timeout;
     const bool has_local_owner =
@@ -92,6 +95,7 @@ void RelocationService::EnqueueDatabase(const std::string& name, bool skips_dela
 }
 
 void RelocationService::RunMaintenance() {
+  if (node_.GetFormatLevel() < FormatLevel::kV2) return;
   const std::lock_guard lock(mutex_);
   while (running_count_ < kMaxRunningCount && !queue_.empty() &&
          queue_.begin()->first <= GetTime()) {
