@@ -11,6 +11,15 @@
 - **A risk of that fix:** A delayed hint can replace the lost manifest of a database that has just relocated into its bucket. With the higher revision, the layers were collected at once.
   The collector now keeps a relocation's layers if the catalog entry points to a tombstone that names no database. It reads the entry once per cancelled creation, and every relocation record only if the entry points there.
   Since ops-80 the hint's writer also reads the entry, so this takes a PUT that is delayed during the relocation and the loss.
-  The name then gets 404 until the manifest is put back. Reusing the name releases the layers, and unflushed commits can be trimmed. `LocationHint.ReplacementOfALostRelocatedManifestKeepsItsLayers` tests it.
-- **Tests:** The script `ops-55`, `Relocation.ReplacedTombstoneDoesNotRepeatACancelledStorageId`, `LocationHint.ReplacementExceedsTheLostRevision` and `LocationHint.LowerRevisionDoesNotPurgeADeletedForkWithItsSource`.
-  `open/ops-55-delayed-hint-replaces-lost-manifest.js` shows the 404, and is expected to fail.
+  The name then still got 404. Reusing it released the layers, and unflushed commits could be trimmed.
+- **Second fix:** The tombstone itself shows the loss, without a new field.
+  - A creator of a used name always stores a revocation time before it changes the entry. So a hint without one in the entry's bucket counts as a missing manifest (N6).
+  - An initial tombstone stores the start of its revisions in `creation_time`. A record whose revision is outside that range belongs to a lost object (G5).
+  - Marking the catalog entry was rejected: it needs a new format, and covers neither entries of 0.2.0 nor a name that is created again in another bucket.
+- **The same mistake in other places:** The collector deleted the layers of a database that was created, not relocated, in that bucket. A running owner took the hint for the end of its epoch, and trimmed its log.
+  M4 took it for a cancellation, and unfroze the source without the target's commits. A source's purge erased such a fork. `ReserveName` stored a tombstone in place of a manifest that was lost during the creation.
+- **Cost of the second fix:** One GET in the target bucket before the freeze. If the target's tombstone is lost between M2 and M3, the database gets `CORRUPT` until it is put back, because that looks like a loss after M3.
+- **Limits:** Nodes of 0.2.0 have none of these checks. A creator's delayed PUT of the name's first tombstone still gives 404, since it looks like an unfinished creation.
+  A delayed duplicate of the very tombstone that a database replaced is not detected at all. Each needs the loss of the manifest while the PUT is in flight.
+- **Tests:** Both scripts `ops-55`, `LostManifest.*`, `Relocation.ReplacedTombstoneDoesNotRepeatACancelledStorageId`, `LocationHint.Replacement*` and `LocationHint.LowerRevisionDoesNotPurgeADeletedForkWithItsSource`.
+  `specs/lost_manifest.pml` checks the rules.

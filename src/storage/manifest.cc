@@ -16,8 +16,10 @@ void ConvertToTombstone(Manifest& manifest, DeletionMode mode, WallTime deletion
 }
 
 Manifest MakeInitialTombstone() {
-  return {.revision = static_cast<uint64_t>(GetWallTime().time_since_epoch().count()),
-          .is_tombstone = true};
+  const WallTime now = GetWallTime();
+  return {.revision = static_cast<uint64_t>(now.time_since_epoch().count()),
+          .is_tombstone = true,
+          .creation_time = now};
 }
 
 std::string MakeManifestKey(std::string_view database_name) {

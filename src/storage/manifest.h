@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/envelope.h"
 #include "runtime/runtime.h"
@@ -60,6 +61,7 @@ struct Manifest {
   StoredSnapshot snapshot;
   // The region whose bucket holds this manifest and the layers.
   std::string home_region;
+  // In a tombstone that names no database, the time from which its revisions count.
   WallTime creation_time;
   // Snapshots of a lower version can no longer be pinned (G4). It only rises.
   uint64_t min_retained_version = 0;
@@ -91,6 +93,19 @@ struct Manifest {
   // A deletion revokes tokens too.
   WallTime GetRevocationTime() const {
     return is_tombstone ? std::max(revocation_time, GetDeletionTime()) : revocation_time;
+  }
+  // Whether this tombstone shows that the name has had a database, but not its deletion. No creator
+  // points the catalog entry to such a tombstone (R1), so there it replaces a lost manifest (N6).
+  bool IsPlaceholder() const {
+    return database_id == DatabaseId() && GetRevocationTime() == WallTime() &&
+           (location_hint || !primary_region.empty());
+  }
+  // Whether this tombstone names no database, and does not descend from the key's
+  // `earlier_revision`. It then does not show whether a database has replaced that revision (G5).
+  bool ReplacesLostRevision(uint64_t earlier_revision) const {
+    return database_id == DatabaseId() &&
+           (earlier_revision > revision ||
+            std::cmp_less_equal(earlier_revision, creation_time.time_since_epoch().count()));
   }
 
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,

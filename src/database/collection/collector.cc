@@ -48,24 +48,34 @@ bool IsRelocationTarget(const CollectorServices& services, const CollectionConte
          &services.node.stores.GetStore(stored->manifest.primary_region) == &context.store;
 }
 
-// A delayed location hint can replace a lost manifest. Its tombstone names no database, so it looks
-// like a cancelled relocation, but the catalog entry points to a target only after the commit (M4).
-Status CheckManifestWasNotLost(const NodeContext& node, const CollectionContext& context,
+// G5: a delayed PUT can replace a lost manifest. Its tombstone names no database, so it looks like
+// that of a cancelled creation or relocation.
+Status CheckManifestWasNotLost(const CollectorServices& services, const CollectionContext& context,
                                const DatabaseState& state) {
-  if (state.stored.manifest.database_id != DatabaseId()) return {};
+  const Manifest& manifest = state.stored.manifest;
+  if (manifest.database_id != DatabaseId()) return {};
   const std::string& name = state.record.name;
   const StorageId storage_id = state.record.database_id;
   ASSIGN_OR_RETURN(const bool is_purged,
                    IsDatabasePurged(context.store, storage_id, context.request));
   if (is_purged) return {};
+  const NodeContext& node = services.node;
+  const bool is_replacement = manifest.ReplacesLostRevision(state.record.tombstone_revision);
+  // Fails while the entry points to a source that is frozen for this storage id (M4).
+  if (is_replacement)
+    RETURN_IF_ERROR(services.catalog.FinishPendingChange(name, MakeLookupContext(node)));
   ASSIGN_OR_RETURN(const CatalogEntry entry,
                    ReadCatalogEntry(node.stores, name, MakeLookupContext(node)));
   if (entry.home != &context.store) return {};
+  const bool is_lost = is_replacement || manifest.IsPlaceholder();
+  // A creator has stored the time of the last database's deletion, and then changed the entry (R1).
+  if (!is_lost && manifest.GetRevocationTime() > WallTime()) return {};
   ASSIGN_OR_RETURN(const DatabaseId database_id,
                    FindDatabaseId(context.store, storage_id, context.request));
-  if (database_id == storage_id) return {};
+  // The entry points to a relocation's target only after the commit (M4).
+  if (!is_lost && database_id == storage_id) return {};
   return MakeError(ErrorCode::kCorrupt,
-                   "a location hint has replaced manifest {} of database id {}",
+                   "a tombstone has replaced the lost manifest {} of database id {}",
                    MakeManifestKey(name), database_id.ToString());
 }
 
@@ -97,7 +107,7 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
   ASSIGN_OR_RETURN(const auto state,
                    ReadDatabaseState(context.store, database_id, context.request));
   if (state.phase == DatabasePhase::kDeleted) {
-    RETURN_IF_ERROR(CheckManifestWasNotLost(services.node, context, state));
+    RETURN_IF_ERROR(CheckManifestWasNotLost(services, context, state));
     return CollectDeletedDatabase(context, state, [&] {
       return ResumeLogErasure(services.node, services.control, context.store, state.record);
     });

@@ -135,7 +135,7 @@ Result<std::optional<DatabaseId>> FindLiveDatabaseId(const RegionalStores& store
   if (entry.home == nullptr) return MakeMissingEntryError(name);
   ASSIGN_OR_RETURN(const VersionedManifest stored,
                    ReadManifestOrTombstone(*entry.home, name, context));
-  if (stored.etag.empty()) return MakeMissingManifestError(name);
+  RETURN_IF_ERROR(CheckHomeManifest(stores, name, entry, stored, context));
   if (!stored.manifest.is_tombstone) return stored.manifest.database_id;
   ASSIGN_OR_RETURN(const CatalogEntry later_entry, ReadCatalogEntry(stores, name, context));
   if (later_entry.etag == entry.etag) return std::nullopt;

@@ -261,7 +261,9 @@ Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source
       if (is_stored) return {};
     }
     ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(store, fork_id, context.request));
-    if (relocation) return {};
+    // A lost manifest may have been the fork's.
+    if (relocation || state.stored.manifest.ReplacesLostRevision(record.tombstone_revision))
+      return {};
     // After those checks: a deleted fork has this phase too if the name's tombstone was lost and
     // replaced with a lower revision.
     if (state.phase == DatabasePhase::kCreating)

@@ -66,7 +66,7 @@ Status RepairCatalogEntry(const RegionalStores& stores, const std::string& name,
   ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
   if (entry.home == nullptr || entry.home == &home) return {};
   ASSIGN_OR_RETURN(const auto source, ReadManifestOrTombstone(*entry.home, name, context));
-  if (!source.etag.empty()) return {};
+  if (!source.etag.empty() && !source.manifest.IsPlaceholder()) return {};
   ASSIGN_OR_RETURN(const VersionedManifest target, ReadManifest(home, name, context));
   if (!target.manifest.IsLive()) return {};
   return SwapCatalogEntry(stores, name, entry, home_region, context);
@@ -109,8 +109,9 @@ struct ManifestLookup {
       auto stored = ReadUnfrozenManifest(node.stores, *entry.home, name, context);
       if (stored.HasError(ErrorCode::kPreconditionFailed)) continue;
       if (!stored || stored->manifest.IsLive()) return stored;
-      // A tombstone is stored before the entry, and no manifest is ever deleted (G3).
-      if (stored->etag.empty()) return MakeMissingManifestError(name);
+      const Status checked = CheckHomeManifest(node.stores, name, entry, *stored, context);
+      if (checked.HasError(ErrorCode::kPreconditionFailed)) continue;
+      RETURN_IF_ERROR(checked);
       tombstone_entry_etag = entry.etag;
     }
     return MakeError(ErrorCode::kUnavailable, "timed out locating database {}", name);
@@ -230,6 +231,7 @@ Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
   if (stored_entry.home != nullptr && stored_entry.home != &home) {
     ASSIGN_OR_RETURN(VersionedManifest previous,
                      ReadTombstone(node_.stores, *stored_entry.home, name, context));
+    RETURN_IF_ERROR(CheckHomeManifest(node_.stores, name, stored_entry, previous, context));
     if (previous.manifest.GetRevocationTime() > tombstone.manifest.GetRevocationTime()) {
       // R1: a database of this name was deleted during this creation, which cancels it.
       return SwapManifest(home, name, std::move(tombstone), context);
@@ -257,8 +259,8 @@ Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std
   // A tombstone in place of a lost manifest would let garbage collection delete its layers.
   if (entry.home == nullptr) {
     RETURN_IF_ERROR(CheckEntryWasNotLost(node_.stores, home, name, context));
-  } else if (previous.etag.empty()) {
-    return MakeMissingManifestError(name);
+  } else {
+    RETURN_IF_ERROR(CheckHomeManifest(node_.stores, name, entry, previous, context));
   }
   const WallTime revocation_time = previous.manifest.GetRevocationTime();
   if (std::max(revocation_time, tombstone.manifest.GetRevocationTime()) > WallTime())
@@ -272,6 +274,10 @@ Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std
   }
   if (revocation_time > tombstone.manifest.GetRevocationTime()) {
     tombstone.manifest.revocation_time = revocation_time;
+  } else if (tombstone.manifest.IsPlaceholder()) {
+    // N6. The revocation time is unknown, because the name's catalog entry was lost.
+    tombstone.manifest.location_hint.reset();
+    tombstone.manifest.primary_region.clear();
   } else if (!tombstone.etag.empty()) {
     return tombstone;
   }
@@ -291,6 +297,7 @@ Result<Relocation> Catalog::BeginRelocation(const std::string& name, const Manif
     return MakeError(ErrorCode::kPreconditionFailed, "database {} has changed its bucket", name);
   }
   ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(stores, target, name, context));
+  if (tombstone.etag.empty()) tombstone.manifest.primary_region = manifest.primary_region;  // N6
   ASSIGN_OR_RETURN(tombstone, tombstone.etag.empty()
                                   ? SwapManifest(target, name, tombstone, context)
                                   : ArchiveTombstone(target, name, tombstone, context));

@@ -43,6 +43,17 @@ Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::s
   return CatalogEntry{&stores.GetStore(entry.home_region), object->etag};
 }
 
+Status CheckHomeManifest(const RegionalStores& stores, const std::string& name,
+                         const CatalogEntry& entry, const VersionedManifest& stored,
+                         const StoreContext& context) {
+  // A tombstone is stored before the entry, and no manifest is ever deleted (G3).
+  if (stored.etag.empty()) return MakeMissingManifestError(name);
+  if (!stored.manifest.IsPlaceholder()) return {};
+  ASSIGN_OR_RETURN(const CatalogEntry later_entry, ReadCatalogEntry(stores, name, context));
+  if (later_entry.etag == entry.etag) return MakeMissingManifestError(name);
+  return MakeError(ErrorCode::kPreconditionFailed, "database {} has changed its bucket", name);
+}
+
 Result<std::optional<Manifest>> FindTombstone(const RegionalStores& stores, const std::string& name,
                                               const StoreContext& context) {
   ASSIGN_OR_RETURN(CatalogEntry entry, ReadCatalogEntry(stores, name, context));

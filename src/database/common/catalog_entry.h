@@ -21,6 +21,12 @@ std::unexpected<Error> MakeMissingEntryError(std::string_view name);
 Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::string& name,
                                       const StoreContext& context);
 
+// N6, for a manifest that was read from `entry.home` after `entry`. Fails with kCorrupt if it is
+// missing or a placeholder, or with kPreconditionFailed if the entry must be read again.
+Status CheckHomeManifest(const RegionalStores& stores, const std::string& name,
+                         const CatalogEntry& entry, const VersionedManifest& stored,
+                         const StoreContext& context);
+
 // Returns the tombstone of the name's last database, unless the name has a live one or had none.
 Result<std::optional<Manifest>> FindTombstone(const RegionalStores& stores, const std::string& name,
                                               const StoreContext& context);

@@ -35,6 +35,12 @@ Status FinishRelocation(const RegionalStores& stores, const std::string& name,
   if (entry.home == nullptr) return MakeMissingEntryError(name);
   if (entry.home == &source) {
     if (!is_committed) {
+      ASSIGN_OR_RETURN(
+          const VersionedManifest target,
+          ReadManifestOrTombstone(stores.GetStore(relocation.target_region), name, context));
+      // The lost manifest may have had later commits than the source.
+      if (target.manifest.ReplacesLostRevision(relocation.tombstone_revision))
+        return MakeMissingManifestError(name);
       RETURN_IF_ERROR(SwapManifest(source, name, std::move(frozen), context));
       return {};
     }

@@ -8,15 +8,23 @@ namespace {
 
 constexpr size_t kMaxTaskCount = 1024;
 constexpr Duration kTaskTimeout = 10s;
+constexpr Duration kCatalogTimeout = 1s;
 
-Status WriteLocationHint(const RegionalStores& stores, ObjectStore& store, const std::string& name,
+Status WriteLocationHint(const NodeContext& node, ObjectStore& store, const std::string& name,
                          const std::optional<LocationHint>& location, const StoreContext& context) {
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
   if (!stored.manifest.is_tombstone || stored.manifest.location_hint == location) return {};
   if (stored.etag.empty()) {
-    // N5: in the entry's bucket, a tombstone for a lost manifest would show that the name is free.
-    ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
-    if (entry.home == &store) return {};
+    // N4. Release 0.2.0 lacks N6: a tombstone in the entry's bucket shows it that the name is free.
+    const bool requires_entry = node.GetFormatLevel() < FormatLevel::kV3;
+    StoreContext entry_context = context;
+    if (!requires_entry)
+      entry_context.deadline = std::min(context.deadline, GetTime() + kCatalogTimeout);
+    const Result<CatalogEntry> entry = ReadCatalogEntry(node.stores, name, entry_context);
+    if (requires_entry || entry.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(entry);
+    if (entry && entry->home == &store) return {};
+    // N6: the tombstone remains a placeholder if its hint is removed.
+    stored.manifest.primary_region = location.value_or(LocationHint()).primary_region;
   }
   stored.manifest.location_hint = location;
   // A new revision would cancel the creations and relocations into this bucket (G5).
@@ -38,7 +46,7 @@ LocationPublisher::Completion LocationPublisher::PublishLocation(
         for (ObjectStore* const store : stores) {
           writes.SpawnTask([&, store] {
             std::ignore = RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
-              return WriteLocationHint(node_.stores, *store, name, location, context);
+              return WriteLocationHint(node_, *store, name, location, context);
             });
           });
         }

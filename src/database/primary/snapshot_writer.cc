@@ -190,6 +190,9 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
     auto current = SwapManifest(store_, database_.GetName(), std::move(next), make_context());
     is_updated = current.has_value();
     if (!is_updated) current = ReadManifest(store_, database_.GetName(), make_context());
+    // A tombstone that names no database replaces a lost manifest, and does not end the epoch (G1).
+    if (current && current->manifest.database_id == DatabaseId())
+      current = MakeMissingManifestError(database_.GetName());
     if (!current) {
       if (IsRetryable(current.error().code)) continue;
       spdlog::error("manifest_unreadable database={} error={:?}", database_.GetName(),

@@ -40,6 +40,16 @@ std::unexpected<Error> MakeInUseError(const std::string& name) {
   return MakeError(ErrorCode::kUnavailable, "the primary of database {} is in use", name);
 }
 
+// Fails if the relocation has committed, or can no longer commit.
+Result<VersionedManifest> ReadTargetTombstone(const RegionalStores& stores, const std::string& name,
+                                              const Relocation& relocation) {
+  ObjectStore& target = stores.GetStore(relocation.target_region);
+  ASSIGN_OR_RETURN(auto stored, ReadManifestOrTombstone(target, name, MakeRequestContext()));
+  if (stored.etag.empty() || stored.manifest.revision != relocation.tombstone_revision)
+    return MakeError(ErrorCode::kUnavailable, "the relocation of database {} has ended", name);
+  return stored;
+}
+
 }  // namespace
 
 void RelocationService::SendRequest(const std::string& name, const Manifest& manifest,
@@ -192,7 +202,8 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
   if (manifest.owner) return MakeInUseError(name);
   RETURN_IF_ERROR(copier.CopyLayers(manifest, StorePriority::kQuery));
 
-  // M2.
+  // M2. If the target's tombstone was lost during the copying, M4 could not unfreeze the source.
+  RETURN_IF_ERROR(ReadTargetTombstone(node_.stores, name, relocation));
   manifest.relocation = relocation;
   manifest.min_retained_version =
       std::max(manifest.min_retained_version, copier.GetOldestVersion());
@@ -254,9 +265,7 @@ Result<std::shared_ptr<Primary>> RelocationService::StartLocalRelease(const std:
 // G5: garbage collection then deletes the copies. Fails if the relocation has already ended.
 Status RelocationService::CancelRelocation(const std::string& name, const Relocation& relocation) {
   ObjectStore& target = node_.stores.GetStore(relocation.target_region);
-  ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifest(target, name, MakeRequestContext()));
-  if (stored.manifest.revision != relocation.tombstone_revision)
-    return MakeError(ErrorCode::kUnavailable, "the relocation of database {} has ended", name);
+  ASSIGN_OR_RETURN(VersionedManifest stored, ReadTargetTombstone(node_.stores, name, relocation));
   RETURN_IF_ERROR(SwapManifest(target, name, std::move(stored), MakeRequestContext()));
   return {};
 }

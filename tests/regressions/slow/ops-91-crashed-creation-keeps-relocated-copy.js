@@ -1,5 +1,5 @@
 // A database is deleted during its relocation to eu, and a node crashes while it creates that name in eu. No object is damaged,
-// but the collector reports a replaced manifest and never deletes the copied layers. CONTROL=1 omits the creation.
+// so the collector must delete the copied layers. CONTROL=1 omits the creation.
 import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
 import fs from "node:fs";
 import { pollUntil } from "../support/known_support.js";
@@ -55,7 +55,7 @@ const isCollected = await pollUntil(
   30000,
   1000,
 );
-const warnings = fs.readFileSync(euNode.log, "utf8").match(/a location hint has replaced.*/g) ?? [];
+const warnings = fs.readFileSync(euNode.log, "utf8").match(/a tombstone has replaced.*/g) ?? [];
 reportVerdict(
   !isCollected,
   `layers with the deleted row: [${await listMarkedLayers()}]; ${warnings.length} warnings ${warnings[0] ?? ""}`,

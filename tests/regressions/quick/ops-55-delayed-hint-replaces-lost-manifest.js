@@ -1,5 +1,5 @@
 // The PUT of a location hint to eu gets 503, but arrives after the database has relocated there and its manifest is lost.
-// Queries then get 404, as if the database had been deleted. CONTROL=1 discards the delayed PUT.
+// Queries must not get 404, and the name must not be reusable. CONTROL=1 discards the delayed PUT.
 import { buffer } from "node:stream/consumers";
 import { IS_CONTROL, reportVerdict, sendRequest, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
@@ -38,4 +38,8 @@ await sendRequest(cluster.storeUrl + manifestPath, { method: "DELETE" });
 if (!IS_CONTROL) await sendRequest(cluster.storeUrl + manifestPath, putOptions);
 await cluster.startNode(euNode);
 const read = await cluster.runSql(euNode, "shop", "SELECT * FROM item");
-reportVerdict(read.status === 404, `the read got ${read.status} ${read.text.trim()}`);
+const creation = await cluster.sendAdmin(euNode, "PUT", "/databases/shop", {});
+reportVerdict(
+  [read, creation].some(({ text }) => !text.includes("CORRUPT")),
+  `the read got ${read.status} ${read.text.trim()}; the creation got ${creation.status}`,
+);

@@ -1,6 +1,7 @@
-// The catalog's bucket fails just after a creation in eu is confirmed. No location hint is stored in ap, whose node then cannot
+// The catalog's bucket fails just after a creation in eu is confirmed. A location hint must still be stored in ap, so that its node can
 // reach the database. CONTROL=1 starts the outage 500 ms later.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
+import { pollUntil } from "../support/known_support.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ regions: ["us", "eu", "ap"] });
@@ -15,7 +16,7 @@ creator.proxy.intercept = reader.proxy.intercept = async ({ url }) => {
 await cluster.requireAdmin(creator, "PUT", "/databases/shop", {});
 if (IS_CONTROL) await sleep(500);
 isCatalogDown = true;
-await sleep(2000);
+await pollUntil(async () => (await cluster.listKeys("ap", /manifests/)).length > 0, 15000, 100);
 const read = await cluster.runSql(reader, "shop", "SELECT 1");
 const hintKeys = await cluster.listKeys("ap", /manifests/);
 reportVerdict(read.status !== 200, `the read got ${read.status}; ap has ${hintKeys.length} hints`);
