@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <poll.h>
+#include <termios.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -17,10 +18,28 @@ constexpr int kHistoryLength = 1000;
 constexpr int kPollTimeoutMs = 200;
 
 std::atomic<bool> is_interrupted = false;
+termios initial_terminal_mode;
+
+void RestoreTerminalMode(int signal_number) {
+  // A background process would stop with SIGTTOU instead of exiting.
+  if (tcgetpgrp(STDIN_FILENO) == getpgrp())
+    tcsetattr(STDIN_FILENO, TCSANOW, &initial_terminal_mode);
+  std::ignore = signal(signal_number, SIG_DFL);
+  std::ignore = raise(signal_number);
+}
+
+void RestoreTerminalModeOnSignal() {
+  if (tcgetattr(STDIN_FILENO, &initial_terminal_mode) != 0) return;
+  for (const int signal_number : {SIGINT, SIGTERM, SIGQUIT}) {
+    if (signal(signal_number, RestoreTerminalMode) == SIG_IGN)
+      std::ignore = signal(signal_number, SIG_IGN);
+  }
+}
 
 EditLine* CreateEditor() {
   // SQL is UTF-8 whatever the locale, and in the C locale libedit drops non-ASCII input.
   std::ignore = std::setlocale(LC_CTYPE, "C.UTF-8");
+  RestoreTerminalModeOnSignal();
   // The prompt goes to stderr, so that stdout can be redirected.
   return el_init("wakedb", stdin, stderr, stderr);
 }
@@ -39,6 +58,8 @@ LineEditor::LineEditor(std::function<void(Duration)> on_tick)
   el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
   el_set(editor_, EL_BIND, "^I", "ed-insert", nullptr);
   el_wset(editor_, EL_GETCFN, ReadCharacter);
+  // Applies while a statement runs. In canonical mode, Linux truncates a line to 4,095 bytes.
+  el_set(editor_, EL_SETTY, "-x", "-icanon", nullptr);
 }
 
 LineEditor::~LineEditor() {

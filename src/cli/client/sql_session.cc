@@ -108,6 +108,9 @@ Result<Json> SqlSession::SendPipeline(Json requests) {
   // A token would weaken a linearizable read.
   if (!state_.commit_token.empty() && (state_.accepts_token_reads || state_.max_staleness_ms)) {
     request.headers.emplace_back("Wakedb-Min-Token", state_.commit_token);
+  } else if (!state_.commit_token.empty() && baton_.is_null()) {
+    // A new stream has no token yet, so a statement's hint could select an older state.
+    request.headers.emplace_back("Wakedb-Max-Staleness-Ms", "0");
   }
   using enum NodeClient::RetryPolicy;
   Result<HttpResponse> response =

@@ -134,7 +134,11 @@ Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
 // a new stream. Each of its requests is a cursor, or ends with get_autocommit.
 bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
   if (has_lost_response) return true;
-  const bool has_session_state = !checkpoint || !checkpoint->portable.pragmas.empty();
+  // On a new stream, such a client's next read could miss its own writes.
+  const bool needs_stream_token =
+      token && !keeps_baton && !hints.min_token && hints.max_staleness > Duration::zero();
+  const bool has_session_state =
+      needs_stream_token || !checkpoint || !checkpoint->portable.pragmas.empty();
   if ((!has_session_state && is_autocommit) || IsAccessError(error)) return false;
   if (error.code == ErrorCode::kOutcomeUnknown) {
     const ProgramEffects effects = AnalyzeEffects(pipeline.program);
@@ -177,6 +181,9 @@ void HranaHttpEndpoint::DecodeRefusedBody(std::string_view prefix, Request& requ
 Status HranaHttpEndpoint::ReadRequest(HttpExchange& exchange, Request& request,
                                       std::string_view& body) {
   const HttpRequestHead& head = exchange.GetRequest();
+  // ReportsInResults() needs the hints after any refusal.
+  const Result<FreshnessHints> hints = ParseFreshnessHeaders(head.headers);
+  if (hints) request.hints = *hints;
   ASSIGN_OR_RETURN(request.access, context_.authenticator.AuthorizeDatabase(
                                        FindBearerToken(head.headers), request.database_name));
   RETURN_IF_ERROR(exchange.ChargeConnection(request.database_name));
@@ -185,7 +192,7 @@ Status HranaHttpEndpoint::ReadRequest(HttpExchange& exchange, Request& request,
   ASSIGN_OR_RETURN(request.pipeline,
                    request.is_cursor ? DecodeCursorBody(body) : DecodePipelineBody(body));
   request.is_decoded = true;
-  ASSIGN_OR_RETURN(request.hints, ParseFreshnessHeaders(head.headers));
+  if (!hints) return std::unexpected(hints.error());
   return {};
 }
 
