@@ -7,7 +7,8 @@ export PRESET ?= release
 export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
-.PHONY: build configure run tarball package typescript ctest test releases test-slow sanitize lint
+.PHONY: build configure run tarball package typescript ctest test releases test-slow sanitize \
+  guest-header lint
 
 build: configure
 	cmake --build build/$(PRESET) -j $(JOBS) --target wakedb
@@ -63,7 +64,11 @@ sanitize:
 	$(MAKE) ctest PRESET=asan
 	$(MAKE) ctest PRESET=tsan
 
-lint: configure typescript
+# clang-tidy needs this generated header.
+guest-header: configure
+	cmake --build build/$(PRESET) -j $(JOBS) --target src/sandbox/guest/module.h
+
+lint: guest-header typescript
 	scripts/install-dependencies lint
 	nice -n 19 scripts/lint
 	npm run lint --ignore-scripts
