@@ -200,6 +200,8 @@ class ColumnAlteration {
         assignments.push_back(fmt::format("{0} = {0}", QuoteIdentifier(column.name)));
     }
     const int64_t initial_change_count = instance_.GetSharedState().total_change_count;
+    // SQLite counts the children of a converted key as repaired, which hides pending violations.
+    instance_.CallGuest(kGuestSaveViolationCounts);
     SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
     const auto updated =
         RunSql("UPDATE OR ABORT {} SET {}", qualified_table_, fmt::join(assignments, ", "));
@@ -208,6 +210,7 @@ class ColumnAlteration {
       return MakeSqlError(updated.error().code, "cannot apply ALTER COLUMN to the rows of {}: {}",
                           table_, updated.error().message);
     }
+    instance_.CallGuest(kGuestRestoreViolationCounts);
     const int64_t change_count = instance_.GetSharedState().change_count;
     if (instance_.GetSharedState().total_change_count - initial_change_count == change_count)
       return CheckEveryRowChanged(change_count);

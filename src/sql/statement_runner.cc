@@ -452,6 +452,13 @@ SqlStatus StatementRunner::StepToCompletion(PreparedStatement& prepared) {
     if (row_count == 0 && !snapshot_age_status_ &&
         statement.CallGuest(kGuestIsTemporaryWriteFromMain) != 0)
       return CheckFatalError(snapshot_age_status_);
+    // OR FAIL has passed the guest's check of the limits and kept its changes. As after a
+    // successful write, a limit that SQLite has tolerated since then is no error of the statement.
+    if (governor_.HasLimitError() && (code & 0xff) == SQLITE_CONSTRAINT &&
+        statement.CallGuest(kGuestEndedWithOrFail) != 0) {
+      governor_.TakeLimitError();
+      connection_.reuse.RecordAbnormalError();
+    }
     if (code != SQLITE_ROW && code != SQLITE_DONE) return GetLastSqlError(instance_);
     // SQLite ignores some failures of nested statements and of allocations, and then returns wrong
     // rows. The guest makes this check before a write takes effect.

@@ -12,13 +12,16 @@ enum GuestCall : uint32_t {
   kGuestConfigure,   // (page size, max page count) -> code
   kGuestSetLimit,    // (SQLITE_LIMIT_*, value)
   kGuestSetOption,   // (SQLITE_DBCONFIG_*, value) -> current value
-  kGuestAllocate,    // (size) -> address
-  kGuestFree,        // (address)
-  kGuestPrepare,     // (address of SQL) -> code; sets the fields of a compiled statement
-  kGuestFinalize,    // (statement)
-  kGuestBind,        // (statement, address of GuestValues, count) -> code
-  kGuestStep,        // (statement, whether to fill `row_address`) -> code
-  kGuestReset,       // (statement) -> code; aborts it if it has not finished
+  kGuestSaveViolationCounts,     // (); those of deferred foreign keys
+  kGuestRestoreViolationCounts,  // (); raises them to the saved ones
+  kGuestEndedWithOrFail,         // (statement) -> whether OR FAIL resolved its constraint error
+  kGuestAllocate,                // (size) -> address
+  kGuestFree,                    // (address)
+  kGuestPrepare,   // (address of SQL) -> code; sets the fields of a compiled statement
+  kGuestFinalize,  // (statement)
+  kGuestBind,      // (statement, address of GuestValues, count) -> code
+  kGuestStep,      // (statement, whether to fill `row_address`) -> code
+  kGuestReset,     // (statement) -> code; aborts it if it has not finished
   kGuestGetErrorCode,
   kGuestGetErrorMessage,        // () -> address of text
   kGuestGetColumnName,          // (statement, index) -> address of text

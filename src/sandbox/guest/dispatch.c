@@ -124,6 +124,12 @@ static bool IsTemporaryWriteFromMain(const Vdbe* machine) {
   return may_read_main && writes_temporary;
 }
 
+static struct {
+  int64_t deferred_count;
+  // Of the immediate foreign keys that PRAGMA defer_foreign_keys defers.
+  int64_t immediate_count;
+} saved_violations;
+
 static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t second,
                             uint32_t third) {
   sqlite3_stmt* const statement = (sqlite3_stmt*)first;
@@ -140,6 +146,17 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
     case kGuestSetOption:
       sqlite3_db_config(database, (int)first, value, &value);
       return value;
+    case kGuestSaveViolationCounts:
+      saved_violations.deferred_count = database->nDeferredCons;
+      saved_violations.immediate_count = database->nDeferredImmCons;
+      return 0;
+    case kGuestRestoreViolationCounts:
+      database->nDeferredCons = MAX(database->nDeferredCons, saved_violations.deferred_count);
+      database->nDeferredImmCons =
+          MAX(database->nDeferredImmCons, saved_violations.immediate_count);
+      return 0;
+    case kGuestEndedWithOrFail:
+      return ((Vdbe*)statement)->errorAction == OE_Fail;
     case kGuestAllocate:
       return (uintptr_t)sqlite3_malloc64(first);
     case kGuestFree:

@@ -13,8 +13,6 @@ static_assert(SQLITE_VERSION_NUMBER >= 3053000, "the guest needs SQLite 3.53 or 
 extern sqlite3* database;
 // Whether kGuestConfigure has run.
 extern bool is_configured;
-// The statement between its first step and its reset, or null. SQLite's own statements are nested.
-extern Vdbe* running_statement;
 // Null unless the fault functions are defined.
 extern struct CallFault* call_faults;
 

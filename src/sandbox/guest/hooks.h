@@ -21,6 +21,9 @@ struct Vdbe;
 struct VdbeOp;
 struct sqlite3_value;  // NOLINT(readability-identifier-naming)
 
+// The statement between its first step and its reset, or null. SQLite's own statements are nested.
+extern struct Vdbe* running_statement;
+
 static inline bool IsSpeculating(void) {
   return __builtin_expect(shared_state.speculation.is_active, 0);
 }

@@ -206,3 +206,44 @@ s/^(          if\( )(affRight!=0 && affRight!=affLeft)/\1(\2) || !PRESERVES_COLL
 s/^ {16}pColl = sqlite3ExprCompareCollSeq\(pParse, pX\);/& if( sqlite3ExprIsVector(pX->pLeft) \&\& !USES_COLLATION(pParse, GET_FIRST_COMPARISON(pX), pScan->zCollName) ) continue;/
 # The result column of a subquery can decide the collation of IN.
 s/^(    CollSeq \*pRet = )(sqlite3ExprCompareCollSeq\(pParse, pX\);)/\1ExprUseXSelect(pX) ? sqlite3BinaryCompareCollSeq(pParse, pX->pLeft, pX->x.pSelect->pEList->a[0].pExpr) \/* IN collation *\/ : \2/
+
+# SQLite omits the statement journal unless it expects an error, but does not expect every error.
+# Nested statements are exempt, because their journal would flush a full-text index recursively.
+s/^  bft usesStmtJournal:1;/  bft has_multiple_writes:1; &/
+s/^  p->usesStmtJournal = /  p->has_multiple_writes |= pParse->isMultiWrite; &/
+s/^ {8}nConflictCk = sqlite3VdbeCurrentAddr/sqlite3ParseToplevel(pParse)->pVdbe->has_multiple_writes = true; &/
+s/^    if\( p->usesStmtJournal$/    if ((p->usesStmtJournal || (p->has_multiple_writes \&\& p == running_statement))/
+
+# A commit without changes writes nothing, so the dirty pages of a temporary file stay dirty.
+s/pagerFlushOnCommit\(pPager, bCommit/& \&\& pPager->eState >= PAGER_WRITER_CACHEMOD/
+
+# With a last argument of 0, a column of cursor 0 would equal that column of every table.
+s/^( {31}pExpr->x.pList->a\[0\].pExpr),0\)==0$/\1, -1 \/* sort key *\/)==0/
+# The order of a subquery can have another direction or collation, or be omitted later.
+s/OptimizationEnabled\(db, SQLITE_OrderBySubq\)/false \/* subquery order *\//
+# The subqueries of a trigger have positive ids from the schema. Those of its views need others.
+s/^  sSubParse.pTriggerTab = pTab;/& sSubParse.nSelect = INT32_MIN;/
+# A seek-scan needs its keys in index order. Terms of an OR, and row values for a DESC key, are not.
+s/OptimizationEnabled\(db, SQLITE_SeekScan\)/& \&\& !(pWInfo->wctrlFlags \& WHERE_OR_SUBCLAUSE) \&\& !memchr(pProbe->aSortOrder, SQLITE_SO_DESC, pProbe->nColumn)/
+# The NULL row of an outer join must not resume an IN loop that an earlier row has left unfinished.
+/^      addr = sqlite3VdbeAddOp1\(v, OP_IfPos, pLevel->iLeftJoin\);/ a\
+      for (int loop_index = 0; (ws & WHERE_IN_ABLE) && loop_index < pLevel->u.in.nIn; ++loop_index) {\
+        const struct InLoop* const in_loop = &pLevel->u.in.aInLoop[loop_index];\
+        if (in_loop->eEndLoopOp == OP_Noop || in_loop->nPrefix == 0) continue;\
+        sqlite3VdbeAddOp2(v, OP_IfNotOpen, in_loop->iCur, sqlite3VdbeCurrentAddr(v) + 2);\
+        sqlite3VdbeAddOp1(v, OP_NullRow, in_loop->iCur);\
+      }
+# The plan of a DISTINCT aggregate may skip duplicates, although FILTER rejects the first of them.
+s/pAggInfo->aFunc\[0\].iDistinct>=0/& \&\& !ExprHasProperty(pAggInfo->aFunc[0].pFExpr, EP_WinFunc)/
+# A self-join checks only the last SELECT of a compound view for omitted columns.
+s/^      pX->selFlags \|= SF_PushDown;/& pSub->selFlags |= SF_PushDown;/
+
+# FTS5 ignores a rowid that is not an INTEGER, and clients send whole numbers as REALs.
+/^        bSeenEq = 1;/,/^      }/ s/omit = 1;/omit = 0; \/* rowid check *\//
+/^static i64 fts5GetRowidLimit\(/,/^}/ s/eType==SQLITE_INTEGER/& || (eType == SQLITE_FLOAT \&\& sqlite3IntFloatCompare(sqlite3_value_int64(pVal), sqlite3_value_double(pVal)) == 0)/
+# The trigram index lacks UNINDEXED columns.
+s/iCol<nCol && fts5UsePatternMatch\(pConfig, p\)/& \&\& !pConfig->abUnindexed[iCol]/
+# The flag of a deletion is in the last byte of a varint, but secure-delete tests the first.
+/^static void fts5FlushOneHash\(/,/^}/ s/\(pDoclist\[iOff\] & 0x01\)/({ int list_bytes, is_deletion; fts5GetPoslistSize(\&pDoclist[iOff], \&list_bytes, \&is_deletion); is_deletion; })/
+# With detail=none, it would also drop a term's rows after a replaced one.
+/^static void fts5FlushOneHash\(/,/^}/ s/^ {20}nDoclist = 0;/\/* remaining rows *\//
