@@ -265,6 +265,34 @@ TEST(InheritedTail, IsReportedIfMissing) {
   });
 }
 
+TEST(InheritedTail, LargeOneIsWrittenUnderMemoryPressureOnlyIfTheFlushFails) {
+  const TestClusterOptions options{.nodes_per_region = 2,
+                                   .store_profile = "local",
+                                   .database = {.memory_limit_bytes = 1000 * kMiB}};
+  for (const bool stalls_flush : {false, true}) {
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      ASSERT_OK_AND_ASSIGN(const auto created, cluster.CreateItemsDatabase("us-0"));
+      const std::string owner = created.response.node_id;
+      const std::string other = cluster.GetOtherNodeId(owner);
+      ASSERT_OK(
+          cluster.ExecuteSql(owner, {"INSERT INTO items(value) VALUES (randomblob(1500000))"}));
+      cluster.GetProcess(other).SetResidentBytes(800 * kMiB);
+      SleepFor(100ms);
+      cluster.GetBucket("us").SetInterceptor(
+          [=](const InterceptedRequest& request, RequestBehavior&) {
+            if (stalls_flush && IsPut(request, "layers/") && !request.bytes->starts_with("WKIT"))
+              SleepUntil(kNoDeadline);
+          });
+      cluster.KillNode(owner);
+      SleepFor(10ms);
+      std::ignore = cluster.ExecuteSql(other, {kCountItems});
+      ASSERT_OK_AND_ASSIGN(const auto result, cluster.ExecuteSql(other, {kCountItems}));
+      EXPECT_EQ(result.GetInteger(), 1);
+      EXPECT_EQ(ReadStoredManifest(cluster).inherited_tail.has_value(), stalls_flush);
+    });
+  }
+}
+
 TEST(InheritedTail, IsNotWrittenAtFormatLevel1) {
   TestClusterOptions options{.store_profile = "local"};
   options.get_format_level = [](const std::string&) { return FormatLevel::kV1; };

@@ -10,6 +10,7 @@ namespace wakedb {
 namespace {
 
 constexpr uint64_t kMinLargeTailBytes = 1 * kMiB;
+constexpr Duration kOptionalFlushTimeout = 10s;
 constexpr Duration kClosedStreamRetention = 2min;
 constexpr size_t kMaxCachedTailPageCount = 1024;
 // Also the least time between two scans of the stream of a node that is suspected repeatedly.
@@ -200,8 +201,13 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
     RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
   }
   // A node of format level 1 would not find an inherited tail.
-  if (node_.GetFormatLevel() < FormatLevel::kV2)
+  if (node_.GetFormatLevel() < FormatLevel::kV2) {
     RETURN_IF_ERROR(FlushTail(manifest, pages, deadline));
+  } else if (pages.GetTailBytes() >= kMinLargeTailBytes &&
+             GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer)) {
+    // An inherited tail stays in memory. It needs no layer, so it is the fallback after a failure.
+    std::ignore = FlushTail(manifest, pages, std::min(deadline, GetTime() + kOptionalFlushTimeout));
+  }
   return recovered;
 }
 
