@@ -192,8 +192,12 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
     const Lsn head_lsn = pages.GetHeadSnapshot()->GetCommit().lsn;
     if (sealed.stream->GetStoredSize(manifest.database_id, manifest.epoch, head_lsn) >=
         kMinLargeTailBytes) {
-      large_tail_permits_.AcquirePermit();
-      recovered.tail_permit = {this, [this](void*) { large_tail_permits_.ReleasePermit(); }};
+      const ObjectStore* const local_store = &node_.stores.GetStore(node_.GetLocalNode().region);
+      const bool is_local = &node_.stores.GetStore(manifest.home_region) == local_store &&
+                            &node_.stores.GetStore(manifest.owner->region) == local_store;
+      Semaphore* const permits = is_local ? &local_tail_permits_ : &remote_tail_permits_;
+      permits->AcquirePermit();
+      recovered.tail_permit = {this, [permits](void*) { permits->ReleasePermit(); }};
     }
     ASSIGN_OR_RETURN(records, sealed.stream->CollectCommittedRecords(
                                   manifest.database_id, manifest.epoch, manifest.owner->start_slot,

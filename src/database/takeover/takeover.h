@@ -95,10 +95,13 @@ class TakeoverCoordinator {
 
   const NodeContext& node_;
   Semaphore upload_permits_{kMaxConcurrentUploads};
-  Semaphore large_tail_permits_{
+  const size_t max_large_tail_count_ =
       node_.options.memory_limit_bytes == 0
           ? kMaxConcurrentUploads
-          : std::max<size_t>(1, node_.options.memory_limit_bytes / 2 / kMemoryBytesPerLargeTail)};
+          : std::max<size_t>(1, node_.options.memory_limit_bytes / 2 / kMemoryBytesPerLargeTail);
+  Semaphore local_tail_permits_{max_large_tail_count_};
+  // For takeovers that need another region's bucket, whose outage must not block the others.
+  Semaphore remote_tail_permits_{std::max<size_t>(1, max_large_tail_count_ / 4)};
   const std::shared_ptr<ChunkBudget> chunk_budget_ =
       CreateChunkBudget(node_.options.memory_limit_bytes);
   std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
