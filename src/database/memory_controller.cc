@@ -23,6 +23,12 @@ constexpr size_t kMaxConcurrentEvictions = 256;
 // A database that holds this fraction of memory_limit, and at least the minimum, is a large holder.
 constexpr size_t kLargeHolderDivisor = 128;
 constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
+// The log tails of early flushes total about this fraction of memory_limit, and at most the
+// maximum. Their buffers are several times as large, and stay during an outage of the store.
+constexpr size_t kEarlyFlushDivisor = 64;
+constexpr size_t kMaxEarlyFlushBytes = 64 * kMiB;
+// Up to this fraction of memory_limit, the log tails of replicas are not the cause of pressure.
+constexpr size_t kReplicaTailDivisor = 16;
 // Pooled memories of the sandbox that each adjustment frees.
 constexpr size_t kRoutineUnmapCount = 4;
 constexpr size_t kUrgentUnmapCount = 256;
@@ -34,6 +40,20 @@ constexpr size_t kMaxWarmingReadCount = 512;
 
 // Leaves a margin for pooled memories.
 size_t GetMaxSqlConnectionCount() { return GetMaxLinearMemoryCount() * 23 / 24; }
+
+// Returns each copy with the size of its log tail, largest first. It omits tails that are smaller
+// than the rest of their copy.
+template <typename Copy>
+auto ListLargeTails(std::vector<std::shared_ptr<Copy>> copies) {
+  using Entry = std::pair<size_t, std::shared_ptr<Copy>>;
+  std::vector<Entry> tails;
+  for (auto& copy : copies) {
+    const size_t tail_bytes = copy->GetPages().GetTailBytes();
+    if (tail_bytes >= DatabaseCopy::kIdleBytes) tails.emplace_back(tail_bytes, std::move(copy));
+  }
+  std::ranges::stable_sort(tails, std::greater(), &Entry::first);
+  return tails;
+}
 
 }  // namespace
 
@@ -134,8 +154,11 @@ void MemoryController::AdjustMemoryUse() {
   if (excess_bytes > 0)
     excess_bytes = ReclaimFromLargeHolders(excess_bytes, cache_capacity_bytes_ == min_cache_bytes);
   if (excess_bytes > 0) excess_bytes = CloseIdleConnections(excess_bytes);
-  if (excess_bytes > 0 && cache_capacity_bytes_ == min_cache_bytes)
+  if (excess_bytes > 0 && cache_capacity_bytes_ == min_cache_bytes) {
     SleepIdleCopies(excess_bytes / DatabaseCopy::kIdleBytes + 1, /*includes_replicas=*/true);
+    FlushLargestTails(excess_bytes);
+    CloseLargestReplicas();
+  }
   if (refused_bytes > 0) {
     cache_growth_time_ = GetTime() + kRetryInterval;
     if (refused_bytes > released_bytes) CloseIdleConnections(refused_bytes - released_bytes);
@@ -199,6 +222,38 @@ size_t MemoryController::CloseIdleConnections(size_t size_bytes) {
     slicer.YieldIfDue();
   }
   return size_bytes;
+}
+
+void MemoryController::FlushLargestTails(size_t size_bytes) {
+  const size_t max_bytes = std::min(
+      {size_bytes, node_.options.memory_limit_bytes / kEarlyFlushDivisor, kMaxEarlyFlushBytes});
+  const auto tails = ListLargeTails(primaries_.ListPrimaries());
+  size_t flushing_bytes = 0;
+  for (const auto& [tail_bytes, primary] : tails) {
+    // One database that flushes constantly must not keep the others from flushing.
+    if (primary->IsFlushing() && tail_bytes < node_.options.flush_tail_bytes)
+      flushing_bytes += tail_bytes;
+  }
+  for (const auto& [tail_bytes, primary] : tails) {
+    if (flushing_bytes >= max_bytes) return;
+    if (primary->TryStartFlush()) flushing_bytes += tail_bytes;
+  }
+}
+
+void MemoryController::CloseLargestReplicas() {
+  if (!budget_.IsResidentAbove(MemoryBudget::kOptionalTransfer)) return;
+  const auto tails = ListLargeTails(replicas_.ListReplicas());
+  size_t total_bytes = 0;
+  for (const auto& [tail_bytes, replica] : tails) total_bytes += tail_bytes;
+  size_t resident_bytes = budget_.GetResidentBytes();
+  for (const auto& [tail_bytes, replica] : tails) {
+    if (total_bytes <= node_.options.memory_limit_bytes / kReplicaTailDivisor ||
+        resident_bytes <= budget_.GetThresholdBytes(MemoryBudget::kReclaim))
+      return;
+    replica->CloseForMemory();
+    total_bytes -= tail_bytes;
+    resident_bytes -= std::min(resident_bytes, tail_bytes);
+  }
 }
 
 std::vector<std::shared_ptr<DatabaseCopy>> MemoryController::ListIdleCopies(

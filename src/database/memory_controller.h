@@ -7,8 +7,8 @@
 namespace wakedb {
 
 // Keeps a node below memory_limit and max_open_databases, so that it rarely has to refuse work. It
-// first shrinks the cache, then takes memory from the largest holders, and then puts the least
-// recently used idle databases to sleep (journal/resource-ledger.md).
+// first shrinks the cache, then takes memory from the largest holders and log tails, and then puts
+// the least recently used idle databases to sleep (journal/resource-ledger.md).
 class MemoryController {
  public:
   MemoryController(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas,
@@ -32,6 +32,10 @@ class MemoryController {
   size_t ReclaimFromLargeHolders(size_t size_bytes, bool evicts_sessions);
   // Closes the connections of idle databases until about `size_bytes` are free. Returns the rest.
   size_t CloseIdleConnections(size_t size_bytes);
+  // Starts flushes that free about `size_bytes`.
+  void FlushLargestTails(size_t size_bytes);
+  // Only its primary can flush the log tail of a replica, so this closes even those in use.
+  void CloseLargestReplicas();
   // Least recently used first.
   std::vector<std::shared_ptr<DatabaseCopy>> ListIdleCopies(bool includes_replicas);
   void SleepIdleCopies(size_t count, bool includes_replicas);

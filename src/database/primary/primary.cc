@@ -162,6 +162,14 @@ bool Primary::TryStartSleep() {
   return true;
 }
 
+bool Primary::TryStartFlush() {
+  if (is_flushing_ || state_ != State::kActive ||
+      pipeline_.GetConfirmedLsn() <= GetPages().GetBase()->commit.lsn)
+    return false;
+  SpawnSnapshotTask(is_flushing_, "flush", &SnapshotWriter::FlushTail);
+  return true;
+}
+
 void Primary::FlushIfDue() {
   if (!is_flushing_ && state_ <= State::kQuiescing && pipeline_.NeedsFlush()) {
     SpawnSnapshotTask(is_flushing_, "flush", &SnapshotWriter::FlushTail);

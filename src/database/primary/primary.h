@@ -61,6 +61,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   void StopStream(TimePoint deadline) { stream_->CloseStream(deadline); }
   // Starts a flush, compaction or idle release if one is due. Never suspends.
   void RunMaintenance();
+  // Starts a flush before it is due, unless one runs or has nothing to store. Never suspends.
+  bool TryStartFlush();
+  bool IsFlushing() const { return is_flushing_; }
 
   // Refuses a request that was sent for an earlier state of the database. The request itself may
   // have started the epoch after `observed_epoch`. A node below format level 3 sends none.

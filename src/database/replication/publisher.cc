@@ -113,8 +113,12 @@ class Subscription final : public PrimaryObserver {
         "Times that a lagging replica skipped to a snapshot, which drops its cached pages.");
     const auto base = primary_->GetPages().GetBase();
     if (next_base_ == sent_base_) next_base_ = base;
+    // Nothing else frees the flushed records of a backlog.
+    const size_t max_bytes = GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kReclaim)
+                                 ? kUpdateBytes
+                                 : kMaxBacklogBytes;
     const Lsn reachable_lsn =
-        backlog_start_lsn_ + (backlog_bytes_ < kMaxBacklogBytes ? backlog_.size() : 0);
+        backlog_start_lsn_ + (backlog_bytes_ < max_bytes ? backlog_.size() : 0);
     if (reachable_lsn < base->commit.lsn) {
       if (sent_base_) skip_count.Increment();
       backlog_.clear();
@@ -122,9 +126,9 @@ class Subscription final : public PrimaryObserver {
       backlog_start_lsn_ = base->commit.lsn;
       next_base_ = base;
     }
-    if (backlog_bytes_ >= kMaxBacklogBytes) return;
+    if (backlog_bytes_ >= max_bytes) return;
     auto records = primary_->GetPages().GetRecordsAfter(backlog_start_lsn_ + backlog_.size(),
-                                                        kMaxBacklogBytes - backlog_bytes_);
+                                                        max_bytes - backlog_bytes_);
     // Without `records`, a flush has just replaced the base, and its notification follows.
     if (!records) return;
     for (RecordRef& record : *records) {

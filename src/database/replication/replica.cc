@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/metrics.h"
 #include "database/takeover/takeover.h"
 
 namespace wakedb {
@@ -53,6 +54,10 @@ Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
   const bool has_bulk_commit =
       std::ranges::count(records, RecordKind::kSnapshot, &LogRecord::kind) > 0;
   if (!has_bulk_commit) CacheAppendedPages(*snapshot, page_count);
+  // Records can arrive faster than MemoryController reacts.
+  if (!records.empty() && GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kWake) &&
+      GetPages().GetTailBytes() >= kIdleBytes)
+    CloseForMemory();
   return {};
 }
 
@@ -112,9 +117,12 @@ void Replica::WaitForDemand(TimePoint deadline) {
 }
 
 void Replica::ReleaseOldSnapshots() {
+  const TimePoint max_expiry_time =
+      GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer) ? kNoDeadline
+                                                                                      : GetTime();
   std::vector<SnapshotRef> expired;  // Freed after the lock is released.
   const std::lock_guard lock(mutex_);
-  for (; !retained_snapshots_.empty() && retained_snapshots_.front().first <= GetTime();
+  for (; !retained_snapshots_.empty() && retained_snapshots_.front().first <= max_expiry_time;
        retained_snapshots_.pop_front()) {
     expired.push_back(std::move(retained_snapshots_.front().second));
   }
@@ -124,6 +132,13 @@ void Replica::Close() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
   demanded_.NotifyAll();
+}
+
+void Replica::CloseForMemory() {
+  static auto& eviction_count =
+      RegisterCounter("wakedb_replica_evictions_total", "Replicas closed to free their log tails.");
+  if (!is_closed_for_memory_.exchange(true)) eviction_count.Increment();
+  Close();
 }
 
 void Replica::NotifyProgress() {

@@ -21,7 +21,7 @@ class Replica final : public DatabaseCopy {
 
   Lsn GetAppliedLsn() const { return applied_lsn_; }
   void InstallBase(StoredSnapshot base);
-  // Skips the records that it already has.
+  // Skips the records that it already has. Closes the replica if the node lacks memory for more.
   Status ApplyRecords(const std::vector<RecordRef>& records);
   // Records that the applied state is fresh as of `time`.
   void MarkFresh(TimePoint time);
@@ -66,6 +66,9 @@ class Replica final : public DatabaseCopy {
     return true;
   }
   bool IsClosed() const { return is_closed_; }
+  // Closes the replica to free its log tail, which also delays the start of its successor.
+  void CloseForMemory();
+  bool IsClosedForMemory() const { return is_closed_for_memory_; }
 
  private:
   // Returns true to one caller in each `interval`.
@@ -85,6 +88,7 @@ class Replica final : public DatabaseCopy {
   std::atomic<TimePoint> forward_resume_time_ = TimePoint::min();
   std::atomic<TimePoint> next_optional_forward_time_ = TimePoint::min();
   std::atomic<bool> is_closed_ = false;
+  std::atomic<bool> is_closed_for_memory_ = false;
   Usage reported_usage_;
 
   std::mutex mutex_;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinRefreshInterval = 50ms;
 // Without demand, the replica of a sleeping database notices a wake or a deletion within this time.
 constexpr Duration kMaxRefreshInterval = 5s;
+// The successor of a replica that was closed for memory receives the whole log tail again.
+constexpr Duration kRestartDelay = 10s;
 
 }  // namespace
 
@@ -22,10 +24,23 @@ void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
   if (feeds_.InsertEntry(name, feed) != feed) return;
   SpawnFiber([this, name, feed] {
     RunFeed(name, *feed);
-    replicas_.EraseEntry(name, feed->replica);
-    feeds_.EraseEntry(name, feed);
-    if (feed->replica) StoreUsageIfUnowned(*feed->replica);
+    EndFeed(name, feed);
   });
+}
+
+void ReplicaManager::EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed) {
+  const bool delays_restart = feed->replica && feed->replica->IsClosedForMemory();
+  const TimePoint restart_time = GetTime() + kRestartDelay;
+  replicas_.EraseEntry(name, feed->replica);
+  if (!delays_restart) feeds_.EraseEntry(name, feed);
+  if (!feed->replica) return;
+  const DatabaseId id = feed->replica->GetId();
+  const Usage usage = feed->replica->GetUnreportedUsage();
+  *feed = {};  // Frees the replica before the waits.
+  StoreUsageIfUnowned(name, id, usage);
+  if (!delays_restart) return;
+  SleepUntil(restart_time);
+  feeds_.EraseEntry(name, feed);
 }
 
 void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
@@ -37,23 +52,25 @@ void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
     if (!status && !IsRetryable(status.error().code)) feed.replica->Close();
     if (!feed.manifest.owner && start_time - checkpoint_time >= kUsageCheckpointInterval) {
       checkpoint_time = start_time;
-      StoreUsageIfUnowned(*feed.replica);
+      const Usage usage = feed.replica->GetUnreportedUsage();
+      if (StoreUsageIfUnowned(name, feed.replica->GetId(), usage))
+        feed.replica->MarkUsageReported(usage);
     }
     SleepUntil(start_time + kMinRefreshInterval);
   }
 }
 
 // A replica can serve a sleeping database indefinitely, with no primary to report to.
-void ReplicaManager::StoreUsageIfUnowned(Replica& replica) {
-  const Usage usage = replica.GetUnreportedUsage();
-  if (usage.request_count == 0 || node_.GetFormatLevel() < FormatLevel::kV2) return;
+bool ReplicaManager::StoreUsageIfUnowned(const std::string& name, DatabaseId id,
+                                         const Usage& usage) {
+  if (usage.request_count == 0 || node_.GetFormatLevel() < FormatLevel::kV2) return false;
   const StoreContext context{GetTime() + node_.options.request_timeout, StorePriority::kBackground};
-  Result<VersionedManifest> stored = catalog_.FindManifest(replica.GetName(), context);
-  if (!stored || stored->manifest.owner || stored->manifest.database_id != replica.GetId()) return;
+  Result<VersionedManifest> stored = catalog_.FindManifest(name, context);
+  if (!stored || stored->manifest.owner || stored->manifest.database_id != id) return false;
   stored->manifest.usage += usage;
-  stored = SwapManifest(node_.stores.GetStore(stored->manifest.home_region), replica.GetName(),
-                        *stored, context);
-  if (stored || stored.HasError(ErrorCode::kOutcomeUnknown)) replica.MarkUsageReported(usage);
+  stored =
+      SwapManifest(node_.stores.GetStore(stored->manifest.home_region), name, *stored, context);
+  return stored || stored.HasError(ErrorCode::kOutcomeUnknown);
 }
 
 Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {

@@ -42,7 +42,9 @@ class ReplicaManager {
   };
 
   void RunFeed(const std::string& name, Feed& feed);
-  void StoreUsageIfUnowned(Replica& replica);
+  void EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed);
+  // Returns whether the manifest may now include `usage`.
+  bool StoreUsageIfUnowned(const std::string& name, DatabaseId id, const Usage& usage);
   Status RefreshManifest(const std::string& name, Feed& feed);
   Status AdvanceReplica(const std::string& name, Feed& feed);
   Status SweepStream(const std::string& name, Feed& feed);

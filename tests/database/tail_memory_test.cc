@@ -1,0 +1,165 @@
+#include <set>
+
+#include "base/metrics.h"
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+// One MiB is one percent.
+const TestClusterOptions kOptions{
+    .regions = {"us", "eu"}, .nodes_per_region = 1, .database = {.memory_limit_bytes = 100 * kMiB}};
+
+// Keeps databases "0", "1", ... and their replicas in use, and checks the bound of every read.
+class ReplicatedDatabases {
+ public:
+  ReplicatedDatabases(TestCluster& cluster, size_t count) : cluster_(cluster), databases_(count) {
+    for (size_t index = 0; index < count; ++index) {
+      EXPECT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase,
+                                           std::to_string(index), DatabaseSettings{}));
+      ExecuteSql("us-0", index, "CREATE TABLE blobs(value)");
+      readers_.SpawnTask([this, index] {
+        for (; !is_finished_; SleepFor(50ms)) CheckRead(index);
+      });
+    }
+    SleepFor(3s);
+    EXPECT_EQ(ListReplicaUse(), std::vector(count, true));
+  }
+  ~ReplicatedDatabases() { is_finished_ = true; }
+
+  void WriteBytes(size_t index, size_t size_bytes) {
+    const QueryResult write = ExecuteSql(
+        "us-0", index, fmt::format("INSERT INTO blobs VALUES (randomblob({}))", size_bytes));
+    databases_[index].acknowledged_lsns[GetTime()] = write.response.token.lsn;
+  }
+
+  // Whether a replica answered the last read of each database.
+  std::vector<bool> ListReplicaUse() const {
+    std::vector<bool> uses_replica(databases_.size());
+    std::transform(databases_.begin(), databases_.end(), uses_replica.begin(),
+                   std::mem_fn(&Database::uses_replica));
+    return uses_replica;
+  }
+
+ private:
+  static constexpr Duration kMaxStaleness = 500ms;
+
+  struct Database {
+    std::map<TimePoint, Lsn> acknowledged_lsns = {{TimePoint::min(), 0}};
+    bool uses_replica = false;
+  };
+
+  QueryResult ExecuteSql(const std::string& node_id, size_t index, const std::string& sql) {
+    return TestCluster::Client(cluster_, node_id, std::to_string(index))
+        .ExecuteSql({sql}, {kMaxStaleness})
+        .value();
+  }
+
+  void CheckRead(size_t index) {
+    Database& database = databases_[index];
+    const Lsn min_lsn =
+        std::prev(database.acknowledged_lsns.lower_bound(GetTime() - kMaxStaleness))->second;
+    const QueryResponse response = ExecuteSql("eu-0", index, "SELECT 1").response;
+    EXPECT_GE(response.token.lsn, min_lsn);
+    database.uses_replica = response.is_replica;
+  }
+
+  TestCluster& cluster_;
+  std::vector<Database> databases_;
+  bool is_finished_ = false;
+  TaskGroup readers_;
+};
+
+TEST(TailMemory, PressureFlushesLargeTailsOfPrimariesThatCannotSleep) {
+  RunWithCluster(kOptions, [](TestCluster& cluster) {
+    const auto get_tail_bytes = [&](const std::string& name) {
+      return cluster.CallAdministration("us-0", &Administration::InspectDatabase, name)
+          .value()
+          .log_tail_bytes;
+    };
+    ReplicatedDatabases databases(cluster, 4);
+    for (size_t index = 0; index < 3; ++index) databases.WriteBytes(index, kMiB);
+    databases.WriteBytes(3, 50 * kKiB);
+    SleepFor(10s);
+    for (const char* name : {"0", "1", "2"}) EXPECT_GT(get_tail_bytes(name), kMiB);
+    cluster.GetProcess("us-0").SetResidentBytes(75 * kMiB);
+    SleepFor(10s);
+    for (const char* name : {"0", "1", "2"}) EXPECT_EQ(get_tail_bytes(name), 0);
+    EXPECT_GT(get_tail_bytes("3"), 50 * kKiB);
+    EXPECT_EQ(databases.ListReplicaUse(), std::vector(4, true));
+  });
+}
+
+TEST(TailMemory, PressureStartsFewFlushesWhileTheyStall) {
+  RunWithCluster(kOptions, [](TestCluster& cluster) {
+    ReplicatedDatabases databases(cluster, 6);
+    for (size_t index = 0; index < 6; ++index) databases.WriteBytes(index, kMiB);
+    std::set<std::string> layer_prefixes;
+    cluster.GetBucket("us").SetInterceptor(
+        [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (!IsPut(request, "layers/")) return;
+          layer_prefixes.emplace(request.key.substr(0, request.key.rfind('/')));
+          behavior.first_byte_delay = 10s;
+        });
+    cluster.GetProcess("us-0").SetResidentBytes(75 * kMiB);
+    SleepFor(8s);
+    EXPECT_EQ(layer_prefixes.size(), 2);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+  });
+}
+
+TEST(TailMemory, PressureClosesTheLargestReplicasAndDelaysTheirRestart) {
+  RunWithCluster(kOptions, [](TestCluster& cluster) {
+    ReplicatedDatabases databases(cluster, 4);
+    for (const size_t index : {0, 0, 1, 1, 1, 2, 2, 3}) databases.WriteBytes(index, kMiB);
+    cluster.GetProcess("eu-0").SetResidentBytes(75 * kMiB);
+    SleepFor(5s);
+    EXPECT_EQ(databases.ListReplicaUse(), std::vector(4, true));
+    cluster.GetProcess("eu-0").SetResidentBytes(80 * kMiB);
+    SleepFor(2s);
+    cluster.GetProcess("eu-0").SetResidentBytes(50 * kMiB);
+    databases.WriteBytes(1, 1);
+    SleepFor(5s);
+    EXPECT_EQ(databases.ListReplicaUse(), (std::vector{true, false, true, true}));
+    SleepFor(15s);
+    EXPECT_EQ(databases.ListReplicaUse(), std::vector(4, true));
+  });
+}
+
+TEST(TailMemory, ReplicaStopsGrowingNearTheLimit) {
+  for (const bool replicates_through_store : {false, true}) {
+    TestClusterOptions options = kOptions;
+    options.database.replicate_through_store = replicates_through_store;
+    options.region_round_trip = 20ms;
+    RunWithCluster(options, [](TestCluster& cluster) {
+      ReplicatedDatabases databases(cluster, 2);
+      cluster.GetProcess("eu-0").SetResidentBytes(91 * kMiB);
+      for (int round = 0; round < 10; ++round) {
+        databases.WriteBytes(0, 100 * kKiB);
+        databases.WriteBytes(1, 100);
+      }
+      SleepFor(2s);
+      EXPECT_EQ(databases.ListReplicaUse(), (std::vector{false, true}));
+    });
+  }
+}
+
+TEST(TailMemory, LaggingReplicaSkipsFlushedRecordsOnlyUnderPressure) {
+  for (const bool has_pressure : {false, true}) {
+    RunSimulation(1, [&](Simulation& simulation) {
+      const auto& skip_count = RegisterCounter("wakedb_replica_skips_total", "");
+      const double initial_count = skip_count.Value();
+      TestCluster cluster(simulation, kOptions);
+      simulation.SetLinkBandwidth("us-0", "eu-0", 512 * kKiB);
+      ReplicatedDatabases databases(cluster, 1);
+      for (int round = 0; round < 60; ++round) databases.WriteBytes(0, 100 * kKiB);
+      cluster.GetProcess("us-0").SetResidentBytes((has_pressure ? 75 : 65) * kMiB);
+      SleepFor(20s);
+      EXPECT_EQ(skip_count.Value() > initial_count, has_pressure);
+      EXPECT_EQ(databases.ListReplicaUse(), std::vector{true});
+    });
+  }
+}
+
+}  // namespace
+}  // namespace wakedb
