@@ -5,4 +5,5 @@
 - **Cause:** Between prompts, libedit returned the terminal to canonical mode, where Linux discards a line's bytes beyond 4,095.
 - **Fix:** Canonical mode stays off until the prompt ends. A handler restores it if SIGINT, SIGTERM or SIGQUIT ends the shell.
 - **Cost:** Editing keys that are typed during a statement take effect only at the next prompt. Input from before the shell's start is still subject to the limit.
+- **Open:** The limit remains if stderr is redirected or `TERM` is `emacs` ([client-125](bug-client-125-redirected-prompt-runs-erased-input.md), `open/client-114-*`).
 - **Test:** `quick/client-114-*`.

@@ -30,7 +30,7 @@ void RestoreTerminalMode(int signal_number) {
 
 void RestoreTerminalModeOnSignal() {
   if (tcgetattr(STDIN_FILENO, &initial_terminal_mode) != 0) return;
-  for (const int signal_number : {SIGINT, SIGTERM, SIGQUIT}) {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGQUIT, SIGHUP, SIGPIPE}) {
     if (signal(signal_number, RestoreTerminalMode) == SIG_IGN)
       std::ignore = signal(signal_number, SIG_IGN);
   }
@@ -58,6 +58,10 @@ LineEditor::LineEditor(std::function<void(Duration)> on_tick)
   el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
   el_set(editor_, EL_BIND, "^I", "ed-insert", nullptr);
   el_wset(editor_, EL_GETCFN, ReadCharacter);
+  // Unless libedit edits the line, the terminal must, which it does only in canonical mode.
+  int edit_mode = 0;
+  el_get(editor_, EL_EDITMODE, &edit_mode);
+  if (edit_mode == 0 || isatty(STDERR_FILENO) == 0) return;
   // Applies while a statement runs. In canonical mode, Linux truncates a line to 4,095 bytes.
   el_set(editor_, EL_SETTY, "-x", "-icanon", nullptr);
 }
