@@ -122,9 +122,9 @@ Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
     streams_.KeepStreamAlive(baton);
     return {};
   }
-  // The transfer pauses meanwhile, so it must not wait for a node that has no transaction.
+  // The transfer pauses meanwhile, so it must not wait for the node of a stream that can resume.
   const auto checkpoint = DeserializeValue<SessionCheckpoint>(baton.checkpoint, "baton");
-  if (checkpoint ? !checkpoint->is_in_transaction : baton.is_autocommit) return {};
+  if (checkpoint && !checkpoint->is_in_transaction) return {};
   ASSIGN_OR_RETURN(const NodeRef node, FindStreamNode(baton));
   return ReportBatonEvent(peers_, *node, BatonEvent::kTransferProgress, database_name, baton_text,
                           GetTime() + GetKeepAliveInterval(context_.options));
@@ -162,7 +162,7 @@ bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
 
 // The client then has no baton of the old stream, so nothing can commit its transaction.
 bool HranaHttpEndpoint::Request::CanRollBackWithoutStream(const Error& error) const {
-  return !is_autocommit && (checkpoint || pipeline.EndsWithClose()) && !IsAccessError(error) &&
+  return (checkpoint ? !is_autocommit : pipeline.EndsWithClose()) && !IsAccessError(error) &&
          !pipeline.UsesStoredSql() && IsRollbackOnly(pipeline.program);
 }
 

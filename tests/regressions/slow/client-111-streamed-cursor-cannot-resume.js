@@ -15,23 +15,19 @@ await connection.all(
   "INSERT INTO item VALUES (?) RETURNING a",
   "x".repeat(harness.IS_CONTROL ? 60000 : 65512),
 );
-// This connection's stream cannot resume, so it must get one error and then open a new one.
-const largeConnection = harness
-  .requirePackage("@tursodatabase/serverless")
-  .connect({ url: `${owner.url}/db/shop` });
-await largeConnection.batch([
-  "INSERT INTO item VALUES (1)",
-  `SELECT zeroblob(${harness.IS_CONTROL ? 1000 : 1e6})`,
-]);
+async function runCursor(firstSql, resultBytes, baton = null) {
+  const steps = [firstSql, `SELECT zeroblob(${harness.IS_CONTROL ? 1000 : resultBytes})`].map(
+    (sql) => ({ stmt: { sql } }),
+  );
+  const { status, text } = await harness.sendRequest(`${owner.url}/db/shop/v3/cursor`, {
+    body: { baton, batch: { steps } },
+  });
+  return { status, baton: JSON.parse(text.split("\n")[0]).baton };
+}
+const largeCursor = await runCursor("INSERT INTO item VALUES (1)", 1e6);
 const batons = new Map();
 for (const firstSql of ["INSERT INTO item VALUES (1)", "PRAGMA foreign_keys = ON"]) {
-  const steps = [firstSql, `SELECT zeroblob(${harness.IS_CONTROL ? 1000 : 100000})`].map((sql) => ({
-    stmt: { sql },
-  }));
-  const { text } = await harness.sendRequest(`${owner.url}/db/shop/v3/cursor`, {
-    body: { batch: { steps } },
-  });
-  batons.set(firstSql, JSON.parse(text.split("\n")[0]).baton);
+  batons.set(firstSql, (await runCursor(firstSql, 100000)).baton);
 }
 
 process.kill(owner.pid, "SIGTERM");
@@ -46,8 +42,8 @@ for (const [firstSql, baton] of batons) {
 let errorCount = 0;
 for (let index = 0; index < 10; index++) await connection.all("SELECT 1").catch(() => errorCount++);
 if (errorCount > 0) failures.push(`${errorCount} of 10 serverless queries failed`);
-await Promise.allSettled([largeConnection.all("SELECT 1")]);
-await largeConnection
-  .all("SELECT 1")
-  .catch((error) => failures.push(`after a large cursor: ${error}`));
+// This stream cannot resume, and only an error status makes a client open a new one.
+const { status } = await runCursor("SELECT 1", 1, largeCursor.baton);
+if (status !== (harness.IS_CONTROL ? 200 : 400))
+  failures.push(`status ${status} after a large cursor`);
 harness.reportVerdict(failures.length > 0, failures.join("; ") || "all streams resumed");

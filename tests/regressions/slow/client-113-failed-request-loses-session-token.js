@@ -30,7 +30,9 @@ async function countStaleDriverReads() {
   for (let round = 1; round <= ROUND_COUNT; round++) {
     await connection.run("INSERT INTO driver VALUES (1)");
     if (!harness.IS_CONTROL) await connection.all(INVALID_SQL).catch(() => {});
-    if ((await connection.get("SELECT count(*) n FROM driver")).n < round) staleCount++;
+    const row = await connection.get("SELECT count(*) n, last_insert_rowid() id FROM driver");
+    // A new stream has neither the token nor the rowid, also if the replica does not lag.
+    if (row.n < round || row.id !== round) staleCount++;
   }
   return staleCount;
 }
