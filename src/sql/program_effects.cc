@@ -3,6 +3,7 @@
 #include "sql/result_writer.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
+#include "sql/transaction_tracker.h"
 
 namespace wakedb {
 namespace {
@@ -41,17 +42,14 @@ bool NamesSavepoint(Tokenizer& tokenizer) {
   return false;
 }
 
-void AddStatementEffects(std::string_view sql, bool is_conditional, ProgramEffects& effects) {
+void AddStatementEffects(std::string_view sql, ProgramEffects& effects) {
   Tokenizer tokenizer(sql);
   const Token keyword = tokenizer.ReadFirstToken();
   effects.may_write = effects.may_write || IsWrite(ClassifyStatement(sql));
-  if (keyword == "BEGIN" || keyword == "SAVEPOINT") {
-    effects.leaves_transaction_open |= !is_conditional;
-  } else if (keyword == "COMMIT" || keyword == "END" || keyword == "RELEASE" ||
-             (keyword == "ROLLBACK" && !NamesSavepoint(tokenizer))) {
+  if (keyword == "COMMIT" || keyword == "END" || keyword == "RELEASE" ||
+      (keyword == "ROLLBACK" && !NamesSavepoint(tokenizer))) {
     effects.may_end_transaction = true;
     effects.may_commit_or_roll_back |= keyword != "RELEASE";
-    effects.leaves_transaction_open = false;
   } else if (keyword == "CREATE") {
     effects.may_create_temporary_state |= CreatesTemporaryObject(tokenizer);
   } else if (keyword == "PRAGMA") {
@@ -78,17 +76,19 @@ bool HasOneStatement(const Program& program) {
 
 }  // namespace
 
-ProgramEffects AnalyzeEffects(const Program& program) {
+ProgramEffects AnalyzeEffects(const Program& program, bool may_be_in_transaction) {
   ProgramEffects effects;
+  TransactionScanner scanner(may_be_in_transaction);
   for (TextSlicer slicer; const Step& step : program.steps) {
     slicer.CountBytes(step.sql.size());
-    if (step.kind == Step::Kind::kExecute) {
-      AddStatementEffects(step.sql, !step.condition.empty(), effects);
-    } else if (step.kind == Step::Kind::kSequence) {
-      for (std::string_view sql = step.sql; !sql.empty(); sql = SkipStatement(sql))
-        AddStatementEffects(sql, !step.condition.empty(), effects);
+    if (step.kind != Step::Kind::kExecute && step.kind != Step::Kind::kSequence) continue;
+    for (std::string_view sql = step.sql; !sql.empty(); sql = SkipStatement(sql)) {
+      AddStatementEffects(sql, effects);
+      scanner.AddStatement(sql, !step.condition.empty());
+      if (step.kind == Step::Kind::kExecute) break;
     }
   }
+  effects.leaves_transaction_open = scanner.IsTransactionOpen();
   return effects;
 }
 

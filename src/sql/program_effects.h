@@ -17,11 +17,12 @@ struct ProgramEffects {
   bool may_assign_pragma = false;
   // State that cannot move to another connection: a temporary object or an auto_vacuum assignment.
   bool may_create_temporary_state = false;
-  // The last transaction control statement is an unconditional BEGIN or SAVEPOINT.
+  // No later statement ends an unconditional BEGIN or SAVEPOINT.
   bool leaves_transaction_open = false;
 };
 
-ProgramEffects AnalyzeEffects(const Program& program);
+// `may_be_in_transaction` describes the session before the program.
+ProgramEffects AnalyzeEffects(const Program& program, bool may_be_in_transaction = true);
 
 // For `error` of a `program` that started in a transaction, which is now lost: replaces
 // kOutcomeUnknown by kStreamExpired if the program has no statement that could have committed.

@@ -8,25 +8,6 @@ namespace {
 
 using enum StatementKind;
 
-// Whether SQLite's grammar accepts the nonempty `token` as a name.
-bool IsValidName(Token token) {
-  const unsigned char first = token.text.front();
-  if (first == '[') return token.text.ends_with(']');
-  if (first == '\'' || first == '"' || first == '`')
-    return std::ranges::count(token.text, token.text.front()) % 2 == 0;
-  if (!absl::ascii_isalpha(first) && first != '_' && first < 0x80) return false;
-  Tokenizer reserved_words(
-      "ADD ALL ALTER AND AS AUTOINCREMENT BETWEEN CASE CHECK COLLATE COMMIT CONSTRAINT CREATE "
-      "DEFAULT DEFERRABLE DELETE DISTINCT DROP ELSE ESCAPE EXCEPT EXISTS FOREIGN FROM GROUP HAVING "
-      "IN INDEX INSERT INTERSECT INTO IS ISNULL JOIN LIMIT NOT NOTHING NOTNULL NULL ON OR ORDER "
-      "PRIMARY REFERENCES RETURNING SELECT SET TABLE THEN TO TRANSACTION UNION UNIQUE UPDATE USING "
-      "VALUES WHEN WHERE");
-  while (!reserved_words.GetRemaining().empty()) {
-    if (token == reserved_words.ReadToken().text) return false;
-  }
-  return true;
-}
-
 // Whether `tokenizer` is at the start of the column list of a common table expression.
 bool StartsColumnList(Tokenizer tokenizer) {
   Token token = tokenizer.ReadToken();
@@ -159,6 +140,24 @@ StatementKind ClassifyStatement(std::string_view sql) {
 bool BeginsTransaction(std::string_view sql) {
   const Token keyword = Tokenizer(sql).ReadFirstToken();
   return keyword == "BEGIN" || keyword == "SAVEPOINT";
+}
+
+bool IsValidName(Token token) {
+  const unsigned char first = token.text.front();
+  if (first == '[') return token.text.ends_with(']');
+  if (first == '\'' || first == '"' || first == '`')
+    return std::ranges::count(token.text, token.text.front()) % 2 == 0;
+  if (!absl::ascii_isalpha(first) && first != '_' && first < 0x80) return false;
+  Tokenizer reserved_words(
+      "ADD ALL ALTER AND AS AUTOINCREMENT BETWEEN CASE CHECK COLLATE COMMIT CONSTRAINT CREATE "
+      "DEFAULT DEFERRABLE DELETE DISTINCT DROP ELSE ESCAPE EXCEPT EXISTS FOREIGN FROM GROUP HAVING "
+      "IN INDEX INSERT INTERSECT INTO IS ISNULL JOIN LIMIT NOT NOTHING NOTNULL NULL ON OR ORDER "
+      "PRIMARY REFERENCES RETURNING SELECT SET TABLE THEN TO TRANSACTION UNION UNIQUE UPDATE USING "
+      "VALUES WHEN WHERE");
+  while (!reserved_words.GetRemaining().empty()) {
+    if (token == reserved_words.ReadToken().text) return false;
+  }
+  return true;
 }
 
 bool IsCommitOrRollback(std::string_view sql) {

@@ -9,6 +9,8 @@
 
 namespace wakedb {
 
+struct Token;
+
 enum class StatementKind : uint8_t {
   // These need no snapshot.
   kEmpty,
@@ -50,6 +52,9 @@ std::string_view SkipStatement(std::string_view sql);
 
 // Whether the first statement is BEGIN or SAVEPOINT. It may not parse.
 bool BeginsTransaction(std::string_view sql);
+
+// Whether SQLite's grammar accepts the nonempty `token` as a name.
+bool IsValidName(Token token);
 
 // Like kEndTransaction, but also true with a valid transaction name.
 bool IsCommitOrRollback(std::string_view sql);

@@ -13,6 +13,7 @@ struct ControlStatement {
   Kind kind = Kind::kNone;
   // In lower case.
   std::optional<std::string> savepoint_name;
+  bool has_syntax_error = false;
 };
 
 using Kind = ControlStatement::Kind;
@@ -38,11 +39,12 @@ ControlStatement ParseControlStatement(std::string_view sql) {
     return {};
   }
   if (kind != Kind::kSavepoint && token == "SAVEPOINT") token = tokenizer.ReadToken();
-  return {kind, absl::AsciiStrToLower(token.GetIdentifier())};
+  return {kind, absl::AsciiStrToLower(token.GetIdentifier()),
+          token.EndsStatement() || !IsValidName(token) || !tokenizer.ReadToken().EndsStatement()};
 }
 
 bool HaveSameSavepoint(const ControlStatement& statement, std::string_view savepoint_sql) {
-  return statement.savepoint_name &&
+  return statement.savepoint_name && !statement.has_syntax_error &&
          statement.savepoint_name == ParseControlStatement(savepoint_sql).savepoint_name;
 }
 
@@ -94,25 +96,33 @@ void TransactionTracker::ClearFailedCommit() {
   if (state_ == State::kCommitFailed) state_ = State::kNormal;
 }
 
-bool LeavesTransactionOpen(std::string_view sql) {
-  // Absent after a BEGIN.
-  std::optional<std::string> outermost_name;
-  // The BEGIN, or the savepoints named `outermost_name`. It is too high if a RELEASE or ROLLBACK TO
-  // of another name has removed one of those.
-  size_t open_count = 0;
-  for (; !sql.empty(); sql = SkipStatement(sql)) {
-    const auto [kind, name] = ParseControlStatement(sql);
-    if (kind == Kind::kCommit || kind == Kind::kRollback) {
-      open_count = 0;
-    } else if (open_count == 0) {
-      open_count = BeginsTransaction(sql) ? 1 : 0;
-      outermost_name = name;
-    } else if (name == outermost_name) {
-      if (kind == Kind::kSavepoint) ++open_count;
-      if (kind == Kind::kRelease) --open_count;
+void TransactionScanner::AddStatement(std::string_view sql, bool is_conditional) {
+  const ControlStatement statement = ParseControlStatement(sql);
+  const std::optional<size_t> name_hash =
+      statement.savepoint_name.transform(std::hash<std::string>());
+  if (statement.kind == Kind::kCommit || statement.kind == Kind::kRollback) {
+    *this = TransactionScanner(/*may_be_in_transaction=*/false);
+  } else if (levels_.size() == kMaxDepth) {
+    return;
+  } else if (BeginsTransaction(sql)) {
+    levels_.push_back({name_hash, IsTransactionOpen() || !is_conditional});
+  } else if (name_hash) {
+    const bool is_release = statement.kind == Kind::kRelease;
+    const auto level =
+        std::ranges::find(levels_.rbegin(), levels_.rend(), name_hash, &Level::name_hash);
+    if (level != levels_.rend()) {
+      levels_.erase(level.base() - (is_release ? 1 : 0), levels_.end());
+    } else if (is_release && may_have_outer_savepoints_) {
+      levels_.clear();
     }
   }
-  return open_count > 0;
+}
+
+bool LeavesTransactionOpen(std::string_view sql) {
+  TransactionScanner scanner(/*may_be_in_transaction=*/false);
+  for (; !sql.empty(); sql = SkipStatement(sql))
+    scanner.AddStatement(sql, /*is_conditional=*/false);
+  return scanner.IsTransactionOpen();
 }
 
 }  // namespace wakedb

@@ -44,6 +44,33 @@ class TransactionTracker {
   std::string savepoint_sql_;
 };
 
+// Determines from their text whether statements end in a transaction that they began.
+class TransactionScanner {
+ public:
+  // If `may_be_in_transaction`, the RELEASE of an unknown name counts as the transaction's end.
+  explicit TransactionScanner(bool may_be_in_transaction)
+      : may_have_outer_savepoints_(may_be_in_transaction) {}
+
+  // Adds the first statement of `sql`. If `is_conditional`, it can end a transaction but not open
+  // one.
+  void AddStatement(std::string_view sql, bool is_conditional);
+  bool IsTransactionOpen() const { return !levels_.empty() && levels_.back().is_open; }
+
+ private:
+  // Bounds the search for a name. At this depth, only COMMIT or ROLLBACK ends the transaction.
+  static constexpr size_t kMaxDepth = 256;
+
+  struct Level {
+    // Of the savepoint's name. Absent for a BEGIN.
+    std::optional<size_t> name_hash;
+    // Whether this level or an outer one is unconditional.
+    bool is_open = false;
+  };
+
+  bool may_have_outer_savepoints_;
+  std::vector<Level> levels_;
+};
+
 // Whether the script `sql` would end in a transaction, if it started outside one and succeeded.
 bool LeavesTransactionOpen(std::string_view sql);
 

@@ -490,8 +490,8 @@ class HranaConnection {
     QueryRequest query{.program = std::move(pending.pipeline.program),
                        .freshness = pending.freshness,
                        .stop_token = stop_source.get_token()};
-    const uint64_t covered_chunk_count =
-        watermark_.RaiseFreshness(query, stream.session->IsInTransaction());
+    const bool was_in_transaction = stream.session->IsInTransaction();
+    const uint64_t covered_chunk_count = watermark_.RaiseFreshness(query, was_in_transaction);
     pending.access.RestrictQuery(query);
     Result<QueryResponse> response = stream.session->ExecuteQuery(query, sink);
     pending.pipeline.program = std::move(query.program);
@@ -503,7 +503,7 @@ class HranaConnection {
     if (response->HasToken()) watermark_.RecordResponse(response->token, covered_chunk_count);
     // A BEGIN can also fail with an SQL error.
     if (!response->is_in_transaction &&
-        AnalyzeEffects(pending.pipeline.program).leaves_transaction_open)
+        AnalyzeEffects(pending.pipeline.program, was_in_transaction).leaves_transaction_open)
       ApplyRefusal(stream, RefusalEffect::kAbort);
     return response;
   }
