@@ -19,6 +19,13 @@ bool IsCacheable(StatementKind kind) {
          kind == StatementKind::kEndTransaction;
 }
 
+// Whether `sql` starts with a query that counts as a write because it may call optimize().
+bool IsOptimizeQuery(StatementKind kind, std::string_view sql) {
+  if (kind != StatementKind::kOtherWrite) return false;
+  const Token keyword = Tokenizer(sql).ReadFirstToken();
+  return keyword == "SELECT" || keyword == "VALUES" || keyword == "WITH";
+}
+
 }  // namespace
 
 StatementRunner::StatementRunner(SqlConnectionState& connection, const Program& program,
@@ -185,7 +192,8 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   snapshot_age_status_ = file_.IsPinnedForRead() && NeedsSnapshot(kind) && !is_describe
                              ? context_.host.CheckSnapshotAge(sql)
                              : Status();
-  if (!IsWrite(kind)) RETURN_IF_ERROR(CheckFatalError(snapshot_age_status_));
+  if (!IsWrite(kind) || IsOptimizeQuery(kind, sql))
+    RETURN_IF_ERROR(CheckFatalError(snapshot_age_status_));
   RETURN_IF_ERROR(EnterStatement(is_describe ? StatementKind::kExplain : kind));
   if (IsWrite(kind) && !is_describe) RETURN_IF_ERROR(RebuildIndexesForWrite(kind, sql));
   if (kind == StatementKind::kQuery && !is_describe) RETURN_IF_ERROR(ReportStaleIndexOfQuery());

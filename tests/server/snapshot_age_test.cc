@@ -108,6 +108,39 @@ TEST_F(SnapshotAgeTest, ABoundAppliesToEachWriteThatReadsTheSnapshot) {
   });
 }
 
+TEST_F(SnapshotAgeTest, ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot) {
+  const std::vector<Json> setup = {
+      MakeExecute("CREATE TEMP VIEW content AS SELECT rowid AS id, n FROM t"),
+      MakeExecute(
+          "CREATE VIRTUAL TABLE temp.external USING fts5(n, content=content, content_rowid=id)"),
+      MakeExecute("CREATE VIRTUAL TABLE temp.search USING fts5(n)"),
+      MakeExecute("CREATE VIRTUAL TABLE temp.pages USING dbstat(main)"),
+      MakeExecute("INSERT INTO search VALUES ('a')")};
+  const Statement statements[] = {
+      {"INSERT INTO scratch SELECT value FROM JSON_EACH('[1]')"},
+      {"CREATE TEMP TABLE copied AS SELECT atom FROM jsonb_tree('[1]')"},
+      {"UPDATE search SET n = 'b'"},
+      {"DELETE FROM search WHERE rowid IN (SELECT value FROM json_each('[1]'))"},
+      {"INSERT INTO search(search) VALUES ('rebuild')"},
+      {"DROP TABLE search"},
+      {"CREATE VIRTUAL TABLE temp.boxes USING rtree(id, low, high)"},
+      {"CREATE VIRTUAL TABLE temp.notes USING fts4(n)"},
+      {"INSERT INTO scratch SELECT n FROM json_each('[1]'), t", true},
+      {"UPDATE scratch SET n = (SELECT value FROM json_each('[1]'))", true},
+      {"INSERT INTO scratch SELECT user_version FROM json_each('[1]'), pragma_user_version", true},
+      {"INSERT INTO scratch SELECT ncell FROM pages", true},
+      {"INSERT INTO scratch SELECT n FROM external", true},
+      {"INSERT INTO external(external) VALUES ('rebuild')", true},
+      {"SELECT count(*), iif(count(*) < 0, optimize(n), 0) FROM t", true}};
+  RunWithNodes([&] {
+    for (const Statement& statement : statements) {
+      std::vector<Json> requests = setup;
+      requests.push_back(MakeExecute(MakeHint(100) + statement.sql));
+      CheckPipeline(requests, "", statement.reads_snapshot);
+    }
+  });
+}
+
 TEST_F(SnapshotAgeTest, AnAuthenticationTokenChangesNoBound) {
   RunWithNodes([&] {
     for (const Bound& header : {Bound{"100", true}, Bound{"900000"}}) {

@@ -7,6 +7,7 @@ enum { kPageCacheKiB = 2000 };
 struct SharedState shared_state;
 sqlite3* database;
 bool is_configured;
+bool has_nested_main_access;
 
 void DefineFunction(const char* name, int argument_count, SqlFunction* function) {
   if (sqlite3_create_function(database, name, argument_count, SQLITE_UTF8 | SQLITE_INNOCUOUS, NULL,
@@ -106,22 +107,49 @@ static int ConfigureInstance(int page_size, Pgno max_page_count) {
   return code;
 }
 
-// The OP_Transaction instructions of a statement also cover its triggers.
-static bool IsTemporaryWriteFromMain(const Vdbe* machine) {
-  bool may_read_main = false;
-  bool writes_temporary = false;
-  for (const Op* instruction = machine->aOp; instruction < machine->aOp + machine->nOp;
-       ++instruction) {
-    // A temporary virtual table, such as one of fts5vocab, can read a table of the main database.
-    may_read_main |= instruction->opcode == OP_VOpen;
-    if (instruction->opcode != OP_Transaction) continue;
-    const bool is_main = instruction->p1 == 0;
-    const bool is_write = instruction->p2 != 0;
-    if (is_main && is_write) return false;
-    may_read_main |= is_main;
-    writes_temporary |= is_write;
+static bool IsTemporaryVirtualTable(const VTable* connection) {
+  for (HashElem* entry = sqliteHashFirst(&database->aDb[1].pSchema->tblHash); entry != NULL;
+       entry = sqliteHashNext(entry)) {
+    const Table* const table = sqliteHashData(entry);
+    if (IsVirtual(table) && table->u.vtab.p == connection) return true;
   }
-  return may_read_main && writes_temporary;
+  return false;
+}
+
+struct TableAccess {
+  bool uses_main_schema;
+  bool opens_main_table;
+  bool opens_json_table;
+  bool writes_main;
+  bool writes_temporary;
+};
+
+static void AddTableAccess(const Op* instructions, int count, struct TableAccess* access) {
+  for (const Op* instruction = instructions; instruction < instructions + count; ++instruction) {
+    if (instruction->opcode == OP_Transaction) {
+      access->uses_main_schema |= instruction->p1 == 0;
+      access->writes_main |= instruction->p1 == 0 && instruction->p2 != 0;
+      access->writes_temporary |= instruction->p1 != 0 && instruction->p2 != 0;
+    } else if (instruction->opcode == OP_OpenRead || instruction->opcode == OP_ReopenIdx) {
+      access->opens_main_table |= instruction->p3 == 0;
+    } else if (instruction->opcode == OP_VOpen) {
+      const VTable* const table = instruction->p4.pVtab;
+      const bool is_json = sqlite3_strglob("json*", table->pMod->zName) == 0;
+      access->opens_json_table |= is_json;
+      access->opens_main_table |= !is_json && !IsTemporaryVirtualTable(table);
+    }
+  }
+}
+
+static bool IsTemporaryWriteFromMain(const Vdbe* machine) {
+  struct TableAccess access = {};
+  AddTableAccess(machine->aOp, machine->nOp, &access);
+  for (const SubProgram* trigger = machine->pProgram; trigger != NULL; trigger = trigger->pNext)
+    AddTableAccess(trigger->aOp, trigger->nOp, &access);
+  // json_each and json_tree belong to the main schema, but read only their arguments.
+  const bool reads_main = has_nested_main_access || access.opens_main_table ||
+                          (access.uses_main_schema && !access.opens_json_table);
+  return reads_main && access.writes_temporary && !access.writes_main;
 }
 
 static struct {

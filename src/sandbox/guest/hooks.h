@@ -23,6 +23,8 @@ struct sqlite3_value;  // NOLINT(readability-identifier-naming)
 
 // The statement between its first step and its reset, or null. SQLite's own statements are nested.
 extern struct Vdbe* running_statement;
+// Whether a statement that is nested in the latest running_statement has used the main database.
+extern bool has_nested_main_access;
 
 static inline bool IsSpeculating(void) {
   return __builtin_expect(shared_state.speculation.is_active, 0);

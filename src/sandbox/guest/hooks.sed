@@ -176,6 +176,10 @@ s/^( {44}0, pAggInfo->nColumn)\);/\1 + CountSubtypeFields(pAggInfo, pAggInfo->nC
 }
 s/^ {30}pCol->iSorterColumn, target\);/& CodeSubtypeRestore(pParse, pAggInfo, pExpr->iAgg, target);/
 
+# A temporary virtual table can read the main database. Loading the schema does not count.
+/^case OP_Transaction: \{/ a\
+  if (p != running_statement && pOp->p1 == 0 && !db->init.busy) has_nested_main_access = true;
+
 # At a savepoint, FTS3 and FTS4 write their buffered terms with an INSERT of their own.
 /^static int fts3SavepointMethod\(/,/^}/ s/rc = sqlite3_exec\(.*;/const i64 saved_rowid = pTab->db->lastRowid; & pTab->db->lastRowid = saved_rowid;/
 
