@@ -6,6 +6,6 @@
 - **Fix:** Every `UPDATE` maintains each index whose key or condition uses a `STORED` column, also through virtual columns.
   Of 3,204 random scripts, 43 failed `integrity_check` before, and none after. A first fix kept the old value instead, caused [sql-102](bug-sql-102-alter-column-keeps-old-stored-value.md) and [sql-107](bug-sql-107-update-turns-nested-json-into-string.md), and was undone.
 - **Cost:** Such an `UPDATE` writes one more entry for each of these indexes, and takes two passes if it scans one.
-- **Not covered:** As in SQLite, the value still changes, without a check of its `CHECK` and foreign key constraints.
+- **Not covered:** As in SQLite, the value still changes, without a check of its `CHECK` and foreign key constraints. `sql-91-stored-column-skips-constraints` shows that.
   An index that is already damaged needs `REINDEX`. `integrity_check` reports it, and an `UPDATE` of the row can now fail like a `DELETE`.
 - **Tests:** The script of this id, and `tests/sql/index_values_test.cc`.

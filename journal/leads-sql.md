@@ -7,6 +7,9 @@
 | `SQLITE_NOMEM` or an interrupt in a schema load or FTS commit, then reuse | No wrong answer was reproduced. `ReuseTracker` now allows reuse only after a listed, ordinary error, and never after a limit was reached, even if SQLite ignored it. Test: `ConnectionIsNotReusedAfterExceedingItsMemory`. |
 | A replica's history is replaced at an equal LSN | Ruled out by reading. A replica applies confirmed commits (F3 of docs/protocol.md) or a gapless prefix of the stored log (F4), which a takeover keeps, and committed LSNs are never reused (F5). `AdvanceBase` replaces the history only for another checksum at the same LSN, or for a base beyond the head. |
 | Reads of virtual tables that stop at a miss | No wrong answer was reproduced. A stop now disconnects the virtual tables. `ConnectionReuseTest` tries each stateless read that way first, with dropped caches, through the call that replicas use. |
+| A row value with `IN` returns duplicate rows | Not reproduced. About 1,400 random schemas with 150 queries each gave the same rows with and without indexes. They mixed affinities, collations, `DESC` keys and `WITHOUT ROWID`. Missing rows are sql-155 and sql-156. |
+| `NULLS FIRST` or `NULLS LAST` reports `SQLITE_CORRUPT` | Not reproduced in about 1,300 such schemas, with joins, `DISTINCT` and `GROUP BY`. |
+| A trigger writes a shadow table | Not reproduced. The write was refused for a trigger that is older than the virtual table, for a temporary one, after a rename, and behind a temporary table of the same name. |
 
 ## K9: a memory error inside an instance
 

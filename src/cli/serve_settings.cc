@@ -134,7 +134,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_sql_bytes", sql.max_sql_bytes, "Size of the text of one statement."),
     BindSetting("max_value_bytes", sql.max_value_bytes, "Size of one value or stored row."),
     BindSetting("max_connection_memory_bytes", sql.max_connection_memory_bytes, "Heap memory of one SQLite connection."),
-    BindSetting("max_temporary_bytes", sql.max_temporary_bytes, "Temporary files of one SQLite connection, beyond twice the database size."),
+    BindSetting("max_temporary_bytes", sql.max_temporary_bytes, "Temporary files of one SQLite connection, beyond three times the database size."),
     BindSetting("runahead", sql.runahead, "On a page miss, find the request's other missing pages and fetch them in parallel."),
     BindSetting("fault_functions", sql.fault_functions, "Only for tests of the sandbox: define SQL functions that corrupt or hang SQLite."),
   });

@@ -87,8 +87,8 @@ struct SqlOptions {
   size_t max_value_bytes = 64 * kMiB;
   // Limit on SQLite's heap memory for one connection.
   size_t max_connection_memory_bytes = 256 * kMiB;
-  // Limit on one connection's journals, sort runs and temporary tables, in addition to twice the
-  // database size, which VACUUM needs.
+  // Limit on one connection's journals, sort runs and temporary tables, in addition to three times
+  // the database size: changed pages, a savepoint journal and a statement journal.
   uint64_t max_temporary_bytes = 2 * kGiB;
   // Whether a page miss starts speculative execution, which fetches later pages in parallel.
   bool runahead = true;

@@ -119,7 +119,7 @@ bool ResourceGovernor::AdmitHeapSize(size_t size_bytes) {
 }
 
 bool ResourceGovernor::ChargeTemporaryStorage(int64_t delta_bytes, int64_t buffer_delta_bytes) {
-  const uint64_t max_bytes = options_.max_temporary_bytes + 2 * database_bytes_;
+  const uint64_t max_bytes = options_.max_temporary_bytes + 3 * database_bytes_;
   if (delta_bytes > 0 && temporary_bytes_ + delta_bytes > max_bytes) {
     limit_error_ = ReportLimit(
         "temporary_storage", "SQLITE_FULL",

@@ -16,6 +16,7 @@ struct Expr;
 struct Index;
 struct MemPage;
 struct Parse;
+struct SrcList;
 struct Table;
 struct Vdbe;
 struct VdbeOp;
@@ -82,8 +83,16 @@ void ConvertToStoredValue(struct sqlite3_value* value, int affinity);
 void CodeRealConversion(struct Parse* parser, int target);
 void CodeVirtualRealConversion(struct Parse* parser, const struct Expr* reference, int target);
 
+// Whether a query of `sources` with the WHERE_* `flags` may rely on the ORDER BY of its subquery.
+bool IsSubqueryOrderReliable(const struct SrcList* sources, int flags);
+// The conditions that SQLite lacks for copying the records of `source` to `destination`, which has
+// as many columns.
+bool CanCopyRecords(const struct Table* source, const struct Table* destination);
+
 // Whether a key or the condition of `index` uses a STORED column, also through virtual columns.
 bool DependsOnStoredColumn(const struct Index* index);
+// Whether that holds, but `changes` is negative for every column that `index` uses.
+bool IsKeyOnlyRecomputed(const struct Index* index, int* changes);
 // Generates instructions that fail the statement if `table` has rows, and a column `name` would
 // change the meaning of an index.
 void CheckNewColumnName(struct Parse* parser, struct Table* table, const char* name,

@@ -153,6 +153,9 @@ s/^ {24}\(const char\*\)&p->aff, 1\);/& if (p->aff == SQLITE_AFF_REAL) CodeRealC
 
 # An UPDATE computes every STORED column again, and can get another value from unassigned inputs.
 s/^        if\( indexColumnIsBeingUpdated\(pIdx, i, aXRef, chngRowid\)/& || (i == 0 \&\& DependsOnStoredColumn(pIdx))/
+# Such a value must not replace another row.
+/^    addrConflictCk =$/ i\
+    if (onError == OE_Replace && aiChng && !pkChng && IsKeyOnlyRecomputed(pIdx, aiChng)) onError = OE_Abort;
 
 # ALTER TABLE must not change what an identifier in an index means.
 /^  \/\* Modify the CREATE TABLE statement\. \*\// i\
@@ -182,6 +185,8 @@ s/^ {30}pCol->iSorterColumn, target\);/& CodeSubtypeRestore(pParse, pAggInfo, pE
 
 # At a savepoint, FTS3 and FTS4 write their buffered terms with an INSERT of their own.
 /^static int fts3SavepointMethod\(/,/^}/ s/rc = sqlite3_exec\(.*;/const i64 saved_rowid = pTab->db->lastRowid; & pTab->db->lastRowid = saved_rowid;/
+# The writes of a module at a savepoint must not set changes() either.
+s/rc = xMethod\(pVTab->pVtab, iSavepoint\);/const i64 saved_change_count = db->nChange; & db->nChange = saved_change_count;/
 
 # Some modules ignore the failure of a nested statement. The write is then rolled back at its end,
 # also if that is OR FAIL, which would keep its changes.
@@ -224,11 +229,13 @@ s/pagerFlushOnCommit\(pPager, bCommit/& \&\& pPager->eState >= PAGER_WRITER_CACH
 # With a last argument of 0, a column of cursor 0 would equal that column of every table.
 s/^( {31}pExpr->x.pList->a\[0\].pExpr),0\)==0$/\1, -1 \/* sort key *\/)==0/
 # The order of a subquery can have another direction or collation, or be omitted later.
-s/OptimizationEnabled\(db, SQLITE_OrderBySubq\)/false \/* subquery order *\//
+s/OptimizationEnabled\(db, SQLITE_OrderBySubq\)/IsSubqueryOrderReliable(pWInfo->pTabList, pWInfo->wctrlFlags)/
 # The subqueries of a trigger have positive ids from the schema. Those of its views need others.
 s/^  sSubParse.pTriggerTab = pTab;/& sSubParse.nSelect = INT32_MIN;/
-# A seek-scan needs its keys in index order. Terms of an OR, and row values for a DESC key, are not.
-s/OptimizationEnabled\(db, SQLITE_SeekScan\)/& \&\& !(pWInfo->wctrlFlags \& WHERE_OR_SUBCLAUSE) \&\& !memchr(pProbe->aSortOrder, SQLITE_SO_DESC, pProbe->nColumn)/
+# A seek-scan needs its keys in index order. Terms of an OR and row values can have another.
+s/pNew->wsFlags \|= WHERE_IN_SEEKSCAN;/\/* no seek-scan *\//
+# A NULL in a row value skips the conversion of the key prefix, which the early exit of IN compares.
+s/^ {17}&& \(pLoop->wsFlags & WHERE_IN_EARLYOUT\)!=0/& \&\& (j == pLevel->u.in.nIn || pIn[1].eEndLoopOp != OP_Noop)/
 # The NULL row of an outer join must not resume an IN loop that an earlier row has left unfinished.
 /^      addr = sqlite3VdbeAddOp1\(v, OP_IfPos, pLevel->iLeftJoin\);/ a\
       for (int loop_index = 0; (ws & WHERE_IN_ABLE) && loop_index < pLevel->u.in.nIn; ++loop_index) {\
@@ -251,3 +258,18 @@ s/iCol<nCol && fts5UsePatternMatch\(pConfig, p\)/& \&\& !pConfig->abUnindexed[iC
 /^static void fts5FlushOneHash\(/,/^}/ s/\(pDoclist\[iOff\] & 0x01\)/({ int list_bytes, is_deletion; fts5GetPoslistSize(\&pDoclist[iOff], \&list_bytes, \&is_deletion); is_deletion; })/
 # With detail=none, it would also drop a term's rows after a replaced one.
 /^static void fts5FlushOneHash\(/,/^}/ s/^ {20}nDoclist = 0;/\/* remaining rows *\//
+
+# REPLACE of a rowid deletes index entries, so it follows all other checks, also in an upsert.
+s/^      if\( pUpsertClause!=pUpsert/& \&\& (onError != OE_Replace || overrideError == OE_Replace)/
+s/^    if\( pUpsert && pUpsertClause!=pUpsert/& \&\& upsertIpkDelay/
+# INSERT ... SELECT * copies records without decoding or checking them.
+/^  if\( pDest->iPKey!=pSrc->iPKey \)\{/ i\
+  if (!CanCopyRecords(pSrc, pDest)) return 0;
+# SQLite omits the parent lookup after it has compiled a SET NULL action, not only inside it.
+s/ && !isSetNullAction\(pParse, pFKey\)/ \/* parent lookup *\//
+# Only a statement journal undoes the deferred violation of a row that an immediate key refuses.
+/^    sqlite3HaltConstraint\(pParse, SQLITE_CONSTRAINT_FOREIGNKEY,$/ i\
+    for (const FKey* other_key = pFKey->pFrom->u.tab.pFKey; other_key != pFKey; other_key = other_key->pNextFrom)\
+      v->has_multiple_writes |= other_key->isDeferred;
+# NULL satisfies a CHECK constraint, also when ALTER TABLE adds it.
+s/(FROM %Q.%Q WHERE )(\(%\.\*s\)) IS NOT TRUE"/\1NOT \2"/

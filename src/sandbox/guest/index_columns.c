@@ -41,6 +41,10 @@ bool DependsOnStoredColumn(const Index* index) {
   return UsesChangedColumn(index, changes);
 }
 
+bool IsKeyOnlyRecomputed(const Index* index, int* changes) {
+  return DependsOnStoredColumn(index) && !UsesChangedColumn(index, changes);
+}
+
 struct IdentifierSearch {
   Walker walker;
   const char* name;
