@@ -10,6 +10,7 @@
 | A row value with `IN` returns duplicate rows | Not reproduced. About 1,400 random schemas with 150 queries each gave the same rows with and without indexes. They mixed affinities, collations, `DESC` keys and `WITHOUT ROWID`. Missing rows are sql-155 and sql-156. |
 | `NULLS FIRST` or `NULLS LAST` reports `SQLITE_CORRUPT` | Not reproduced in about 1,300 such schemas, with joins, `DISTINCT` and `GROUP BY`. |
 | A trigger writes a shadow table | Not reproduced. The write was refused for a trigger that is older than the virtual table, for a temporary one, after a rename, and behind a temporary table of the same name. |
+| Statement journals exceed the limit of 256 temporary files | Not tested. All statements and savepoints share one journal for the main database and one for the temporary one. |
 
 ## K9: a memory error inside an instance
 

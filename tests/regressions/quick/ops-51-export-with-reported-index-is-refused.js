@@ -1,5 +1,6 @@
 // ADD COLUMN turns a double-quoted string in an indexed virtual column into a column reference, so the index no longer
 // matches its table. The export succeeds, but cannot be imported. CONTROL=1 adds a column with another name.
+import assert from "node:assert/strict";
 import path from "node:path";
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
@@ -12,11 +13,14 @@ await cluster.requireSql(node, "shop", [
   "CREATE INDEX active_account ON account (is_active)",
   "INSERT INTO account VALUES ('active')",
 ]);
-await cluster.runSql(
+const { status, errors } = await cluster.runSql(
   node,
   "shop",
   `ALTER TABLE account ADD COLUMN ${IS_CONTROL ? "note" : "active"}`,
 );
+assert.equal(status, 200);
+if (IS_CONTROL) assert.ifError(errors[0]);
+else assert.match(errors[0]?.message ?? "", /cannot name a column "active"/);
 const verification = await cluster.sendAdmin(node, "POST", "/databases/shop/verify");
 const exportPath = path.join(cluster.directory, "shop.db");
 const backup = await cluster.runCli(node, "export", "shop", exportPath);
