@@ -19,7 +19,15 @@
 - **The same mistake in other places:** The collector deleted the layers of a database that was created, not relocated, in that bucket. A running owner took the hint for the end of its epoch, and trimmed its log.
   M4 took it for a cancellation, and unfroze the source without the target's commits. A source's purge erased such a fork. `ReserveName` stored a tombstone in place of a manifest that was lost during the creation.
 - **Cost of the second fix:** One GET in the target bucket before the freeze. If the target's tombstone is lost between M2 and M3, the database gets `CORRUPT` until it is put back, because that looks like a loss after M3.
-- **Limits:** Nodes of 0.2.0 have none of these checks. A creator's delayed PUT of the name's first tombstone still gives 404, since it looks like an unfinished creation.
-  A delayed duplicate of the very tombstone that a database replaced is not detected at all. Each needs the loss of the manifest while the PUT is in flight.
-- **Tests:** Both scripts `ops-55`, `LostManifest.*`, `Relocation.ReplacedTombstoneDoesNotRepeatACancelledStorageId`, `LocationHint.Replacement*` and `LocationHint.LowerRevisionDoesNotPurgeADeletedForkWithItsSource`.
+- **Third fix:** A creator's delayed or duplicated first tombstone still looked like an unfinished creation. From format level 3, its create-only PUT stores a placeholder, which it then replaces by CAS.
+  Every PUT that can land on a missing key now falls under N6, and no clock is involved.
+- **Cost of the third fix:** One more serial PUT in a creation whose name has no object in its bucket.
+- **Still open:** Each case needs the loss of the manifest while a PUT is in flight.
+  - Duplicates of both PUTs arrive in order. They restore the exact state of a crashed creation, so detection needs a second object that records each finished creation. That format was not added.
+  - MinIO accepts `If-Match` on a missing key, so one late PUT suffices there.
+  - Between M3 and M4, a duplicate of the target's placeholder repeats M3, without the target's later commits.
+  - Nodes of 0.2.0 have none of these checks.
+
+  `open/ops-55-two-duplicates-replace-lost-manifest.js` shows the first, and is expected to fail. The others follow from the code.
+- **Tests:** The scripts `ops-55` in `quick` and `slow`, `LostManifest.*`, `Relocation.ReplacedTombstoneDoesNotRepeatACancelledStorageId`, `LocationHint.Replacement*` and `LocationHint.LowerRevisionDoesNotPurgeADeletedForkWithItsSource`.
   `specs/lost_manifest.pml` checks the rules.

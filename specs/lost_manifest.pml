@@ -1,7 +1,7 @@
-/* G5, M1, M4, N4 and N6 with one lost object: the name's manifest or tombstone in either of two
- * buckets, which a hint or a relocation can replace. Each store request is one step, a failed
- * request ends its operation, and a pause includes a write that lands late. A paused operation
- * runs beside a sequence of others. */
+/* D4, G5, M1, M4, N4 and N6 with one lost object: the name's manifest or tombstone in either of two
+ * buckets, which a hint, a relocation or a creator can replace. Each store request is one step, a
+ * failed request ends its operation, and a pause includes a write that lands late. A paused
+ * operation runs beside a sequence of others. */
 
 #ifndef OPERATION_COUNT
 #define OPERATION_COUNT 5
@@ -24,6 +24,8 @@ bit entry_bucket;
 byte min_time = 2 * CLOCK_STEP, max_time = CLOCK_STEP;
 
 #define MAKE_STORAGE_ID(bucket, tombstone_revision) (2 * (tombstone_revision) + (bucket))
+/* From format level 3, revision 1 was the creator's placeholder. */
+#define FIRST_STORAGE_ID MAKE_STORAGE_ID(0, 2)
 #define HAS_ID(set, id) ((set[(id) / 8] >> ((id) % 8)) & 1)
 #define ADD_ID(set, id) set[(id) / 8] = set[(id) / 8] | (1 << ((id) % 8))
 byte purged_ids[ID_COUNT / 4];
@@ -32,15 +34,19 @@ byte recorded_id[2];
 
 /* The state if nothing were lost. `live_id` is 0 after the deletion. */
 byte live_id;
-bool is_frozen[2], has_loss;
+bool is_frozen[2], has_loss, has_relocated;
 /* N4 protects release 0.2.0 only from a hint whose writer has read the current entry. */
 bool has_hint_writer, has_unchecked_tombstone;
+/* N6 misses its tombstone, so the name can seem free. The layers must still be kept. */
+bool has_late_creator;
 byte running_count;
 
 #define NAMES_NO_DATABASE(bucket) (stored[bucket].kind == TOMBSTONE && stored[bucket].storage_id == 0)
 #define IS_PLACEHOLDER(bucket) (NAMES_NO_DATABASE(bucket) && !stored[bucket].has_revocation_time)
 #define IS_REPLACEMENT(bucket, earlier_revision) (NAMES_NO_DATABASE(bucket) && \
   ((earlier_revision) > stored[bucket].revision || (earlier_revision) <= stored[bucket].creation_time))
+#define MAY_DELETE_LAYERS(ignores_replacement, ignores_placeholder) (entry_bucket != bucket || \
+  ((!is_replacement || ignores_replacement) && (!is_placeholder || ignores_placeholder)))
 #define REQUIRE(condition) if :: (condition) :: else -> goto done fi
 #define SWAP(bucket) stored[bucket].etag++; stored[bucket].revision++
 #define READ_ENTRY seen_bucket = entry_bucket; seen_entry_etag = entry_etag
@@ -63,6 +69,10 @@ inline CreateTombstone() {
      stored[bucket].kind = TOMBSTONE; stored[bucket].revision = stored[bucket].creation_time; SWAP(bucket)
   :: else -> goto done
   fi
+}
+
+inline MarkCreatorTombstone() {
+  stored[bucket].has_revocation_time = NO_N6_CREATOR_PLACEHOLDER; has_unchecked_tombstone = true
 }
 
 /* From format level 3, the entry may be unread, and no node runs release 0.2.0. */
@@ -105,7 +115,7 @@ inline FinishRelocation() {
     if
     :: stored[bucket].revision == seen_revision ->
        assert(is_frozen[1 - bucket] && live_id % 2 != bucket) /* single-writer */
-       SWAP(bucket); stored[bucket].kind = LIVE;
+       SWAP(bucket); stored[bucket].kind = LIVE; has_relocated = true;
        live_id = MAKE_STORAGE_ID(bucket, seen_revision); stored[bucket].storage_id = live_id
     :: else
     fi;
@@ -148,9 +158,16 @@ inline CollectStorageId() {
      REQUIRE(!is_replacement || entry_bucket != bucket || NO_G5_LOWER_REVISION);
      atomic { REQUIRE(stored[bucket].etag == seen_etag); stored[bucket].revision = (is_replacement -> seen_revision | (CLOCK_STEP - 2) : seen_revision); SWAP(bucket) }
   :: else ->
-     REQUIRE(!(is_replacement || is_placeholder) || entry_bucket != bucket || NO_G5_KEEP_LAYERS);
+     REQUIRE(MAY_DELETE_LAYERS(NO_G5_REPLACEMENT, NO_G5_PLACEHOLDER));
      ADD_ID(purged_ids, MAKE_STORAGE_ID(bucket, seen_revision))
   fi
+}
+
+/* D4, if the database is a fork. It purges only the first storage id, which no relocation repeats. */
+inline DiscardFork() {
+  REQUIRE(MAY_DELETE_LAYERS(NO_D4_REPLACEMENT, NO_D4_PLACEHOLDER));
+  atomic { if :: is_creating -> REQUIRE(stored[bucket].etag == seen_etag); SWAP(bucket) :: else fi };
+  assert(live_id == 0 || has_relocated) /* durability */
 }
 
 /* N5 and N6. A creator and a stream's collector decide in the same way. */
@@ -161,7 +178,7 @@ inline FindManifest() {
     assert(!is_placeholder || has_loss); /* CORRUPT is reported only after a loss. */
     /* Release 0.2.0 lacks N6. */
     REQUIRE(!is_placeholder || NO_N6_PLACEHOLDER || !has_unchecked_tombstone);
-    assert(live_id == 0) /* existence */
+    assert(live_id == 0 || has_late_creator) /* existence */
   }
 }
 
@@ -192,11 +209,22 @@ start:
        seen_etag = stored[bucket].etag; seen_revision = recorded_id[bucket] / 2;
        is_creating = stored[bucket].revision <= seen_revision;
        is_replacement = IS_REPLACEMENT(bucket, seen_revision); is_placeholder = IS_PLACEHOLDER(bucket);
-       goto collect_storage_id
+       if
+       :: true -> goto collect_storage_id
+       :: !has_relocated && bucket == 0 && NAMES_NO_DATABASE(0) -> goto discard_fork
+       fi
     :: entry_bucket == bucket -> READ_ENTRY; goto find_manifest
     :: stored[bucket].kind == LIVE -> SWAP(bucket); stored[bucket].kind = TOMBSTONE; live_id = 0; goto done
     :: stored[0].kind == TOMBSTONE && stored[1].kind == TOMBSTONE && entry_bucket != bucket &&
        stored[entry_bucket].storage_id != 0 -> ReserveName(); goto done
+    /* The create-only PUT of another creator, or a duplicate of the database's own. */
+    :: stored[bucket].kind == MISSING ->
+       CreateTombstone(); MarkCreatorTombstone(); goto done
+    :: stored[bucket].kind == MISSING && bucket == 0 && live_id == FIRST_STORAGE_ID ->
+       stored[bucket].kind = TOMBSTONE; SWAP(bucket); MarkCreatorTombstone(); goto done
+    /* Both PUTs of another creator, or its only PUT below format level 3. */
+    :: stored[bucket].kind == MISSING && has_loss ->
+       CreateTombstone(); stored[bucket].has_revocation_time = true; has_late_creator = true; goto done
     /* A hint of release 0.2.0 has revision 1. No rule protects an operation in progress from it. */
     :: stored[bucket].kind == MISSING && running_count == 1 && !is_frozen[1 - bucket] ->
        stored[bucket].kind = TOMBSTONE; SWAP(bucket); has_unchecked_tombstone = true;
@@ -208,6 +236,7 @@ freeze_source: { FreezeSource(); goto done };
 finish_relocation: { FinishRelocation(); goto done };
 repair_entry: { RepairEntry(); goto done };
 collect_storage_id: { CollectStorageId(); goto done };
+discard_fork: { DiscardFork(); goto done };
 find_manifest: { FindManifest() };
 done:
   atomic {
@@ -227,8 +256,9 @@ inline LoseManifest(bucket) {
 
 init {
   atomic {
-    live_id = MAKE_STORAGE_ID(0, 1); recorded_id[0] = live_id;
-    stored[0].kind = LIVE; stored[0].revision = 2; stored[0].storage_id = live_id;
+    if :: live_id = FIRST_STORAGE_ID :: live_id = MAKE_STORAGE_ID(0, 1) fi;
+    recorded_id[0] = live_id;
+    stored[0].kind = LIVE; stored[0].revision = live_id / 2 + 1; stored[0].storage_id = live_id;
     run RunOperations(OPERATION_COUNT); run RunOperations(1)
   };
   do

@@ -94,7 +94,7 @@ struct Manifest {
   WallTime GetRevocationTime() const {
     return is_tombstone ? std::max(revocation_time, GetDeletionTime()) : revocation_time;
   }
-  // Whether this tombstone shows that the name has had a database, but not its deletion. No creator
+  // Whether this tombstone is a hint or the key's first object, and shows no deletion. No creator
   // points the catalog entry to such a tombstone (R1), so there it replaces a lost manifest (N6).
   bool IsPlaceholder() const {
     return database_id == DatabaseId() && GetRevocationTime() == WallTime() &&

@@ -1,3 +1,4 @@
+#include "database/collection/layer_collection.h"
 #include "database/common/catalog_entry.h"
 #include "store/partitioned_keys.h"
 #include "tests/collection/collection_fixture.h"
@@ -105,6 +106,26 @@ TEST(LostManifest, RelocationSurvivesTheReplacementOfAHintDuringItsCopying) {
     EXPECT_TRUE(is_replaced);
     ASSERT_OK(fixture.ExportDatabase("db"));
     EXPECT_EQ(fixture.cluster.InspectDatabase("us-0").data_region, "eu");
+  });
+}
+
+TEST(LostManifest, RepeatedTombstoneWithARevocationTimeKeepsRelocatedLayers) {
+  RunWithTwoRegions([](CollectionFixture& fixture) {
+    const std::string file = fixture.ExportDatabase("db").value();
+    Manifest tombstone = MakeInitialTombstone();
+    ++tombstone.revision;
+    tombstone.revocation_time = GetWallTime();
+    OverwriteManifest(fixture, "eu", tombstone);
+    ASSERT_OK(MoveToEurope(fixture));
+    SleepFor(1min);
+    const Manifest lost = OverwriteManifest(fixture, "eu", tombstone);
+    ASSERT_TRUE(lost.IsLive());
+    WaitForCollection();
+    OverwriteManifest(fixture, "eu", lost);
+    const auto store =
+        CreateScheduledStore({std::shared_ptr<void>(), &fixture.cluster.GetBucket("eu")});
+    EXPECT_FALSE(ListStoredLayers(*store, lost.GetStorageId(), {kNoDeadline}).value().empty());
+    EXPECT_TRUE(fixture.HasContent("db", file));
   });
 }
 

@@ -1,3 +1,4 @@
+#include "storage/database_record.h"
 #include "storage/layer_key.h"
 #include "storage/pack/pack_format.h"
 #include "storage/restore_history.h"
@@ -240,14 +241,23 @@ TEST(Restore, VerificationSucceedsIfUnreadHistoryExpires) {
     const std::string path = MakeLayerPath(fixture.GetManifest("db").snapshot.layers.back().id);
     ASSERT_OK(fixture.ReplaceAllLayers("db"));
     ASSERT_OK(fixture.SleepDatabase("db"));
-    fixture.HoldRequests(StoreOperation::kGet, path);
+    const auto held = std::make_shared<Future<bool>>();
+    const auto released = std::make_shared<Future<bool>>();
+    const TimePoint expiry_time = GetTime() + 5s;
+    fixture.bucket.SetInterceptor([=](const InterceptedRequest& request, auto&) {
+      // Before `expiry_time`, a full visit of the collector would read `path` and be held too.
+      if (request.key.contains(kDatabaseRecordPrefix)) SleepUntil(expiry_time);
+      if (request.operation != StoreOperation::kGet || !request.key.contains(path)) return;
+      held->SetValue(true);
+      released->WaitForValue();
+    });
     TaskGroup verification;
     verification.SpawnTask([&] { EXPECT_OK(VerifyDatabase(fixture)); });
-    fixture.WaitForHeldRequest();
+    ASSERT_NE(held->WaitForValue(GetTime() + 10min), nullptr);
     const TimePoint deadline = GetTime() + 55s;
     while (fixture.ListPaths("layers/").contains(path) && GetTime() < deadline) SleepFor(100ms);
     EXPECT_FALSE(fixture.ListPaths("layers/").contains(path));
-    fixture.ReleaseRequests();
+    released->SetValue(true);
   };
   RunWithFixture(test, options);
 }

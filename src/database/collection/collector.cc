@@ -64,12 +64,10 @@ Status CheckManifestWasNotLost(const CollectorServices& services, const Collecti
   // Fails while the entry points to a source that is frozen for this storage id (M4).
   if (is_replacement)
     RETURN_IF_ERROR(services.catalog.FinishPendingChange(name, MakeLookupContext(node)));
-  ASSIGN_OR_RETURN(const CatalogEntry entry,
-                   ReadCatalogEntry(node.stores, name, MakeLookupContext(node)));
-  if (entry.home != &context.store) return {};
+  ASSIGN_OR_RETURN(const bool is_home, IsHomeManifest(node.stores, context.store, name,
+                                                      state.stored, MakeLookupContext(node)));
+  if (!is_home) return {};
   const bool is_lost = is_replacement || manifest.IsPlaceholder();
-  // A creator has stored the time of the last database's deletion, and then changed the entry (R1).
-  if (!is_lost && manifest.GetRevocationTime() > WallTime()) return {};
   ASSIGN_OR_RETURN(const DatabaseId database_id,
                    FindDatabaseId(context.store, storage_id, context.request));
   // The entry points to a relocation's target only after the commit (M4).

@@ -190,11 +190,15 @@ Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, cons
   return std::nullopt;
 }
 
-// Returns the ids of the name's databases whose purge may have been interrupted.
+// Returns the ids of the name's databases whose purge may have been interrupted, or whose last
+// storage id may be retired before an earlier one: no collector visits a bucket without nodes.
 Result<std::set<DatabaseId>> FindHintedDatabaseIds(const RegionalStores& stores,
                                                    const std::string& name,
                                                    const StoreContext& context) {
   std::set<DatabaseId> database_ids;
+  ASSIGN_OR_RETURN(const auto tombstone, FindTombstone(stores, name, context));
+  if (tombstone && tombstone->GetStorageId() != tombstone->database_id)
+    database_ids.insert(tombstone->database_id);
   for (ObjectStore* const store : stores.GetDistinctStores()) {
     ASSIGN_OR_RETURN(const auto storage_ids, ListPurgeHints(*store, name, context));
     for (const StorageId storage_id : storage_ids) {
@@ -249,7 +253,7 @@ Status PurgeStorageIds(const NodeContext& node, ObjectStore& store, const std::s
       continue;
     }
     const CollectionContext collection{node.options.collection, store, context};
-    RETURN_IF_ERROR(DiscardUnfinishedForks(collection, storage_id));
+    RETURN_IF_ERROR(DiscardUnfinishedForks(collection, node.stores, storage_id));
     Status purged = PurgeWithAncestors(collection, state.record);
     // A fork has just released its pin.
     if (purged.HasError(ErrorCode::kNotFound)) purged.error().code = ErrorCode::kUnavailable;

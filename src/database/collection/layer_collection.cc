@@ -244,7 +244,8 @@ Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseReco
   return FinishPurge(context, record, is_unpinned);
 }
 
-Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source_id) {
+Status DiscardUnfinishedForks(const CollectionContext& context, const RegionalStores& stores,
+                              StorageId source_id) {
   ObjectStore& store = context.store;
   const auto discard_fork = [&](const std::string& pin_path, DatabaseId fork_id) -> Status {
     ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, fork_id, context.request));
@@ -254,6 +255,14 @@ Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source
     if (state.phase == DatabasePhase::kUnknown || state.phase == DatabasePhase::kLive ||
         state.stored.manifest.database_id == fork_id)
       return {};
+    // The lost manifest may have been the fork's. The entry is read before those objects, because
+    // it leaves a fork's bucket only after they are stored.
+    const Manifest& manifest = state.stored.manifest;
+    if (manifest.IsPlaceholder() || manifest.ReplacesLostRevision(record.tombstone_revision)) {
+      ASSIGN_OR_RETURN(const bool is_home,
+                       IsHomeManifest(stores, store, record.name, state.stored, context.request));
+      if (is_home) return {};
+    }
     for (const std::string& path :
          {MakeDeletionMarkerPath(fork_id), MakeDeletedManifestPath(record.name, fork_id),
           MakePurgeHintPath(record.name, fork_id)}) {
@@ -261,9 +270,7 @@ Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source
       if (is_stored) return {};
     }
     ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(store, fork_id, context.request));
-    // A lost manifest may have been the fork's.
-    if (relocation || state.stored.manifest.ReplacesLostRevision(record.tombstone_revision))
-      return {};
+    if (relocation) return {};
     // After those checks: a deleted fork has this phase too if the name's tombstone was lost and
     // replaced with a lower revision.
     if (state.phase == DatabasePhase::kCreating)

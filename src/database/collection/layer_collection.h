@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "database/collection/collection_context.h"
+#include "database/common/catalog_entry.h"
 #include "storage/database_record.h"
 
 namespace wakedb {
@@ -33,7 +34,8 @@ Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseReco
 
 // Cancels the unfinished forks of a deleted database (G5), and deletes the objects of those that
 // were never live, so that their pins keep none of its layers.
-Status DiscardUnfinishedForks(const CollectionContext& context, StorageId source_id);
+Status DiscardUnfinishedForks(const CollectionContext& context, const RegionalStores& stores,
+                              StorageId source_id);
 
 // Like PurgeDeletedDatabase(), and also deletes what the database's pin has kept of its purged
 // ancestors.

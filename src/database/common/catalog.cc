@@ -245,9 +245,10 @@ Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
 // Returns a stored tombstone in `home` that is archived (D1) and has the name's revocation time
 // (R1). The first object of a name is a tombstone, so a missing manifest is never an unfinished
 // creation.
-Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std::string& name,
-                                                    Status& level_status,
+Result<VersionedManifest> Catalog::PrepareTombstone(const std::string& home_region,
+                                                    const std::string& name, Status& level_status,
                                                     const StoreContext& context) {
+  ObjectStore& home = node_.stores.GetStore(home_region);
   ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node_.stores, name, context));
   ASSIGN_OR_RETURN(VersionedManifest tombstone, ReadTombstone(node_.stores, home, name, context));
   ASSIGN_OR_RETURN(tombstone, ArchiveTombstone(home, name, std::move(tombstone), context));
@@ -272,13 +273,26 @@ Result<VersionedManifest> Catalog::PrepareTombstone(ObjectStore& home, const std
     for (const PackKind kind : kPackKinds)
       RETURN_IF_ERROR(home.DeleteObject(MakePackKey(kind, name), context));
   }
+  const bool was_missing = tombstone.etag.empty();
+  // N6: a create-only PUT can land after the loss of a manifest, so it stores a placeholder. A
+  // creator of release 0.2.0 would point the entry to it.
+  if (was_missing && node_.GetFormatLevel() >= FormatLevel::kV3) {
+    tombstone.manifest.primary_region = home_region;
+    ASSIGN_OR_RETURN(tombstone, SwapManifest(home, name, std::move(tombstone), context));
+    tombstone.manifest.primary_region.clear();
+  }
   if (revocation_time > tombstone.manifest.GetRevocationTime()) {
     tombstone.manifest.revocation_time = revocation_time;
   } else if (tombstone.manifest.IsPlaceholder()) {
-    // N6. The revocation time is unknown, because the name's catalog entry was lost.
+    // N6. It is another creator's, or the name's entry was lost, unless a database was created
+    // after `entry` was read.
+    ASSIGN_OR_RETURN(const auto later_entry, ReadCatalogEntry(node_.stores, name, context));
+    if (later_entry.etag != entry.etag)
+      return MakeError(ErrorCode::kPreconditionFailed, "database {} has a concurrent creation",
+                       name);
     tombstone.manifest.location_hint.reset();
     tombstone.manifest.primary_region.clear();
-  } else if (!tombstone.etag.empty()) {
+  } else if (!was_missing) {
     return tombstone;
   }
   return SwapManifest(home, name, std::move(tombstone), context);
@@ -350,7 +364,7 @@ Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Man
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);
   Status level_status;
   auto prepared = RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
-    return PrepareTombstone(home, name, level_status, context);
+    return PrepareTombstone(manifest.home_region, name, level_status, context);
   });
   RETURN_IF_ERROR(level_status);
   ASSIGN_OR_RETURN(const VersionedManifest tombstone, std::move(prepared));

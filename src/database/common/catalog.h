@@ -71,8 +71,9 @@ class Catalog {
 
  private:
   ObjectStore* GetLikelyHome(const std::string& name);
-  Result<VersionedManifest> PrepareTombstone(ObjectStore& home, const std::string& name,
-                                             Status& level_status, const StoreContext& context);
+  Result<VersionedManifest> PrepareTombstone(const std::string& home_region,
+                                             const std::string& name, Status& level_status,
+                                             const StoreContext& context);
   Result<VersionedManifest> ReserveName(const DatabaseRecord& record,
                                         const std::string& home_region,
                                         const StoreContext& context);

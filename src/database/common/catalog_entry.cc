@@ -54,6 +54,17 @@ Status CheckHomeManifest(const RegionalStores& stores, const std::string& name,
   return MakeError(ErrorCode::kPreconditionFailed, "database {} has changed its bucket", name);
 }
 
+Result<bool> IsHomeManifest(const RegionalStores& stores, ObjectStore& store,
+                            const std::string& name, const VersionedManifest& stored,
+                            const StoreContext& context) {
+  ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores, name, context));
+  if (entry.home != &store) return false;
+  ASSIGN_OR_RETURN(const VersionedManifest current, ReadManifestOrTombstone(store, name, context));
+  if (current.etag == stored.etag) return true;
+  return MakeError(ErrorCode::kPreconditionFailed, "manifest {} has changed",
+                   MakeManifestKey(name));
+}
+
 Result<std::optional<Manifest>> FindTombstone(const RegionalStores& stores, const std::string& name,
                                               const StoreContext& context) {
   ASSIGN_OR_RETURN(CatalogEntry entry, ReadCatalogEntry(stores, name, context));

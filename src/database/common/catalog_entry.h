@@ -27,6 +27,12 @@ Status CheckHomeManifest(const RegionalStores& stores, const std::string& name,
                          const CatalogEntry& entry, const VersionedManifest& stored,
                          const StoreContext& context);
 
+// Whether the entry points to `store`, from which `stored` was read earlier. If so, fails with
+// kPreconditionFailed unless `stored` is still current.
+Result<bool> IsHomeManifest(const RegionalStores& stores, ObjectStore& store,
+                            const std::string& name, const VersionedManifest& stored,
+                            const StoreContext& context);
+
 // Returns the tombstone of the name's last database, unless the name has a live one or had none.
 Result<std::optional<Manifest>> FindTombstone(const RegionalStores& stores, const std::string& name,
                                               const StoreContext& context);
