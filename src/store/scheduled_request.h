@@ -63,11 +63,17 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr Duration kBaseTimeout = 1s;
   static constexpr Duration kUnknownSizeTimeout = 5s;
   static constexpr Duration kDownloadStallTimeout = 10s;
+  // A retry that is still unanswered gets a probe at this interval: a concurrent attempt with a
+  // fixed timeout. That timeout is shorter than the interval, so probes do not accumulate.
+  static constexpr Duration kProbeInterval = 10s;
+  static constexpr Duration kProbeTimeout = 5s;
   static constexpr double kMinBytesPerSecond = 5e6;
   static constexpr Duration kMinHedgePostponement = 5ms;
   static constexpr Duration kMinRefusedHedgeDelay = 100ms;
   // A GET of this size is hedged by the time to its first byte, and stores only one body at a time.
   static constexpr uint64_t kMinLargeBodyBytes = 128 * kKiB;
+
+  enum class AttemptKind : uint8_t { kFirst, kHedge, kProbe };
 
   struct Completion {
     Result<T> result;
@@ -127,7 +133,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
                                                                            : plan_.hedge_schedule);
   }
 
-  // Sends one attempt and its hedges.
+  // Sends one attempt, its hedges and its probes.
   Result<T> RunHedgedAttempts(const AttemptPermit& permit) {
     const TimePoint start_time = GetTime();
     HedgeDelays hedge_delays = PlanHedges(permit);
@@ -138,6 +144,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     TimePoint min_hedge_time = start_time;
     std::optional<Error> error;
     const TimePoint deadline = std::max(plan_.context.deadline, plan_.context.upload_deadline);
+    // After an undecided attempt, a probe adds no new risk of a late write.
+    TimePoint probe_time = has_undecided_attempt_ ? start_time + kProbeInterval : kNoDeadline;
     StartFirstAttempt(permit);
     while (pending_count_ > 0) {
       const auto get_hedge_time = [&] {
@@ -146,9 +154,13 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
                          min_hedge_time, transfer_due_time_});
       };
       std::optional<Completion> completion =
-          WaitForCompletion(std::min(get_hedge_time(), deadline));
+          WaitForCompletion(std::min({get_hedge_time(), probe_time, deadline}));
       if (!completion) {
         if (GetTime() >= deadline) return MakeTimeoutError();
+        if (GetTime() >= probe_time) {
+          probe_time = GetTime() + kProbeInterval;
+          if (!error || IsTransient(*error)) TryStartProbe(permit);
+        }
         if (GetTime() < get_hedge_time()) continue;
         // A hedge that waited for a connection would only delay first attempts.
         if (first_progress_.is_waiting_for_connection ||
@@ -201,25 +213,33 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     if (!plan_.hedge_policy->TryChargeHedge(acquire_permit)) return false;
     metrics_.hedges->Increment();
     // It must take the idle connection before another hedge counts on it.
-    GetRuntime().PrioritizeFibers([&] { StartAttempt(*permit, /*is_first=*/false); });
+    GetRuntime().PrioritizeFibers([&] { StartAttempt(*permit, AttemptKind::kHedge); });
     return true;
+  }
+
+  // The store may have recovered since it dropped the pending attempt, whose timeout has no limit.
+  void TryStartProbe(const AttemptPermit& original_permit) {
+    // An attempt that has passed the deadline or is receiving a large body is making progress.
+    if (GetTime() >= plan_.context.deadline || GetTime() < transfer_due_time_) return;
+    if (const auto permit = plan_.limiter->TryAcquireHedgePermit(original_permit))
+      StartAttempt(*permit, AttemptKind::kProbe);
   }
 
   // The attempt does not wait for the worker's other fibers. This one does, to measure their delay.
   void StartFirstAttempt(const AttemptPermit& permit) {
     first_progress_ = {};
-    GetRuntime().PrioritizeFibers([&] { StartAttempt(permit, /*is_first=*/true); });
+    GetRuntime().PrioritizeFibers([&] { StartAttempt(permit, AttemptKind::kFirst); });
     const TimePoint yield_time = GetTime();
     YieldFiber();
     scheduling_delay_ = GetTime() - yield_time;
   }
 
-  void StartAttempt(const AttemptPermit& permit, bool is_first) {
+  void StartAttempt(const AttemptPermit& permit, AttemptKind kind) {
     ++pending_count_;
-    SpawnFiber([self = this->shared_from_this(), permit, is_first] {
+    SpawnFiber([self = this->shared_from_this(), permit, kind] {
       RequestProgress hedge_progress;
-      self->PostCompletion(
-          self->SendAttempt(permit, is_first ? self->first_progress_ : hedge_progress));
+      self->PostCompletion(self->SendAttempt(
+          permit, kind, kind == AttemptKind::kFirst ? self->first_progress_ : hedge_progress));
     });
   }
 
@@ -244,18 +264,22 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     return true;
   }
 
-  Completion SendAttempt(const AttemptPermit& permit, RequestProgress& progress) {
+  Completion SendAttempt(const AttemptPermit& permit, AttemptKind kind, RequestProgress& progress) {
     const TimePoint start_time = GetTime();
+    const bool is_probe = kind == AttemptKind::kProbe;
     StoreContext context = plan_.context;
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
     // must keep its permit, and its connection stays reusable.
-    context.deadline = start_time + attempt_timeout_;
-    progress.extends_deadline_by_upload = ContinuesWhileProgressing();
-    if (ContinuesWhileProgressing()) progress.download_stall_timeout = kDownloadStallTimeout;
+    context.deadline = start_time + (is_probe ? kProbeTimeout : attempt_timeout_);
+    if (!is_probe && ContinuesWhileProgressing()) {
+      progress.extends_deadline_by_upload = true;
+      progress.download_stall_timeout = kDownloadStallTimeout;
+    }
     context.progress = &progress;
     context.stop_token = stop_source_.get_token();
     Transfer transfer;
-    if (plan_.hedge_policy && IsLargeGet()) {
+    // A probe may time out, so its body must not make another attempt discard its own.
+    if (!is_probe && plan_.hedge_policy && IsLargeGet()) {
       progress.accept_body = [&](uint64_t body_bytes) {
         return StartTransfer(body_bytes, transfer);
       };

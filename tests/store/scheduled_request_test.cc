@@ -51,6 +51,25 @@ TEST(RetryTest, AttemptTimeoutGrowsUntilASlowStoreAnswers) {
   });
 }
 
+TEST(RetryTest, RequestSucceedsSoonAfterTheStoreStopsDroppingRequests) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    const TimePoint recovery_time = GetTime() + 140s;
+    bucket.SetInterceptor([=](const InterceptedRequest&, RequestBehavior& behavior) {
+      if (GetTime() < recovery_time) behavior.first_byte_delay = 10min;
+    });
+    EXPECT_OK(store.PutObject("key", ShareBytes("value"), {}, {GetTime() + 10min}));
+    EXPECT_LT(GetTime() - recovery_time, 11s);
+  });
+}
+
+TEST(RetryTest, ProbesDoNotEndAnAttemptThatNeedsAMinute) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    ScriptBehaviors(bucket, std::vector<RequestBehavior>(100, {1min}));
+    EXPECT_OK(store.PutObject("key", ShareBytes("value"), {}, {GetTime() + 140s}));
+    EXPECT_LT(bucket.GetStatistics().put_count, 20);
+  });
+}
+
 TEST(ConditionalPutTest, LostReplyIsResolvedByReadingBack) {
   RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
     ScriptBehaviors(bucket, {{.fault = kReplyLost}});
