@@ -74,6 +74,20 @@ bool HasOneStatement(const Program& program) {
                      [](const Step& step) { return step.kind == Step::Kind::kGetAutocommit; });
 }
 
+struct StepErrorDetector final : ResultVisitor {
+  void VisitStepBegin(uint32_t step_index) override { has_first_step |= step_index == 0; }
+  void VisitColumns(std::span<const ColumnView> /*columns*/) override {}
+  void VisitRow(std::span<const ValueView> /*values*/) override {}
+  void VisitDescription(const StatementDescription& /*description*/) override {}
+  void VisitStepEnd(const StepSummary& /*summary*/) override {}
+  void VisitStepError(std::string_view /*code*/, std::string_view /*message*/) override {
+    has_error = true;
+  }
+
+  bool has_first_step = false;
+  bool has_error = false;
+};
+
 }  // namespace
 
 ProgramEffects AnalyzeEffects(const Program& program, bool may_be_in_transaction) {
@@ -87,9 +101,18 @@ ProgramEffects AnalyzeEffects(const Program& program, bool may_be_in_transaction
       scanner.AddStatement(sql, !step.condition.empty());
       if (step.kind == Step::Kind::kExecute) break;
     }
+    // A kExecute step with several statements fails. A later BEGIN counts, unlike a later COMMIT.
+    if (step.kind == Step::Kind::kExecute && step.sql.contains(';') &&
+        LeavesTransactionOpen(SkipStatement(step.sql)))
+      scanner.AddStatement("BEGIN", !step.condition.empty());
   }
   effects.leaves_transaction_open = scanner.IsTransactionOpen();
   return effects;
+}
+
+bool MayHaveFailedStep(std::string_view events) {
+  StepErrorDetector detector;
+  return !DecodeResults(events, detector) || !detector.has_first_step || detector.has_error;
 }
 
 void ResolveUnknownOutcome(const Program& program, Error& error) {

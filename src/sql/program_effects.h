@@ -24,6 +24,10 @@ struct ProgramEffects {
 // `may_be_in_transaction` describes the session before the program.
 ProgramEffects AnalyzeEffects(const Program& program, bool may_be_in_transaction = true);
 
+// `events` are the end of a program's results. False only if they start at step 0 and have no
+// error.
+bool MayHaveFailedStep(std::string_view events);
+
 // For `error` of a `program` that started in a transaction, which is now lost: replaces
 // kOutcomeUnknown by kStreamExpired if the program has no statement that could have committed.
 void ResolveUnknownOutcome(const Program& program, Error& error);

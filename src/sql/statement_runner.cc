@@ -110,8 +110,7 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
 
 void StatementRunner::DetectFailedBegin(std::string_view sql) {
   if (connection_.IsInTransaction() || connection_.transaction.IsAborted()) return;
-  has_failed_begin_ = has_failed_begin_ || BeginsTransaction(sql) ||
-                      (GetStep().kind == Step::Kind::kSequence && LeavesTransactionOpen(sql));
+  has_failed_begin_ = has_failed_begin_ || BeginsTransaction(sql) || LeavesTransactionOpen(sql);
 }
 
 SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summary) {

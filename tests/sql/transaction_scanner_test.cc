@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sql/program_effects.h"
+#include "sql/result_writer.h"
 #include "sql/transaction_tracker.h"
 
 namespace wakedb {
@@ -30,6 +31,34 @@ TEST(TransactionScannerTest, AnUnknownReleaseEndsOnlyAnEarlierTransaction) {
   const Program program = MakeSequence("SAVEPOINT b; RELEASE a");
   EXPECT_FALSE(AnalyzeEffects(program, /*may_be_in_transaction=*/true).leaves_transaction_open);
   EXPECT_TRUE(AnalyzeEffects(program, /*may_be_in_transaction=*/false).leaves_transaction_open);
+}
+
+TEST(TransactionScannerTest, ALaterStatementOfAnExecuteCanOnlyBeginATransaction) {
+  const std::pair<std::string, bool> cases[] = {
+      {"SELECT 1; BEGIN", true},
+      {"SELECT 1; SAVEPOINT a;", true},
+      {"SELECT 1; BEGIN; COMMIT", false},
+      {"SELECT 1; COMMIT", false},
+      {"SELECT '; BEGIN'", false},
+      {"CREATE TRIGGER a AFTER DELETE ON t BEGIN SELECT 1; END;", false}};
+  for (const auto& [sql, is_open] : cases) {
+    EXPECT_EQ(AnalyzeEffects({.steps = {{.sql = sql}}}).leaves_transaction_open, is_open) << sql;
+    EXPECT_TRUE(AnalyzeEffects({.steps = {{.sql = "BEGIN"}, {.sql = sql}}}).leaves_transaction_open)
+        << sql;
+  }
+}
+
+TEST(TransactionScannerTest, OnlyCompleteResultsRuleOutAFailedStep) {
+  const std::string first_step = EncodeEmptyResults(MakeSequence(""), /*is_autocommit=*/true);
+  std::string later_steps;
+  ResultWriter writer(later_steps);
+  writer.VisitStepBegin(1);
+  writer.VisitStepEnd({});
+  EXPECT_FALSE(MayHaveFailedStep(first_step + later_steps));
+  EXPECT_TRUE(MayHaveFailedStep(later_steps));
+  writer.VisitStepBegin(2);
+  writer.VisitStepError("SQLITE_ERROR", "syntax error");
+  EXPECT_TRUE(MayHaveFailedStep(first_step + later_steps));
 }
 
 }  // namespace

@@ -148,6 +148,7 @@ static bool IsTemporaryWriteFromMain(const Vdbe* machine) {
     AddTableAccess(trigger->aOp, trigger->nOp, &access);
   // json_each and json_tree belong to the main schema, but read only their arguments.
   const bool reads_main = has_nested_main_access || access.opens_main_table ||
+                          ExpandsMainView(machine) ||
                           (access.uses_main_schema && !access.opens_json_table);
   return reads_main && access.writes_temporary && !access.writes_main;
 }

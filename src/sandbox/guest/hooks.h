@@ -26,6 +26,8 @@ struct sqlite3_value;  // NOLINT(readability-identifier-naming)
 extern struct Vdbe* running_statement;
 // Whether a statement that is nested in the latest running_statement has used the main database.
 extern bool has_nested_main_access;
+// Whether `machine` or one of its triggers selects from a view of the main database.
+bool ExpandsMainView(const struct Vdbe* machine);
 
 static inline bool IsSpeculating(void) {
   return __builtin_expect(shared_state.speculation.is_active, 0);

@@ -182,6 +182,12 @@ s/^ {30}pCol->iSorterColumn, target\);/& CodeSubtypeRestore(pParse, pAggInfo, pE
 # A temporary virtual table can read the main database. Loading the schema does not count.
 /^case OP_Transaction: \{/ a\
   if (p != running_statement && pOp->p1 == 0 && !db->init.busy) has_nested_main_access = true;
+# A view of the main database can produce rows without opening a table.
+s/^  bft haveEqpOps:1;/& bft expands_main_view:1;/
+/^SQLITE_API int sqlite3_stmt_readonly\(sqlite3_stmt \*pStmt\)\{/ i\
+bool ExpandsMainView(const Vdbe* machine) { return machine->expands_main_view; }
+/^ {10}sqlite3SrcItemAttachSubquery\(pParse, pFrom, pTab->u.view.pSelect, 1\);/ a\
+          if (pTab->pSchema == db->aDb[0].pSchema && sqlite3ParseToplevel(pParse)->pVdbe) sqlite3ParseToplevel(pParse)->pVdbe->expands_main_view = true;
 
 # At a savepoint, FTS3 and FTS4 write their buffered terms with an INSERT of their own.
 /^static int fts3SavepointMethod\(/,/^}/ s/rc = sqlite3_exec\(.*;/const i64 saved_rowid = pTab->db->lastRowid; & pTab->db->lastRowid = saved_rowid;/

@@ -503,7 +503,8 @@ class HranaConnection {
     if (response->HasToken()) watermark_.RecordResponse(response->token, covered_chunk_count);
     // A BEGIN can also fail with an SQL error.
     if (!response->is_in_transaction &&
-        AnalyzeEffects(pending.pipeline.program, was_in_transaction).leaves_transaction_open)
+        AnalyzeEffects(pending.pipeline.program, was_in_transaction).leaves_transaction_open &&
+        MayHaveFailedStep(response->results))
       ApplyRefusal(stream, RefusalEffect::kAbort);
     return response;
   }
