@@ -71,6 +71,19 @@ SQL_TEST(LimitsTest, AnIgnoredTimeoutFailsTheStatement) {
   }
 }
 
+// The NOT NULL constraint makes the INSERT use a statement journal.
+SQL_TEST(LimitsTest, AnIgnoredTimeoutFailsAWriteWithAStatementJournal) {
+  TestDatabase database;
+  TestSession(database).RunScript(
+      "CREATE TABLE log(result NOT NULL); CREATE VIRTUAL TABLE documents USING fts4(body);" +
+      kEndlessRows + "INSERT INTO documents SELECT 'word' FROM c LIMIT 100000");
+  TestSession session(database, {.write_statement_timeout = 2ms});
+  EXPECT_STEP_ERROR(
+      session.RunSql("INSERT INTO log SELECT * FROM pragma_integrity_check('documents')"),
+      "SQLITE_INTERRUPT", "timeout");
+  EXPECT_EQ(TestSession(database).QueryValue("SELECT count(*) FROM log"), Value(0));
+}
+
 SQL_TEST(LimitsTest, BoundsTheColumnsOfWritesAndTheErrors) {
   constexpr size_t kStepCount = 100;
   TestDatabase database;

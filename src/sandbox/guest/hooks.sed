@@ -224,7 +224,8 @@ s/^(    CollSeq \*pRet = )(sqlite3ExprCompareCollSeq\(pParse, pX\);)/\1ExprUseXS
 
 # SQLite omits the statement journal unless it expects an error, but does not expect every error.
 # Nested statements are exempt, because their journal would flush a full-text index recursively.
-s/^  bft usesStmtJournal:1;/  bft has_multiple_writes:1; &/
+# A new bit must follow those of SQLite, because the other files of the guest use the unchanged struct.
+s/^  bft haveEqpOps:1;/& bft has_multiple_writes:1;/
 s/^  p->usesStmtJournal = /  p->has_multiple_writes |= pParse->isMultiWrite; &/
 s/^ {8}nConflictCk = sqlite3VdbeCurrentAddr/sqlite3ParseToplevel(pParse)->pVdbe->has_multiple_writes = true; &/
 s/^    if\( p->usesStmtJournal$/    if ((p->usesStmtJournal || (p->has_multiple_writes \&\& p == running_statement))/
