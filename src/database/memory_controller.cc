@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "database/takeover/takeover.h"
 #include "runtime/disk.h"
 #include "runtime/fiber_context.h"
 #include "runtime/time_slicer.h"
@@ -23,8 +24,9 @@ constexpr size_t kMaxConcurrentEvictions = 256;
 // A database that holds this fraction of memory_limit, and at least the minimum, is a large holder.
 constexpr size_t kLargeHolderDivisor = 128;
 constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
-// The log tails of early flushes total about this fraction of memory_limit, and at most the
-// maximum. Their buffers are several times as large, and stay during an outage of the store.
+// The early flushes to local or to remote buckets total about this fraction of memory_limit, and at
+// most the maximum. Their buffers are several times as large, and stay during an outage of the
+// store.
 constexpr size_t kEarlyFlushDivisor = 64;
 constexpr size_t kMaxEarlyFlushBytes = 64 * kMiB;
 // Up to this fraction of memory_limit, the log tails of replicas are not the cause of pressure.
@@ -53,6 +55,11 @@ auto ListLargeTails(std::vector<std::shared_ptr<Copy>> copies) {
   }
   std::ranges::stable_sort(tails, std::greater(), &Entry::first);
   return tails;
+}
+
+// The buffers of a flush are a multiple of this. A tail of small deltas changes many pages.
+size_t EstimateFlushBytes(PageStore& pages) {
+  return std::max<size_t>(pages.GetTailBytes(), pages.GetChangedPageBytes());
 }
 
 }  // namespace
@@ -228,15 +235,28 @@ void MemoryController::FlushLargestTails(size_t size_bytes) {
   const size_t max_bytes = std::min(
       {size_bytes, node_.options.memory_limit_bytes / kEarlyFlushDivisor, kMaxEarlyFlushBytes});
   const auto tails = ListLargeTails(primaries_.ListPrimaries());
-  size_t flushing_bytes = 0;
+  size_t unflushed_bytes = 0;
+  size_t local_flush_bytes = 0;
+  size_t remote_flush_bytes = 0;
+  // An outage of another region's bucket must not stop the flushes to the local one.
+  const auto get_flush_bytes = [&](const Primary& primary) -> size_t& {
+    return primary.HasRemoteHome() ? remote_flush_bytes : local_flush_bytes;
+  };
   for (const auto& [tail_bytes, primary] : tails) {
-    // One database that flushes constantly must not keep the others from flushing.
-    if (primary->IsFlushing() && tail_bytes < node_.options.flush_tail_bytes)
-      flushing_bytes += tail_bytes;
+    size_t& flush_bytes = get_flush_bytes(*primary);
+    if (!primary->IsFlushing()) {
+      unflushed_bytes += tail_bytes;
+    } else if (tail_bytes < node_.options.flush_tail_bytes && flush_bytes < max_bytes) {
+      // One database that flushes constantly must not keep the others from flushing.
+      flush_bytes += EstimateFlushBytes(primary->GetPages());
+    }
   }
   for (const auto& [tail_bytes, primary] : tails) {
-    if (flushing_bytes >= max_bytes) return;
-    if (primary->TryStartFlush()) flushing_bytes += tail_bytes;
+    if (unflushed_bytes <= node_.options.memory_limit_bytes / kPrimaryTailDivisor) return;
+    size_t& flush_bytes = get_flush_bytes(*primary);
+    if (flush_bytes >= max_bytes || !primary->TryStartFlush()) continue;
+    flush_bytes += EstimateFlushBytes(primary->GetPages());
+    unflushed_bytes -= std::min(unflushed_bytes, tail_bytes);
   }
 }
 

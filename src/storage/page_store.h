@@ -69,6 +69,7 @@ class PageStore {
   virtual std::vector<PageNumber> ListWorkingSet() = 0;
   // Returns the pages that differ between the base and the visible snapshot, in ascending order.
   virtual std::vector<PageNumber> ListTailPages() = 0;
+  uint64_t GetChangedPageBytes() { return ListTailPages().size() * GetBase()->page_size; }
 
   // Starts a transaction on the head snapshot. The caller allows one at a time.
   virtual std::unique_ptr<WriteSet> CreateWriteSet() = 0;

@@ -70,30 +70,29 @@ class ReplicatedDatabases {
   TaskGroup readers_;
 };
 
-TEST(TailMemory, PressureFlushesLargeTailsOfPrimariesThatCannotSleep) {
+TEST(TailMemory, PressureFlushesLargestTailsDownToAnEighthOfTheLimit) {
   RunWithCluster(kOptions, [](TestCluster& cluster) {
-    const auto get_tail_bytes = [&](const std::string& name) {
-      return cluster.CallAdministration("us-0", &Administration::InspectDatabase, name)
+    const auto get_tail_bytes = [&](size_t index) {
+      return cluster
+          .CallAdministration("us-0", &Administration::InspectDatabase, std::to_string(index))
           .value()
           .log_tail_bytes;
     };
-    ReplicatedDatabases databases(cluster, 4);
-    for (size_t index = 0; index < 3; ++index) databases.WriteBytes(index, kMiB);
-    databases.WriteBytes(3, 50 * kKiB);
-    SleepFor(10s);
-    for (const char* name : {"0", "1", "2"}) EXPECT_GT(get_tail_bytes(name), kMiB);
+    ReplicatedDatabases databases(cluster, 15);
+    for (size_t index = 0; index < 18; ++index) databases.WriteBytes(index % 15, kMiB);
+    SleepFor(5s);
+    for (size_t index = 0; index < 15; ++index) EXPECT_GT(get_tail_bytes(index), kMiB);
     cluster.GetProcess("us-0").SetResidentBytes(75 * kMiB);
     SleepFor(10s);
-    for (const char* name : {"0", "1", "2"}) EXPECT_EQ(get_tail_bytes(name), 0);
-    EXPECT_GT(get_tail_bytes("3"), 50 * kKiB);
-    EXPECT_EQ(databases.ListReplicaUse(), std::vector(4, true));
+    for (size_t index = 0; index < 15; ++index) EXPECT_EQ(get_tail_bytes(index) == 0, index < 3);
+    EXPECT_EQ(databases.ListReplicaUse(), std::vector(15, true));
   });
 }
 
 TEST(TailMemory, PressureStartsFewFlushesWhileTheyStall) {
   RunWithCluster(kOptions, [](TestCluster& cluster) {
-    ReplicatedDatabases databases(cluster, 6);
-    for (size_t index = 0; index < 6; ++index) databases.WriteBytes(index, kMiB);
+    ReplicatedDatabases databases(cluster, 18);
+    for (size_t index = 0; index < 18; ++index) databases.WriteBytes(index, kMiB);
     std::set<std::string> layer_prefixes;
     cluster.GetBucket("us").SetInterceptor(
         [&](const InterceptedRequest& request, RequestBehavior& behavior) {

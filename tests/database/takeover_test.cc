@@ -293,6 +293,40 @@ TEST(InheritedTail, LargeOneIsWrittenUnderMemoryPressureOnlyIfTheFlushFails) {
   }
 }
 
+TEST(InheritedTail, OneOfSmallDeltasIsFlushedOnlyIfTailsExceedAnEighthOfTheLimit) {
+  TestClusterOptions options{.nodes_per_region = 2,
+                             .store_profile = "local",
+                             .database = {.memory_limit_bytes = 64 * kMiB}};
+  options.database.flush_tail_bytes = 64 * kMiB;
+  for (const bool is_large : {false, true}) {
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      ASSERT_OK_AND_ASSIGN(const auto created, cluster.CreateItemsDatabase("us-0"));
+      const std::string owner = created.response.node_id;
+      const std::string other = cluster.GetOtherNodeId(owner);
+      ASSERT_OK(cluster.ExecuteSql(owner, {"CREATE TABLE wide(v, padding)"}));
+      for (int round = 0; round < 10; ++round) {
+        ASSERT_OK(cluster.ExecuteSql(
+            owner, {"INSERT INTO wide WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM "
+                    "s WHERE i < 500) SELECT zeroblob(1000), zeroblob(2800) FROM s"}));
+      }
+      ASSERT_OK(cluster.CallAdministration(owner, &Administration::SleepDatabase, "db", true));
+      ASSERT_OK_AND_ASSIGN(const auto woken, cluster.ExecuteSql(owner, {kCountItems}));
+      ASSERT_EQ(woken.response.node_id, owner);
+      for (int round = 0; round < (is_large ? 90 : 15); ++round) {
+        ASSERT_OK(cluster.ExecuteSql(
+            owner, {fmt::format("UPDATE wide SET v = randomblob(1000) WHERE rowid % 50 = {}",
+                                round % 50)}));
+      }
+      cluster.GetProcess(other).SetResidentBytes(51 * kMiB);
+      SleepFor(100ms);
+      cluster.KillNode(owner);
+      SleepFor(10ms);
+      ASSERT_OK(cluster.ExecuteSql(other, {kCountItems}));
+      EXPECT_NE(ReadStoredManifest(cluster).inherited_tail.has_value(), is_large);
+    });
+  }
+}
+
 TEST(InheritedTail, IsNotWrittenAtFormatLevel1) {
   TestClusterOptions options{.store_profile = "local"};
   options.get_format_level = [](const std::string&) { return FormatLevel::kV1; };

@@ -194,7 +194,9 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   }
 
   ASSIGN_OR_RETURN(RecoveredPages recovered,
-                   takeovers_.RecoverPages(manifest, has_other_owner, wake->packs, deadline));
+                   takeovers_.RecoverPages(
+                       manifest, has_other_owner, wake->packs,
+                       [&] { return primaries_.SumTailBytes(); }, deadline));
   if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
   ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(GetTime() + kResolutionTimeout));
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages),

@@ -10,6 +10,8 @@ namespace wakedb {
 namespace {
 
 constexpr uint64_t kMinLargeTailBytes = 1 * kMiB;
+// Bytes of changed pages per byte of a tail.
+constexpr uint64_t kMaxFlushAmplification = 2;
 constexpr Duration kOptionalFlushTimeout = 10s;
 constexpr Duration kClosedStreamRetention = 2min;
 constexpr size_t kMaxCachedTailPageCount = 1024;
@@ -48,6 +50,17 @@ Status CacheTailPages(PageStore& pages, ReadContext& context) {
   for (const PageNumber page_number : page_numbers)
     RETURN_IF_ERROR(snapshot->ReadPage(page_number, context));
   return {};
+}
+
+// A flush reads and encodes every changed page, so a tail of small deltas needs far more memory
+// than it frees. That pays only if the log tails together are larger than those buffers.
+bool ShouldFlushForMemory(PageStore& pages, const std::function<uint64_t()>& get_total_tail_bytes) {
+  const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
+  const uint64_t tail_bytes = pages.GetTailBytes();
+  if (tail_bytes < kMinLargeTailBytes || !budget.IsResidentAbove(MemoryBudget::kOptionalTransfer))
+    return false;
+  return pages.GetChangedPageBytes() <= kMaxFlushAmplification * tail_bytes ||
+         get_total_tail_bytes() + tail_bytes > budget.GetLimitBytes() / kPrimaryTailDivisor;
 }
 
 }  // namespace
@@ -169,10 +182,9 @@ Result<std::shared_ptr<const ClosedStream>> TakeoverCoordinator::CloseOwnerStrea
   return sealed.stream;
 }
 
-Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifest,
-                                                         bool has_failed_owner,
-                                                         std::shared_ptr<WakePacks> packs,
-                                                         TimePoint deadline) {
+Result<RecoveredPages> TakeoverCoordinator::RecoverPages(
+    const Manifest& manifest, bool has_failed_owner, std::shared_ptr<WakePacks> packs,
+    const std::function<uint64_t()>& get_total_tail_bytes, TimePoint deadline) {
   // The packs of hundreds of databases would delay the seals that they all wait for.
   const std::shared_ptr<Sealing> sealing =
       has_failed_owner ? StartSealing(*manifest.owner) : nullptr;
@@ -206,11 +218,11 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifes
   }
   // A node of format level 1 would not find an inherited tail.
   if (node_.GetFormatLevel() < FormatLevel::kV2) {
-    RETURN_IF_ERROR(FlushTail(manifest, pages, deadline));
-  } else if (pages.GetTailBytes() >= kMinLargeTailBytes &&
-             GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer)) {
+    RETURN_IF_ERROR(FlushTail(manifest, pages, /*caches_pages=*/true, deadline));
+  } else if (ShouldFlushForMemory(pages, get_total_tail_bytes)) {
     // An inherited tail stays in memory. It needs no layer, so it is the fallback after a failure.
-    std::ignore = FlushTail(manifest, pages, std::min(deadline, GetTime() + kOptionalFlushTimeout));
+    std::ignore = FlushTail(manifest, pages, /*caches_pages=*/false,
+                            std::min(deadline, GetTime() + kOptionalFlushTimeout));
   }
   return recovered;
 }
@@ -227,7 +239,7 @@ Result<std::optional<LayerId>> TakeoverCoordinator::StoreInheritedTail(const Man
                               .retries_refused_hedge = true});
 }
 
-Status TakeoverCoordinator::FlushTail(const Manifest& manifest, PageStore& pages,
+Status TakeoverCoordinator::FlushTail(const Manifest& manifest, PageStore& pages, bool caches_pages,
                                       TimePoint deadline) {
   if (!upload_permits_.AcquirePermit(deadline)) {
     return MakeError(ErrorCode::kUnavailable, "timed out behind the other databases of node {}",
@@ -235,7 +247,7 @@ Status TakeoverCoordinator::FlushTail(const Manifest& manifest, PageStore& pages
   }
   const absl::Cleanup release_permit = [&] { upload_permits_.ReleasePermit(); };
   ReadContext context{deadline};
-  RETURN_IF_ERROR(CacheTailPages(pages, context));
+  if (caches_pages) RETURN_IF_ERROR(CacheTailPages(pages, context));
   ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages.UploadTail(manifest.epoch + 1, context));
   pages.InstallBase(std::move(snapshot));
   return {};

@@ -16,6 +16,9 @@ namespace wakedb {
 // only until their own deadlines.
 inline constexpr Duration kTakeoverTimeout = 24h;
 
+// Log tails that total more than this fraction of memory_limit justify the buffers of any flush.
+inline constexpr size_t kPrimaryTailDivisor = 8;
+
 // Applies those of the committed `records` that follow the head of `pages`, and makes them visible.
 Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& records);
 
@@ -44,9 +47,12 @@ class TakeoverCoordinator {
   void FenceOutdatedNodes();
 
   // Opens the pages of `manifest` for a claim of the next epoch. With `has_failed_owner`, it closes
-  // that owner's stream and adds the database's committed records.
+  // that owner's stream and adds the database's committed records. `get_total_tail_bytes` returns
+  // the size of the log tails of this node's primaries.
   Result<RecoveredPages> RecoverPages(const Manifest& manifest, bool has_failed_owner,
-                                      std::shared_ptr<WakePacks> packs, TimePoint deadline);
+                                      std::shared_ptr<WakePacks> packs,
+                                      const std::function<uint64_t()>& get_total_tail_bytes,
+                                      TimePoint deadline);
 
   // Uploads the records after the base of `pages`, if there are any, for the claim that replaces
   // `manifest`. Queries may already run on `pages`.
@@ -91,7 +97,8 @@ class TakeoverCoordinator {
   static Result<SealedStream> WaitUntilSealed(Sealing& sealing, const Owner& owner,
                                               TimePoint deadline);
   // Writes the records after the base of `pages` as a layer, and installs it.
-  Status FlushTail(const Manifest& manifest, PageStore& pages, TimePoint deadline);
+  Status FlushTail(const Manifest& manifest, PageStore& pages, bool caches_pages,
+                   TimePoint deadline);
 
   const NodeContext& node_;
   Semaphore upload_permits_{kMaxConcurrentUploads};
