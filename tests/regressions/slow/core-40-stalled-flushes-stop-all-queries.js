@@ -11,11 +11,21 @@ const node = await cluster.addNode("us-1", "us", {
   usesProxy: true,
   settings: { memory_limit: `${MEMORY_LIMIT_MIB}MiB` },
 });
+// The setup can briefly reach 85% of memory_limit. A write that gets 429 has no effect.
+async function writeTail(name) {
+  const sql = "CREATE TABLE t AS SELECT randomblob(3000000)";
+  for (const deadline = Date.now() + 60000; ; await sleep(100)) {
+    const { status, text } = await cluster.runSql(node, name, sql);
+    if (status === 200) return;
+    if (status !== 429 || Date.now() > deadline)
+      throw new Error(`SQL on ${name}: ${status} ${text}`);
+  }
+}
 await cluster.requireAdmin(node, "PUT", "/databases/active");
 await cluster.requireSql(node, "active", "CREATE TABLE t(x)");
 for (let index = 0; index < Math.floor(MEMORY_LIMIT_MIB / 10); ++index) {
   await cluster.requireAdmin(node, "PUT", `/databases/shop${index}`);
-  await cluster.requireSql(node, `shop${index}`, "CREATE TABLE t AS SELECT randomblob(3000000)");
+  await writeTail(`shop${index}`);
 }
 const initialMib = readMemoryMib(node.process.pid);
 const keyPart = process.env.MODE === "layers" ? "/layers/" : "/";
