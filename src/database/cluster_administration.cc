@@ -361,6 +361,8 @@ class ClusterAdministration final : public Administration {
         point.permit ? GetTime() + node_.options.sql.write_statement_timeout : MakeDeadline();
     ASSIGN_OR_RETURN(manifest.snapshot, BuildForkSnapshot(node_.storage, store,
                                                           manifest.database_id, point, deadline));
+    // An abandoned undelete could otherwise revert its client's later deletion.
+    if (parent.is_tombstone) RETURN_IF_ERROR(CheckNotCancelled(conditions_.stop_token));
     std::move(discard_objects).Cancel();
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
     // The packs under a deleted database's name can be those of a later database. A fork of an

@@ -151,7 +151,7 @@ Status ListDeletedDatabases(const AdminRequest& request) {
 Status UndeleteDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const UndeleteRequest parsed, ParseUndeleteBody(request.database_name, body));
-  return request.SendDatabaseStatus(201, request.administration.UndeleteDatabase(parsed));
+  return request.SendDatabaseStatus(201, request.BindClient()->UndeleteDatabase(parsed));
 }
 
 Status PurgeDeletedDatabases(const AdminRequest& request) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "runtime/simulation/simulation.h"
 #include "server/hrana/sql_store.h"
 #include "sql/program_analysis.h"
 #include "tests/server/hrana_json.h"
@@ -160,7 +161,8 @@ RC_GTEST_PROP(RequestDecoderTest, MutatedInputFailsOrIsConsistent, ()) {
 
 Result<Pipeline> ResolveRequests(SqlStore& store, const std::vector<Json>& requests) {
   ASSIGN_OR_RETURN(Pipeline pipeline, DecodeRequests(requests));
-  RETURN_IF_ERROR(store.ResolveSqlTexts(pipeline, /*database_name=*/""));
+  MemoryReservation reservation;
+  RETURN_IF_ERROR(store.ResolveSqlTexts(pipeline, /*database_name=*/"", reservation));
   return pipeline;
 }
 
@@ -185,6 +187,24 @@ TEST(SqlStoreTest, BoundsStoredAndExpandedBytes) {
   EXPECT_ERROR(ResolveRequests(store, {MakeStoreSql(2, "A")}), ErrorCode::kLimitExceeded);
   EXPECT_ERROR(ResolveRequests(store, std::vector(1000, MakeExecuteStored(1))),
                ErrorCode::kLimitExceeded);
+}
+
+TEST(SqlStoreTest, OverloadRefusesExpansionExceptOfRollback) {
+  RunSimulation(1, [](Simulation&) {
+    GetRuntime().GetMemoryBudget().SetLimit(256 * kMiB);
+    GetRuntime().GetMemoryBudget().SetResidentBytes(250 * kMiB);
+    SqlStore store;
+    const std::string padding(kMiB, ' ');
+    ASSERT_OK(
+        ResolveRequests(store, {MakeStoreSql(1, "COMMIT" + padding),
+                                MakeStoreSql(2, "ROLLBACK" + padding), MakeStoreSql(3, "COMMIT")}));
+    EXPECT_ERROR(ResolveRequests(store, {MakeExecuteStored(1)}), ErrorCode::kOverloaded, "memory");
+    ASSERT_OK_AND_ASSIGN(const Pipeline pipeline,
+                         ResolveRequests(store, {MakeExecuteStored(2), MakeClose()}));
+    EXPECT_TRUE(pipeline.program.steps[0].sql.starts_with("ROLLBACK"));
+    ASSERT_OK(ResolveRequests(store, {MakeExecuteStored(3)}));
+    ASSERT_OK(ResolveRequests(store, {MakeClose()}));
+  });
 }
 
 }  // namespace

@@ -429,7 +429,8 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
     RETURN_IF_ERROR(request.refusal);
   QueryRequest query{.closes_session = pipeline.EndsWithClose()};
   RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
-      pipeline, query.closes_session ? std::string_view() : request.database_name));
+      pipeline, query.closes_session ? std::string_view() : request.database_name,
+      request.sql_reservation));
   query.program = std::move(pipeline.program);
   const absl::Cleanup restore_program = [&] { pipeline.program = std::move(query.program); };
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));

@@ -1,6 +1,8 @@
 #include "server/hrana/sql_store.h"
 
+#include "http/server.h"
 #include "runtime/resource_ledger.h"
+#include "sql/program_effects.h"
 
 namespace wakedb {
 namespace {
@@ -15,9 +17,27 @@ Result<SharedBytes> AllocateChargedText(const std::string& sql, Resource resourc
   return SharedBytes(owner, &owner->first);
 }
 
+struct StepText {
+  uint32_t step_index = 0;
+  SharedBytes text;
+};
+
+// Leaves `program` unchanged.
+bool ExpandsToRollbackOnly(Program& program, const std::vector<StepText>& step_texts) {
+  if (step_texts.size() != 1) return false;
+  std::string& step_sql = program.steps[step_texts.front().step_index].sql;
+  std::string sql = *step_texts.front().text;
+  step_sql.swap(sql);
+  const bool is_rollback_only = IsRollbackOnly(program);
+  step_sql.swap(sql);
+  return is_rollback_only;
+}
+
 }  // namespace
 
-Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name) {
+Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name,
+                                         MemoryReservation& reservation) {
+  std::vector<StepText> step_texts;
   size_t expanded_bytes = 0;
   for (HranaRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) {
@@ -42,9 +62,15 @@ Result<size_t> SqlStore::ResolveSqlTexts(Pipeline& pipeline, std::string_view da
                          "the request refers to more than {} bytes of stored SQL",
                          kMaxExpandedBytes);
       }
-      pipeline.program.steps[reference.step_index].sql = *entry->second;
+      step_texts.push_back({reference.step_index, entry->second});
     }
   }
+  // A ROLLBACK releases resources, so an overload does not refuse it.
+  if (Status reserved = ReserveRequestMemory(reservation, expanded_bytes);
+      !reserved && !ExpandsToRollbackOnly(pipeline.program, step_texts)) {
+    return std::unexpected(std::move(reserved).error());
+  }
+  for (const auto& [step_index, text] : step_texts) pipeline.program.steps[step_index].sql = *text;
   return expanded_bytes;
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/bytes.h"
+#include "runtime/memory_budget.h"
 #include "server/hrana/request.h"
 
 namespace wakedb {
@@ -24,7 +25,9 @@ class SqlStore {
   // Applies the pipeline's store_sql and close_sql requests in order, and copies the text into each
   // step that refers to one. Returns the number of bytes copied. The texts are charged to
   // `database_name`, which is empty for a store that ends with the request.
-  Result<size_t> ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name);
+  // `reservation` first grows as for a request that contains the copies. An error copies nothing.
+  Result<size_t> ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name,
+                                 MemoryReservation& reservation);
   bool IsEmpty() const { return texts_.empty(); }
 
  private:

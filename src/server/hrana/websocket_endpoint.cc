@@ -316,8 +316,11 @@ class HranaConnection {
     if (pending.GetRequest().type != RequestType::kCloseSql) {
       ASSIGN_OR_RETURN(pending.access, AuthorizeToken());
     }
+    MemoryReservation reservation;
     ASSIGN_OR_RETURN(const size_t sql_bytes,
-                     sql_store_.ResolveSqlTexts(pending.pipeline, database_name_));
+                     sql_store_.ResolveSqlTexts(pending.pipeline, database_name_, reservation));
+    // ChargeRequest() charges the copies to the connection.
+    reservation.ReleaseAll();
     pending.size_bytes += sql_bytes;
     ASSIGN_OR_RETURN(pending.freshness, ComputeFreshness(pending.pipeline.program, default_hints_));
     if (HasCapacity()) {
