@@ -68,7 +68,7 @@ struct StoreContext {
   // If set, the backend reports the progress of the attempt here, and extends `deadline` by its
   // wait for a connection.
   RequestProgress* progress = nullptr;
-  // With it, the scheduled store makes a GET of its backend fail early, on the same worker.
+  // With it, the scheduled store makes a request to its backend fail early, on the same worker.
   std::stop_token stop_token;
 };
 

@@ -53,8 +53,7 @@ class S3Store final : public ObjectStore {
       ASSIGN_OR_RETURN(StoredObject object, GetObject(key, ByteRange{range->offset, 1}, context));
       return StoredObject{.etag = std::move(object.etag)};
     }
-    HttpRequest request{.target = location_.bucket_path + EncodeKey(key),
-                        .stop_token = context.stop_token};
+    HttpRequest request{.target = location_.bucket_path + EncodeKey(key)};
     request.headers.reserve(kMaxGetHeaderCount);
     if (range) request.headers.emplace_back("range", FormatRange(*range));
     ASSIGN_OR_RETURN(HttpResponse response,
@@ -164,6 +163,7 @@ class S3Store final : public ObjectStore {
     request.is_bulk = context.is_bulk || context.priority >= StorePriority::kFlush;
     request.extends_deadline_by_wait = context.progress != nullptr;
     request.progress = context.progress;
+    request.stop_token = context.stop_token;
     Result<HttpResponse> response = SignAndSendRequest(request, context);
     if (const auto server_time = response ? FindServerTimeAfterSkew(*response) : std::nullopt) {
       clock_offset_ = *server_time - GetWallTime();

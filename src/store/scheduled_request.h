@@ -42,11 +42,13 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   Result<T> ExecuteRequest() {
     const TimePoint start_time = GetTime();
     Result<T> result = RetryUntilDecided();
-    if constexpr (std::is_same_v<T, StoredObject>) {
-      if (result && result->bytes.size() >= plan_.min_cancelled_bytes) {
-        stop_time_ = GetTime();
-        stop_source_.request_stop();
-      }
+    // An attempt that a probe has superseded could otherwise write until its doubled timeout.
+    bool cancels_attempts = result && has_sent_probe_;
+    if constexpr (std::is_same_v<T, StoredObject>)
+      cancels_attempts |= result && result->bytes.size() >= plan_.min_cancelled_bytes;
+    if (cancels_attempts) {
+      stop_time_ = GetTime();
+      stop_source_.request_stop();
     }
     if (!result && MayHaveWritten()) {
       result.error().code = ErrorCode::kOutcomeUnknown;
@@ -221,8 +223,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   void TryStartProbe(const AttemptPermit& original_permit) {
     // An attempt that has passed the deadline or is receiving a large body is making progress.
     if (GetTime() >= plan_.context.deadline || GetTime() < transfer_due_time_) return;
-    if (const auto permit = plan_.limiter->TryAcquireHedgePermit(original_permit))
+    if (const auto permit = plan_.limiter->TryAcquireHedgePermit(original_permit)) {
+      has_sent_probe_ = true;
       StartAttempt(*permit, AttemptKind::kProbe);
+    }
   }
 
   // The attempt does not wait for the worker's other fibers. This one does, to measure their delay.
@@ -317,7 +321,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
                                    ? static_cast<float>(ToSeconds(GetTime() - transfer.start_time) /
                                                         transfer.size_bytes)
                                    : 0});
-    } else if (plan_.hedge_policy && (IsDecided(outcome) || is_cancelled)) {
+    } else if (plan_.hedge_policy && (IsDecided(outcome) || (is_cancelled && !has_sent_probe_))) {
       plan_.hedge_policy->RecordSample(plan_.size_bytes, {store_latency, is_cancelled});
     }
     metrics_.attempts[std::to_underlying(outcome)]->Increment();
@@ -371,6 +375,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   // Attempts and read-backs whose completion has not been consumed.
   size_t pending_count_ = 0;
   bool has_undecided_attempt_ = false;
+  bool has_sent_probe_ = false;
   Duration scheduling_delay_{};
   // Of the latest attempt that was no hedge.
   RequestProgress first_progress_;

@@ -172,10 +172,11 @@ Result<bool> MayBeDeletedUnderName(ObjectStore& store, const std::string& name,
 
 // A later database of the name replaces that tombstone. The records of `database_id` remain until
 // its purge has finished.
-Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, const std::string& name,
-                                                   DatabaseId database_id,
+Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node,
+                                                   const std::vector<ObjectStore*>& stores,
+                                                   const std::string& name, DatabaseId database_id,
                                                    const StoreContext& context) {
-  for (ObjectStore* const store : node.stores.GetDistinctStores()) {
+  for (ObjectStore* const store : stores) {
     ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(*store, database_id, context));
     for (const StorageId id : relocation ? relocation->storage_ids : std::vector{database_id}) {
       ASSIGN_OR_RETURN(const bool is_candidate,
@@ -190,15 +191,26 @@ Result<std::optional<Manifest>> FindUnpurgedRecord(const NodeContext& node, cons
   return std::nullopt;
 }
 
-// Returns the ids of the name's databases whose purge may have been interrupted, or whose last
-// storage id may be retired before an earlier one: no collector visits a bucket without nodes.
+// The last storage id of `tombstone` is retired, but an earlier one may not be: no collector visits
+// a bucket without nodes.
+Result<std::optional<Manifest>> FindUnpurgedRelocationSource(const NodeContext& node,
+                                                             const std::string& name,
+                                                             const Manifest& tombstone,
+                                                             const StoreContext& context) {
+  if (tombstone.GetStorageId() == tombstone.database_id) return std::nullopt;
+  std::vector<ObjectStore*> stores = node.stores.GetDistinctStores();
+  // A purge or a collector has visited the home bucket, so its damaged record is not needed.
+  ObjectStore& home = node.stores.GetStore(tombstone.home_region);
+  if (ReadRelocationRecord(home, tombstone.database_id, context).HasError(ErrorCode::kCorrupt))
+    std::erase(stores, &home);
+  return FindUnpurgedRecord(node, stores, name, tombstone.database_id, context);
+}
+
+// Returns the ids of the name's databases whose purge may have been interrupted.
 Result<std::set<DatabaseId>> FindHintedDatabaseIds(const RegionalStores& stores,
                                                    const std::string& name,
                                                    const StoreContext& context) {
   std::set<DatabaseId> database_ids;
-  ASSIGN_OR_RETURN(const auto tombstone, FindTombstone(stores, name, context));
-  if (tombstone && tombstone->GetStorageId() != tombstone->database_id)
-    database_ids.insert(tombstone->database_id);
   for (ObjectStore* const store : stores.GetDistinctStores()) {
     ASSIGN_OR_RETURN(const auto storage_ids, ListPurgeHints(*store, name, context));
     for (const StorageId storage_id : storage_ids) {
@@ -406,14 +418,27 @@ Status PurgeDeletedManifests(const NodeContext& node, OwnerControl& control,
                                : FindHintedDatabaseIds(node.stores, name, context));
   for (const DatabaseId id : candidate_ids) {
     if (is_selected(id)) continue;
-    ASSIGN_OR_RETURN(const auto manifest, FindUnpurgedRecord(node, name, id, context));
+    ASSIGN_OR_RETURN(const auto manifest,
+                     FindUnpurgedRecord(node, node.stores.GetDistinctStores(), name, id, context));
     if (manifest) manifests.emplace(WallTime(), *manifest);
+  }
+  Result<std::optional<Manifest>> relocation_source = std::nullopt;
+  if (!database_id) {
+    ASSIGN_OR_RETURN(const auto last_tombstone, FindTombstone(node.stores, name, context));
+    if (last_tombstone && !is_selected(last_tombstone->database_id))
+      relocation_source = FindUnpurgedRelocationSource(node, name, *last_tombstone, context);
+  }
+  // kCorrupt fails the request only after the name's other databases are purged.
+  if (!relocation_source.HasError(ErrorCode::kCorrupt)) {
+    RETURN_IF_ERROR(relocation_source);
+    if (const auto& manifest = *relocation_source) manifests.emplace(WallTime(), *manifest);
   }
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   has_match |= !manifests.empty();
   // The newest first: an undeleted database pins the layers of its predecessor.
   for (const auto& [time, manifest] : manifests)
     RETURN_IF_ERROR(PurgeDatabaseObjects(node, control, name, manifest, context));
+  RETURN_IF_ERROR(relocation_source);
   return {};
 }
 
