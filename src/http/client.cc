@@ -144,6 +144,7 @@ class ClientExchange {
                                 may_suspend ? deadline_ : TimePoint::min());
       if (may_suspend || !read_size.HasError(ErrorCode::kTimeout)) RETURN_IF_ERROR(read_size);
       rest = rest.subspan(read_size.value_or(0));
+      if (request_.progress != nullptr) request_.progress->last_download_time = GetTime();
       if (stall_timeout > Duration::zero())
         deadline_ = std::max(deadline_, GetTime() + stall_timeout);
     }

@@ -223,6 +223,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   void TryStartProbe(const AttemptPermit& original_permit) {
     // An attempt that has passed the deadline or is receiving a large body is making progress.
     if (GetTime() >= plan_.context.deadline || GetTime() < transfer_due_time_) return;
+    // `transfer_due_time_` covers only hedged GETs.
+    if (first_progress_.last_download_time > GetTime() - kProbeTimeout) return;
     if (const auto permit = plan_.limiter->TryAcquireHedgePermit(original_permit)) {
       has_sent_probe_ = true;
       StartAttempt(*permit, AttemptKind::kProbe);
