@@ -56,7 +56,7 @@ enum IndexDependency {
   // A function or a collation other than BINARY.
   kUsesRedefinableName = 4,
   kUsesUnknownFunction = 8,
-  // A column for which HasAmbiguousDefault() holds.
+  // A column for which HasAmbiguousDefault() holds, or a STORED one. It is stale after an import.
   kUsesAmbiguousDefault = 16,
   // Only within ClassifyIndex().
   kUsesVirtualColumn = 32,

@@ -91,6 +91,14 @@ bool IsSubqueryOrderReliable(const struct SrcList* sources, int flags);
 // as many columns.
 bool CanCopyRecords(const struct Table* source, const struct Table* destination);
 
+// Copies the row at `cursor` to new registers and returns the first, or 0 if no REPLACE of an
+// UPDATE with the OE_* `conflict_resolution` can change that row.
+int CodeRowSnapshot(struct Parse* parser, struct Table* table, int cursor, int conflict_resolution);
+// Fails the statement if the row differs from `snapshot`. `changes` is negative for each
+// unassigned column.
+void CodeRowSnapshotCheck(struct Parse* parser, struct Table* table, int cursor, int snapshot,
+                          const int* changes);
+
 // Whether a key or the condition of `index` uses a STORED column, also through virtual columns.
 bool DependsOnStoredColumn(const struct Index* index);
 // Whether that holds, but `changes` is negative for every column that `index` uses.

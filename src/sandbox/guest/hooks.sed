@@ -242,7 +242,9 @@ s/^  sSubParse.pTriggerTab = pTab;/& sSubParse.nSelect = INT32_MIN;/
 # A seek-scan needs its keys in index order. Terms of an OR and row values can have another.
 s/pNew->wsFlags \|= WHERE_IN_SEEKSCAN;/\/* no seek-scan *\//
 # A NULL in a row value skips the conversion of the key prefix, which the early exit of IN compares.
-s/^ {17}&& \(pLoop->wsFlags & WHERE_IN_EARLYOUT\)!=0/& \&\& (j == pLevel->u.in.nIn || pIn[1].eEndLoopOp != OP_Noop)/
+/^ {14}sqlite3VdbeJumpHere\(v, pIn->addrInTop\+1\);/ a\
+              for (int field_index = 1; j + field_index <= pLevel->u.in.nIn && pIn[field_index].eEndLoopOp == OP_Noop; ++field_index)\
+                sqlite3VdbeJumpHere(v, pIn[field_index].addrInTop + 1);
 # The NULL row of an outer join must not resume an IN loop that an earlier row has left unfinished.
 /^      addr = sqlite3VdbeAddOp1\(v, OP_IfPos, pLevel->iLeftJoin\);/ a\
       for (int loop_index = 0; (ws & WHERE_IN_ABLE) && loop_index < pLevel->u.in.nIn; ++loop_index) {\
@@ -280,3 +282,10 @@ s/ && !isSetNullAction\(pParse, pFKey\)/ \/* parent lookup *\//
       v->has_multiple_writes |= other_key->isDeferred;
 # NULL satisfies a CHECK constraint, also when ALTER TABLE adds it.
 s/(FROM %Q.%Q WHERE )(\(%\.\*s\)) IS NOT TRUE"/\1NOT \2"/
+# The deletion of a conflicting row can change the row that an UPDATE is about to write.
+s/^    \/\* Do constraint checks\. \*\//    const int row_snapshot = CodeRowSnapshot(pParse, pTab, iDataCur, onError);/
+s/^    \/\* Do FK constraint checks\. \*\//    if (bReplace) CodeRowSnapshotCheck(pParse, pTab, iDataCur, row_snapshot, aXRef);/
+# The affinity of the parent key also applies if a row references itself.
+/^        int iJump = sqlite3VdbeCurrentAddr\(v\) \+ nCol \+ 1;/ i\
+        sqlite3VdbeAddOp4(v, OP_Affinity, regTemp, nCol, 0, sqlite3IndexAffinityStr(pParse->db, pIdx), nCol); /* self-reference */
+s/OP_Ne, iChild, iJump, iParent/OP_Ne, regTemp + i, iJump, iParent/

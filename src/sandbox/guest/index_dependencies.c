@@ -50,8 +50,8 @@ static int ClassifyColumn(Table* table, int column_index) {
   if (column_index < 0) return 0;
   Column* const column = &table->aCol[column_index];
   if ((column->colFlags & COLFLAG_VIRTUAL) != 0) return kUsesVirtualColumn;
-  // An UPDATE in a release before 0.3.0 could change a STORED column without its index.
-  if ((column->colFlags & COLFLAG_STORED) != 0) return kDependsOnVersion;
+  // An UPDATE in another build can change a STORED column without its index.
+  if ((column->colFlags & COLFLAG_STORED) != 0) return kDependsOnVersion | kUsesAmbiguousDefault;
   return HasAmbiguousDefault(table, column) ? kUsesAmbiguousDefault : 0;
 }
 

@@ -7,6 +7,15 @@ async function runPipeline(cluster, node, database, statements) {
   return rows[statements.length - 1];
 }
 
+// A `runStatements` for checkSqlCases() that returns one row per error message, and then the last statement's rows.
+export async function collectErrorsAndRows(cluster, node, database, statements) {
+  const { rows, errors } = await cluster.runSql(node, database, statements);
+  return [
+    ...errors.filter(Boolean).map(({ message }) => [message]),
+    ...rows[statements.length - 1],
+  ];
+}
+
 // Runs the `statements` of each case in a new database, and reports whether the last one returns the `expected` rows.
 // A statement that is an array has the form [trigger, control].
 export async function checkSqlCases(cases, runStatements = runPipeline) {
