@@ -33,6 +33,13 @@ with the one that first showed its bug, where that was kept. It ran only the scr
 | `stress-23` | It uses the smallest store queue that a node now accepts, instead of 32. | **Narrower.** The setting is refused, and a purge that is shed still restarts. |
 | `ops-52` | It follows the new runbook. | It excludes the state of `ops-80`, which has its own script. |
 | `core-30` | Every node must be ready, and the read through the owner's regional peer may fail. | It was narrower until the fix of `core-41`, and requires that read again. |
+| `sql-105`, `ops-51` | They require the refusal of `ADD COLUMN`. | As strict. |
+| `ops-93` | It waits up to 15 s for the hint, instead of sleeping 2 s. | **Looser in time.** |
+| `ops-121` | Its duplicated PUT is now a placeholder. | **Narrower.** Only the unit test would catch the undone fix of `ops-91`. |
+| `Restore.VerificationSucceedsIfUnreadHistoryExpires` | The collector starts 5 s later. | As strict. It failed in 20 of 20 runs without its fix. |
+| `client-111`, `client-112`, `client-113`, one case of `FreshnessHintsTest` | Checks that passed without the fix were replaced. The last became `snapshot_age_test.cc`. | Stricter, or as strict. |
+| `core-40` | Its setup retries a 429, before the fault. | The same verdict. |
+| `core-90`, `core-92`, two `TailMemory` tests | They count inherited tails and uploaded bytes instead of refusals, and use the new threshold. | **Looser.** They still fail without the fix, and the original scripts pass. `core-110` shows the refusals that remain. |
 | Counts of pins, and `F1IdleStreamKeepsItsLeaseWithoutPuts` | They include a pin's copy and a stream's marker. | As strict. |
 
 ## Limits of the check for hangs

@@ -34,3 +34,10 @@ Dropping a table of 20 GB would need about 40 GB of disk, and rows that were del
 Clearing the free space during an export would cost writes nothing, and was not tried.
 
 K9 has the script `known-09`. K38 and K39 have `known-38` and `known-39`, and [their reasons](leads-migrations.md).
+
+## Differences from a later SQLite
+
+The independent check of SQL replayed the statements of SQLite's own test files, and found 329 differences from its development version of 2027-01-02.
+Some are intended changes. sql-140 to sql-148 came from them, and so did the areas in which new generators found sql-160 to sql-164.
+The others were not examined. Two full-text queries caused a memory fault inside the sandbox, which gave 500 and left the node running.
+That replay was not repeated, because those files also hold cases that fuzzers produced. The project's scripts have their own schemas and data.
