@@ -91,6 +91,12 @@ testHistory(
   ["durability", "single-writer"],
   [createWrite(15, [1, 3], { end: 30 })],
 );
+testHistory(
+  "a deposed writer whose branch becomes the final log",
+  ["durability", "single-writer"],
+  [createWrite(15, [1, 3], { end: 30 })],
+  [1, 3],
+);
 testHistory("a visible write of a deposed writer", ["prefix"], [createRead(30, [1, 3])]);
 testHistory("reordered writes", ["prefix"], [createRead(30, [2, 1])]);
 testHistory("a read of an uncommitted write", ["prefix"], [createRead(30, [1, 2, 3])]);

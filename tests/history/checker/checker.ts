@@ -149,6 +149,11 @@ function checkPrefixes(
   const findPrefix = ({ length, hash }: State) =>
     prefixes[length]?.hash === hash ? prefixes[length] : undefined;
   const committed = new Timeline(observations.filter(({ state }) => findPrefix(state)));
+  const committedWrites = new Map(
+    observations
+      .filter(({ type, state }) => type === "write" && findPrefix(state))
+      .map((write) => [write.state.length, write]),
+  );
   for (const observation of observations) {
     const { state } = observation;
     const prefix = findPrefix(state);
@@ -166,6 +171,16 @@ function checkPrefixes(
           "a write was acknowledged at a position that another writer had filled",
           observation,
           conflict,
+        );
+      }
+      // Either writer's branch can become the final log.
+      const otherWrite = committedWrites.get(state.length);
+      if (otherWrite && otherWrite.start < observation.end && observation.end <= otherWrite.end) {
+        reportViolation(
+          "single-writer",
+          "two concurrent writes were acknowledged at one position",
+          observation,
+          otherWrite,
         );
       }
     } else if (!prefix || (state.sample && !findPrefix(state.sample))) {
