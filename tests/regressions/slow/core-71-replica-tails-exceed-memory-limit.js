@@ -41,6 +41,7 @@ await runForEachName((node, name) =>
 await sleep(8000);
 const result = await probe.stop();
 const peakMib = readMemoryMib(replicaNode.process.pid, "VmHWM");
+if (peakMib === 0) reportVerdict(true, `node ${replicaNode.id} exited`);
 reportVerdict(
   peakMib > MEMORY_LIMIT_MIB,
   `the replicas' node peaked at ${peakMib} MiB with memory_limit ${MEMORY_LIMIT_MIB} MiB; ${result.failureCount} of ${result.totalCount} bystander reads were refused`,

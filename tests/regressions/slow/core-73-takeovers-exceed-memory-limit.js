@@ -49,6 +49,7 @@ await Promise.all(names.map((name) => cluster.runSql(survivor, name, "SELECT max
 await sleep(8000);
 const refusedCount = probes.reduce((sum, probe) => sum + probe.result.failureCount, 0);
 const peakMib = readMemoryMib(survivor.process.pid, "VmHWM");
+if (peakMib === 0) reportVerdict(true, `node ${survivor.id} exited`);
 reportVerdict(
   peakMib > MEMORY_LIMIT_MIB,
   `the survivor peaked at ${peakMib} MiB with memory_limit ${MEMORY_LIMIT_MIB} MiB; ${refusedCount} reads failed`,

@@ -54,8 +54,10 @@ await Promise.all(
     }
   }),
 );
+const peakMib = readMemoryMib(node.process.pid, "VmHWM");
+if (peakMib === 0) reportVerdict(true, `node ${node.id} exited`);
 // The log takes at most 6 MiB, and each flush of all changed pages 10 MiB.
 reportVerdict(
   uploadedBytes > 16 << 20,
-  `${refusedCount} of ${writeCount} writes were refused; peak ${readMemoryMib(node.process.pid, "VmHWM")} MiB, log tails ${(await readMetric(node, "wakedb_log_tail_bytes")) >> 10} KiB, uploaded ${uploadedBytes >> 20} MiB ${lastError}`,
+  `${refusedCount} of ${writeCount} writes were refused; peak ${peakMib} MiB, log tails ${(await readMetric(node, "wakedb_log_tail_bytes")) >> 10} KiB, uploaded ${uploadedBytes >> 20} MiB ${lastError}`,
 );
