@@ -40,6 +40,7 @@ with the one that first showed its bug, where that was kept. It ran only the scr
 | `client-111`, `client-112`, `client-113`, one case of `FreshnessHintsTest` | Checks that passed without the fix were replaced. The last became `snapshot_age_test.cc`. | Stricter, or as strict. |
 | `core-40` | Its setup retries a 429, before the fault. | The same verdict. |
 | `core-90`, `core-92`, two `TailMemory` tests | They count inherited tails and uploaded bytes instead of refusals, and use the new threshold. | **Looser.** They still fail without the fix, and the original scripts pass. `core-110` shows the refusals that remain. |
+| `history.detects_no_seal` | The checker also reports two concurrent acknowledgements at one position. | **Less specific.** The build that acknowledges early triggered the new rule in 3 of 3 runs, and the old one in 1. No correct history can fail it. |
 | Counts of pins, and `F1IdleStreamKeepsItsLeaseWithoutPuts` | They include a pin's copy and a stream's marker. | As strict. |
 
 ## Limits of the check for hangs
