@@ -19,9 +19,6 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kDrainGracePeriod = 5s;
 // A client that follows Retry-After returns well within this time.
 constexpr Duration kRefusedWakeLifetime = 5s;
-// After this many retried wakes, one first attempt precedes the other retries.
-constexpr int kRetriesPerFirstAttempt = 4;
-constexpr int kMaxRetryCredit = 8 * kRetriesPerFirstAttempt;
 
 bool PollForCapacity(TimePoint arrival_time, absl::FunctionRef<bool()> has_capacity) {
   for (Backoff backoff(kPollInterval, kPollInterval); !has_capacity();) {
@@ -53,7 +50,7 @@ void AdmissionController::RequestWake(const std::string& database_name, TimePoin
   const WorkTag tag{WorkClass::kWake, MakeTenantId(database_name)};
   TimePoint order_time = FindFirstArrivalTime(database_name, arrival_time);
   const bool is_retry = order_time != arrival_time;
-  if (!is_retry && TakeFirstAttemptTurn()) order_time = TimePoint::min();
+  if (!is_retry && first_attempt_quota_.TakeTurn(GenerateRandom)) order_time = TimePoint::min();
   Task task = [this, database_name, arrival_time, is_retry,
                handler = std::move(handler)]() mutable {
     static RefusalReporter reporter("wake_cpu");
@@ -62,7 +59,7 @@ void AdmissionController::RequestWake(const std::string& database_name, TimePoin
             ? GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake, database_name)
             : reporter.RefuseRequest(database_name, "the node has no CPU time for another wake");
     if (!status) RecordRefusedWake(database_name, arrival_time);
-    if (status && is_retry && retry_credit_ < kMaxRetryCredit) ++retry_credit_;
+    if (status && is_retry) first_attempt_quota_.RecordAdmittedRetry();
     handler(std::move(status));
   };
   const Duration timeout = node_.options.admission_timeout;
@@ -71,12 +68,6 @@ void AdmissionController::RequestWake(const std::string& database_name, TimePoin
   const TimePoint deadline =
       std::max(arrival_time + std::min(timeout, kMaxWakeWait), GetTime() + kMinWakeWait);
   GetRuntime().SpawnFiberAfterAdmission({tag, deadline, order_time}, std::move(task));
-}
-
-bool AdmissionController::TakeFirstAttemptTurn() {
-  int credit = retry_credit_;
-  return credit >= kRetriesPerFirstAttempt &&
-         retry_credit_.compare_exchange_strong(credit, credit - kRetriesPerFirstAttempt);
 }
 
 Result<std::shared_ptr<void>> AdmissionController::ChargeWaitingQuery(

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <stop_token>
 
+#include "database/common/first_attempt_quota.h"
 #include "database/common/hint_cache.h"
 #include "database/common/node_context.h"
 
@@ -43,14 +43,12 @@ class AdmissionController {
   };
 
   bool WaitForTurn(TimePoint deadline) const;
-  bool TakeFirstAttemptTurn();
   TimePoint FindFirstArrivalTime(const std::string& database_name, TimePoint arrival_time);
   void RecordRefusedWake(const std::string& database_name, TimePoint arrival_time);
 
   const NodeContext& node_;
   HintCache<RefusedWake> refused_wakes_;
-  // Admitted retries for which no first attempt has had a turn yet.
-  std::atomic<int> retry_credit_ = 0;
+  FirstAttemptQuota first_attempt_quota_;
 };
 
 // For what only speeds up other work, such as a new replica. Never suspends.
