@@ -16,7 +16,7 @@ After every four admitted retries, one first attempt goes to the head of the que
 
 ## Tests
 
-`known-14`: 40 of 300, at the same 490 wakes/s.
+`known-14`: 40 of 300, at the same 490 wakes/s. The selection of that first attempt was [unfair](bug-core-140-first-attempt-turns-follow-arrival-phase.md).
 
 ## Cost
 
