@@ -26,10 +26,7 @@ Status RunShell(SqlSession& session, const ShellOptions& options, bool has_sql_a
   }
   if (options.is_migration || isatty(STDIN_FILENO) == 0)
     return shell.RunScript(std::cin, options.is_migration);
-  // Reports a wrong URL, token or name before the first prompt.
-  RETURN_IF_ERROR(session.ExecuteStatement("SELECT 1"));
-  shell.RunPrompt(options.database_name);
-  return {};
+  return shell.RunPrompt(options.database_name);
 }
 
 }  // namespace

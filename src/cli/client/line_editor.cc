@@ -1,6 +1,7 @@
 #include "cli/client/line_editor.h"
 
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <termios.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 #include <atomic>
 #include <clocale>
 #include <csignal>
+#include <cstdlib>
 #include <cwchar>
 #include <utility>
 
@@ -36,18 +38,35 @@ void RestoreTerminalModeOnSignal() {
   }
 }
 
-EditLine* CreateEditor() {
+EditLine* CreateEditor(FILE* terminal_output) {
   // SQL is UTF-8 whatever the locale, and in the C locale libedit drops non-ASCII input.
   std::ignore = std::setlocale(LC_CTYPE, "C.UTF-8");
   RestoreTerminalModeOnSignal();
-  // The prompt goes to stderr, so that stdout can be redirected.
-  return el_init("wakedb", stdin, stderr, stderr);
+  std::ignore = setvbuf(terminal_output, nullptr, _IONBF, 0);
+  // With TERM=emacs, libedit would leave the terminal in canonical mode.
+  if (const char* const type = std::getenv("TERM"); type && std::string_view(type) == "emacs")
+    setenv("TERM", "dumb", /*replace=*/1);
+  return el_init("wakedb", stdin, terminal_output, stderr);
 }
 
 }  // namespace
 
-LineEditor::LineEditor(std::function<void(Duration)> on_tick)
-    : on_tick_(std::move(on_tick)), history_(history_init()), editor_(CreateEditor()) {
+Result<StdioFile> OpenTerminalOutput() {
+  // After su, the user cannot open the terminal by its name.
+  for (const int descriptor : {STDERR_FILENO, STDIN_FILENO}) {
+    if (isatty(descriptor) == 0 || (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY) continue;
+    if (StdioFile file{fdopen(dup(descriptor), "w")}) return file;
+  }
+  const char* const path = ttyname(STDIN_FILENO);
+  if (StdioFile file{path ? fopen(path, "we") : nullptr}) return file;
+  return MakeFileError("write to", "the terminal");
+}
+
+LineEditor::LineEditor(StdioFile terminal_output, std::function<void(Duration)> on_tick)
+    : terminal_output_(std::move(terminal_output)),
+      on_tick_(std::move(on_tick)),
+      history_(history_init()),
+      editor_(CreateEditor(terminal_output_.get())) {
   HistEvent event;
   history(history_, &event, H_SETSIZE, kHistoryLength);
   el_set(editor_, EL_CLIENTDATA, this);
@@ -58,10 +77,6 @@ LineEditor::LineEditor(std::function<void(Duration)> on_tick)
   el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
   el_set(editor_, EL_BIND, "^I", "ed-insert", nullptr);
   el_wset(editor_, EL_GETCFN, ReadCharacter);
-  // Unless libedit edits the line, the terminal must, which it does only in canonical mode.
-  int edit_mode = 0;
-  el_get(editor_, EL_EDITMODE, &edit_mode);
-  if (edit_mode == 0 || isatty(STDERR_FILENO) == 0) return;
   // Applies while a statement runs. In canonical mode, Linux truncates a line to 4,095 bytes.
   el_set(editor_, EL_SETTY, "-x", "-icanon", nullptr);
 }
@@ -79,6 +94,7 @@ LineEditor::Outcome LineEditor::ReadLine(std::string prompt, std::string& line) 
   int length = 0;
   const char* const text = el_gets(editor_, &length);
   std::ignore = signal(SIGINT, previous_handler);
+  if (is_interrupted || text == nullptr) std::ignore = fputc('\n', terminal_output_.get());
   if (is_interrupted) return Outcome::kInterrupted;
   if (text == nullptr) return Outcome::kEndOfInput;
   line = text;

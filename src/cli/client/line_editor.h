@@ -6,8 +6,13 @@
 #include <string>
 
 #include "base/time.h"
+#include "cli/client/local_file.h"
 
 namespace wakedb {
+
+// Returns a stream that writes to the terminal of stdin. With any other output, libedit leaves the
+// terminal in canonical mode, in which Linux truncates a line to 4,095 bytes.
+Result<StdioFile> OpenTerminalOutput();
 
 // Reads lines from the terminal with libedit. The history is in memory only, as SQL can hold
 // secrets.
@@ -16,7 +21,7 @@ class LineEditor {
   enum class Outcome : uint8_t { kLine, kInterrupted, kEndOfInput };
 
   // `on_tick` is called every second during ReadLine(), with the time since the last key.
-  explicit LineEditor(std::function<void(Duration idle_time)> on_tick);
+  LineEditor(StdioFile terminal_output, std::function<void(Duration idle_time)> on_tick);
   LineEditor(const LineEditor&) = delete;
   LineEditor& operator=(const LineEditor&) = delete;
   ~LineEditor();
@@ -32,6 +37,7 @@ class LineEditor {
   // Returns false after Ctrl-C.
   bool WaitForInput();
 
+  StdioFile terminal_output_;
   std::function<void(Duration)> on_tick_;
   std::chrono::steady_clock::time_point next_tick_time_;
   std::string prompt_;

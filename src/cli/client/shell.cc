@@ -193,11 +193,15 @@ Status Shell::CommitMigration() {
   return {};
 }
 
-void Shell::RunPrompt(const std::string& database_name) {
-  LineEditor editor([&](Duration idle_time) {
+Status Shell::RunPrompt(const std::string& database_name) {
+  ASSIGN_OR_RETURN(StdioFile terminal_output, OpenTerminalOutput());
+  LineEditor editor(std::move(terminal_output), [&](Duration idle_time) {
     if (!session_.IsInTransaction() || idle_time <= kIdleTransactionTimeout)
       session_.SendKeepAlive();
   });
+  // Reports a wrong URL, token or name. Without `editor`, a line pasted meanwhile could be
+  // truncated.
+  RETURN_IF_ERROR(session_.ExecuteStatement("SELECT 1"));
   fmt::print(stderr, "Connected to {}. Enter .help for the commands.\n", database_name);
   while (!has_quit_) {
     const std::string label = database_name + (session_.IsInTransaction() ? "*" : "");
@@ -205,7 +209,6 @@ void Shell::RunPrompt(const std::string& database_name) {
     const LineEditor::Outcome outcome = editor.ReadLine(
         fmt::format("{:>{}}> ", splitter_.IsIncomplete() ? "..." : label, label.size()), line);
     if (outcome != LineEditor::Outcome::kLine) {
-      fmt::print(stderr, "\n");
       has_quit_ = outcome == LineEditor::Outcome::kEndOfInput;
       splitter_.TakeRemainder();
       skips_next_statement_ = false;
@@ -214,6 +217,7 @@ void Shell::RunPrompt(const std::string& database_name) {
     }
   }
   if (session_.IsInTransaction()) fmt::print(stderr, "The open transaction was rolled back.\n");
+  return {};
 }
 
 Status Shell::ProcessLine(const std::string& line) {

@@ -18,7 +18,7 @@ class Shell {
   Status RunScript(std::istream& input, bool is_migration);
 
   // Reads from the terminal, and continues after errors.
-  void RunPrompt(const std::string& database_name);
+  Status RunPrompt(const std::string& database_name);
 
  private:
   Status RunLines(std::istream& input);
