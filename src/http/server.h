@@ -48,6 +48,8 @@ class HttpExchange {
   virtual std::string_view PeekBody(size_t /*size*/) { return {}; }
   // Whether the end of the body has been received.
   virtual bool IsBodyComplete() const { return true; }
+  // Reports that no further copy of the body is made. See MemoryReservation::MarkResident().
+  virtual void MarkBodyResident() {}
 
   // Adds Content-Length. A write failure closes the connection. A small response is written when
   // the handler returns.

@@ -64,6 +64,7 @@ class ServerExchange final : public HttpExchange {
   Result<size_t> ReadBodyChunk(std::span<char> buffer) override;
   std::string_view PeekBody(size_t size) override;
   bool IsBodyComplete() const override;
+  void MarkBodyResident() override { body_reservation_.MarkResident(); }
   void SendResponse(int status, std::span<const HttpHeaderView> headers,
                     std::string_view body) override;
   Status BeginResponse(int status, std::span<const HttpHeaderView> headers,

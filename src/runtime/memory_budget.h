@@ -138,10 +138,12 @@ class MemoryReservation {
     budget_->reserved_bytes_ -= std::exchange(reserved_bytes_, remaining_bytes) - remaining_bytes;
   }
 
-  void ReleaseAll() {
+  // Keeps at most `size_bytes`, which must have been written, and releases the rest.
+  void ShrinkTo(size_t size_bytes) {
     MarkResident();
-    charge_.SetAmount(0);
+    charge_.SetAmount(std::min(charge_.GetAmount(), size_bytes));
   }
+  void ReleaseAll() { ShrinkTo(0); }
 
  private:
   Status ReserveBytes(size_t size_bytes);

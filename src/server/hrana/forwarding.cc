@@ -78,6 +78,8 @@ class ForwardedExchange final : public HttpExchange {
     return std::string_view(padded_body_).substr(0, *head_.content_length);
   }
 
+  void MarkBodyResident() override { reservation_.MarkResident(); }
+
   Result<size_t> ReadBodyChunk(std::span<char>) override {
     return MakeError(ErrorCode::kInternal, "the body of a forwarded request cannot be streamed");
   }

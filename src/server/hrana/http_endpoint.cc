@@ -428,9 +428,8 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   if (!request.refusal.HasError(ErrorCode::kOverloaded) || !IsRollbackOnly(pipeline.program))
     RETURN_IF_ERROR(request.refusal);
   QueryRequest query{.closes_session = pipeline.EndsWithClose()};
-  RETURN_IF_ERROR(stream.sql_store.ResolveSqlTexts(
-      pipeline, query.closes_session ? std::string_view() : request.database_name,
-      request.sql_reservation));
+  RETURN_IF_ERROR(responder.ResolveSqlTexts(
+      pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);
   const absl::Cleanup restore_program = [&] { pipeline.program = std::move(query.program); };
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));

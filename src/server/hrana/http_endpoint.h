@@ -28,8 +28,6 @@ class HranaHttpEndpoint {
     bool keeps_baton = false;
     DatabaseAccess access;
     FreshnessHints hints;
-    // For the stored SQL that is copied into `pipeline`.
-    MemoryReservation sql_reservation;
     Pipeline pipeline;
     // An error that was found before the request reached its stream.
     Status refusal;

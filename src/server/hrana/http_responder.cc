@@ -67,8 +67,17 @@ auto HttpResponder::CallWithHeaders(Send send) const {
   return send(std::span(headers, std::size(headers) - (timing.empty() ? 1 : 0)));
 }
 
+Status HttpResponder::ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name) {
+  ASSIGN_OR_RETURN(expanded_sql_bytes_,
+                   stream_.sql_store.ResolveSqlTexts(pipeline, database_name, sql_reservation_));
+  return {};
+}
+
 Status HttpResponder::ExecuteProgram(const QueryRequest& query, const ResultSink* sink) {
   ASSIGN_OR_RETURN(response_, stream_.session->ExecuteQuery(query, sink));
+  // The request is not copied again, and its reservations could get the response refused.
+  exchange_.MarkBodyResident();
+  sql_reservation_.ShrinkTo(expanded_sql_bytes_);
   RecordResponse();
   return {};
 }

@@ -24,6 +24,8 @@ class HttpResponder {
   HttpResponder(HttpExchange& exchange, HttpStream& stream)
       : exchange_(exchange), stream_(stream) {}
 
+  // Calls SqlStore::ResolveSqlTexts() on the stream's store, and holds the reservation.
+  Status ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name);
   Status ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                          BatonFactory create_baton);
   // Starts sending the response if the results exceed one chunk. Rolls back a write transaction if
@@ -66,6 +68,9 @@ class HttpResponder {
   HttpExchange& exchange_;
   // FinishResponse() does not use it.
   HttpStream& stream_;
+  // For the stored SQL that is copied into the program.
+  MemoryReservation sql_reservation_;
+  size_t expanded_sql_bytes_ = 0;
   // What the headers describe.
   std::optional<QueryResponse> response_;
   // The part that has not been sent.
