@@ -483,8 +483,12 @@ class ClusterAdministration final : public Administration {
       return PurgeDeletedManifests(node_, control_, name, database_id, conditions_.stop_token,
                                    has_match, context);
     };
-    RETURN_IF_ERROR(RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge,
-                                       conditions_.stop_token));
+    Status status = RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge,
+                                       conditions_.stop_token);
+    // No attempt erases anything before it has set `has_match`.
+    if (status.HasError(ErrorCode::kOutcomeUnknown) && !has_match)
+      status.error().code = ErrorCode::kUnavailable;
+    RETURN_IF_ERROR(status);
     if (has_match) return {};
     return MakeError(ErrorCode::kNotFound, "no deleted database {}{} is stored", name,
                      database_id ? " with id " + database_id->ToString() : "");

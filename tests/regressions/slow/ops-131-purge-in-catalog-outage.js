@@ -1,4 +1,5 @@
-// In an outage of the catalog's bucket, a purge gets 504 after 2 minutes, not 503. CONTROL=1 omits the outage.
+// In an outage of the catalog's bucket, a purge gets 504 after 2 minutes, although it has erased nothing.
+// CONTROL=1 omits the outage.
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
@@ -23,6 +24,9 @@ const results = await Promise.all([
   measureRequest("DELETE", "/databases/other"),
 ]);
 node.proxy.intercept = () => "pass";
-for (const name of ["live", "other"])
-  console.log(name, (await cluster.runSql(node, name, "SELECT * FROM item")).status);
-reportVerdict(results[0].status === 504, results.map((result) => result.summary).join("; "));
+results.push(await measureRequest("POST", "/databases/deleted/undelete", {}));
+const [purge, , , undeletion] = results.map((result) => result.status);
+const isExpected = IS_CONTROL
+  ? purge < 300 && undeletion === 404
+  : purge === 503 && undeletion < 300;
+reportVerdict(!isExpected, results.map((result) => result.summary).join("; "));
