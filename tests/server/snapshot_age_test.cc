@@ -123,6 +123,8 @@ TEST_F(SnapshotAgeTest, ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot) {
       {"DELETE FROM search WHERE rowid IN (SELECT value FROM json_each('[1]'))"},
       {"INSERT INTO search(search) VALUES ('rebuild')"},
       {"DROP TABLE search"},
+      {"ALTER TABLE scratch ADD checked CHECK (checked > 0)"},
+      {"CREATE TEMP TABLE copied AS SELECT * FROM pragma_quick_check('t')", true},
       {"CREATE VIRTUAL TABLE temp.boxes USING rtree(id, low, high)"},
       {"CREATE VIRTUAL TABLE temp.notes USING fts4(n)"},
       {"INSERT INTO scratch SELECT n FROM json_each('[1]'), t", true},

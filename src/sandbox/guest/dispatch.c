@@ -117,6 +117,7 @@ static bool IsTemporaryVirtualTable(const VTable* connection) {
 }
 
 struct TableAccess {
+  bool adds_column;
   bool uses_main_schema;
   bool opens_main_table;
   bool opens_json_table;
@@ -132,6 +133,8 @@ static void AddTableAccess(const Op* instructions, int count, struct TableAccess
       access->writes_temporary |= instruction->p1 != 0 && instruction->p2 != 0;
     } else if (instruction->opcode == OP_OpenRead || instruction->opcode == OP_ReopenIdx) {
       access->opens_main_table |= instruction->p3 == 0;
+    } else if (instruction->opcode == OP_ParseSchema) {
+      access->adds_column |= instruction->p5 == INITFLAG_AlterAdd;
     } else if (instruction->opcode == OP_VOpen) {
       const VTable* const table = instruction->p4.pVtab;
       const bool is_json = sqlite3_strglob("json*", table->pMod->zName) == 0;
@@ -146,6 +149,8 @@ static bool IsTemporaryWriteFromMain(const Vdbe* machine) {
   AddTableAccess(machine->aOp, machine->nOp, &access);
   for (const SubProgram* trigger = machine->pProgram; trigger != NULL; trigger = trigger->pNext)
     AddTableAccess(trigger->aOp, trigger->nOp, &access);
+  // ADD COLUMN opens pragma_quick_check of the main schema, but reads only the altered table.
+  if (access.adds_column && !has_nested_main_access) return false;
   // json_each and json_tree belong to the main schema, but read only their arguments.
   const bool reads_main = has_nested_main_access || access.opens_main_table ||
                           ExpandsMainView(machine) ||

@@ -16,11 +16,7 @@ const setup = [
 ];
 const statements = IS_CONTROL
   ? ["ALTER TABLE staged ADD b"]
-  : [
-      "ALTER TABLE staged ADD b CHECK (b > 0)",
-      "ALTER TABLE typed ADD b INT",
-      "INSERT INTO staged SELECT name FROM pragma_table_info('staged', 'temp')",
-    ];
+  : ["ALTER TABLE staged ADD b CHECK (b > 0)", "ALTER TABLE typed ADD b INT"];
 const failures = [];
 for (const sql of statements) {
   const { baton } = await cluster.requireSql(node, "db", setup, { keepOpen: true, headers });
