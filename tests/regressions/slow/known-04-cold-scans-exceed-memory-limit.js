@@ -30,6 +30,7 @@ async function runClient(_, index) {
 }
 await Promise.race([sleep(20000), ...Array.from({ length: 900 }, runClient)]);
 const peakMib = readMemoryMib(node.pid, "VmHWM");
+if (peakMib === 0) reportVerdict(true, `node ${node.id} exited`);
 reportVerdict(
   peakMib > MEMORY_LIMIT_MIB,
   `peak resident memory ${peakMib} MiB with memory_limit ${MEMORY_LIMIT_MIB} MiB`,
