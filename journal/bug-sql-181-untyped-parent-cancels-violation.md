@@ -1,7 +1,8 @@
-# A foreign key with mixed affinities is checked wrongly (sql-181, open)
+# An untyped parent matched the children of another row (sql-181)
 
-- **Found by:** an independent check of the SQL fixes.
-- **Symptom:** A new untyped parent key cancels another violation, and commits an orphan.
-- **Cause, inferred:** `fkScanChildren` matches the parent `'2'` with the `INT` child 2.
-- **Why it is open:** No fix was tried.
-- **Test:** `open/sql-181`, which is expected to fail.
+- **Found by:** An independent check of the SQL fixes.
+- **Symptom:** A new untyped parent key cancelled another violation, and committed an orphan. Its deletion cascaded to the children of another parent.
+- **Cause:** The searches for children applied the child's affinity, so the parent `'2'` matched the `INT` child 2.
+- **Fix:** That of [sql-180](bug-sql-180-text-parent-misses-untyped-child.md).
+- **Cost:** One more comparison per child.
+- **Tests:** The script of this id.

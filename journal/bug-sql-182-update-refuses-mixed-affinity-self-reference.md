@@ -1,7 +1,8 @@
-# A foreign key with mixed affinities is checked wrongly (sql-182, open)
+# An `UPDATE` of a self-reference with mixed affinities was refused (sql-182)
 
-- **Found by:** an independent check of the SQL fixes.
-- **Symptom:** An `UPDATE` of a self-reference with mixed affinities is refused.
-- **Cause, inferred:** `fkScanChildren` converts the old key to a number, so the row does not exclude itself. It is probably a regression of sql-162.
-- **Why it is open:** No fix was tried.
-- **Test:** `open/sql-182`, which is expected to fail.
+- **Found by:** An independent check of the SQL fixes.
+- **Symptom:** A false foreign key violation in a `WITHOUT ROWID` table with a `TEXT` key and an indexed `INT` reference to it.
+- **Cause:** The search of the child's index converted the register of the old key to a number, so the row did not exclude itself from its children.
+- **Fix:** The conditions of [sql-180](bug-sql-180-text-parent-misses-untyped-child.md) search with a copy of the key.
+- **Cost:** That copy.
+- **Tests:** The script of this id.

@@ -13,6 +13,9 @@ static_assert(SQLITE_VERSION_NUMBER >= 3053000, "the guest needs SQLite 3.53 or 
 extern sqlite3* database;
 // Whether kGuestConfigure has run.
 extern bool is_configured;
+// Whether the latest running_statement has found a child of a numeric parent key that an index
+// search for that number would miss.
+extern bool has_noncanonical_child_key;
 // Null unless the fault functions are defined.
 extern struct CallFault* call_faults;
 

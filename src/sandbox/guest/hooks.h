@@ -99,6 +99,14 @@ int CodeRowSnapshot(struct Parse* parser, struct Table* table, int cursor, int c
 void CodeRowSnapshotCheck(struct Parse* parser, struct Table* table, int cursor, int snapshot,
                           const int* changes);
 
+// Consumes `equality`, which is `parent = child` for column `key_index` of a foreign key, and
+// returns a condition that compares with the parent's affinity. `parent_key` is null for a rowid.
+struct Expr* ApplyParentAffinity(struct Parse* parser, struct Expr* equality,
+                                 const struct Index* parent_key, int key_index,
+                                 const struct Column* child_column, bool is_action);
+// Computes a CAST of such a condition in register `target`, and returns `target`.
+int CodeKeyOperation(struct Parse* parser, const struct Expr* cast, int target);
+
 // Whether a key or the condition of `index` uses a STORED column, also through virtual columns.
 bool DependsOnStoredColumn(const struct Index* index);
 // Whether that holds, but `changes` is negative for every column that `index` uses.

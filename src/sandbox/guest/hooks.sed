@@ -289,3 +289,7 @@ s/^    \/\* Do FK constraint checks\. \*\//    if (bReplace) CodeRowSnapshotChec
 /^        int iJump = sqlite3VdbeCurrentAddr\(v\) \+ nCol \+ 1;/ i\
         sqlite3VdbeAddOp4(v, OP_Affinity, regTemp, nCol, 0, sqlite3IndexAffinityStr(pParse->db, pIdx), nCol); /* self-reference */
 s/OP_Ne, iChild, iJump, iParent/OP_Ne, regTemp + i, iJump, iParent/
+# It also applies in the searches that count the children of a row and run its actions.
+/^static void fkScanChildren\($/,/^}/ s/^    pWhere = sqlite3ExprAnd\(pParse, pWhere, pEq\);/pEq = ApplyParentAffinity(pParse, pEq, pIdx, i, pFKey->pFrom->aCol + iCol, false); &/
+/^static Trigger \*fkActionTrigger\($/,/^}/ s/^      pWhere = sqlite3ExprAnd\(pParse, pWhere, pEq\);/pEq = ApplyParentAffinity(pParse, pEq, pIdx, i, pFKey->pFrom->aCol + iFromCol, true); &/
+/^SQLITE_PRIVATE int sqlite3ExprCodeTarget\(.*\{$/,/^}/ s/^    case TK_CAST: \{/& if (pExpr->op2) return CodeKeyOperation(pParse, pExpr, target);/

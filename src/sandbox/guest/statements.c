@@ -145,6 +145,7 @@ int StepStatement(sqlite3_stmt* statement, bool describes_row) {
   Vdbe* const machine = (Vdbe*)statement;
   if (running_statement != machine && !IsSpeculating()) {
     has_nested_main_access = false;
+    has_noncanonical_child_key = false;
     database->lastRowid = shared_state.last_insert_rowid;
     database->nChange = shared_state.change_count;
     database->nTotalChange = shared_state.total_change_count;

@@ -1,6 +1,5 @@
 // An UPDATE of the TEXT key of a WITHOUT ROWID row that references itself through an indexed INT column is refused.
 // CONTROL=1 omits the index.
-import { reportVerdict } from "../support/harness.js";
 import { checkSqlCases, collectErrorsAndRows } from "../support/sql_cases.js";
 
 const statements = [
@@ -10,12 +9,4 @@ const statements = [
   "UPDATE OR REPLACE node SET id = 2, parent_id = 1",
   "SELECT * FROM node",
 ];
-try {
-  await checkSqlCases(
-    [{ name: "UPDATE", statements, expected: [[2, null]] }],
-    collectErrorsAndRows,
-  );
-} catch (error) {
-  // On a loaded machine, a request can be refused or time out.
-  reportVerdict(false, `not reproduced, because the setup failed: ${error.message}`);
-}
+await checkSqlCases([{ name: "UPDATE", statements, expected: [[2, null]] }], collectErrorsAndRows);
