@@ -18,7 +18,6 @@ const {
   owner,
   others: [streamNode],
 } = await createDatabase(cluster, "shop", ["CREATE TABLE orders (id INTEGER PRIMARY KEY, state)"]);
-process.on("exit", () => process.kill(streamNode.pid, "SIGCONT"));
 const batons = [];
 for (let index = 0; index < STREAM_COUNT; index++) {
   const { baton } = await runPipeline(streamNode, "shop", "SELECT 1", { keepOpen: true });

@@ -7,7 +7,8 @@ import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({
-  settings: { flush_interval: "5s", max_retained_slots: 100 },
+  // The neighbor's transaction is idle while the purge reads the retained slots.
+  settings: { flush_interval: "5s", max_retained_slots: 100, idle_transaction_timeout: "50s" },
 });
 const node = await cluster.addNode("us-1", "us", { usesProxy: true });
 const { id: blockedId } = await cluster.requireAdmin(node, "PUT", "/databases/blocked", {});

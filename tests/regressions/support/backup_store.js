@@ -1,6 +1,6 @@
 // Shared by the reproductions of the data tools: the CLI, and the objects of the local store.
 import { spawnSync } from "node:child_process";
-import { WAKEDB, runPipeline, sendAdmin, sendRequest } from "./harness.js";
+import { WAKEDB, runPipeline, sendAdmin, sendRequest, waitUntil } from "./harness.js";
 
 /** Runs `wakedb db ARGUMENTS --url NODE`. Returns { status, stdout, stderr }. */
 export function runDbCommand(node, commandArguments, options = {}) {
@@ -36,8 +36,13 @@ export async function listObjects(cluster) {
   const objects = [];
   for (const bucket of new Set(cluster.nodes.map((node) => `wakedb-${node.region}`))) {
     for (let startAfter = "", isTruncated = true; isTruncated;) {
-      const response = await sendRequest(
-        `${cluster.store.url}/${bucket}?list-type=2&start-after=${encodeURIComponent(startAfter)}`,
+      const url = `${cluster.store.url}/${bucket}?list-type=2&start-after=${encodeURIComponent(startAfter)}`;
+      let response;
+      // Every store profile except "local" answers some requests with an injected 500 or 503.
+      await waitUntil(
+        async () => ![500, 503].includes((response = await sendRequest(url)).status),
+        30000,
+        `the store lists ${bucket}`,
       );
       if (response.status !== 200)
         throw new Error(`listing ${bucket}: ${response.status} ${response.text}`);
