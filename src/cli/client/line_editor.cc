@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <termios.h>
 #include <unistd.h>
@@ -76,6 +77,9 @@ LineEditor::LineEditor(StdioFile terminal_output, std::function<void(Duration)> 
   el_set(editor_, EL_PROMPT, GetPrompt);
   el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
   el_set(editor_, EL_BIND, "^I", "ed-insert", nullptr);
+  // libedit binds U+0080 to U+009F as meta keys.
+  for (int character = 0x80; character <= 0x9f; ++character)
+    el_set(editor_, EL_BIND, fmt::format("\\{:o}", character).c_str(), "ed-insert", nullptr);
   el_wset(editor_, EL_GETCFN, ReadCharacter);
   // Applies while a statement runs. In canonical mode, Linux truncates a line to 4,095 bytes.
   el_set(editor_, EL_SETTY, "-x", "-icanon", nullptr);
