@@ -1,6 +1,7 @@
 #include "cli/client/sql_dump.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <sqlite3.h>
 
 #include "cli/client/statement_splitter.h"
@@ -60,6 +61,11 @@ Status ExecuteStatement(sqlite3* database, const ScriptStatement& statement,
   const int code = sqlite3_exec(database, statement.sql.c_str(), nullptr, nullptr, nullptr);
   if (code == SQLITE_OK) return {};
   std::string cause = sqlite3_errmsg(database);
+  // sqlite3 writes this statement also if the last AUTOINCREMENT table has been dropped.
+  if (cause == "no such table: sqlite_sequence" &&
+      absl::StripAsciiWhitespace(statement.sql) == "DELETE FROM sqlite_sequence;") {
+    return {};
+  }
   if (code == SQLITE_AUTH) {
     cause = context.is_rollback
                 ? "ROLLBACK discards a part of the dump: sqlite3 writes it if its source is damaged"
