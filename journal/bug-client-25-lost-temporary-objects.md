@@ -14,5 +14,5 @@
   - An error in a 200 response had no commit token on a resumed stream, or if the baton had no checkpoint. After a cursor that failed midway, it had
     an older token than that cursor's header. The stream now records the token of a checkpoint and of a cursor's head, and a baton without a checkpoint has the token.
 - **Tests:** `tests/regressions/quick/client-25-*.js`. In `HttpStreamLifetimeTest`: `LostTemporaryObjectsEndTheStreamOnceNoTransactionIsOpen`,
-  `RollbackThatClosesItsStreamSucceedsWithoutACheckpoint` and `UnknownOutcomeKeepsTheBatonUnlessItsRequestEndsTheTransaction`, which all check the token too.
+  `RollbackThatClosesItsStreamSucceedsWithoutACheckpoint` and `UnknownOutcomeInATransactionKeepsTheBaton`, which all check the token too.
 - **Cost and limits:** The two fields need format level 3. Until a cluster reaches it, the connection recovers only at a `ROLLBACK`.

@@ -1,0 +1,46 @@
+// The shell's prompt drops its resumable baton when its node restarts. A statement that is repeated after the error
+// runs on a new stream, and stores 0 for last_insert_rowid(). It needs `script` from util-linux.
+// CONTROL=1 leaves the node running.
+import { spawn } from "node:child_process";
+import { waitUntilServing } from "../support/client_helpers.js";
+import { IS_CONTROL, reportVerdict, WAKEDB, waitUntil } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
+
+const cluster = await ManualCluster.start();
+const node = await cluster.addNode("a", "us");
+await cluster.requireAdmin(node, "PUT", "/databases/shop", {});
+await cluster.requireSql(node, "shop", [
+  "CREATE TABLE customers (id INTEGER PRIMARY KEY)",
+  "CREATE TABLE orders (customer_id)",
+]);
+const terminal = spawn(
+  "script",
+  ["-qec", `exec "${WAKEDB}" shell shop --url ${node.url}`, "/dev/null"],
+  { env: { PATH: process.env.PATH, TERM: "dumb" } },
+);
+process.on("exit", () => terminal.kill("SIGKILL"));
+let output = "";
+terminal.stdout.on("data", (bytes) => (output += bytes));
+const countPrompts = () => output.match(/shop\*?> /g)?.length ?? 0;
+async function enterLine(line) {
+  const promptCount = countPrompts();
+  terminal.stdin.write(`${line}\n`);
+  await waitUntil(() => countPrompts() > promptCount, 60000, `the prompt follows ${line}`);
+}
+await waitUntil(countPrompts, 60000, "the prompt appears");
+await enterLine("INSERT INTO customers VALUES (7);");
+const insertOrderSql = "INSERT INTO orders VALUES (last_insert_rowid());";
+if (!IS_CONTROL) {
+  await cluster.stopNode(node);
+  await enterLine(insertOrderSql);
+  await cluster.startNode(node);
+  await waitUntilServing(node, "shop");
+}
+await enterLine(insertOrderSql);
+
+console.log(output.replaceAll("\r", ""));
+const { rows } = await cluster.requireSql(node, "shop", "SELECT customer_id FROM orders");
+reportVerdict(
+  rows[0].some(([customerId]) => customerId !== "7"),
+  `the orders have the customers [${rows[0]}], expected only 7`,
+);
