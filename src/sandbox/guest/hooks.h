@@ -98,6 +98,13 @@ int CodeRowSnapshot(struct Parse* parser, struct Table* table, int cursor, int c
 // unassigned column.
 void CodeRowSnapshotCheck(struct Parse* parser, struct Table* table, int cursor, int snapshot,
                           const int* changes);
+// Jumps to `success_label` if the index entry at `cursor` has the rowid in `rowid_register`.
+void CodeReplacedRowExemption(struct Parse* parser, int cursor, int rowid_register,
+                              int success_label);
+// Fails an INSERT if a unique index has the key of its new row. Each index of `table` has a cursor
+// from `first_cursor` on, and an element of `record_registers`, which its key's registers follow.
+void CodeUniquenessRecheck(struct Parse* parser, const struct Table* table, int first_cursor,
+                           const int* record_registers);
 
 // Consumes `equality`, which is `parent = child` for column `key_index` of a foreign key, and
 // returns a condition that compares with the parent's affinity. `parent_key` is null for a rowid.

@@ -271,6 +271,12 @@ s/iCol<nCol && fts5UsePatternMatch\(pConfig, p\)/& \&\& !pConfig->abUnindexed[iC
 # REPLACE of a rowid deletes index entries, so it follows all other checks, also in an upsert.
 s/^      if\( pUpsertClause!=pUpsert/& \&\& (onError != OE_Replace || overrideError == OE_Replace)/
 s/^    if\( pUpsert && pUpsertClause!=pUpsert/& \&\& upsertIpkDelay/
+# An upsert does not conflict with that row, except in the target of one of its clauses.
+/^    \/\* Generate code to handle collisions \*\// i\
+    if (ipkTop && pUpsert && !pUpsertClause && onError != OE_Replace) CodeReplacedRowExemption(pParse, iThisCur, regNewData, addrUniqueOk);
+# The triggers and actions of its deletion can write a key that was already checked.
+/^    sqlite3VdbeAddOp2\(v, OP_IfNot, regTrigCnt, lblRecheckOk\);/ a\
+    if (ipkTop && !isUpdate) CodeUniquenessRecheck(pParse, pTab, iIdxCur, aRegIdx);
 # INSERT ... SELECT * copies records without decoding or checking them.
 /^  if\( pDest->iPKey!=pSrc->iPKey \)\{/ i\
   if (!CanCopyRecords(pSrc, pDest)) return 0;

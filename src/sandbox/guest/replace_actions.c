@@ -1,5 +1,6 @@
 // An UPDATE computes its new row before REPLACE deletes the conflicting rows. It must not overwrite
 // what the foreign key actions or triggers of those deletions then write to the same row.
+// An INSERT replaces a rowid after its uniqueness checks, which such writes can invalidate too.
 
 #include "guest.h"
 
@@ -61,4 +62,27 @@ void CodeRowSnapshotCheck(Parse* parser, Table* table, int cursor, int snapshot,
   sqlite3MultiWrite(parser);
   sqlite3HaltConstraint(parser, SQLITE_CONSTRAINT, OE_Abort, message, P4_DYNAMIC, 0);
   sqlite3VdbeJumpHere(machine, success_jump);
+}
+
+void CodeReplacedRowExemption(Parse* parser, int cursor, int rowid_register, int success_label) {
+  const int conflicting_rowid = ++parser->nMem;
+  sqlite3VdbeAddOp2(parser->pVdbe, OP_IdxRowid, cursor, conflicting_rowid);
+  sqlite3VdbeAddOp3(parser->pVdbe, OP_Eq, conflicting_rowid, success_label, rowid_register);
+  sqlite3VdbeChangeP5(parser->pVdbe, SQLITE_NOTNULL);
+}
+
+void CodeUniquenessRecheck(Parse* parser, const Table* table, int first_cursor,
+                           const int* record_registers) {
+  Vdbe* const machine = parser->pVdbe;
+  int position = 0;
+  for (Index* index = table->pIndex; index != NULL; index = index->pNext, ++position) {
+    if (!IsUniqueIndex(index)) continue;
+    const int success_label = sqlite3VdbeMakeLabel(parser);
+    const int record = record_registers[position];
+    if (index->pPartIdxWhere != NULL) sqlite3VdbeAddOp2(machine, OP_IsNull, record, success_label);
+    sqlite3VdbeAddOp4Int(machine, OP_NoConflict, first_cursor + position, success_label, record + 1,
+                         index->nKeyCol);
+    sqlite3UniqueConstraint(parser, OE_Abort, index);
+    sqlite3VdbeResolveLabel(machine, success_label);
+  }
 }
