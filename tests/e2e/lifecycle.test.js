@@ -19,7 +19,11 @@ import { findFreeAddress, TestEnvironment, waitUntil, WAKEDB_PATH } from "./supp
 
 const SELECT_ITEMS = "SELECT * FROM items";
 const SELECT_STALE_ITEMS = `/*+ max_staleness_ms=600000 */ ${SELECT_ITEMS}`;
-const REVOKED = { code: "UNAUTHENTICATED", message: /revoked/ };
+// A node closes an idle WebSocket whose token is revoked, and a request can cross that close frame.
+const REVOKED = {
+  message:
+    /^(UNAUTHENTICATED|HRANA_WEBSOCKET_ERROR: WebSocket was closed with code 1008): .*revoked/,
+};
 
 /** Starts the nodes "us" and "eu", which require tokens. */
 async function startAuthenticatedCluster(context) {
