@@ -2,19 +2,22 @@
 // it has committed nothing. CONTROL=1 sends the refused write as the first statement.
 import { spawnSync } from "node:child_process";
 
-import { createDatabase } from "../support/client_helpers.js";
+import { runStatements, waitUntilServing } from "../support/client_helpers.js";
 import {
   IS_CONTROL,
   reportVerdict,
   runPipeline,
+  sendAdmin,
   startCluster,
   WAKEDB,
 } from "../support/harness.js";
 
 const nodeFlags = ["--request-timeout=2s", "--idle-transaction-timeout=60s"];
-const { owner } = await createDatabase(await startCluster({ nodeFlags }), "shop", [
-  "CREATE TABLE orders (id)",
-]);
+const [owner] = (await startCluster({ nodeFlags })).nodes;
+await sendAdmin(owner, "PUT", "/databases/shop", {});
+// On a busy machine, the first wake can exceed request_timeout.
+await waitUntilServing(owner, "shop");
+await runStatements(owner, "shop", "CREATE TABLE orders (id)");
 await runPipeline(owner, "shop", "BEGIN IMMEDIATE", { keepOpen: true });
 
 const write = "INSERT INTO orders VALUES (1);";

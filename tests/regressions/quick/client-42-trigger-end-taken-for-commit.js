@@ -1,8 +1,16 @@
 // The END of a CREATE TRIGGER in a script is taken for a COMMIT. If the primary fails during that script, the
 // answer is status 504, @tursodatabase/serverless drops its baton, and the next statement autocommits.
 // CONTROL=1 has the same crash, with CREATE INDEX in place of CREATE TRIGGER.
+import fs from "node:fs";
+
 import { createDatabase, runStatements, waitUntilServing } from "../support/client_helpers.js";
-import { IS_CONTROL, reportVerdict, requirePackage, startCluster } from "../support/harness.js";
+import {
+  IS_CONTROL,
+  reportVerdict,
+  requirePackage,
+  startCluster,
+  waitUntil,
+} from "../support/harness.js";
 
 const {
   owner,
@@ -16,10 +24,13 @@ const script = IS_CONTROL
 const connection = requirePackage("@tursodatabase/serverless").connect({
   url: `${entryNode.url}/db/shop/`,
 });
+// The workers keep running until the main thread has handled SIGSTOP.
+const isOwnerStopped = () => fs.readFileSync(`/proc/${owner.pid}/stat`, "utf8").includes(") T ");
 const outcome = await connection
   .transactionAsync(async (transaction) => {
     await transaction.exec("CREATE TABLE orders (id)");
     process.kill(owner.pid, "SIGSTOP");
+    await waitUntil(isOwnerStopped, 60000, "the owner is stopped");
     setTimeout(() => process.kill(owner.pid, "SIGKILL"), 200);
     await Promise.all([
       transaction.exec(script),

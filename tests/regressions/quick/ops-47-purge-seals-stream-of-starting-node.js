@@ -47,7 +47,7 @@ node.proxy.intercept = async ({ method, url }) => {
 };
 await waitUntil(
   async () => (await sendRequest(`${node.url}/readyz`)).status === 200,
-  20000,
+  60000,
   "eu-1 is ready",
 );
 const responses = [await cluster.sendAdmin(node, "PUT", "/databases/neighbor", {})];
