@@ -5,6 +5,7 @@ import type { TrafficFilter } from "./network.js";
 import type { ServerProcess } from "./server-process.js";
 
 const TAKEOVER_TIMEOUT_MS = 20_000;
+const MAX_TARGET_COUNT = 3;
 
 /** The node that a fault applies to, and a database that it owned when it was selected. */
 export interface Target {
@@ -20,6 +21,8 @@ export class FaultDriver {
   takeoverCount = 0;
   /** Partitions that matched no connection. */
   ineffectivePartitionCount = 0;
+  /** Targets whose node was not the reported owner when `waitForTakeover` began. */
+  private readonly staleTargets = new WeakSet<Target>();
 
   constructor(
     readonly cluster: Cluster,
@@ -35,10 +38,7 @@ export class FaultDriver {
       for (const [name, injectFault] of this.random.drawPermutation(faults)) {
         await sleep(1500 + this.random.drawInteger(1500));
         if (round > 0 && performance.now() > deadline) return;
-        const target = await this.selectTarget();
-        this.logEvent(`begin ${name} node=${target.node.name} database=${target.database}`);
-        await injectFault(this, target);
-        this.logEvent(`end ${name}`);
+        await this.runFault(name, injectFault);
       }
     }
   }
@@ -47,9 +47,13 @@ export class FaultDriver {
   readonly waitRandomTime = (): Promise<void> => sleep(500 + this.random.drawInteger(5000));
 
   /** Waits until another node owns the database of `target`, whose node must be unresponsive. */
-  async waitForTakeover({ node, database }: Target): Promise<void> {
+  async waitForTakeover(target: Target): Promise<void> {
+    const { node, database } = target;
     const peers = this.cluster.nodes.filter((peer) => peer !== node);
-    if ((await this.findOwner(database, peers)) !== node) return;
+    if ((await this.findOwner(database, peers)) !== node) {
+      this.staleTargets.add(target);
+      return;
+    }
     const hasNewOwner = async () => ((await this.findOwner(database, peers)) ?? node) !== node;
     if (!(await waitUntil(hasNewOwner, TAKEOVER_TIMEOUT_MS))) return;
     this.takeoverCount++;
@@ -59,6 +63,17 @@ export class FaultDriver {
   async blockTraffic(filter: TrafficFilter, action = this.waitRandomTime): Promise<void> {
     if (!(await this.cluster.network.blockTraffic(filter, action)))
       this.ineffectivePartitionCount++;
+  }
+
+  /** A sleep or move can make the target stale. Until the first takeover, the fault then repeats. */
+  private async runFault(name: string, injectFault: Fault): Promise<void> {
+    for (let targetCount = 0; targetCount < MAX_TARGET_COUNT; targetCount++) {
+      const target = await this.selectTarget();
+      this.logEvent(`begin ${name} node=${target.node.name} database=${target.database}`);
+      await injectFault(this, target);
+      this.logEvent(`end ${name}`);
+      if (this.takeoverCount > 0 || !this.staleTargets.has(target)) return;
+    }
   }
 
   private async selectTarget(): Promise<Target> {
