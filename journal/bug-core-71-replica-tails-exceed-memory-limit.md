@@ -9,3 +9,13 @@
 - **Results:** The node peaks at 444 to 448 MiB and refuses no read of its own database.
 - **Cost:** Reads of a closed replica go to the primary, so they fail while its region is unreachable. The new replica starts with no cached pages.
 - **Tests:** `slow/core-71-*`, `TailMemory.PressureClosesTheLargestReplicasAndDelaysTheirRestart` and `TailMemory.ReplicaStopsGrowingNearTheLimit`.
+
+## The peak depended on the rate of the commits
+
+- **Found by:** the check of the slow scripts' margins. The script peaked at up to 478 MiB.
+- **Cause:** Above 90%, a replica applied a commit before it closed. A closed replica is freed only after its channel's next probe and a manifest GET.
+- **Fix:** It closes without applying the commit.
+- **Results:** With faster writes and repeated pauses of the node for 800 ms, the peak is 464 to 469 MiB instead of 484 to 501 (3 runs each).
+- **Cost:** A read that waits for that commit goes to the primary.
+- **Limits:** A longer pause still exceeds the limit (core-114).
+- **Tests:** `TailMemory.ReplicaAppliesNoLargeCommitNearTheLimit`.

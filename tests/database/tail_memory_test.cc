@@ -143,6 +143,26 @@ TEST(TailMemory, ReplicaStopsGrowingNearTheLimit) {
   }
 }
 
+TEST(TailMemory, ReplicaAppliesNoLargeCommitNearTheLimit) {
+  for (const bool has_pressure : {false, true}) {
+    TestClusterOptions options = kOptions;
+    options.region_round_trip = 200ms;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      const ReplicatedDatabases databases(cluster, 1);
+      cluster.GetProcess("eu-0").SetResidentBytes((has_pressure ? 91 : 89) * kMiB);
+      const QueryResult write = TestCluster::Client(cluster, "us-0", "0")
+                                    .ExecuteSql({"INSERT INTO blobs VALUES (randomblob(300000))"})
+                                    .value();
+      // The read reaches the replica before the commit, and waits for it.
+      const QueryResult read = TestCluster::Client(cluster, "eu-0", "0")
+                                   .ExecuteSql({"SELECT 1"}, {std::nullopt, write.response.token})
+                                   .value();
+      EXPECT_EQ(read.response.token.lsn, write.response.token.lsn);
+      EXPECT_EQ(read.response.is_replica, !has_pressure);
+    });
+  }
+}
+
 TEST(TailMemory, LaggingReplicaSkipsFlushedRecordsOnlyUnderPressure) {
   for (const bool has_pressure : {false, true}) {
     RunSimulation(1, [&](Simulation& simulation) {

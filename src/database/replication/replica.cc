@@ -46,6 +46,17 @@ void Replica::InstallBase(StoredSnapshot base) {
 }
 
 Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
+  // Records can arrive faster than MemoryController reacts, and than closed replicas are freed.
+  if (!records.empty() && GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kWake)) {
+    size_t tail_bytes = GetPages().GetTailBytes();
+    for (const RecordRef& record : records) {
+      if (record->commit.lsn > applied_lsn_) tail_bytes += record->payload.size();
+    }
+    if (tail_bytes >= kIdleBytes) {
+      CloseForMemory();
+      return {};
+    }
+  }
   const PageNumber page_count = GetPages().GetVisibleSnapshot()->GetCommit().page_count;
   RETURN_IF_ERROR(ApplyMissingRecords(GetPages(), records));
   const SnapshotRef snapshot = GetPages().GetVisibleSnapshot();
@@ -54,10 +65,6 @@ Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
   const bool has_bulk_commit =
       std::ranges::count(records, RecordKind::kSnapshot, &LogRecord::kind) > 0;
   if (!has_bulk_commit) CacheAppendedPages(*snapshot, page_count);
-  // Records can arrive faster than MemoryController reacts.
-  if (!records.empty() && GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kWake) &&
-      GetPages().GetTailBytes() >= kIdleBytes)
-    CloseForMemory();
   return {};
 }
 

@@ -21,7 +21,8 @@ class Replica final : public DatabaseCopy {
 
   Lsn GetAppliedLsn() const { return applied_lsn_; }
   void InstallBase(StoredSnapshot base);
-  // Skips the records that it already has. Closes the replica if the node lacks memory for more.
+  // Skips the records that it already has. If the node lacks memory for the others, it applies none
+  // and closes the replica.
   Status ApplyRecords(const std::vector<RecordRef>& records);
   // Records that the applied state is fresh as of `time`.
   void MarkFresh(TimePoint time);

@@ -138,6 +138,7 @@ Status ReplicaManager::SweepStream(const std::string& name, Feed& feed) {
                      ReadInheritedTail(node_.stores.GetStore(feed.manifest.home_region),
                                        feed.manifest, {GetTime() + node_.options.request_timeout}));
     RETURN_IF_ERROR(replica.ApplyRecords(records));
+    if (replica.IsClosed()) return {};
   }
   const TimePoint now = GetTime();
   ASSIGN_OR_RETURN(
