@@ -240,7 +240,7 @@ TEST_F(HttpStreamLifetimeTest, RollbackThatClosesItsStreamSucceedsWithoutACheckp
   });
 }
 
-TEST_F(HttpStreamLifetimeTest, UnknownOutcomeInATransactionKeepsTheBaton) {
+TEST_F(HttpStreamLifetimeTest, UnknownOutcomeKeepsTheBatonUnlessItsRequestEndsTheTransaction) {
   for (const std::string_view sql : {"RELEASE s", "ROLLBACK TRANSACTION TO s", "COMMIT"}) {
     nodes = {};
     node_index = 0;
@@ -252,7 +252,8 @@ TEST_F(HttpStreamLifetimeTest, UnknownOutcomeInATransactionKeepsTheBaton) {
       nodes[0].process->SetPaused(true);
       EXPECT_EQ(ExecuteLikeServerless(sql),
                 sql.starts_with("ROLLBACK") ? "STREAM_EXPIRED" : "OUTCOME_UNKNOWN");
-      ASSERT_FALSE(baton.is_null()) << sql;
+      ASSERT_EQ(baton.is_null(), sql == "COMMIT") << sql;
+      if (baton.is_null()) return;
       EXPECT_EQ(ExecuteLikeServerless(kInsert), "STREAM_EXPIRED");
       EXPECT_EQ(ExecuteLikeServerless("ROLLBACK"), "ok");
       EXPECT_EQ(CountRows(), 0);

@@ -134,9 +134,9 @@ Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
 // a new stream. Each of its requests is a cursor, or ends with get_autocommit.
 bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
   if (has_lost_response) return true;
-  // On a new stream, such a client's next read could miss its own writes. That read can have a
-  // staleness bound even if this request has none.
-  const bool needs_stream_token = token && !keeps_baton && !hints.min_token;
+  // On a new stream, such a client's next read could miss its own writes.
+  const bool needs_stream_token =
+      token && !keeps_baton && !hints.min_token && hints.max_staleness > Duration::zero();
   const bool has_session_state =
       needs_stream_token || !checkpoint || !checkpoint->portable.pragmas.empty();
   if ((!has_session_state && is_autocommit) || IsAccessError(error)) return false;
@@ -144,9 +144,7 @@ bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
     const ProgramEffects effects = AnalyzeEffects(pipeline.program);
     const bool continues_transaction =
         !is_autocommit && (!effects.may_commit_or_roll_back || effects.leaves_transaction_open);
-    // On a new stream, the error of the driver's ROLLBACK would replace that of its COMMIT.
-    const bool needs_baton =
-        continues_transaction || ((has_session_state || !is_autocommit) && !keeps_baton);
+    const bool needs_baton = continues_transaction || (has_session_state && !keeps_baton);
     if (!needs_baton || pipeline.UsesStoredSql()) return false;
   }
   // The driver sends this after a failed cursor, and hides its status from the application.
