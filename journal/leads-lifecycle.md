@@ -9,4 +9,4 @@
 | The lost-region command skips names that start with `-` | Fixed: it has `--`. |
 | Undeleting without an id needs every bucket | By design. It must refuse an ambiguous name, and any bucket can hold an earlier database of that name. The 503 is retryable, and an id needs only one bucket. |
 | A move back's grace period, and a failed fork's pin, had no test | `Relocation.ReturnKeepsTheObjectsThatWereLeftForTheGracePeriod`, `Collection.FailedForkRemovesItsPinAtOnce`. |
-| With `max_format_level = 2`, requests lack the observed epoch, so backup-01 and backup-14 may return | Not reproduced: both scripts passed 3 of 3 runs at that level. A node also [starts no call of an ended connection](bug-lifecycle-03-paused-node-executes-abandoned-requests.md), at any level. |
+| With `max_format_level = 2`, requests lack the observed epoch, so backup-01 and backup-14 may return | Not reproduced: both scripts passed 3 of 3 runs at that level. A node also [starts no call of an ended connection](bugs/lifecycle-03-paused-node-executes-abandoned-requests.md), at any level. |

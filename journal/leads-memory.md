@@ -16,7 +16,7 @@ Reproduced with 200 to 900 clients on 200 to 2,000 cold databases, for 10 to 15 
 Fixed: small exports and verifications reserve five times their size (`known-05-small-exports`), and the reads in flight to a bucket are at most 1/16 of the limit.
 Neither skipping the decoding ahead of the reader (339) nor pausing queued prefetches (499) helped.
 
-The remainder is in [known-04](known-04-cold-scans-exceed-memory-limit.md).
+The remainder is in [known-04](bugs/known-04-cold-scans-exceed-memory-limit.md).
 
 ## K12: memory of a defective guest
 

@@ -2,8 +2,8 @@
 
 | Lead | Result |
 |---|---|
-| A `DELETE` cached under `defer_foreign_keys` skips `RESTRICT` | Fixed with [sql-07](bug-sql-07-failed-insert-commits-after-defer.md). Test: `CachedDeleteRestrictsAfterDeferredTransaction`. |
-| A bound connection changes pools with its token | Fixed: a connection that has served both kinds of access is not reused, and [read-only access cannot write](bug-sql-13-select-that-writes.md) in a write transaction. Test: `ReadOnlyAccessCannotWriteInAWriteTransaction`. |
+| A `DELETE` cached under `defer_foreign_keys` skips `RESTRICT` | Fixed with [sql-07](bugs/sql-07-failed-insert-commits-after-defer.md). Test: `CachedDeleteRestrictsAfterDeferredTransaction`. |
+| A bound connection changes pools with its token | Fixed: a connection that has served both kinds of access is not reused, and [read-only access cannot write](bugs/sql-13-select-that-writes.md) in a write transaction. Test: `ReadOnlyAccessCannotWriteInAWriteTransaction`. |
 | `SQLITE_NOMEM` or an interrupt in a schema load or FTS commit, then reuse | No wrong answer was reproduced. `ReuseTracker` now allows reuse only after a listed, ordinary error, and never after a limit was reached, even if SQLite ignored it. Test: `ConnectionIsNotReusedAfterExceedingItsMemory`. |
 | A replica's history is replaced at an equal LSN | Ruled out by reading. A replica applies confirmed commits (F3 of docs/protocol.md) or a gapless prefix of the stored log (F4), which a takeover keeps, and committed LSNs are never reused (F5). `AdvanceBase` replaces the history only for another checksum at the same LSN, or for a base beyond the head. |
 | Reads of virtual tables that stop at a miss | No wrong answer was reproduced. A stop now disconnects the virtual tables. `ConnectionReuseTest` tries each stateless read that way first, with dropped caches, through the call that replicas use. |

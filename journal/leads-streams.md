@@ -9,4 +9,4 @@
 
 ## What remains open
 
-A request that reaches no node: see `bug-driver-01-lost-rollback.md` and `bug-driver-02-lost-baton.md`.
+A request that reaches no node: see `bugs/driver-01-lost-rollback.md` and `bugs/driver-02-lost-baton.md`.

@@ -7,7 +7,7 @@ namespace wakedb {
 
 // The queries of a transaction that has not written yet. If all of them give the same results on a
 // newer snapshot, the transaction is serializable there, and can write although its own snapshot is
-// outdated (journal/bug-user-04-deferred-transaction-retries-starve.md).
+// outdated (journal/bugs/user-04-deferred-transaction-retries-starve.md).
 class ReadLog {
  public:
   // `result_checksum` chains ComputeChecksum() over the columns event and each row event.

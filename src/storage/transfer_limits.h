@@ -27,7 +27,7 @@ struct PermitReleaser {
 using TransferPermit = std::unique_ptr<TransferLimiter, PermitReleaser>;
 
 // Admits the transfers of one kind while their number is below a maximum and the memory budget has
-// room for their buffers (journal/bug-known-05-transfer-buffers.md). Thread-safe.
+// room for their buffers (journal/bugs/known-05-transfer-buffers.md). Thread-safe.
 class TransferLimiter {
  public:
   // `first_priority` applies while no other transfer of this kind runs.

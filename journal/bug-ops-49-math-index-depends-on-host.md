@@ -1,9 +1,0 @@
-# An index on a math function depends on the node's CPU (ops-49, open)
-
-- **Found by:** the independent check of the operator's tools.
-- **Symptom:** After a failover to a node without FMA, lookups through an index on `cos()` missed 28 of 50,000 rows, and import refused the export.
-- **Cause:** The guest called the host's C library, which selects its implementation by CPU features.
-- **Attempt:** From format level 3, the guest's own library computed these functions, and such indexes were rebuilt.
-- **Why it was undone:** It caused [sql-100](bug-sql-100-export-with-math-index-is-corrupt.md) and [sql-101](bug-sql-101-acosh-of-negative-number.md), and an imported `CHECK (b = cos(a))` failed. These needed no second kind of CPU.
-  A fix must reproduce the results of glibc with FMA on every host.
-- **Tests:** `open/ops-49`.
