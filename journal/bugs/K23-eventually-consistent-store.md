@@ -8,7 +8,7 @@
 
 **Fix.** Partial. On 16 keys it now reads, creates, reads, replaces and reads, and refuses the store after one outdated answer.
 
-**Tests.** `tests/regressions/quick/K23-store-caches-absent-keys.js`.
+**Tests.** `tests/regressions/store/start-refuses-cached-absent-keys.js`.
 
 **Cost and limits.** 48 GETs, 32 PUTs and 16 DELETEs per checked bucket at each start. No check can be complete. A store that lags only
 later, or only for other regions, answers every probe like a consistent one, and so does MinIO while it has its read quorum. A node that holds

@@ -10,6 +10,6 @@
 cancellable, and a restore tests its stop token under the write lock. A deadline in the request was rejected, because it would compare two nodes'
 clocks.
 
-**Tests.** `tests/regressions/slow/backup-01-abandoned-restore-commits-later.js`. `LateRequest.*`.
+**Tests.** `tests/regressions/restore/abandoned-restore-never-commits.slow.js`. `LateRequest.*`.
 
 **Cost.** A level 3 field in two peer requests. A request from a 0.2.0 node is protected only by the cancellation.

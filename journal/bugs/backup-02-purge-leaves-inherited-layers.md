@@ -8,6 +8,6 @@
 
 **Fix.** A purge continues through its purged ancestors, and retires them first, so that it can be repeated. A failed fork deletes its own pin.
 
-**Tests.** `tests/regressions/quick/backup-02-purge-leaves-inherited-layers.js`.
+**Tests.** `tests/regressions/purge/erases-inherited-layers.js`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A creation that reuses a name deletes the packs first. A relocation deletes the target's pack if the source has none.
 
-**Tests.** `tests/regressions/slow/backup-03-reused-name-keeps-wake-packs.js`.
+**Tests.** `tests/regressions/purge/erases-wake-packs-of-reused-name.slow.js`.
 
 **Cost.** None.

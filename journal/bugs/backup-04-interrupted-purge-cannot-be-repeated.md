@@ -9,6 +9,6 @@
 **Fix.** A purge also takes the database of the name's tombstone, unless it is retired. It reads the catalog entry before and after, because a
 relocation leaves a tombstone too. This also covers deletions at level 1.
 
-**Tests.** `tests/regressions/slow/backup-04-interrupted-purge-cannot-be-repeated.js`.
+**Tests.** `tests/regressions/purge/interrupted-purge-can-be-repeated.slow.js`.
 
 **Cost.** Up to four more GETs per purge.

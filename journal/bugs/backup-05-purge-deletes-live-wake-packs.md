@@ -8,6 +8,6 @@
 
 **Fix.** A purge keeps a pack that names a layer of the live database.
 
-**Tests.** `tests/regressions/quick/backup-05-purge-deletes-live-wake-packs.js`.
+**Tests.** `tests/regressions/purge/keeps-wake-packs-of-live-successor.js`.
 
 **Cost.** None.

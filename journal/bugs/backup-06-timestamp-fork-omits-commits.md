@@ -9,6 +9,6 @@
 **Fix.** It is compared with the start of the flush, or the last flushed commit if that is later. A commit is dated under the lock that appends it
 (core-09), so the flush includes every earlier one.
 
-**Tests.** `tests/regressions/quick/backup-06-timestamp-fork-omits-commits.js`.
+**Tests.** `tests/regressions/restore/future-timestamp-omits-no-commit.js`.
 
 **Cost.** Such a timestamp gets 400.

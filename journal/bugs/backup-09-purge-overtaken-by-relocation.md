@@ -9,6 +9,6 @@
 **Fix.** Before it lists a bucket, a purge asks the bucket's nodes to finish the database's relocation, compaction and pack update. Cancelling them
 was rejected, because a cancelled PUT can still land.
 
-**Tests.** `tests/regressions/slow/backup-09-purge-overtaken-by-relocation.js`.
+**Tests.** `tests/regressions/purge/erases-copy-of-running-relocation.slow.js`.
 
 **Cost.** A purge lasts as long as the running upload. One level 3 peer request.

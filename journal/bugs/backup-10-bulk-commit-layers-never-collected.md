@@ -8,6 +8,6 @@
 
 **Fix.** A bulk commit raises it to its base's LSN unless a compaction is running.
 
-**Tests.** `tests/regressions/slow/backup-10-bulk-commit-layers-never-collected.js`.
+**Tests.** `tests/regressions/restore/bulk-commit-layers-are-collected.slow.js`.
 
 **Cost.** None.

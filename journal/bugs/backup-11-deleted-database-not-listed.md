@@ -9,6 +9,6 @@
 **Fix.** It is written directly after the tombstone, without the catalog, and a failure is a 504. A repeated `DELETE` finishes that step, and so does
 a listing of live databases that omits the name.
 
-**Tests.** `tests/regressions/slow/backup-11-deleted-database-not-listed.js`.
+**Tests.** `tests/regressions/restore/interrupted-deletion-is-listed.slow.js`.
 
 **Cost.** A listing takes two more GETs per deleted name.

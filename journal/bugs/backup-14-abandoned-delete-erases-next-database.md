@@ -9,6 +9,6 @@
 **Fix.** A deletion, purge, restore, revocation or `PATCH` tests it after reading the state that it replaces, without `cancellation_delay`. `DELETE`
 also takes `?id=`. The first attempt still failed, because the audit log's wrapper of the exchange did not forward the disconnect token.
 
-**Tests.** `tests/regressions/slow/backup-14-abandoned-delete-erases-next-database.js`. `LateRequest.*`.
+**Tests.** `tests/regressions/restore/abandoned-deletion-spares-next-database.slow.js`. `LateRequest.*`.
 
 **Cost.** A client that closes only its output gets an error for these requests.

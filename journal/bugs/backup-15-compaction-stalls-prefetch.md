@@ -21,7 +21,7 @@ Restarting whenever a requested page misses was rejected: a statement that excee
 ## Tests
 
 `tests/sql/runahead_compaction_test.cc`: without the fix, a scan of 0.8 simulated seconds takes 37 to 139.
-`tests/regressions/slow/backup-15-*.js` depends on timing, and also passed on 0.2.0 on the machine of this fix.
+`tests/regressions/overload/statement-proceeds-during-compaction.slow.js` depends on timing, and also passed on 0.2.0 on the machine of this fix.
 
 ## Cost
 

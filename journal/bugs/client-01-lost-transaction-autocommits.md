@@ -6,5 +6,5 @@
 - **Fix:** Its two forms of request get their errors in a 200 response with a new baton (`ReportsInResults`), also if the body is too large
   or malformed. Doing that for all pipelines was rejected, because other clients rely on the statuses. An unknown outcome becomes
   `STREAM_EXPIRED` if the request could not commit.
-- **Tests:** `tests/regressions/quick/client-01-serverless-commits-rest-of-lost-transaction.js`.
+- **Tests:** `tests/regressions/drivers/serverless-commits-nothing-of-lost-transaction.js`.
 - **Cost and limits:** Those requests have another HTTP status. A stream without a checkpoint ends if such a request cannot reach its node.

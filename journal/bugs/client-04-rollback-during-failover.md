@@ -4,6 +4,6 @@
 - **Symptom:** A `libsql` connection then got `STREAM_EXPIRED` permanently. A prepared `ROLLBACK` failed after any loss.
 - **Cause:** `ROLLBACK` and its description needed the primary.
 - **Fix:** The session answers both itself once the transaction is lost.
-- **Tests:** `tests/regressions/slow/client-04-failed-rollback-expires-stream-forever.js`,
-  `tests/regressions/quick/client-20-prepared-rollback-fails-after-lost-transaction.js`.
+- **Tests:** `tests/regressions/streams/rollback-succeeds-during-failover.slow.js`,
+  `tests/regressions/drivers/libsql-prepared-rollback-ends-lost-transaction.js`.
 - **Cost and limits:** None.

@@ -4,6 +4,6 @@
 - **Symptom:** After a restart, `ROLLBACK` got `STREAM_EXPIRED`.
 - **Cause:** An early baton had a checkpoint only for a stateless read.
 - **Fix:** It also has one if the program cannot end the transaction, assign a PRAGMA or create temporary state.
-- **Tests:** `tests/regressions/quick/client-05-cursor-baton-without-checkpoint.js`,
-  `tests/regressions/quick/core-10-rollback-refused-after-large-cursor.js`.
+- **Tests:** `tests/regressions/streams/resumes-after-large-cursor-in-transaction.js`,
+  `tests/regressions/streams/rollback-succeeds-after-large-cursor.js`.
 - **Cost and limits:** None.

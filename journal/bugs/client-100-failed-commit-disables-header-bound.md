@@ -5,4 +5,4 @@
 - **Cause:** The bound for snapshots omits the reads behind a `COMMIT`, and the fix of client-92 covered only comments.
 - **Fix:** Such a read is checked against the request's own bound.
 - **Cost and limits:** An authentication token can lower that bound, so the read can be refused early. If anything lowers it to 0, the read is not checked.
-- **Tests:** `tests/regressions/quick/client-100-*.js`.
+- **Tests:** `tests/regressions/freshness/header-bound-holds-after-failed-commit.js`.

@@ -5,4 +5,4 @@
 - **Cause:** The responder assumed that the first chunk's last step had run. A chunk can end with a step's begin event, before that write moves the transaction to the head.
 - **Fix:** The step counts as started only once it has returned its columns.
 - **Cost:** None.
-- **Test:** `quick/client-110-*`.
+- **Test:** `freshness/cursor-header-covers-write-at-chunk-boundary.js`.

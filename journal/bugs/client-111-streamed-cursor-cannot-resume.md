@@ -8,4 +8,4 @@
 - **Cost:** The first rows of such a cursor wait for up to four more chunks.
 - **Still open:** Above 256 KiB the stream cannot resume. Withholding the whole response was rejected, because a `PRAGMA` and a query of over 256 MiB would then always fail. A full fix needs the session's state in the head of forwarded results.
   The error also stays in a 200 response if no step of the cursor had succeeded just before its rows, or below format level 3.
-- **Tests:** `slow/client-111-*`, and `open/client-111-*` for the remainder.
+- **Tests:** `streams/resumes-after-streamed-cursor.slow.js`, and `open/client-111-*` for the remainder.

@@ -5,4 +5,4 @@
 - **Cause:** Both requests were refused for the token, so the earlier text stayed.
 - **Fix:** Like the other closing requests, `close_sql` needs no access. The `execute` then fails, because the id is not stored.
 - **Cost:** None.
-- **Test:** `quick/client-112-*`.
+- **Test:** `streams/refused-close-sql-invalidates-statement.js`.

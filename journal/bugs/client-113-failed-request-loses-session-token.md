@@ -7,4 +7,4 @@
 - **Cost:** Such a cursor, or pipeline with `get_autocommit`, no longer gets statuses such as 503. The shell makes one more round trip to the primary.
 - **Still open:** The driver loses its stream after a broken connection or a 401, and after any error status if its bounds are only comments in `batch()`. The failed request does not show that a later one will have a bound.
 - **Failed attempt:** Errors in a 200 response for requests without a bound too. It was [undone](client-151-errors-lose-their-status.md).
-- **Tests:** `slow/client-113-*`, and `open/client-113-*` for the remainder.
+- **Tests:** `freshness/session-token-survives-failed-request.slow.js`, and `open/client-113-*` for the remainder.

@@ -7,4 +7,4 @@
   libedit manages the mode only if its output is a terminal and `TERM` is not `emacs` ([client-125](client-125-redirected-prompt-runs-erased-input.md)). So it writes to the terminal also if stderr is redirected, and `emacs` counts as `dumb`.
   The mode changes before the shell's first request, which can wait for a wake.
 - **Cost:** Editing keys that are typed during a statement take effect only at the next prompt. Input from before the shell's start is still subject to the limit.
-- **Tests:** both `quick/client-114-*` scripts.
+- **Tests:** both `shell/prompt-keeps-long-line-during-statement.js`, `shell/redirected-prompt-keeps-long-line.js` scripts.

@@ -5,6 +5,6 @@
 - **Cause:** The stream's node consumed it before the response was lost.
 - **Fix:** The forwarding node reports the loss (`ReportBatonEvent`), and the stream's node expires the stream, so the baton's checkpoint
   resumes it. Always accepting the previous baton was rejected: a used baton must be refused.
-- **Tests:** `tests/regressions/quick/client-12-baton-consumed-by-error-response.js`,
-  `tests/regressions/quick/core-08-refused-request-consumes-baton.js`.
+- **Tests:** `tests/regressions/streams/baton-survives-forwarding-timeout.js`,
+  `tests/regressions/streams/baton-survives-forwarding-reset.js`.
 - **Cost and limits:** The error waits up to 500 ms for that report. A 0.2.0 node ignores it.

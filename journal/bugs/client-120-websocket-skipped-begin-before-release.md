@@ -5,4 +5,4 @@
 - **Cause:** Two functions decided whether statements leave a transaction open. In the one for WebSocket, every `RELEASE` ended the transaction.
 - **Fix:** Both use `TransactionScanner`, which keeps a stack of savepoint names.
 - **Cost:** The stack has 256 levels. A WebSocket request that nests that many savepoints and commits with `RELEASE` needed a `ROLLBACK` afterwards, until the fix of client-133.
-- **Tests:** `quick/client-120-*` and `TransactionScannerTest`.
+- **Tests:** `streams/skipped-begin-before-release-starts-refusals.js` and `TransactionScannerTest`.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite does not compile the statements of an aborted transaction, and the tracker stopped reading at the name.
 - **Fix:** A `RELEASE` or `ROLLBACK TO` matches the savepoint only if its name is valid and ends the statement.
 - **Cost:** None.
-- **Tests:** `quick/client-121-*`.
+- **Tests:** `streams/invalid-release-keeps-transaction-aborted.js`.

@@ -5,4 +5,4 @@
 - **Cause:** Every virtual table counted as a read of the main database.
 - **Fix:** The JSON table functions are exempt. A temporary virtual table counts only if one of its nested statements has used the main database.
 - **Cost:** One comparison when a statement starts.
-- **Tests:** `quick/client-122-*` and `SnapshotAgeTest.ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot`.
+- **Tests:** `freshness/json-each-keeps-bounded-transaction.js` and `SnapshotAgeTest.ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot`.

@@ -5,4 +5,4 @@
 - **Cause:** The first reads only in a nested statement, and the second writes nothing.
 - **Fix:** The sandbox records whether a nested statement uses the main database. A query with `optimize()` is checked like any other query.
 - **Cost:** If its bound is exceeded, such a query gets 400 and loses its transaction.
-- **Tests:** `quick/client-123-*` and `SnapshotAgeTest.ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot`.
+- **Tests:** `freshness/nested-read-obeys-bound.js` and `SnapshotAgeTest.ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot`.

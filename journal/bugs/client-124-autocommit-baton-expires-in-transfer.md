@@ -5,4 +5,4 @@
 - **Cause:** Both paths treated an autocommit baton as if its stream could resume, which needs a checkpoint.
 - **Fix:** Without a checkpoint, neither depends on the transaction state.
 - **Cost:** A slow transfer of such a stream pauses for each progress report while the stream's node does not respond.
-- **Tests:** `slow/client-124-*`.
+- **Tests:** `streams/autocommit-baton-survives-slow-transfer.slow.js`.

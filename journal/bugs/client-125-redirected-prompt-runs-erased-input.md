@@ -5,4 +5,4 @@
 - **Cause:** If stderr is no terminal or `TERM` is `emacs`, libedit leaves editing to canonical mode, which the prompt had disabled.
 - **Fix:** libedit now edits in both cases ([client-114](client-114-prompt-truncates-line.md)). The prompt also restores the mode at SIGHUP and SIGPIPE.
 - **Failed attempt:** Keeping canonical mode in those cases truncated long lines again.
-- **Tests:** `quick/client-125-*`.
+- **Tests:** `shell/redirected-prompt-erases-input.js`.

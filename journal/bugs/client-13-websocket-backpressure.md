@@ -4,5 +4,5 @@
 - **Symptom:** Writes that waited for the lock filled the limit, and the transaction expired.
 - **Cause:** The connection stopped reading at its limit.
 - **Fix:** After 1 s with an open transaction or cursor, it reads up to twice the limit and refuses statements outside transactions.
-- **Tests:** `tests/regressions/slow/client-13-websocket-backpressure-expires-transaction.js`.
+- **Tests:** `tests/regressions/streams/websocket-backpressure-keeps-transaction.slow.js`.
 - **Cost and limits:** Those statements get `OVERLOADED`.

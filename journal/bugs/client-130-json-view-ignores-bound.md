@@ -5,4 +5,4 @@
 - **Cause:** A statement that opened a JSON table and no other table counted as no read of the main database. A view need not open a table.
 - **Fix:** SQLite marks a statement when it expands a view of the main database, also in a trigger. That counts as a read.
 - **Cost:** One comparison for each view when a statement is compiled.
-- **Test:** `quick/client-130-*`.
+- **Test:** `freshness/json-view-obeys-bound.js`.

@@ -5,4 +5,4 @@
 - **Cause:** Both transports looked for a failed `BEGIN` only in the first statement of an `execute`.
 - **Fix:** The refusals also start if its later statements would have left a transaction open. A `COMMIT` among them ends no earlier transaction.
 - **Cost:** A scan of each `execute` that fails or contains a semicolon.
-- **Tests:** `quick/client-131-*` and `TransactionScannerTest.ALaterStatementOfAnExecuteCanOnlyBeginATransaction`.
+- **Tests:** `streams/begin-as-second-statement-starts-refusals.js` and `TransactionScannerTest.ALaterStatementOfAnExecuteCanOnlyBeginATransaction`.

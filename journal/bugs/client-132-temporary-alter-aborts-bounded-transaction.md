@@ -7,4 +7,4 @@
 - **Cost:** None.
 - **Still open:** An explicit `pragma_` function or `fts3tokenize`. The database that a PRAGMA reads depends on its arguments. Counting only nested statements that use the main database is unsafe: by SQLite's source, `pragma_table_info` of a temporary view reads the main schema without one. That would turn a refusal into a stale answer, so no fix was built.
 - **Workaround:** Run the statement before the transaction's first read, or without a bound.
-- **Tests:** `quick/client-132-*` and `SnapshotAgeTest.ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot`; `open/client-132-*` for the remainder.
+- **Tests:** `freshness/temporary-alter-keeps-bounded-transaction.js` and `SnapshotAgeTest.ABoundAppliesToAVirtualTableOnlyIfItReadsTheSnapshot`; `open/client-132-*` for the remainder.

@@ -5,4 +5,4 @@
 - **Cause:** At its depth limit, `TransactionScanner` ignores `RELEASE`, so the request looked like a failed `BEGIN`.
 - **Fix:** No refusals start if the results show that no step failed.
 - **Cost:** One more pass over the results of such a request. A cursor with that many savepoints still needs a `ROLLBACK` if it has streamed part of its results.
-- **Tests:** `quick/client-133-*` and `TransactionScannerTest.OnlyCompleteResultsRuleOutAFailedStep`.
+- **Tests:** `streams/deep-savepoints-commit-with-outer-release.js` and `TransactionScannerTest.OnlyCompleteResultsRuleOutAFailedStep`.

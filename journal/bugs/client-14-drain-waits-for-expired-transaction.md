@@ -4,5 +4,5 @@
 - **Symptom:** The WebSocket closed with 1006 after 25 s.
 - **Cause:** The stream's transaction flag had no time limit.
 - **Fix:** It is an expiry time. A cursor that was read to its end, or failed, does not delay a drain either.
-- **Tests:** `tests/regressions/slow/client-14-drain-waits-for-expired-transaction.js`.
+- **Tests:** `tests/regressions/failover/drain-ignores-expired-transaction.slow.js`.
 - **Cost and limits:** None.

@@ -5,4 +5,4 @@
 - **Cause:** libedit's key map treats them as meta keys.
 - **Fix:** They are bound to `ed-insert`.
 - **Cost:** None.
-- **Test:** `quick/client-143-*`.
+- **Test:** `shell/prompt-keeps-pasted-control-characters.js`.

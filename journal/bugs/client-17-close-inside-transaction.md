@@ -5,5 +5,5 @@
 - **Cause:** The driver decides at `prepare()` to append `close`.
 - **Fix:** `[batch, get_autocommit, close]` is refused if it would close an open transaction. Ignoring `close` would not help, because the
   driver drops its baton.
-- **Tests:** `tests/regressions/quick/client-17-libsql-prepared-statement-splits-transaction.js`.
+- **Tests:** `tests/regressions/drivers/libsql-prepared-statement-keeps-transaction-atomic.js`.
 - **Cost and limits:** The statement must be prepared inside the transaction.

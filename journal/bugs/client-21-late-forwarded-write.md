@@ -5,5 +5,5 @@
 - **Cause:** It executed buffered requests whose streams had continued elsewhere.
 - **Fix:** Outside a transaction, the receiving node closes the stream on its old node and runs the write itself (`MoveStream`). Pause
   detection was rejected because it depends on timing.
-- **Tests:** `tests/regressions/slow/client-21-forwarded-write-commits-after-later-writes.js`.
+- **Tests:** `tests/regressions/streams/late-forwarded-write-never-commits.slow.js`.
 - **Cost and limits:** No further round trip. A write that a client sent directly to a paused node can still commit late.

@@ -4,5 +4,5 @@
 - **Symptom:** `libsql`'s `get()` returned the row of an `INSERT ... RETURNING` that violated a deferred foreign key.
 - **Cause:** The driver reads only the first row.
 - **Fix:** An HTTP cursor removes a failed write's unsent entries.
-- **Tests:** `tests/regressions/quick/client-22-libsql-get-acknowledges-failed-insert.js`.
+- **Tests:** `tests/regressions/drivers/libsql-get-reports-failed-commit.js`.
 - **Cost and limits:** None.

@@ -10,6 +10,6 @@
   - A forwarded cursor's program ends up to 2 MiB and one row ahead of its client, while the session is still busy. The session's node therefore chooses the id of
     the next binding, and refreshes it (`PeerMethod::kRefreshBinding`, from format level 3).
   - A timer for the whole transfer was rejected: a client that crashes during an upload would hold the write lock for `http_io_timeout`.
-- **Tests:** `tests/regressions/quick/client-23-*.js`, `SlowTransferTest`. That also covers the WebSocket write timeout.
+- **Tests:** `tests/regressions/streams/transaction-survives-slow-upload.js`, `SlowTransferTest`. That also covers the WebSocket write timeout.
 - **Cost and limits:** A slow client holds the write lock for longer, as it could by sending statements. The baton must be the request's first field, as every driver
   sends it. A node sees a response's progress in parts of 256 KiB, and not what its kernel or a proxy still buffers. A 0.2.0 node ignores the reports.

@@ -13,6 +13,6 @@
     any statement of a stream with temporary objects. It now arrives in a 200 response, unless the request has a `COMMIT`, `END` or `ROLLBACK`.
   - An error in a 200 response had no commit token on a resumed stream, or if the baton had no checkpoint. After a cursor that failed midway, it had
     an older token than that cursor's header. The stream now records the token of a checkpoint and of a cursor's head, and a baton without a checkpoint has the token.
-- **Tests:** `tests/regressions/quick/client-25-*.js`. In `HttpStreamLifetimeTest`: `LostTemporaryObjectsEndTheStreamOnceNoTransactionIsOpen`,
+- **Tests:** `tests/regressions/drivers/serverless-recovers-from-lost-temporary-table.js`. In `HttpStreamLifetimeTest`: `LostTemporaryObjectsEndTheStreamOnceNoTransactionIsOpen`,
   `RollbackThatClosesItsStreamSucceedsWithoutACheckpoint` and `UnknownOutcomeInATransactionKeepsTheBaton`, which all check the token too.
 - **Cost and limits:** The two fields need format level 3. Until a cluster reaches it, the connection recovers only at a `ROLLBACK`.

@@ -8,6 +8,6 @@
 - **Fix:** The check follows the execution, and reads the result of the pipeline's own `get_autocommit` (`HttpResponder::CheckCloseRequest`). The `close`
   then fails, which makes the driver keep the response's baton, and the stream requires a `ROLLBACK`. The driver shows only that error, so it repeats the batch's.
   Refusing every `RELEASE` in such a pipeline was rejected: the outermost one is a valid commit.
-- **Tests:** `tests/regressions/quick/client-26-*.js`.
+- **Tests:** `tests/regressions/drivers/libsql-close-keeps-transaction-atomic.js`, `tests/regressions/drivers/libsql-prepared-release-keeps-transaction-atomic.js`.
 - **Cost and limits:** Such a statement still fails, because the driver drops its baton after any success. A batch that begins its own transaction and
   fails closes its stream as before: an application that calls `exec("BEGIN; ...; COMMIT")` sends no `ROLLBACK`.

@@ -6,5 +6,5 @@
 - **Fix:** `HandleRefusedBaton` recognizes the driver by its `x-libsql-client-version` header. A read resumes the stream from the baton's checkpoint, which is the
   state that the client knows. A write could be a proxy's repetition of the lost request, so it is still refused, but in a 200 response with a new baton.
   Doing this for all clients was rejected, because Hrana requires that a used baton fails.
-- **Tests:** `tests/regressions/quick/client-27-*.js`, `HttpStreamLifetimeTest.LibsqlContinuesAfterALostResponseWithoutRepeatingAWrite`.
+- **Tests:** `tests/regressions/drivers/libsql-recovers-from-lost-response.js`, `HttpStreamLifetimeTest.LibsqlContinuesAfterALostResponseWithoutRepeatingAWrite`.
 - **Cost and limits:** If the next request is a write without a new `prepare()`, it fails once. A transaction is lost, and requires its `ROLLBACK`.

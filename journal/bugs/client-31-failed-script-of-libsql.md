@@ -5,5 +5,5 @@
 - **Cause:** The driver asks `get_autocommit` before its `close`, and keeps that answer.
 - **Fix:** For this driver, such a pipeline reports the state after the `close`. Requiring a `ROLLBACK`, as local SQLite does, was rejected: with 0.2.0 that
   `ROLLBACK` failed, so applications that work today send none.
-- **Tests:** `tests/regressions/quick/client-31-*.js`.
+- **Tests:** `tests/regressions/drivers/libsql-failed-commit-keeps-stream.js`.
 - **Cost and limits:** None.

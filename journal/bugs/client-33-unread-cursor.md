@@ -5,5 +5,5 @@
 - **Cause:** The driver keeps the response open, and a stream's next request waited for its cursor.
 - **Fix:** If the baton has a checkpoint without a transaction, the stream continues from it, and the cursor ends on its own. The new entry takes the stream's number.
   Opening an unrelated stream was rejected: the old entry would stay for a minute after each `get()`, and accept the baton again.
-- **Tests:** `tests/regressions/quick/client-33-*.js`, `HttpStreamLifetimeTest.StatelessStreamContinuesBesideItsUnreadCursor`.
+- **Tests:** `tests/regressions/drivers/libsql-continues-after-unfinished-iterator.js`, `HttpStreamLifetimeTest.StatelessStreamContinuesBesideItsUnreadCursor`.
 - **Cost and limits:** Inside a transaction, or with stored SQL or temporary objects, the cursor has the stream's connection, so a request still waits for it.

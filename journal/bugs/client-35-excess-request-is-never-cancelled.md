@@ -8,6 +8,6 @@
 
 **Fix.** Both paths run a request through `RunExchange`, after the same check of its age.
 
-**Tests.** `tests/regressions/slow/client-35-*.js`.
+**Tests.** `tests/regressions/streams/request-past-connection-limit-is-cancelled.slow.js`.
 
 **Cost.** One more fiber for such a request.

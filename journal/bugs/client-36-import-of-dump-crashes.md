@@ -5,5 +5,5 @@
 - **Cause:** The tokenizer yields its fiber between slices, but the command reads a dump on a thread without a runtime.
 - **Fix:** All code that slices text calls `EndTextSlice`, which yields only on a fiber. From reading, the JSON log could also have yielded
   under the logger's mutex, so it truncates a value to one slice.
-- **Tests:** `tests/regressions/quick/client-36-import-of-dump-crashes.js` and `LoggingTest.JsonValueIsTruncatedToOneSlice`.
+- **Tests:** `tests/regressions/import/dump-crosses-buffer-boundary.js` and `LoggingTest.JsonValueIsTruncatedToOneSlice`.
 - **Cost:** A value in the JSON log has at most 128 KiB.

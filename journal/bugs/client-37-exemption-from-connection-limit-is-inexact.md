@@ -4,5 +4,5 @@
 - **Symptom:** Past the limit, a `ROLLBACK` with `Expect: 100-continue` got 503, and a WebSocket upgrade whose body named a baton got 101.
 - **Cause:** The check read no body that the client withheld, and ignored the method.
 - **Fix:** A GET is not exempt, and the server asks for the body first.
-- **Tests:** `tests/regressions/quick/client-37-exemption-from-connection-limit-is-inexact.js`.
+- **Tests:** `tests/regressions/streams/connection-limit-exempts-only-batons.js`.
 - **Cost:** A client with that header starts to upload a request that is then refused.

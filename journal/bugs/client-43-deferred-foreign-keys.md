@@ -4,5 +4,5 @@
 - **Symptom:** The stream's next transaction ignored `ON DELETE RESTRICT`.
 - **Cause:** SQLite resets the PRAGMA at a `ROLLBACK`, but that of a lost transaction does not reach SQLite.
 - **Fix:** Both paths that answer such a `ROLLBACK` call `ResetTransactionPragmas`.
-- **Tests:** `tests/regressions/slow/client-43-*.js`, `UnknownCommitKeepsThePragmasThatOutliveItsTransaction`.
+- **Tests:** `tests/regressions/streams/lost-transaction-clears-defer-foreign-keys.slow.js`, `UnknownCommitKeepsThePragmasThatOutliveItsTransaction`.
 - **Cost and limits:** None.

@@ -7,5 +7,5 @@
 - **Fix:** After a refused `open_stream`, an unknown stream id gets `OVERLOADED`. No overload answers `store_sql` with an error. Up to 512 KiB per connection, which holds the
   driver's cache, the text is [kept](client-82-refused-stored-sql-exhausts-memory.md), and its statements get `OVERLOADED` until it fits the share of stored SQL. Beyond that, the connection closes with code 1013.
   Closing at the first refusal was rejected, because it ends other transactions, and the next connection would store all texts again.
-- **Tests:** `tests/regressions/slow/client-47-*.js`, `StoredSqlAboveItsShareIsRefusedOnlyDuringTheOverload`.
+- **Tests:** `tests/regressions/overload/websocket-refusal-is-retryable.slow.js`, `StoredSqlAboveItsShareIsRefusedOnlyDuringTheOverload`.
 - **Cost and limits:** That memory. A client that stores more, or whose database has no memory left either, loses its connection instead of getting an error.

@@ -7,6 +7,6 @@
 - **Fix:** After [a pause](client-70-recent-close-frame-hides-old-input.md), the node sends a numbered ping and executes nothing until its pong arrives, which follows
   all that the client had queued. 1 s of silence between messages also suffices, because a synchronous client answers late. At a close frame the node discards the messages.
   If it reaches `max_request_bytes` plus 1 MiB, 10 s or its memory limit first, it discards them too, and closes with code 1013.
-- **Tests:** `tests/regressions/slow/client-62-*.js`, `PausedNodeTest`.
+- **Tests:** `tests/regressions/streams/pause-finds-close-frame-behind-large-writes.slow.js`, `tests/regressions/streams/pause-drops-writes-before-close-frame.slow.js`, `tests/regressions/streams/pipelining-client-survives-pause.slow.js`, `PausedNodeTest`.
 - **Cost and limits:** After a pause, an active connection waits for one round trip, or 1 s without a pong. A live client with a larger backlog loses its connection.
   Backpressure without a pause closes no connection, so a close frame behind it takes effect only when the node reaches it.

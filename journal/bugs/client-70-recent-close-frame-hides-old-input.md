@@ -8,6 +8,6 @@
   - After a pause, a WebSocket is [read to the end of its backlog](client-62-close-frame-behind-writes.md) before a statement starts.
     That includes statements that were already queued on a stream, which had the same symptom.
   - An HTTP request counts as old if it is read within 2 s of the pause, on a connection without a response since.
-- **Tests:** `tests/regressions/slow/client-70-*.js`, `PausedNodeTest`.
+- **Tests:** `tests/regressions/streams/pause-drops-queued-writes.slow.js`, `tests/regressions/streams/recent-close-frame-drops-old-input.slow.js`, `PausedNodeTest`.
 - **Cost and limits:** One thread that wakes ten times per second, and a few clock readings per request. For 2 s after a pause, an HTTP request with a large body can take
   300 ms longer, and one whose client has closed its output is cancelled. A pause below 1 s is not detected, and a statement that had started before the pause can still finish.

@@ -5,4 +5,4 @@
 - **Cause:** Knex's own `commit()` never rejects, so such callers handle only the error of `knex.transaction()`.
 - **Fix:** The documented `commit()` marks its promise as handled. It still rejects for a caller that awaits it.
 - **Cost:** Without a callback, a `commit()` whose result is ignored reports nothing, as in Knex.
-- **Test:** `quick/client-80-knex-commit-crashes-application`.
+- **Test:** `drivers/knex-failed-commit-is-handled.js`.

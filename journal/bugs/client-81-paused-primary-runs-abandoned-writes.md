@@ -9,4 +9,4 @@
   Refusing all waiting calls was rejected: it would fail the open transactions of live clients.
 - **Cost:** After a pause, the first calls of each peer connection wait for one round trip, and one more for each pong that a full send queue had dropped.
 - **Limits:** A pause below 1 s is not detected. A call that had started before the pause, or that is cancelled after the pong, can still finish.
-- **Tests:** `slow/client-81-paused-primary-runs-abandoned-writes`, `PeerNetworkTest.ResumedPeerReadsCancellationsBeforeItStartsCalls`.
+- **Tests:** `failover/paused-primary-drops-forwarded-writes.slow.js`, `PeerNetworkTest.ResumedPeerReadsCancellationsBeforeItStartsCalls`.

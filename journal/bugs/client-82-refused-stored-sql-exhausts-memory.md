@@ -5,4 +5,4 @@
 - **Cause:** Texts above the share of stored SQL were charged as memory, and bounded only per connection.
 - **Fix:** They are charged to `Resource::kDeferredSql`, which has 16 MiB per node.
 - **Cost:** A WebSocket closes with code 1013 when its database would hold more than about 7 MiB of such texts.
-- **Test:** `slow/client-82-refused-stored-sql-exhausts-memory`.
+- **Test:** `memory/refused-stored-sql-is-freed.slow.js`.

@@ -5,4 +5,4 @@
 - **Cause:** The omitted `foreign_key_check` had also detected that.
 - **Fix:** A migration that omits the check compiles it with `EXPLAIN`, which reads no row.
 - **Cost:** One request. An earlier mismatch fails every migration that does not repair it, as before client-77.
-- **Test:** `quick/client-83-migration-commits-foreign-key-mismatch`.
+- **Test:** `shell/migration-refuses-foreign-key-mismatch.js`.

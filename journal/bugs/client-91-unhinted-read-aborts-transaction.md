@@ -7,4 +7,4 @@
   This replaces the guess, and the special cases of client-92 and client-100. A forwarded bound per step was rejected, because a 0.2.0 node sends none.
 - **Cost:** The comments of such a statement are parsed twice. Every read of a sequence is now checked, not only a leading one.
 - **Limits:** Below format level 3, a forwarded request has only its lowest bound, which the primary takes for the header's. The symptom remains there, and a bound of 0 hides the header's. Comments always apply.
-- **Tests:** `quick/client-91-*`, `slow/client-91-*` for forwarding to and from 0.2.0, and `tests/server/snapshot_age_test.cc`, which sends 580 combinations of statements, bounds and nodes.
+- **Tests:** `freshness/unhinted-read-ignores-later-bound.js`, `upgrade/bounds-hold-across-releases.slow.js` for forwarding to and from 0.2.0, and `tests/server/snapshot_age_test.cc`, which sends 580 combinations of statements, bounds and nodes.

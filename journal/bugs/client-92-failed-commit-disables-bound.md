@@ -5,4 +5,4 @@
 - **Cause:** `ComputeFreshness()` omits the hints after a `COMMIT` from `max_snapshot_age`, but a failed `COMMIT` keeps the snapshot. Including them would refuse unhinted reads before a successful `COMMIT`.
 - **Fix:** `CheckStep()` refuses a hinted read if an outdated snapshot is still pinned after the request's `COMMIT` or `ROLLBACK`.
 - **Cost:** The primary does not parse hints. In that state, any read whose text contains `max_staleness_ms=` gets 400, even if the snapshot is within its bound.
-- **Test:** `quick/client-92-failed-commit-disables-bound`.
+- **Test:** `freshness/comment-bound-holds-after-failed-commit.js`.

@@ -5,4 +5,4 @@
 - **Cause:** `CommitMigration()` received all rows of `EXPLAIN PRAGMA foreign_key_check`, although it needs only the error.
 - **Fix:** It sends `want_rows: false`.
 - **Cost:** None. The node still compiles the check under the lock.
-- **Test:** `quick/client-93-migration-downloads-explain-under-lock`.
+- **Test:** `shell/migration-downloads-no-bytecode-under-lock.js`.

@@ -4,5 +4,5 @@
 - **Symptom:** With a temporary table on the stream, two steps read different commits.
 - **Cause:** Only stateless reads pinned a snapshot.
 - **Fix:** All reads of a streamed program share a snapshot until its next write or upgradable transaction.
-- **Tests:** `tests/regressions/quick/core-02-cursor-snapshots-with-temporary-table.js`.
+- **Tests:** `tests/regressions/streams/cursor-with-temporary-table-has-one-snapshot.js`.
 - **Cost and limits:** None.

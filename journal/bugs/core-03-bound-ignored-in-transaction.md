@@ -18,7 +18,7 @@ is longer ago than the bound, like one with a newer token. 503 was rejected, bec
 
 ## Tests
 
-`tests/regressions/quick/core-03-*.js`.
+`tests/regressions/freshness/bound-refuses-only-its-read.js`, `tests/regressions/freshness/bound-holds-in-transaction.js`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ earliest deadline first, and all time is deducted. The longest wait in that test
 
 ## Tests
 
-`tests/regressions/slow/core-05-*.js`, `Relocation.DelaysNoWriteBeyondRequestTimeout`, `WriteQueueTest.RunsTheEarliestDeadlineFirst`.
+`tests/regressions/overload/lock-wait-obeys-timeout.slow.js`, `Relocation.DelaysNoWriteBeyondRequestTimeout`, `WriteQueueTest.RunsTheEarliestDeadlineFirst`.
 The waits for the lease and the log tail have no test of their own.
 
 ## Cost

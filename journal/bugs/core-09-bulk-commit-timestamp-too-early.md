@@ -8,6 +8,6 @@
 
 **Fix.** Both get their time when their record is appended to the log. It cannot be later, because the record contains it.
 
-**Tests.** `tests/regressions/slow/core-09-bulk-commit-timestamp-too-early.js`.
+**Tests.** `tests/regressions/restore/bulk-commit-is-dated-when-visible.slow.js`.
 
 **Cost.** None.

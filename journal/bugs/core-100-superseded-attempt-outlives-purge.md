@@ -6,4 +6,4 @@
 - **Fix:** A request that succeeds after sending a probe cancels its other attempts, which resets their connections.
 - **Cost:** One connection per cancelled attempt.
 - **Limits:** A store may still execute a request whose connection was reset (ops-36).
-- **Test:** `slow/core-100`.
+- **Test:** `purge/superseded-attempt-stores-nothing.slow.js`.

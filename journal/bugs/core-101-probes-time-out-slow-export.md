@@ -6,4 +6,4 @@
 - **Fix:** No probe is sent if the pending attempt has received body bytes in the last 5 s.
 - **Cost:** One clock read per received part of a body.
 - **Limits:** A retried PUT still gets probes while it uploads. A flush of 3 MB takes about 40% longer at 70 and 120 kB/s.
-- **Test:** `slow/core-101`. It counts probes, because the export fails only in a narrow range of rates.
+- **Test:** `store/probes-spare-slow-export.slow.js`. It counts probes, because the export fails only in a narrow range of rates.

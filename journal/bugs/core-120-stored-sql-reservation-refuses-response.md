@@ -5,4 +5,4 @@
 - **Cause:** A request reserves four times its expanded SQL and its body. Both reservations counted beside the resident copies until the response was sent, so the response exceeded the database's share. A body of 24 MB without stored SQL failed likewise.
 - **Fix:** After the program has run, `HttpResponder::ExecuteProgram` marks both resident, and reduces the first to the expanded size. Doing so directly after `ResolveSqlTexts` would leave the copies of a forwarded request unreserved.
 - **Cost:** None. A response that does not fit by its own size still gets 504, as `docs/limits.md` states: for example that of 90,000 statements with 256 MiB.
-- **Test:** `slow/core-120-*`.
+- **Test:** `memory/stored-sql-leaves-room-for-response.slow.js`.

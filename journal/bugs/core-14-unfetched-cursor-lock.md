@@ -4,5 +4,5 @@
 - **Symptom:** Other writes got 429.
 - **Cause:** The sink always waited `stream_idle_timeout`.
 - **Fix:** In a transaction or write it waits `idle_transaction_timeout` from each fetch.
-- **Tests:** `tests/regressions/slow/core-14-unfetched-cursor-holds-write-lock.js`.
+- **Tests:** `tests/regressions/streams/unfetched-cursor-releases-write-lock.slow.js`.
 - **Cost and limits:** A stalled HTTP cursor is still limited only by `http_io_timeout`.

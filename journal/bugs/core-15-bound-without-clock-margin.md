@@ -8,7 +8,7 @@
 
 **Fix.** A copy's age on its own clock may be 90% of the bound.
 
-**Tests.** `tests/regressions/slow/core-15-slow-clock-exceeds-staleness-bound.js`. Its first version slowed only the monotonic clock, and passed
+**Tests.** `tests/regressions/freshness/bound-holds-on-slow-clock.slow.js`. Its first version slowed only the monotonic clock, and passed
 because the replica took the growing offset for a hidden pause. It now slows all clocks, and requires a served read.
 
 **Cost.** A replica needs an 11% larger bound to answer at once.

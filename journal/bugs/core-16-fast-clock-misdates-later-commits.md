@@ -14,7 +14,7 @@
 | Recognizing raised times by their equality | They can be any number of entries after the target, or in the log tail. |
 | Storing the misdated intervals in the manifest | It needs a format change, and still misses the commits that a takeover recovers. |
 
-**Tests.** `tests/regressions/slow/core-16-fast-clock-misdates-later-commits.js`.
+**Tests.** `tests/regressions/restore/fast-clock-gives-no-early-state.slow.js`.
 
 **Cost and limits.** A smaller lead, or a request after the wrong time has passed, still selects a state that is too early
 (`tests/regressions/open/core-16-small-clock-lead-misdates-later-commits.js`).

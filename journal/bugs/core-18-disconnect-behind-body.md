@@ -13,9 +13,9 @@ The guess was that reading the head had reset the request's age. Logging disprov
 
 | Case | Change | Test |
 |---|---|---|
-| The end follows the body | If the head was 1 s old, or two reads were 1 s apart, the node waits up to 300 ms for the end after the body. | `HttpServer.CancelsAStalledRequestWhoseDisconnectFollowsItsBody`, `core-18-paused-node-executes-abandoned-large-write.js` |
-| A pause starts just after a response, and counted as a wait for that response. The next request, of any size, seemed new. | The wait ends when the last write of the response begins. | `core-18-pause-between-reads.js` |
-| The end of a WebSocket waits behind further messages | For input that is 1 s old, the node sends a ping and waits up to 300 ms. A closed socket answers with a reset. | `core-18-paused-node-executes-abandoned-websocket-write.js` |
+| The end follows the body | If the head was 1 s old, or two reads were 1 s apart, the node waits up to 300 ms for the end after the body. | `HttpServer.CancelsAStalledRequestWhoseDisconnectFollowsItsBody`, `failover/pause-drops-abandoned-large-write.slow.js` |
+| A pause starts just after a response, and counted as a wait for that response. The next request, of any size, seemed new. | The wait ends when the last write of the response begins. | `failover/pause-between-reads-drops-write.slow.js` |
+| The end of a WebSocket waits behind further messages | For input that is 1 s old, the node sends a ping and waits up to 300 ms. A closed socket answers with a reset. | `failover/pause-drops-abandoned-websocket-write.slow.js` |
 
 Refusing every old request with an incomplete body was rejected, because a loaded node would refuse uploads whose clients still wait.
 

@@ -5,4 +5,4 @@
 - **Cause:** The primary counted every attempt, also one that it fenced and that the router then sent to the next primary.
 - **Fix:** An attempt that ends with any error that the router retries counts neither as a request nor its rows. Its CPU time and pages still count.
 - **Cost:** A request whose attempts all fail in that way is not counted.
-- **Test:** `slow/core-20-release-counts-queued-writes-twice`.
+- **Test:** `failover/release-counts-queued-writes-once.slow.js`.

@@ -5,4 +5,4 @@
 - **Cause:** R4 and R5 lower a request's `max_staleness`, and the fix of core-03 compared the transaction's snapshot with that value.
 - **Fix:** `Freshness::LowerMaxStaleness()` keeps the client's bound in `max_snapshot_age`, which the primary checks. R4 and R5 need no bound on an open transaction, because it ends with its epoch.
 - **Cost:** A forwarded query has one more field of format level 3. One that is forwarded on a lower level keeps the earlier behavior.
-- **Tests:** `slow/core-21-authentication-bound-aborts-transaction` and the unit test of [core-22](core-22-bound-in-transaction-ignored-when-lowered-to-zero.md).
+- **Tests:** `freshness/authentication-bound-keeps-transaction.slow.js` and the unit test of [core-22](core-22-bound-in-transaction-ignored-when-lowered-to-zero.md).

@@ -6,4 +6,4 @@
 - **Fix:** As for [core-21](core-21-authentication-bound-aborts-transaction.md), the snapshot has its own bound: the lowest nonzero one of the reads before the transaction's end.
   A WebSocket's open cursor, which also lowered the bound to 0, no longer affects it either.
 - **Cost:** A bounded statement can be classified once more.
-- **Tests:** `quick/core-22-bound-in-transaction-ignored-when-lowered-to-zero` and `tests/server/snapshot_age_test.cc`.
+- **Tests:** `freshness/bound-holds-when-lowered-to-zero.js` and `tests/server/snapshot_age_test.cc`.

@@ -6,4 +6,4 @@
 - **Fix:** Once a node's heartbeat has stopped, a read moves a stream without state away from it, as a write already did. The node fails `/readyz` from a peer's report of that stop until its next heartbeat.
   An outage of the whole store causes no such report, so all nodes stay ready. One of a single bucket does: see [core-30](core-30-write-outage-of-one-bucket-stops-reads.md).
 - **Cost:** A node whose heartbeat is late by several seconds is briefly not ready. One that misses every report stays ready.
-- **Test:** `slow/core-23-stream-stays-on-node-without-store`.
+- **Test:** `failover/stream-leaves-node-without-store.slow.js`.

@@ -5,4 +5,4 @@
 - **Cause:** A hint was dropped only after a request had failed, and the former owner used the whole deadline.
 - **Fix:** The router ignores a hint whose node has a stopped heartbeat.
 - **Cost:** One uncontended lock per use of a hint.
-- **Test:** `slow/core-24-other-region-keeps-owner-without-store`.
+- **Test:** `failover/other-region-leaves-owner-without-store.slow.js`.

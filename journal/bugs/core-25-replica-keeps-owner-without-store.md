@@ -5,4 +5,4 @@
 - **Cause:** A replica reads the manifest again when its subscription ends. The former owner could not notice the takeover, and never ended it.
 - **Fix:** A channel ends, and is not reopened, while its owner's heartbeat has stopped. Its replicas follow the store, where they find the next owner.
 - **Cost:** After a late heartbeat, replicas subscribe again.
-- **Test:** `slow/core-25-replica-keeps-owner-without-store`.
+- **Test:** `failover/replica-leaves-owner-without-store.slow.js`.

@@ -7,4 +7,4 @@
   A stopped node gets no announcement of other stops, so it checks the age of the heartbeats that its probes return.
   Replicas still leave any stopped owner, since they can follow the store.
 - **Cost:** The only node of a region stays ready without the store, and hints still lead to it, as before core-23 and core-24.
-- **Tests:** `slow/core-30-write-outage-of-one-bucket-stops-reads` and `Membership.StoppedNodeIsReplaceable*`.
+- **Tests:** `store/reads-survive-write-outage-of-one-bucket.slow.js` and `Membership.StoppedNodeIsReplaceable*`.

@@ -10,4 +10,4 @@
 - **Results:** The node stays at 187 to 191 MiB (36 runs). The drain of stress-31 takes 20 to 24 s on a loaded machine, before and after.
 - **Cost:** If three flushes of 3 MB stall on a node of 512 MiB near 78%, and no later one has finished, the others wait for their timeout of 120 s.
 - **Limits:** A node that is above 78% when the outage begins still adds three shares, and can then refuse large reads.
-- **Tests:** `slow/core-40-*`, `TransferLimitsTest.StoreOutage*` and `TransferLimitsTest.StalledSmallTransfersDoNotCount*`.
+- **Tests:** `memory/queries-survive-stalled-flushes.slow.js`, `TransferLimitsTest.StoreOutage*` and `TransferLimitsTest.StalledSmallTransfersDoNotCount*`.

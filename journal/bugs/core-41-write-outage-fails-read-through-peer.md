@@ -8,4 +8,4 @@
 - **Results:** The script passed in 50 of 50 runs, and failed in 5 of 21 without the fix.
 - **Cost:** Such a node starts a takeover only after its next heartbeat. A write through it reaches the owner, and can get 504 instead of 503.
 - **Limits:** A node of another region that has no route to the owner can still answer 503, which O8 permits.
-- **Tests:** `slow/core-30-*`, which again requires the read through every node, and `Membership.NodeThatCannotWriteDoesNotAbandonItsStoppedRegionalPeer`.
+- **Tests:** `store/reads-survive-write-outage-of-one-bucket.slow.js`, which again requires the read through every node, and `Membership.NodeThatCannotWriteDoesNotAbandonItsStoppedRegionalPeer`.

@@ -5,4 +5,4 @@
 - **Cause:** A resumed node waits for as many pongs as it has sent pings. A full send queue dropped pongs, and each missing one cost a round trip after every pause.
 - **Fix:** A pong that does not fit is counted, and sent with the next one.
 - **Cost and limits:** A 0.2.0 caller still drops pongs.
-- **Tests:** `tests/regressions/slow/core-50-*.js`.
+- **Tests:** `tests/regressions/failover/calls-resume-after-lost-pongs.slow.js`.

@@ -5,4 +5,4 @@
   A comment with a bound of 0 anywhere in the request had the same effect.
 - **Cause:** Such a read was checked against the bound that routes the request. Both had lowered it to 0, which accepts any snapshot.
 - **Fix and cost:** See [client-91](client-91-unhinted-read-aborts-transaction.md). The header's bound reaches the primary unchanged.
-- **Tests:** `quick/core-60-*` and `tests/server/snapshot_age_test.cc`.
+- **Tests:** `freshness/header-bound-holds-with-token-clock-skew.js` and `tests/server/snapshot_age_test.cc`.

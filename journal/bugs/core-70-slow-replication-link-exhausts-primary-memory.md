@@ -6,4 +6,4 @@
 - **Fix:** Above 70% resident, that limit is 128 KiB. A replica that is further behind skips to the base, as it did beyond 16 MiB. F3 is unchanged: probe replies list it until it has caught up.
 - **Results:** The node ends at 330 to 343 MiB and refuses nothing.
 - **Cost:** A skip drops the replica's cached pages. A backlog is freed only at its subscription's next turn to send.
-- **Tests:** `slow/core-70-*` and `TailMemory.LaggingReplicaSkipsFlushedRecordsOnlyUnderPressure`.
+- **Tests:** `memory/slow-replication-link-fits-limit.slow.js` and `TailMemory.LaggingReplicaSkipsFlushedRecordsOnlyUnderPressure`.

@@ -8,7 +8,7 @@
   for pushed and swept records alike. Its successor starts after 10 s, because it receives the whole tail again. A closed replica's fresh time does not advance.
 - **Results:** The node peaks at 444 to 448 MiB and refuses no read of its own database.
 - **Cost:** Reads of a closed replica go to the primary, so they fail while its region is unreachable. The new replica starts with no cached pages.
-- **Tests:** `slow/core-71-*`, `TailMemory.PressureClosesTheLargestReplicasAndDelaysTheirRestart` and `TailMemory.ReplicaStopsGrowingNearTheLimit`.
+- **Tests:** `memory/replica-tails-fit-limit.slow.js`, `TailMemory.PressureClosesTheLargestReplicasAndDelaysTheirRestart` and `TailMemory.ReplicaStopsGrowingNearTheLimit`.
 
 ## The peak depended on the rate of the commits
 

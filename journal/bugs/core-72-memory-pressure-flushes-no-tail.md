@@ -7,4 +7,4 @@
   It starts none while running flushes of tails below `flush_tail_bytes` cover 1/64 of the limit, so an outage of the store does not fill it with their buffers (core-40).
 - **Results:** The node ends at about 377 MiB and refuses nothing.
 - **Cost:** A node under pressure writes more and smaller layers. Stalled flushes of a few databases can use up the 1/64, and the others then flush only when they are due (core-91).
-- **Tests:** `slow/core-72-*`, `TailMemory.PressureFlushesLargestTailsDownToAnEighthOfTheLimit` and `TailMemory.PressureStartsFewFlushesWhileTheyStall`.
+- **Tests:** `memory/pressure-flushes-small-tails.slow.js`, `TailMemory.PressureFlushesLargestTailsDownToAnEighthOfTheLimit` and `TailMemory.PressureStartsFewFlushesWhileTheyStall`.

@@ -9,4 +9,4 @@
 - **Cost:** Such a takeover also reads and writes pages, for up to 10 s.
 - **Limits:** The log's directories have only compressed sizes, so tails that compress below 1 MiB are all loaded at once.
   With such rows the survivor reached 881 to 993 MiB, and more of them could exceed the limit. So could smaller tails, or flushes that keep failing.
-- **Tests:** `slow/core-73-*` and `InheritedTail.LargeOneIsWrittenUnderMemoryPressureOnlyIfTheFlushFails`.
+- **Tests:** `memory/takeovers-fit-limit.slow.js` and `InheritedTail.LargeOneIsWrittenUnderMemoryPressureOnlyIfTheFlushFails`.

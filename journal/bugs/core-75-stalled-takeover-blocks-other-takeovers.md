@@ -8,4 +8,4 @@
 - **Cost:** The memory of those additional tails. From 2 GiB of `memory_limit`, fewer moved databases with large tails are recovered at once.
 - **Limits:** Moved databases still wait for each other. So do local ones if their bucket refuses the PUTs of only some databases.
   At format level 1, all takeovers also share 128 upload permits.
-- **Test:** `slow/core-75-*`.
+- **Test:** `memory/stalled-takeover-blocks-no-other.slow.js`.

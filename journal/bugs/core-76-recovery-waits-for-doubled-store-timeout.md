@@ -8,4 +8,4 @@
 - **Rejected:** A maximum timeout. A request whose progress is invisible, such as a body in the socket buffers of a slow link, would never finish.
 - **Cost:** On a slow link, a retry shares the bandwidth with a probe for up to half of its time.
 - **Limits:** A request still waits for the doubled timeout if it needs over 5 s, if the node has no permit for a hedge, or if it is a conditional PUT that another writer has won.
-- **Tests:** `slow/core-76-*`, `RetryTest.RequestSucceedsSoonAfter*` and `RetryTest.ProbesDoNotEnd*`.
+- **Tests:** `store/recovery-follows-end-of-outage.slow.js`, `RetryTest.RequestSucceedsSoonAfter*` and `RetryTest.ProbesDoNotEnd*`.

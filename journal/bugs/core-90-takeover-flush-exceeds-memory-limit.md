@@ -6,4 +6,4 @@
 - **Fix:** A takeover flushes only if the changed pages are at most twice as large as the tail, or the node's tails exceed 1/8 of the limit. That flush no longer caches its pages.
 - **Results:** 2.3 to 4.3 s, a peak of 476 to 480 MiB, and no refusal. With 90 such databases: 8 s, 492 MiB and 16 refusals, instead of 42 s, 524 MiB and 1,664.
 - **Cost:** Tails of small deltas can add 1/8 of the limit before takeovers flush them, so a survivor above 87% can exceed the limit, as before core-73. The first queries after a flush fetch its pages.
-- **Tests:** `slow/core-90-*` and `InheritedTail.OneOfSmallDeltasIsFlushedOnlyIfTailsExceedAnEighthOfTheLimit`. The script counts inherited tails, because its peak is within 10 MiB of a refusal.
+- **Tests:** `memory/takeover-of-small-deltas-fits-limit.slow.js` and `InheritedTail.OneOfSmallDeltasIsFlushedOnlyIfTailsExceedAnEighthOfTheLimit`. The script counts inherited tails, because its peak is within 10 MiB of a refusal.

@@ -7,4 +7,4 @@
 - **Results:** The node ends at 380 to 388 MiB and refuses nothing.
 - **Cost:** Early flushes can use twice the buffers.
 - **Limits:** Flushes that stall for only some databases of the local bucket still use its budget, and all remote buckets share one. The other tails then flush when they are due.
-- **Test:** `slow/core-91-*`.
+- **Test:** `memory/early-flushes-survive-stalled-bucket.slow.js`.

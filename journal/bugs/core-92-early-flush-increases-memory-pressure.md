@@ -6,4 +6,4 @@
 - **Fix:** They start only while the large tails that are not being flushed exceed 1/8 of the limit. A flush is charged for its changed pages if those are larger than its tail.
 - **Results:** From 385 MiB, the node peaks at 410 to 421 MiB instead of 442 MiB, uploads 3 MiB, and refuses nothing.
 - **Cost:** Up to 1/8 of the limit stays in tails until they are due. A node with over 72% in other memory can therefore refuse requests, as before core-72.
-- **Tests:** `slow/core-92-*`, which checks the uploaded bytes, and `TailMemory.PressureFlushesLargestTailsDownToAnEighthOfTheLimit`.
+- **Tests:** `memory/early-flush-reduces-pressure.slow.js`, which checks the uploaded bytes, and `TailMemory.PressureFlushesLargestTailsDownToAnEighthOfTheLimit`.

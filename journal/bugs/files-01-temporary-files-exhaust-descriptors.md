@@ -16,7 +16,7 @@ The ledger counted only their bytes.
 
 ## Tests
 
-`tests/regressions/slow/files-01-*.js` checks the refusal, another database and the recovery. It does not drive 0.2.0 to exhaustion.
+`tests/regressions/overload/temporary-files-fit-descriptor-limit.slow.js` checks the refusal, another database and the recovery. It does not drive 0.2.0 to exhaustion.
 
 ## Cost
 

@@ -5,6 +5,6 @@
 - **Cause:** Errors of tokens, stored SQL and hints were answered on arrival.
 - **Fix:** The refusal is queued on the stream, and calls `Session::AbortTransaction()` in order. HTTP refusals call it too
   (`RefusedStatementLosesItsTransaction`).
-- **Tests:** `tests/regressions/quick/known-01-websocket-failed-begin.js`,
-  `tests/regressions/slow/ops-08-expired-token-keeps-transaction.js`.
+- **Tests:** `tests/regressions/streams/websocket-refused-begin-starts-refusals.js`,
+  `tests/regressions/auth/expired-token-aborts-transaction.slow.js`.
 - **Cost and limits:** Such a stream needs a `ROLLBACK`.

@@ -8,6 +8,6 @@
 
 **Fix.** It gets 503 below level 2. A deletion with `purge` still works.
 
-**Tests.** `tests/regressions/quick/known-02-permanent-delete-at-level-1.js`. `Revocation.MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens`.
+**Tests.** `tests/regressions/restore/deletion-is-restorable-at-every-level.js`. `Revocation.MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens`.
 
 **Cost.** No plain deletion during an upgrade from 0.1.0.

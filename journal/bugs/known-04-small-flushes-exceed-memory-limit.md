@@ -11,4 +11,4 @@
 - **Cost:** Above 78%, sleeps, hand-offs and forks wait for other flushes, and a pack that has waited for 8 s is not rewritten.
   With the `s3` profile, the overloaded node completed about 25 of those writes per second instead of 37.
 - **Limits:** The first MiB of a request is still checked and not reserved. With only scans, the peak was 247 MiB.
-- **Tests:** `slow/known-04-small-flushes-exceed-memory-limit` and `TransferLimitsTest.SmallTransfer*`.
+- **Tests:** `memory/small-flushes-fit-limit.slow.js` and `TransferLimitsTest.SmallTransfer*`.

@@ -8,6 +8,6 @@
 
 **Fix.** After five deferrals, a primary that is still in use is released like for a move.
 
-**Tests.** `tests/regressions/slow/known-19-relocation-starved.js`.
+**Tests.** `tests/regressions/relocation/finishes-beside-open-session.slow.js`.
 
 **Cost.** That release ends such sessions.

@@ -9,7 +9,7 @@
 **Fix.** Each round also runs `VerifyHistory` on the target, for the entries since the previous round. Comparing each copy with a second read of the
 source was rejected: it doubles the traffic between regions.
 
-**Tests.** `tests/regressions/slow/known-20-relocation-damages-history.js`.
+**Tests.** `tests/regressions/relocation/bit-flip-keeps-history.slow.js`.
 
 **Cost.** A relocation reads the copied history once more in the target's region. After damage it is repeated in an hour, and damage in the source's
 history defers it until that entry expires.

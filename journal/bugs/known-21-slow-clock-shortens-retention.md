@@ -9,6 +9,6 @@
 **Fix.** `CommitClock` dates them with the later of the node's and the store's clock. It advances the last reading of the store's by the monotonic
 clock, so a later step of the wall clock has no effect either.
 
-**Tests.** `tests/regressions/quick/known-21-slow-clock-shortens-retention.js`.
+**Tests.** `tests/regressions/restore/slow-clock-keeps-retention.js`.
 
 **Cost.** One LIST at start and one per minute on each node. If the store's clock leads, commit times follow it.

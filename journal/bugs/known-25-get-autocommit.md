@@ -4,6 +4,6 @@
 - **Symptom:** Alone it answered true and let `BEGIN` end the transaction, so the serverless driver committed its second half.
 - **Cause:** A special case for a program of one step.
 - **Fix:** The case is removed. The answer is false until the client ends the transaction.
-- **Tests:** `tests/regressions/quick/known-25-begin-ends-aborted-transaction.js`,
-  `tests/regressions/quick/client-24-serverless-batch-commits-in-aborted-transaction.js`.
+- **Tests:** `tests/regressions/streams/get-autocommit-keeps-transaction-aborted.js`,
+  `tests/regressions/drivers/serverless-batch-fails-in-aborted-transaction.js`.
 - **Cost and limits:** None.

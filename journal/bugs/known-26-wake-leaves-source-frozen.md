@@ -9,6 +9,6 @@
 **Fix.** A wake or collection pass of a database that was ever relocated finishes M4 in the background, and the node remembers that storage id.
 A flag in the manifest was rejected: it needs format level 3 and one more CAS beside the owner's, and misses the relocations of 0.2.0.
 
-**Tests.** `tests/regressions/slow/known-26-wake-leaves-source-frozen.js`.
+**Tests.** `tests/regressions/relocation/wake-finishes-interrupted-move.slow.js`.
 
 **Cost.** Two background GETs, one of the catalog, when a node first sees a relocated database. It remembers at least 25,000 of them.

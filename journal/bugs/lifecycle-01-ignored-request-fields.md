@@ -4,4 +4,4 @@
 - **Symptom:** `DELETE` with the body `{"purge": true}` erased nothing. `verify` ignored its body too.
 - **Cause:** Both handlers take their options from the query, and neither read the body.
 - **Fix:** Both call `ReadEmptyBody`, so a body with a field gets 400 (853e722).
-- **Tests:** `tests/regressions/quick/lifecycle-01-ignored-request-fields.js`. It also checks `?id=` of a deletion, and the [token of a listing](ops-17-listing-shows-stale-token.md).
+- **Tests:** `tests/regressions/restore/deletion-refuses-body-fields.js`. It also checks `?id=` of a deletion, and the [token of a listing](ops-17-listing-shows-stale-token.md).

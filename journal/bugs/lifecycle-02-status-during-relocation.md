@@ -10,6 +10,6 @@ On an idle machine the test read the status before the relocation had started. T
 **Fix.** If the manifest has no owner, the status asks the node that placement selects. That node waits for a suspension, a running wake and
 its claim, and the manifest is then read again. This also covers a status that follows a first read, which is answered before the claim is stored.
 
-**Tests.** `tests/regressions/slow/lifecycle-02-status-during-relocation.js`. The unchanged end-to-end test passed 100 of 100 runs on two cores.
+**Tests.** `tests/regressions/relocation/status-names-owner.slow.js`. The unchanged end-to-end test passed 100 of 100 runs on two cores.
 
 **Cost and limits.** The status of a sleeping database needs one request to its primary region, and waits for it at most 3 s. A listing shows only manifests.

@@ -14,9 +14,9 @@ reported the end, so such a read now asks the kernel. A plain 503 from the HTTP 
 outside its transaction. Closing all connections after a detected pause was rejected, because a loaded machine would trigger it.
 
 The independent check of this fix found that creations, forks, imports and undeletions ignored the cancellation (core-17). Every
-administration request now tests it before its handler (`tests/regressions/slow/core-17-*.js`).
+administration request now tests it before its handler (`tests/regressions/failover/pause-drops-abandoned-creations.slow.js`).
 
-**Tests.** `tests/regressions/slow/lifecycle-03-paused-node-executes-abandoned-requests.js`, in which each of the five kinds of request took effect before.
+**Tests.** `tests/regressions/failover/pause-drops-abandoned-requests.slow.js`, in which each of the five kinds of request took effect before.
 
 **Cost and limits.** One system call for a request on a connection that is new or was idle for 1 s. A request that waits 10 s for a paused node
 gets 503, also if its client still waits. No server can exclude every late write: a request that the network or a proxy delays, or that the

@@ -10,7 +10,7 @@
 step of the wall clock against the monotonic one. A wall time stored when the proof arrives was rejected: the reply to a probe from before the
 pause arrives after it.
 
-**Tests.** `tests/regressions/slow/lifecycle-04-replica-with-frozen-monotonic-clock.js`.
+**Tests.** `tests/regressions/freshness/replica-with-frozen-monotonic-clock-keeps-bound.slow.js`.
 
 **Cost and limits.** Three clock readings per read with a bound. After a forward step above 20 ms, such reads are forwarded until the next probe,
 and get 400 in a transaction whose snapshot is no longer the newest. [A pause that both clocks miss](known-22-frozen-monotonic-clock.md) stays invisible.

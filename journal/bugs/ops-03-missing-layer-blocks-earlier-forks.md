@@ -10,7 +10,7 @@
 entry has the time of its first commit, so a timestamp just before it is refused with the token of the last earlier state, which then works.
 Finding entries by listing the layers was rejected: only a link has an entry's offset, and a search for its magic number could match a user's data.
 
-**Tests.** `tests/regressions/quick/ops-03-missing-layer-blocks-earlier-forks.js`, `Restore.LostHistoryEntryHidesOnlyItsOwnCommits`.
+**Tests.** `tests/regressions/restore/earlier-fork-survives-missing-layer.js`, `Restore.LostHistoryEntryHidesOnlyItsOwnCommits`.
 
 **Cost and limits.** At most one more link than the longest list had before; earlier releases read it. Entries that those releases wrote can be
 bypassed only if their number is no multiple of 4. The state after a bulk commit is listed only in the next entry, and is lost with it.

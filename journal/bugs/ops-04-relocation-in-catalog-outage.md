@@ -9,6 +9,6 @@
 **Fix.** A lookup that finds a frozen manifest reads the relocation's target, where a live manifest is authoritative, and finishes M4 in the
 background.
 
-**Tests.** `tests/regressions/slow/ops-04-relocation-in-catalog-outage.js`.
+**Tests.** `tests/regressions/relocation/survives-catalog-outage.slow.js`.
 
 **Cost.** None.

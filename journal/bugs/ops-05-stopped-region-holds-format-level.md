@@ -9,6 +9,6 @@
 **Fix.** A heartbeat of a lower level is also ignored if it is an hour old by both the node's clock and the bucket's, which a probe object shows. An
 unreachable bucket still holds the level.
 
-**Tests.** `tests/regressions/slow/ops-05-stopped-region-holds-format-level.js`.
+**Tests.** `tests/regressions/upgrade/stopped-region-lets-level-rise.slow.js`.
 
 **Cost.** The empty object `cluster/clock-probe`.

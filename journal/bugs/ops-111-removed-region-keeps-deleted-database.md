@@ -6,4 +6,4 @@
 - **Fix:** For a relocated database's tombstone, it follows the relocation records in every bucket, as a purge by id does.
 - **Cost:** Up to three more GETs per purge by name.
 - **Limits:** The copy stays until that purge. If the name was reused, the purge needs the id.
-- **Test:** `slow/ops-111`.
+- **Test:** `restore/deleted-database-of-removed-region-is-collected.slow.js`.

@@ -6,5 +6,5 @@
   A 0.2.0 node always sends the head, so it is not affected.
 - **Fix:** A query names its format level (`CallOptions::format_level`), and is not sent if the connection's handshake shows a lower one. The router then drops the route
   and retries. Encoding for the cluster's level was rejected: a node's view of it can lag, and the query would then lose its token's issue time.
-- **Tests:** `tests/regressions/slow/ops-12-*.js`.
+- **Tests:** `tests/regressions/upgrade/cursor-has-token-after-rollback.slow.js`.
 - **Cost and limits:** After a rollback, each stale route costs one retry.

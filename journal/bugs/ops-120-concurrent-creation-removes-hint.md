@@ -5,4 +5,4 @@
 - **Cause:** `PrepareTombstone` took a placeholder beside a missing catalog entry for the loss of that entry, and cleared it. It had read the entry before the other creation.
 - **Fix:** It reads the entry again after the placeholder, and starts over if that has changed (N6).
 - **Cost:** One GET in that case.
-- **Test:** `quick/ops-120`.
+- **Test:** `relocation/concurrent-creation-keeps-hint.js`.

@@ -5,4 +5,4 @@
 - **Cause:** `CheckManifestWasNotLost` took a revocation time as proof that a creator had pointed the entry to that tombstone. The duplicate has one too.
 - **Fix:** The fix of ops-91 is undone. The third fix of ops-55 does not make it safe: two duplicates, or one on MinIO, still store such a tombstone.
 - **Cost:** ops-91 is open again.
-- **Tests:** `slow/ops-121` and `LostManifest.RepeatedTombstoneWithARevocationTimeKeepsRelocatedLayers`.
+- **Tests:** `relocation/duplicate-tombstone-keeps-layers.slow.js` and `LostManifest.RepeatedTombstoneWithARevocationTimeKeepsRelocatedLayers`.

@@ -5,4 +5,4 @@
 - **Cause:** `DiscardUnfinishedForks` kept the pin for every replacement tombstone (G5), although only one in the entry's bucket can hide a live fork.
 - **Fix:** It keeps the pin only if the catalog entry points to that bucket or is damaged (D4).
 - **Cost:** Up to two GETs per such fork. In the entry's bucket, a crashed fork cannot be told from a live one whose manifest is lost, so its pages remain.
-- **Tests:** `quick/ops-122`, and `LostManifest.PurgeOfTheSourceKeepsTheFork` for the live fork.
+- **Tests:** `purge/erases-crashed-fork-behind-repaired-hint.js`, and `LostManifest.PurgeOfTheSourceKeepsTheFork` for the live fork.

@@ -5,4 +5,4 @@
 - **Cause:** An undelete never checked whether its client was connected.
 - **Fix:** It checks before it registers the database, and otherwise discards its objects like any failed fork. A registration that has started is not cancelled, so a store delay within it can still take effect late.
 - **Cost:** The client must stay connected during an undelete.
-- **Test:** `slow/ops-130`.
+- **Test:** `restore/abandoned-undelete-never-commits.slow.js`.

@@ -5,4 +5,4 @@
 - **Cause:** `PurgeDatabases` retries until `kPurgeTimeout`, and reported every timeout as an unknown outcome.
 - **Fix:** The timeout is a 503 if no attempt has selected a database, because erasure starts only after that. An attempt can have finished an earlier request's relocation or deletion, as a listing does too.
 - **Cost:** None. The answer still takes 2 minutes, and a deletion still gets 504.
-- **Test:** `slow/ops-131-*`, which also undeletes the database after the 503.
+- **Test:** `purge/catalog-outage-is-retryable.slow.js`, which also undeletes the database after the 503.

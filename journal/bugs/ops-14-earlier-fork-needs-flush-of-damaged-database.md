@@ -9,6 +9,6 @@
 **Fix.** A fork whose target is within the manifest's snapshot does not contact the owner. A restore in place still needs the flush, because it
 commits on top of the damaged state.
 
-**Tests.** `tests/regressions/quick/ops-14-earlier-fork-needs-flush-of-damaged-database.js`.
+**Tests.** `tests/regressions/restore/earlier-fork-needs-no-flush.js`.
 
 **Cost.** None.

@@ -7,4 +7,4 @@
   If another bucket's record is damaged, the purge erases the name's other databases and then answers `CORRUPT`.
 - **Cost:** One more GET for a relocated, retired tombstone.
 - **Limits:** Earlier storage ids in the skipped bucket are left to its collector.
-- **Test:** `slow/ops-140`.
+- **Test:** `purge/ignores-damaged-record-of-purged-database.slow.js`.

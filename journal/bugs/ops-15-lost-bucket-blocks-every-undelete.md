@@ -9,6 +9,6 @@
 **Fix.** With an id, it searches the name's last bucket first. Without an id, and for `list-deleted` and a purge, every bucket is still needed,
 because a partial answer could select the wrong database.
 
-**Tests.** `tests/regressions/quick/ops-15-lost-bucket-blocks-every-undelete.js`.
+**Tests.** `tests/regressions/restore/undelete-survives-unrelated-bucket-outage.js`.
 
 **Cost.** None.

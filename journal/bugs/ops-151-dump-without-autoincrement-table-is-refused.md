@@ -5,4 +5,4 @@
 - **Cause:** `.dump` of sqlite3 3.40 writes `DELETE FROM sqlite_sequence;` although nothing in the dump creates that table.
 - **Fix:** The import ignores that error of exactly that statement.
 - **Cost:** None.
-- **Test:** `quick/ops-151-*`.
+- **Test:** `import/dump-may-clear-missing-sequence-table.js`.

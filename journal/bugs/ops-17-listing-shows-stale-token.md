@@ -8,6 +8,6 @@
 
 **Fix.** The token of an awake database is null in a listing.
 
-**Tests.** `tests/regressions/quick/ops-17-listing-shows-stale-token.js`.
+**Tests.** `tests/regressions/restore/listing-shows-no-stale-token.js`.
 
 **Cost.** None.

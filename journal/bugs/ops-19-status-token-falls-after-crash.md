@@ -8,6 +8,6 @@
 
 **Fix.** The token is null then.
 
-**Tests.** `tests/regressions/slow/ops-19-status-token-falls-after-crash.js`. `LateRequest.StatusWithoutTheOwnersAnswerHasNoCurrentToken`.
+**Tests.** `tests/regressions/restore/status-token-survives-crash.slow.js`. `LateRequest.StatusWithoutTheOwnersAnswerHasNoCurrentToken`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A failed import or fork deletes its own objects and record. The record of a killed node can still cause that retryable 503. A revision for
 each creator was rejected, because concurrent creators would cancel each other.
 
-**Tests.** `tests/regressions/slow/ops-20-failed-import-cancels-later-import.js`.
+**Tests.** `tests/regressions/import/failed-import-spares-later-import.slow.js`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A move ends the delay. From format level 3, its peer request has a marker for that.
 
-**Tests.** `tests/regressions/slow/ops-27-move-after-repair-does-not-relocate.js`.
+**Tests.** `tests/regressions/relocation/resumes-after-repair.slow.js`.
 
 **Cost.** None.

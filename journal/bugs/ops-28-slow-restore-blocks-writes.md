@@ -8,4 +8,4 @@
   The target is still selected from a flush under the lock, and a fast restore keeps its position among the writers.
 - **Cost:** Writes that are acknowledged during a slow restore are undone by it, like all others after its target. Its `previous_token` includes them.
 - **Limits:** Comparing and uploading the changed pages holds the lock, as in a write statement of that size. Copying them earlier would need a second spill file and would leave the upload, so it was not tried.
-- **Tests:** `slow/ops-28-slow-restore-blocks-writes`, and in `RestoreInPlace`: `ReplacesTheWritesDuringASlowDownloadOfItsHistory`, `DoesNotOvertakeASlowRestore` and `CancellationReleasesTheWriteLockDuringADownload`.
+- **Tests:** `restore/slow-restore-lets-writes-proceed.slow.js`, and in `RestoreInPlace`: `ReplacesTheWritesDuringASlowDownloadOfItsHistory`, `DoesNotOvertakeASlowRestore` and `CancellationReleasesTheWriteLockDuringADownload`.

@@ -5,5 +5,5 @@
 - **Cause:** MinIO cancels its running requests with HTTP 499, and every unlisted 4xx counted as a final error. A PUT with that status
   also counted as not executed, although it may have been stored.
 - **Fix:** `ClassifyError` treats every status that HTTP leaves unassigned, 452 to 499, as undecided.
-- **Tests:** `S3ResponseTest.ClassifiesErrors` and `tests/regressions/slow/ops-31-minio-restart-gives-internal-errors.js`.
+- **Tests:** `S3ResponseTest.ClassifiesErrors` and `tests/regressions/store/minio-restart-is-retryable.slow.js`.
 - **Cost:** None.

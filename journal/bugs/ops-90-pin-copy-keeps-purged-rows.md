@@ -7,4 +7,4 @@
 - **Cost:** One more request whenever the collector lists the layers of a fork that has released its pin.
 - **Still open:** A copy that 0.2.0 leaves, also by purging the fork, keeps the source's layers until a collector deletes it. A purge of the source before that can succeed without erasing them.
   Release 0.2.0 cannot be changed, and storing no copy below format level 3 would expose those forks to the data loss of ops-53.
-- **Tests:** `slow/ops-90`. `open/ops-90` is expected to fail.
+- **Tests:** `upgrade/purge-ignores-released-pin-copy.slow.js`. `open/ops-90` is expected to fail.

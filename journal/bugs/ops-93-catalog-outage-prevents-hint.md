@@ -6,4 +6,4 @@
 - **Fix:** With N6 (ops-55), a hint in the entry's bucket counts as a missing manifest. So from format level 3, a writer that cannot read the entry within 1 s creates the hint anyway.
   Release 0.2.0 lacks N6, so the read is still required during a rolling upgrade.
 - **Cost:** During the outage, the hint is up to 1 s late.
-- **Test:** `quick/ops-93`. It now waits for the hint instead of 2 s.
+- **Test:** `relocation/hints-are-stored-in-catalog-outage.js`. It now waits for the hint instead of 2 s.

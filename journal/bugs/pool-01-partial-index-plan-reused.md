@@ -17,7 +17,7 @@ A hook combines both masks. Always binding repeated values was rejected: it does
 
 ## Tests
 
-`tests/regressions/quick/pool-01-*.js`, and the workload `PartialIndex` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/partial-index-plan-follows-arguments.js`, and the workload `PartialIndex` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

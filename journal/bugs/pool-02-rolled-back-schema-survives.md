@@ -21,7 +21,7 @@ A reset directly after the failure was rejected: the next statement loads the un
 
 ## Tests
 
-`tests/regressions/quick/pool-02-*.js`, and the workload `SchemaChange` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/rollback-discards-pooled-schema.js`, and the workload `SchemaChange` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ The other checks in `src/` were read for input that reaches them:
 
 ## Tests
 
-`tests/regressions/quick/review-01-*.js` and `client-07-*.js`, and `HttpServer.ClosesTheConnectionIfAnErrorFollowsTheStartOfAResponse`.
+`tests/regressions/streams/node-survives-reset-during-websocket-upgrade.js` and `client-07-*.js`, and `HttpServer.ClosesTheConnectionIfAnErrorFollowsTheStartOfAResponse`.
 
 ## Cost
 

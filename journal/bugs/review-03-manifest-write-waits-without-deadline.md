@@ -8,6 +8,6 @@
 
 **Fix.** `Primary::FlushTail` runs it in the background, one at a time, and waits for at most `request_timeout` plus `commit_timeout`.
 
-**Tests.** `tests/regressions/slow/review-03-manifest-write-waits-without-deadline.js`.
+**Tests.** `tests/regressions/store/manifest-write-has-deadline.slow.js`.
 
 **Cost.** None.

@@ -4,5 +4,5 @@
 - **Symptom:** `SELECT $a('); INSERT ...` committed and got 503.
 - **Cause:** The tokenizer did not know SQLite's parameter form `$name(...)`.
 - **Fix:** It reads that form. Independently, `BeginWrite` refuses a request that was routed as a stateless read.
-- **Tests:** `tests/regressions/quick/review-04-committed-sequence-gets-503.js`.
+- **Tests:** `tests/regressions/streams/committed-sequence-is-not-retryable.js`.
 - **Cost and limits:** None.

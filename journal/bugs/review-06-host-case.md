@@ -16,7 +16,7 @@ The label is converted to lower case.
 
 ## Tests
 
-`tests/regressions/quick/review-06-*.js`.
+`tests/regressions/streams/host-label-ignores-case.js`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ cookie and generation. Any difference expires all statements.
 
 ## Tests
 
-`tests/regressions/quick/sql-01-*.js`, and the workload `View` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/cached-statement-follows-view-definition.js`, and the workload `View` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

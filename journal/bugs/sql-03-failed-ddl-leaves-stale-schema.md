@@ -19,7 +19,7 @@ changes the schema cookie, so that all connections load the same statistics. A f
 
 ## Tests
 
-`tests/regressions/quick/sql-03-*.js`, and the workload `SchemaChange` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/failed-ddl-discards-pooled-schema.js`, and the workload `SchemaChange` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

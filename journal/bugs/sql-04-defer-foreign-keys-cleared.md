@@ -17,7 +17,7 @@ schema or connect a virtual table, which restoring it around the check would hav
 
 ## Tests
 
-`tests/regressions/quick/sql-04-*.js`, and the workload `ForeignKey` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/defer-foreign-keys-survives-begin.js`, and the workload `ForeignKey` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

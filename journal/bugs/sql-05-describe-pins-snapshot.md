@@ -17,7 +17,7 @@ conflict after a read without a table reports `SQLITE_BUSY_SNAPSHOT`. Taking the
 
 ## Tests
 
-`tests/regressions/quick/sql-05-*.js`, and `tests/sql/session_state_test.cc`.
+`tests/regressions/sql/describe-pins-no-snapshot.js`, and `tests/sql/session_state_test.cc`.
 
 ## Cost
 

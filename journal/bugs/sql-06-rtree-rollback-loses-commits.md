@@ -24,7 +24,7 @@ Discarding the connection after every rollback was rejected: optimistic conflict
 
 ## Tests
 
-`tests/regressions/quick/sql-06-*.js`, and the workload `Rtree` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/rtree-rollback-ends-read-transaction.js`, and the workload `Rtree` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ SQLite reads the flag while it compiles, and clears it at the end of a transacti
 
 ## Tests
 
-`tests/regressions/quick/sql-07-*.js`, and the workload `ForeignKey` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/deferred-insert-is-not-reused.js`, and the workload `ForeignKey` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

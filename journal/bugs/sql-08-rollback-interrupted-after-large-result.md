@@ -16,7 +16,7 @@ SQLite clears its interrupt flag only when no statement is active, and the R\*Tr
 
 ## Tests
 
-`tests/regressions/quick/sql-08-*.js`.
+`tests/regressions/sql/rollback-succeeds-after-large-result.js`.
 
 ## Cost
 

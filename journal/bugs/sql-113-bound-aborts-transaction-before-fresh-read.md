@@ -7,4 +7,4 @@
 - **Cost:** Two virtual calls per step.
 - **Limits:** A request still has one bound, so an unhinted read of the old snapshot before such a write gets 400.
   A write's bound is not checked, also for `CREATE TEMP TABLE ... AS SELECT`, which reads the old snapshot ([sql-116](sql-116-temporary-copy-ignores-bound.md)).
-- **Test:** `quick/sql-113-bound-aborts-transaction-before-fresh-read`.
+- **Test:** `freshness/fresh-read-keeps-bounded-transaction.js`.

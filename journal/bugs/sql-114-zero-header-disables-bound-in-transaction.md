@@ -5,4 +5,4 @@
 - **Cause:** `ComputeFreshness()` took the minimum of a statement's bounds before it selected the lowest nonzero one.
 - **Fix:** It tracks both minimums over the header and all comments.
 - **Cost:** A comment with 0 no longer exempts a read in a transaction from its header's bound.
-- **Tests:** `quick/sql-114-zero-header-disables-bound-in-transaction` and `tests/server/snapshot_age_test.cc`.
+- **Tests:** `freshness/zero-header-keeps-comment-bound.js` and `tests/server/snapshot_age_test.cc`.

@@ -7,4 +7,4 @@
   It gets 400 if it writes only temporary tables and reads the main database or a virtual table, also through a trigger. The error discards the connection, and with it the statement's effects.
   Refusing every write to a temporary table was rejected: with a default bound, it would abort transactions that read nothing stale.
 - **Cost:** One more call of the sandbox, only if the bound is exceeded.
-- **Tests:** `quick/sql-116-*` and `SnapshotAgeTest.ABoundAppliesToEachWriteThatReadsTheSnapshot`.
+- **Tests:** `freshness/temporary-copy-obeys-bound.js` and `SnapshotAgeTest.ABoundAppliesToEachWriteThatReadsTheSnapshot`.

@@ -5,4 +5,4 @@
 - **Cause:** Only the statement at which a sequence failed counted as a failed `BEGIN`. Any error before the `BEGIN` had this effect.
 - **Fix:** `LeavesTransactionOpen()` scans the skipped text, and the refusals start if that would have left a transaction open.
 - **Cost:** One scan of a failed sequence. If it reuses its outermost savepoint's name inside another savepoint, later statements can be refused needlessly.
-- **Tests:** `quick/sql-124-*`. `AFailedSequenceRefusesTheTransactionThatItWouldLeaveOpen` compares 343 scripts with SQLite.
+- **Tests:** `streams/skipped-begin-starts-refusals.js`. `AFailedSequenceRefusesTheTransactionThatItWouldLeaveOpen` compares 343 scripts with SQLite.

@@ -18,7 +18,7 @@ refuses every write with read-only access. A call inside a view or common table 
 
 ## Tests
 
-`tests/regressions/quick/sql-13-*.js`, and `tests/sql/session_state_test.cc`.
+`tests/regressions/sql/select-that-writes-is-a-write.js`, and `tests/sql/session_state_test.cc`.
 
 ## Cost
 

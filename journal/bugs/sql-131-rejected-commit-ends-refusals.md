@@ -5,4 +5,4 @@
 - **Cause:** The text of the first statement ended the refusals, before the step was validated. A `COMMIT` with arguments had the same effect, and both also ended an aborted transaction.
 - **Fix:** The refusals end only once the statement has compiled and its arguments are bound. An aborted transaction makes the same two checks.
 - **Cost:** None.
-- **Tests:** `quick/sql-131-*` and `AbortedTransactionTest.ACommitThatCannotRunEndsNoRefusals`.
+- **Tests:** `streams/rejected-commit-keeps-refusals.js` and `AbortedTransactionTest.ACommitThatCannotRunEndsNoRefusals`.

@@ -16,7 +16,7 @@ Without `--migration`, the shell checks the keys and commits before `PRAGMA fore
 
 ## Tests
 
-`tests/regressions/quick/sql-14-*.js`.
+`tests/regressions/shell/restores-foreign-keys-after-redefinition.js`.
 
 ## Cost
 

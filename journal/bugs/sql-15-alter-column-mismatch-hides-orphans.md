@@ -17,7 +17,7 @@ would duplicate the affinity and collation rules of SQLite.
 
 ## Tests
 
-`tests/regressions/quick/sql-15-*.js`.
+`tests/regressions/sql/alter-column-finds-orphans-beside-mismatch.js`.
 
 ## Cost
 

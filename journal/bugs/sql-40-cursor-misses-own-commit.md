@@ -5,5 +5,5 @@
 - **Cause:** A cursor's reads share a snapshot until its next write begins. The move of a deferred transaction to the head, which is new in 0.3.0,
   takes a snapshot after that point.
 - **Fix:** Every commit discards the shared snapshot.
-- **Tests:** `tests/regressions/quick/sql-40-*.js`.
+- **Tests:** `tests/regressions/streams/cursor-sees-own-commit-after-lock-upgrade.js`.
 - **Cost and limits:** None.

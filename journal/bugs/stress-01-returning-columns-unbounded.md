@@ -17,7 +17,7 @@ so far, and past the limit an error message is cut to 96 bytes. Statements witho
 
 ## Tests
 
-`tests/regressions/slow/stress-01-*.js`, and `BoundsTheColumnsOfWritesAndTheErrors` in `tests/sql/limits_test.cc`.
+`tests/regressions/memory/returning-columns-are-bounded.slow.js`, and `BoundsTheColumnsOfWritesAndTheErrors` in `tests/sql/limits_test.cc`.
 
 ## Cost
 

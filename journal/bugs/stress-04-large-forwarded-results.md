@@ -4,5 +4,5 @@
 - **Symptom:** A response or row above 64 MiB got 503 or 413.
 - **Cause:** Each was one peer message.
 - **Fix:** Bodies are sent in chunks, and rows in fragments.
-- **Tests:** `tests/regressions/slow/stress-04-forwarded-result-over-64-mib.js`.
+- **Tests:** `tests/regressions/memory/large-forwarded-result-succeeds.slow.js`.
 - **Cost and limits:** Fragments need format level 3.

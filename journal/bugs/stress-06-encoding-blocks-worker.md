@@ -6,7 +6,7 @@
 - **Fix:** Work on a client's text yields every 128 KiB: within a text in `AppendJsonString`, the Base64 encoder and `Tokenizer`, and between texts through `TextSlicer`.
   A WebSocket cursor encodes into its own buffer, because fetches run during those yields.
   A counter per thread would need no `TextSlicer`. It was rejected because any small text could then suspend, and a simulation would depend on the previous one.
-- **Tests:** `tests/regressions/slow/stress-06-*.js`, `TextSlicingTest`, `HranaWebSocketTest.FetchesDuringTheEncodingOfALargeRowGetWholeEntries`.
+- **Tests:** `tests/regressions/overload/result-encoding-yields-worker.slow.js`, `TextSlicingTest`, `HranaWebSocketTest.FetchesDuringTheEncodingOfALargeRowGetWholeEntries`.
 
 The longest wait for `/healthz` on a node with one thread, in one run on a loaded machine:
 

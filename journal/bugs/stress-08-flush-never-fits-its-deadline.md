@@ -9,6 +9,6 @@
 **Fix.** A flush or compaction has no deadline. Each store request has its own, which an upload postpones while it sends, and client requests wait
 with theirs (review-03). Flushing a prefix of the tail was rejected for its write amplification.
 
-**Tests.** `tests/regressions/slow/stress-08-flush-never-fits-its-deadline.js`. `HttpClient.OnlyAnUploadThatMakesProgressPostponesItsDeadline`.
+**Tests.** `tests/regressions/memory/flush-of-wide-tail-finishes.slow.js`. `HttpClient.OnlyAnUploadThatMakesProgressPostponesItsDeadline`.
 
 **Cost.** None.

@@ -16,7 +16,7 @@ Each request could add 1 MiB without a reservation, and the total was only recor
 
 ## Tests
 
-`tests/regressions/slow/stress-13-*.js`.
+`tests/regressions/memory/bound-sessions-fit-limit.slow.js`.
 
 ## Cost
 

@@ -20,4 +20,4 @@
 - **Not chosen:** Charging prefetches to the database. Its optional work would then get its own queries refused.
 - **Cost:** Above 78%, a database prefetches 1.5 MiB or 128 requests at a time. In one run each on a busy machine, 4 clients finished 25 joins instead of 31, and 16 clients 3 instead of none.
   With 60 clients no join finishes, before and after the fix.
-- **Tests:** `slow/stress-22`, `FetchQueueTest.ReleasesAFetchThatAReaderStartsOutOfOrder` and `FetchQueueTest.MemoryPressureLimitsRunningAndQueuedPrefetches`.
+- **Tests:** `overload/one-database-spares-others.slow.js`, `FetchQueueTest.ReleasesAFetchThatAReaderStartsOutOfOrder` and `FetchQueueTest.MemoryPressureLimitsRunningAndQueuedPrefetches`.

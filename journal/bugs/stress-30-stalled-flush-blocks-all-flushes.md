@@ -7,4 +7,4 @@
   Without that condition, an outage of the whole store would admit another share every 2 s, without a bound.
 - **Cost:** During such an outage, stalled transfers could take the node to 90% plus their share, until the fix of [core-40](core-40-stalled-flushes-stop-all-queries.md). Each full share of stalled transfers delays the queue by 2 s.
 - **Limits:** Above 90%, a stalled flush that fills the share still blocks the others until its PUT succeeds or times out after 120 s. Large writes are refused from 85%.
-- **Tests:** `slow/stress-30-*` and `TransferLimitsTest.StalledSmallTransfers*`.
+- **Tests:** `memory/stalled-flush-blocks-no-other.slow.js`, `memory/stalled-bucket-blocks-no-other-flush.slow.js` and `TransferLimitsTest.StalledSmallTransfers*`.

@@ -22,7 +22,7 @@ would make readers wait for the writer.
 
 ## Tests
 
-`tests/regressions/quick/user-04-*.js`, and `tests/sql/upgrade_test.cc`.
+`tests/regressions/sql/deferred-transaction-survives-unrelated-writes.js`, and `tests/sql/upgrade_test.cc`.
 
 ## Cost
 

@@ -4,5 +4,5 @@
 - **Symptom:** A script that starts with `/*+-----+` got 400.
 - **Cause:** Every `/*+` comment was parsed.
 - **Fix:** Only one that starts with `name=` or mentions a known field is parsed, so misspelled hints remain errors.
-- **Tests:** `tests/regressions/quick/user-07-leading-comment-refused-as-hint.js`.
+- **Tests:** `tests/regressions/freshness/boxed-comment-is-no-hint.js`.
 - **Cost and limits:** None.

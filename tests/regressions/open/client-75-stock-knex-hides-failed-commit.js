@@ -1,3 +1,3 @@
 // Without the client class of docs/orms.md, commit() resolves after a failed COMMIT. CONTROL=1 omits each trigger.
 process.env.STOCK_KNEX = "1";
-await import("../slow/client-75-knex-commit-acknowledges-lost-transaction.js");
+await import("../drivers/knex-commit-reports-lost-transaction.slow.js");

@@ -1,7 +1,7 @@
-// Runs each script of a directory as a test. See docs/testing.md.
+// Runs each script of a suite as a test. See docs/testing.md.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { existsSync, readdirSync } from "node:fs";
+import { readdirSync } from "node:fs";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, it } from "node:test";
@@ -30,14 +30,29 @@ function runScript(scriptPath) {
   });
 }
 
+function getSuiteName(directoryName, fileName) {
+  if (directoryName === "open") return "open";
+  return fileName.endsWith(".slow.js") ? "slow" : "quick";
+}
+
+/** Returns the paths, relative to ROOT_DIRECTORY, of the suite "quick", "slow" or "open". */
+function listScripts(suiteName) {
+  return readdirSync(ROOT_DIRECTORY, { withFileTypes: true })
+    .filter((entry) => entry.isDirectory() && entry.name !== "support")
+    .flatMap(({ name }) =>
+      readdirSync(join(ROOT_DIRECTORY, name))
+        .filter((fileName) => fileName.endsWith(".js"))
+        .filter((fileName) => getSuiteName(name, fileName) === suiteName)
+        .map((fileName) => join(name, fileName)),
+    );
+}
+
 /** With `expectsFailure`, a script may also pass, because some bugs depend on timing. */
-export function registerScripts(directoryName, { expectsFailure = false } = {}) {
-  const directory = join(ROOT_DIRECTORY, directoryName);
-  describe(`regressions/${directoryName}`, { concurrency: CONCURRENCY }, () => {
-    // Git keeps no empty directory.
-    for (const fileName of existsSync(directory) ? readdirSync(directory) : []) {
-      it(fileName, async (context) => {
-        const { verdict, output } = await runScript(join(directory, fileName));
+export function registerScripts(suiteName, { expectsFailure = false } = {}) {
+  describe(`regressions/${suiteName}`, { concurrency: CONCURRENCY }, () => {
+    for (const scriptPath of listScripts(suiteName)) {
+      it(scriptPath, async (context) => {
+        const { verdict, output } = await runScript(join(ROOT_DIRECTORY, scriptPath));
         if (expectsFailure && verdict === "fail")
           return context.todo("open bug: failed as expected");
         assert.equal(verdict, "pass", output);

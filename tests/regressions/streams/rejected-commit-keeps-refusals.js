@@ -1,0 +1,18 @@
+// A COMMIT that fails with SQL_MANY_STATEMENTS ends the refusals after a failed BEGIN. CONTROL=1 omits that COMMIT.
+// Bug id: sql-131.
+import { IS_CONTROL, reportVerdict } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
+
+const cluster = await ManualCluster.start();
+const node = await cluster.addNode("a", "us");
+await cluster.requireAdmin(node, "PUT", "/databases/db", {});
+await cluster.requireSql(node, "db", "CREATE TABLE t(a)");
+const commit = IS_CONTROL ? [] : ["COMMIT; SELECT 1"];
+await cluster.runSql(node, "db", [
+  "BEGIN CONCURRENT",
+  ...commit,
+  "INSERT INTO t VALUES (1)",
+  "ROLLBACK",
+]);
+const { rows } = await cluster.requireSql(node, "db", "SELECT count(*) FROM t");
+reportVerdict(String(rows[0]) !== "0", `${rows[0]} rows after ROLLBACK`);

@@ -1,0 +1,27 @@
+// 0.2.0 indexes the integer default of an added REAL column without rounding it. After the upgrade the row has the
+// rounded value, and the index is not stale, so writes fail. CONTROL=1 uses a default below 2^53.
+// Bug id: sql-104.
+import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
+
+const cluster = await ManualCluster.start();
+const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
+await cluster.requireAdmin(node, "PUT", "/databases/db", {});
+await cluster.requireSql(node, "db", [
+  "CREATE TABLE token (id INTEGER PRIMARY KEY)",
+  "INSERT INTO token VALUES (1), (2), (3)",
+  `ALTER TABLE token ADD expires_at REAL DEFAULT ${IS_CONTROL ? "2147483647" : "9223372036854775807"}`,
+  "CREATE INDEX token_expiry ON token (expires_at)",
+  "DELETE FROM token WHERE id = 3",
+]);
+await cluster.stopNode(node);
+await cluster.startNode(Object.assign(node, { binary: WAKEDB }));
+const { rows, errors } = await cluster.runSql(node, "db", [
+  "DELETE FROM token WHERE id = 1",
+  "UPDATE token SET expires_at = 5 WHERE id = 2",
+  "PRAGMA integrity_check",
+]);
+reportVerdict(
+  errors.some(Boolean) || String(rows[2]) !== "ok",
+  `DELETE: ${errors[0]?.code ?? "ok"}; UPDATE: ${errors[1]?.code ?? "ok"}; integrity_check: ${rows[2]}`,
+);

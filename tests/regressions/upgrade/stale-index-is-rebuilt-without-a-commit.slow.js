@@ -1,0 +1,34 @@
+// No client commits after the upgrade. One database gets only a read, and
+// one only a write that is rolled back. Both must get their index back.
+// Bug id: sql-17.
+import { PREVIOUS_WAKEDB, reportVerdict, waitUntil, WAKEDB } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
+
+const QUERY = "SELECT count(*) FROM item WHERE round(price) = 2";
+const cluster = await ManualCluster.start();
+const primary = await cluster.addNode("us-1", "us", { binary: PREVIOUS_WAKEDB });
+for (const name of ["read", "rollback"]) {
+  await cluster.requireAdmin(primary, "PUT", `/databases/${name}`, {});
+  await cluster.requireSql(primary, name, [
+    "CREATE TABLE item(price REAL)",
+    "CREATE INDEX rounded_price ON item(round(price))",
+    "INSERT INTO item VALUES (1.9), (3)",
+  ]);
+}
+await cluster.stopNode(primary);
+await cluster.startNode(Object.assign(primary, { binary: WAKEDB }));
+
+const count = (await cluster.requireSql(primary, "read", QUERY)).rows[0][0][0];
+await cluster.requireSql(primary, "rollback", ["BEGIN", "INSERT INTO item VALUES (2)", "ROLLBACK"]);
+
+const usesIndex = async (name) =>
+  (await cluster.runSql(primary, name, `EXPLAIN QUERY PLAN ${QUERY}`)).text.includes("SEARCH");
+const isRebuilt = await waitUntil(
+  async () => (await usesIndex("read")) && (await usesIndex("rollback")),
+  60000,
+  "both indexes are rebuilt",
+).then(
+  () => true,
+  () => false,
+);
+reportVerdict(count !== "1" || !isRebuilt, `${count} of 1 rows match; rebuilt: ${isRebuilt}`);

@@ -1,0 +1,30 @@
+// A UNIQUE constraint on a virtual column cannot be rebuilt after an upgrade, nor dropped.
+// CONTROL=1 restarts the previous release instead.
+// Bug id: ops-22.
+import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
+
+const cluster = await ManualCluster.start();
+const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
+await cluster.requireAdmin(node, "PUT", "/databases/db", {});
+await cluster.requireSql(node, "db", [
+  "CREATE TABLE other(x)",
+  "CREATE TABLE files(owner, body, is_pdf AS (body LIKE '_PDF%'), UNIQUE(owner, is_pdf))",
+  "INSERT INTO files VALUES (1, '%PDF'), (1, CAST('%PDF' AS BLOB))",
+]);
+await cluster.stopNode(node);
+if (!IS_CONTROL) node.binary = WAKEDB;
+await cluster.startNode(node);
+let response;
+for (const sql of [
+  "DROP INDEX sqlite_autoindex_files_1",
+  "DELETE FROM files WHERE rowid = 2",
+  "INSERT INTO other VALUES (1)",
+]) {
+  response = await cluster.runSql(node, "db", sql);
+  console.log(sql, response.status, response.errors[0]?.message);
+}
+reportVerdict(
+  response.status !== 200 || Boolean(response.errors[0]),
+  `unrelated write: ${response.errors[0]?.code ?? response.status}`,
+);
