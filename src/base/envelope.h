@@ -32,7 +32,7 @@ Result<VersionedPayload> DecodeVersionedEnvelope(const ObjectFormat& format, uin
                                                  std::string_view bytes, std::string_view key);
 
 // Encodes a struct that declares WAKEDB_FIELDS and a static ObjectFormat kFormat. The version is
-// one above that of kFormat if the payload's last trailer is of level 2, and two above for level 3.
+// that of kFormat plus the number of levels by which the payload's last trailer exceeds level 1.
 template <typename T>
 std::string EncodeObject(const T& value) {
   ObjectFormat format = T::kFormat;

@@ -11,7 +11,10 @@ enum class FormatLevel : uint8_t {
   kV1 = 1,  // Release 0.1.0.
   kV2 = 2,  // Release 0.2.0.
   kV3 = 3,  // Release 0.3.0.
-  kNewest = kV3,
+  kV4 = 4,  // Release 0.4.0.
+  // The lowest level of a node that can share a cluster with this release.
+  kOldestPeer = kV3,
+  kNewest = kV4,
 };
 
 // Returns the highest level that every node of the cluster reads. Thread-safe; never suspends.

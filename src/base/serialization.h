@@ -14,10 +14,12 @@
 // written in a trailer after the outermost value, in depth-first order. The trailer is omitted if
 // all of them have their defaults, which gives the encoding of level 1.
 //
-// WAKEDB_FIELDS_V3 fields form a second trailer, which is omitted likewise and otherwise requires
-// the first. It has one string for each struct: the encoding of its level 3 fields, with their own
-// trailers, or an empty string for the defaults.
+// Each later level (WAKEDB_FIELDS_V3, WAKEDB_FIELDS_V4) adds a trailer, which is omitted likewise
+// and otherwise requires the earlier ones. It has one string for each struct: the encoding of its
+// fields of that level, with their own trailers up to that level, or an empty string for the
+// defaults.
 
+#include <algorithm>
 #include <chrono>
 #include <limits>
 #include <optional>
@@ -33,13 +35,13 @@
   auto TieFields() { return std::tie(__VA_ARGS__); } \
   auto TieFields() const { return std::tie(__VA_ARGS__); }
 
-#define WAKEDB_FIELDS_V2(...)                          \
-  auto TieV2Fields() { return std::tie(__VA_ARGS__); } \
-  auto TieV2Fields() const { return std::tie(__VA_ARGS__); }
+#define WAKEDB_ADDED_FIELDS(level, ...)                                                  \
+  auto TieAddedFields(::wakedb::FormatLevelTag<level>) { return std::tie(__VA_ARGS__); } \
+  auto TieAddedFields(::wakedb::FormatLevelTag<level>) const { return std::tie(__VA_ARGS__); }
 
-#define WAKEDB_FIELDS_V3(...)                          \
-  auto TieV3Fields() { return std::tie(__VA_ARGS__); } \
-  auto TieV3Fields() const { return std::tie(__VA_ARGS__); }
+#define WAKEDB_FIELDS_V2(...) WAKEDB_ADDED_FIELDS(::wakedb::FormatLevel::kV2, __VA_ARGS__)
+#define WAKEDB_FIELDS_V3(...) WAKEDB_ADDED_FIELDS(::wakedb::FormatLevel::kV3, __VA_ARGS__)
+#define WAKEDB_FIELDS_V4(...) WAKEDB_ADDED_FIELDS(::wakedb::FormatLevel::kV4, __VA_ARGS__)
 
 namespace wakedb {
 
@@ -47,10 +49,8 @@ namespace wakedb {
 template <typename T>
 struct Codec;
 
-template <typename... T>
-void WriteFinalFields(std::string& output, const T&... values);
-template <typename... T>
-void ReadFinalFields(ByteReader& reader, T&... values);
+template <FormatLevel Level>
+using FormatLevelTag = std::integral_constant<FormatLevel, Level>;
 
 namespace internal {
 
@@ -64,40 +64,61 @@ void ReadV1Fields(ByteReader& reader, T&... values) {
   (Codec<T>::Read(reader, values), ...);
 }
 
+template <FormatLevel Level>
+constexpr FormatLevel kPreviousLevel{std::to_underlying(Level) - 1};
+
+// Calls `function<L>()` for each level L from 2 to `Level`, in ascending order.
+template <FormatLevel Level, typename Function>
+void ForEachAddedLevel(const Function& function) {
+  if constexpr (Level > FormatLevel::kV2) ForEachAddedLevel<kPreviousLevel<Level>>(function);
+  function.template operator()<Level>();
+}
+
 // Whether T itself declares the fields that `Level` added.
 template <FormatLevel Level, typename T>
-concept DeclaresFields =
-    (Level == FormatLevel::kV2 && requires(T value) { value.TieV2Fields(); }) ||
-    (Level == FormatLevel::kV3 && requires(T value) { value.TieV3Fields(); });
+concept DeclaresFields = requires(T value) { value.TieAddedFields(FormatLevelTag<Level>()); };
 
-template <typename T>
-auto TieFieldsUpToV2(T& value) {
-  if constexpr (DeclaresFields<FormatLevel::kV2, T>) {
-    return std::tuple_cat(value.TieFields(), value.TieV2Fields());
-  } else {
+template <FormatLevel Level, typename T>
+auto TieFieldsUpTo(T& value) {
+  if constexpr (Level == FormatLevel::kV1) {
     return value.TieFields();
+  } else if constexpr (DeclaresFields<Level, T>) {
+    return std::tuple_cat(TieFieldsUpTo<kPreviousLevel<Level>>(value),
+                          value.TieAddedFields(FormatLevelTag<Level>()));
+  } else {
+    return TieFieldsUpTo<kPreviousLevel<Level>>(value);
   }
 }
 
-// Whether T or a type within its fields of levels 1 and 2 declares the fields that `Level` added.
+// The fields whose nested structs contribute to the trailer of `Level`. Above level 2, the structs
+// within the fields of `Level` itself contribute to their parent's string instead.
+template <FormatLevel Level, typename T>
+auto TieTraversedFields(T& value) {
+  return TieFieldsUpTo<std::max(kPreviousLevel<Level>, FormatLevel::kV2)>(value);
+}
+
+// Whether T or a type within its traversed fields declares the fields that `Level` added.
 template <FormatLevel Level, typename T>
 constexpr bool kHasFields = false;
 
 template <FormatLevel Level, typename T>
   requires requires(T value) { value.TieFields(); }
 constexpr bool kHasFields<Level, T> =
-    DeclaresFields<Level, T> || kHasFields<Level, decltype(TieFieldsUpToV2(std::declval<T&>()))>;
+    DeclaresFields<Level, T> ||
+    kHasFields<Level, decltype(TieTraversedFields<Level>(std::declval<T&>()))>;
 
 template <FormatLevel Level, template <typename...> typename Container, typename... T>
   requires(!requires(Container<T...> value) { value.TieFields(); })
 constexpr bool kHasFields<Level, Container<T...>> =
     std::disjunction_v<std::bool_constant<kHasFields<Level, std::remove_cvref_t<T>>>...>;
 
-// The highest level that adds a field to T, at any depth.
+// The highest level up to `Level` that adds a field to T, at any depth.
+template <typename T, FormatLevel Level = FormatLevel::kNewest>
+constexpr FormatLevel kHighestLevel =
+    kHasFields<Level, T> ? Level : kHighestLevel<T, kPreviousLevel<Level>>;
+
 template <typename T>
-constexpr FormatLevel kHighestLevel = kHasFields<FormatLevel::kV3, T>   ? FormatLevel::kV3
-                                      : kHasFields<FormatLevel::kV2, T> ? FormatLevel::kV2
-                                                                        : FormatLevel::kV1;
+constexpr FormatLevel kHighestLevel<T, FormatLevel::kV1> = FormatLevel::kV1;
 
 // Calls `visit` for each struct within `value` that declares fields of `Level`, parents first.
 template <FormatLevel Level, typename T, typename Visitor>
@@ -109,7 +130,7 @@ void VisitStructs(T& value, const Visitor& visit) {
     return;
   } else if constexpr (requires { value.TieFields(); }) {
     if constexpr (DeclaresFields<Level, T>) visit(value);
-    std::apply(descend, TieFieldsUpToV2(value));
+    std::apply(descend, TieTraversedFields<Level>(value));
   } else if constexpr (requires { value.begin(); }) {
     for (auto& element : value) descend(element);
   } else if constexpr (requires { value.has_value(); }) {
@@ -121,16 +142,18 @@ void VisitStructs(T& value, const Visitor& visit) {
   }
 }
 
+template <FormatLevel Level = FormatLevel::kNewest, typename... T>
+FormatLevel AppendTrailers(std::string& output, FormatLevel max_level, const T&... values);
+
 template <FormatLevel Level, typename T>
 std::string EncodeAddedFields(const T& value) {
   std::string output;
-  if constexpr (Level == FormatLevel::kV2) {
-    std::apply([&](const auto&... fields) { WriteV1Fields(output, fields...); },
-               value.TieV2Fields());
-  } else {
-    std::apply([&](const auto&... fields) { WriteFinalFields(output, fields...); },
-               value.TieV3Fields());
-  }
+  std::apply(
+      [&](const auto&... fields) {
+        WriteV1Fields(output, fields...);
+        if constexpr (Level > FormatLevel::kV2) AppendTrailers<Level>(output, Level, fields...);
+      },
+      value.TieAddedFields(FormatLevelTag<Level>()));
   return output;
 }
 
@@ -153,19 +176,47 @@ bool AppendTrailer(std::string& output, const T&... values) {
   return is_needed;
 }
 
-// Appends the trailers up to `max_level` that `values` need. Returns the level of the encoding.
-template <typename... T>
+// Appends the trailers up to `Level` and `max_level` that `values` need. Returns the level of the
+// encoding.
+template <FormatLevel Level, typename... T>
 FormatLevel AppendTrailers(std::string& output, FormatLevel max_level, const T&... values) {
   FormatLevel level = FormatLevel::kV1;
   size_t size = output.size();
-  if (max_level >= FormatLevel::kV2 && AppendTrailer<FormatLevel::kV2>(output, values...)) {
-    level = FormatLevel::kV2;
+  ForEachAddedLevel<Level>([&]<FormatLevel TrailerLevel>() {
+    if (TrailerLevel > max_level || !AppendTrailer<TrailerLevel>(output, values...)) return;
+    level = TrailerLevel;
     size = output.size();
-  }
-  if (max_level >= FormatLevel::kV3 && AppendTrailer<FormatLevel::kV3>(output, values...))
-    return FormatLevel::kV3;
+  });
   output.resize(size);
   return level;
+}
+
+template <FormatLevel Level, typename... T>
+void ReadWithTrailers(ByteReader& reader, T&... values);
+
+template <FormatLevel Level, typename T>
+void ReadAddedFields(ByteReader& reader, T& value) {
+  const auto added_fields = value.TieAddedFields(FormatLevelTag<Level>());
+  if constexpr (Level == FormatLevel::kV2) {
+    std::apply([&](auto&... fields) { ReadV1Fields(reader, fields...); }, added_fields);
+  } else {
+    ByteReader field_reader(reader.ReadLengthPrefixed());
+    if (field_reader.IsAtEnd()) return;
+    std::apply([&](auto&... fields) { ReadWithTrailers<Level>(field_reader, fields...); },
+               added_fields);
+    if (field_reader.HasFailed() || !field_reader.IsAtEnd()) reader.MarkFailed();
+  }
+}
+
+// Reads `values` and their trailers up to `Level`.
+template <FormatLevel Level, typename... T>
+void ReadWithTrailers(ByteReader& reader, T&... values) {
+  ReadV1Fields(reader, values...);
+  ForEachAddedLevel<Level>([&]<FormatLevel TrailerLevel>() {
+    if (reader.IsAtEnd()) return;
+    const auto read_fields = [&](auto& value) { ReadAddedFields<TrailerLevel>(reader, value); };
+    (VisitStructs<TrailerLevel>(values, read_fields), ...);
+  });
 }
 
 }  // namespace internal
@@ -193,22 +244,7 @@ void WriteFinalFields(std::string& output, const T&... values) {
 
 template <typename... T>
 void ReadFinalFields(ByteReader& reader, T&... values) {
-  internal::ReadV1Fields(reader, values...);
-  if (reader.IsAtEnd()) return;
-  const auto read_v2_fields = [&](auto& value) {
-    std::apply([&](auto&... fields) { internal::ReadV1Fields(reader, fields...); },
-               value.TieV2Fields());
-  };
-  (internal::VisitStructs<FormatLevel::kV2>(values, read_v2_fields), ...);
-  if (reader.IsAtEnd()) return;
-  const auto read_v3_fields = [&](auto& value) {
-    ByteReader field_reader(reader.ReadLengthPrefixed());
-    if (field_reader.IsAtEnd()) return;
-    std::apply([&](auto&... fields) { ReadFinalFields(field_reader, fields...); },
-               value.TieV3Fields());
-    if (field_reader.HasFailed() || !field_reader.IsAtEnd()) reader.MarkFailed();
-  };
-  (internal::VisitStructs<FormatLevel::kV3>(values, read_v3_fields), ...);
+  internal::ReadWithTrailers<FormatLevel::kNewest>(reader, values...);
 }
 
 // Omits the fields above `level`, which the reader then sees with their defaults.

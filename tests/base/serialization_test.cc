@@ -168,6 +168,52 @@ TEST(V3Fields, RoundTripAtEveryDepth) {
   }));
 }
 
+struct V4Child {
+  uint32_t number = 0;
+  std::vector<V3Child> v4_children;
+
+  bool operator==(const V4Child&) const = default;
+  WAKEDB_FIELDS(number)
+  WAKEDB_FIELDS_V4(v4_children)
+};
+
+template <typename Child>
+struct LeveledRoot {
+  static constexpr ObjectFormat kFormat = {"TEST", 1};
+
+  std::vector<Child> children, v2_children, v3_children;
+
+  bool operator==(const LeveledRoot&) const = default;
+  WAKEDB_FIELDS(children)
+  WAKEDB_FIELDS_V2(v2_children)
+  WAKEDB_FIELDS_V3(v3_children)
+};
+
+TEST(V4Fields, Version3ReaderRefusesOtherValuesUnlessTheyAreOmitted) {
+  const LeveledRoot<V1Child> v3_root{.v3_children = {{1}}};
+  EXPECT_EQ(EncodeObject(LeveledRoot<V4Child>{.v3_children = {{1}}}), EncodeObject(v3_root));
+  const LeveledRoot<V4Child> root{.v3_children = {{1, {{2}}}}};
+  EXPECT_EQ(DecodeObject<LeveledRoot<V4Child>>(EncodeObject(root), "key").value(), root);
+  EXPECT_ERROR(DecodeObject<LeveledRoot<V1Child>>(EncodeObject(root), "key"), ErrorCode::kCorrupt,
+               "format version 4");
+  EXPECT_EQ(SerializeValue(root, FormatLevel::kV3), SerializeValue(v3_root));
+}
+
+TEST(V4Fields, RoundTripAtEveryDepth) {
+  EXPECT_TRUE(rc::check([] {
+    const auto number = rc::gen::element(7U, 7U, 0U, 300U);
+    const auto generate_vector = []<typename T>(const rc::Gen<T>& element) {
+      return rc::gen::resize(2, rc::gen::container<std::vector<T>>(element));
+    };
+    const auto v3_child = rc::gen::construct<V3Child>(
+        number, number, generate_vector(rc::gen::construct<V2Child>(number, number)));
+    const auto children =
+        generate_vector(rc::gen::construct<V4Child>(number, generate_vector(v3_child)));
+    const LeveledRoot<V4Child> root{*children, *children, *children};
+    RC_ASSERT(DeserializeValue<LeveledRoot<V4Child>>(SerializeValue(root), "root").value() == root);
+  }));
+}
+
 TEST(Compression, RoundTripsWithinTheSizeLimit) {
   const std::string bytes(1000, 'x');
   EXPECT_EQ(DecompressBytes(CompressBytes(bytes), 1000).value(), bytes);

@@ -117,7 +117,7 @@ class UpgradeCluster {
 
   async finishUpgrade() {
     for (const node of this.nodes) {
-      await waitUntil(`${node.id} has level 3`, async () => (await readFormatLevel(node)) === 3);
+      await waitUntil(`${node.id} has level 4`, async () => (await readFormatLevel(node)) === 4);
     }
     await this.replaceNode(this.nodes[0], WAKEDB_PATH, "SIGKILL");
     await this.load.stopWriters();
@@ -148,7 +148,7 @@ const PREVIOUS_PATH = resolve(process.env.PREVIOUS_WAKEDB ?? "");
 test("a rolling upgrade changes formats after the last node", { skip }, async (context) => {
   const cluster = await UpgradeCluster.start(context);
   for (const node of cluster.nodes) {
-    await cluster.expectFormatLevel(2);
+    await cluster.expectFormatLevel(3);
     await cluster.replaceNode(node, WAKEDB_PATH, "SIGTERM");
   }
   await cluster.finishUpgrade();
@@ -157,9 +157,9 @@ test("a rolling upgrade changes formats after the last node", { skip }, async (c
 test("max_format_level keeps a rollback possible through crashes", { skip }, async (context) => {
   const cluster = await UpgradeCluster.start(context);
   for (const node of [...cluster.nodes].reverse()) {
-    await cluster.replaceNode(node, WAKEDB_PATH, "SIGKILL", ["--max-format-level=2"]);
+    await cluster.replaceNode(node, WAKEDB_PATH, "SIGKILL", ["--max-format-level=3"]);
   }
-  await cluster.expectFormatLevel(2);
+  await cluster.expectFormatLevel(3);
   for (const binaryPath of [PREVIOUS_PATH, WAKEDB_PATH]) {
     for (const node of cluster.nodes) await cluster.replaceNode(node, binaryPath, "SIGKILL");
   }
