@@ -52,7 +52,7 @@ add_history_test(drivers wakedb --drivers --irregular --lifecycle
 add_history_test(hostile_databases wakedb --hostile-database-count=4 --faults= --duration-s=20)
 
 add_planted_bug(early_acknowledgement FAULT isolate VIOLATES durability
-  FILE database/primary/primary_executor.cc
+  FILE database/primary/result_validator.cc
   ORIGINAL "lsn > pipeline.GetConfirmedLsn())"
   REPLACEMENT "!has_committed_ && lsn > pipeline.GetConfirmedLsn())")
 add_planted_bug(no_seal FAULT isolate VIOLATES single-writer

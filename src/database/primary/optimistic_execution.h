@@ -48,4 +48,8 @@ class OptimisticExecution {
   int time_slice_count_ = 0;
 };
 
+inline Status MakeConflictError() {
+  return MakeError(ErrorCode::kUnavailable, "the transaction conflicts with a later commit");
+}
+
 }  // namespace wakedb

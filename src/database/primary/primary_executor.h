@@ -5,25 +5,9 @@
 
 #include "database/common/query_route.h"
 #include "database/primary/index_rebuilder.h"
-#include "database/primary/primary.h"
+#include "database/primary/session_binding.h"
 
 namespace wakedb {
-
-// The connection that runs a session's programs on a primary.
-struct SessionBinding {
-  std::shared_ptr<Primary> primary;
-  // From Primary::BeginActivity(). Null for a stateless read.
-  std::shared_ptr<void> activity;
-  std::unique_ptr<Connection> connection;
-  // The snapshot of the open transaction, if it has one.
-  std::weak_ptr<const Snapshot> pinned_snapshot;
-  // No commit after `pinned_snapshot` was acknowledged before this time.
-  TimePoint snapshot_fresh_time;
-  // Expired unless the connection holds the write lock.
-  std::weak_ptr<WriteSet> write_set;
-  TimePoint expiry_time;
-  ResourceCharge session_charge{Resource::kSessions};
-};
 
 // Runs queries on this node's primaries, and keeps the connections of sessions that have an open
 // transaction or temporary objects. Thread-safe.

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "database/common/query_route.h"
+#include "database/primary/session_binding.h"
+#include "database/primary/wait_budget.h"
+
+namespace wakedb {
+
+// Decides when the results of one program on a primary may leave the node: once the state that it
+// saw is durable (A4) and fresh (F1, F2), and includes the query's token (F5).
+class ResultValidator {
+ public:
+  ResultValidator(const DatabaseOptions& options, const SessionBinding& binding,
+                  const ActiveQuery& query, const WaitBudget& wait_budget)
+      : options_(options),
+        binding_(binding),
+        primary_(*binding.primary),
+        query_(query),
+        wait_budget_(wait_budget) {}
+
+  // Both precede the program, in this order.
+  Status CheckToken();
+  void StartProgram();
+
+  void RecordRead(Lsn lsn) { observed_lsn_ = std::max(observed_lsn_, lsn); }
+  void RecordWriteBase(Lsn lsn);
+  void RecordCommit(Lsn lsn);
+
+  // Returns whether the program's freshness is proven. Never suspends.
+  bool TryProveFreshness();
+  Status WaitForLease() { return primary_.WaitForLease(wait_budget_.GetDeadline()); }
+  Status WaitUntilResultsAreValid();
+
+  Lsn GetObservedLsn() const { return observed_lsn_; }
+  CommitToken GetToken() const { return {primary_.GetId(), observed_lsn_}; }
+  bool HasCommitted() const { return has_committed_; }
+  Duration GetCommitWaitTime() const { return commit_wait_time_; }
+
+ private:
+  const DatabaseOptions& options_;
+  const SessionBinding& binding_;
+  Primary& primary_;
+  const ActiveQuery& query_;
+  const WaitBudget& wait_budget_;
+  // The newest state whose pages the program could read.
+  Lsn observed_lsn_ = 0;
+  Lsn write_base_lsn_ = 0;
+  bool has_committed_ = false;
+  bool is_fresh_ = false;
+  Duration commit_wait_time_{};
+};
+
+}  // namespace wakedb
