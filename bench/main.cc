@@ -20,7 +20,7 @@ constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
     {"failover", ConfigureFailover},      {"noisy-neighbor", ConfigureNoisyNeighbor},
     {"idle-memory", ConfigureIdleMemory}, {"skew", ConfigureSkew},
     {"misses", ConfigureMisses},          {"regions", ConfigureRegions},
-    {"overload", ConfigureOverload},
+    {"overload", ConfigureOverload},      {"returning-fleet", ConfigureReturningFleet},
 };
 
 constexpr std::pair<const char*, ClusterCommand (*)(CLI::App&)> kClusterCommands[] = {

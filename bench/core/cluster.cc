@@ -6,6 +6,7 @@
 #include <ctime>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "bench/core/hrana.h"
 #include "runtime/runtime.h"
@@ -251,6 +252,13 @@ double Cluster::ReadNodeCpuSeconds() const {
   for (size_t index = 0; index < nodes_.size(); ++index)
     seconds += processes_[index].ReadCpuSeconds();
   return seconds;
+}
+
+double Cluster::SumNodeMetric(std::string_view name) const {
+  double sum = 0;
+  for (const NodeProcess& process : processes_ | std::views::take(nodes_.size()))
+    sum += process.FetchMetric(name).value_or(0);
+  return sum;
 }
 
 }  // namespace wakedb::bench

@@ -77,6 +77,8 @@ class Cluster {
   Result<StoreCounters> FetchStoreCounters(const StoreCounters& start = {});
   // Returns the CPU time of all nodes, or NaN if their processes are not known.
   double ReadNodeCpuSeconds() const;
+  // A node that lacks the metric, or whose process is not known, counts as 0.
+  double SumNodeMetric(std::string_view name) const;
 
  private:
   void FinishOutcome(Outcome& outcome, TimePoint scheduled_time);

@@ -10,6 +10,7 @@
 namespace wakedb::bench {
 
 Scenario ConfigureWakeStorm(CLI::App& command);
+Scenario ConfigureReturningFleet(CLI::App& command);
 Scenario ConfigureReads(CLI::App& command);
 Scenario ConfigureMisses(CLI::App& command);
 Scenario ConfigureSkew(CLI::App& command);

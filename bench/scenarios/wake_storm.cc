@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "bench/core/workload.h"
 #include "bench/dataset/random.h"
 #include "bench/scenarios/scenarios.h"
@@ -114,15 +112,6 @@ class WakeStorm {
     return counters;
   }
 
-  double SumNodeMetric(const char* name) const {
-    double sum = 0;
-    for (const NodeProcess& process :
-         cluster_.GetProcesses() | std::views::take(cluster_.GetNodeCount())) {
-      sum += process.FetchMetric(name).value_or(0);
-    }
-    return sum;
-  }
-
   // Returns the database to fork. The writes run on the measured profile, because the store's
   // latency determines how far flushes and compaction fall behind.
   Result<std::string> WriteHistory() {
@@ -135,8 +124,8 @@ class WakeStorm {
     RETURN_IF_ERROR(cluster_.SetStoreProfile(context_.profile));
     spdlog::info("writing_history seconds={}", options_.history_seconds);
     ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
-    const double start_layer_bytes = SumNodeMetric(kLayerBytesMetric);
-    const double start_compaction_bytes = SumNodeMetric(kCompactionBytesMetric);
+    const double start_layer_bytes = cluster_.SumNodeMetric(kLayerBytesMetric);
+    const double start_compaction_bytes = cluster_.SumNodeMetric(kCompactionBytesMetric);
     ASSIGN_OR_RETURN(const WorkloadResult history,
                      workload->RunLoad({.rate = options_.history_rate,
                                         .concurrency = 4096,
@@ -145,8 +134,9 @@ class WakeStorm {
     RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
     ASSIGN_OR_RETURN(const StoreCounters counters, cluster_.FetchStoreCounters(start_counters));
     context_.report.AddStoreCounters("history", counters, 1);
-    const double layer_bytes = SumNodeMetric(kLayerBytesMetric) - start_layer_bytes;
-    const double compaction_bytes = SumNodeMetric(kCompactionBytesMetric) - start_compaction_bytes;
+    const double layer_bytes = cluster_.SumNodeMetric(kLayerBytesMetric) - start_layer_bytes;
+    const double compaction_bytes =
+        cluster_.SumNodeMetric(kCompactionBytesMetric) - start_compaction_bytes;
     context_.report.sections["history_layers"] = {
         {"flush_bytes", layer_bytes - compaction_bytes},
         {"compaction_bytes", compaction_bytes},
