@@ -1,0 +1,140 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried, their numbers, and what failed. Its figures are those of its time;
+[the performance page](../docs/performance.md) has the current ones. [bugs/](bugs/) has one file for each bug, named by its id.
+
+## Commits, ownership and failure
+
+- [The commit path](commit-path.md)
+- [Group commit: batch interval, window and acknowledgement order](group-commit.md)
+- [Page deltas in log records](page-deltas.md)
+- [Page misses without the write lock](optimistic-writes.md)
+- [Ownership: execute first, prove afterwards](ownership.md)
+- [When a database sleeps](sleep-policy.md)
+- [Membership and failure detection](membership.md)
+- [Takeover: scanning, sealing and detecting lost segments](takeover.md)
+- [A takeover at the cost of a wake](takeover-cost.md)
+- [Rolling restart under load](rolling-restart.md)
+- [Changing formats during a rolling upgrade](format-levels.md)
+
+## Wakes and page misses
+
+- [Wake storm baseline](baseline.md)
+- [Wake storm](wake-storm.md)
+- [The cost of a wake on seven schemas](wake-cost.md)
+- [Wake packs](wake-pack.md)
+- [The order and deadline of wakes](wake-admission.md)
+- [Page outlines](page-outlines.md)
+- [Runahead](runahead.md)
+- [Runahead from a checkpoint](checkpoint-runahead.md)
+- [Speculating on a clone](speculation-clone.md)
+- [When a pass follows an arrival](pass-pacing.md)
+- [The fetch queue, and the cost of a miss](fetch-queue.md)
+- [Large statements on a cold database](large-cold-statements.md)
+- [Disk cache](disk-cache.md)
+
+## Storage
+
+- [The layout of a layer](layer-layout.md)
+- [Page and block size](page-and-block-size.md)
+- [Page cache and read path](page-cache.md)
+- [Compaction](compaction.md)
+- [Large values and bulk commits](large-values.md)
+- [Operations larger than memory](large-operations.md)
+
+## The object store
+
+- [Hedging store requests](hedging.md)
+- [The CPU time of a GET, and preallocated memory](get-path.md)
+- [Store connections and the cost of a GET](store-connections.md)
+- [Congestion control on the link to the store](store-congestion.md)
+- [The store scheduler under overload](store-scheduler.md)
+- [A store profile that behaves like S3](s3-profile.md)
+- [The S3 client against Amazon's documentation](s3-review.md)
+- [The local store's disk layout](local-store.md)
+
+## Replicas, routing and regions
+
+- [Replication: push, flow control and warm replicas](replication.md)
+- [Routing: programs and redirects](routing.md)
+- [Which reads are retried after a node fails](read-retries.md)
+- [First queries from other regions, and relocation](regions.md)
+- [Skew: read spreading and load-aware placement](skew.md)
+
+## Deletion and restore
+
+- [Garbage collection](garbage-collection.md)
+- [Point-in-time restore](point-in-time-restore.md)
+- [Restore in place](restore-in-place.md)
+- [Restorable deletion](restorable-deletion.md)
+- [Ending a database's tokens](token-revocation.md)
+
+## SQLite
+
+- [The VFS and the limits around SQLite](vfs.md)
+- [SQLite in a sandbox](sqlite-sandbox.md)
+- [Review of the sandbox boundary](sandbox-review.md)
+- [SQLite's page cache](sqlite-page-cache.md)
+- [The cost of a sandbox instance in warm and mixed reads](instance-size.md)
+- [What a read costs at the peak, and the warm connection](warm-connection.md)
+- [Warm SQL beside local SQLite](warm-sql.md)
+- [Transactions that SQLite rolls back by itself](aborted-transactions.md)
+- [Migrations that deleted child rows](schema-migrations.md)
+- [Checking an imported schema](import-schema-check.md)
+
+## Clients and streams
+
+- [Client compatibility](client-compatibility.md)
+- [The Hrana pipeline path](hrana-pipeline.md)
+- [HTTP parsing](http-parser.md)
+- [Resuming HTTP streams](stream-resumption.md)
+- [Cancelling requests](cancellation.md)
+- [Importing users' files](command-line-import.md)
+- [Usage accounting and request logs](usage-accounting.md)
+
+## Scheduling, memory and overload
+
+- [Fiber runtime and peer calls](fiber-runtime.md)
+- [One scheduler](scheduler.md)
+- [Balancing connections over a node's threads](worker-balance.md)
+- [Batched system calls, and one owning core per database](batched-io.md)
+- [The warm read path](warm-path.md)
+- [The stall of warm reads on one thread](read-stall.md)
+- [Page faults and the allocator](allocator.md)
+- [Admission control](admission-control.md)
+- [Charging resources to databases](resource-ledger.md)
+- [Isolating a tenant that uses much CPU](tenant-isolation.md)
+
+## Benchmarks and measurements
+
+- [A benchmark of applications' SQL on cold databases](cold-sql-benchmark.md)
+- [The peak with cache misses](peak-workload.md)
+- [Measurements of the targets](target-measurements.md)
+- [Wake storms on the held-out schemas](held-out-measurements.md)
+- [Measurements on an idle machine](idle-machine-measurements.md)
+- [The targets on the `s3` profile](s3-measurements.md)
+- [The targets in sustained storms](sustained-measurements.md)
+- [The wake storm on one node of 8 cores](headline.md)
+- [The full morning peak](full-peak.md)
+- [One region's peak with a kill and a pause](peak-failures.md)
+- [What the fixes of 0.3.0 cost together](cost-of-fixes.md)
+
+## Testing and reviews
+
+- [The cluster simulation](simulation.md)
+- [Model checking the protocol as built](model-checking.md)
+- [History checker](history-checker.md)
+- [Fuzzing behind checksums, and the sanitizers](fuzzing.md)
+- [Design review](design-review.md)
+- [Second design review: features in combination](design-review-2.md)
+- [Review against the specifications](specification-review.md)
+- [Review of the performance changes after 0.1.0](code-review.md)
+- [Independent check of the final code](final-check.md)
+- [Review of the tests that changed after 0.2.0](changed-tests.md)
+- [Leads in membership, takeover and the store](leads-cluster.md)
+- [Leads on deletion, restore and relocation](leads-lifecycle.md)
+- [Leads on memory and overload](leads-memory.md)
+- [Leads about migrations, imports and the client library](leads-migrations.md)
+- [Leads about smaller protocol deviations (K40) and repeated crashes (K29)](leads-protocol-deviations.md)
+- [Leads in SQL execution](leads-sql.md)
+- [Leads about streams](leads-streams.md)
