@@ -118,6 +118,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The full morning peak](full-peak.md)
 - [One region's peak with a kill and a pause](peak-failures.md)
 - [What the fixes of 0.3.0 cost together](cost-of-fixes.md)
+- [Releases 0.1.0, 0.2.0 and 0.3.0 compared](release-comparison.md)
 
 ## Testing and reviews
 
