@@ -14,9 +14,10 @@ list(APPEND guest_flags --target=wasm32-wasi -std=gnu23 -mbulk-memory -mnontrapp
 list(JOIN guest_flags "\n" flag_lines)
 file(CONFIGURE OUTPUT compile_flags.txt CONTENT "${flag_lines}\n")
 
+file(GLOB patches CONFIGURE_DEPENDS patches/*/*.patch)
 add_custom_command(OUTPUT sqlite3.c
-  COMMAND ${source_directory}/insert-hooks ${SQLITE_DIRECTORY}/sqlite3.c sqlite3.c
-  DEPENDS insert-hooks hooks.sed ${SQLITE_DIRECTORY}/sqlite3.c)
+  COMMAND ${source_directory}/apply-patches ${SQLITE_DIRECTORY}/sqlite3.c sqlite3.c
+  DEPENDS apply-patches patches/series ${patches} ${SQLITE_DIRECTORY}/sqlite3.c)
 add_custom_command(OUTPUT sqlite3.o COMMAND ${compile} ${guest_flags} -w -c sqlite3.c
   DEPENDS ${binary_directory}/sqlite3.c hooks.h abi.h)
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// What hooks.sed inserts into SQLite. Every source file of the guest starts with this header.
+// What the patches of SQLite call. Every source file of the guest starts with this header.
 
 #include <stdbool.h>
 
@@ -157,7 +157,7 @@ bool IsWriteOverLimit(const struct Vdbe* machine);
 // Whether the virtual table `table` has no shadow table with `suffix`, although its module can.
 bool IsUnusedShadowName(const struct Table* table, const char* suffix);
 
-// hooks.sed defines these, to export static functions of SQLite.
+// export-btree-functions.patch defines these.
 int AllocateTreePage(struct BtShared* file, uint32_t* nearby_page_number);
 int ComputeFreeSpace(struct MemPage* page);
 int FindRecord(struct BtCursor* cursor, const void* record, int size_bytes, int* order);
