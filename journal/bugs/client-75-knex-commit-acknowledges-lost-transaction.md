@@ -3,6 +3,6 @@
 - **Found by:** the independent check of the clients.
 - **Symptom:** With the client of docs/orms.md, `await transaction.commit()` resolved although the node had refused the `COMMIT`.
 - **Cause:** For every database, Knex reports that error only through `executionPromise`, which a transaction without a callback discards.
-- **Fix:** The documented client's `commit()` awaits that promise.
-- **Tests:** `tests/regressions/drivers/knex-commit-reports-lost-transaction.slow.js` runs the documented code.
-- **Cost and limits:** With `@libsql/knex-libsql`, the application must await `executionPromise` itself (`tests/regressions/open/client-75-*.js`).
+- **Fix:** `commit()` of `@wakedb/knex` awaits that promise. After a SQL error it also sends `ROLLBACK`: Knex sends none, so a deferred constraint left the write lock held.
+- **Tests:** `drivers/knex-commit-reports-lost-transaction.slow.js` and `drivers/knex-failed-commit-is-handled.js`. Both fail with `STOCK_KNEX=1`.
+- **Cost and limits:** With `@libsql/knex-libsql`, the application must await `executionPromise` itself.

@@ -1,21 +1,10 @@
-// With the Knex client of docs/orms.md, `await transaction.commit()` resolves although wakedb has
-// refused the COMMIT of a lost transaction. No error is raised anywhere. CONTROL=1 omits each trigger.
+// `await transaction.commit()` of @wakedb/knex must reject if wakedb refuses the COMMIT of a lost transaction.
+// CONTROL=1 omits each trigger.
 // Bug id: client-75.
-import fs from "node:fs";
-import path from "node:path";
 import { createDatabase, runStatements, waitUntilServing } from "../support/client_helpers.js";
 import * as harness from "../support/harness.js";
+import { createKnex } from "../support/knex.js";
 
-const documentedCode = /## Knex[^]*?```js\n([^]*?)```/
-  .exec(fs.readFileSync(path.join(harness.PROJECT_DIRECTORY, "docs/orms.md"), "utf8"))[1]
-  .replace(/^import (\w+) from (.*);$/gm, "const $1 = require($2);");
-const createKnex = new Function(
-  "require",
-  "url",
-  "authToken",
-  // Without its transaction(), the class uses Knex's own transactions, as @libsql/knex-libsql 0.1 does.
-  `${documentedCode}${process.env.STOCK_KNEX ? "delete WakedbClient.prototype.transaction;" : ""}return knex;`,
-);
 const TRIGGERS = {
   "idle for 7 s": () => harness.sleep(7000),
   "crash of the primary": (owner) => process.kill(owner.pid, "SIGKILL") && harness.sleep(200),
@@ -28,7 +17,7 @@ async function runScenario(scheme, name, runTrigger) {
     others: [entryNode],
   } = await createDatabase(cluster, "shop", "CREATE TABLE orders(id)");
   const url = `${entryNode.url.replace("http", scheme)}/db/shop/`;
-  const transaction = await createKnex(harness.requirePackage, url, "unchecked").transaction();
+  const transaction = await createKnex(url).transaction();
   await transaction("orders").insert({ id: 1 });
   if (!harness.IS_CONTROL) await runTrigger(owner);
   await waitUntilServing(entryNode, "shop");

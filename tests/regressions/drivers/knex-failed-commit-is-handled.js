@@ -1,32 +1,47 @@
-// With the Knex client of docs/orms.md, a failed COMMIT is an unhandled rejection if the callback ends its
-// transaction with `trx.commit();`, although the application handles the error of knex.transaction().
-// Node then exits. CONTROL=1 lets the COMMIT succeed. DOCUMENT names another version of docs/orms.md.
-// Bug id: client-80.
-import { spawnSync } from "node:child_process";
-import fs from "node:fs";
+// With @wakedb/knex, a failed COMMIT must reach knex.transaction() and each caller that waits for commit(), and end the
+// transaction. It must not be an unhandled rejection, which ends Node. CONTROL=1 lets each COMMIT succeed.
+// Bug id: client-75, client-80, client-90.
+import { setImmediate } from "node:timers/promises";
 import { createDatabase } from "../support/client_helpers.js";
-import { IS_CONTROL, PROJECT_DIRECTORY, reportVerdict, startCluster } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, startCluster } from "../support/harness.js";
+import { createKnex } from "../support/knex.js";
 
 const { owner } = await createDatabase(await startCluster(), "shop", [
   "CREATE TABLE users (id INTEGER PRIMARY KEY)",
   "CREATE TABLE orders (user REFERENCES users DEFERRABLE INITIALLY DEFERRED)",
   "INSERT INTO users VALUES (1)",
 ]);
-const documentedCode = /## Knex[^]*?```js\n([^]*?)```/.exec(
-  fs.readFileSync(process.env.DOCUMENT ?? `${PROJECT_DIRECTORY}/docs/orms.md`, "utf8"),
-)[1];
-const input = `const url = "${owner.url}/db/shop/", authToken = "unchecked";
-  ${documentedCode}
-  await knex.transaction((trx) => {
-    trx("orders").insert({ user: ${IS_CONTROL ? 1 : 2} }).then(() => { trx.commit(); }).catch(trx.rollback);
-  }).catch((error) => console.log("handled", error.code));
-  setTimeout(() => process.exit(0), 500);`;
-const { status, stdout, stderr } = spawnSync(process.execPath, ["--input-type=module"], {
-  input,
-  cwd: PROJECT_DIRECTORY,
-});
-console.log(`${stdout}${stderr}`.slice(0, 600));
-const isExpectedOutput = IS_CONTROL
-  ? stdout.length === 0
-  : stdout.includes("handled SQLITE_CONSTRAINT");
-reportVerdict(status !== 0 || !isExpectedOutput, `the application exited with code ${status}`);
+let events;
+process.removeAllListeners("unhandledRejection");
+process.on("unhandledRejection", () => events.push("unhandled"));
+const recordOutcome = (promise) =>
+  promise.then(
+    () => events.push("resolved"),
+    (error) => events.push(error.code),
+  );
+const insertOrder = (trx) => trx("orders").insert({ user: IS_CONTROL ? 1 : 2 });
+// Each entry has a callback, and the number of promises whose outcome is recorded.
+const CALLBACKS = [
+  [insertOrder, 1],
+  [(trx) => void insertOrder(trx).then(() => void trx.commit()), 1],
+  [(trx) => void insertOrder(trx).then(trx.commit, trx.rollback), 1],
+  [(trx) => void Promise.all([insertOrder(trx)]).then(() => trx.commit(), trx.rollback), 1],
+  [(trx) => void insertOrder(trx).then(trx.commit).catch(trx.rollback), 1],
+  [(trx) => void recordOutcome(insertOrder(trx).then(trx.commit, trx.rollback)), 2],
+  [(trx) => void recordOutcome(insertOrder(trx).then(async () => await trx.commit())), 2],
+];
+const failures = [];
+for (const scheme of ["http", "ws"]) {
+  const knex = createKnex(`${owner.url.replace("http", scheme)}/db/shop`);
+  for (const [callback, outcomeCount] of CALLBACKS) {
+    events = [];
+    await recordOutcome(knex.transaction(callback));
+    await setImmediate();
+    const expectedEvents = Array(outcomeCount).fill(IS_CONTROL ? "resolved" : "SQLITE_CONSTRAINT");
+    if (String(events) !== String(expectedEvents))
+      failures.push(`${scheme}, ${callback}: ${events}`);
+  }
+  const [{ count }] = await knex("orders").where({ user: 2 }).count({ count: "*" });
+  if (count !== 0) failures.push(`${scheme}: a transaction is still open`);
+}
+reportVerdict(failures.length > 0, failures.join("; ") || "each error was handled");

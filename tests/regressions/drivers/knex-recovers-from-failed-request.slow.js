@@ -1,29 +1,10 @@
-// One failed request makes every later query of a Knex instance fail, although the cluster is healthy.
-// It uses the client class of docs/orms.md. CONTROL=1 omits each trigger.
+// After one failed request, the later queries of @wakedb/knex must succeed on a healthy cluster.
+// CONTROL=1 omits each trigger.
 // Bug id: client-38.
-import fs from "node:fs";
-import path from "node:path";
-
 import { createDatabase, waitUntilServing } from "../support/client_helpers.js";
-import {
-  IS_CONTROL,
-  PROJECT_DIRECTORY,
-  reportVerdict,
-  requirePackage,
-  sleep,
-  startCluster,
-} from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, sleep, startCluster } from "../support/harness.js";
+import { createKnex } from "../support/knex.js";
 
-const documentedCode = /## Knex[^]*?```js\n([^]*?)```/
-  .exec(fs.readFileSync(path.join(PROJECT_DIRECTORY, "docs/orms.md"), "utf8"))[1]
-  .replace(/^import (\w+) from (.*);$/gm, "const $1 = require($2);");
-const createDocumentedKnex = new Function(
-  "require",
-  "url",
-  "authToken",
-  // Without its _query(), the class has the same behavior as that of @libsql/knex-libsql 0.1.
-  `${documentedCode}${process.env.STOCK_KNEX ? "delete WakedbClient.prototype._query;" : ""}return knex;`,
-);
 const TRIGGERS = {
   "a transaction that is idle for 6 s before COMMIT": (knex) =>
     knex.transaction(async (transaction) => {
@@ -58,7 +39,7 @@ async function runScenario(scheme, name, runTrigger) {
     "CREATE TABLE orders (id)",
   ]);
   const url = `${entryNode.url.replace("http", scheme)}/db/shop/`;
-  const knex = createDocumentedKnex(requirePackage, url, "unchecked");
+  const knex = createKnex(url);
   await knex("orders").insert({ id: 0 });
   const lines = [`${scheme}, ${name}: ${await describeOutcome(runTrigger(knex, owner))}`];
   await waitUntilServing(entryNode, "shop");
