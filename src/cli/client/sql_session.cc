@@ -65,6 +65,8 @@ Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& argum
   // The statement was written for session state that no longer exists.
   RETURN_IF_ERROR(std::exchange(keep_alive_status_, {}));
   RETURN_IF_ERROR(ValidateSqlText(sql));
+  RETURN_IF_ERROR(counters_.CheckStatement(sql));
+  counters_.RecordAttempt(sql);
   Json execute = {{"type", "execute"}, {"stmt", {{"sql", sql}, {"args", arguments}}}};
   if (!returns_rows) execute["stmt"]["want_rows"] = false;
   ASSIGN_OR_RETURN(Json results,
@@ -72,7 +74,12 @@ Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& argum
   const bool was_in_transaction = std::exchange(
       is_in_transaction_, !results.at(1).value("/response/is_autocommit"_json_pointer, true));
   Json& result = results.at(0);
-  if (!result.contains("error")) return std::move(result.at("response").at("result"));
+  if (!result.contains("error")) {
+    Json& statement_result = result.at("response").at("result");
+    const Json rowid = statement_result.value("last_insert_rowid", Json());
+    counters_.RecordSuccess(sql, /*has_rowid=*/!rowid.is_null() && rowid != "0");
+    return std::move(statement_result);
+  }
   return MakeError(ErrorCode::kInvalidArgument, "{}: {}{}",
                    result["error"].at("code").get<std::string>(),
                    result["error"].at("message").get<std::string>(),
@@ -119,6 +126,7 @@ Result<Json> SqlSession::SendPipeline(Json requests) {
     if (!baton_.is_null())
       error.message += "; the stream has ended, with any transaction, PRAGMAs and temporary tables";
     baton_ = nullptr;
+    counters_.RecordLostStream();
     is_in_transaction_ = false;
     return std::unexpected(std::move(error));
   };

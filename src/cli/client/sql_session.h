@@ -1,13 +1,15 @@
 #pragma once
 
 #include "cli/client/node_client.h"
+#include "cli/client/session_counters.h"
 
 namespace wakedb {
 
 // One Hrana stream over HTTP. After a failed request it continues on a new stream, and still never
 // reads an older state. After a failed BEGIN, or a failed request in a transaction, it refuses
 // every statement until ROLLBACK or COMMIT, so that none of them commits alone. Once it has lost
-// PRAGMA values or temporary objects, it refuses all statements.
+// PRAGMA values or temporary objects, it refuses all statements. It also refuses those that read
+// a lost counter, such as last_insert_rowid().
 class SqlSession {
  public:
   struct State {
@@ -64,6 +66,7 @@ class SqlSession {
   bool may_have_committed_ = false;
   // A statement has assigned a PRAGMA or created a temporary object, which a new stream would lack.
   bool has_stream_state_ = false;
+  SessionCounters counters_;
   Status keep_alive_status_;
 };
 

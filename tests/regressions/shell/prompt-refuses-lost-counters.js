@@ -1,6 +1,7 @@
-// The shell's prompt drops its resumable baton when its node restarts. A statement that is repeated after the error
-// runs on a new stream, and stores 0 for last_insert_rowid(). It needs `script` from util-linux.
+// The shell's prompt continues on a new stream after its node restarts. It must refuse a statement that would store 0
+// for last_insert_rowid(), until another INSERT has set that. It needs `script` from util-linux.
 // CONTROL=1 leaves the node running.
+// Bug id: client-142.
 import { spawn } from "node:child_process";
 import { waitUntilServing } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, WAKEDB, waitUntil } from "../support/harness.js";
@@ -37,10 +38,13 @@ if (!IS_CONTROL) {
   await waitUntilServing(node, "shop");
 }
 await enterLine(insertOrderSql);
+await enterLine("INSERT INTO customers VALUES (8);");
+await enterLine(insertOrderSql);
 
 console.log(output.replaceAll("\r", ""));
 const { rows } = await cluster.requireSql(node, "shop", "SELECT customer_id FROM orders");
+const expectedIds = IS_CONTROL ? "7,8" : "8";
 reportVerdict(
-  rows[0].some(([customerId]) => customerId !== "7"),
-  `the orders have the customers [${rows[0]}], expected only 7`,
+  String(rows[0]) !== expectedIds || IS_CONTROL === output.includes("lost the value"),
+  `the orders have the customers [${rows[0]}], expected [${expectedIds}]`,
 );
