@@ -26,6 +26,21 @@ PRAGMAs, which the first release also accepts, so no message changed.
 
 A self-referencing cascade compiles the table's own delete triggers, although the implicit `DELETE` itself fires none. That case is refused too.
 
+## Rebuilds without a transaction
+
+The same dialect loses the writes between its `INSERT INTO __new_NAME ... SELECT` and its `DROP TABLE NAME` (client-78).
+
+| Option | Outcome |
+|---|---|
+| Refuse every autocommit `DROP TABLE NAME` while `__new_NAME` exists | It breaks each push to an idle database, which is correct today. |
+| Compare row counts | It misses updates, and an insert beside a delete. |
+| Record the LSN of the copy | The two statements share no session, and a write to another table would cause a refusal. |
+| Compare the rows | Chosen: `GROUP BY` over both tables with a sign, which needs no key and counts duplicates. |
+
+A join could apply the new column's affinity exactly, but is quadratic in duplicates. Instead, a column whose type has changed compares numbers and their text as equal.
+An edited migration may convert values while it copies them. So the check applies neither in a transaction nor to a session that has changed a row, which has
+probably made the copy itself. A converting copy from another stream is refused, with the advice to use a transaction.
+
 ## ALTER COLUMN
 
 libSQL replaces the text in `sqlite_master` and nothing else. That has wrong results of its own: rows older than an `ADD COLUMN` take the

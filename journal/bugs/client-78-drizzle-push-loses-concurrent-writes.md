@@ -1,8 +1,9 @@
-# drizzle-kit push with the dialect sqlite drops concurrent writes (client-78, open)
+# drizzle-kit push with the dialect sqlite dropped concurrent writes (client-78)
 
 - **Found by:** the independent check of the clients.
-- **Symptom:** A push that rebuilds an unreferenced table exits with 0, and 7 of 244 acknowledged rows are missing.
-- **Cause:** With that dialect, the tool sends `INSERT ... SELECT`, `DROP TABLE` and `RENAME` as separate autocommit requests.
-- **Fix:** None. The node receives an ordinary `DROP TABLE` on a new stream, and could tell it from an intended one only by guessing from table names.
-  The dialect `turso` uses a transaction and loses no row, so docs/orms.md requires it.
-- **Tests:** `tests/regressions/open/client-78-*.js`.
+- **Symptom:** A push that rebuilt an unreferenced table exited with 0, and 7 of 244 acknowledged rows were missing.
+- **Cause:** With that dialect, the tool sends `INSERT ... SELECT`, `DROP TABLE` and `RENAME` as separate autocommit requests. It means to send `BEGIN`, but tests its flag with `??`.
+- **Fix:** `CheckRebuildCopyIsCurrent` compares the table with its copy under the write lock, and refuses the `DROP TABLE` if they differ
+  ([options](../schema-migrations.md#rebuilds-without-a-transaction)).
+- **Tests:** `drivers/drizzle-push-keeps-concurrent-writes.js` and `RebuildGuardTest`.
+- **Cost and limits:** Such a `DROP TABLE` sorts both tables. Queries between it and the `RENAME` fail with "no such table".

@@ -1,6 +1,8 @@
 #include "sql/statement_runner.h"
 
 #include "runtime/runtime.h"
+#include "sql/argument_order_guard.h"
+#include "sql/rebuild_guard.h"
 #include "sql/stale_indexes.h"
 #include "sql/statement_values.h"
 #include "sql/tokenizer.h"
@@ -401,12 +403,16 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
   const CompiledStatement& statement = prepared.compiled;
   GuestBuffer arguments;
   if (GetStep().kind == Step::Kind::kExecute) {
+    RETURN_IF_ERROR(CheckArgumentOrderIsKnown(statement, program_));
     ASSIGN_OR_RETURN(arguments, BindArguments(statement, GetStep()));
   }
   if (kind != StatementKind::kExplain) RETURN_IF_ERROR(ApplyInterceptedPragma());
   if (const DroppedTable* table = connection_.authorizer.GetDroppedTable();
-      table != nullptr && IsWrite(kind) && connection_.pragmas.EnforcesForeignKeys()) {
-    RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance_, *table));
+      table != nullptr && IsWrite(kind)) {
+    if (connection_.pragmas.EnforcesForeignKeys())
+      RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance_, *table));
+    if (!connection_.IsInTransaction() && context_.state.total_change_count == 0)
+      RETURN_IF_ERROR(CheckRebuildCopyIsCurrent(instance_, *table));
   }
 
   PortableState& session = context_.state;
