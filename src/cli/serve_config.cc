@@ -124,6 +124,12 @@ Status CheckRanges(const ServeConfig& config) {
   RETURN_IF_ERROR(CheckCondition(node.max_format_level <= kNewestLevel,
                                  "max_format_level must be at most {}, got {}", kNewestLevel,
                                  node.max_format_level));
+  constexpr size_t kOldestLevel = std::to_underlying(FormatLevel::kOldestPeer);
+  RETURN_IF_ERROR(CheckCondition(
+      node.max_format_level >= kOldestLevel,
+      "max_format_level must be at least {}, got {}: this release opens older buckets, but cannot "
+      "write their formats. Remove the setting, or set it to {} to keep a rollback possible",
+      kOldestLevel, node.max_format_level, kOldestLevel));
   const uint32_t page_size = node.database.default_page_size;
   RETURN_IF_ERROR(CheckCondition(
       IsValidPageSize(page_size),

@@ -20,27 +20,33 @@ class FormatNegotiator {
         local_store_(stores_.GetStore(region)),
         local_level_(local_level) {}
 
-  // A lower bound of the stored level.
+  // A lower bound of the stored level, but at least FormatLevel::kOldestPeer.
   FormatLevel GetLevel() const { return level_; }
 
-  // Fails only if the stored level is known to exceed `local_level`.
-  Status CheckLocalLevel(TimePoint deadline);
+  // Call it before this node writes anything. Fails if the stored level is known to exceed
+  // `local_level`, or if a node below FormatLevel::kOldestPeer writes its heartbeat within
+  // `failure_timeout`. Otherwise it raises the level of such a cluster to kOldestPeer.
+  Status CheckLocalLevel(Duration failure_timeout, TimePoint deadline);
 
   // Tries to raise the level, and repeats that in the background until it is `local_level`. Call it
   // after this node's first heartbeat.
   void StartNegotiation(TimePoint deadline);
 
  private:
+  Status AdoptOutdatedCluster(Duration failure_timeout, TimePoint deadline);
   Status ReadLevel(TimePoint deadline);
+  Status WriteLevel(FormatLevel level, TimePoint deadline);
   void StoreLocalCopy(TimePoint deadline);
   Status RaiseLevel(TimePoint deadline);
   Status CheckHeartbeats(ObjectStore& store, TimePoint deadline) const;
-  void SetLevel(FormatLevel level);
+  void RecordStoredLevel(FormatLevel stored_level);
 
   const RegionalStores stores_;
   ObjectStore& local_store_;
   const FormatLevel local_level_;
-  std::atomic<FormatLevel> level_ = FormatLevel::kV1;
+  std::atomic<FormatLevel> level_ = FormatLevel::kOldestPeer;
+  // The highest level that was read or written.
+  FormatLevel stored_level_ = FormatLevel::kV1;
   PutCondition condition_ = PutCondition::RequireAbsent();
 };
 

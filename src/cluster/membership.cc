@@ -79,7 +79,7 @@ class HeartbeatMembership final : public Membership {
 
   // Writes before it lists, so of two nodes that join together at least one sees the other.
   Status Join(TimePoint deadline) {
-    RETURN_IF_ERROR(formats_.CheckLocalLevel(deadline));
+    RETURN_IF_ERROR(formats_.CheckLocalLevel(options_.failure_timeout, deadline));
     RETURN_IF_ERROR(writer_.WriteFirstHeartbeat(deadline));
     // From here on fibers refer to this object, so the join must not fail. An unreachable bucket
     // only delays the discovery of its nodes.
@@ -399,7 +399,7 @@ class HeartbeatMembership final : public Membership {
     return SerializeValue(
         MembershipMessage{member.heartbeat, member.state, stopped_heartbeat, member.load,
                           get_next_slot_(), options_.failure_timeout},
-        has_outdated_member ? FormatLevel::kV1 : formats_.GetLevel());
+        has_outdated_member ? FormatLevel::kOldestPeer : formats_.GetLevel());
   }
 
   Status HandleMessage(std::string_view bytes, bool is_answer) {

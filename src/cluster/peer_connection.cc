@@ -94,7 +94,7 @@ Status PeerConnection::WaitForPauseBacklog() {
 void PeerConnection::HandlePong() {
   const std::lock_guard lock(mutex_);
   if (++pong_count_ == required_pong_count_) pause_backlog_read_.NotifyAll();
-  // The peer's full send queue may have deferred pongs until the next ping. 0.2.0 drops them.
+  // The peer's full send queue may have deferred pongs until the next ping.
   if (pong_count_ < required_pong_count_ && !closing_) EnqueueFrame({FrameType::kPing});
 }
 

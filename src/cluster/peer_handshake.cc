@@ -103,11 +103,6 @@ Result<AuthenticatedSocket> RunClientHandshake(Hello client_hello, const NodeInf
                      peer.peer_address.ToString());
   }
 
-  if (client_hello.kind == ConnectionKind::kSystemCalls &&
-      server_hello.node.GetFormatLevel() < FormatLevel::kV2) {
-    client_hello.kind = ConnectionKind::kCalls;
-  }
-
   const std::string& secret = options.cluster_secret;
   const TimePoint send_time = GetTime();
   const Proof client_proof{ComputeMac(secret, "client", server_hello, client_hello)};

@@ -17,7 +17,7 @@ namespace wakedb {
 enum class ConnectionKind : uint8_t {
   kCalls,
   kChannel,
-  // Calls between two system workers. A peer below FormatLevel::kV2 gets kCalls instead.
+  // Calls between two system workers.
   kSystemCalls,
   kMaxValue = kSystemCalls,
 };

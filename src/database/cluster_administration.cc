@@ -28,7 +28,6 @@ namespace {
 constexpr Duration kOperationTimeout = 30s;
 constexpr Duration kHintRemovalTimeout = 1s;
 constexpr Duration kDiscardTimeout = 3s;
-constexpr Duration kUsageReadTimeout = 3s;
 constexpr size_t kListConcurrency = 128;
 // Enough for a release, a wake, and the relocation that follows it.
 constexpr int kMaxStatusReadCount = 6;
@@ -199,12 +198,7 @@ class ClusterAdministration final : public Administration {
         status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
         status.log_tail_bytes = owner->log_tail_bytes;
         status.replicas = std::move(owner->replicas);
-        // Only stored totals survive a crash. An owner of release 0.2.0 reports others.
-        if (owner->usage && owner->usage != status.usage) {
-          const auto current = catalog_.FindManifest(name, {GetTime() + kUsageReadTimeout});
-          if (current && current->manifest.database_id == manifest.database_id)
-            status.usage = current->manifest.usage;
-        }
+        status.usage = owner->usage.value_or(status.usage);
         status.has_current_token = true;
         return status;
       } else {
@@ -268,7 +262,6 @@ class ClusterAdministration final : public Administration {
   }
 
   Result<DatabaseStatus> RevokeTokens(const std::string& name) override {
-    RETURN_IF_ERROR(node_.RequireUpgradedCluster("revoking tokens"));
     RETURN_IF_ERROR(SynchronizeRevocationClock(node_, MakeDeadline()));
     ASSIGN_OR_RETURN(const auto released, UpdateSettings(name, [&](Manifest& manifest) {
                        manifest.revocation_time =
@@ -408,10 +401,7 @@ class ClusterAdministration final : public Administration {
       return MakeError(ErrorCode::kNotFound, "database {} has id {}, not {}", name,
                        database_id.ToString(), conditions_.database_id->ToString());
     }
-    if (mode == DeletionMode::kRestorable) {
-      // The garbage collection of release 0.1.0 ignores deleted manifests.
-      RETURN_IF_ERROR(node_.RequireUpgradedCluster("a deletion without purge"));
-    } else {
+    if (mode != DeletionMode::kRestorable) {
       const TimePoint deadline = MakeDeadline();
       RETURN_IF_ERROR(RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {
         return WritePurgeHint(node_.stores.GetStore(manifest.home_region), name,

@@ -49,7 +49,6 @@ Result<RestoreReport> RestoreService::RestoreDatabase(const ForkSource& target,
   RETURN_IF_ERROR(ValidateName("database", target.database_name));
   if (target.token.has_value() == target.timestamp.has_value())
     return MakeError(ErrorCode::kInvalidArgument, "a restore needs either a token or a timestamp");
-  RETURN_IF_ERROR(node_.RequireUpgradedCluster("a restore in place"));
   ASSIGN_OR_RETURN(const VersionedManifest stored,
                    catalog_.FindManifest(target.database_name, {retry_deadline}));
   for (Backoff backoff(500ms);;) {

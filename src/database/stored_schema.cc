@@ -77,8 +77,8 @@ Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaChec
       return execute(program);
     };
     status = CheckComputedIndexes(execute_with_own_timeout);
-    // At level 3, an index with LIKE is stale until it is rebuilt, so either behavior is valid.
-    if (status.HasError(ErrorCode::kInvalidArgument) && node.GetFormatLevel() >= FormatLevel::kV3) {
+    // An index with LIKE is stale until it is rebuilt, so either behavior is valid.
+    if (status.HasError(ErrorCode::kInvalidArgument)) {
       host.SetFormatLevel(FormatLevel::kV3);
       status = CheckComputedIndexes(execute_with_own_timeout);
     }

@@ -15,8 +15,6 @@ using NodeSample = std::vector<std::pair<std::string, Usage>>;
 UsageSample UsageSampler::SampleCluster(Duration interval) {
   const std::string message = SerializeValue(interval);
   const auto sample_node = [&](const NodeInfo& target) -> Result<NodeSample> {
-    if (target.GetFormatLevel() < FormatLevel::kV2)
-      return MakeError(ErrorCode::kUnavailable, "node {} counts no usage", target.id);
     ASSIGN_OR_RETURN(const std::string reply,
                      target.id == node_.GetLocalNode().id
                          ? HandlePeerRequest(message)

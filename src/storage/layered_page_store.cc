@@ -176,8 +176,7 @@ class LayeredPageStore final : public PageStore {
     };
     Compaction extension;
     const size_t part_bytes = resources_.options.upload_part_bytes;
-    const bool has_parts = GetTailSize().image_bytes >= part_bytes &&
-                           resources_.options.get_format_level() >= FormatLevel::kV2;
+    const bool has_parts = GetTailSize().image_bytes >= part_bytes;
     EncodedHistoryEntry entry = EncodeHistoryEntry(
         visible->GetGeneration().GetBase(), has_parts ? std::span<const RecordRef>() : *records);
     Status parts_status;

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/format_negotiator.h"
@@ -30,12 +31,14 @@ struct TestNode {
   FormatLevel GetLevel() const { return membership->GetFormatLevel(); }
 };
 
+std::string EncodeLevel(FormatLevel level) {
+  return EncodeEnvelope({"WKFL", 1}, SerializeValue(std::to_underlying(level)));
+}
+
 // Region "eu" has its own bucket.
 struct TestCluster {
-  // A node of level 1 has a random incarnation, as in release 0.1.0.
   Result<TestNode> StartNode(const std::string& id, const std::string& region, FormatLevel level) {
-    NodeInfo info{id, region, GenerateUniqueId(), {id, 7000}};
-    if (level != FormatLevel::kV1) info.incarnation = MakeIncarnation(info.incarnation, level);
+    const NodeInfo info{id, region, MakeIncarnation(GenerateUniqueId(), level), {id, 7000}};
     TestNode node;
     Future<Status> joined;
     node.process = &simulation.StartProcess(id, [&] {
@@ -47,6 +50,29 @@ struct TestCluster {
     });
     RETURN_IF_ERROR(*joined.WaitForValue());
     return node;
+  }
+
+  // Writes the next heartbeat of node "old" in "eu". At level 1 it has a random incarnation.
+  void WriteOutdatedHeartbeat(FormatLevel level, NodeState state = NodeState::kActive) {
+    const UniqueId random_id{1, 2};
+    const Heartbeat heartbeat{
+        .node = {"old", "eu",
+                 level == FormatLevel::kV1 ? random_id : MakeIncarnation(random_id, level)},
+        .sequence = static_cast<uint64_t>(GetTime().time_since_epoch().count()),
+        .state = state};
+    EXPECT_OK(eu_store->PutObject(MakeHeartbeatKey("eu", "old"),
+                                  ShareBytes(EncodeObject(heartbeat)), {}, {kNoDeadline}));
+  }
+
+  void WriteLevel(FormatLevel level) const {
+    EXPECT_OK(stores.default_store->PutObject(std::string(kFormatLevelKey),
+                                              ShareBytes(EncodeLevel(level)), {}, {kNoDeadline}));
+  }
+
+  bool HasLevel(FormatLevel level) const {
+    const auto object =
+        stores.default_store->GetObject(std::string(kFormatLevelKey), std::nullopt, {kNoDeadline});
+    return object && object->bytes == EncodeLevel(level);
   }
 
   Simulation& simulation;
@@ -65,59 +91,59 @@ void RunCluster(const std::function<void(TestCluster&)>& test) {
 
 TEST(FormatLevel, NewClusterStartsAtTheNewestLevelAndRefusesALowerNode) {
   RunCluster([](TestCluster& cluster) {
-    EXPECT_EQ(cluster.StartNode("a", "us", FormatLevel::kV2)->GetLevel(), FormatLevel::kV2);
-    EXPECT_EQ(cluster.StartNode("b", "eu", FormatLevel::kV2)->GetLevel(), FormatLevel::kV2);
-    EXPECT_ERROR(cluster.StartNode("c", "us", FormatLevel::kV1), ErrorCode::kInvalidArgument,
-                 "already uses format level 2");
+    EXPECT_EQ(cluster.StartNode("a", "us", FormatLevel::kV4)->GetLevel(), FormatLevel::kV4);
+    EXPECT_EQ(cluster.StartNode("b", "eu", FormatLevel::kV4)->GetLevel(), FormatLevel::kV4);
+    EXPECT_ERROR(cluster.StartNode("c", "us", FormatLevel::kV3), ErrorCode::kInvalidArgument,
+                 "already uses format level 4");
   });
 }
 
 TEST(FormatLevel, RisesOnlyAfterAStoppedNodeOfAnotherRegionIsUpgraded) {
   RunCluster([](TestCluster& cluster) {
-    const TestNode old_node = cluster.StartNode("a", "eu", FormatLevel::kV1).value();
-    const TestNode new_node = cluster.StartNode("b", "us", FormatLevel::kV2).value();
+    const TestNode old_node = cluster.StartNode("a", "eu", FormatLevel::kV3).value();
+    const TestNode new_node = cluster.StartNode("b", "us", FormatLevel::kV4).value();
     const std::vector<NodeStatus> nodes = old_node.membership->ListNodes();
-    EXPECT_EQ(nodes.at(0).node->GetFormatLevel(), FormatLevel::kV1);
-    EXPECT_EQ(nodes.at(1).node->GetFormatLevel(), FormatLevel::kV2);
+    EXPECT_EQ(nodes.at(0).node->GetFormatLevel(), FormatLevel::kV3);
+    EXPECT_EQ(nodes.at(1).node->GetFormatLevel(), FormatLevel::kV4);
     old_node.process->Kill();
     SleepFor(10min);
-    EXPECT_EQ(new_node.GetLevel(), FormatLevel::kV1);
-    EXPECT_EQ(cluster.StartNode("a", "eu", FormatLevel::kV2)->GetLevel(), FormatLevel::kV2);
+    EXPECT_EQ(new_node.GetLevel(), FormatLevel::kV3);
+    EXPECT_EQ(cluster.StartNode("a", "eu", FormatLevel::kV4)->GetLevel(), FormatLevel::kV4);
     SleepFor(15s);
-    EXPECT_EQ(new_node.GetLevel(), FormatLevel::kV2);
+    EXPECT_EQ(new_node.GetLevel(), FormatLevel::kV4);
   });
 }
 
 TEST(FormatLevel, RemovedNodeHoldsTheLevelForAnHour) {
   RunCluster([](TestCluster& cluster) {
-    cluster.StartNode("a", "us", FormatLevel::kV1)->process->Kill();
-    const TestNode node = cluster.StartNode("b", "us", FormatLevel::kV2).value();
+    cluster.StartNode("a", "us", FormatLevel::kV3)->process->Kill();
+    const TestNode node = cluster.StartNode("b", "us", FormatLevel::kV4).value();
     SleepFor(59min);
-    EXPECT_EQ(node.GetLevel(), FormatLevel::kV1);
+    EXPECT_EQ(node.GetLevel(), FormatLevel::kV3);
     SleepFor(2min);
-    EXPECT_EQ(node.GetLevel(), FormatLevel::kV2);
+    EXPECT_EQ(node.GetLevel(), FormatLevel::kV4);
   });
 }
 
 TEST(FormatLevel, UnreachableBucketHoldsTheLevel) {
   RunCluster([](TestCluster& cluster) {
     cluster.eu_store->fails_listings = true;
-    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV2).value();
+    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV4).value();
     SleepFor(1min);
-    EXPECT_EQ(node.GetLevel(), FormatLevel::kV1);
+    EXPECT_EQ(node.GetLevel(), FormatLevel::kV3);
     cluster.eu_store->fails_listings = false;
     SleepFor(15s);
-    EXPECT_EQ(node.GetLevel(), FormatLevel::kV2);
+    EXPECT_EQ(node.GetLevel(), FormatLevel::kV4);
   });
 }
 
 TEST(FormatLevel, OldNodeThatJoinsAfterTheUpgradeGetsNoDatabase) {
   RunCluster([](TestCluster& cluster) {
-    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV2).value();
-    // Release 0.1.0 does not read this object.
+    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV4).value();
+    // The node misses this object.
     EXPECT_OK(
         cluster.stores.default_store->DeleteObject(std::string(kFormatLevelKey), {GetTime() + 5s}));
-    EXPECT_OK(cluster.StartNode("b", "us", FormatLevel::kV1));
+    EXPECT_OK(cluster.StartNode("b", "us", FormatLevel::kV3));
     SleepFor(10s);
     ASSERT_EQ(node.membership->ListNodes().size(), 2);
     EXPECT_TRUE(node.membership->ListPeerLoads().empty());
@@ -129,12 +155,12 @@ TEST(FormatLevel, OldNodeThatJoinsAfterTheUpgradeGetsNoDatabase) {
 
 TEST(FormatLevel, NodeThatMissedTheLevelAtStartEvictsItself) {
   RunCluster([](TestCluster& cluster) {
-    EXPECT_OK(cluster.StartNode("a", "us", FormatLevel::kV2));
+    EXPECT_OK(cluster.StartNode("a", "us", FormatLevel::kV4));
     ObjectStore& store = *cluster.stores.default_store;
     const std::string key(kFormatLevelKey);
     const StoredObject level = store.GetObject(key, std::nullopt, {GetTime() + 5s}).value();
     EXPECT_OK(store.DeleteObject(key, {GetTime() + 5s}));
-    const TestNode node = cluster.StartNode("b", "us", FormatLevel::kV1).value();
+    const TestNode node = cluster.StartNode("b", "us", FormatLevel::kV3).value();
     EXPECT_FALSE(node.membership->IsEvicted());
     EXPECT_OK(store.PutObject(key, ShareBytes(level.bytes), {}, {GetTime() + 5s}));
     SleepFor(20s);
@@ -148,7 +174,7 @@ TEST(FormatLevel, OutdatedPredecessorIsEvictedOnce) {
                                 .stream_ids = {GenerateUniqueId()}};
     EXPECT_OK(cluster.stores.default_store->PutObject(
         MakeHeartbeatKey("us", "a"), ShareBytes(EncodeObject(predecessor)), {}, {GetTime() + 5s}));
-    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV2).value();
+    const TestNode node = cluster.StartNode("a", "us", FormatLevel::kV4).value();
     const auto streams = node.membership->EvictOutdatedNodes(kNoDeadline);
     ASSERT_EQ(streams.size(), 1);
     EXPECT_EQ(streams[0].stream_id, predecessor.stream_ids[0]);
@@ -156,11 +182,61 @@ TEST(FormatLevel, OutdatedPredecessorIsEvictedOnce) {
   });
 }
 
+TEST(FormatLevel, RunningNodeBelowLevel3RefusesTheStart) {
+  for (const FormatLevel level : {FormatLevel::kV1, FormatLevel::kV2}) {
+    RunCluster([&](TestCluster& cluster) {
+      if (level == FormatLevel::kV2) cluster.WriteLevel(level);
+      cluster.WriteOutdatedHeartbeat(level);
+      SimulatedProcess& old_process = cluster.simulation.StartProcess("old", [&] {
+        for (;; SleepFor(5s)) cluster.WriteOutdatedHeartbeat(level);
+      });
+      EXPECT_ERROR(cluster.StartNode("a", "us", FormatLevel::kV4), ErrorCode::kInvalidArgument,
+                   "first upgrade every node to release 0.3.0");
+      EXPECT_THAT(cluster.stores.default_store->ListObjects("", "", 10, {kNoDeadline})->objects,
+                  testing::SizeIs(level == FormatLevel::kV2 ? 1 : 0));
+      EXPECT_EQ(cluster.HasLevel(level), level == FormatLevel::kV2);
+      old_process.Kill();
+      EXPECT_EQ(cluster.StartNode("a", "us", FormatLevel::kV4)->GetLevel(), FormatLevel::kV4);
+    });
+  }
+}
+
+TEST(FormatLevel, StoppedClusterBelowLevel3IsRaisedWithoutDelay) {
+  for (const FormatLevel local_level : {FormatLevel::kV3, FormatLevel::kV4}) {
+    RunCluster([&](TestCluster& cluster) {
+      cluster.WriteLevel(FormatLevel::kV2);
+      cluster.WriteOutdatedHeartbeat(FormatLevel::kV2, NodeState::kDown);
+      const TimePoint start_time = GetTime();
+      EXPECT_EQ(cluster.StartNode("a", "us", local_level)->GetLevel(), local_level);
+      EXPECT_LT(GetTime() - start_time, 10s);
+      EXPECT_TRUE(cluster.HasLevel(local_level));
+    });
+  }
+}
+
+TEST(FormatLevel, ClusterBelowLevel3IsRaisedToItWhileANodeOfLevel3HoldsItBack) {
+  RunCluster([](TestCluster& cluster) {
+    cluster.WriteLevel(FormatLevel::kV2);
+    cluster.WriteOutdatedHeartbeat(FormatLevel::kV3);
+    EXPECT_EQ(cluster.StartNode("a", "us", FormatLevel::kV4)->GetLevel(), FormatLevel::kV3);
+    EXPECT_TRUE(cluster.HasLevel(FormatLevel::kV3));
+  });
+}
+
+TEST(FormatLevel, ClusterBelowLevel3NeedsEveryBucket) {
+  RunCluster([](TestCluster& cluster) {
+    cluster.WriteLevel(FormatLevel::kV2);
+    cluster.eu_store->fails_listings = true;
+    EXPECT_ERROR(cluster.StartNode("a", "us", FormatLevel::kV4), ErrorCode::kUnavailable);
+    EXPECT_TRUE(cluster.HasLevel(FormatLevel::kV2));
+  });
+}
+
 TEST(FormatLevel, DamagedObjectIsReplaced) {
   RunCluster([](TestCluster& cluster) {
     EXPECT_OK(cluster.stores.default_store->PutObject(std::string(kFormatLevelKey),
                                                       ShareBytes("damaged"), {}, {GetTime() + 5s}));
-    EXPECT_EQ(cluster.StartNode("a", "us", FormatLevel::kV2)->GetLevel(), FormatLevel::kV2);
+    EXPECT_EQ(cluster.StartNode("a", "us", FormatLevel::kV4)->GetLevel(), FormatLevel::kV4);
   });
 }
 

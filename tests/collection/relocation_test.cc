@@ -623,8 +623,6 @@ TEST(Relocation, WakeBeforeTheFormatLevelIsKnownResumesIt) {
     SleepFor(30s);
     fixture.cluster.StartNode("eu-0");
     ASSERT_OK(fixture.cluster.ExecuteSql("eu-0", {kCountItems}));
-    EXPECT_TRUE(WaitForRelocation(fixture, "db").HasError(ErrorCode::kTimeout));
-    set_interceptors(nullptr);
     EXPECT_OK(WaitForRelocation(fixture, "db"));
   });
 }

@@ -273,36 +273,6 @@ TEST(Revocation, DeletionEndsTokensWhereverTheNameIsReused) {
   });
 }
 
-TEST(Revocation, MixedClusterStoresOnlyTheOldFormatAndStillEndsTokens) {
-  FormatLevel level = FormatLevel::kV1;
-  TestClusterOptions options;
-  options.get_format_level = [&](const std::string& id) {
-    return id == "us-0" ? level : FormatLevel::kV2;
-  };
-  RunWithCluster(options, [&](TestCluster& cluster) {
-    ASSERT_OK(cluster.CreateItemsDatabase("us-1"));
-    const WallTime issue_time = GetWallTime();
-    EXPECT_ERROR(cluster.CallAdministration("us-1", &Administration::RevokeTokens, "db"),
-                 ErrorCode::kUnavailable, "every node");
-    EXPECT_ERROR(cluster.CallAdministration("us-1", &Administration::DeleteDatabase, "db"),
-                 ErrorCode::kUnavailable, "every node");
-    ASSERT_OK(cluster.CallAdministration("us-1", &Administration::DeleteAndPurgeDatabase, "db"));
-    const TimePoint start_time = GetTime();
-    EXPECT_ERROR(cluster.CreateItemsDatabase("us-1"), ErrorCode::kUnavailable, "every node");
-    EXPECT_LT(ToSeconds(GetTime() - start_time), 1);
-    const Manifest tombstone =
-        ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value().manifest;
-    EXPECT_EQ(SerializeValue(tombstone), SerializeValue(tombstone, FormatLevel::kV1));
-
-    level = FormatLevel::kV2;
-    cluster.StopNode("us-0", 10s);
-    cluster.StartNode("us-0");
-    SleepFor(2min);
-    ASSERT_OK(cluster.CreateItemsDatabase("us-1"));
-    ExpectRevokedOnEveryNode(cluster, issue_time);
-  });
-}
-
 TEST(Revocation, ImportThatOverlapsADeletionInAnotherBucketIsCancelled) {
   RunWithCluster({.regions = {"us", "eu"}}, [](TestCluster& cluster) {
     std::string file = MakeEmptyDatabaseFile(4096);

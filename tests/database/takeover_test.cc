@@ -327,14 +327,5 @@ TEST(InheritedTail, OneOfSmallDeltasIsFlushedOnlyIfTailsExceedAnEighthOfTheLimit
   }
 }
 
-TEST(InheritedTail, IsNotWrittenAtFormatLevel1) {
-  TestClusterOptions options{.store_profile = "local"};
-  options.get_format_level = [](const std::string&) { return FormatLevel::kV1; };
-  RunWithCluster(options, [](TestCluster& cluster) {
-    CreateWithInheritedTail(cluster);
-    EXPECT_FALSE(ReadStoredManifest(cluster).inherited_tail);
-  });
-}
-
 }  // namespace
 }  // namespace wakedb

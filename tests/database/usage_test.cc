@@ -58,23 +58,5 @@ TEST(Usage, ReplicaOfASleepingDatabaseStoresItsOwn) {
   });
 }
 
-TEST(Usage, IsNeitherStoredNorSentBelowFormatLevel2) {
-  const auto get_level = [](const std::string& node_id) {
-    return node_id == "eu-0" ? FormatLevel::kV1 : FormatLevel::kV2;
-  };
-  const TestClusterOptions options{
-      .regions = {"eu", "us"}, .nodes_per_region = 1, .get_format_level = get_level};
-  RunWithCluster(options, [](TestCluster& cluster) {
-    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    EXPECT_EQ(cluster.InspectDatabase("eu-0").usage, Usage());
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
-    EXPECT_EQ(cluster.InspectDatabase("eu-0").usage, Usage());
-    SleepFor(10s);
-    EXPECT_THAT(
-        cluster.CallAdministration("us-0", &Administration::SampleUsage, 1s).missing_node_ids,
-        testing::ElementsAre("eu-0"));
-  });
-}
-
 }  // namespace
 }  // namespace wakedb

@@ -60,7 +60,7 @@ void RunLayerTarget() {
   const bool has_replaced_page = HasReplacedPayload();
   LayerBuilder::EncodedLayer layer;
   RunSimulation(1, [&](Simulation&) {
-    LayerBuilder builder(FormatLevel::kV2, kPageSize, {LayerOrder::kKey, 2, 32});
+    LayerBuilder builder(kPageSize, {LayerOrder::kKey, 2, 32});
     builder.AppendBatch(batch);
     layer = builder.FinishLayer({});
   });

@@ -4,6 +4,7 @@
 #include "storage/layer/layer_set.h"
 #include "storage/layer_key.h"
 #include "tests/storage/storage_fixture.h"
+#include "tests/storage/version1_layer.h"
 
 namespace wakedb {
 namespace {
@@ -70,6 +71,31 @@ class MirroredDatabase : public ModeledPageStore {
     pages = engine->OpenPageStore(
         store, id,
         GetValueOrAbort(ImportDatabaseFile(store, id, MakeByteSource(file), kGiB, options_)));
+  }
+
+  // Pages that a later layer replaces get its images, too.
+  void ConvertLayersToVersion1() {
+    StoredSnapshot snapshot = *pages->GetBase();
+    for (LayerInfo& layer : snapshot.layers) {
+      const std::string key = MakeLayerKey(layer.id);
+      const ByteRange index_range{layer.size_bytes - layer.index_size_bytes,
+                                  layer.index_size_bytes};
+      const LayerIndex index = GetValueOrAbort(LayerIndex::DecodeIndex(
+          layer, kPageSize, store.GetObject(key, index_range, {kNoDeadline})->bytes));
+      PageBatch batch;
+      for (const PageNumber number : index.GetPages().BuildPageSet()) {
+        batch.page_numbers.push_back(number);
+        batch.images.push_back(CopyPage(model[number - 1]));
+      }
+      ++layer.id.nonce;
+      const auto encoded = EncodeVersion1Layer(layer.id, kPageSize, 4, batch);
+      ASSERT_OK(
+          store.PutObject(MakeLayerKey(layer.id), ShareBytes(encoded.bytes), {}, {kNoDeadline}));
+      layer.size_bytes = encoded.bytes.size();
+      layer.index_size_bytes = encoded.index.size();
+      layer.inline_index.clear();
+    }
+    pages = engine->OpenPageStore(store, id, snapshot);
   }
 
   void CommitAndFlush(const std::string& sql) {
@@ -208,11 +234,8 @@ SIMULATED_TEST(LayerLayoutTest, SmallIndexBudgetSeparatesOnlyTheSmallestTrees) {
   database.ExpectExactExport();
 }
 
-SIMULATED_TEST(LayerLayoutTest, VersionFollowsTheFormatLevel) {
-  FormatLevel level = FormatLevel::kV1;
-  StorageOptions options = MakeOptions();
-  options.get_format_level = [&] { return level; };
-  MirroredDatabase database(options);
+SIMULATED_TEST(LayerLayoutTest, CompactsLayersOfVersion1) {
+  MirroredDatabase database(MakeOptions());
   const auto list_versions = [&] {
     std::set<int> versions;
     for (const LayerInfo& layer : database.pages->GetBase()->layers) {
@@ -225,8 +248,8 @@ SIMULATED_TEST(LayerLayoutTest, VersionFollowsTheFormatLevel) {
   database.ExecuteSql(MakeInsertSql(12000));
   database.ImportFile();
   database.CommitAndFlush(MakeInsertSql(10));
+  database.ConvertLayersToVersion1();
   EXPECT_THAT(list_versions(), testing::ElementsAre(1));
-  level = FormatLevel::kV2;
   while (database.CompactFully() == 0) database.CommitAndFlush(MakeInsertSql(10));
   EXPECT_THAT(list_versions(), testing::ElementsAre(1, 2));
   database.ReopenWithoutCache();

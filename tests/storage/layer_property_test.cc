@@ -7,6 +7,7 @@
 #include "storage/layer/block_format.h"
 #include "storage/layer/layer_builder.h"
 #include "tests/storage/storage_fixture.h"
+#include "tests/storage/version1_layer.h"
 
 namespace wakedb {
 namespace {
@@ -67,13 +68,16 @@ size_t CountUnreadablePages(const ByteEdits& page_edits, const ByteEdits& index_
   const LayoutPolicy policy{
       *rc::gen::element(LayerOrder::kKey, LayerOrder::kTree, LayerOrder::kPage),
       *rc::gen::element(1U, 4U, 16U), *rc::gen::element(0.0, 2.0, 30.0)};
-  LayerBuilder builder(*rc::gen::element(FormatLevel::kV2, FormatLevel::kV2, FormatLevel::kV1),
-                       kPageSize, policy);
   LayerBuilder::EncodedLayer layer;
-  RunInSimulation([&] {
-    builder.AppendBatch(batch);
-    layer = builder.FinishLayer({});
-  });
+  if (*rc::gen::element(false, false, true)) {
+    layer = EncodeVersion1Layer({}, kPageSize, policy.pages_per_block, batch);
+  } else {
+    RunInSimulation([&] {
+      LayerBuilder builder(kPageSize, policy);
+      builder.AppendBatch(batch);
+      layer = builder.FinishLayer({});
+    });
+  }
 
   const VersionedPayload original =
       DecodeVersionedEnvelope({"WKLY", 1}, 2, layer.index, "").value();

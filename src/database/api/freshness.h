@@ -34,7 +34,7 @@ inline bool IsForeignTokenError(const Error& error, const CommitToken& token,
 // What a read must include. The default is linearizable.
 struct Freshness {
   // The header's bound on the snapshot of an open transaction, or zero if it has none. The primary
-  // adds each statement's own comments. Below format level 3 it is the request's lowest bound.
+  // adds each statement's own comments.
   Duration GetMaxSnapshotAge() const {
     return max_snapshot_age.value_or(max_staleness.value_or(Duration::zero()));
   }

@@ -128,8 +128,7 @@ struct ManifestLookup {
     if (stored.HasError(ErrorCode::kNotFound)) return std::unexpected(damage);
     if (!stored || !object || DecodeObject<Manifest>(object->bytes, key)) return stored;
     VersionedManifest tombstone{MakeInitialTombstone(), object->etag};
-    if (node.GetFormatLevel() >= FormatLevel::kV2)
-      tombstone.manifest.location_hint = stored->manifest.GetLocation();
+    tombstone.manifest.location_hint = stored->manifest.GetLocation();
     std::ignore = SwapManifest(store, name, std::move(tombstone), context);
     return stored;
   }
@@ -246,7 +245,7 @@ Result<VersionedManifest> Catalog::ReserveName(const DatabaseRecord& record,
 // (R1). The first object of a name is a tombstone, so a missing manifest is never an unfinished
 // creation.
 Result<VersionedManifest> Catalog::PrepareTombstone(const std::string& home_region,
-                                                    const std::string& name, Status& level_status,
+                                                    const std::string& name,
                                                     const StoreContext& context) {
   ObjectStore& home = node_.stores.GetStore(home_region);
   ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(node_.stores, name, context));
@@ -264,19 +263,14 @@ Result<VersionedManifest> Catalog::PrepareTombstone(const std::string& home_regi
     RETURN_IF_ERROR(CheckHomeManifest(node_.stores, name, entry, previous, context));
   }
   const WallTime revocation_time = previous.manifest.GetRevocationTime();
-  if (std::max(revocation_time, tombstone.manifest.GetRevocationTime()) > WallTime())
-    level_status = node_.RequireUpgradedCluster("reusing the name of a deleted database");
-  // Ends the retries.
-  if (!level_status) return MakeNameInUseError(name);
   // Packs are stored by name, so the new database would keep and copy those of the deleted one.
   if (revocation_time > WallTime()) {
     for (const PackKind kind : kPackKinds)
       RETURN_IF_ERROR(home.DeleteObject(MakePackKey(kind, name), context));
   }
   const bool was_missing = tombstone.etag.empty();
-  // N6: a create-only PUT can land after the loss of a manifest, so it stores a placeholder. A
-  // creator of release 0.2.0 would point the entry to it.
-  if (was_missing && node_.GetFormatLevel() >= FormatLevel::kV3) {
+  // N6: a create-only PUT can land after the loss of a manifest, so it stores a placeholder.
+  if (was_missing) {
     tombstone.manifest.primary_region = home_region;
     ASSIGN_OR_RETURN(tombstone, SwapManifest(home, name, std::move(tombstone), context));
     tombstone.manifest.primary_region.clear();
@@ -362,12 +356,10 @@ void Catalog::FinishPastRelocation(const std::string& name, const Manifest& mani
 Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Manifest& manifest,
                                               std::string pin_path, const StoreContext& context) {
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);
-  Status level_status;
-  auto prepared = RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
-    return PrepareTombstone(manifest.home_region, name, level_status, context);
-  });
-  RETURN_IF_ERROR(level_status);
-  ASSIGN_OR_RETURN(const VersionedManifest tombstone, std::move(prepared));
+  ASSIGN_OR_RETURN(const VersionedManifest tombstone,
+                   RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
+                     return PrepareTombstone(manifest.home_region, name, context);
+                   }));
   DatabaseRecord record{manifest.database_id, name, tombstone.manifest.revision,
                         std::move(pin_path)};
   RETURN_IF_ERROR(PutImmutableObject(home, MakeDatabaseRecordPath(record.database_id),

@@ -72,8 +72,7 @@ class Catalog {
  private:
   ObjectStore* GetLikelyHome(const std::string& name);
   Result<VersionedManifest> PrepareTombstone(const std::string& home_region,
-                                             const std::string& name, Status& level_status,
-                                             const StoreContext& context);
+                                             const std::string& name, const StoreContext& context);
   Result<VersionedManifest> ReserveName(const DatabaseRecord& record,
                                         const std::string& home_region,
                                         const StoreContext& context);

@@ -15,13 +15,11 @@ Status WriteLocationHint(const NodeContext& node, ObjectStore& store, const std:
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, name, context));
   if (!stored.manifest.is_tombstone || stored.manifest.location_hint == location) return {};
   if (stored.etag.empty()) {
-    // N4. Release 0.2.0 lacks N6: a tombstone in the entry's bucket shows it that the name is free.
-    const bool requires_entry = node.GetFormatLevel() < FormatLevel::kV3;
+    // N4.
     StoreContext entry_context = context;
-    if (!requires_entry)
-      entry_context.deadline = std::min(context.deadline, GetTime() + kCatalogTimeout);
+    entry_context.deadline = std::min(context.deadline, GetTime() + kCatalogTimeout);
     const Result<CatalogEntry> entry = ReadCatalogEntry(node.stores, name, entry_context);
-    if (requires_entry || entry.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(entry);
+    if (entry.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(entry);
     if (entry && entry->home == &store) return {};
     // N6: the tombstone remains a placeholder if its hint is removed.
     stored.manifest.primary_region = location.value_or(LocationHint()).primary_region;
@@ -56,8 +54,7 @@ LocationPublisher::Completion LocationPublisher::PublishLocation(
 LocationPublisher::Completion LocationPublisher::SpawnBoundedTask(
     std::function<void(const StoreContext&)> task) {
   auto completion = std::make_shared<Future<std::monostate>>();
-  if (node_.GetFormatLevel() < FormatLevel::kV2 || node_.stores.GetDistinctStores().size() == 1 ||
-      task_count_ >= kMaxTaskCount) {
+  if (node_.stores.GetDistinctStores().size() == 1 || task_count_ >= kMaxTaskCount) {
     completion->SetValue({});
     return completion;
   }

@@ -26,8 +26,7 @@ struct NodeContext {
   FormatLevel GetFormatLevel() const { return membership.GetFormatLevel(); }
 
   // Fails with a retryable error while a node below `level` may be running.
-  Status RequireUpgradedCluster(std::string_view operation,
-                                FormatLevel level = FormatLevel::kV2) const {
+  Status RequireUpgradedCluster(std::string_view operation, FormatLevel level) const {
     if (GetFormatLevel() >= level) return {};
     return MakeError(ErrorCode::kUnavailable,
                      "{0} needs format level {1} (release 0.{1}.0) on every node", operation,

@@ -195,8 +195,7 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
 }
 
 std::optional<Usage> Primary::StoreUsage(TimePoint deadline) {
-  if (GetNode().GetFormatLevel() < FormatLevel::kV2 || is_flushing_ ||
-      !WaitForState(State::kActive, deadline) || state_ > State::kQuiescing ||
+  if (is_flushing_ || !WaitForState(State::kActive, deadline) || state_ > State::kQuiescing ||
       !usage_store_permit_.AcquirePermit(deadline)) {
     return std::nullopt;
   }

@@ -66,7 +66,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   bool IsFlushing() const { return is_flushing_; }
 
   // Refuses a request that was sent for an earlier state of the database. The request itself may
-  // have started the epoch after `observed_epoch`. A node below format level 3 sends none.
+  // have started the epoch after `observed_epoch`.
   Status CheckObservedEpoch(std::optional<Epoch> observed_epoch) const;
 
   StreamId GetStreamId() const { return stream_->GetId(); }

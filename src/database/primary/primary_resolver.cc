@@ -75,7 +75,7 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
     suspension->completion.WaitForValue(suspension->end_time);
   if (auto primary = primaries_.FindPrimary(name)) return PrimaryLocation{std::move(primary)};
   // The local bucket has a hint, or else the database, which may have been relocated to it.
-  if (node_.GetFormatLevel() >= FormatLevel::kV2) catalog_.InvalidateLocation(name);
+  catalog_.InvalidateLocation(name);
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester, arrival_time));
   const TimePoint read_time = GetTime();
   const TimePoint deadline = read_time + kResolutionTimeout;

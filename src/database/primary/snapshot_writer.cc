@@ -120,7 +120,6 @@ Status SnapshotWriter::CheckpointUsage() {
 
 bool SnapshotWriter::UpdateUsage(Manifest& manifest) {
   usage_checkpoint_time_ = GetTime() + kUsageCheckpointInterval;
-  if (node_.GetFormatLevel() < FormatLevel::kV2) return false;
   const Usage usage = GetTotalUsage();
   return std::exchange(manifest.usage, usage) != usage;
 }

@@ -17,7 +17,7 @@ constexpr int kForcedReleaseFailureCount = 5;
 constexpr Duration kRetryDelayStep = 1s;
 // An attempt can copy the whole database before it finds the same damage.
 constexpr Duration kDelayAfterDamage = 1h;
-// From format level 3, it precedes the name in the peer request of a move. No name contains it.
+// Precedes the name in the peer request of a move. No name contains it.
 constexpr char kSkipDelayMarker = '!';
 constexpr Duration kRequestTimeout = 30s;
 // Copying continues beside the writes until a round copies less than this.
@@ -55,12 +55,10 @@ Result<VersionedManifest> ReadTargetTombstone(const RegionalStores& stores, cons
 void RelocationService::SendRequest(const std::string& name, const Manifest& manifest,
                                     bool skips_delay) {
   const bool is_needed = NeedsRelocation(node_.stores, manifest);
-  // At any format level: a node that has just started may not have read the cluster's level yet.
   if (is_needed && manifest.primary_region == node_.GetLocalNode().region &&
       primaries_.FindPrimary(name)) {
     return EnqueueDatabase(name, skips_delay);
   }
-  if (node_.GetFormatLevel() < FormatLevel::kV2) return;
   if (!is_needed) return catalog_.FinishPastRelocation(name, manifest);
   SpawnFiber([this, name, manifest, skips_delay] {
     const TimePoint deadline = GetTime() + node_.options.request_timeout;
@@ -71,10 +69,9 @@ void RelocationService::SendRequest(const std::string& name, const Manifest& man
                                      : PlacePrimary(node_, manifest.primary_region, name);
     if (!peer) return;
     if ((*peer)->id == node_.GetLocalNode().id) return EnqueueDatabase(name, skips_delay);
-    const bool has_marker = skips_delay && (*peer)->GetFormatLevel() >= FormatLevel::kV3;
     std::ignore =
         node_.peers.CallPeer(**peer, PeerMethod::kRelocateDatabase,
-                             has_marker ? kSkipDelayMarker + name : name, deadline, nullptr);
+                             skips_delay ? kSkipDelayMarker + name : name, deadline, nullptr);
   });
 }
 
@@ -105,7 +102,6 @@ void RelocationService::EnqueueDatabase(const std::string& name, bool skips_dela
 }
 
 void RelocationService::RunMaintenance() {
-  if (node_.GetFormatLevel() < FormatLevel::kV2) return;
   const std::lock_guard lock(mutex_);
   while (running_count_ < kMaxRunningCount && !queue_.empty() &&
          queue_.begin()->first <= GetTime()) {

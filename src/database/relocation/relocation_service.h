@@ -30,7 +30,7 @@ class RelocationService {
   // The handler of PeerMethod::kRelocateDatabase, whose message is the database's name.
   Result<std::string> HandlePeerRequest(std::string_view name);
 
-  // Starts the attempts that are due, from format level 2. Never suspends.
+  // Starts the attempts that are due. Never suspends.
   void RunMaintenance();
 
  private:

@@ -63,7 +63,7 @@ struct UpdateMessage {
   WAKEDB_FIELDS(id, changes)
 };
 
-// A replica's usage since its last report. It is never sent again. Needs format level 2.
+// A replica's usage since its last report. It is never sent again.
 struct UsageMessage {
   SubscriptionId id = 0;
   Usage usage;

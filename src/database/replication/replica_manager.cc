@@ -63,7 +63,7 @@ void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
 // A replica can serve a sleeping database indefinitely, with no primary to report to.
 bool ReplicaManager::StoreUsageIfUnowned(const std::string& name, DatabaseId id,
                                          const Usage& usage) {
-  if (usage.request_count == 0 || node_.GetFormatLevel() < FormatLevel::kV2) return false;
+  if (usage.request_count == 0) return false;
   const StoreContext context{GetTime() + node_.options.request_timeout, StorePriority::kBackground};
   Result<VersionedManifest> stored = catalog_.FindManifest(name, context);
   if (!stored || stored->manifest.owner || stored->manifest.database_id != id) return false;

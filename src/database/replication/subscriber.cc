@@ -151,8 +151,7 @@ class Subscriber::Link {
     for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
       const auto& [id, subscription] = *entry++;
       const bool is_closed = subscription->replica->IsClosed();
-      if (subscription->has_update && (is_closed || now >= subscription->usage_report_time) &&
-          node_.GetFormatLevel() >= FormatLevel::kV2) {
+      if (subscription->has_update && (is_closed || now >= subscription->usage_report_time)) {
         subscription->usage_report_time = now + kUsageReportInterval;
         const Usage usage = subscription->replica->GetUnreportedUsage();
         subscription->replica->MarkUsageReported(usage);

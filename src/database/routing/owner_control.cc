@@ -124,8 +124,7 @@ Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, D
 
 bool OwnerControl::WaitForPendingClaim(const std::string& name, const Manifest& manifest) {
   const NodeRef placement = node_.membership.GetPlacement(manifest.primary_region, name);
-  return placement && placement->GetFormatLevel() >= FormatLevel::kV3 &&
-         !node_.membership.IsSuspect(placement->id) &&
+  return placement && !node_.membership.IsSuspect(placement->id) &&
          SendRequest(*placement, {ControlOperation::kWaitForClaim, name, manifest.database_id},
                      GetTime() + kInspectTimeout);
 }
@@ -203,7 +202,6 @@ Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name
       return ConvertPurgeFenceStatus(FenceDownNode(peer, deadline));
     const auto reply =
         SendRequest(peer, {ControlOperation::kPreparePurge, name, database_id}, deadline);
-    if (IsUnreadableRequest(reply)) return {};
     RETURN_IF_ERROR(reply);
     ASSIGN_OR_RETURN(const auto stream_id,
                      DeserializeValue<std::optional<StreamId>>(*reply, "purge preparation"));
@@ -242,12 +240,7 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
   RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
     if (nodes[index].state == NodeState::kDown) return {};
     const NodeInfo& peer = *nodes[index].node;
-    const auto reply = SendRequest(peer, {ControlOperation::kStopOwnerStream, name}, deadline);
-    if (IsUnreadableRequest(reply)) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "the purge of a damaged manifest needs release 0.3.0 on node {}", peer.id);
-    }
-    RETURN_IF_ERROR(reply);
+    RETURN_IF_ERROR(SendRequest(peer, {ControlOperation::kStopOwnerStream, name}, deadline));
     return {};
   }));
   return RunConcurrently(streams.size(), kFenceConcurrency, [&](size_t index) {

@@ -14,9 +14,9 @@ enum class ControlOperation : uint8_t {
   kDeletePermanently,
   kDropCache,
   kDeleteRestorably,
-  kPreparePurge,     // Format level 3.
-  kWaitForClaim,     // Format level 3.
-  kStopOwnerStream,  // Format level 3.
+  kPreparePurge,
+  kWaitForClaim,
+  kStopOwnerStream,
   kMaxValue = kStopOwnerStream
 };
 
@@ -25,7 +25,7 @@ struct OwnerStatus {
   CommitInfo commit;
   uint64_t log_tail_bytes = 0;
   std::vector<ReplicaStatus> replicas;
-  // Absent below format level 2, or if the owner could not store it in time.
+  // Absent if the owner could not store it in time.
   std::optional<Usage> usage;
 
   WAKEDB_FIELDS(commit, log_tail_bytes, replicas)

@@ -17,10 +17,9 @@ WorkTag ClassifyQuery(const QueryEnvelope& envelope) {
           MakeTenantId(envelope.database_name)};
 }
 
-// Starts the chunk that holds a result head; no event starts with it. A node of format level 1
-// sends that chunk only if the forwarded query ends with this marker.
+// Starts the chunk that holds a result head; no event starts with it.
 constexpr std::string_view kHeadMarker = "\xff";
-// From format level 3, a large chunk of events is sent in fragments. Each starts with the first
+// A large chunk of events is sent in fragments. Each starts with the first
 // marker, except for the last.
 constexpr char kFragmentMarker = '\xfe';
 constexpr char kLastFragmentMarker = '\xfd';
@@ -168,15 +167,13 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   // A hint can name an incarnation from before the target's upgrade.
   const FormatLevel level = std::max(target.GetFormatLevel(), node_.GetFormatLevel());
   std::optional<UniqueId> next_binding_id;
-  if (query.result_sink && !query.envelope.is_stateless_read && level >= FormatLevel::kV3)
-    next_binding_id = GenerateUniqueId();
+  if (query.result_sink && !query.envelope.is_stateless_read) next_binding_id = GenerateUniqueId();
   std::stop_source refresh_source(std::nostopstate);
   const absl::Cleanup stop_refresh = [&] { refresh_source.request_stop(); };
-  std::string message = SerializeValue(
+  const std::string message = SerializeValue(
       ForwardedQuery<const QueryEnvelope&, const QueryRequest&>{
           query.envelope, query.request, {query.deadline - GetTime(), next_binding_id}},
       level);
-  if (query.result_sink && level == FormatLevel::kV1) message += kHeadMarker;
   std::string fragments;
   MemoryReservation fragment_reservation;
   const auto write_chunk = [&](std::string_view chunk) -> Status {
@@ -224,13 +221,8 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
 Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
                                                  const ByteSink& chunk_sink,
                                                  const std::stop_token& stop_token) {
-  auto forwarded = DeserializeValue<ForwardedQuery<>>(message, "forwarded query");
-  if (!forwarded && message.ends_with(kHeadMarker)) {
-    message.remove_suffix(kHeadMarker.size());
-    forwarded = DeserializeValue<ForwardedQuery<>>(message, "forwarded query");
-  }
-  RETURN_IF_ERROR(forwarded);
-  auto& [envelope, request, options] = *forwarded;
+  ASSIGN_OR_RETURN(auto forwarded, DeserializeValue<ForwardedQuery<>>(message, "forwarded query"));
+  auto& [envelope, request, options] = forwarded;
   const auto& [timeout, next_binding_id] = options;
   request.stop_token = stop_token;
   const WorkScope scope(ClassifyQuery(envelope));
@@ -243,9 +235,8 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   std::optional<ResultSink> sink;
   if (envelope.streams_results) {
     const auto write_events = [&](std::string_view events) {
-      return events.size() > kMaxFragmentBytes && node_.GetFormatLevel() >= FormatLevel::kV3
-                 ? SendFragments(events, chunk_sink)
-                 : chunk_sink(events);
+      return events.size() > kMaxFragmentBytes ? SendFragments(events, chunk_sink)
+                                               : chunk_sink(events);
     };
     sink = {write_events, [&](QueryResponse head) -> Status {
               if (head.node_id.empty()) SetLocalOrigin(head);

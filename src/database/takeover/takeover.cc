@@ -216,10 +216,7 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(
                                   head_lsn, deadline));
     RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
   }
-  // A node of format level 1 would not find an inherited tail.
-  if (node_.GetFormatLevel() < FormatLevel::kV2) {
-    RETURN_IF_ERROR(FlushTail(manifest, pages, /*caches_pages=*/true, deadline));
-  } else if (ShouldFlushForMemory(pages, get_total_tail_bytes)) {
+  if (ShouldFlushForMemory(pages, get_total_tail_bytes)) {
     // An inherited tail stays in memory. It needs no layer, so it is the fallback after a failure.
     std::ignore = FlushTail(manifest, pages, /*caches_pages=*/false,
                             std::min(deadline, GetTime() + kOptionalFlushTimeout));

@@ -11,8 +11,7 @@ namespace {
 constexpr Duration kForwardTimeout = 24h;
 // The forwarding node holds a chunk until its client has read it.
 constexpr size_t kMaxChunkBytes = 1 * kMiB;
-// The paths of ReportBatonEvent(), indexed by BatonEvent. The body is the baton, which release
-// 0.2.0 refuses.
+// The paths of ReportBatonEvent(), indexed by BatonEvent. The body is the baton.
 constexpr std::string_view kBatonEventPaths[] = {"lost-response", "transfer-progress"};
 
 struct ForwardedRequest {
@@ -20,7 +19,7 @@ struct ForwardedRequest {
   std::string path;
   HttpHeaders headers;
   std::string body;
-  // Whether the sender reads ForwardedResponse::error.
+  // Always set: without it, release 0.3.0 does not use ForwardedResponse::error.
   bool accepts_error_field = false;
 
   WAKEDB_FIELDS(database_name, path, headers, body)
@@ -217,9 +216,7 @@ void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler hand
         }
         ForwardedExchange exchange(request, chunk_sink, stop_token);
         const Status status = handler(exchange, request.database_name);
-        if (!status && request.accepts_error_field)
-          return SerializeValue(ForwardedResponse{.error = status.error()});
-        RETURN_IF_ERROR(status);
+        if (!status) return SerializeValue(ForwardedResponse{.error = status.error()});
         return exchange.TakeResponse();
       });
 }

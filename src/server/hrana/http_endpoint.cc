@@ -452,8 +452,7 @@ std::string HranaHttpEndpoint::CreateBaton(const Request& request, const HttpStr
   const NodeInfo& node = *peers_.GetLocalNode();
   Baton baton{node.id, node.region, node.incarnation, stream.stream_number,
               stream.sequence_number + 1};
-  if (has_checkpoint && stream.sql_store.IsEmpty() &&
-      membership_.GetFormatLevel() >= FormatLevel::kV2) {
+  if (has_checkpoint && stream.sql_store.IsEmpty()) {
     if (const auto checkpoint = stream.session->CreateCheckpoint())
       baton.checkpoint = SerializeValue(*checkpoint);
   }
@@ -463,7 +462,7 @@ std::string HranaHttpEndpoint::CreateBaton(const Request& request, const HttpStr
 }
 
 std::string HranaHttpEndpoint::EncodeBaton(Baton baton, std::string_view database_name) {
-  if (!baton.checkpoint.empty() || membership_.GetFormatLevel() < FormatLevel::kV3) {
+  if (!baton.checkpoint.empty()) {
     baton.is_autocommit = false;
     baton.token.reset();
   }

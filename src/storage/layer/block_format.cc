@@ -41,14 +41,6 @@ void AppendBlock(std::string& layer_bytes, uint64_t fingerprint, uint32_t block_
   FinishBlock(layer_bytes, offset, fingerprint + block_number);
 }
 
-void AppendVersion1Block(std::string& layer_bytes, uint64_t fingerprint, uint32_t block_number,
-                         std::string_view frame) {
-  const size_t offset = layer_bytes.size();
-  layer_bytes.append(kChecksumBytes, '\0');
-  AppendLengthPrefixed(layer_bytes, frame);
-  FinishBlock(layer_bytes, offset, fingerprint + block_number);
-}
-
 bool HasValidChecksum(uint64_t fingerprint, uint32_t block_number, std::string_view block) {
   ByteReader reader(block);
   const auto checksum = reader.ReadFixed<uint64_t>();

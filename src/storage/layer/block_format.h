@@ -21,12 +21,9 @@ struct PageFrame {
   std::string_view bytes;
 };
 
-// Both append a block to `layer_bytes`, which has all earlier ones.
+// Appends a block to `layer_bytes`, which has all earlier ones.
 void AppendBlock(std::string& layer_bytes, uint64_t fingerprint, uint32_t block_number,
                  std::span<const PageFrame> frames);
-// `frame` is the block's concatenated images, compressed.
-void AppendVersion1Block(std::string& layer_bytes, uint64_t fingerprint, uint32_t block_number,
-                         std::string_view frame);
 
 bool HasValidChecksum(uint64_t fingerprint, uint32_t block_number, std::string_view block);
 

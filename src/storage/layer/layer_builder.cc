@@ -14,15 +14,12 @@ constexpr size_t kCompressionTaskBytes = kMaxBlockBytes;
 
 }  // namespace
 
-LayerBuilder::LayerBuilder(FormatLevel format_level, uint32_t page_size, const LayoutPolicy& policy)
-    : format_level_(format_level), page_size_(page_size), policy_(policy), usable_size_(page_size) {
-  if (format_level < FormatLevel::kV2) policy_.order = LayerOrder::kPage;
-}
+LayerBuilder::LayerBuilder(uint32_t page_size, const LayoutPolicy& policy)
+    : page_size_(page_size), policy_(policy), usable_size_(page_size) {}
 
 void LayerBuilder::AppendBatch(const PageBatch& batch) {
   const size_t first_ordinal = summaries_.size();
   const size_t page_count = batch.images.size();
-  WAKEDB_CHECK(format_level_ >= FormatLevel::kV2 || first_ordinal % policy_.pages_per_block == 0);
   if (batch.page_numbers.front() == 1) {
     usable_size_ = ReadUsableSize({batch.images.front().get(), page_size_});
   }
@@ -50,22 +47,14 @@ void LayerBuilder::AppendBatch(const PageBatch& batch) {
 
 void LayerBuilder::EncodePages(const PageBatch& batch, size_t first_ordinal, size_t begin,
                                size_t end) {
-  std::string block_images;
   for (size_t i = begin; i < end; ++i) {
     const std::string_view image(batch.images[i].get(), page_size_);
     const size_t ordinal = first_ordinal + i;
     summaries_[ordinal] = policy_.order == LayerOrder::kPage
                               ? PageSummary{batch.page_numbers[i]}
                               : SummarizePage(batch.page_numbers[i], image.substr(0, usable_size_));
-    if (format_level_ >= FormatLevel::kV2) {
-      const bool has_frame = i < batch.frames.size() && !batch.frames[i].empty();
-      frames_[ordinal] = has_frame ? std::string(batch.frames[i]) : EncodePageFrame(image);
-      continue;
-    }
-    block_images += image;
-    if ((i + 1) % policy_.pages_per_block != 0 && i + 1 != end) continue;
-    frames_[ordinal - i % policy_.pages_per_block].append(CompressBytes(block_images));
-    block_images.clear();
+    const bool has_frame = i < batch.frames.size() && !batch.frames[i].empty();
+    frames_[ordinal] = has_frame ? std::string(batch.frames[i]) : EncodePageFrame(image);
   }
 }
 
@@ -123,16 +112,12 @@ LayerBuilder::EncodedLayer LayerBuilder::EncodeLayer(const LayerId& id, const La
         frames.push_back({summaries_[ordinal].page_number, frames_[ordinal]});
       }
       const size_t offset = layer.bytes.size();
-      if (format_level_ >= FormatLevel::kV2) {
-        AppendBlock(layer.bytes, fingerprint, block_sizes.size(), frames);
-      } else {
-        AppendVersion1Block(layer.bytes, fingerprint, block_sizes.size(), frames.front().bytes);
-      }
+      AppendBlock(layer.bytes, fingerprint, block_sizes.size(), frames);
       block_sizes.push_back(layer.bytes.size() - offset);
     }
   }
   for (const PageSummary& page : summaries_) layer.pages.add(page.page_number);
-  layer.index = EncodeLayerIndex(id, format_level_, page_size_, layer.pages, layout, block_sizes);
+  layer.index = EncodeLayerIndex(id, page_size_, layer.pages, layout, block_sizes);
   layer.bytes += layer.index;
   return layer;
 }

@@ -16,7 +16,7 @@ class LayerBuilder {
     PageSet pages;
   };
 
-  LayerBuilder(FormatLevel format_level, uint32_t page_size, const LayoutPolicy& policy);
+  LayerBuilder(uint32_t page_size, const LayoutPolicy& policy);
 
   bool IsEmpty() const { return summaries_.empty(); }
   // Knows the trees of all pages so far, including those of earlier layers.
@@ -34,14 +34,13 @@ class LayerBuilder {
   void ResolveTrees();
   EncodedLayer EncodeLayer(const LayerId& id, const LayerLayout& layout);
 
-  const FormatLevel format_level_;
   const uint32_t page_size_;
-  LayoutPolicy policy_;
+  const LayoutPolicy policy_;
   // The page size less the reserved bytes, which only page 1 tells.
   size_t usable_size_;
   TreeLabeler labeler_;
 
-  // By ordinal. In version 1, a block's frame is that of its first page.
+  // By ordinal.
   std::vector<std::string> frames_;
   std::vector<PageSummary> summaries_;
   std::vector<TreeId> tree_ids_;

@@ -46,16 +46,6 @@ void AppendBlockDeltas(std::vector<int16_t>& deltas, const LayerLayout::Group& g
   }
 }
 
-void AppendVersion1(std::string& output, uint32_t page_size, const PageSet& pages,
-                    const LayerLayout& layout, std::span<const uint32_t> block_sizes) {
-  std::string fields;
-  WriteFields(fields, page_size, layout.groups.front().pages_per_block);
-  PageRuns(pages).AppendLists(fields);
-  AppendVarint(fields, block_sizes.size());
-  for (const uint32_t size : block_sizes) AppendVarint(fields, size / kBlockAlignment);
-  output += CompressBytes(fields);
-}
-
 void AppendVersion2(std::string& output, uint32_t page_size, const PageSet& pages,
                     const LayerLayout& layout, std::span<const uint32_t> block_sizes) {
   std::string fields;
@@ -104,14 +94,12 @@ size_t MeasureBlockMap(const LayerLayout::Group& group) {
   return bytes.size();
 }
 
-std::string EncodeLayerIndex(const LayerId& id, FormatLevel format_level, uint32_t page_size,
-                             const PageSet& pages, const LayerLayout& layout,
-                             std::span<const uint32_t> block_sizes) {
-  const bool is_version_1 = format_level < FormatLevel::kV2;
+std::string EncodeLayerIndex(const LayerId& id, uint32_t page_size, const PageSet& pages,
+                             const LayerLayout& layout, std::span<const uint32_t> block_sizes) {
   std::string payload;
   AppendFixed(payload, ComputeLayerFingerprint(id));
-  (is_version_1 ? AppendVersion1 : AppendVersion2)(payload, page_size, pages, layout, block_sizes);
-  return EncodeEnvelope(is_version_1 ? kVersion1 : kVersion2, payload);
+  AppendVersion2(payload, page_size, pages, layout, block_sizes);
+  return EncodeEnvelope(kVersion2, payload);
 }
 
 Result<LayerIndex> LayerIndex::DecodeIndex(const LayerInfo& layer, uint32_t page_size,

@@ -64,10 +64,9 @@ struct LayerLayout {
 size_t MeasureGroupMap(std::span<const LayerLayout::Group> groups);
 size_t MeasureBlockMap(const LayerLayout::Group& group);
 
-// `block_sizes` are in bytes. A layout for kV1 has one group, which is not reordered.
-std::string EncodeLayerIndex(const LayerId& id, FormatLevel format_level, uint32_t page_size,
-                             const PageSet& pages, const LayerLayout& layout,
-                             std::span<const uint32_t> block_sizes);
+// `block_sizes` are in bytes.
+std::string EncodeLayerIndex(const LayerId& id, uint32_t page_size, const PageSet& pages,
+                             const LayerLayout& layout, std::span<const uint32_t> block_sizes);
 
 // It is searched in nearly its stored form, because a wake loads up to one index for
 // each page that it reads.

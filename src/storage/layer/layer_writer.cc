@@ -21,7 +21,7 @@ LayerWriter::LayerWriter(ObjectStore& store, TransferLimits& limits, const Stora
     : store_(store),
       limits_(limits),
       parameters_(parameters),
-      builder_(options.get_format_level(), parameters.page_size,
+      builder_(parameters.page_size,
                ChooseLayoutPolicy(options, parameters.page_size, parameters.database_page_count)) {}
 
 Status LayerWriter::AppendBatch(const PageBatch& batch) {

@@ -1,20 +1,20 @@
 // M6: the variant of stress-30 with an outage of the bucket of another region, which holds one moved database.
 // Bug id: stress-30.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
-import { ManualCluster } from "../support/ops_cluster.js";
+import { ManualCluster, refuseRelocations } from "../support/ops_cluster.js";
 import { countBy, readMemoryMib } from "../support/stress_common.js";
 
 const MEMORY_LIMIT_MIB = Number(process.env.MEMORY_LIMIT_MIB ?? 512);
 const WRITE = "CREATE TABLE IF NOT EXISTS t AS SELECT randomblob(3000000)";
 const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
-  settings: { max_format_level: 1 },
 });
 const remote = await cluster.addNode("eu-1", "eu");
 const node = await cluster.addNode("us-1", "us", {
   usesProxy: true,
   settings: { memory_limit: `${MEMORY_LIMIT_MIB}MiB` },
 });
+node.proxy.intercept = refuseRelocations;
 const names = Array.from({ length: MEMORY_LIMIT_MIB / 3 }, (_, index) => `shop${index}`);
 for (const name of ["sleeping", ...names])
   await cluster.requireAdmin(node, "PUT", `/databases/${name}`);
@@ -23,7 +23,8 @@ await cluster.requireSql(remote, "moved", "CREATE TABLE u(x)");
 const moved = await cluster.runCli(remote, "move", "moved", "us");
 if (moved.exitCode !== 0) throw new Error(moved.stderr);
 await cluster.requireSql(node, "moved", WRITE);
-node.proxy.intercept = ({ url }) => (!IS_CONTROL && url.startsWith("/bucket-eu") ? 503 : "pass");
+node.proxy.intercept = (request) =>
+  !IS_CONTROL && request.url.startsWith("/bucket-eu") ? 503 : refuseRelocations(request);
 
 const statuses = [];
 const pendingNames = [...names];

@@ -2,7 +2,7 @@
 // limiter treats that as an outage of the whole store, and starts no flush of another database.
 // MODE=region uses an outage of the bucket of another region instead. The control refuses nothing.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
-import { ManualCluster } from "../support/ops_cluster.js";
+import { ManualCluster, refuseRelocations } from "../support/ops_cluster.js";
 import { countBy, readMemoryMib } from "../support/stress_common.js";
 
 const MEMORY_LIMIT_MIB = Number(process.env.MEMORY_LIMIT_MIB ?? 512);
@@ -10,14 +10,13 @@ const STALLED_COUNT = Number(process.env.STALLED_COUNT ?? 10);
 const RECOVERY_TIMEOUT_MS = Number(process.env.RECOVERY_TIMEOUT_MS ?? 45000);
 const usesRegion = process.env.MODE === "region";
 const WRITE = "CREATE TABLE IF NOT EXISTS t AS SELECT randomblob(3000000)";
-const cluster = await ManualCluster.start(
-  usesRegion ? { regions: ["us", "eu"], settings: { max_format_level: 1 } } : {},
-);
+const cluster = await ManualCluster.start(usesRegion ? { regions: ["us", "eu"] } : {});
 const remote = usesRegion && (await cluster.addNode("eu-1", "eu"));
 const node = await cluster.addNode("us-1", "us", {
   usesProxy: true,
   settings: { memory_limit: `${MEMORY_LIMIT_MIB}MiB` },
 });
+node.proxy.intercept = refuseRelocations;
 const names = Array.from({ length: MEMORY_LIMIT_MIB / 3 }, (_, index) => `shop${index}`);
 for (const name of ["sleeping", "small", ...names])
   await cluster.requireAdmin(node, "PUT", `/databases/${name}`);
@@ -39,7 +38,7 @@ let layerPutCount = 0;
 node.proxy.intercept = (request) => {
   if (!IS_CONTROL && isRefused(request)) return 503;
   layerPutCount += request.method === "PUT" && request.url.includes("/layers/");
-  return "pass";
+  return refuseRelocations(request);
 };
 
 const statuses = [];

@@ -1,16 +1,16 @@
-// A database has moved, but its data has not (max_format_level = 1). Its manifest is damaged.
+// A database has moved, but its data has not. Its manifest is damaged.
 // The purge succeeds, and leaves the rows in the log of its primary region. CONTROL=1 omits the damage.
 // Bug id: ops-45.
 import { IS_CONTROL, reportVerdict, sendRequest, waitUntil } from "../support/harness.js";
-import { ManualCluster } from "../support/ops_cluster.js";
+import { ManualCluster, refuseRelocations } from "../support/ops_cluster.js";
 import { createItemDatabase, INSERT_MARKED_ROW, listMarkedKeys } from "../support/purge_support.js";
 
 const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
-  settings: { max_format_level: 1 },
 });
 const usNode = await cluster.addNode("us-1", "us");
-const euNode = await cluster.addNode("eu-1", "eu");
+const euNode = await cluster.addNode("eu-1", "eu", { usesProxy: true });
+euNode.proxy.intercept = refuseRelocations;
 await waitUntil(
   async () => (await cluster.requireAdmin(usNode, "GET", "/nodes")).nodes.length === 2,
   30000,

@@ -1,4 +1,4 @@
-// Every node runs this release with max_format_level = 2. A purge during a relocation returns 200, and leaves the rows in the store.
+// Every node runs this release with max_format_level = 3. A purge during a relocation returns 200, and leaves the rows in the store.
 // CONTROL=1 omits the setting.
 // Bug id: ops-26.
 import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
@@ -8,7 +8,7 @@ const MARKER = "CONFIDENTIAL-ROW";
 const regions = ["us", "eu"];
 const cluster = await ManualCluster.start({
   regions,
-  settings: IS_CONTROL ? {} : { max_format_level: 2 },
+  settings: IS_CONTROL ? {} : { max_format_level: 3 },
 });
 const source = await cluster.addNode("us-1", "us");
 const target = await cluster.addNode("eu-1", "eu", { usesProxy: true });

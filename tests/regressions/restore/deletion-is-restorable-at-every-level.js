@@ -9,7 +9,7 @@ import {
   startCluster,
 } from "../support/harness.js";
 
-const [node] = (await startCluster({ nodeFlags: IS_CONTROL ? [] : ["--max-format-level=1"] }))
+const [node] = (await startCluster({ nodeFlags: IS_CONTROL ? [] : ["--max-format-level=3"] }))
   .nodes;
 await sleep(2000);
 await sendAdmin(node, "PUT", "/databases/shop", {});

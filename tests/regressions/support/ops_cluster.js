@@ -52,6 +52,10 @@ export async function startStoreProxy(storePort) {
   return proxy;
 }
 
+/** An `intercept` that fails each relocation before it freezes a manifest, so a moved database keeps its bucket. */
+export const refuseRelocations = ({ method, url }) =>
+  method === "PUT" && url.includes("/relocated/") ? 503 : "pass";
+
 export class ManualCluster {
   nodes = [];
 

@@ -1,5 +1,5 @@
 // A node starts during the purge of a damaged manifest, and the PUT of the heartbeat that names its first stream is slow.
-// The purge seals that stream. CONTROL=1 omits the damage. MIXED=1 starts a 0.2.0 node.
+// The purge seals that stream. CONTROL=1 omits the damage. MIXED=1 starts a 0.3.0 node.
 // Bug id: ops-47.
 import fs from "node:fs";
 import {
@@ -16,7 +16,7 @@ import { createItemDatabase } from "../support/purge_support.js";
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const purger = await cluster.addNode("us-1", "us", {
   usesProxy: true,
-  settings: process.env.MIXED ? { max_format_level: 2 } : {},
+  settings: process.env.MIXED ? { max_format_level: 3 } : {},
 });
 await createItemDatabase(cluster, purger, "shop");
 await cluster.requireAdmin(purger, "POST", "/databases/shop/sleep", {});

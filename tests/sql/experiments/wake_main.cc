@@ -224,8 +224,6 @@ int main(int argument_count, char** arguments) {
   CLI::App parser("Measures each line of standard input, such as `--runahead=false --count 1000`.");
   std::string path;
   wakedb::StorageOptions storage{.memory_cache_bytes = 4 * wakedb::kGiB};
-  auto format_level = wakedb::FormatLevel::kNewest;
-  storage.get_format_level = [&] { return format_level; };
   size_t write_count = 0;
   std::string database_name;
   parser.add_option("source", path, "A dataset file, or with --database a copy of a bucket")
@@ -233,7 +231,6 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::ExistingPath);
   parser.add_option("--database", database_name, "Measure this database with its stored layers");
   parser.add_option("--history-writes", write_count, "Random write transactions before the wakes");
-  parser.add_option("--format-level", format_level);
   parser.add_option("--block-bytes", storage.block_bytes);
   parser.add_option("--layer-order", storage.layer_order, "0 by page, 1 by tree, 2 by key");
   parser.add_option("--layer-index-bytes", storage.layer_index_bytes);
