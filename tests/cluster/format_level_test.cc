@@ -196,7 +196,7 @@ TEST(FormatLevel, RunningNodeBelowLevel3RefusesTheStart) {
                   testing::SizeIs(level == FormatLevel::kV2 ? 1 : 0));
       EXPECT_EQ(cluster.HasLevel(level), level == FormatLevel::kV2);
       old_process.Kill();
-      EXPECT_EQ(cluster.StartNode("a", "us", FormatLevel::kV4)->GetLevel(), FormatLevel::kV4);
+      EXPECT_EQ(cluster.StartNode("b", "us", FormatLevel::kV4)->GetLevel(), FormatLevel::kV4);
     });
   }
 }
