@@ -1,5 +1,6 @@
 #include "database/collection/layer_collection.h"
 #include "database/common/catalog_entry.h"
+#include "database/common/frozen_manifest.h"
 #include "store/partitioned_keys.h"
 #include "tests/collection/collection_fixture.h"
 
@@ -65,22 +66,46 @@ TEST(LostManifest, HintFreesNeitherTheNameNorTheLayersNorTheLog) {
   }
 }
 
+// Leaves "db" frozen in us and live in eu with another row. The entry points to us, and no node
+// runs.
+void InterruptRelocation(CollectionFixture& fixture) {
+  TestCluster& cluster = fixture.cluster;
+  const std::string entry_key = MakePartitionedKey(MakeCatalogPath("db"));
+  fixture.HoldRequests(StoreOperation::kPut, entry_key);
+  ASSERT_OK(MoveToEurope(fixture));
+  fixture.WaitForHeldRequest();
+  ASSERT_OK(cluster.ExecuteSql("eu-0", {kInsertItem}));
+  for (const char* node_id : {"us-0", "eu-0"}) cluster.KillNode(node_id);
+  // The new nonce makes the held PUTs fail.
+  fixture.bucket.SetInterceptor(nullptr);
+  const RegionalStores stores{fixture.store};
+  ASSERT_OK_AND_ASSIGN(const auto entry, ReadCatalogEntry(stores, "db", {kNoDeadline}));
+  ASSERT_OK(SwapCatalogEntry(stores, "db", entry, "us", {kNoDeadline}));
+  fixture.ReleaseRequests();
+}
+
+TEST(LostManifest, RestorationDuringM4DoesNotUnfreezeTheSource) {
+  RunWithTwoRegions([](CollectionFixture& fixture) {
+    ASSERT_NO_FATAL_FAILURE(InterruptRelocation(fixture));
+    std::optional<Manifest> lost = OverwriteManifest(fixture, "eu", MakeHintTombstone());
+    fixture.bucket.SetInterceptor([&](const InterceptedRequest& request, auto&) {
+      if (lost && request.key.contains(MakeCatalogPath("db")))
+        OverwriteManifest(fixture, "eu", *std::exchange(lost, std::nullopt));
+    });
+    const RegionalStores stores{fixture.store,
+                                {{"eu", CreateScheduledStore({std::shared_ptr<void>(),
+                                                              &fixture.cluster.GetBucket("eu")})}}};
+    ASSERT_OK_AND_ASSIGN(const auto frozen, ReadManifest(*fixture.store, "db", {kNoDeadline}));
+    EXPECT_ERROR(FinishRelocation(stores, "db", frozen, {kNoDeadline}), ErrorCode::kCorrupt);
+    EXPECT_FALSE(lost);
+    EXPECT_TRUE(fixture.GetManifest("db").relocation);
+  });
+}
+
 TEST(LostManifest, HintInTheTargetDoesNotUnfreezeTheSource) {
   RunWithTwoRegions([](CollectionFixture& fixture) {
     TestCluster& cluster = fixture.cluster;
-    const std::string entry_key = MakePartitionedKey(MakeCatalogPath("db"));
-    fixture.HoldRequests(StoreOperation::kPut, entry_key);
-    ASSERT_OK(MoveToEurope(fixture));
-    fixture.WaitForHeldRequest();
-    ASSERT_OK(cluster.ExecuteSql("eu-0", {kInsertItem}));
-    for (const char* node_id : {"us-0", "eu-0"}) cluster.KillNode(node_id);
-    // The new nonce makes the held PUTs fail.
-    fixture.bucket.SetInterceptor(nullptr);
-    const RegionalStores stores{fixture.store};
-    ASSERT_OK_AND_ASSIGN(const auto entry, ReadCatalogEntry(stores, "db", {kNoDeadline}));
-    ASSERT_OK(SwapCatalogEntry(stores, "db", entry, "us", {kNoDeadline}));
-    fixture.ReleaseRequests();
-
+    ASSERT_NO_FATAL_FAILURE(InterruptRelocation(fixture));
     const Manifest lost = OverwriteManifest(fixture, "eu", MakeHintTombstone());
     for (const char* node_id : {"us-0", "eu-0"}) cluster.StartNode(node_id);
     EXPECT_ERROR(cluster.ExecuteSql("us-0", {kCountItems}), ErrorCode::kCorrupt, "manifests/db");
