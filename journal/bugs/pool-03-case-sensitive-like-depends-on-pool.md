@@ -17,7 +17,7 @@ An assignment discards the parsed schema, so every such stream fails before it w
 
 ## Tests
 
-`tests/regressions/sql/case-sensitive-like-is-independent-of-pool.js`, and the workload `Pragma` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/cases/writes.js`, and the workload `Pragma` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

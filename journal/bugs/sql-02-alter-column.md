@@ -23,7 +23,7 @@ too. Converting the key by a copy was rejected, because every other change of a 
 
 ## Tests
 
-The regression scripts `sql-02`, `sql-09` and `user-05`, and `AlterColumnTest.RefusesViolationsThatAnUpdateDoesNotDetect`.
+The cases of these ids in `tests/regressions/sql/cases/alter-table.js`, and `AlterColumnTest.RefusesViolationsThatAnUpdateDoesNotDetect`.
 
 ## Cost
 

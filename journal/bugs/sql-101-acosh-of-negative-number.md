@@ -5,4 +5,4 @@
 - **Cause:** The C library that was used for [ops-49](ops-49-math-index-depends-on-host.md) leaves the domain check to a logarithm, whose argument cancels.
 - **Fix:** That change was undone, as for [sql-100](sql-100-export-with-math-index-is-corrupt.md).
 - **Cost:** None besides.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/queries.js`.

@@ -5,4 +5,4 @@
 - **Cause:** The first fix of [sql-105](sql-105-add-column-with-quoted-index-key.md) requoted strings with a function that resolves names against a temporary table of the same name.
 - **Fix:** That fix was undone.
 - **Cost:** None, since the second fix of sql-105.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/alter-table.js`.

@@ -7,4 +7,4 @@
   `DROP COLUMN` fails for an indexed column with a name such as `oid`, as it does for other names.
 - **Rejected:** Putting the strings in single quotes caused [sql-103](sql-103-add-column-rewrites-shadowed-index.md), and a whole key in single quotes is a column name again. Rebuilding the index would silently change what a unique index enforces.
 - **Cost:** The user must drop the index first. Such an identifier in a `CHECK`, view, trigger or other generated column still changes its meaning, as in SQLite.
-- **Tests:** The scripts of this id and of ops-51, and `tests/sql/index_values_test.cc`.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/alter-table.js` and of ops-51, and `tests/sql/index_values_test.cc`.

@@ -5,4 +5,4 @@
 - **Cause:** The first fix of [sql-91](sql-91-update-changes-unrelated-stored-column.md) read an unchanged `STORED` column from the row, which has no subtype.
 - **Fix:** That fix was undone. A further patch that also computed the `STORED` inputs passed the script, but had no independent check.
 - **Cost:** None, since the second fix of sql-91.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/generated-columns.js`.

@@ -18,7 +18,7 @@ also replaces the earlier workaround for FTS5's stale structure in `integrity_ch
 
 ## Tests
 
-`tests/regressions/sql/rollback-discards-fts5-option.js`, and the workload `FullText` of `tests/sql/connection_reuse_test.cc`.
+`tests/regressions/sql/cases/virtual-tables.js`, and the workload `FullText` of `tests/sql/connection_reuse_test.cc`.
 
 ## Cost
 

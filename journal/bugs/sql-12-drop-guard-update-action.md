@@ -19,7 +19,7 @@ because updates can chain. Temporary triggers count too.
 
 ## Tests
 
-The regression script `sql-12`, and `DropTableGuardTest.AllowsASelfReferenceUnlessItFiresTriggers`.
+The case of this id in `tests/regressions/sql/cases/alter-table.js`, and `DropTableGuardTest.AllowsASelfReferenceUnlessItFiresTriggers`.
 
 ## Cost
 

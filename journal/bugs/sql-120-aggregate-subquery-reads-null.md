@@ -21,4 +21,4 @@ Such a query computes the expression from its operands, and may read the table f
 
 ## Test
 
-The scripts of this id. A comparison of random aggregate queries with and without indexes found the case of outer joins.
+The cases of this id in `tests/regressions/sql/cases/index-expressions.js`. A comparison of random aggregate queries with and without indexes found the case of outer joins.

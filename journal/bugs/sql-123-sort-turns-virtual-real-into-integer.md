@@ -5,4 +5,4 @@
 - **Cause:** The affinity only flags the integer as a real, and a record drops that flag.
 - **Fix:** A reference outside an index key or a generated column converts the value. In 3,204 random schemas, the program of `REINDEX` was unchanged.
 - **Cost:** One instruction for each reference to a virtual column of such a table. An untyped `STORED` column that copies the value still stores the integer, because existing rows and indexes do.
-- **Tests:** The script of this id, and `tests/sql/index_values_test.cc`.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/generated-columns.js`, and `tests/sql/index_values_test.cc`.

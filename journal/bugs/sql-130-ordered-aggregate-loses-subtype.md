@@ -5,4 +5,4 @@
 - **Cause:** SQLite reuses the sort key as the argument, and the first of two equal calls as the second. Those came from the index, without a subtype.
 - **Fix:** The sort key needs a subtype if the argument does, and a call that needs one does not reuse a call that does not.
 - **Cost:** Such a query reads the row.
-- **Tests:** The script of this id, and `tests/sql/index_values_test.cc`.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/index-expressions.js`, and `tests/sql/index_values_test.cc`.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite's `analyzeAggregate()` replaces an expression with the entry of a virtual column, but lacks the affinity check that other expressions get.
 - **Fix:** It has that check.
 - **Cost:** Such a query reads the row.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/index-expressions.js`.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite reuses a sort key that equals the argument. Its comparison let cursor 0 match every table.
 - **Fix:** No cursor matches another.
 - **Cost:** None.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/queries.js`.

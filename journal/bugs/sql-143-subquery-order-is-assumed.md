@@ -5,4 +5,4 @@
 - **Cause:** SQLite skipped a sort because of a subquery's `ORDER BY`, which had another direction or was omitted later.
 - **Fix:** That optimization is off, except in the case of [sql-152](sql-152-disabled-plans-read-whole-table.md).
 - **Cost:** A query that repeats the order of its subquery sorts again.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/queries.js`.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite identifies equal subqueries by an id. A trigger's ids come from the schema, and those of its views from another counter with the same start.
 - **Fix:** The second counter has a disjoint range. Switching the reuse off would evaluate a subquery with `random()` twice.
 - **Cost:** None.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/queries.js`.

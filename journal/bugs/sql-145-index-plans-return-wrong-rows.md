@@ -7,4 +7,4 @@
 - **Fix:** The seek-scan is off ([sql-156](sql-156-seek-scan-with-interleaved-row-value.md)). The NULL row ends its `IN` loops. An aggregate with `FILTER` gets no plan for `DISTINCT`.
   A comparison of random joins with and without indexes found the case of `DESC`.
 - **Cost:** Such a query searches for each value of `IN`, or keeps a set of the distinct values.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/index-searches.js`.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite leaves committed pages of a temporary file dirty. A commit without changes wrote none of them, but marked them clean.
 - **Fix:** Such a commit leaves them dirty.
 - **Cost:** None.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/writes.js`.

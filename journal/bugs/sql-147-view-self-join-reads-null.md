@@ -5,4 +5,4 @@
 - **Cause:** SQLite replaces unused columns with NULL, and marks each changed `SELECT` as not reusable. The self-join checked only the last, which already had NULL there.
 - **Fix:** The last one is marked too.
 - **Cost:** Such a view is computed twice.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/queries.js`.

@@ -7,4 +7,4 @@
   `LIKE` searched the index, which lacks that column.
 - **Fix:** The flush decodes the varint and writes every row, and such a `LIKE` scans. An index that is already damaged needs FTS5's `rebuild`.
 - **Cost:** That scan.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/virtual-tables.js`.

@@ -5,4 +5,4 @@
 - **Cause:** Its `UPDATE` found no children of the old value, but those of the new one, and subtracted them from the connection's count of violations.
 - **Fix:** That `UPDATE` cannot lower the count.
 - **Cost:** `COMMIT` also fails if the conversion itself has repaired a pending violation.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/alter-table.js`.

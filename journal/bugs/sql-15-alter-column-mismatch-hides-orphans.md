@@ -17,7 +17,7 @@ would duplicate the affinity and collation rules of SQLite.
 
 ## Tests
 
-`tests/regressions/sql/alter-column-finds-orphans-beside-mismatch.js`.
+`tests/regressions/sql/cases/alter-table.js`.
 
 ## Cost
 

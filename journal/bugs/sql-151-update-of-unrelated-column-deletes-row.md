@@ -5,4 +5,4 @@
 - **Cause:** Since the fix of sql-91, the index resolves the conflicts of a value that changes although no input is assigned.
 - **Fix:** Such a conflict fails the statement instead, unless it assigns the primary key or another column of that index.
 - **Cost:** The `UPDATE` fails until it also assigns an input of the column.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/generated-columns.js`.

@@ -5,4 +5,4 @@
 - **Cause:** A statement journal flushes full-text indexes, whose nested statements set the count.
 - **Fix:** The count is restored after a module's savepoint method.
 - **Cost:** None.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/virtual-tables.js`.

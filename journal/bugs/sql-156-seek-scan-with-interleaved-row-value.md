@@ -5,4 +5,4 @@
 - **Cause:** The loops did not produce their keys in index order. It was the third such case, after two in sql-145.
 - **Fix:** The seek-scan is off.
 - **Cost:** One search for each value of `IN`, as without `ANALYZE`.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/index-searches.js`.

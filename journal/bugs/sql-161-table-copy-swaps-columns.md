@@ -5,4 +5,4 @@
 - **Cause:** The transfer optimization took a `UNIQUE` index of the source for the destination's primary key, and compared affinities instead of types.
 - **Fix:** It is off for such tables, except in `VACUUM`, whose tables are identical.
 - **Cost:** These copies insert row by row.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/writes.js`.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite omits the lookup inside that action, but tested which trigger it had compiled last, not which it was compiling.
 - **Fix:** The lookup is always compiled. Before, 40 of 586 random scripts failed, and afterwards none of 1,753.
 - **Cost:** One test for NULL in the action. `PRAGMA foreign_key_check` finds rows that are already stored.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/foreign-keys.js`.

@@ -5,4 +5,4 @@
 - **Cause:** Only a statement journal restores the count of deferred violations, and an `INSERT` of one row had none.
 - **Fix:** It has one if a deferred key is checked before an immediate one.
 - **Cost:** Such an `INSERT` has the costs of sql-140.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/foreign-keys.js`.

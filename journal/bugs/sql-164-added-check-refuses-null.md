@@ -5,4 +5,4 @@
 - **Cause:** The check of existing rows required a true result.
 - **Fix:** It refuses only a false result.
 - **Cost:** None.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/alter-table.js`.

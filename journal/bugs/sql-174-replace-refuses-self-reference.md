@@ -5,4 +5,4 @@
 - **Cause:** SQLite compares a row with itself without the parent's affinity. The lookup that sql-162 restored exposed that for `REPLACE`.
 - **Fix:** That comparison applies the parent's affinity, as the search for another row does.
 - **Cost:** One instruction per row.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/foreign-keys.js`.

@@ -5,4 +5,4 @@
 - **Cause:** The searches for children applied the child's affinity, so the parent `'2'` matched the `INT` child 2.
 - **Fix:** That of [sql-180](sql-180-text-parent-misses-untyped-child.md).
 - **Cost:** One more comparison per child.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/foreign-keys.js`.

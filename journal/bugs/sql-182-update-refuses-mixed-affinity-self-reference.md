@@ -5,4 +5,4 @@
 - **Cause:** The search of the child's index converted the register of the old key to a number, so the row did not exclude itself from its children.
 - **Fix:** The conditions of [sql-180](sql-180-text-parent-misses-untyped-child.md) search with a copy of the key.
 - **Cost:** That copy.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/foreign-keys.js`.

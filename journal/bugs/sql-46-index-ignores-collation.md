@@ -15,4 +15,4 @@ Such queries now scan. The first hook also added sorts, until the fix of [sql-71
 
 ## Test
 
-The script `sql-46`, which also checks that an index with the right collation is still used.
+The case of this id in `tests/regressions/sql/cases/index-searches.js`, which also checks that an index with the right collation is still used.

@@ -20,5 +20,5 @@ The queries of sql-72 and sql-73 can now scan.
 
 ## Tests
 
-The scripts of these ids. In addition, 578,000 random queries, half of them with mixed collations, had the same results with and without indexes. Before, 6,075 of the mixed ones differed.
+The cases of these ids in `tests/regressions/sql/cases/index-searches.js`. In addition, 578,000 random queries, half of them with mixed collations, had the same results with and without indexes. Before, 6,075 of the mixed ones differed.
 With one collation, the only plans that changed had `ORDER BY`, as sql-71 requires.

@@ -5,4 +5,4 @@
 - **Cause:** At a savepoint, including that of a statement, SQLite's module flushes with an `INSERT` of its own.
 - **Fix:** The flush restores the value.
 - **Cost:** None.
-- **Tests:** The script of this id.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/virtual-tables.js`.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite computes entries from the registers of a write, whose values have a JSON subtype or another numeric form than the stored row.
 - **Fix:** Index expressions, partial conditions and virtual columns get the values as they are stored. The rebuild after an upgrade corrects earlier entries.
 - **Cost:** Two instructions for each column that they use. An import refuses a file with such entries.
-- **Tests:** The script of this id, and `tests/sql/index_values_test.cc`.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/index-expressions.js`, and `tests/sql/index_values_test.cc`.

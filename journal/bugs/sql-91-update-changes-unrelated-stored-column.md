@@ -8,4 +8,4 @@
 - **Cost:** Such an `UPDATE` writes one more entry for each of these indexes, and takes two passes if it scans one.
 - **Not covered:** As in SQLite, the value still changes, without a check of its `CHECK` and foreign key constraints. `sql-91-stored-column-skips-constraints` shows that.
   An index that is already damaged needs `REINDEX`. `integrity_check` reports it, and an `UPDATE` of the row can now fail like a `DELETE`.
-- **Tests:** The script of this id, and `tests/sql/index_values_test.cc`.
+- **Tests:** The cases of this id in `tests/regressions/sql/cases/generated-columns.js`, and `tests/sql/index_values_test.cc`.

@@ -26,4 +26,4 @@ As in SQLite, a value can still lose its subtype when it passes through a subque
 
 ## Tests
 
-The script of sql-95, and `tests/sql/index_values_test.cc`.
+The case of sql-95 in `tests/regressions/sql/cases/generated-columns.js`, and `tests/sql/index_values_test.cc`.
