@@ -6,10 +6,12 @@
 namespace wakedb {
 namespace {
 
+constexpr size_t kFirstFreeblockOffset = 1;
 constexpr size_t kCellCountOffset = 3;
 constexpr size_t kContentStartOffset = 5;
 constexpr size_t kLastChildOffset = 8;
 constexpr size_t kMinCellBytes = 4;
+constexpr size_t kFreeblockHeaderBytes = 4;
 
 size_t GetHeaderSize(BtreePageType type) {
   return type >= BtreePageType::kIndexLeaf ? kLeafHeaderBytes : kInteriorHeaderBytes;
@@ -110,8 +112,11 @@ std::optional<BtreeCell> BtreePage::ParseCell(size_t cell_index) const {
                  {body_start, remaining.data() + stored_size},
                  remaining.substr(0, local_size)};
   if (has_overflow) {
+    const uint64_t last_offset = payload_size - local_size - 1;
+    const size_t bytes_per_page = image_.size() - sizeof(PageNumber);
     cell.overflow = {LoadPageNumber(remaining.substr(local_size)),
-                     (payload_size - local_size - 1) / (image_.size() - sizeof(PageNumber)) + 1};
+                     static_cast<uint32_t>(last_offset % bytes_per_page + 1),
+                     last_offset / bytes_per_page + 1};
   }
   return cell;
 }
@@ -135,6 +140,30 @@ std::optional<size_t> BtreePage::FindChildIndex(PageNumber child) const {
     }
   }
   return child == last_child_ ? std::optional(GetCellCount()) : std::nullopt;
+}
+
+void EraseUnusedBtreeBytes(PageNumber page_number, std::span<char> image) {
+  const std::string original(image.data(), image.size());
+  const std::optional<BtreePage> page = BtreePage::ParseImage(page_number, original);
+  if (!page) return;
+  const size_t header_offset = page_number == 1 ? kDatabaseHeaderBytes : 0;
+  const size_t header_size = page->IsLeaf() ? kLeafHeaderBytes : kInteriorHeaderBytes;
+  std::ranges::fill(image.subspan(header_offset + header_size + 2 * page->GetCellCount()), 0);
+  const auto restore_bytes = [&](size_t offset, size_t size) {
+    original.copy(&image[offset], size, offset);
+  };
+  for (size_t index = 0; index < page->GetCellCount(); ++index) {
+    const size_t offset = page->GetCellOffset(index);
+    if (const std::optional<BtreeCell> cell = page->ParseCell(index))
+      restore_bytes(offset, cell->body.end() - &original[offset]);
+  }
+  // The list ascends.
+  for (size_t link = header_offset + kFirstFreeblockOffset;;) {
+    const size_t offset = LoadBigUint16(&original[link]);
+    if (offset <= link || offset + kFreeblockHeaderBytes > image.size()) return;
+    restore_bytes(offset, kFreeblockHeaderBytes);
+    link = offset;
+  }
 }
 
 BtreePageBuilder::BtreePageBuilder(BtreePageType type, std::span<char> image)

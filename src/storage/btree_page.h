@@ -28,6 +28,8 @@ enum class BtreePageType : uint8_t {
 
 struct OverflowChain {
   PageNumber first_page = 0;
+  // The payload in the last page.
+  uint32_t last_page_bytes = 0;
   uint64_t page_count = 0;
 };
 
@@ -82,6 +84,10 @@ class BtreePage {
   BtreePageType type_ = BtreePageType::kTableLeaf;
   PageNumber last_child_ = 0;
 };
+
+// Overwrites with zeros all but the headers, the cell pointers and the cells of a page whose cells
+// are well-formed. `image` excludes the reserved bytes.
+void EraseUnusedBtreeBytes(PageNumber page_number, std::span<char> image);
 
 // Builds a page other than page 1.
 class BtreePageBuilder {

@@ -4,6 +4,7 @@
 
 #include "storage/compaction_policy.h"
 #include "storage/database_header.h"
+#include "storage/free_space_map.h"
 #include "storage/layer/layer_set.h"
 #include "storage/layer/layer_writer.h"
 
@@ -249,7 +250,7 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
 }
 
 Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink,
-                          TransferLimits* node_limits) {
+                          TransferLimits* node_limits, bool erases_free_space) {
   TransferPermit permit;
   MemoryReservation reservation(kExemptTransferBytes);
   if (node_limits) {
@@ -259,6 +260,8 @@ Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, co
   const LayerSet layers(CreatePrivateQueue(store, MakeSnapshotReaderId(snapshot)), snapshot);
   // Each request has its own timeout.
   ReadContext context{kNoDeadline, StorePriority::kBackground};
+  FreeSpaceMap free_space;
+  if (erases_free_space) RETURN_IF_ERROR(free_space.SurveyPages(layers, context));
 
   uint64_t checksum = 0;
   std::string bytes;
@@ -266,7 +269,11 @@ Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, co
     RunCpuTask(batch.images.size() * snapshot.page_size, [&] {
       checksum ^= CombinePageChecksums(batch.page_numbers, batch.images, snapshot.page_size);
       bytes.clear();
-      for (const PageRef& image : batch.images) bytes.append(image.get(), snapshot.page_size);
+      for (size_t i = 0; i < batch.images.size(); ++i) {
+        bytes.append(batch.images[i].get(), snapshot.page_size);
+        if (!erases_free_space) continue;
+        free_space.EraseFreeSpace(batch.page_numbers[i], std::span(bytes).last(snapshot.page_size));
+      }
     });
     if (batch.is_last && checksum != snapshot.commit.database_checksum) {
       return MakeError(ErrorCode::kCorrupt,

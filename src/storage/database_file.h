@@ -17,10 +17,11 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
 
 // Writes snapshot.GetSizeBytes() bytes, read from the store and from no cache. It verifies the
 // blocks that it reads, and the checksum of the whole database before it writes the last bytes.
+// With `erases_free_space`, it first reads them once more, and can fail as FreeSpaceMap does.
 // Here and in a verification a missing layer is kCorrupt, so the caller must then check whether
 // `snapshot` is still retained.
 Status ExportDatabaseFile(ObjectStore& store, const StoredSnapshot& snapshot, const ByteSink& sink,
-                          TransferLimits* node_limits = nullptr);
+                          TransferLimits* node_limits = nullptr, bool erases_free_space = false);
 
 // Reads and verifies the stored index and every block of each layer.
 Status VerifyLayers(ObjectStore& store, const StoredSnapshot& snapshot);

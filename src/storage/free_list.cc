@@ -7,28 +7,40 @@
 namespace wakedb {
 namespace {
 
-// Indexes of 32-bit fields, in page 1 and in a trunk page.
-constexpr size_t kFirstTrunkIndex = 8;
-constexpr size_t kNextTrunkIndex = 0;
-constexpr size_t kLeafCountIndex = 1;
-constexpr size_t kFirstLeafIndex = 2;
-
-uint32_t ReadField(const PageRef& page, size_t index) {
-  return LoadPageNumber({page.get() + index * sizeof(uint32_t), sizeof(uint32_t)});
-}
+// In page 1, and in a trunk page.
+constexpr size_t kFirstTrunkOffset = 32;
+constexpr size_t kLeafCountOffset = 4;
+constexpr size_t kFirstLeafOffset = 8;
 
 }  // namespace
 
+PageNumber FreeListTrunk::GetNextTrunk() const { return LoadPageNumber(image_); }
+
+size_t FreeListTrunk::GetUsedBytes() const {
+  const size_t leaf_count = LoadPageNumber(image_.substr(kLeafCountOffset));
+  return std::min(kFirstLeafOffset + leaf_count * sizeof(PageNumber), image_.size());
+}
+
+std::vector<PageNumber> FreeListTrunk::ListLeaves() const {
+  std::vector<PageNumber> leaves((GetUsedBytes() - kFirstLeafOffset) / sizeof(PageNumber));
+  for (size_t index = 0; index < leaves.size(); ++index)
+    leaves[index] = LoadPageNumber(image_.substr(kFirstLeafOffset + index * sizeof(PageNumber)));
+  return leaves;
+}
+
+PageNumber ReadFirstTrunkPage(std::string_view first_page) {
+  return LoadPageNumber(first_page.substr(kFirstTrunkOffset));
+}
+
 std::vector<PageNumber> ListNextFreePages(const Snapshot& snapshot) {
   const PageRef header = snapshot.FindCachedPage(1);
-  const PageRef trunk =
-      header ? snapshot.FindCachedPage(ReadField(header, kFirstTrunkIndex)) : nullptr;
-  if (!trunk) return {};
-  const size_t end_index = std::min(kFirstLeafIndex + ReadField(trunk, kLeafCountIndex),
-                                    snapshot.GetPageSize() / sizeof(uint32_t));
-  std::vector<PageNumber> page_numbers = {ReadField(trunk, kNextTrunkIndex)};
-  for (size_t index = kFirstLeafIndex; index < end_index; ++index)
-    page_numbers.push_back(ReadField(trunk, index));
+  if (!header) return {};
+  const PageRef image =
+      snapshot.FindCachedPage(ReadFirstTrunkPage({header.get(), snapshot.GetPageSize()}));
+  if (!image) return {};
+  const FreeListTrunk trunk({image.get(), snapshot.GetPageSize()});
+  std::vector<PageNumber> page_numbers = trunk.ListLeaves();
+  page_numbers.insert(page_numbers.begin(), trunk.GetNextTrunk());
   return page_numbers;
 }
 
