@@ -73,6 +73,7 @@ Each entry records one design decision: the problem, the options that were tried
 
 - [The VFS and the limits around SQLite](vfs.md)
 - [SQLite in a sandbox](sqlite-sandbox.md)
+- [Patching SQLite](sqlite-patches.md)
 - [Review of the sandbox boundary](sandbox-review.md)
 - [SQLite's page cache](sqlite-page-cache.md)
 - [The cost of a sandbox instance in warm and mixed reads](instance-size.md)

@@ -1,8 +1,10 @@
-# A full-text index returns other rows after the import of a dump (ops-150, open)
+# A full-text index returns other rows after the import of a dump (ops-150)
 
 - **Found by:** the independent check of the clients and tools.
 - **Symptom:** A search returns the wrong row, while `verify` and `integrity_check` pass.
 - **Cause:** `sqlite3 FILE .dump` omits implicit rowids, but copies an index with `content=` that refers to them.
-- **Why it is open:** The dump lacks the rowids. Refusing or rebuilding an index that differs from its table would also affect one that deliberately covers only some rows. No fix was tried.
-- **Workaround:** `.dump --preserve-rowids`, as `docs/cli.md` says.
-- **Test:** `open/ops-150-*`, which is expected to fail.
+- **Fix:** `DumpRowids` runs the module's `integrity-check`, and a mismatch refuses the import with both remedies. It checks only an index whose shadow tables the dump wrote, and whose content rowid
+  is the implicit rowid of a table that the dump filled without naming it. SQLite's authorizer resolves that through views.
+- **Rejected:** Checking every index would refuse one that deliberately covers only some rows, and a silent `'rebuild'` would add the other rows to it.
+- **Remainder:** Nothing relates a contentless index, an R*Tree or a user's column to the table whose rowids it holds.
+- **Tests:** `import/dump-keeps-full-text-matches.js`, `tests/cli/import.test.js`.

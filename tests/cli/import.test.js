@@ -81,7 +81,7 @@ test("an invalid dump creates nothing", async (context) => {
     [`${create}-- comment\nINSERT INTO absent VALUES (1);`, /line 3: no such table: absent/],
     [`${create}ATTACH 'other' || '.db' AS other;`, /line 2: .* other files/],
     [`${create}VACUUM INTO 'other.db';`, /line 2: .* other files/],
-    [`${create}SELECT load_extension('./other');`, /line 2: no such function: load_extension/],
+    [`${create}SELECT load_extension('./other');`, /line 2: .* other files/],
     [`${create}.output other.txt\nSELECT 1;`, /line 2: .* syntax error/],
     [Buffer.from(`${create}INSERT INTO t VALUES ('é');`, "latin1"), /line 2: .* not UTF-8/],
     [Buffer.from(create, "utf16le"), /UTF-16/],
@@ -90,4 +90,77 @@ test("an invalid dump creates nothing", async (context) => {
   }
   assert.deepEqual(cli.runJson("db list"), []);
   assert.deepEqual(readdirSync(cli.directory), []);
+});
+
+test("a script with CRLF line ends loads the same values as in sqlite3", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const script = "CREATE TABLE t AS SELECT 'a\r\nb' AS x;\r\nINSERT INTO t VALUES ('c\r\nd');\r\n";
+  const query = "SELECT hex(x) AS x FROM t;";
+  const expected = JSON.parse(cli.runProgram("sqlite3", ["-json"], script + query));
+  cli.runWakedb("db import imported -", script);
+  cli.runWakedb("db create piped");
+  cli.runWakedb("shell piped", `.tables\r\n${script}`);
+  for (const name of ["imported", "piped"])
+    assert.deepEqual(cli.runJson(`shell ${name}`, query), expected);
+});
+
+test("a dump can set the file format, roll back to a savepoint, sort and vacuum", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  cli.runWakedb(
+    "db import large -",
+    `PRAGMA encoding = 'UTF-16le'; PRAGMA page_size = 1024; PRAGMA user_version = 7;
+     CREATE TABLE t (x REFERENCES absent, padding, is_match);
+     WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter LIMIT 30000)
+     INSERT INTO t SELECT n, randomblob(700), x'6100' LIKE 'a' FROM counter;
+     SAVEPOINT edit; UPDATE t SET x = 0; ROLLBACK TO edit; RELEASE edit;
+     CREATE INDEX t_padding ON t (padding);
+     PRAGMA page_size = 8192; VACUUM;`,
+  );
+  cli.runWakedb("db export large out.db");
+  assert.equal(
+    cli.runProgram("sqlite3", [
+      "out.db",
+      `PRAGMA integrity_check; PRAGMA encoding; PRAGMA page_size; PRAGMA user_version;
+       SELECT sum(x), sum(is_match), count(DISTINCT padding) FROM t`,
+    ]),
+    "ok\nUTF-16le\n8192\n7\n450015000|30000|30000\n",
+  );
+});
+
+test("a dump is refused only if it renumbers the rows of a full-text index", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const makeDump = (key, definition, options = "") =>
+    cli.runProgram("sqlite3", [
+      ":memory:",
+      `CREATE TABLE "My notes" (id ${key} PRIMARY KEY, body);
+       CREATE VIEW numbered AS SELECT rowid AS number, body FROM "My notes";
+       CREATE VIRTUAL TABLE search USING ${definition};
+       INSERT INTO "My notes" VALUES (1, 'apple'), (2, 'banana'), (3, 'cherry');
+       DELETE FROM "My notes" WHERE id = 1;
+       INSERT INTO search (rowid, body) VALUES (2, 'banana');`,
+      `.dump ${options}`,
+    ]);
+  let databaseCount = 0;
+  const checkImport = (dump) => {
+    const name = `notes${++databaseCount}`;
+    cli.runWakedb(`db import ${name} -`, dump);
+    assert.deepEqual(
+      cli.runJson(`shell ${name}`, "SELECT body FROM search WHERE search MATCH 'banana'"),
+      [{ body: "banana" }],
+    );
+  };
+  for (const definition of [
+    "fts5(body, content = 'My notes')",
+    "fts5(body, content=numbered, content_rowid=number)",
+    'FTS4(body, content="My notes")',
+  ]) {
+    const dump = makeDump("TEXT", definition);
+    cli.expectFailure("db import refused -", /index "search" .* --preserve-rowids/, dump);
+    checkImport(
+      `${dump}PRAGMA writable_schema = RESET; INSERT INTO "search"("search") VALUES ('rebuild');`,
+    );
+    // These indexes deliberately lack a row.
+    checkImport(makeDump("TEXT", definition, "--preserve-rowids"));
+    checkImport(makeDump("INTEGER", definition));
+  }
 });

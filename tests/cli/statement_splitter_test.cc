@@ -1,6 +1,6 @@
 #include "cli/client/statement_splitter.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <rapidcheck.h>
 
 #include <algorithm>
@@ -8,9 +8,11 @@
 namespace wakedb {
 namespace {
 
+using testing::ElementsAre;
+
 TEST(StatementSplitterTest, FindsStatementsAndLinesForAnyChunkSize) {
   EXPECT_TRUE(rc::check([] {
-    std::string script = *rc::gen::element<std::string>("", "\xef\xbb\xbf", "; ;");
+    std::string script = *rc::gen::element<std::string>("\n;", "\xef\xbb\xbf\n;", ";\n ;");
     std::vector<std::pair<std::string, size_t>> expected;
     for (int count = *rc::gen::inRange(0, 10); count > 0; --count) {
       const auto prefix =
@@ -34,6 +36,28 @@ TEST(StatementSplitterTest, FindsStatementsAndLinesForAnyChunkSize) {
     RC_ASSERT(actual == expected);
     RC_ASSERT(!splitter.IsIncomplete());
   }));
+}
+
+std::vector<std::string> SplitScript(std::string_view script) {
+  StatementSplitter splitter;
+  std::vector<std::string> statements;
+  for (const auto& statement : splitter.AppendText(script)) statements.push_back(statement.sql);
+  statements.push_back(splitter.TakeRemainder().sql);
+  return statements;
+}
+
+TEST(StatementSplitterTest, SkipsAByteOrderMark) {
+  EXPECT_THAT(SplitScript("\xef\xbb\xbfSELECT 1;"), ElementsAre("SELECT 1;", ""));
+}
+
+TEST(StatementSplitterTest, ConvertsCrlfInStringsOnlyIfTheScriptUsesCrlf) {
+  EXPECT_THAT(SplitScript("SELECT 'a\r\nb\r\r\nc\rd';\r\nSELECT 'e\r\nf'"),
+              ElementsAre("SELECT 'a\nb\r\nc\rd';", "\nSELECT 'e\nf'"));
+  EXPECT_THAT(SplitScript("-- it's\r\nSELECT 'a\r\nb';"),
+              ElementsAre("-- it's\nSELECT 'a\nb';", ""));
+  EXPECT_THAT(SplitScript("SELECT 'a\r\nb';\nSELECT\r\n'e\r\nf'"),
+              ElementsAre("SELECT 'a\r\nb';", "\nSELECT\r\n'e\r\nf'"));
+  EXPECT_THAT(SplitScript("SELECT 'a\r\nb';"), ElementsAre("SELECT 'a\r\nb';", ""));
 }
 
 }  // namespace

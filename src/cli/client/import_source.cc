@@ -126,7 +126,9 @@ Result<ImportSource> BuildFromDump(FILE* file) {
     progress.AddBytes(size);
     return size;
   };
-  return BuildTemporaryDatabase("", std::bind_front(LoadSqlDump, read_dump));
+  ASSIGN_OR_RETURN(StdioFile database_file, CreateTemporaryFile());
+  RETURN_IF_ERROR(LoadSqlDump(read_dump, database_file.get()));
+  return ImportSource(std::move(database_file));
 }
 
 bool HasSqliteHeader(FILE* file) {

@@ -39,6 +39,16 @@ std::unexpected<Error> MakeFileError(std::string_view operation, const std::stri
                    std::strerror(errno));
 }
 
+Result<StdioFile> CreateTemporaryFile() {
+  std::error_code error;
+  std::string path = std::filesystem::temp_directory_path(error) / "wakedb-import-XXXXXX";
+  if (error) return MakeError(ErrorCode::kInvalidArgument, "TMPDIR: {}", error.message());
+  const int descriptor = mkstemp(path.data());
+  if (descriptor < 0) return MakeFileError("create", path);
+  unlink(path.c_str());
+  return StdioFile(fdopen(descriptor, "w+"));
+}
+
 bool HasFile(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
 Status WriteStandardOutput(std::string_view text) {

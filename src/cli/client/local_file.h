@@ -15,6 +15,9 @@ using StdioFile = std::unique_ptr<FILE, StdioFileCloser>;
 // Returns "cannot OPERATION PATH: " and the description of errno.
 std::unexpected<Error> MakeFileError(std::string_view operation, const std::string& path);
 
+// An unnamed file in TMPDIR, for reading and writing.
+Result<StdioFile> CreateTemporaryFile();
+
 bool HasFile(const std::string& path);
 
 // Also flushes, so that a full disk or closed pipe is an error.

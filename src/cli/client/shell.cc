@@ -224,7 +224,8 @@ Status Shell::ProcessLine(const std::string& line) {
   command_line_number_ = ++line_count_;
   if (const std::string command(absl::StripAsciiWhitespace(line));
       !splitter_.IsIncomplete() && command.starts_with('.')) {
-    splitter_.AppendText("\n");  // Keeps its line numbers right.
+    // The splitter counts the lines, and detects their ends.
+    splitter_.AppendText(line.ends_with("\r\n") ? "\r\n" : "\n");
     if (command.contains('\r'))
       return MakeError(ErrorCode::kInvalidArgument, "a dot command must end with LF or CRLF");
     return RunDotCommand(command);

@@ -1,11 +1,12 @@
 #include "cli/client/sql_dump.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
-#include <sqlite3.h>
 
+#include "cli/client/dump_rowids.h"
+#include "cli/client/local_database.h"
 #include "cli/client/statement_splitter.h"
 #include "sql/statement_kind.h"
+#include "sql/tokenizer.h"
 
 namespace wakedb {
 namespace {
@@ -18,29 +19,25 @@ struct StatementContext {
   std::string created_name;
 };
 
-int AuthorizeAction(void* statement_context, int action, const char* first, const char* second,
-                    const char* /*schema*/, const char* /*trigger*/) {
-  auto& context = *static_cast<StatementContext*>(statement_context);
-  const auto is_named = [](const char* name, const char* expected) {
-    return name != nullptr && sqlite3_stricmp(name, expected) == 0;
+int AuthorizeAction(StatementContext& context, int action, LocalDatabase::Argument first,
+                    LocalDatabase::Argument /*second*/) {
+  const auto is_named = [&](std::string_view expected) {
+    return first && Token{*first} == expected;
   };
   switch (action) {
     case SQLITE_ATTACH:  // VACUUM attaches an unnamed temporary file, and VACUUM INTO a named one.
-      return context.is_vacuum && is_named(first, "") ? SQLITE_OK : SQLITE_DENY;
+      return context.is_vacuum && is_named("") ? SQLITE_OK : SQLITE_DENY;
     case SQLITE_TRANSACTION:
-      context.is_rollback = is_named(first, "ROLLBACK");
+      context.is_rollback = is_named("ROLLBACK");
       return context.is_rollback ? SQLITE_DENY : SQLITE_OK;
     case SQLITE_CREATE_INDEX:
     case SQLITE_CREATE_TABLE:
     case SQLITE_CREATE_VTABLE:
-      if (context.created_name.empty()) context.created_name = first;
+      if (context.created_name.empty()) context.created_name = first.value_or("");
       return SQLITE_OK;
-    case SQLITE_FUNCTION:
-      return is_named(second, "load_extension") || is_named(second, "fts3_tokenizer") ? SQLITE_DENY
-                                                                                      : SQLITE_OK;
     case SQLITE_PRAGMA:
-      if (is_named(first, "journal_mode") || is_named(first, "synchronous")) return SQLITE_IGNORE;
-      return is_named(first, "temp_store_directory") ? SQLITE_DENY : SQLITE_OK;
+      if (is_named("JOURNAL_MODE") || is_named("SYNCHRONOUS")) return SQLITE_IGNORE;
+      return is_named("TEMP_STORE_DIRECTORY") ? SQLITE_DENY : SQLITE_OK;
     default:
       return SQLITE_OK;
   }
@@ -54,19 +51,19 @@ Status ValidateStatement(const ScriptStatement& statement) {
                    status.error().message);
 }
 
-Status ExecuteStatement(sqlite3* database, const ScriptStatement& statement,
+Status ExecuteStatement(LocalDatabase& database, const ScriptStatement& statement,
                         StatementContext& context) {
   RETURN_IF_ERROR(ValidateStatement(statement));
   context = {.is_vacuum = ClassifyStatement(statement.sql) == StatementKind::kVacuum};
-  const int code = sqlite3_exec(database, statement.sql.c_str(), nullptr, nullptr, nullptr);
-  if (code == SQLITE_OK) return {};
-  std::string cause = sqlite3_errmsg(database);
+  const SqlStatus status = database.ExecuteSql(statement.sql);
+  if (status) return {};
+  std::string cause = status.error().message;
   // sqlite3 writes this statement also if the last AUTOINCREMENT table has been dropped.
   if (cause == "no such table: sqlite_sequence" &&
       absl::StripAsciiWhitespace(statement.sql) == "DELETE FROM sqlite_sequence;") {
     return {};
   }
-  if (code == SQLITE_AUTH) {
+  if (status.error().code == "SQLITE_AUTH") {
     cause = context.is_rollback
                 ? "ROLLBACK discards a part of the dump: sqlite3 writes it if its source is damaged"
                 : "a dump cannot access other files";
@@ -76,17 +73,13 @@ Status ExecuteStatement(sqlite3* database, const ScriptStatement& statement,
   return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", statement.line_number, cause);
 }
 
-Status CheckSchema(sqlite3* database) {
+Status CheckSchema(LocalDatabase& database) {
   bool has_schema = false;
-  const auto record_row = [](void* flag, int, char**, char**) {
-    *static_cast<bool*>(flag) = true;
-    return 0;
-  };
   // RESET makes SQLite parse the rows that the dump inserted under writable_schema.
-  if (sqlite3_exec(database, "PRAGMA writable_schema = RESET; SELECT 1 FROM main.sqlite_schema",
-                   record_row, &has_schema, nullptr) != SQLITE_OK) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}", sqlite3_errmsg(database));
-  }
+  const SqlStatus status =
+      database.ExecuteSql("PRAGMA writable_schema = RESET; SELECT 1 FROM main.sqlite_schema",
+                          [&](std::span<const ValueView>) { has_schema = true; });
+  if (!status) return MakeError(ErrorCode::kInvalidArgument, "{}", status.error().message);
   if (has_schema) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "the dump creates no table: it is empty or truncated");
@@ -94,12 +87,12 @@ Status CheckSchema(sqlite3* database) {
 
 }  // namespace
 
-Status LoadSqlDump(const ByteSource& source, sqlite3* database) {
+Status LoadSqlDump(const ByteSource& source, FILE* database_file) {
+  ASSIGN_OR_RETURN(LinearMemory memory, LinearMemory::CreateMemory());
+  LocalDatabase database(std::move(memory), database_file);
   StatementContext context;
-  sqlite3_set_authorizer(database, AuthorizeAction, &context);
-  const absl::Cleanup remove_authorizer = [&] {
-    sqlite3_set_authorizer(database, nullptr, nullptr);
-  };
+  database.SetAuthorizer(std::bind_front(AuthorizeAction, std::ref(context)));
+  DumpRowids rowids;
   StatementSplitter splitter;
   size_t transaction_line_number = 0;
   std::string buffer(64 * kKiB, '\0');
@@ -113,8 +106,9 @@ Status LoadSqlDump(const ByteSource& source, sqlite3* database) {
                        "archive, or convert UTF-16 with iconv");
     }
     for (const ScriptStatement& statement : splitter.AppendText(text)) {
-      if (sqlite3_get_autocommit(database) != 0) transaction_line_number = statement.line_number;
+      if (!database.IsInTransaction()) transaction_line_number = statement.line_number;
       RETURN_IF_ERROR(ExecuteStatement(database, statement, context));
+      rowids.RecordStatement(statement.sql);
     }
   }
   if (const ScriptStatement last = splitter.TakeRemainder(); last.line_number != 0) {
@@ -123,12 +117,13 @@ Status LoadSqlDump(const ByteSource& source, sqlite3* database) {
                      "line {}: the statement has no closing semicolon: the dump may be truncated",
                      last.line_number);
   }
-  if (sqlite3_get_autocommit(database) == 0) {
+  if (database.IsInTransaction()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "line {}: the transaction has no COMMIT: the dump may be truncated",
                      transaction_line_number);
   }
-  return CheckSchema(database);
+  RETURN_IF_ERROR(CheckSchema(database));
+  return rowids.CheckFullTextIndexes(database);
 }
 
 }  // namespace wakedb

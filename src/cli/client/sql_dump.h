@@ -1,14 +1,14 @@
 #pragma once
 
-#include "base/bytes.h"
+#include <cstdio>
 
-struct sqlite3;
+#include "base/bytes.h"
 
 namespace wakedb {
 
-// Executes the SQL of `source` on the empty `database`, with no access to other files. Fails if a
-// statement fails, naming its line, if the dump ends inside a statement or transaction, or if it
-// creates nothing.
-Status LoadSqlDump(const ByteSource& source, sqlite3* database);
+// Executes the SQL of `source` on the empty `database_file`, with no access to other files. Fails
+// if a statement fails, naming its line, if the dump ends inside a statement or transaction, if it
+// creates nothing, or if a full-text index refers to rowids that it omits.
+Status LoadSqlDump(const ByteSource& source, FILE* database_file);
 
 }  // namespace wakedb

@@ -1,6 +1,7 @@
 #include "cli/client/statement_splitter.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <simdjson.h>
 #include <sqlite3.h>
 
@@ -10,6 +11,8 @@ std::vector<ScriptStatement> StatementSplitter::AppendText(std::string_view text
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   std::vector<ScriptStatement> statements;
   for (const char character : text) {
+    const bool is_quoted = terminator_.size() == 1 && terminator_ != "\n";
+    if (character == '\n' && !uses_crlf_ && !is_quoted) uses_crlf_ = current_.sql.ends_with('\r');
     current_.sql += character;
     if (current_.sql == kByteOrderMark) {
       current_ = {};
@@ -18,13 +21,20 @@ std::vector<ScriptStatement> StatementSplitter::AppendText(std::string_view text
     }
     if (character == '\n') ++line_number_;
   }
+  // The line end that decides can follow a statement.
+  for (ScriptStatement& statement : statements) ConvertLineEnds(statement);
   return statements;
 }
 
 ScriptStatement StatementSplitter::TakeRemainder() {
   terminator_.clear();
   previous_character_ = 0;
+  ConvertLineEnds(current_);
   return std::exchange(current_, {});
+}
+
+void StatementSplitter::ConvertLineEnds(ScriptStatement& statement) const {
+  if (uses_crlf_ == true) absl::StrReplaceAll({{"\r\n", "\n"}}, &statement.sql);
 }
 
 bool StatementSplitter::ScanCharacter(char character) {

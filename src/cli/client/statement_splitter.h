@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,9 @@ struct ScriptStatement {
 // Splits SQL text that arrives in pieces. It holds only the current statement in memory.
 class StatementSplitter {
  public:
-  // Returns the statements that `text` completes. Empty statements are skipped.
+  // Returns the statements that `text` completes. Empty statements are skipped. If the first line
+  // end outside quotes is CRLF, every CRLF becomes LF, also in strings. Otherwise a CR in a string
+  // is data.
   std::vector<ScriptStatement> AppendText(std::string_view text);
 
   // Whether the text so far ends inside a statement or a block comment.
@@ -32,6 +35,7 @@ class StatementSplitter {
  private:
   // Handles the last character of `current_`, and returns whether it ends the statement.
   bool ScanCharacter(char character);
+  void ConvertLineEnds(ScriptStatement& statement) const;
 
   ScriptStatement current_;
   size_t line_number_ = 1;
@@ -41,6 +45,8 @@ class StatementSplitter {
   // 0 if the previous character cannot start a two-character delimiter.
   char previous_character_ = 0;
   bool comment_has_carriage_return_ = false;
+  // Unset until the first line end outside quotes.
+  std::optional<bool> uses_crlf_;
 };
 
 // Fails if `statement` has an ambiguous comment, which can hide the rest of a script.

@@ -1,5 +1,6 @@
-// `db import` runs a script on a SQLite without the sandbox's corrections, so the faults sql-160 and sql-161 damage
-// the imported database. CONTROL=1 runs the same script on the node.
+// `db import` must run a script with the corrections of sql-160 and sql-161, without which it damages the
+// imported database. CONTROL=1 runs the same script on the node.
+// Bug id: ops-152.
 import fs from "node:fs";
 import path from "node:path";
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";

@@ -1,5 +1,6 @@
-// `sqlite3 .dump` omits implicit rowids but keeps a full-text index that refers to them. The import succeeds, and
-// a search returns another row. CONTROL=1 uses --preserve-rowids.
+// `sqlite3 .dump` omits implicit rowids but keeps a full-text index that refers to them. The import must be
+// refused, or a search must return the right row. CONTROL=1 uses --preserve-rowids.
+// Bug id: ops-150.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
