@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [A takeover at the cost of a wake](takeover-cost.md)
 - [Rolling restart under load](rolling-restart.md)
 - [Changing formats during a rolling upgrade](format-levels.md)
+- [Dropping the releases before 0.3.0](old-releases.md)
 
 ## Wakes and page misses
 

@@ -20,4 +20,4 @@ still recovers the other databases. It skips the live streams of nodes that neve
 - A slot with a damaged header is left to garbage collection.
 - So was the log of a region that the database entered and left before a relocation began, until [ops-40](ops-40-purge-misses-former-region.md).
 
-**Open.** `open/known-32-previous-release-copies-purged-rows.js` shows the first of these, and is expected to fail.
+The first of these ended with the support for running 0.2.0 nodes. `upgrade/previous-release-copies-no-purged-rows.slow.js` checks 0.3.0.

@@ -5,4 +5,4 @@
 - **Cause:** The hint and the fork's record both have revision 1, so the hint is no replacement (G5). Unlike the collector, `DiscardUnfinishedForks` did not check for a placeholder.
 - **Fix:** A placeholder in the entry's bucket keeps the pin too (D4). The purge and the collector read the manifest again after the entry, so neither takes a concurrent creation or relocation for a loss.
 - **Cost:** Up to two GETs per such fork, and one more per cancelled creation in the collector.
-- **Tests:** `upgrade/purge-spares-fork-behind-old-hint.slow.js` and `specs/lost_manifest.pml`.
+- **Tests:** `upgrade/purge-spares-fork-behind-old-hint.js` and `specs/lost_manifest.pml`.

@@ -1,4 +1,4 @@
-# The purge of a damaged manifest skipped a stream without a trim mark (ops-70, open for objects of earlier releases)
+# The purge of a damaged manifest skipped a stream without a trim mark (ops-70)
 
 - **Found by:** the independent check of the fixes of ops-41 and ops-46 to ops-48.
 - **Symptom:** A paused owner whose trim mark was missing resumed after the purge, returned purged rows and acknowledged a write that was lost.
@@ -10,5 +10,5 @@
   Each stream now has an empty marker, which the purge also lists. It is stored after the trim mark, so a crash in between blocks no purge.
 - **Its cost:** One serial PUT and one permanent object per stream: per start or rotation, and per wake with `stream_per_database`.
   The lost mark of any former stream now blocks the purge of a damaged manifest, as a damaged mark does (ops-46).
-- **Still open:** A stream of release 0.2.0 has no marker, so a paused owner of that release can still be missed. So can one whose stream has lost both objects.
-- **Tests:** The three scripts `ops-70`. `open/ops-70-purge-skips-previous-release-stream.js` is expected to fail.
+- **Still open:** A paused owner whose stream has lost both objects can still be missed. So could an owner of release 0.2.0, which stored no marker and no longer runs beside this release.
+- **Tests:** The three scripts `ops-70`.

@@ -16,7 +16,7 @@ The rebuild commits on its own, and a commit resets the flag.
 
 ## Tests
 
-`tests/regressions/upgrade/index-rebuild-keeps-defer-foreign-keys.slow.js`. The `query_only` case has no test.
+`tests/regressions/upgrade/index-rebuild-keeps-defer-foreign-keys.js`. The `query_only` case has no test.
 
 ## Cost
 

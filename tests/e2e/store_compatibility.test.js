@@ -142,6 +142,9 @@ async function checkFixture(context, { digests, restorePoints, buckets }) {
   await cluster.killNodes();
   for (const region of REGIONS) await replaceBucket(cluster.getBucketUrl(region), buckets[region]);
   await cluster.restartNodes();
+  await waitUntil("the format level is the newest", async () =>
+    /^wakedb_format_level 4$/m.test(await (await fetch(`${node.url}/metrics`)).text()),
+  );
 
   const { databases } = await sendAdminRequest(node, "GET", "databases");
   assert.deepEqual(databases.map(({ name }) => name).sort(), Object.keys(digests).sort());

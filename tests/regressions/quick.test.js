@@ -11,6 +11,6 @@ test("a verdict needs both its exit code and its last line", () => {
   assert.equal(parseVerdict(2, "FAIL: 2 rows\n"), "harness error");
 });
 
-// `make test` does not build the earlier releases, so a script that needs one must fail even where they exist.
-process.env.PREVIOUS_WAKEDB = process.env.FIRST_WAKEDB = "earlier-releases-require-test-slow";
+// `make test` does not build the previous release, so a script that needs it must fail even where it exists.
+process.env.PREVIOUS_WAKEDB = "previous-release-requires-test-slow";
 registerScripts("quick");

@@ -1,15 +1,16 @@
 // Release 0.2.0 creates a fork, so its pin has no copy.
 // The pin is lost, and the source is purged before the collector or `verify` visits the fork. CONTROL=1 verifies the fork first.
-import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict } from "../support/harness.js";
+import { loadFixture } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { createItemDatabase } from "../support/purge_support.js";
 
 const cluster = await ManualCluster.start({ settings: { collection_step_interval: "10m" } });
-const node = await cluster.addNode("us-1", "us", { binary: PREVIOUS_WAKEDB });
-await createItemDatabase(cluster, node, "source");
-await cluster.requireAdmin(node, "PUT", "/databases/copy", { fork_from: { database: "source" } });
-await cluster.stopNode(node);
-await cluster.startNode(Object.assign(node, { binary: WAKEDB }));
+await loadFixture(cluster, "previous-release-fork-loses-pin", async (node) => {
+  await createItemDatabase(cluster, node, "source");
+  await cluster.requireAdmin(node, "PUT", "/databases/copy", { fork_from: { database: "source" } });
+});
+const node = await cluster.addNode("a", "us");
 const [pinKey] = await cluster.listKeys("us", /\/pins\/\w+\/\d+\//);
 await fetch(cluster.buildObjectUrl("us", pinKey), { method: "DELETE" });
 if (IS_CONTROL) await cluster.sendAdmin(node, "POST", "/databases/copy/verify");

@@ -1,6 +1,7 @@
 // A replica that cannot reach the home region's bucket withholds the primary's answer until its own scan times out.
 // CONTROL=1 omits the store fault.
 import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, waitUntil } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 // Exceeds twice request_timeout (10 s). The query takes longer if the load rises after the calibration.
@@ -9,8 +10,7 @@ const buildSeries = (rowCount) =>
   `WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT ${rowCount})`;
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const primary = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(primary, "PUT", "/databases/db", {});
-await cluster.requireSql(primary, "db", [
+await importWithStaleIndexes(cluster, primary, "db", [
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE)",
   "INSERT INTO person VALUES ('a'), ('b')",
   `CREATE TABLE archive AS ${buildSeries(60000)} SELECT randomblob(1000) AS content FROM s`,

@@ -16,15 +16,11 @@ const resolveProgram = (variableName, defaultPath) =>
   path.resolve(process.env[variableName] ?? path.join(PROJECT_DIRECTORY, defaultPath));
 export const WAKEDB = resolveProgram("WAKEDB", "build/release/wakedb");
 export const MINIO = resolveProgram("MINIO", ".deps/conda/bin/minio");
-// `make releases` builds these two.
-export const PREVIOUS_WAKEDB = resolveProgram(
-  "PREVIOUS_WAKEDB",
-  "build/releases/0.2.0/build/release/wakedb",
-);
-export const FIRST_WAKEDB = resolveProgram(
-  "FIRST_WAKEDB",
-  "build/releases/0.1.0/build/release/wakedb",
-);
+/** The binary that scripts/build-releases has built. */
+export const getReleasePath = (version) =>
+  path.join(PROJECT_DIRECTORY, `build/releases/${version}/build/release/wakedb`);
+// `make releases` builds it.
+export const PREVIOUS_WAKEDB = path.resolve(process.env.PREVIOUS_WAKEDB ?? getReleasePath("0.3.0"));
 export const IS_CONTROL = process.env.CONTROL === "1";
 /** Loads a package from the project's node_modules, such as "@libsql/client" or "ws". */
 export const requirePackage = createRequire(path.join(PROJECT_DIRECTORY, "package.json"));

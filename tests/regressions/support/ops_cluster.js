@@ -56,6 +56,9 @@ export async function startStoreProxy(storePort) {
 export const refuseRelocations = ({ method, url }) =>
   method === "PUT" && url.includes("/relocated/") ? 503 : "pass";
 
+/** An `intercept` with which a node never learns the cluster's format level, so it starts below it. */
+export const hideFormatLevel = ({ url }) => (url.endsWith("/format-level") ? 403 : "pass");
+
 export class ManualCluster {
   nodes = [];
 
@@ -119,7 +122,7 @@ export class ManualCluster {
   async addNode(
     id,
     region,
-    { binary = WAKEDB, settings = {}, usesProxy = false, waitsForReadiness = true } = {},
+    { binary = WAKEDB, settings = {}, usesProxy = false, intercept, waitsForReadiness = true } = {},
   ) {
     const node = {
       id,
@@ -132,7 +135,8 @@ export class ManualCluster {
     };
     node.url = `http://127.0.0.1:${node.port}`;
     this.nodes.push(node);
-    if (usesProxy) node.proxy = await startStoreProxy(this.storePort);
+    if (usesProxy || intercept) node.proxy = await startStoreProxy(this.storePort);
+    if (intercept) node.proxy.intercept = intercept;
     await this.startNode(node, waitsForReadiness);
     return node;
   }

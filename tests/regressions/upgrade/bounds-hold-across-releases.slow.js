@@ -1,4 +1,4 @@
-// A comment's bound applies to a read that a 0.2.0 node forwards beside an unhinted one, and a 0.2.0 primary
+// A comment's bound applies to a read that a 0.3.0 node forwards beside an unhinted one, and a 0.3.0 primary
 // accepts the same request from this release. CONTROL=1 omits the unhinted read.
 // Bug id: client-91.
 import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, sleep } from "../support/harness.js";

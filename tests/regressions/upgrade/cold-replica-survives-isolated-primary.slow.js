@@ -1,13 +1,13 @@
-// The converse of sql-74: the 0.2.0 primary has lost the store, and the replica has not cached the table. The replica
+// The converse of sql-74: the primary has lost the store, and the replica has not cached the table. The replica
 // must fetch the pages instead of waiting for the primary. CONTROL=1 omits the store fault.
 // Bug id: sql-74.
 import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, waitUntil } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const creator = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(creator, "PUT", "/databases/db", {});
-await cluster.requireSql(creator, "db", [
+await importWithStaleIndexes(cluster, creator, "db", [
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE, photo)",
   "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT 30000) INSERT INTO person SELECT 'user' || x, randomblob(1000) FROM s",
 ]);
@@ -17,7 +17,8 @@ const primary = await cluster.addNode("c", "us", {
   usesProxy: true,
   settings: { read_statement_timeout: "10m" },
 });
-await cluster.requireSql(primary, "db", "PRAGMA user_version = 1");
+// A write would rebuild the index.
+await cluster.requireSql(primary, "db", "PRAGMA user_version");
 const replica = await cluster.addNode("b", "eu");
 const options = { headers: { "wakedb-max-staleness-ms": "600000" }, timeoutMs: 120000 };
 await waitUntil(

@@ -1,9 +1,9 @@
-// The primary's node is rolled back to 0.1.0 in the middle of an upgrade.
-// CONTROL=1 runs 0.1.0 on that node from the start.
+// The primary's node is rolled back to 0.3.0 in the middle of an upgrade.
+// CONTROL=1 runs 0.3.0 on that node from the start.
 // Bug id: ops-12.
 import {
-  FIRST_WAKEDB,
   IS_CONTROL,
+  PREVIOUS_WAKEDB,
   reportVerdict,
   sendRequest,
   sleep,
@@ -12,10 +12,10 @@ import {
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
-await cluster.addNode("us-2", "us", { binary: FIRST_WAKEDB });
+await cluster.addNode("us-2", "us", { binary: PREVIOUS_WAKEDB });
 const usNode = await cluster.addNode("us-1", "us");
 const euNode = await cluster.addNode("eu-1", "eu", {
-  binary: IS_CONTROL ? FIRST_WAKEDB : WAKEDB,
+  binary: IS_CONTROL ? PREVIOUS_WAKEDB : WAKEDB,
 });
 await sleep(1500);
 await cluster.requireAdmin(euNode, "PUT", "/databases/shop", {});
@@ -25,7 +25,7 @@ await cluster.requireSql(
   "CREATE TABLE t AS WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r LIMIT 20000) SELECT hex(randomblob(50)) FROM r",
 );
 await cluster.stopNode(euNode);
-euNode.binary = FIRST_WAKEDB;
+euNode.binary = PREVIOUS_WAKEDB;
 await cluster.startNode(euNode);
 await sleep(3000);
 

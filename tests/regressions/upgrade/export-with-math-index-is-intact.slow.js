@@ -1,4 +1,4 @@
-// An export with an index on cos() fails SQLite's integrity_check. 0.2.0, the target of a rollback, imports it and then
+// An export with an index on cos() fails SQLite's integrity_check. 0.3.0, the target of a rollback, imports it and then
 // misses rows. CONTROL=1 indexes sqrt().
 // Bug id: sql-100.
 import { execFileSync } from "node:child_process";
@@ -36,5 +36,5 @@ const deletion = await previousCluster.runSql(
 );
 reportVerdict(
   integrity !== "ok" || rows[0].length > 0,
-  `integrity_check: ${integrity}; 0.2.0 misses ${rows[0].length} of 1000 rows; DELETE: ${deletion.errors[0]?.code ?? "ok"}`,
+  `integrity_check: ${integrity}; 0.3.0 misses ${rows[0].length} of 1000 rows; DELETE: ${deletion.errors[0]?.code ?? "ok"}`,
 );

@@ -1,26 +1,18 @@
 // The rebuild of a valid index with large entries exceeds the connection's memory. Queries then ignore
 // every computed index of the database, and REINDEX cannot undo that. CONTROL=1 uses smaller rows.
 // Bug id: sql-22.
-import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ settings: { memory_limit: "2GiB" } });
-const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(node, "PUT", "/databases/db", {});
-let { token } = await cluster.requireSql(node, "db", [
+const node = await cluster.addNode("a", "us");
+await importWithStaleIndexes(cluster, node, "db", [
   "CREATE TABLE users(email TEXT COLLATE NOCASE UNIQUE, name)",
   "CREATE TABLE files(name TEXT COLLATE NOCASE PRIMARY KEY, body) WITHOUT ROWID",
+  `WITH RECURSIVE s(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s LIMIT 200)
+   INSERT INTO files SELECT 'file' || i, zeroblob(${IS_CONTROL ? 20000 : 2000000}) FROM s`,
 ]);
-const bodyBytes = IS_CONTROL ? 20000 : 2000000;
-for (let index = 0; index < 200; index++) {
-  const sql = `INSERT INTO files VALUES ('file${index}', zeroblob(${bodyBytes}))`;
-  ({ token } = await cluster.requireSql(node, "db", sql));
-}
-// A restored database, like an imported one, has stale NOCASE indexes after the upgrade.
-await cluster.requireSql(node, "db", "INSERT INTO users VALUES ('a', 'undone')");
-await cluster.requireAdmin(node, "POST", "/databases/db/restore", { token });
-await cluster.stopNode(node);
-await cluster.startNode(Object.assign(node, { binary: WAKEDB }));
 
 await cluster.requireSql(node, "db", "BEGIN IMMEDIATE");
 const { errors, rows } = await cluster.runSql(node, "db", [

@@ -1,5 +1,5 @@
-// An upgraded replica has every page, and its 0.2.0 primary has lost the store. Each indexed read waits for the
-// primary's page miss to fail before the replica scans. CONTROL=1 uses a 0.2.0 replica.
+// An upgraded replica has every page, and its primary has lost the store. Each indexed read waits for the
+// primary's page miss to fail before the replica scans. CONTROL=1 uses a 0.3.0 replica.
 // Bug id: sql-63.
 import {
   IS_CONTROL,
@@ -9,12 +9,12 @@ import {
   waitUntil,
   WAKEDB,
 } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const creator = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(creator, "PUT", "/databases/db", {});
-await cluster.requireSql(creator, "db", [
+await importWithStaleIndexes(cluster, creator, "db", [
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE, photo)",
   "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT 30000) INSERT INTO person SELECT 'user' || x, randomblob(1000) FROM s",
 ]);
@@ -32,7 +32,8 @@ const waitForReplica = () =>
 await waitForReplica();
 await cluster.stopNode(creator);
 const primary = await cluster.addNode("c", "us", { binary: PREVIOUS_WAKEDB, usesProxy: true });
-await cluster.requireSql(primary, "db", "PRAGMA user_version = 1");
+// A write would rebuild the index.
+await cluster.requireSql(primary, "db", "PRAGMA user_version");
 for (let second = 0; second < 5; second++) await Promise.all([waitForReplica(), sleep(1000)]);
 primary.proxy.intercept = () => 503;
 const results = [];

@@ -1,5 +1,5 @@
-// Below format level 3, GLOB matches a BLOB through an index, but not in a scan, so a DELETE removes
-// a row that neither 0.2.0 nor a scan selects. CONTROL=1 runs the previous release instead.
+// While the format level is held, GLOB must match the same BLOBs through an index, in a scan and in a DELETE.
+// CONTROL=1 runs the previous release instead.
 // Bug id: sql-20.
 import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
@@ -8,7 +8,7 @@ const cluster = await ManualCluster.start();
 const node = await cluster.addNode(
   "a",
   "us",
-  IS_CONTROL ? { binary: PREVIOUS_WAKEDB } : { settings: { max_format_level: 2 } },
+  IS_CONTROL ? { binary: PREVIOUS_WAKEDB } : { settings: { max_format_level: 3 } },
 );
 await cluster.requireAdmin(node, "PUT", "/databases/db", {});
 await cluster.requireSql(node, "db", [

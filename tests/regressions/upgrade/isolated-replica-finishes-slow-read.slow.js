@@ -1,7 +1,8 @@
 // A replica that cannot reach the store cancels a forwarded read at request_timeout although the primary is healthy,
-// and answers 503 after read_statement_timeout. 0.2.0 returns the primary's answer. CONTROL=1 omits the store fault.
+// and answers 503 after read_statement_timeout. CONTROL=1 omits the store fault.
 // Bug id: sql-74.
 import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, waitUntil } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 // Exceeds request_timeout (10 s). The query takes longer if the load rises after the calibration.
@@ -10,8 +11,7 @@ const buildSeries = (rowCount) =>
   `WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT ${rowCount})`;
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const primary = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(primary, "PUT", "/databases/db", {});
-await cluster.requireSql(primary, "db", [
+await importWithStaleIndexes(cluster, primary, "db", [
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE)",
   "INSERT INTO person VALUES ('a'), ('b')",
   `CREATE TABLE archive AS ${buildSeries(60000)} SELECT randomblob(1000) AS content FROM s`,

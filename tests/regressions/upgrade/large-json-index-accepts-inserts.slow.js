@@ -1,27 +1,24 @@
 // The comparison of a valid unique index on large JSON documents exceeds the connection's memory. After the
 // upgrade, every insert into an unrelated table with a NOCASE key fails. CONTROL=1 uses 1 MB documents.
 // Bug id: sql-50.
-import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const DOCUMENT_BYTES = IS_CONTROL ? 1e6 : 36e6;
 const cluster = await ManualCluster.start({ settings: { memory_limit: "4GiB" } });
-const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(node, "PUT", "/databases/db", {});
-await cluster.requireSql(node, "db", [
+const node = await cluster.addNode("a", "us");
+await importWithStaleIndexes(cluster, node, "db", [
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE)",
   "CREATE TABLE document(body)",
   "CREATE UNIQUE INDEX document_id ON document(body ->> 'id')",
+  ...Array.from(
+    { length: 6 },
+    (_, id) =>
+      `INSERT INTO document VALUES (json_object('id', ${id}, 'text', printf('%.*c', ${DOCUMENT_BYTES}, 'x')))`,
+  ),
+  "INSERT INTO person VALUES ('before')",
 ]);
-for (let id = 0; id < 6; id++)
-  await cluster.requireSql(
-    node,
-    "db",
-    `INSERT INTO document VALUES (json_object('id', ${id}, 'text', printf('%.*c', ${DOCUMENT_BYTES}, 'x')))`,
-  );
-await cluster.requireSql(node, "db", "INSERT INTO person VALUES ('before')");
-await cluster.stopNode(node);
-await cluster.startNode(Object.assign(node, { binary: WAKEDB }));
 const { status, errors } = await cluster.runSql(node, "db", [
   "INSERT INTO person VALUES ('first')",
   "REINDEX person",

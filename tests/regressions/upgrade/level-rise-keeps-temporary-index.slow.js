@@ -28,7 +28,7 @@ const { baton } = await cluster.requireSql(
 if (!IS_CONTROL) lastNode.binary = WAKEDB;
 await cluster.startNode(lastNode);
 if (!IS_CONTROL)
-  await waitUntil(async () => (await cluster.readFormatLevel(node)) >= 3, 30000, "format level 3");
+  await waitUntil(async () => (await cluster.readFormatLevel(node)) >= 4, 30000, "format level 4");
 const condition = "WHERE owner = 1 AND path LIKE 'tmp/%'";
 const { status, text, rows, errors } = await cluster.runSql(
   node,

@@ -1,4 +1,4 @@
-// The new release rebuilds an index with LIKE matching BLOBs. After a rollback, queries miss rows.
+// The new release writes to a database whose index applies LIKE to a BLOB. After a rollback, queries must miss no rows.
 // CONTROL=1 restarts the previous release instead.
 // Bug id: ops-23.
 import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, WAKEDB } from "../support/harness.js";
@@ -14,7 +14,7 @@ await cluster.requireSql(node, "db", [
   "INSERT INTO files VALUES (1, 'a'), (1, CAST('tmp/b' AS BLOB))",
 ]);
 await cluster.stopNode(node);
-if (!IS_CONTROL) Object.assign(node, { binary: WAKEDB, settings: { max_format_level: 2 } });
+if (!IS_CONTROL) Object.assign(node, { binary: WAKEDB, settings: { max_format_level: 3 } });
 await cluster.startNode(node);
 await cluster.requireSql(node, "db", "INSERT INTO other VALUES (1)");
 await cluster.stopNode(node);

@@ -1,19 +1,16 @@
 // A database is created while its node's clock is 1 h ahead, and deleted. Its name is reused in another region, and the location hint
 // in the first bucket is damaged. The replacement has a lower revision, so the deleted database is never collected.
-// CONTROL=1 uses a correct clock. MIXED=1 uses a correct clock, deletes the hint, and lets a 0.2.0 node replace it.
+// CONTROL=1 uses a correct clock.
 // Bug id: ops-81.
-import { IS_CONTROL, PREVIOUS_WAKEDB, WAKEDB, reportVerdict, sleep } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, sleep, WAKEDB } from "../support/harness.js";
 import { buildPreloadLauncher, pollUntil } from "../support/known_support.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { createItemDatabase, damageObject } from "../support/purge_support.js";
 
-const isMixed = process.env.MIXED === "1";
 const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
-  settings: isMixed ? { max_format_level: 2 } : {},
 });
-const binary =
-  IS_CONTROL || isMixed ? WAKEDB : buildPreloadLauncher({ WALL_CLOCK_OFFSET_MS: 3600000 });
+const binary = IS_CONTROL ? WAKEDB : buildPreloadLauncher({ WALL_CLOCK_OFFSET_MS: 3600000 });
 const usNode = await cluster.addNode("us-1", "us", { binary, usesProxy: true });
 const euNode = await cluster.addNode("eu-1", "eu");
 async function restartNode(nextBinary) {
@@ -27,11 +24,8 @@ await cluster.requireSql(usNode, "shop", "CREATE TABLE item (value)");
 await cluster.requireAdmin(usNode, "DELETE", "/databases/shop");
 await createItemDatabase(cluster, euNode, "shop");
 await sleep(1000);
-if (isMixed) {
-  const [hintKey] = await cluster.listKeys("us", /manifests\/shop$/);
-  await fetch(cluster.buildObjectUrl("us", hintKey), { method: "DELETE" });
-} else await damageObject(cluster, /manifests\/shop$/);
-await restartNode(isMixed && !IS_CONTROL ? PREVIOUS_WAKEDB : WAKEDB);
+await damageObject(cluster, /manifests\/shop$/);
+await restartNode(WAKEDB);
 await cluster.requireSql(usNode, "shop", "SELECT * FROM item");
 await sleep(1000);
 

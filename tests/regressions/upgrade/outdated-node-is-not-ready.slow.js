@@ -1,24 +1,24 @@
-// A node of 0.1.0 that starts after the format level has risen must not be ready while it reports healthy databases as CORRUPT.
-// CONTROL=1 keeps the cluster at format level 1.
+// A node of 0.3.0 that starts after the format level has risen, and cannot read it, must not be ready while it reports healthy databases as CORRUPT.
+// CONTROL=1 keeps the cluster at format level 3.
 // Bug id: known-27.
 import {
-  FIRST_WAKEDB,
   IS_CONTROL,
+  PREVIOUS_WAKEDB,
   reportVerdict,
   sendRequest,
   waitUntil,
 } from "../support/harness.js";
 import { pollUntil } from "../support/known_support.js";
-import { ManualCluster } from "../support/ops_cluster.js";
+import { hideFormatLevel, ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start();
 const newNode = await cluster.addNode("us-1", "us", {
-  settings: IS_CONTROL ? { max_format_level: 1 } : {},
+  settings: IS_CONTROL ? { max_format_level: 3 } : {},
 });
 await waitUntil(
-  async () => IS_CONTROL || (await cluster.readFormatLevel(newNode)) >= 2,
+  async () => IS_CONTROL || (await cluster.readFormatLevel(newNode)) >= 4,
   20000,
-  "the format level is at least 2",
+  "the format level is at least 4",
 );
 const names = Array.from({ length: 8 }, (_, index) => `shop${index}`);
 for (const name of names) {
@@ -27,7 +27,8 @@ for (const name of names) {
   await cluster.requireAdmin(newNode, "POST", `/databases/${name}/sleep`, {});
 }
 const oldNode = await cluster.addNode("us-2", "us", {
-  binary: FIRST_WAKEDB,
+  binary: PREVIOUS_WAKEDB,
+  intercept: hideFormatLevel,
   waitsForReadiness: false,
 });
 const isReady = async () => (await sendRequest(`${oldNode.url}/readyz`)).status === 200;

@@ -1,8 +1,8 @@
-// A 0.1.0 node starts after the format level has risen, and receives writes with revoked tokens.
+// A 0.3.0 node starts after the format level has risen, cannot read it, and receives writes with revoked tokens.
 // CONTROL=1 starts the current release instead.
 // Bug id: ops-11.
-import { FIRST_WAKEDB, IS_CONTROL, reportVerdict, sleep, WAKEDB } from "../support/harness.js";
-import { ManualCluster } from "../support/ops_cluster.js";
+import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, sleep, WAKEDB } from "../support/harness.js";
+import { hideFormatLevel, ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ usesAuthentication: true });
 const currentNode = await cluster.addNode("us-1", "us");
@@ -20,7 +20,8 @@ await Promise.all(
   }),
 );
 const entryNode = await cluster.addNode("us-2", "us", {
-  binary: IS_CONTROL ? WAKEDB : FIRST_WAKEDB,
+  binary: IS_CONTROL ? WAKEDB : PREVIOUS_WAKEDB,
+  intercept: hideFormatLevel,
   waitsForReadiness: IS_CONTROL,
 });
 // A fix may keep the outdated node unready.

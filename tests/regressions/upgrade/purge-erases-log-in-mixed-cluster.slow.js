@@ -1,5 +1,5 @@
-// A 0.2.0 node owns two databases with unflushed commits, and a current node purges one of them.
-// No object may keep its rows, and 0.2.0 must recover the other database from the rewritten log.
+// A 0.3.0 node owns two databases with unflushed commits, and a current node purges one of them.
+// No object may keep its rows, and 0.3.0 must recover the other database from the rewritten log.
 // Bug id: known-32.
 import { PREVIOUS_WAKEDB, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";

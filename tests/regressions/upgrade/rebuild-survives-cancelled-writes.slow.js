@@ -3,13 +3,13 @@
 // CONTROL=1 makes the client disconnect before request_timeout, and the background rebuild runs.
 // Bug id: sql-23.
 import fs from "node:fs";
-import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, sleep, WAKEDB } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start();
-const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(node, "PUT", "/databases/db", {});
-await cluster.requireSql(node, "db", [
+const node = await cluster.addNode("a", "us");
+await importWithStaleIndexes(cluster, node, "db", [
   "CREATE TABLE other(x)",
   "CREATE TABLE documents(body)",
   `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 30000)
@@ -19,7 +19,7 @@ await cluster.requireSql(node, "db", [
 ]);
 await cluster.stopNode(node);
 await cluster.startNode(
-  Object.assign(node, { binary: WAKEDB, settings: { request_timeout: IS_CONTROL ? "4s" : "1s" } }),
+  Object.assign(node, { settings: { request_timeout: IS_CONTROL ? "4s" : "1s" } }),
 );
 
 const statuses = [];

@@ -1,29 +1,18 @@
 // A cursor that has streamed 64 KiB is not forwarded, so a replica never requests the rebuild of a stale
 // index that the cursor needs. It times out on every attempt. CONTROL=1 makes the first result small.
 // Bug id: sql-33.
-import {
-  IS_CONTROL,
-  PREVIOUS_WAKEDB,
-  reportVerdict,
-  sendRequest,
-  sleep,
-  waitUntil,
-  WAKEDB,
-} from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, sendRequest, sleep, waitUntil } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
-const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(node, "PUT", "/databases/db", {});
-await cluster.requireSql(node, "db", [
+const node = await cluster.addNode("a", "us");
+await importWithStaleIndexes(cluster, node, "db", [
   "CREATE TABLE person(email)",
   "CREATE INDEX person_email ON person(lower(email))",
   "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT 50000) INSERT INTO person SELECT 'User' || x FROM s",
   "CREATE TABLE invitation AS SELECT * FROM person LIMIT 10000",
 ]);
-await cluster.stopNode(node);
-await cluster.startNode(Object.assign(node, { binary: WAKEDB }));
-await waitUntil(async () => (await cluster.readFormatLevel(node)) >= 3, 30000, "format level 3");
 const replica = await cluster.addNode("b", "eu", { settings: { read_statement_timeout: "2s" } });
 const headers = { "wakedb-max-staleness-ms": "60000" };
 const scanSql = "SELECT (SELECT max(email) FROM person), (SELECT max(email) FROM invitation)";

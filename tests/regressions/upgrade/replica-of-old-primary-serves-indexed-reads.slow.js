@@ -1,5 +1,5 @@
-// In a rolling upgrade, a replica is upgraded before its primary, which cannot check indexes. On a valid database,
-// a streaming cursor then times out and foreign_key_check fails, on every attempt. CONTROL=1 uses a 0.2.0 replica.
+// In a rolling upgrade, a replica is upgraded before its primary. On a valid database with stale indexes,
+// a streaming cursor then times out and foreign_key_check fails, on every attempt. CONTROL=1 uses a 0.3.0 replica.
 // Bug id: sql-54.
 import {
   IS_CONTROL,
@@ -9,12 +9,12 @@ import {
   waitUntil,
   WAKEDB,
 } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(node, "PUT", "/databases/db", {});
-await cluster.requireSql(node, "db", [
+await importWithStaleIndexes(cluster, node, "db", [
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE)",
   "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT 100000) INSERT INTO person SELECT 'User' || x FROM s",
   "CREATE TABLE invitation(email TEXT REFERENCES person(email))",

@@ -1,32 +1,22 @@
 // A replica scans instead of using a stale index, and never asks the primary to rebuild it. A join that
 // only the replica receives times out on every attempt. CONTROL=1 sends it to the primary once.
 // Bug id: sql-30.
-import {
-  IS_CONTROL,
-  PREVIOUS_WAKEDB,
-  reportVerdict,
-  sleep,
-  waitUntil,
-  WAKEDB,
-} from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
 });
-const primary = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(primary, "PUT", "/databases/db", {});
+const primary = await cluster.addNode("a", "us");
 const joinSql =
   "SELECT count(*) FROM invitation JOIN person ON lower(person.email) = lower(invitation.email)";
-await cluster.requireSql(primary, "db", [
+await importWithStaleIndexes(cluster, primary, "db", [
   "CREATE TABLE person(email)",
   "CREATE INDEX person_email ON person(lower(email))",
   "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT 50000) INSERT INTO person SELECT 'User' || x FROM s",
   "CREATE TABLE invitation AS SELECT * FROM person LIMIT 10000",
-  joinSql,
 ]);
-await cluster.stopNode(primary);
-await cluster.startNode(Object.assign(primary, { binary: WAKEDB }));
 const replica = await cluster.addNode("b", "eu", { settings: { read_statement_timeout: "2s" } });
 if (IS_CONTROL) await cluster.requireSql(primary, "db", joinSql);
 const readFromReplica = (sql) =>

@@ -2,23 +2,16 @@
 // second execution commits an INSERT and then times out on the write lock, and a third execution commits the INSERT
 // again. CONTROL=1 rebuilds the index first.
 // Bug id: sql-60.
-import {
-  IS_CONTROL,
-  PREVIOUS_WAKEDB,
-  reportVerdict,
-  sleep,
-  waitUntil,
-  WAKEDB,
-} from "../support/harness.js";
+import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const CLIENT_COUNT = 3;
 const buildSeries = (rowCount) =>
   `WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT ${rowCount})`;
 const cluster = await ManualCluster.start({ profile: "standard" });
-const node = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(node, "PUT", "/databases/db", {});
-await cluster.requireSql(node, "db", [
+const node = await cluster.addNode("a", "us");
+await importWithStaleIndexes(cluster, node, "db", [
   "CREATE TABLE payment(client_id)",
   "CREATE TABLE audit(client_id)",
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE, photo)",
@@ -26,7 +19,7 @@ await cluster.requireSql(node, "db", [
   `CREATE TABLE archive AS ${buildSeries(20000)} SELECT randomblob(1000) FROM s`,
 ]);
 await cluster.stopNode(node);
-const upgraded = await cluster.addNode("b", "us", { binary: WAKEDB });
+const upgraded = await cluster.addNode("b", "us");
 if (IS_CONTROL) await cluster.requireSql(upgraded, "db", ["BEGIN IMMEDIATE", "COMMIT"]);
 
 const requests = Array.from({ length: CLIENT_COUNT }, (_, clientId) =>

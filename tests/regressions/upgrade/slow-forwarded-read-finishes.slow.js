@@ -1,5 +1,5 @@
 // A replica forwards a read that needs a stale index, and cancels it at request_timeout although the primary is
-// healthy. The replica lacks pages, so it cannot scan, and the client gets 503. CONTROL=1 uses a 0.2.0 replica.
+// healthy. The replica lacks pages, so it cannot scan, and the client gets 503. CONTROL=1 uses a 0.3.0 replica.
 // Bug id: sql-70.
 import {
   IS_CONTROL,
@@ -8,6 +8,7 @@ import {
   waitUntil,
   WAKEDB,
 } from "../support/harness.js";
+import { importWithStaleIndexes } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 // Exceeds request_timeout (10 s). The query takes longer if the load rises after the calibration.
@@ -16,8 +17,7 @@ const buildSeries = (rowCount) =>
   `WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s LIMIT ${rowCount})`;
 const cluster = await ManualCluster.start({ regions: ["us", "eu"] });
 const primary = await cluster.addNode("a", "us", { binary: PREVIOUS_WAKEDB });
-await cluster.requireAdmin(primary, "PUT", "/databases/db", {});
-await cluster.requireSql(primary, "db", [
+await importWithStaleIndexes(cluster, primary, "db", [
   "CREATE TABLE person(email TEXT COLLATE NOCASE UNIQUE)",
   "INSERT INTO person VALUES ('a'), ('b')",
   `CREATE TABLE archive AS ${buildSeries(60000)} SELECT randomblob(1000) AS content FROM s`,

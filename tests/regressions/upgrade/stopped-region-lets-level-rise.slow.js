@@ -1,15 +1,15 @@
-// The last node of region eu is removed under 0.1.0, and its bucket stays in region_store. Two hours later the rest is upgraded.
+// The last node of region eu is removed under 0.3.0, and its bucket stays in region_store. Two hours later the rest is upgraded.
 // The proxy makes those hours pass: in listings, it dates every heartbeat of eu two hours back.
 // CONTROL=1 keeps eu in the default bucket.
 // Bug id: ops-05.
 import { once } from "node:events";
 import http from "node:http";
-import { FIRST_WAKEDB, IS_CONTROL, reportVerdict, sleep, WAKEDB } from "../support/harness.js";
+import { IS_CONTROL, PREVIOUS_WAKEDB, reportVerdict, sleep, WAKEDB } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
 const AGE_MS = 2 * 3600 * 1000;
 const cluster = await ManualCluster.start({ regions: IS_CONTROL ? ["us"] : ["us", "eu"] });
-const previousRelease = { binary: FIRST_WAKEDB };
+const previousRelease = { binary: PREVIOUS_WAKEDB };
 const usNode = await cluster.addNode("us-1", "us", previousRelease);
 const euNode = await cluster.addNode("eu-1", "eu", previousRelease);
 await cluster.requireAdmin(usNode, "PUT", "/databases/shop", {});
@@ -55,13 +55,13 @@ Object.assign(usNode, {
   settings: { store_endpoint: `http://127.0.0.1:${proxy.address().port}` },
 });
 await cluster.startNode(usNode);
-let level = 1;
-for (const deadline = Date.now() + 30000; level < 2 && Date.now() < deadline; await sleep(500))
+let level = 3;
+for (const deadline = Date.now() + 30000; level < 4 && Date.now() < deadline; await sleep(500))
   level = await cluster.readFormatLevel(usNode);
 const revocation = await cluster.sendAdmin(usNode, "POST", "/databases/shop/revoke-tokens", {});
 const deletion = await cluster.sendAdmin(usNode, "DELETE", "/databases/shop");
 const undeletion = await cluster.sendAdmin(usNode, "POST", "/databases/shop/undelete", {});
 reportVerdict(
-  level < 2,
+  level < 4,
   `30 s after the last upgrade: format_level=${level} revoke=${revocation.status} delete=${deletion.status} undelete=${undeletion.status}`,
 );
