@@ -55,7 +55,7 @@ test: ctest
 	npm test --ignore-scripts
 
 releases: configure
-	scripts/build-releases
+	nice scripts/build-releases
 
 test-slow: build typescript releases
 	npm run test:slow

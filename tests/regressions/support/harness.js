@@ -8,6 +8,7 @@ import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { removeDirectory } from "../../e2e/support/directories.js";
+import { listCrashes, watchDevCluster, watchProcess } from "./crashes.js";
 
 export { sleep };
 export { allocatePort as findFreePort } from "../../history/dist/faults/ports.js";
@@ -45,7 +46,13 @@ for (const event of ["uncaughtException", "unhandledRejection"]) {
   });
 }
 
+/** A crash explains the absence of most symptoms, so no script passes after one. */
 export function reportVerdict(isBugPresent, figure) {
+  const crashes = listCrashes();
+  if (!isBugPresent && crashes.length > 0) {
+    console.log(`harness error: ${crashes.join(", ")}; otherwise ${figure}`.replaceAll("\n", " "));
+    process.exit(2);
+  }
   // The runner reads only the last line.
   console.log(`${isBugPresent ? "FAIL" : "PASS"}: ${figure}`.replaceAll("\n", " "));
   process.exit(isBugPresent ? 1 : 0);
@@ -66,6 +73,7 @@ export function spawnProcess(argv, logPath, environment = {}, options = {}) {
   });
   fs.closeSync(log);
   children.add(child);
+  watchProcess(child, logPath);
   child.on("exit", () => children.delete(child));
   return child;
 }
@@ -124,7 +132,9 @@ export async function startCluster({
     90000,
     "the cluster is ready",
   );
-  return { ...JSON.parse(fs.readFileSync(clusterFile, "utf8")), directory };
+  const cluster = JSON.parse(fs.readFileSync(clusterFile, "utf8"));
+  watchDevCluster(cluster, path.join(directory, "dev.log"));
+  return { ...cluster, directory };
 }
 
 /** Restarts a node of startCluster after its process has exited. */

@@ -20,10 +20,11 @@ export function parseVerdict(exitCode, output) {
   return "harness error";
 }
 
-function runScript(scriptPath) {
+/** `args` are those of the `node` command. */
+export function runScript(...args) {
   const options = { timeout: SCRIPT_TIMEOUT_MS, maxBuffer: 2 ** 26 };
   return new Promise((resolve) => {
-    execFile(process.execPath, [scriptPath], options, (error, stdout, stderr) => {
+    execFile(process.execPath, args, options, (error, stdout, stderr) => {
       const verdict = parseVerdict(error ? error.code : 0, stdout);
       resolve({ verdict, output: `${stderr.slice(-2000)}${stdout.slice(-4000)}` });
     });
@@ -47,16 +48,32 @@ function listScripts(suiteName) {
     );
 }
 
-/** With `expectsFailure`, a script may also pass, because some bugs depend on timing. */
-export function registerScripts(suiteName, { expectsFailure = false } = {}) {
-  describe(`regressions/${suiteName}`, { concurrency: CONCURRENCY }, () => {
-    for (const scriptPath of listScripts(suiteName)) {
+/** Returns why the verdict fails the script's test, or undefined. */
+export function findVerdictError(verdict, { isOpen = false, isIntermittent = false }) {
+  if (verdict === "harness error") return "the script gave no verdict";
+  if (!isOpen) return verdict === "pass" ? undefined : "the script failed";
+  if (verdict === "fail" || isIntermittent) return undefined;
+  return "the script of this open bug passed: if the bug is gone, move it out of open/";
+}
+
+/**
+ * Runs the scripts of `suiteNames` in one pool. Those in `longestScripts` start first, in that order, so that
+ * none runs alone at the end. The scripts of the open bugs `intermittentBugIds` may also pass.
+ */
+export function registerScripts(suiteNames, { longestScripts = [], intermittentBugIds = [] } = {}) {
+  const scriptPaths = suiteNames.flatMap(listScripts);
+  const firstPaths = longestScripts.filter((scriptPath) => scriptPaths.includes(scriptPath));
+  describe(`regressions/${suiteNames.join(", ")}`, { concurrency: CONCURRENCY }, () => {
+    for (const scriptPath of new Set([...firstPaths, ...scriptPaths])) {
       it(scriptPath, async (context) => {
+        const isOpen = scriptPath.startsWith("open/");
+        const isIntermittent = intermittentBugIds.some((id) =>
+          scriptPath.startsWith(`open/${id}-`),
+        );
         const { verdict, output } = await runScript(join(ROOT_DIRECTORY, scriptPath));
-        if (expectsFailure && verdict === "fail")
-          return context.todo("open bug: failed as expected");
-        assert.equal(verdict, "pass", output);
-        if (expectsFailure) context.diagnostic("the script of this open bug passed");
+        const error = findVerdictError(verdict, { isOpen, isIntermittent });
+        if (error) assert.fail(`${error}\n${output}`);
+        if (isOpen) context.todo(`open bug: ${verdict === "fail" ? "failed" : "passed this time"}`);
       });
     }
   });
