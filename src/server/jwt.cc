@@ -102,6 +102,12 @@ WallTime ParseIssueTime(const Json& claim) {
   return claim.is_number() ? ParseNumericDate(claim, {}) : WallTime();
 }
 
+bool IncludesOwnAudience(const Json& audience) {
+  if (!audience.is_array()) return audience == "wakedb";
+  return std::ranges::all_of(audience, &Json::is_string) &&
+         std::count(audience.begin(), audience.end(), "wakedb") > 0;
+}
+
 // Throws Json::exception if a claim has the wrong type.
 Result<TokenClaims> ParseClaims(const Json& payload) {
   // In libSQL "roa" and "rwa" add ATTACH, and "ddl" adds shared schemas. Neither exists here.
@@ -113,8 +119,8 @@ Result<TokenClaims> ParseClaims(const Json& payload) {
   if (!payload.is_object()) return MakeInvalidTokenError("the claims are not a JSON object");
   // RFC 7519, section 4.1.3. A token for another service has no scope, so it would grant all SQL.
   if (const Json audience = GetClaim(payload, "aud");
-      !audience.is_null() && std::count(audience.begin(), audience.end(), "wakedb") == 0) {
-    return MakeInvalidTokenError(R"(claim "aud" does not include "wakedb")");
+      !audience.is_null() && !IncludesOwnAudience(audience)) {
+    return MakeInvalidTokenError(R"(claim "aud" must be "wakedb", or strings that include it)");
   }
   TokenClaims claims{.is_admin = GetClaim(payload, "admin") == true,
                      .issue_time = ParseIssueTime(GetClaim(payload, "iat")),
@@ -122,7 +128,10 @@ Result<TokenClaims> ParseClaims(const Json& payload) {
                      .expiry_time = ParseNumericDate(GetClaim(payload, "exp"), WallTime::max())};
   if (const Json permissions = GetClaim(payload, "p"); !permissions.is_null()) {
     for (const auto& [level_name, level] : kLevels) {
-      for (const Json& name : GetClaim(GetClaim(permissions, level_name.c_str()), "ns")) {
+      const Json names = GetClaim(GetClaim(permissions, level_name.c_str()), "ns");
+      // A loop would visit an object's values.
+      if (names.is_object()) return MakeInvalidTokenError(R"(claim "ns" must be an array)");
+      for (const Json& name : names) {
         AccessLevel& granted_level = claims.access_by_database[name.get<std::string>()];
         granted_level = std::max(granted_level, level);
       }
@@ -238,8 +247,11 @@ Result<std::string> SignJwt(std::string_view payload, std::string_view private_k
 Result<TokenClaims> VerifyJwt(std::string_view token, std::span<const PublicKey> keys) {
   ASSIGN_OR_RETURN(const JwtParts parts, SplitJwt(token));
   const Json header = Json::parse(parts.header, nullptr, /*allow_exceptions=*/false);
-  if (!header.contains("alg") || header["alg"] != "EdDSA" || header.contains("crit")) {
-    return MakeInvalidTokenError(R"(the header must have "alg": "EdDSA" and no "crit")");
+  // Both names select the same signature scheme for an Ed25519 key.
+  if (!header.contains("alg") || (header["alg"] != "EdDSA" && header["alg"] != "Ed25519") ||
+      header.contains("crit")) {
+    return MakeInvalidTokenError(
+        R"(the header must have "alg": "EdDSA" or "Ed25519", and no "crit")");
   }
   const std::string_view message = token.substr(0, token.rfind('.'));
   const auto is_signer = [&](const PublicKey& key) {

@@ -1,7 +1,10 @@
 #include "server/jwt.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+#include <openssl/pem.h>
 
+#include "runtime/openssl_pointer.h"
 #include "tests/support/assertions.h"
 
 namespace wakedb {
@@ -47,7 +50,8 @@ TEST_F(JwtTest, InterpretsLibsqlClaims) {
 
 TEST_F(JwtTest, RejectsMistypedClaims) {
   for (const char* payload : {"", "null", "[]", R"({"id":7})", R"({"a":"all"})", R"({"p":[]})",
-                              R"({"p":{"rw":{"ns":[1]}}})", R"({"exp":"never"})"}) {
+                              R"({"p":{"rw":{"ns":[1]}}})",
+                              R"({"p":{"rw":{"ns":{"excluded":"shop"}}}})", R"({"exp":"never"})"}) {
     EXPECT_ERROR(VerifyPayload(payload), ErrorCode::kUnauthenticated) << payload;
   }
 }
@@ -84,8 +88,24 @@ TEST_F(JwtTest, RejectsOtherAlgorithmsAndChangedClaims) {
   EXPECT_ERROR(VerifyJwt(unsigned_token, public_keys), ErrorCode::kUnauthenticated, "three");
 }
 
+TEST_F(JwtTest, AcceptsTheAlgorithmNameEd25519) {
+  const std::string message = absl::WebSafeBase64Escape(R"({"alg":"Ed25519"})") + ".e30";
+  const OpenSslPointer<BIO, BIO_free> bio(BIO_new_mem_buf(key_pair.private_key.c_str(), -1));
+  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(
+      PEM_read_bio_PrivateKey(bio.get(), nullptr, nullptr, nullptr));
+  const OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
+  std::string signature(64, '\0');
+  size_t size = signature.size();
+  ASSERT_EQ(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()), 1);
+  ASSERT_EQ(EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(signature.data()), &size,
+                           reinterpret_cast<const unsigned char*>(message.data()), message.size()),
+            1);
+  EXPECT_OK(VerifyJwt(message + '.' + absl::WebSafeBase64Escape(signature), public_keys));
+}
+
 TEST_F(JwtTest, RejectsATokenForAnotherAudience) {
-  for (const char* payload : {R"({"aud":"billing"})", R"({"aud":["billing"]})", R"({"aud":[]})"}) {
+  for (const char* payload : {R"({"aud":"billing"})", R"({"aud":["billing"]})", R"({"aud":[]})",
+                              R"({"aud":{"excluded":"wakedb"}})", R"({"aud":[1,"wakedb"]})"}) {
     EXPECT_ERROR(VerifyPayload(payload), ErrorCode::kUnauthenticated, "aud");
   }
   EXPECT_OK(VerifyPayload(R"({"aud":"wakedb"})"));
