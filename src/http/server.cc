@@ -173,7 +173,13 @@ void RunHandler(const ServerState& state, ServerConnection& connection, HttpExch
 // Returns whether the connection can serve another request.
 bool RunExchange(ServerState& state, ServerConnection& connection, ServerExchange& exchange) {
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
+  // First, so that a drain either waits for this request or has already set `is_stopped`.
   ++running_handler_count;
+  if (state.is_stopped) {
+    --running_handler_count;
+    RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped");
+    return false;
+  }
   RunHandler(state, connection, exchange);
   if (connection.stop_source.stop_requested()) connection.stop_source = {};
   exchange.SendBufferedResponse();
@@ -230,9 +236,6 @@ void ServeRequests(ConnectionRegistration registration, std::unique_ptr<Socket> 
   while (true) {
     const Status status = ReadRequestHead(state, connection);
     if (!status) return RejectInvalidHead(connection, status.error());
-    if (state.is_stopped) {
-      return RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped");
-    }
     ServerExchange exchange(connection, state.is_draining);
     CancelAbandonedRequest(state.options, connection, exchange.GetRequest().arrival_time);
     if (!RunExchange(state, connection, exchange)) return;
@@ -281,13 +284,20 @@ class ListeningServer final : public HttpServer {
   void DrainConnections(TimePoint deadline) override {
     state_->is_draining = true;
     listener_.reset();
+    WaitForHandlers(deadline);
+    // Nothing would wait for a later request of an idle connection, which could still commit.
+    state_->is_stopped = true;
+    WaitForHandlers(deadline);
+  }
+
+ private:
+  void WaitForHandlers(TimePoint deadline) const {
     const auto is_busy = [](const auto& worker) { return worker.running_handler_count > 0; };
     while (GetTime() < deadline && std::ranges::any_of(state_->workers, is_busy)) {
       SleepUntil(std::min(deadline, GetTime() + 5ms));
     }
   }
 
- private:
   const std::shared_ptr<ServerState> state_;
   const Address address_;
   std::unique_ptr<Listener> listener_;

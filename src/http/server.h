@@ -132,8 +132,8 @@ struct HttpServerOptions {
       request_admission = [](const HttpRequestHead&, std::string_view) { return std::nullopt; };
 };
 
-// A request that arrives after destruction gets 503, and its connection is closed. One that already
-// waits for admission still reaches the handler.
+// A request that arrives after a drain or destruction gets 503, and its connection is closed. One
+// that already waits for admission still reaches the handler.
 class HttpServer {
  public:
   virtual ~HttpServer() = default;

@@ -382,6 +382,17 @@ TEST(HttpServer, DrainWaitsForRunningHandler) {
   });
 }
 
+TEST(HttpServer, IdleConnectionStartsNoRequestAfterADrain) {
+  RunWithServer([](HttpServer& server) {
+    const std::string request = "GET / HTTP/1.1\r\nHost: h\r\n\r\n";
+    const auto socket = ConnectAndSend(request);
+    EXPECT_THAT(ReadFor(*socket, 1s), testing::StartsWith("HTTP/1.1 200"));
+    server.DrainConnections(kNoDeadline);
+    ASSERT_OK(socket->WriteBytes(request, kNoDeadline));
+    EXPECT_THAT(ReadFor(*socket, 1s), testing::StartsWith("HTTP/1.1 503"));
+  });
+}
+
 TEST(HttpServer, UpgradeKeepsBufferedBytesAndSanitizesHeaders) {
   RunWithServer(
       [](HttpServer&) {

@@ -1,5 +1,6 @@
-// O6: after a draining node has closed its listener, it starts a write from a keep-alive connection,
-// and exits before it answers. The write commits. The control starts the write before SIGTERM.
+// After a draining node has closed its listener, it must answer or refuse a write from a keep-alive connection. It must not
+// commit it and exit before it answers. The control starts the write before SIGTERM.
+// Bug id: core-130.
 import http from "node:http";
 import net from "node:net";
 import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
