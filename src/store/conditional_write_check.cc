@@ -45,27 +45,43 @@ Status CheckKey(ObjectStore& store, const std::string& key, const StoreContext& 
   return check_refusal(PutCondition::RequireEtag(etag), "ignores If-Match");
 }
 
-// A store can evaluate conditions without making them atomic with the write.
-Status CheckConcurrentCreation(ObjectStore& store, const std::string& key,
-                               const StoreContext& context) {
-  size_t success_count = 0;
+// Returns the ETag of the only write that succeeded, or nothing if all were refused.
+Result<std::optional<std::string>> RaceWrites(ObjectStore& store, const std::string& key,
+                                              const PutCondition& condition,
+                                              const StoreContext& context) {
+  const std::string_view header_name =
+      condition.kind == PutCondition::Kind::kAbsent ? "If-None-Match" : "If-Match";
+  std::vector<std::string> etags;
   Status failure;
   TaskGroup writers;
   for (size_t index = 0; index < kWritersPerRace; ++index) {
     writers.SpawnTask([&, index] {
-      const Result<std::string> etag = store.PutObject(key, ShareBytes(std::to_string(index)),
-                                                       PutCondition::RequireAbsent(), context);
+      // All contents differ, so that every write changes the ETag.
+      Result<std::string> etag = store.PutObject(
+          key, ShareBytes(fmt::format("{} {}", header_name, index)), condition, context);
       if (etag) {
-        ++success_count;
+        etags.push_back(*std::move(etag));
       } else if (!etag.HasError(ErrorCode::kPreconditionFailed)) {
         failure = std::unexpected(etag.error());
       }
     });
   }
   writers.JoinAll();
-  if (success_count == 0) return failure;
-  if (success_count == 1) return {};
-  return MakeUnsupportedError("accepts several concurrent PUTs with If-None-Match", key);
+  if (etags.size() > 1) {
+    return MakeUnsupportedError(fmt::format("accepts several concurrent PUTs with {}", header_name),
+                                key);
+  }
+  if (!etags.empty()) return etags.front();
+  RETURN_IF_ERROR(failure);
+  return std::nullopt;
+}
+
+// A store can evaluate either condition without making it atomic with the write.
+Status CheckConcurrentWrites(ObjectStore& store, const std::string& key,
+                             const StoreContext& context) {
+  ASSIGN_OR_RETURN(const auto etag, RaceWrites(store, key, PutCondition::RequireAbsent(), context));
+  if (etag) RETURN_IF_ERROR(RaceWrites(store, key, PutCondition::RequireEtag(*etag), context));
+  return {};
 }
 
 // A store can cache that a key is absent, or serve reads from a replica that lags.
@@ -103,7 +119,7 @@ Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline) {
   TaskGroup races;
   races.SpawnTask([&] {
     race_status = RunConcurrently(kRaceCount, kMaxConcurrentRaces, [&](size_t) {
-      return CheckTemporaryKey(CheckConcurrentCreation, store, deadline);
+      return CheckTemporaryKey(CheckConcurrentWrites, store, deadline);
     });
   });
   Status read_status;

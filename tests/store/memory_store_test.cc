@@ -89,6 +89,37 @@ TEST(ConditionalWriteCheckTest, RefusesAStoreThatIgnoresACondition) {
   });
 }
 
+// Evaluates one kind of condition when a request arrives, and writes later.
+class NonAtomicStore final : public ForwardingStore {
+ public:
+  explicit NonAtomicStore(PutCondition::Kind kind) : kind_(kind) {}
+
+  Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
+                                const PutCondition& condition,
+                                const StoreContext& context) override {
+    if (condition.kind != kind_) return ForwardingStore::PutObject(key, bytes, condition, context);
+    if (GetObject(key, std::nullopt, context).value_or(StoredObject()).etag != condition.etag)
+      return MakeError(ErrorCode::kPreconditionFailed, "PUT {}: 412", key);
+    SleepFor(10ms);
+    return ForwardingStore::PutObject(key, bytes, {}, context);
+  }
+
+ private:
+  const PutCondition::Kind kind_;
+};
+
+TEST(ConditionalWriteCheckTest, RefusesAStoreWhoseConditionIsNotAtomic) {
+  RunSimulation(1, [](Simulation&) {
+    for (const auto& [kind, expected_message] :
+         {std::pair{PutCondition::Kind::kAbsent, "concurrent PUTs with If-None-Match"},
+          {PutCondition::Kind::kEtagMatches, "concurrent PUTs with If-Match"}}) {
+      NonAtomicStore store(kind);
+      EXPECT_ERROR(CheckConditionalWrites(store, kNoDeadline), ErrorCode::kPreconditionFailed,
+                   expected_message);
+    }
+  });
+}
+
 TEST(ConditionalWriteCheckTest, ToleratesTransientFaults) {
   RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
     bucket.SetProfile("faulty");
