@@ -6,7 +6,8 @@
 
 **Cause.** Commit times never fall, because the history is searched by them. So all commits of the next day had the wrong commit's time.
 
-**Fix.** Partial. A timestamp is refused if the commit after it is dated more than 30 s in the future. Tokens are unaffected.
+**Fix.** A node whose clock is ahead of the store's and its peers' [commits nothing](../clocks.md#a-fast-node-owns-nothing). The first fix only refused a timestamp if the commit after it is dated
+more than 30 s in the future, which missed a smaller lead and every request after the wrong time had passed. That check stays for the commits of earlier releases.
 
 | Rejected | Reason |
 |---|---|
@@ -14,7 +15,6 @@
 | Recognizing raised times by their equality | They can be any number of entries after the target, or in the log tail. |
 | Storing the misdated intervals in the manifest | It needs a format change, and still misses the commits that a takeover recovers. |
 
-**Tests.** `tests/regressions/restore/fast-clock-gives-no-early-state.slow.js`.
+**Tests.** `ClockTest` in `tests/database`, the simulation's `wall_clock_jump`, and `fast-clock-commits-nothing.slow.js` and `fast-clock-gives-no-early-state.slow.js` in `tests/regressions/restore`.
 
-**Cost and limits.** A smaller lead, or a request after the wrong time has passed, still selects a state that is too early
-(`tests/regressions/open/core-16-small-clock-lead-misdates-later-commits.js`).
+**Cost and limits.** A lead within `max_clock_lead`, a fast store and a fast majority of nodes still misdate commits.

@@ -12,7 +12,7 @@ The revocation time came from the node's clock alone.
 
 ## Fix
 
-The node writes its heartbeat, reads the store's time of that write, and uses the later clock. An older heartbeat can precede the token. The store's clock alone was rejected, because a slow store would have the same effect. A fast node waits for the store's clock, or refuses if it leads by over 30 s.
+The node writes its heartbeat, reads the store's time of that write, and uses the later clock. An older heartbeat can precede the token. The store's clock alone was rejected, because a slow store would have the same effect. A node whose [clock is ahead](../clocks.md) refuses.
 
 An owner dated its tombstone by its periodic reading, which can lag by 1.5 s, so it now takes its own reading first. A reading that was overtaken by a later one is ignored.
 

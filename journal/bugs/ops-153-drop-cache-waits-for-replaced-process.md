@@ -1,7 +1,7 @@
-# Dropping caches waits for a crashed process (ops-153, open)
+# Dropping caches waited for a crashed process (ops-153)
 
 - **Found by:** the independent check of the clients and tools.
-- **Symptom:** `db sleep --drop-cache` gets 504 after 30 s, although every node is ready again.
-- **Cause:** `OwnerControl::DropCaches` lists the nodes once, and retries a replaced incarnation until its deadline.
-- **Why it is open:** It was found shortly before the release, and the 504 is safe. No fix was tried. One could end the retries once the node is down or has another incarnation.
-- **Test:** `open/ops-153-*`, which is expected to fail.
+- **Symptom:** `db sleep --drop-cache` got 504 after 30 s, although every node was ready again.
+- **Cause:** `OwnerControl::DropCaches` listed the nodes once, and retried a replaced incarnation until its deadline.
+- **Fix:** Each attempt looks the node up again. It goes to the new process, or is skipped if the node is no longer active.
+- **Test:** `tests/regressions/failover/drop-cache-follows-restarted-node.slow.js`.

@@ -213,9 +213,11 @@ Result<Json> DeleteDatabase(NodeClient& client, const DbOptions& options) {
                       ? ConfirmPurge(options)
                       : ConfirmDeletion(options, fmt::format("Deleting {} also revokes its tokens.",
                                                              options.name)));
-  RETURN_IF_ERROR(
+  ASSIGN_OR_RETURN(
+      Json report,
       client.SendJson("DELETE", options.MakeTarget(options.purges ? "?purge=true" : "")));
-  return Json{{"name", options.name}};
+  report["name"] = options.name;
+  return report;
 }
 
 Result<Json> PurgeDeletedDatabases(NodeClient& client, const DbOptions& options) {
@@ -311,9 +313,24 @@ std::string FormatRestore(const Json& report) {
                      FormatScalar(report.at("previous_token")));
 }
 
+std::string FormatUnreachedNodes(const Json& report) {
+  std::string text;
+  for (const Json& node_id : report.value("unreached_nodes", Json::array())) {
+    text +=
+        fmt::format("Node {} was not reached, and may serve reads with revoked tokens until {}\n",
+                    FormatScalar(node_id), FormatScalar(report.at("revocation_effective_at")));
+  }
+  return text;
+}
+
 std::string FormatRevocation(const Json& status) {
-  return fmt::format("Revoked the tokens of {} issued before {}\n", FormatScalar(status.at("name")),
-                     FormatScalar(status.at("tokens_revoked_at")));
+  return fmt::format("Revoked the tokens of {} issued before {}\n{}",
+                     FormatScalar(status.at("name")), FormatScalar(status.at("tokens_revoked_at")),
+                     FormatUnreachedNodes(status));
+}
+
+std::string FormatDeletion(const Json& report) {
+  return MakeSummaryFormatter("Deleted")(report) + FormatUnreachedNodes(report);
 }
 
 // CLI11's own binding would turn an empty value into an absent one.
@@ -369,7 +386,7 @@ void AddDbCommand(CLI::App& app) {
                   VerifyDatabase, FormatVerification);
   auto* const remove =
       add_command("delete", "Delete a database, restorably for the retention period.",
-                  DeleteDatabase, MakeSummaryFormatter("Deleted"));
+                  DeleteDatabase, FormatDeletion);
   auto* const list_deleted =
       add_command("list-deleted", "List the deleted databases that are restorable.",
                   ListDeletedDatabases, FormatDeletedListing);

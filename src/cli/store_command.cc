@@ -51,6 +51,18 @@ void AddStoreCommand(CLI::App& app) {
   command.add_option("--listen", options->listen, "HOST:PORT. The store checks no credentials");
   command.add_option("--profile", options->store.profile,
                      "Latency and faults: " + StoreProfile::FormatNames());
+  static const std::map<std::string, TimestampRounding> kRoundings = {
+      {"none", TimestampRounding::kNone},
+      {"down", TimestampRounding::kDown},
+      {"up", TimestampRounding::kUp}};
+  command
+      .add_option_function<std::string>(
+          "--timestamp-rounding",
+          [options](const std::string& name) {
+            options->store.timestamp_rounding = kRoundings.at(name);
+          },
+          "Rounds LastModified to seconds. The default is up for the s3 profiles, otherwise none")
+      ->check(CLI::IsMember(kRoundings));
   command.add_option(
       "--tls-listen", options->tls_listen,
       "HOST:PORT for HTTPS, which the s3 profiles need. Clients trust DATA_DIR/ca.pem");

@@ -1,6 +1,7 @@
 #include "cluster/failure_detector.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/checksum.h"
 
@@ -159,7 +160,7 @@ std::vector<NodeRef> FailureDetector::TakeDueReads() {
 bool FailureDetector::NeedsProbes(const Member& member) const {
   if (member.node == local_node_ || member.HasEnded()) return false;
   const uint64_t pair_hash = ComputeChecksum(member.node->id, ComputeChecksum(local_node_->id));
-  return !member.is_verified || member.needs_answer || IsSilent(member) ||
+  return !member.is_verified || member.needs_answer || IsSilent(member) || member.is_clock_ahead ||
          member.node->region == local_node_->region ||
          pair_hash / kRemoteProberCount <= UINT64_MAX / members_.size() ||
          // Its report must not count against another node after it was withdrawn.
@@ -235,9 +236,21 @@ std::vector<NodeStatus> FailureDetector::ListNodes() const {
   nodes.reserve(members_.size());
   for (const auto& [id, member] : members_) {
     const bool is_up = member.is_verified && !IsDown(member);
-    nodes.push_back({member.node, is_up ? member.state : NodeState::kDown});
+    nodes.push_back({member.node, is_up ? member.state : NodeState::kDown, member.is_clock_ahead});
   }
   return nodes;
+}
+
+std::optional<WallTime> FailureDetector::ComputeMedianClockOrigin() const {
+  std::vector<WallTime::duration::rep> origins;
+  for (const auto& [id, member] : members_) {
+    if (member.clock_origin && member.is_probed && !member.HasEnded())
+      origins.push_back(member.clock_origin->time_since_epoch().count());
+  }
+  if (origins.empty()) return std::nullopt;
+  std::ranges::sort(origins);
+  return WallTime(WallTime::duration(
+      std::midpoint(origins[(origins.size() - 1) / 2], origins[origins.size() / 2])));
 }
 
 Member* FailureDetector::FindMember(std::string_view node_id) {

@@ -18,6 +18,10 @@ struct Member {
   // Its own setting, once a message has carried it.
   Duration failure_timeout{};
   std::optional<SlotNumber> next_slot;
+  // Of its wall clock, from its latest answer.
+  std::optional<WallTime> clock_origin;
+  // As it has announced.
+  bool is_clock_ahead = false;
   // False while only an old heartbeat shows that the node exists.
   bool is_verified = false;
   // The store showed `heartbeat` unchanged for too long. Any newer one revokes this.
@@ -75,6 +79,8 @@ class FailureDetector {
   bool IsInLocalWriteOutage(const Member& member) const;
   ReachabilityReport GetReachability() const;
   std::vector<NodeStatus> ListNodes() const;
+  // Of the other nodes that have answered and not ended.
+  std::optional<WallTime> ComputeMedianClockOrigin() const;
 
   Member* FindMember(std::string_view node_id);
   // Returns null unless the member has the incarnation of `node`.

@@ -38,12 +38,13 @@ FormatLevel DecodeLevel(const StoredObject& object) {
 
 // A bucket without a running node has no recent heartbeat to measure the age from.
 Result<bool> HasExpired(ObjectStore& store, const ListedHeartbeat& heartbeat, TimePoint deadline) {
-  if (GetWallTime() - heartbeat.modified_time <= kMaxStoredHeartbeatAge) return false;
+  if (GetWallTime() - heartbeat.modified_time.GetLatestTime() <= kMaxStoredHeartbeatAge)
+    return false;
   const std::string key = "cluster/clock-probe";
   RETURN_IF_ERROR(store.PutObject(key, ShareBytes(std::string()), {}, {deadline}));
   ASSIGN_OR_RETURN(const ObjectListing listing, store.ListObjects(key, "", 1, {deadline}));
-  return !listing.objects.empty() &&
-         listing.objects.front().modified_time - heartbeat.modified_time > kMaxStoredHeartbeatAge;
+  return !listing.objects.empty() && listing.objects.front().modified_time.GetMinTimeSince(
+                                         heartbeat.modified_time) > kMaxStoredHeartbeatAge;
 }
 
 // Calls `visit` for each heartbeat of the last hour in `store`, concurrently.

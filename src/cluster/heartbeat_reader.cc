@@ -35,7 +35,7 @@ Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, Duration
     is_truncated = page.is_truncated;
   }
   // Ages are differences on the store's clock, so no node's wall clock matters.
-  WallTime newest_time;
+  StoreTimestamp newest_time;
   std::map<std::string, const ObjectInfo*> newest_by_region;
   for (const ObjectInfo& object : objects) {
     newest_time = std::max(newest_time, object.modified_time);
@@ -51,7 +51,7 @@ Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, Duration
   for (const ObjectInfo& object : objects) {
     std::optional<ListedHeartbeat> listed = ParseListedHeartbeat(object);
     if (!listed) continue;
-    const Duration age = newest_time - object.modified_time;
+    const Duration age = newest_time.GetMinTimeSince(object.modified_time);
     if (age <= max_age) {
       heartbeats.push_back(*std::move(listed));
     } else if (age > kMaxStoredHeartbeatAge && newest_by_region[listed->region] != &object &&

@@ -8,7 +8,7 @@ struct ListedHeartbeat {
   std::string region;
   std::string node_id;
   std::string etag;
-  WallTime modified_time;
+  StoreTimestamp modified_time;
 };
 
 inline constexpr Duration kMaxStoredHeartbeatAge = 1h;

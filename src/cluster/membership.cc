@@ -7,6 +7,7 @@
 #include <shared_mutex>
 
 #include "base/metrics.h"
+#include "cluster/clock_origin.h"
 #include "cluster/eviction.h"
 #include "cluster/failure_detector.h"
 #include "cluster/format_negotiator.h"
@@ -36,10 +37,14 @@ struct MembershipMessage {
   NodeLoad load;
   std::optional<SlotNumber> next_slot;
   Duration failure_timeout{};
+  // The sender's clock. Below format level 4, that of `heartbeat` stands in for it.
+  std::optional<WallTime> wall_time;
+  bool is_clock_ahead = false;
 
   WAKEDB_FIELDS(heartbeat, state, stopped_heartbeat, load)
   WAKEDB_FIELDS_V2(next_slot)
   WAKEDB_FIELDS_V3(failure_timeout)
+  WAKEDB_FIELDS_V4(wall_time, is_clock_ahead)
 };
 
 bool HasStream(const Member& member, StreamId stream_id) {
@@ -52,8 +57,9 @@ void ReportViewChange(const std::vector<NodeStatus>& previous,
   constexpr std::array kStateNames = {"active", "draining", "down"};
   for (const NodeStatus& status : current) {
     if (std::ranges::find(previous, status) != previous.end()) continue;
-    spdlog::info("node_state node={} region={} state={}", status.node->id, status.node->region,
-                 kStateNames[std::to_underlying(status.state)]);
+    spdlog::info("node_state node={} region={} state={}{}", status.node->id, status.node->region,
+                 kStateNames[std::to_underlying(status.state)],
+                 status.is_clock_ahead ? " clock=ahead" : "");
   }
   for (const NodeState state : {NodeState::kActive, NodeState::kDraining, NodeState::kDown}) {
     RegisterGauge("wakedb_cluster_nodes", "Nodes in this node's view of the cluster.",
@@ -88,7 +94,7 @@ class HeartbeatMembership final : public Membership {
                           std::bind_front(&HeartbeatMembership::CheckCall, this)});
     peers_.SetCallHandler(PeerMethod::kMembership,
                           [this](std::string_view request, const ByteSink&) -> Result<std::string> {
-                            RETURN_IF_ERROR(HandleMessage(request, /*is_answer=*/false));
+                            RETURN_IF_ERROR(HandleMessage(request, std::nullopt));
                             return EncodeMessage();
                           });
     SpawnFiber([this] {
@@ -111,6 +117,8 @@ class HeartbeatMembership final : public Membership {
     }
     listings.JoinAll();
     AnnounceToAll()->WaitForValue(std::min(deadline, GetTime() + options_.heartbeat_interval));
+    const std::lock_guard lock(mutex_);
+    RefreshPeerClock();
     return {};
   }
 
@@ -138,11 +146,23 @@ class HeartbeatMembership final : public Membership {
     for (const auto& [id, member] : detector_.GetMembers()) {
       if (member.is_probed && member.node->region == local_node_->region &&
           member.state == NodeState::kActive && !detector_.IsDown(member) &&
-          !IsOutdated(*member.node) && member.answer_silence <= 2 * options_.heartbeat_interval) {
+          !member.is_clock_ahead && !IsOutdated(*member.node) &&
+          member.answer_silence <= 2 * options_.heartbeat_interval) {
         loads.push_back({member.node, member.load});
       }
     }
     return loads;
+  }
+
+  std::optional<WallTime> GetPeerClockOrigin() override {
+    const WallTime origin = peer_clock_origin_;
+    return origin == WallTime::min() ? std::nullopt : std::optional(origin);
+  }
+
+  void SetClockAhead(bool is_ahead) override {
+    const std::lock_guard lock(mutex_);
+    detector_.GetLocalMember().is_clock_ahead = is_ahead;
+    AnnounceToAll();
   }
 
   Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
@@ -224,8 +244,9 @@ class HeartbeatMembership final : public Membership {
         !std::exchange(is_predecessor_evicted_, true)) {
       add_streams(*predecessor);
     }
-    for (const auto& [node, state] : ListNodes()) {
-      if (state == NodeState::kDown || node == local_node_ || !IsOutdated(*node)) continue;
+    for (const NodeStatus& status : ListNodes()) {
+      const NodeRef& node = status.node;
+      if (status.state == NodeState::kDown || node == local_node_ || !IsOutdated(*node)) continue;
       const auto heartbeat = FenceHeartbeat(stores_.GetStore(node->region), *node, deadline);
       if (!heartbeat) continue;
       HandleRead(node->id, heartbeat, GetTime());
@@ -278,6 +299,11 @@ class HeartbeatMembership final : public Membership {
     last_drain_time_ =
         has_draining_node ? kNoDeadline : std::min(last_drain_time_.load(), GetTime());
     placement_.SetNodes(SelectPlaceableNodes(view_));
+  }
+
+  // Needs mutex_.
+  void RefreshPeerClock() {
+    if (const auto origin = detector_.ComputeMedianClockOrigin()) peer_clock_origin_ = *origin;
   }
 
   // Needs mutex_.
@@ -396,13 +422,14 @@ class HeartbeatMembership final : public Membership {
     const Member& member = detector_.GetLocalMember();
     const bool has_outdated_member = std::ranges::any_of(
         detector_.GetMembers(), [&](const auto& entry) { return IsOutdated(*entry.second.node); });
-    return SerializeValue(
-        MembershipMessage{member.heartbeat, member.state, stopped_heartbeat, member.load,
-                          get_next_slot_(), options_.failure_timeout},
-        has_outdated_member ? FormatLevel::kOldestPeer : formats_.GetLevel());
+    return SerializeValue(MembershipMessage{member.heartbeat, member.state, stopped_heartbeat,
+                                            member.load, get_next_slot_(), options_.failure_timeout,
+                                            GetWallTime(), member.is_clock_ahead},
+                          has_outdated_member ? FormatLevel::kOldestPeer : formats_.GetLevel());
   }
 
-  Status HandleMessage(std::string_view bytes, bool is_answer) {
+  // An answer has the `request_time` at which this node sent its request.
+  Status HandleMessage(std::string_view bytes, std::optional<TimePoint> request_time) {
     ASSIGN_OR_RETURN(const auto message,
                      DeserializeValue<MembershipMessage>(bytes, "membership message"));
     const std::lock_guard lock(mutex_);
@@ -416,8 +443,13 @@ class HeartbeatMembership final : public Membership {
       sender->load = message.load;
       sender->next_slot = message.next_slot;
       sender->failure_timeout = std::max(sender->failure_timeout, message.failure_timeout);
-      if (is_answer) {
+      sender->is_clock_ahead = message.is_clock_ahead;
+      if (request_time) {
         detector_.RecordAnswer(*sender);
+        // An upper bound, so that no delay makes this node's clock seem ahead.
+        sender->clock_origin = ComputeClockOrigin(
+            std::max(message.wall_time.value_or(message.heartbeat.wall_time), WallTime()),
+            *request_time);
       } else {
         sender->probe_silence = 0s;
       }
@@ -433,10 +465,11 @@ class HeartbeatMembership final : public Membership {
   }
 
   Status ExchangeMessages(const NodeInfo& node, std::string_view request) {
+    const TimePoint request_time = GetTime();
     ASSIGN_OR_RETURN(const std::string response,
                      peers_.CallPeer(node, PeerMethod::kMembership, request,
-                                     GetTime() + options_.failure_timeout, nullptr));
-    return HandleMessage(response, /*is_answer=*/true);
+                                     request_time + options_.failure_timeout, nullptr));
+    return HandleMessage(response, request_time);
   }
 
   // Never suspends. The future is set when every node has answered or failed.
@@ -486,6 +519,7 @@ class HeartbeatMembership final : public Membership {
       SleepFor(detector_.GetTickInterval());
       std::unique_lock lock(mutex_);
       detector_.RecordTick();
+      RefreshPeerClock();
       RefreshView();
       const std::vector<NodeRef> suspects = detector_.TakeDueReads();
       ReachabilityReport report = detector_.GetReachability();
@@ -556,6 +590,8 @@ class HeartbeatMembership final : public Membership {
   SuspectTracker suspects_;
   std::atomic<bool> is_superseded_ = false;
   std::atomic<TimePoint> last_drain_time_ = TimePoint::min();
+  // The minimum stands for none.
+  std::atomic<WallTime> peer_clock_origin_ = WallTime::min();
   bool is_predecessor_evicted_ = false;
   ReadMostlyMutex stopped_ids_mutex_;
   // Both are sorted. A change needs `mutex_` too.

@@ -14,6 +14,7 @@ enum class NodeState : uint8_t { kActive, kDraining, kDown, kMaxValue = kDown };
 struct NodeStatus {
   NodeRef node;
   NodeState state = NodeState::kActive;
+  bool is_clock_ahead = false;
 
   bool operator==(const NodeStatus&) const = default;
 };
@@ -78,6 +79,12 @@ class Membership {
   virtual void SetLocalLoad(NodeLoad load) = 0;
   // Returns the other active nodes of this region that currently answer probes, sorted by id.
   virtual std::vector<PeerLoad> ListPeerLoads() = 0;
+
+  // The median of the other nodes' wall clocks, as an origin (cluster/clock_origin.h). It outlasts
+  // those nodes, and is absent until one has answered. Lock-free.
+  virtual std::optional<WallTime> GetPeerClockOrigin() = 0;
+  // While `is_ahead`, no node's placement or ListPeerLoads() includes this one.
+  virtual void SetClockAhead(bool is_ahead) = 0;
 
   // Returns the node's newest known incarnation, reading its heartbeat if the view lacks it.
   virtual Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,

@@ -11,8 +11,8 @@ void PlacementTable::SetNodes(const std::vector<NodeStatus>& nodes) {
   for (WorkerCopy& copy : copies_) {
     const std::lock_guard lock(copy.mutex);
     copy.nodes_by_region.clear();
-    for (const auto& [node, state] : nodes) {
-      if (state != NodeState::kActive) continue;
+    for (const auto& [node, state, is_clock_ahead] : nodes) {
+      if (state != NodeState::kActive || is_clock_ahead) continue;
       copy.nodes_by_region[node->region].emplace_back(std::make_shared<NodeRef>(node), node.get());
     }
   }

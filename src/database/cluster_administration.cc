@@ -88,8 +88,8 @@ class ClusterAdministration final : public Administration {
   Result<DatabaseStatus> CreateDatabase(const std::string& name,
                                         const DatabaseSettings& settings) override {
     ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
-    manifest.snapshot = {node_.options.default_page_size,
-                         {.commit_time = node_.clock.GetCommitTime()}};
+    ASSIGN_OR_RETURN(const WallTime commit_time, node_.clock.GetCommitTime());
+    manifest.snapshot = {node_.options.default_page_size, {.commit_time = commit_time}};
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
     return RegisterDatabase(record, manifest);
@@ -100,7 +100,7 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(ValidateName("database", source.database_name));
     for (const TimePoint deadline = MakeDeadline();;) {
       ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
-      const WallTime start_time = node_.clock.GetCommitTime();
+      ASSIGN_OR_RETURN(const WallTime start_time, node_.clock.GetCommitTime());
       ASSIGN_OR_RETURN(VersionedManifest parent, FindManifest(source.database_name));
       // An earlier state must stay reachable if damage prevents the flush.
       if (parent.manifest.owner && !ContainsTarget(parent.manifest.snapshot, source)) {
@@ -138,6 +138,7 @@ class ClusterAdministration final : public Administration {
       snapshot.error().code = ErrorCode::kUnavailable;
     ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
     RETURN_IF_ERROR(CheckImportedSchema(node_, manifest, is_export));
+    ASSIGN_OR_RETURN(manifest.snapshot.commit.commit_time, node_.clock.GetCommitTime());
     std::move(discard_objects).Cancel();
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
     // After a failure, the first sleep builds the pack.
@@ -265,14 +266,13 @@ class ClusterAdministration final : public Administration {
     RETURN_IF_ERROR(SynchronizeRevocationClock(node_, MakeDeadline()));
     ASSIGN_OR_RETURN(const auto released, UpdateSettings(name, [&](Manifest& manifest) {
                        manifest.revocation_time =
-                           std::max(manifest.revocation_time, node_.clock.GetCommitTime());
+                           std::max(manifest.revocation_time, node_.clock.GetRevocationTime());
                      }));
     // R2 does not cover the copies that serve stale reads without contacting the store.
     if (!released.manifest.owner)
       control_.ReleaseClaimingPrimary(name, released.manifest, MakeDeadline());
     const WallTime revocation_time = released.manifest.revocation_time;
     control_.BroadcastNotice(name, released.manifest.database_id, {revocation_time});
-    WaitForStoreClock(node_, revocation_time);
     return DescribeManifest(node_, name, released.manifest);
   }
 
@@ -305,7 +305,7 @@ class ClusterAdministration final : public Administration {
         const Manifest deleted,
         FindRestorableManifest(node_, deleted_name, request.database_id, {MakeDeadline()}));
     return CreateFork(name, std::move(manifest), {}, request.source, deleted,
-                      node_.clock.GetCommitTime());
+                      node_.clock.GetCurrentTime());
   }
 
   Status PurgeDeletedDatabases(const std::string& name,
@@ -423,7 +423,6 @@ class ClusterAdministration final : public Administration {
     control_.BroadcastNotice(name, database_id, {revocation_time, database_id});
     RETURN_IF_ERROR(tombstone);
     if (mode == DeletionMode::kRestorable) RETURN_IF_ERROR(ArchiveDeletion(name, manifest));
-    WaitForStoreClock(node_, revocation_time);
     hint_removal->WaitForValue(GetTime() + kHintRemovalTimeout);
     return manifest;
   }
@@ -563,6 +562,7 @@ class ClusterAdministration final : public Administration {
   Result<Manifest> PrepareManifest(const std::string& name, const DatabaseSettings& settings) {
     RETURN_IF_ERROR(ValidateName("database", name));
     RETURN_IF_ERROR(ValidateSettings(settings));
+    RETURN_IF_ERROR(node_.clock.CheckLead());
     Manifest manifest{.database_id = GenerateUniqueId(),
                       .primary_region = node_.GetLocalNode().region};
     ApplySettings(settings, manifest);

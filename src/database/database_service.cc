@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "database/balancing/load_balancer.h"
+#include "database/clock_monitor.h"
 #include "database/cluster_administration.h"
-#include "database/collection/collection_context.h"
 #include "database/collection/collector.h"
 #include "database/memory_controller.h"
 #include "database/replication/publisher.h"
@@ -30,9 +30,9 @@ class NodeDatabaseService final : public DatabaseService {
         node_{stores, peers, membership, *storage_, options} {}
 
   Status StartService(TimePoint deadline) {
-    RETURN_IF_ERROR(ReadStoreClock(node_, {deadline}));
+    RETURN_IF_ERROR(node_.clock.SynchronizeWithStore({deadline}));
     RETURN_IF_ERROR(streams_.OpenStream(deadline));
-    SpawnFiberOnAnyWorker([this] { RunClockSynchronization(node_); });
+    SpawnFiberOnAnyWorker([this] { RunClockMonitor(node_, primaries_); });
     const auto request_relocation =
         std::bind_front(&RelocationService::ResumeRelocation, &relocations_);
     resolver_.SetWakeHandler(request_relocation);

@@ -155,7 +155,7 @@ Result<Lsn> RestoreService::FillWriteSet(Primary& primary, const ForkSource& tar
   };
   const auto make_context = [&] { return StoreContext{GetTime() + node_.options.request_timeout}; };
   ASSIGN_OR_RETURN(Manifest manifest, FlushHistory(primary, *transaction));
-  const WallTime flush_time = node_.clock.GetCommitTime();
+  ASSIGN_OR_RETURN(const WallTime flush_time, node_.clock.GetCommitTime());
   // RestoreDatabase() retries if there is no permit.
   const auto find_point = [&] {
     return FindForkPoint(node_, manifest, target, flush_time,

@@ -4,12 +4,9 @@
 
 namespace wakedb {
 
-// Advances `node.clock` past the store's time at the call, so that a revocation that it then dates
-// covers every earlier token. Fails if the node's clock is far ahead of the store's: a revocation
-// time never falls, so it would refuse the name's new tokens for that long.
+// Reads the store's clock, so that CommitClock::GetRevocationTime() covers every token that was
+// issued before the call. Fails if the node's clock is ahead: a revocation time never falls, so it
+// would refuse the name's new tokens for that long.
 Status SynchronizeRevocationClock(const NodeContext& node, TimePoint deadline);
-
-// Waits if `revocation_time` comes from a clock that is measurably ahead of the store's.
-void WaitForStoreClock(const NodeContext& node, WallTime revocation_time);
 
 }  // namespace wakedb

@@ -96,8 +96,8 @@ ObjectListing ObjectTable::ListObjects(const std::string& bucket, const std::str
       break;
     }
     const auto& [path, entry] = *object;
-    listing.objects.push_back(
-        {path.substr(root.size()), entry.extent->size, entry.FormatEtag(), entry.modified_time});
+    listing.objects.push_back({path.substr(root.size()), entry.extent->size, entry.FormatEtag(),
+                               StoreTimestamp(entry.modified_time)});
   }
   return listing;
 }

@@ -204,7 +204,7 @@ std::string FormatListingXml(const ParsedS3Request& request, const ObjectListing
   for (const ObjectInfo& object : listing.objects) {
     const pugi::xml_node contents = root.append_child("Contents");
     AppendElement(contents, "Key", encode_key(object.key));
-    AppendElement(contents, "LastModified", FormatIsoTime(object.modified_time));
+    AppendElement(contents, "LastModified", FormatIsoTime(object.modified_time.GetReportedTime()));
     AppendElement(contents, "ETag", object.etag);
     AppendElement(contents, "Size", std::to_string(object.size));
   }

@@ -187,7 +187,7 @@ S3Result<Mutation> S3Service::PrepareMutation(const Call& call) {
     ASSIGN_OR_RETURN(entry.extent, ConvertToS3Result(table_->GetDataFiles().WriteExtent(
                                        request.body_size, read_body)));
   }
-  entry.modified_time = GetWallTime();
+  entry.modified_time = RoundTimestamp(GetWallTime(), rounding_);
   return Mutation{MutationKind::kPutObject, request.GetPath(), entry, request.condition};
 }
 

@@ -11,8 +11,8 @@ namespace wakedb {
 // effect on arrival and its response is delayed, so the latency includes the real I/O time.
 class S3Service : public std::enable_shared_from_this<S3Service> {
  public:
-  S3Service(std::unique_ptr<ObjectTable> table, bool serves_tls)
-      : table_(std::move(table)), serves_tls_(serves_tls) {}
+  S3Service(std::unique_ptr<ObjectTable> table, bool serves_tls, TimestampRounding rounding)
+      : table_(std::move(table)), serves_tls_(serves_tls), rounding_(rounding) {}
 
   // Must succeed once before the first request.
   Status SetProfile(std::string_view name);
@@ -52,6 +52,7 @@ class S3Service : public std::enable_shared_from_this<S3Service> {
 
   const std::unique_ptr<ObjectTable> table_;
   const bool serves_tls_;
+  const TimestampRounding rounding_;
   RequestStatistics statistics_;
   std::shared_mutex profile_mutex_;
   std::shared_ptr<StoreProfile> profile_;

@@ -54,7 +54,10 @@ Result<std::unique_ptr<LocalStore>> StartLocalStore(const LocalStoreOptions& opt
   }
   const auto behavior = profile->GetConnectionBehavior().value_or(ConnectionBehavior{});
   auto store = std::make_unique<RunningLocalStore>();
-  store->service = std::make_shared<S3Service>(std::move(table), options.tls_address.has_value());
+  const TimestampRounding rounding = options.timestamp_rounding.value_or(
+      profile->GetConnectionBehavior() ? TimestampRounding::kUp : TimestampRounding::kNone);
+  store->service =
+      std::make_shared<S3Service>(std::move(table), options.tls_address.has_value(), rounding);
   RETURN_IF_ERROR(store->service->SetProfile(options.profile));
 
   // Weak, so that idle connections do not keep the directory locked after destruction.

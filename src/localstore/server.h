@@ -10,6 +10,7 @@
 
 #include "http/message.h"
 #include "runtime/network.h"
+#include "store/store_timestamp.h"
 
 namespace wakedb {
 
@@ -23,6 +24,8 @@ struct LocalStoreOptions {
   std::vector<std::string> tls_host_names;
   // A profile name of store/profile.h.
   std::string profile = "local";
+  // By default kUp, as on Amazon S3, if `profile` is one of the s3 profiles, and otherwise kNone.
+  std::optional<TimestampRounding> timestamp_rounding;
   // Created if they are missing.
   std::vector<std::string> buckets;
   // If set, a request for which it fails gets 403. Called from every worker.

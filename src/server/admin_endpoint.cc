@@ -64,6 +64,14 @@ struct AdminRequest {
     SendJsonResponse(exchange, http_status, FormatDatabaseStatus(*status));
     return {};
   }
+
+  // Answers a revocation or deletion once a new token would be accepted.
+  void SendRevocationReport(const std::optional<DatabaseStatus>& status) const {
+    const std::string body =
+        FormatRevocationReport(status, authenticator.FindMissedNotice(database_name));
+    SleepFor(authenticator.GetReissueDelay(database_name));
+    SendJsonResponse(exchange, 200, body);
+  }
 };
 
 Status ListNodes(const AdminRequest& request) {
@@ -121,8 +129,8 @@ Status RevokeTokens(const AdminRequest& request) {
   RETURN_IF_ERROR(request.ReadEmptyBody());
   ASSIGN_OR_RETURN(const DatabaseStatus status,
                    request.BindClient()->RevokeTokens(request.database_name));
-  SleepFor(request.authenticator.GetReissueDelay());
-  return request.SendDatabaseStatus(200, status);
+  request.SendRevocationReport(status);
+  return {};
 }
 
 Status DeleteDatabase(const AdminRequest& request) {
@@ -132,8 +140,7 @@ Status DeleteDatabase(const AdminRequest& request) {
   const auto administration = request.BindClient(database_id);
   RETURN_IF_ERROR(purges ? administration->DeleteAndPurgeDatabase(request.database_name)
                          : administration->DeleteDatabase(request.database_name));
-  SleepFor(request.authenticator.GetReissueDelay());
-  SendJsonResponse(request.exchange, 200, "{}");
+  request.SendRevocationReport(std::nullopt);
   return {};
 }
 

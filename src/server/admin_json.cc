@@ -219,6 +219,16 @@ std::string FormatDatabaseStatus(const DatabaseStatus& status) {
   return FormatJson(ConvertToJson(status));
 }
 
+std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
+                                   const std::optional<MissedNotice>& missed_notice) {
+  OrderedJson report = status ? ConvertToJson(*status) : OrderedJson::object();
+  if (missed_notice) {
+    report["unreached_nodes"] = missed_notice->node_ids;
+    report["revocation_effective_at"] = ConvertToJson(missed_notice->effective_time);
+  }
+  return FormatJson(report);
+}
+
 std::string FormatDatabaseListing(const DatabaseListing& listing) {
   OrderedJson databases = OrderedJson::array();
   for (const DatabaseStatus& status : listing.databases) {

@@ -4,6 +4,7 @@
 
 #include "cluster/membership.h"
 #include "database/api/administration.h"
+#include "database/common/revocation_tracker.h"
 
 namespace wakedb {
 
@@ -25,6 +26,9 @@ Status ParseEmptyBody(std::string_view body);
 Result<std::optional<DatabaseId>> ParseDatabaseId(const std::optional<std::string>& text);
 
 std::string FormatDatabaseStatus(const DatabaseStatus& status);
+// The fields of `status`, and when the revocation takes effect on the nodes that it missed.
+std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
+                                   const std::optional<MissedNotice>& missed_notice);
 std::string FormatDatabaseListing(const DatabaseListing& listing);
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing);
 std::string FormatUsageSample(const UsageSample& sample);

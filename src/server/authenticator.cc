@@ -17,6 +17,8 @@ constexpr size_t kCacheEntryOverheadBytes = 256;
 constexpr WallTime::duration kMaxIssuerClockLead = 1min;
 // Between this node and the issuer, and between it and the node that stored a revocation time.
 constexpr WallTime::duration kMaxReissueClockSkew = 250ms;
+// Bounds the wait for a revocation time that a wrong clock has stored.
+constexpr WallTime::duration kMaxAwaitedRevocationLead = 10s;
 
 }  // namespace
 
@@ -61,11 +63,19 @@ Result<DatabaseAccess> Authenticator::AuthorizeDatabase(std::string_view token,
   return access;
 }
 
-Duration Authenticator::GetReissueDelay() const {
+Duration Authenticator::GetReissueDelay(const std::string& database_name) const {
   if (options_.is_insecure_dev) return {};
   const WallTime now = revocations_ != nullptr ? revocations_->GetClockTime() : GetWallTime();
-  return std::chrono::ceil<std::chrono::seconds>(now + kMaxReissueClockSkew) +
-         kMaxReissueClockSkew - now;
+  const WallTime known_time =
+      revocations_ != nullptr ? revocations_->GetRevocationTime(database_name) : WallTime();
+  const WallTime revocation_time =
+      std::clamp(known_time, now + kMaxReissueClockSkew, now + kMaxAwaitedRevocationLead);
+  return std::chrono::ceil<std::chrono::seconds>(revocation_time) + kMaxReissueClockSkew - now;
+}
+
+std::optional<MissedNotice> Authenticator::FindMissedNotice(
+    const std::string& database_name) const {
+  return revocations_ != nullptr ? revocations_->FindMissedNotice(database_name) : std::nullopt;
 }
 
 Status Authenticator::AuthorizeAdministration(std::string_view token) {

@@ -36,10 +36,12 @@ class Authenticator {
   Result<DatabaseAccess> AuthorizeDatabase(std::string_view token, std::string_view database_name);
   Status AuthorizeAdministration(std::string_view token);
 
-  // An "iat" claim usually has whole seconds. Returns the time until a new token's claim is no
-  // longer before the present, and so before a revocation that has just ended. It allows for clock
-  // skew.
-  Duration GetReissueDelay() const;
+  // An "iat" claim usually has whole seconds, and a revocation time can be ahead of the clock.
+  // Returns the time until a new token's claim is no longer before the revocation of
+  // `database_name` that has just ended. It allows for clock skew.
+  Duration GetReissueDelay(const std::string& database_name) const;
+  // The nodes that this revocation has not reached.
+  std::optional<MissedNotice> FindMissedNotice(const std::string& database_name) const;
 
   // Without tokens, a web page could reach the node by a cross-site request or by DNS rebinding.
   // In that mode this rejects a Host or Origin that is not a loopback name.

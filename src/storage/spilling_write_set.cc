@@ -144,8 +144,8 @@ Result<uint64_t> SpillingWriteSet::ComputeUnchangedChecksum(ReadContext& context
 
 CommitInfo SpillingWriteSet::MakeCommitInfo(uint64_t database_checksum) const {
   const CommitInfo& previous = base_->GetCommit();
-  return {previous.lsn + 1, page_count_, database_checksum,
-          std::max(previous.commit_time, GetWallTime())};
+  // The primary raises the time when it appends the commit.
+  return {previous.lsn + 1, page_count_, database_checksum, previous.commit_time};
 }
 
 void SpillingWriteSet::TransferPages(PageHistory& history) const {

@@ -48,7 +48,7 @@ class MemoryStoreImpl final : public MemoryStore,
             return MakeError(ErrorCode::kPreconditionFailed, "PUT {}: 412 PreconditionFailed", key);
           }
           std::string etag = fmt::format("\"{:016x}\"", ComputeChecksum(*bytes));
-          entries_[key] = {bytes, etag, GetWallTime()};
+          entries_[key] = {bytes, etag, MakeTimestamp()};
           return etag;
         });
   }
@@ -59,7 +59,7 @@ class MemoryStoreImpl final : public MemoryStore,
                              [this, source_key, destination_key]() -> Status {
                                ASSIGN_OR_RETURN(const Entry source, FindEntry(source_key));
                                entries_[destination_key] = {source.bytes, source.etag,
-                                                            GetWallTime()};
+                                                            MakeTimestamp()};
                                return {};
                              });
   }
@@ -94,6 +94,11 @@ class MemoryStoreImpl final : public MemoryStore,
     settings_.profile = std::move(*profile);
   }
 
+  void SetTimestampRounding(TimestampRounding rounding) override {
+    const std::lock_guard lock(mutex_);
+    rounding_ = rounding;
+  }
+
   void SetOutage(bool has_outage) override {
     const std::lock_guard lock(mutex_);
     settings_.has_outage = has_outage;
@@ -114,7 +119,7 @@ class MemoryStoreImpl final : public MemoryStore,
   struct Entry {
     SharedBytes bytes;
     std::string etag;
-    WallTime modified_time;
+    StoreTimestamp modified_time;
   };
 
   struct Settings {
@@ -221,6 +226,10 @@ class MemoryStoreImpl final : public MemoryStore,
     return settings_;
   }
 
+  StoreTimestamp MakeTimestamp() const {
+    return StoreTimestamp(RoundTimestamp(GetWallTime(), rounding_));
+  }
+
   Result<Entry> FindEntry(const std::string& key) const {
     const auto entry = entries_.find(key);
     if (entry == entries_.end())
@@ -239,6 +248,7 @@ class MemoryStoreImpl final : public MemoryStore,
   std::mutex mutex_;
   std::map<std::string, Entry> entries_;
   Settings settings_;
+  TimestampRounding rounding_ = TimestampRounding::kNone;
   StoreStatistics statistics_;
 };
 

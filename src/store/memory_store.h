@@ -39,6 +39,8 @@ class MemoryStore : public ObjectStore {
   using Interceptor = std::function<void(const InterceptedRequest&, RequestBehavior& behavior)>;
 
   virtual void SetProfile(std::string_view profile_name) = 0;
+  // Applies to later writes. Initially kNone, whatever the profile.
+  virtual void SetTimestampRounding(TimestampRounding rounding) = 0;
   // During an outage, each new request fails with kUnavailable after 1 ms and has no effect.
   virtual void SetOutage(bool has_outage) = 0;
   // Replaces the previous interceptor. Null removes it.

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "http/request_progress.h"
+#include "store/store_timestamp.h"
 
 namespace wakedb {
 
@@ -104,8 +105,7 @@ struct ObjectInfo {
   std::string key;
   uint64_t size = 0;
   std::string etag;
-  // On the store's clock.
-  WallTime modified_time;
+  StoreTimestamp modified_time;
 };
 
 struct ObjectListing {

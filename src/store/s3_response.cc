@@ -22,8 +22,12 @@ ErrorCode ClassifyError(StoreOperation operation, int status, std::string_view s
   // Absence grants leases (F1), so a 404 for the bucket or from a proxy must not count as absence.
   if (status == 404 && s3_code == "NoSuchKey") return ErrorCode::kNotFound;
   if (status == 412) return ErrorCode::kPreconditionFailed;
-  // With SSE-KMS, the key service's request quota is a 400 with a ThrottlingException.
-  if (status == 503 || status == 429 || s3_code == "SlowDown" || s3_code.contains("Throttl")) {
+  // These can have status 400 or 403, such as the ThrottlingException of SSE-KMS's request quota.
+  constexpr std::string_view kThrottlingCodeParts[] = {
+      "SlowDown",           "Throttl",         "RequestLimitExceeded",  "PriorRequestNotComplete",
+      "ThroughputExceeded", "TooManyRequests", "BandwidthLimitExceeded"};
+  const auto is_in_code = [&](std::string_view part) { return s3_code.contains(part); };
+  if (status == 503 || status == 429 || std::ranges::any_of(kThrottlingCodeParts, is_in_code)) {
     return ErrorCode::kOverloaded;
   }
   // A retry resolves the endpoint again after a 307, and is signed with the current credentials.
@@ -112,7 +116,7 @@ std::optional<ObjectInfo> ParseListEntry(pugi::xml_node entry, bool is_url_encod
   }
   const auto time = ParseWallTime(absl::RFC3339_full, entry.child_value("LastModified"));
   if (!time || !absl::SimpleAtoi(entry.child_value("Size"), &object.size)) return std::nullopt;
-  object.modified_time = *time;
+  object.modified_time = StoreTimestamp(*time);
   return object;
 }
 

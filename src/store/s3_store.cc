@@ -112,7 +112,7 @@ class S3Store final : public ObjectStore {
           page, FetchListPage(prefix, start_after, page.continuation_token, page_size, context));
       for (ObjectInfo& object : page.objects) {
         object.key.erase(0, options_.prefix.size());
-        listing.objects.push_back(std::move(object));
+        if (object.key > start_after) listing.objects.push_back(std::move(object));
       }
     } while (!page.continuation_token.empty() && listing.objects.size() < max_count);
     listing.is_truncated = !page.continuation_token.empty();
@@ -145,7 +145,8 @@ class S3Store final : public ObjectStore {
     }
     request.target += fmt::format("encoding-type=url&list-type=2&max-keys={}&prefix={}", page_size,
                                   EncodePercent(full_prefix));
-    if (continuation_token.empty() && !start_after.empty()) {
+    // SeaweedFS mishandles a start-after that precedes the prefix.
+    if (continuation_token.empty() && start_after > prefix) {
       request.target += "&start-after=" + EncodePercent(options_.prefix + start_after);
     }
     ASSIGN_OR_RETURN(const HttpResponse response,

@@ -1,4 +1,4 @@
-add_wakedb_test(database wakedb_database wakedb_test_support)
+add_wakedb_test(database wakedb_server wakedb_test_support)
 
 # Prints the rows of journal/sleep-policy.md.
 add_executable(sleep_policy_experiment experiments/sleep_policy.cc test_cluster.cc)

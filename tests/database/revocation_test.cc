@@ -227,8 +227,33 @@ TEST(Revocation, FastClockDoesNotRevokeLaterTokens) {
     EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"),
                  ErrorCode::kUnavailable, "ahead of the store");
     cluster.GetProcess("us-0").ShiftWallClock(5s - 1h);
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+    EXPECT_ERROR(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"),
+                 ErrorCode::kUnavailable, "ahead of the store");
+    ASSERT_OK(cluster.CallAdministration("us-1", &Administration::RevokeTokens, "db"));
     ExpectRevokedOnEveryNode(cluster, issue_time);
+  });
+}
+
+TEST(Revocation, ReportsWhenItTakesEffectOnANodeThatItMissed) {
+  RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1}, [](TestCluster& cluster) {
+    const auto revoke_tokens = [&] {
+      EXPECT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
+      return cluster.CallService("us-0", [](DatabaseService& service) {
+        return service.GetRevocations().FindMissedNotice("db");
+      });
+    };
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({1h}), 0);
+    cluster.SetRegionsPartitioned("us", "eu", true);
+    const WallTime request_time = GetWallTime();
+    const std::optional<MissedNotice> missed_notice = revoke_tokens();
+    ASSERT_TRUE(missed_notice);
+    EXPECT_THAT(missed_notice->node_ids, testing::ElementsAre("eu-0"));
+    EXPECT_GE(missed_notice->effective_time, request_time + 2 * kMaxRevocationDelay);
+    EXPECT_LE(missed_notice->effective_time, GetWallTime() + 2 * kMaxRevocationDelay);
+    cluster.SetRegionsPartitioned("us", "eu", false);
+    SleepFor(10s);
+    EXPECT_FALSE(revoke_tokens());
   });
 }
 

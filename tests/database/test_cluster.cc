@@ -46,6 +46,7 @@ TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
   for (const std::string& region : options_.regions) {
     const bool is_shared = options_.shares_bucket && !buckets_.empty();
     buckets_[region] = is_shared ? buckets_.at(options_.regions.front()) : CreateMemoryStore();
+    buckets_[region]->SetTimestampRounding(options_.timestamp_rounding);
   }
   for (const std::string& region : options_.regions) {
     for (size_t index = 0; index < options_.nodes_per_region; ++index)

@@ -21,6 +21,7 @@ struct TestClusterOptions {
   std::vector<std::string> regions = {"us"};
   size_t nodes_per_region = 3;
   std::string store_profile = "standard";
+  TimestampRounding timestamp_rounding = TimestampRounding::kNone;
   Duration region_round_trip = 100ms;
   bool shares_bucket = false;
   // A query takes no simulated time.

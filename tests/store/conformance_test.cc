@@ -130,7 +130,8 @@ TEST_P(ConformanceTest, ListsKeysWithSpecialCharacters) {
     EXPECT_THAT(GetKeys(listing), ElementsAre());
     ASSERT_OK_AND_ASSIGN(listing, store.ListObjects("o", "a", 100, MakeContext()));
     ASSERT_THAT(listing.objects, ElementsAre(testing::FieldsAre("other", 3, etag, testing::_)));
-    EXPECT_LT(std::chrono::abs(listing.objects[0].modified_time - GetWallTime()), 1h);
+    EXPECT_LT(std::chrono::abs(listing.objects[0].modified_time.GetEarliestTime() - GetWallTime()),
+              1h);
   });
 }
 

@@ -129,6 +129,9 @@ TEST(S3ResponseTest, ClassifiesErrors) {
       {499, "ClientDisconnected", kUnavailable, kOutcomeUnknown},
       {500, "InternalError", kUnavailable, kOutcomeUnknown},
       {501, "NotImplemented", kInternal, kInternal},
+      {400, "RequestLimitExceeded", kOverloaded, kOverloaded},
+      {400, "PriorRequestNotComplete", kOverloaded, kOverloaded},
+      {400, "TooManyRequestsException", kOverloaded, kOverloaded},
       {400, "KMS.ThrottlingException", kOverloaded, kOverloaded},
       {503, "SlowDown", kOverloaded, kOverloaded}};
   for (const auto& [status, code, expected_for_get, expected_for_cas] : cases) {
@@ -186,7 +189,7 @@ TEST(S3ResponseTest, ListDecodesKeysOnlyIfTheyAreEncoded) {
       const S3ListPage page,
       parse_page("<IsTruncated>false</IsTruncated><EncodingType>url</EncodingType>"));
   EXPECT_EQ(page.objects.at(0).key, "a +&");
-  EXPECT_EQ(page.objects.at(0).modified_time, kExampleTime + 250ms);
+  EXPECT_EQ(page.objects.at(0).modified_time, StoreTimestamp(kExampleTime + 250ms));
   EXPECT_ERROR(parse_page(""), kUnavailable, "IsTruncated");
   EXPECT_EQ(parse_page("<IsTruncated>false</IsTruncated>").value().objects.at(0).key, "a+%2B&");
   EXPECT_ERROR(parse_page("<IsTruncated>true</IsTruncated>"), kUnavailable,
@@ -219,6 +222,31 @@ TEST(S3SignerTest, UsesRenewedCredentials) {
   S3Signer new_signer(S3Credentials{"new", "c", "d"}, "us-east-1");
   EXPECT_EQ(GetAuthorization(signer, {.target = "/"}),
             GetAuthorization(new_signer, {.target = "/"}));
+}
+
+TEST(S3StoreTest, SendsStartAfterOnlyIfItFollowsThePrefix) {
+  const auto handle_request = [](HttpExchange& exchange) {
+    const std::string_view query = exchange.GetRequest().query;
+    const std::string_view key = query.contains("start-after") ? "a/sent" : "a/";
+    exchange.SendResponse(
+        200, {},
+        fmt::format("<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>{}</Key>"
+                    "<Size>0</Size><LastModified>2013-05-24T00:00:00Z</LastModified></Contents>"
+                    "</ListBucketResult>",
+                    key));
+  };
+  const auto send_requests = [](HttpServer&) {
+    ASSERT_OK_AND_ASSIGN(
+        const auto store,
+        CreateS3Store({.bucket = "data", .endpoint = "http://" + kServerAddress.ToString()}));
+    const auto list_objects = [&](const std::string& start_after) {
+      return store->ListObjects("a/", start_after, 10, {kNoDeadline}).value().objects;
+    };
+    EXPECT_EQ(list_objects("a").at(0).key, "a/");
+    EXPECT_THAT(list_objects("a/"), testing::IsEmpty());
+    EXPECT_EQ(list_objects("a/b").at(0).key, "a/sent");
+  };
+  RunWithServer(send_requests, {}, handle_request);
 }
 
 TEST(S3StoreTest, SignsWithTheServerTimeAfterClockSkew) {

@@ -72,6 +72,8 @@ struct DatabaseOptions {
   Duration request_timeout = 10s;
   // A commit that is not confirmed within this time has an unknown outcome.
   Duration commit_timeout = 20s;
+  // A node whose clock is further ahead of the store's and of its peers' median owns no database.
+  Duration max_clock_lead = 2s;
   // Zero turns the slow-query log off.
   Duration slow_query_threshold = 1s;
   // An open transaction without requests for this long is rolled back.

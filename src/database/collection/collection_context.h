@@ -6,11 +6,6 @@
 
 namespace wakedb {
 
-// Returns a recent time of the store's clock, and records it in `node.clock`. It takes one LIST.
-Result<WallTime> ReadStoreClock(const NodeContext& node, const StoreContext& context);
-// Repeats that forever.
-void RunClockSynchronization(const NodeContext& node);
-
 // Returns the earlier of the node's and the store's wall clock, so that one clock that jumps
 // forward expires nothing. It takes one LIST.
 Result<WallTime> ReadRetentionClock(const NodeContext& node, const StoreContext& context);
@@ -29,6 +24,9 @@ struct CollectionContext {
   // `start_time` is stored data, so arithmetic on it could overflow.
   bool HasElapsed(WallTime start_time, Duration period, int period_count = 1) const {
     return start_time <= now - std::chrono::ceil<WallTime::duration>(period) * period_count;
+  }
+  bool HasElapsed(StoreTimestamp write_time, Duration period) const {
+    return HasElapsed(write_time.GetLatestTime(), period);
   }
 
   // `paths` have no partition prefix.

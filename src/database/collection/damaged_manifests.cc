@@ -90,8 +90,8 @@ Result<std::vector<Manifest>> ReplaceDamagedManifest(const NodeContext& node, Ow
   RETURN_IF_ERROR(control.FenceUnknownOwner(name, context.deadline));
   RETURN_IF_ERROR(SynchronizeRevocationClock(node, context.deadline));
   VersionedManifest tombstone{manifests.front(), object->etag};
-  const WallTime now = node.clock.GetCommitTime();
-  ConvertToTombstone(tombstone.manifest, DeletionMode::kPermanent, now);
+  const WallTime now = node.clock.GetCurrentTime();
+  ConvertToTombstone(tombstone.manifest, DeletionMode::kPermanent, node.clock);
   // Exceeds the lost revision, which must not be reused (G5). That may have started from a clock
   // that was ahead.
   tombstone.manifest.revision = std::max<uint64_t>(

@@ -28,7 +28,7 @@ void ReportFailure(std::string_view path, const Status& status) {
 
 bool IsAssignedToNode(const NodeContext& node, std::string_view key_prefix) {
   std::vector<std::string> node_ids;
-  for (const auto& [peer, state] : node.membership.ListNodes()) {
+  for (const auto& [peer, state, is_clock_ahead] : node.membership.ListNodes()) {
     if (state == NodeState::kActive &&
         &node.stores.GetStore(peer->region) == &node.GetLocalStore()) {
       node_ids.push_back(peer->id);

@@ -1,39 +1,65 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <mutex>
 
-#include "runtime/runtime.h"
+#include "cluster/membership.h"
+#include "storage/manifest.h"
 
 namespace wakedb {
 
-// Dates commits and deletions with the later of the node's and the store's wall clock. Retention
-// ends by the earlier of the two, so no node's clock can shorten it. Thread-safe.
+// Compares this node's wall clock with those of its store and its peers, and decides which time it
+// may store (journal/clocks.md). Thread-safe.
+//
+// The other clocks are held as origins (cluster/clock_origin.h), so a step of the wall clock shows
+// in the next call, without a request.
 class CommitClock {
  public:
-  WallTime GetCommitTime() const { return std::max(GetWallTime(), GetStoreTime()); }
-  // A lower bound of the store's clock.
-  WallTime GetStoreTime() const { return store_time_origin_.load() + GetMonotonicTime(); }
+  CommitClock(const NodeInfo& node, ObjectStore& store, Membership& membership, Duration max_lead)
+      : node_(node), store_(store), membership_(membership), max_lead_(max_lead) {}
 
-  // The store's clock has reached `store_time` before the call. A reading whose request started at
-  // `request_time` does not replace one whose request started later.
-  void RecordStoreTime(WallTime store_time, TimePoint request_time) {
-    const std::lock_guard lock(mutex_);
-    if (request_time < last_request_time_) return;
-    last_request_time_ = request_time;
-    store_time_origin_ = store_time - GetMonotonicTime();
+  // Writes this node's heartbeat and reads the store's time of that write. It must succeed once
+  // before the functions below are used.
+  Status SynchronizeWithStore(const StoreContext& context);
+  // Returns the store's time of this node's latest heartbeat. It takes one LIST.
+  Result<StoreTimestamp> ReadHeartbeatTime(const StoreContext& context) const;
+
+  // The later of the node's clock and a lower bound of the store's. Retention ends by the earlier
+  // of the two, so a slow clock does not shorten it.
+  WallTime GetCurrentTime() const;
+  // The same for a commit. Commit times never fall, so one from a fast clock would misdate all
+  // later commits. Fails as CheckLead() does.
+  Result<WallTime> GetCommitTime() const;
+  // Fails with kUnavailable if the node's clock is over `max_lead` ahead of the store's and of the
+  // median of its peers'. Lock-free.
+  Status CheckLead() const { return CheckLead(GetWallTime()); }
+
+  // A time after the issue of every token that preceded the last SynchronizeWithStore(), if the
+  // node's or the store's clock is right. It can be 2 s in the future.
+  WallTime GetRevocationTime() const {
+    return std::max(GetCurrentTime(), latest_write_time_.load());
   }
 
  private:
-  static WallTime::duration GetMonotonicTime() {
-    return std::chrono::floor<WallTime::duration>(GetTime().time_since_epoch());
-  }
+  Status CheckLead(WallTime wall_time) const;
 
-  // A lower bound of the store's time at which the monotonic clock was 0.
-  std::atomic<WallTime> store_time_origin_;
+  const NodeInfo& node_;
+  ObjectStore& store_;
+  Membership& membership_;
+  const Duration max_lead_;
+
+  // Serializes the changes of the following members, which describe one reading of the store's
+  // clock.
   std::mutex mutex_;
-  TimePoint last_request_time_ = TimePoint::min();
+  TimePoint reading_start_time_ = TimePoint::min();
+  std::atomic<WallTime> latest_write_time_;
+  std::atomic<WallTime> min_store_origin_;
+  std::atomic<WallTime> max_store_origin_;
+  // The lower bound if the reading had taken no time. A right clock is less than 2 s ahead of it.
+  std::atomic<WallTime> low_store_origin_;
 };
+
+// Dates the deletion and its revocation of tokens (R1). Call SynchronizeRevocationClock() first.
+void ConvertToTombstone(Manifest& manifest, DeletionMode mode, const CommitClock& clock);
 
 }  // namespace wakedb

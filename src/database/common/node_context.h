@@ -18,7 +18,7 @@ struct NodeContext {
   DatabaseOptions options;
   // What the long programs of all databases together may use of the shared workers.
   mutable CpuBudget long_program_budget{0.2 * GetRuntime().GetSharedWorkerCount()};
-  mutable CommitClock clock;
+  mutable CommitClock clock{GetLocalNode(), GetLocalStore(), membership, options.max_clock_lead};
   mutable UploadTracker uploads;
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }

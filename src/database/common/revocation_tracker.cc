@@ -22,15 +22,32 @@ Status CheckTokenIssueTime(std::string_view database_name, std::optional<WallTim
       std::chrono::ceil<std::chrono::seconds>(revocation_time).time_since_epoch().count());
 }
 
-WallTime RevocationTracker::GetClockTime() const { return node_.clock.GetCommitTime(); }
+WallTime RevocationTracker::GetClockTime() const { return node_.clock.GetCurrentTime(); }
 
 void RevocationTracker::RecordNotice(const std::string& name, const RevocationNotice& notice) {
   if (notice.revocation_time == WallTime() && !notice.deleted_database_id) return;
   if (notice.deleted_database_id)
     deleted_databases_.StoreHint(MakeDeletionKey(name, *notice.deleted_database_id), {});
   const std::lock_guard lock(mutex_);
-  revocation_times_.StoreHint(name, std::max(revocation_times_.FindHint(name).value_or(WallTime()),
-                                             notice.revocation_time));
+  revocation_times_.StoreHint(name, std::max(GetRevocationTime(name), notice.revocation_time));
+}
+
+WallTime RevocationTracker::GetRevocationTime(const std::string& name) {
+  return revocation_times_.FindHint(name).value_or(WallTime());
+}
+
+void RevocationTracker::RecordBroadcast(const std::string& name,
+                                        std::vector<std::string> missed_node_ids,
+                                        WallTime start_time) {
+  if (missed_node_ids.empty()) return missed_notices_.EraseHint(name);
+  std::ranges::sort(missed_node_ids);
+  // One delay until no read starts, and another until the last one stops.
+  const auto delay = std::chrono::ceil<WallTime::duration>(2 * kMaxRevocationDelay);
+  missed_notices_.StoreHint(name, {std::move(missed_node_ids), start_time + delay});
+}
+
+std::optional<MissedNotice> RevocationTracker::FindMissedNotice(const std::string& name) {
+  return missed_notices_.FindHint(name);
 }
 
 void RevocationTracker::StartRefresh(const std::string& name) {

@@ -28,6 +28,13 @@ struct RevocationNotice {
   WAKEDB_FIELDS(revocation_time, deleted_database_id)
 };
 
+// The nodes that did not confirm a notice.
+struct MissedNotice {
+  std::vector<std::string> node_ids;
+  // By then R5 has ended the reads that they serve with a revoked token.
+  WallTime effective_time;
+};
+
 // Lower bounds of revocation times, with which the node that holds a client's connection ends its
 // access (R6). A name's time only rises (R1), so an entry never refuses a valid token. Thread-safe.
 class RevocationTracker {
@@ -38,6 +45,15 @@ class RevocationTracker {
   WallTime GetClockTime() const;
 
   void RecordNotice(const std::string& name, const RevocationNotice& notice);
+  // Zero if none is known.
+  WallTime GetRevocationTime(const std::string& name);
+
+  // Call it after each broadcast of a notice, whose time was stored before `start_time`.
+  void RecordBroadcast(const std::string& name, std::vector<std::string> missed_node_ids,
+                       WallTime start_time);
+  // Returns nothing if this node's last broadcast for `name` reached every node.
+  std::optional<MissedNotice> FindMissedNotice(const std::string& name);
+
   // Reads the manifest in the background, at most once per name in kMaxRevocationDelay.
   void StartRefresh(const std::string& name);
   // Reads the manifest, and records the deletion of `database_id` if it no longer has the name.
@@ -55,6 +71,7 @@ class RevocationTracker {
   HintCache<WallTime> revocation_times_;
   // By "<name>/<id>". Each of these names is in `revocation_times_` too.
   HintCache<std::monostate> deleted_databases_;
+  HintCache<MissedNotice> missed_notices_;
   HintCache<TimePoint> next_refresh_times_;
 };
 

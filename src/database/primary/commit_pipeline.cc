@@ -96,7 +96,8 @@ Status CommitPipeline::AppendPageCommit(PageCommit commit, const CommitClock& cl
                      pages_.GetTailBytes(), appended_lsn_ - confirmed_lsn_);
   }
   // After every wait, so that a flush includes each commit dated before its start.
-  *commit.commit_time = std::max(*commit.commit_time, clock.GetCommitTime());
+  ASSIGN_OR_RETURN(const WallTime commit_time, clock.GetCommitTime());
+  *commit.commit_time = std::max(*commit.commit_time, commit_time);
   ASSIGN_OR_RETURN(commit.batch_start_lsn, AppendRecordLocked(std::move(record)));
   // The record is in the log, so the head must follow. It was encoded against this very head.
   WAKEDB_CHECK(pages_.AppendCommit(std::move(commit)));

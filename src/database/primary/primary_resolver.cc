@@ -179,6 +179,12 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
+  if (const Status clock_status = node_.clock.CheckLead(); !clock_status && !has_own_claim) {
+    NodeRef remote = node_.membership.GetPlacement(manifest.primary_region, name);
+    if (!remote || remote->id == node_.GetLocalNode().id)
+      return std::unexpected(clock_status.error());
+    return PrimaryLocation{.remote_node = std::move(remote)};
+  }
   // Only the wake of a sleeping database needs admission.
   if (!wake->admission && !owner && wake->needs_admission)
     RETURN_IF_ERROR(RequestAdmission(name, wake));

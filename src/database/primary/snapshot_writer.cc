@@ -74,7 +74,7 @@ Status SnapshotWriter::CompactLayers() {
   StoredSnapshot snapshot = *pages.GetBase();
   if (!ApplyCompaction(compaction, snapshot)) return {};
   ++snapshot.lineage.version;
-  snapshot.lineage.RecordDrop(node_.clock.GetCommitTime());
+  snapshot.lineage.RecordDrop(node_.clock.GetCurrentTime());
   // Compactions are serial and the lock excludes flushes, so no other upload is in progress.
   snapshot.lineage.floor = {epoch_, snapshot.commit.lsn};
   return StoreSnapshotLocked(std::move(snapshot));
@@ -92,7 +92,8 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
   RETURN_IF_ERROR(FlushTailLocked());
   ASSIGN_OR_RETURN(StoredSnapshot snapshot,
                    database_.GetPages().UploadBulkCommit(write_set, epoch_, context));
-  SetBulkCommitTime(node_.clock.GetCommitTime(), snapshot);
+  ASSIGN_OR_RETURN(const WallTime commit_time, node_.clock.GetCommitTime());
+  SetBulkCommitTime(commit_time, snapshot);
   // G4: a compaction that starts from now on has at least the LSN of this commit's base.
   if (!is_compacting_) snapshot.lineage.floor = {epoch_, snapshot.commit.lsn - 1};
   const auto record = std::make_shared<const LogRecord>(LogRecord{
@@ -150,7 +151,7 @@ Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<voi
   end_lease();
   return UpdateManifestLocked([&](Manifest& manifest) {
     manifest.snapshot = snapshot;
-    ConvertToTombstone(manifest, mode, node_.clock.GetCommitTime());
+    ConvertToTombstone(manifest, mode, node_.clock);
   });
 }
 

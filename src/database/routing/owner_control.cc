@@ -114,7 +114,7 @@ Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, D
                          name);
       }
     }
-    ConvertToTombstone(manifest, mode, node_.clock.GetCommitTime());
+    ConvertToTombstone(manifest, mode, node_.clock);
     RETURN_IF_ERROR(
         SwapManifest(node_.stores.GetStore(manifest.home_region), name, *stored, {deadline}));
     return {};
@@ -152,10 +152,16 @@ Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
   for (const NodeStatus& peer : nodes) {
     if (peer.state != NodeState::kActive) continue;
     calls.SpawnTask([&] {
-      const auto reply = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
-        return SendRequest(*peer.node, request, deadline);
-      });
-      if (!reply) status = std::unexpected(reply.error());
+      const auto drop_cache = [&]() -> Status {
+        // The node may have restarted with another address, or left, since the last attempt.
+        for (const NodeStatus& current : node_.membership.ListNodes()) {
+          if (current.node->id == peer.node->id && current.state == NodeState::kActive)
+            RETURN_IF_ERROR(SendRequest(*current.node, request, deadline));
+        }
+        return {};
+      };
+      const Status dropped = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, drop_cache);
+      if (!dropped) status = dropped;
     });
   }
   calls.JoinAll();
@@ -167,6 +173,8 @@ void OwnerControl::BroadcastNotice(const std::string& name, DatabaseId database_
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
   const Request request{ControlOperation::kDropCache, name, database_id, std::nullopt, notice};
   const TimePoint start_time = GetTime();
+  const WallTime start_wall_time = node_.clock.GetCurrentTime();
+  std::vector<std::string> missed_node_ids;
   TaskGroup calls;
   for (const NodeStatus& peer : nodes) {
     calls.SpawnTask([&] {
@@ -175,17 +183,21 @@ void OwnerControl::BroadcastNotice(const std::string& name, DatabaseId database_
       const TimePoint deadline = start_time + (is_down ? kNoticeRetryTimeout : kMaxRevocationDelay);
       for (Backoff backoff(200ms);;) {
         const auto reply = SendRequest(*peer.node, request, deadline);
-        if (reply || is_down) return;
+        if (reply) return;
         const bool is_reachable = reply.HasError(ErrorCode::kOverloaded);
-        if (backoff.WaitBeforeRetry(is_reachable ? deadline : start_time + kNoticeRetryTimeout))
+        if (!is_down &&
+            backoff.WaitBeforeRetry(is_reachable ? deadline : start_time + kNoticeRetryTimeout))
           continue;
-        spdlog::warn("revocation_notice_failed database={} node={} error={:?}", name, peer.node->id,
-                     reply.error().message);
+        missed_node_ids.push_back(peer.node->id);
+        spdlog::log(is_down ? spdlog::level::debug : spdlog::level::warn,
+                    "revocation_notice_failed database={} node={} error={:?}", name, peer.node->id,
+                    reply.error().message);
         return;
       }
     });
   }
   calls.JoinAll();
+  revocations_.RecordBroadcast(name, std::move(missed_node_ids), start_wall_time);
 }
 
 Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name,

@@ -69,7 +69,8 @@ class OwnerControl {
   std::optional<OwnerStatus> InspectOwner(const std::string& name, const Manifest& manifest);
   // Drops the replicas and cached data of the database on every live node.
   Status DropCaches(const std::string& name, DatabaseId database_id, TimePoint deadline);
-  // R6: gives `notice` to every reachable node, which also drops its caches. R5 covers the others.
+  // R6: gives `notice` to every reachable node, which also drops its caches. R5 covers the others,
+  // which RevocationTracker::FindMissedNotice() then returns.
   void BroadcastNotice(const std::string& name, DatabaseId database_id,
                        const RevocationNotice& notice);
 

@@ -13,6 +13,8 @@ await cluster.stopNode(firstNode);
 
 const skewedNode = await cluster.addNode("us-2", "us", {
   binary: buildPreloadLauncher({ WALL_CLOCK_OFFSET_MS: IS_CONTROL ? 0 : 24 * 3600 * 1000 }),
+  // Like an earlier release, or a majority of fast clocks.
+  settings: { max_clock_lead: "48h" },
 });
 await cluster.requireSql(skewedNode, "shop", "INSERT INTO orders VALUES (0)");
 await cluster.stopNode(skewedNode);

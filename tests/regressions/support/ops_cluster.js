@@ -68,6 +68,7 @@ export class ManualCluster {
     settings = {},
     usesAuthentication = false,
     profile = "local",
+    timestampRounding,
   } = {}) {
     const cluster = Object.assign(new ManualCluster(), {
       regions,
@@ -87,6 +88,7 @@ export class ManualCluster {
         `127.0.0.1:${cluster.storePort}`,
         "--profile",
         profile,
+        ...(timestampRounding ? ["--timestamp-rounding", timestampRounding] : []),
         ...regions.flatMap((region) => ["--bucket", `bucket-${region}`]),
       ],
       path.join(cluster.directory, "store.log"),

@@ -11,7 +11,11 @@ const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
 });
 const binary = IS_CONTROL ? WAKEDB : buildPreloadLauncher({ WALL_CLOCK_OFFSET_MS: 3600000 });
-const usNode = await cluster.addNode("us-1", "us", { binary, usesProxy: true });
+const usNode = await cluster.addNode("us-1", "us", {
+  binary,
+  usesProxy: true,
+  settings: { max_clock_lead: "2h" },
+});
 const euNode = await cluster.addNode("eu-1", "eu");
 async function restartNode(nextBinary) {
   await cluster.stopNode(usNode);

@@ -6,10 +6,14 @@
 
 #include "base/checksum.h"
 #include "log/stream_recovery.h"
+#include "storage/manifest.h"
 #include "tests/simulation/simulator/random_choice.h"
 
 namespace wakedb {
 namespace {
+
+// Exceeds what a fast monotonic clock adds to a reading of the store's during the longest outage.
+constexpr Duration kMaxCommitTimeLead = 10min;
 
 // Selects a kind of object. The empty string selects all.
 std::string DrawKeyPart() {
@@ -45,6 +49,7 @@ class FaultInjector {
     std::ranges::copy_if(kKinds, std::back_inserter(kinds),
                          [](const auto&) { return DrawOneIn(3); });
     SetInterceptors([this](const InterceptedRequest& request, RequestBehavior& behavior) {
+      CheckCommitTime(request);
       for (const auto& rule : request_rules_) rule(request, behavior);
     });
     const auto mean_interval = DrawValue<Duration>({300ms, 1s, 2s});
@@ -196,7 +201,21 @@ class FaultInjector {
 
   void ShiftWallClock(const std::string& node_id) {
     const auto offset = DrawValue<Duration>({1s, 1min, 48h});
-    cluster_.GetProcess(node_id).ShiftWallClock(DrawOneIn(2) ? offset : -offset);
+    SimulatedProcess& process = cluster_.GetProcess(node_id);
+    if (DrawOneIn(2)) return process.ShiftWallClock(-offset);
+    if (offset > kMaxCommitTimeLead) fast_node_ids_.insert(node_id);
+    process.ShiftWallClock(offset);
+    // It must end, because a node whose clock is ahead owns no database.
+    WaitForFaultEnd();
+    process.ShiftWallClock(-offset);
+  }
+
+  // Several fast clocks can be a majority.
+  void CheckCommitTime(const InterceptedRequest& request) const {
+    if (fast_node_ids_.size() != 1 || !IsPut(request, "/manifests/")) return;
+    const auto manifest = DecodeObject<Manifest>(*request.bytes, request.key);
+    if (manifest && manifest->snapshot.commit.commit_time > GetWallTime() + kMaxCommitTimeLead)
+      targets_.checker.ReportViolation("a fast clock has dated a commit in " + request.key);
   }
 
   // Runs beside the faults, so that they hit hand-offs and the replicas of hot databases.
@@ -264,6 +283,8 @@ class FaultInjector {
   TestCluster& cluster_;
   const Schedule& schedule_;
   std::set<std::string> stopped_node_ids_;
+  // The nodes whose clock has been over kMaxCommitTimeLead ahead.
+  std::set<std::string> fast_node_ids_;
   // They never suspend.
   std::list<MemoryStore::Interceptor> request_rules_;
   size_t fault_count_ = 0;

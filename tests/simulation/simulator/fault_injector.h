@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tests/simulation/simulator/node_faults.h"
+#include "tests/simulation/simulator/promise_checker.h"
 #include "tests/simulation/simulator/scenario.h"
 
 namespace wakedb {
@@ -11,6 +12,7 @@ struct FaultTargets {
   const TestClusterOptions& options;
   // By node id.
   std::map<std::string, NodeFaults>& node_faults;
+  PromiseChecker& checker;
 };
 
 // Draws a subset of the fault kinds and injects them, overlapping, during `schedule`. Returns the

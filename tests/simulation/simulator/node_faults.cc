@@ -97,6 +97,8 @@ class FaultyMembership final : public Membership {
     }
     return peers;
   }
+  std::optional<WallTime> GetPeerClockOrigin() override { return backend_->GetPeerClockOrigin(); }
+  void SetClockAhead(bool is_ahead) override { backend_->SetClockAhead(is_ahead); }
   Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
                            TimePoint deadline) override {
     return backend_->FindNode(region, node_id, deadline);

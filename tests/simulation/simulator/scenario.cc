@@ -98,6 +98,8 @@ TestClusterOptions DrawClusterOptions() {
   options.regions.resize(DrawValue({1, 2, 2, 2, 3}));
   options.nodes_per_region = options.regions.size() == 1 ? DrawValue({2, 3}) : DrawValue({1, 2, 2});
   options.store_profile = DrawValue({"express", "standard", "faulty", "faulty"});
+  using enum TimestampRounding;
+  options.timestamp_rounding = DrawValue({kNone, kDown, kUp});
   options.region_round_trip = DrawValue<Duration>({2ms, 30ms, 150ms});
   options.shares_bucket = DrawOneIn(3);
   VarySetting(options.membership, {{250ms, 750ms}, {1s, 3s}});
@@ -106,11 +108,11 @@ TestClusterOptions DrawClusterOptions() {
   VaryDatabase(options.database);
   spdlog::info(
       "scenario regions={} nodes_per_region={} profile={} shares_bucket={} round_trip_ms={} "
-      "window={} replicate_through_store={} stream_per_database={}",
+      "window={} replicate_through_store={} stream_per_database={} timestamp_rounding={}",
       options.regions.size(), options.nodes_per_region, options.store_profile,
       options.shares_bucket, ToMilliseconds(options.region_round_trip),
       options.database.stream.window, options.database.replicate_through_store,
-      options.database.stream_per_database);
+      options.database.stream_per_database, std::to_underlying(options.timestamp_rounding));
   return options;
 }
 

@@ -170,7 +170,7 @@ SeedOutcome RunScenario(Simulation& simulation) {
   workload.end_time = schedule.end_time;
   Future<bool> finished;
   SpawnFiber([&] {
-    RunPhases(workload, {simulation, cluster, options, node_faults}, schedule);
+    RunPhases(workload, {simulation, cluster, options, node_faults, workload.checker}, schedule);
     finished.SetValue(true);
   });
   if (finished.WaitForValue(schedule.end_time + kCompletionTimeout) == nullptr) {

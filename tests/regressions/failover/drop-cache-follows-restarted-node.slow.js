@@ -1,5 +1,6 @@
-// A node restarts while `sleep` with `drop_cache` waits for it. The request keeps calling the old process, and gets
-// 504 after 30 s although every node is ready. CONTROL=1 resumes the node instead.
+// A node restarts while `sleep` with `drop_cache` waits for it. The request must go on with the new process, instead of
+// calling the old one until it gets 504. CONTROL=1 resumes the node instead.
+// Bug id: ops-153.
 import { createDatabase } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";

@@ -1,5 +1,6 @@
-// One commit on a node whose clock is 20 s ahead dates all commits of the next 20 s, also on nodes with correct clocks. A restore to a
-// timestamp in that interval succeeds and omits them. CONTROL=1 gives that node a correct clock.
+// A node whose clock is 20 s ahead must refuse a write. That commit would date all commits of the next 20 s, also on nodes with
+// correct clocks, and a restore to a timestamp in that interval would omit them. CONTROL=1 gives that node a correct clock.
+// Bug id: core-16.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { buildPreloadLauncher } from "../support/known_support.js";
 import { ManualCluster } from "../support/ops_cluster.js";
@@ -12,8 +13,11 @@ await cluster.stopNode(firstNode);
 
 const skewedNode = await cluster.addNode("us-2", "us", {
   binary: buildPreloadLauncher({ WALL_CLOCK_OFFSET_MS: IS_CONTROL ? 0 : 20000 }),
+  settings: { request_timeout: "1s" },
 });
-await cluster.requireSql(skewedNode, "shop", "INSERT INTO orders VALUES (0)");
+const write = await cluster.runSql(skewedNode, "shop", "INSERT INTO orders VALUES (0)");
+if (!IS_CONTROL && !(write.status === 503 && write.text.includes("max_clock_lead")))
+  reportVerdict(true, `the write on the fast node got ${write.status} ${write.text}`);
 await cluster.stopNode(skewedNode);
 
 // From here on, every clock is correct.
@@ -26,7 +30,6 @@ await sleep(2000);
 await cluster.requireSql(node, "shop", "DELETE FROM orders");
 
 const restore = await cluster.sendAdmin(node, "POST", "/databases/shop/restore", { timestamp });
-if (restore.status === 400) reportVerdict(false, `the restore was refused: ${restore.text}`);
 const { rows } = await cluster.requireSql(node, "shop", "SELECT count(*) FROM orders WHERE id > 0");
 reportVerdict(
   rows[0][0][0] !== "100",

@@ -1,0 +1,52 @@
+# Which wall clock a node may believe
+
+## Problem
+
+Durability and fencing use no clock, but timestamp targets, retention and revocations do. Two faults gave wrong answers:
+
+- **Rounding.** A node read the store's clock from the `LastModified` of its heartbeat, and took it for a lower bound. That holds for MinIO and
+  for the local store, on which everything was tested. Public recordings of Amazon S3 show it rounded *up* to a second. On a mock that does so, commits were
+  dated up to 1 s late, so most forks at a timestamp lacked acknowledged writes, and most tokens issued after a revocation got 401.
+- **A fast node** (core-16). Commit times never fall, so its one commit misdated all later ones.
+
+## A timestamp is an interval
+
+`StoreTimestamp` has no implicit conversion to a time. Each user must ask for the earliest or the latest time, so the compiler found them all.
+
+| User | Bound |
+|---|---|
+| The date of a commit, and "now" for retention | Earliest |
+| The start of a grace period | Latest |
+| The age of a heartbeat | Earliest of the newer, latest of the older |
+| A revocation | Latest |
+
+The error is the coarsest decimal unit that divides the value. A store with milliseconds thus keeps its precision, except for one value in ten.
+
+| Rejected | Reason |
+|---|---|
+| Learning the direction from repeated readings | Rounding up cannot be told from rounding down on a clock that is 1 s ahead. |
+| The `Date` header | Nothing says that the server which answers has the clock that dates objects. |
+| Intersecting successive intervals | With a drifting monotonic clock, the lower bound creeps to the upper one, which is the original fault. |
+| Trusting the node's clock for a revocation if it lies in the interval | A node that is 1.9 s slow would keep the last 1.9 s of tokens. |
+
+So a revocation time can be 2 s in the future, and the response waits for it: at most 2.25 s on a store that rounds up, against 1.5 s. The wait moved from the
+administration to the HTTP endpoint, which had a second one, so a cluster without authentication does not wait.
+
+The first version dated a tombstone with the revocation time. Two deletions of a name within a second then had the same time, which is what orders them. The tombstone now has both times.
+
+## A fast node owns nothing
+
+Two clocks have no majority, which is why [the first attempt](bugs/core-16-fast-clock-misdates-later-commits.md) refused to limit commit times by the store's clock.
+The peers are the third. Each answer to a membership probe carries its sender's time. A node is ahead if it leads the store *and* its peers' median by `max_clock_lead`.
+
+- Both references are kept relative to the node's monotonic clock. Each commit compares them with the wall clock that it would store, so a step is caught by the
+  next commit and not by the next reading. That costs two more clock reads and three atomic loads per commit.
+- A pause that only the monotonic clock misses looks like a step. The monitor therefore reads the store again before it releases anything.
+- The median outlasts the peers. Otherwise the last node of a cluster with a slow store would stop when it is needed most.
+- The store's interval is 2 s wide, as much as the limit. With its upper bound, a lead of up to 4 s passes. With its lower bound, a lone node that is 50 ms ahead
+  fails now and then. So the lower bound applies if peers have answered, and the upper one otherwise.
+- A lone node cannot tell its fast clock from a slow store. It refuses, with an error that names the setting. Dating by the store's clock instead would keep it available, but with a slow store a restore
+  would then include the mistake that it was meant to undo.
+- The node stays ready. It can still forward, and a rollout that waits for readiness could otherwise never start the second node that would outvote a slow store.
+
+What remains: a lead within the limit, a fast store (commit times follow it, so that slow nodes cannot shorten retention), and a fast majority.
