@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [SQLite in a sandbox](sqlite-sandbox.md)
 - [Patching SQLite](sqlite-patches.md)
 - [Review of the sandbox boundary](sandbox-review.md)
+- [Correcting SQLite's writes without causing the next bug](sql-corrections.md)
 - [SQLite's page cache](sqlite-page-cache.md)
 - [The cost of a sandbox instance in warm and mixed reads](instance-size.md)
 - [What a read costs at the peak, and the warm connection](warm-connection.md)

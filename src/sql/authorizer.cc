@@ -58,6 +58,8 @@ int SqlAuthorizer::AuthorizePragma(std::string_view name, Argument argument, boo
     return SQLITE_IGNORE;
   }
   if (!argument) return SQLITE_OK;
+  if (is_temporary && rule->name == kMaxPageCountPragma)
+    return DenyAction("setting PRAGMA temp.max_page_count");
   switch (rule->policy) {
     case kRead:
     case kWrite:

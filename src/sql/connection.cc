@@ -109,7 +109,6 @@ class SqliteConnection final : public Connection {
 
  private:
   Status CreateInstance() {
-    constexpr uint64_t kMaxPageCount = 0xfffffffe;
     ASSIGN_OR_RETURN(LinearMemory memory, LinearMemory::CreateMemory());
     state_.emplace(std::move(memory), max_size_bytes_, options_);
     state_->file.AttachGuest(state_->guest);
@@ -123,7 +122,7 @@ class SqliteConnection final : public Connection {
     state_->guest.compares_indexes = options_.compares_indexes;
     if (options_.fault_functions) instance.CallGuest(kGuestEnableFaults);
     const uint64_t max_page_count =
-        std::clamp<uint64_t>(max_size_bytes_ / page_size_, 1, kMaxPageCount);
+        std::clamp<uint64_t>(max_size_bytes_ / page_size_, 1, kMaxPageLimit);
     if (instance.CallGuest(kGuestConfigure, page_size_, max_page_count) != SQLITE_OK)
       state_->governor.RecordFatalError(
           {ErrorCode::kLimitExceeded, "the connection's memory limit is too low to open it"});
@@ -199,6 +198,8 @@ class SqliteConnection final : public Connection {
     auto& [code, message] = status.error();
     if (code == "SQLITE_FULL") {
       message += fmt::format(" (the database size limit is {} bytes)", max_size_bytes_);
+      if (const uint32_t page_limit = state_->pragmas.GetPageLimit(); page_limit != kMaxPageLimit)
+        message += fmt::format(" (the stream's max_page_count is {})", page_limit);
     } else if (code == "SQLITE_CORRUPT" && state_->pragmas.HasReplacedLike() &&
                message.contains("non-deterministic functions prohibited")) {
       code = "SQLITE_ERROR";

@@ -1,6 +1,8 @@
 #include "sql/pragmas.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -40,6 +42,7 @@ constexpr PragmaRule kRules[] = {
     {"auto_vacuum", kAutoVacuum},
     {"automatic_index", kSession, "1"},
     {kForeignKeys, kSession, "1"},
+    {kMaxPageCountPragma, kSession, "4294967294"},
     {"analysis_limit", kSession},
     {"case_sensitive_like", kSession},
     {"defer_foreign_keys", kSession},
@@ -59,7 +62,6 @@ constexpr PragmaRule kRules[] = {
     {"journal_size_limit", kIgnored},
     {"legacy_file_format", kIgnored},
     {"locking_mode", kIgnored},
-    {"max_page_count", kIgnored},
     {"page_size", kIgnored},
     {"read_uncommitted", kIgnored},
     {"short_column_names", kIgnored},
@@ -77,6 +79,17 @@ constexpr PragmaRule kRules[] = {
     {"writable_schema", kProtected},
 };
 
+// Returns nothing for a `value` that SQLite ignores.
+std::optional<uint32_t> ParsePageLimit(std::string_view value) {
+  const std::string text(value);
+  int64_t page_count = 0;
+  const bool is_integer = absl::StartsWithIgnoreCase(text, "0x")
+                              ? absl::SimpleHexAtoi(text, &page_count)
+                              : absl::SimpleAtoi(text, &page_count);
+  if (!is_integer || page_count <= 0) return std::nullopt;
+  return std::min<int64_t>(page_count, kMaxPageLimit);
+}
+
 }  // namespace
 
 const PragmaRule* FindPragmaRule(std::string_view name) {
@@ -91,6 +104,12 @@ SqlStatus AssignPragma(Instance& instance, const PragmaRule& rule, std::string_v
     return MakeSqlError("SQLITE_ERROR", "value of PRAGMA {} exceeds {} bytes", rule.name,
                         kMaxValueBytes);
   }
+  if (rule.name == kMaxPageCountPragma) {
+    // SQLite's statement would read the file, and could raise the limit above the database's.
+    if (const std::optional<uint32_t> page_limit = ParsePageLimit(value))
+      instance.CallGuest(kGuestSetPageLimit, *page_limit);
+    return {};
+  }
   const std::string escaped_value = absl::StrReplaceAll(std::string(value), {{"'", "''"}});
   RETURN_IF_ERROR(QueryText(instance, fmt::format("PRAGMA {} = '{}'", rule.name, escaped_value)));
   return {};
@@ -100,6 +119,12 @@ bool SessionPragmas::EnforcesForeignKeys() const {
   return std::ranges::none_of(values_, [](const auto& entry) {
     return entry.first == kForeignKeys && entry.second == "0";
   });
+}
+
+uint32_t SessionPragmas::GetPageLimit() const {
+  const auto entry = std::ranges::find(values_, kMaxPageCountPragma, &Values::value_type::first);
+  return entry == values_.end() ? kMaxPageLimit
+                                : ParsePageLimit(entry->second).value_or(kMaxPageLimit);
 }
 
 SqlStatus SessionPragmas::AssignValue(Instance& instance, const PragmaRule& rule,
@@ -113,6 +138,11 @@ SqlStatus SessionPragmas::AssignValue(Instance& instance, const PragmaRule& rule
     instance.CallGuest(kGuestDiscardSchema);
   }
   RETURN_IF_ERROR(AssignPragma(instance, rule, value));
+  if (rule.name == kMaxPageCountPragma) {
+    if (const std::optional<uint32_t> page_limit = ParsePageLimit(value))
+      StoreValue(rule, std::to_string(*page_limit));
+    return {};
+  }
   return RecordValue(instance, rule, value);
 }
 
@@ -140,7 +170,10 @@ SqlStatus SessionPragmas::ReplaceValues(Instance& instance, const Values& values
 
 SqlStatus SessionPragmas::RefreshValues(Instance& instance) {
   for (const auto& [name, value] : Values(values_)) {
-    RETURN_IF_ERROR(RecordValue(instance, *FindPragmaRule(name), value));
+    const PragmaRule& rule = *FindPragmaRule(name);
+    // SQLite has raised the limit if the file was larger, and the file can shrink.
+    RETURN_IF_ERROR(name == kMaxPageCountPragma ? AssignPragma(instance, rule, value)
+                                                : RecordValue(instance, rule, value));
   }
   return {};
 }
@@ -152,10 +185,14 @@ SqlStatus SessionPragmas::RecordValue(Instance& instance, const PragmaRule& rule
   const auto current_value = QueryText(instance, fmt::format("PRAGMA {}", rule.name));
   const std::string_view value = current_value && *current_value ? **current_value : assigned_value;
   if (value.size() > kMaxValueBytes) instance.RejectGuest("oversized PRAGMA value");
-  std::erase_if(values_, [&](const auto& entry) { return entry.first == rule.name; });
-  if (value != rule.default_value) values_.emplace_back(rule.name, value);
+  StoreValue(rule, value);
   if (!current_value) return std::unexpected(current_value.error());
   return {};
+}
+
+void SessionPragmas::StoreValue(const PragmaRule& rule, std::string_view value) {
+  std::erase_if(values_, [&](const auto& entry) { return entry.first == rule.name; });
+  if (value != rule.default_value) values_.emplace_back(rule.name, value);
 }
 
 void ResetTransactionPragmas(SessionPragmas::Values& values) {

@@ -8,6 +8,10 @@
 
 namespace wakedb {
 
+inline constexpr std::string_view kMaxPageCountPragma = "max_page_count";
+// SQLite's largest page number, and the default of that PRAGMA.
+inline constexpr uint32_t kMaxPageLimit = 0xfffffffe;
+
 enum class PragmaPolicy : uint8_t {
   kRead,        // Only reads, with or without an argument.
   kWrite,       // Writes, with or without an argument.
@@ -46,6 +50,8 @@ class SessionPragmas {
 
   const Values& GetValues() const { return values_; }
   bool EnforcesForeignKeys() const;
+  // The stream's max_page_count.
+  uint32_t GetPageLimit() const;
   // Setting case_sensitive_like makes LIKE non-deterministic for the rest of the connection's life.
   bool HasReplacedLike() const { return has_replaced_like_; }
 
@@ -57,6 +63,7 @@ class SessionPragmas {
  private:
   SqlStatus RecordValue(Instance& instance, const PragmaRule& rule,
                         std::string_view assigned_value);
+  void StoreValue(const PragmaRule& rule, std::string_view value);
 
   Values values_;
   bool has_replaced_like_ = false;

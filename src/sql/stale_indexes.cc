@@ -1,5 +1,7 @@
 #include "sql/stale_indexes.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/savepoint.h"
 #include "sql/tokenizer.h"
 
@@ -128,6 +130,11 @@ SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& h
   ASSIGN_OR_RETURN(const auto defer_foreign_keys, QueryText(instance, "PRAGMA defer_foreign_keys"));
   ASSIGN_OR_RETURN(const std::vector<StaleIndex> indexes, ListStaleIndexes(connection));
   connection.governor.StartTimeout(kRebuildTimeout);
+  // A failure affects every stream, so the max_page_count of this one must not cause it.
+  instance.CallGuest(kGuestSetPageLimit, kMaxPageLimit);
+  const absl::Cleanup restore_page_limit = [&] {
+    instance.CallGuest(kGuestSetPageLimit, connection.pragmas.GetPageLimit());
+  };
   RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
     RETURN_IF_ERROR(OpenWriteTransaction(connection));
     uint32_t failures = 0;

@@ -389,6 +389,9 @@ SqlStatus StatementRunner::WriteDescription(const CompiledStatement& statement,
 SqlStatus StatementRunner::ApplyInterceptedPragma() {
   const SqlAuthorizer::InterceptedPragma& pragma = connection_.authorizer.GetInterceptedPragma();
   if (pragma.rule == nullptr || pragma.rule->policy == PragmaPolicy::kIgnored) return {};
+  // A node of release 0.3.0 ignores this PRAGMA, and would reject it in a stream's state.
+  if (pragma.rule->name == kMaxPageCountPragma && context_.host.GetFormatLevel() < FormatLevel::kV4)
+    return {};
   return connection_.authorizer.RunTrusted([&] {
     if (pragma.rule->policy == PragmaPolicy::kSession) {
       return connection_.pragmas.AssignValue(instance_, *pragma.rule, pragma.value);

@@ -1,12 +1,14 @@
-// Runs each case of the tables in sql/cases in its own database of one cluster. See docs/testing.md.
+// Runs each case of the tables in sql/cases, and each random script, in its own database of one cluster. See docs/testing.md.
 import assert from "node:assert/strict";
 import { readdirSync } from "node:fs";
 import { after, describe, it } from "node:test";
 
 import { IS_CONTROL } from "./support/harness.js";
 import { ManualCluster } from "./support/ops_cluster.js";
-import { checkSteps, VERIFY } from "./support/sql_steps.js";
+import { generateScript, GENERATORS } from "./support/sql_generators.js";
+import { checkSteps, runStatements, VERIFY } from "./support/sql_steps.js";
 
+const SCRIPT_COUNT = Number(process.env.SCRIPT_COUNT ?? 30);
 const CASES_DIRECTORY = new URL("sql/cases/", import.meta.url);
 const tables = [];
 for (const fileName of readdirSync(CASES_DIRECTORY))
@@ -33,6 +35,24 @@ for (const [fileName, cases] of tables) {
     for (const { name, steps } of cases) it(name, () => checkCase(steps));
   });
 }
+
+describe("random scripts agree with their references", () => {
+  for (const [name, generator] of Object.entries(GENERATORS)) {
+    it(name, async () => {
+      for (let seed = 0; seed < SCRIPT_COUNT; seed++) {
+        const script = generateScript(generator, seed);
+        const results = await runStatements(
+          cluster,
+          node,
+          await createDatabase(),
+          script.statements,
+        );
+        const failure = script.findFailure(results.map(({ rows, error }) => ({ rows, error })));
+        if (failure) assert.fail(`seed ${seed}:\n${script.statements.join(";\n")};\n\n${failure}`);
+      }
+    });
+  }
+});
 
 it("each kind of expectation can fail", { skip: IS_CONTROL }, async () => {
   for (const step of [

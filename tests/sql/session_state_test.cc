@@ -79,5 +79,26 @@ SQL_TEST(SessionStateTest, ConnectionIsReusedOnlyAfterOrdinaryErrors) {
   EXPECT_FALSE(session.connection->IsReusable());
 }
 
+SQL_TEST(SessionStateTest, MaxPageCountFollowsItsStreamFromFormatLevel4) {
+  const std::string insert_sql = "INSERT INTO t VALUES (zeroblob(100000))";
+  TestDatabase database;
+  TestSession session(database);
+  database.format_level = FormatLevel::kV3;
+  session.RunScript("CREATE TABLE t(a); PRAGMA max_page_count = 10;" + insert_sql);
+  EXPECT_THAT(session.state.pragmas, testing::IsEmpty());
+
+  database.format_level = FormatLevel::kV4;
+  session.RunScript("PRAGMA max_page_count = 10");
+  TestSession other_session(database);
+  std::swap(session.connection, other_session.connection);
+  EXPECT_STEP_ERROR(session.RunSql(insert_sql), "SQLITE_FULL", "max_page_count is 10");
+  other_session.RunScript(insert_sql);
+
+  // The limit does not stay at the size of a larger file.
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(2));
+  other_session.RunScript("DELETE FROM t; VACUUM");
+  EXPECT_EQ(session.QueryValue("PRAGMA max_page_count"), Value(10));
+}
+
 }  // namespace
 }  // namespace wakedb

@@ -116,6 +116,18 @@ SQL_TEST(StaleIndexesTest, AFailingExpressionDoesNotStopWrites) {
   EXPECT_TRUE(UsesIndex(session, "SELECT x FROM other WHERE abs(x) = 1", "second"));
 }
 
+SQL_TEST(StaleIndexesTest, TheRebuildIgnoresThePageLimitOfItsStream) {
+  TestDatabase database(MakeForeignFile(R"(
+      WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 5000)
+      INSERT INTO t(name) SELECT 'a' || i FROM n;
+      CREATE INDEX computed ON t(name) WHERE upper(name) >= 'a')"));
+  TestSession session(database);
+  session.RunScript("PRAGMA max_page_count = 1");
+  EXPECT_STEP_ERROR(session.RunSql("INSERT INTO other VALUES (zeroblob(100000))"), "SQLITE_FULL");
+  EXPECT_THAT(database.rebuild_failures, testing::IsEmpty());
+  EXPECT_TRUE(UsesIndex(session, "SELECT name FROM t WHERE lower(name) >= 'a'"));
+}
+
 SQL_TEST(StaleIndexesTest, TheRebuildReachesTheSizeLimit) {
   for (const bool is_unique : {false, true}) {
     const std::string file = MakeForeignFile(fmt::format(R"(

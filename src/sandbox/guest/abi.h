@@ -38,6 +38,7 @@ enum GuestCall : uint32_t {
   kGuestEnterClone,             // (); the first call of a clone, which lacks the `page_slabs`
   // (statement) -> whether it writes only temporary tables, and may read the main database
   kGuestIsTemporaryWriteFromMain,
+  kGuestSetPageLimit,  // (max page count); that of kGuestConfigure still applies
 };
 
 // Calls of the guest.

@@ -94,6 +94,16 @@ static void PublishHotRanges(void) {
   memcpy(shared_state.input_buffer, ranges, sizeof(ranges));
 }
 
+static Pgno configured_page_limit;
+
+// The pager must be able to read a larger file. It raises the limit when a transaction starts.
+static void SetPageLimit(Pgno max_page_count) {
+  Btree* const tree = database->aDb[0].pBt;
+  const Pgno page_count =
+      sqlite3BtreeTxnState(tree) == SQLITE_TXN_NONE ? 0 : sqlite3BtreeLastPage(tree);
+  sqlite3BtreeMaxPageCount(tree, MAX(MIN(max_page_count, configured_page_limit), page_count));
+}
+
 static int ConfigureInstance(int page_size, Pgno max_page_count) {
   // The first call discards the generator's state, and the second seeds it.
   char random_byte;
@@ -102,7 +112,8 @@ static int ConfigureInstance(int page_size, Pgno max_page_count) {
   Btree* const tree = database->aDb[0].pBt;
   const int code = sqlite3BtreeSetPageSize(tree, page_size, 0, 0);
   sqlite3BtreeSetCacheSize(tree, -kPageCacheKiB);
-  sqlite3BtreeMaxPageCount(tree, max_page_count);
+  configured_page_limit = max_page_count;
+  SetPageLimit(max_page_count);
   is_configured = true;
   return code;
 }
@@ -175,6 +186,9 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
       return (uintptr_t)&shared_state;
     case kGuestConfigure:
       return ConfigureInstance((int)first, second);
+    case kGuestSetPageLimit:
+      SetPageLimit(first);
+      return 0;
     case kGuestSetLimit:
       return sqlite3_limit(database, (int)first, value);
     case kGuestSetOption:

@@ -77,6 +77,12 @@ bool HasAmbiguousDefault(Table* table, Column* column);
 // or a virtual column that may read a REAL one.
 bool HasAmbiguousNumericType(const Index* index, int key_index);
 
+// As in SQLite's UPDATE, an array of changes is negative for each column that keeps its value.
+enum { kUnchanged = -1, kChanged = 0 };
+// Extends `changes` to the virtual columns that depend on a changed column.
+void MarkVirtualColumns(Table* table, int* changes);
+bool UsesChangedColumn(const Index* index, int* changes);
+
 // After a failed rebuild, this lists every index that it could have affected.
 const char* GetStaleIndexName(uint32_t skipped_count);
 bool HasStaleIndexes(void);

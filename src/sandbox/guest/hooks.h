@@ -90,6 +90,8 @@ bool IsSubqueryOrderReliable(const struct SrcList* sources, int flags);
 // The conditions that SQLite lacks for copying the records of `source` to `destination`, which has
 // as many columns.
 bool CanCopyRecords(const struct Table* source, const struct Table* destination);
+// Whether a new row of `table` can be the missing parent of a counted foreign key violation.
+bool MayResolveViolations(const struct Parse* parser, struct Table* table);
 
 // Copies the row at `cursor` to new registers and returns the first, or 0 if no REPLACE of an
 // UPDATE with the OE_* `conflict_resolution` can change that row.
@@ -101,10 +103,17 @@ void CodeRowSnapshotCheck(struct Parse* parser, struct Table* table, int cursor,
 // Jumps to `success_label` if the index entry at `cursor` has the rowid in `rowid_register`.
 void CodeReplacedRowExemption(struct Parse* parser, int cursor, int rowid_register,
                               int success_label);
-// Fails an INSERT if a unique index has the key of its new row. Each index of `table` has a cursor
-// from `first_cursor` on, and an element of `record_registers`, which its key's registers follow.
-void CodeUniquenessRecheck(struct Parse* parser, const struct Table* table, int first_cursor,
-                           const int* record_registers);
+// Fails a write if another row has a unique key of its new row. Each index of `table` has a cursor
+// from `first_cursor` on, and an element of `record_registers`, which its key's registers follow,
+// or which is 0 if it is unchanged. `old_row` is the rowid register of an UPDATE, or 0.
+void CodeUniquenessRecheck(struct Parse* parser, struct Table* table, int first_cursor,
+                           const int* record_registers, int old_row);
+
+// Applies the affinities of the columns of `table` to the registers from `row` on.
+void CodeRowAffinity(struct Parse* parser, const struct Table* table, int row);
+// Copies the rowid that the virtual `table` has assigned to register `row`, which its columns
+// follow, and to a column that is another name of it.
+void CodeAssignedRowid(struct Parse* parser, struct Table* table, int rowid_register, int row);
 
 // Consumes `equality`, which is `parent = child` for column `key_index` of a foreign key, and
 // returns a condition that compares with the parent's affinity. `parent_key` is null for a rowid.
@@ -118,6 +127,12 @@ int CodeKeyOperation(struct Parse* parser, const struct Expr* cast, int target);
 bool DependsOnStoredColumn(const struct Index* index);
 // Whether that holds, but `changes` is negative for every column that `index` uses.
 bool IsKeyOnlyRecomputed(const struct Index* index, int* changes);
+// Whether `expression` uses a STORED column of `table`, also through virtual columns.
+bool UsesStoredColumn(struct Table* table, struct Expr* expression);
+// Fails an UPDATE if such a column of a foreign key has no assigned input in `changes`, but differs
+// between the row at `cursor` and the registers from `new_row` on.
+void CodeRecomputedKeyCheck(struct Parse* parser, struct Table* table, int cursor, int new_row,
+                            const int* changes);
 // Generates instructions that fail the statement if `table` has rows, and a column `name` would
 // change the meaning of an index.
 void CheckNewColumnName(struct Parse* parser, struct Table* table, const char* name,

@@ -2,11 +2,7 @@
 
 #include "guest.h"
 
-// As in SQLite's UPDATE, an array of changes is negative for each column that keeps its value.
-enum { kUnchanged = -1, kChanged = 0 };
-
-// Extends `changes` to the virtual columns that depend on a changed column.
-static void MarkVirtualColumns(Table* table, int* changes) {
+void MarkVirtualColumns(Table* table, int* changes) {
   for (bool has_progress = true; has_progress;) {
     has_progress = false;
     for (int column_index = 0; column_index < table->nCol; ++column_index) {
@@ -20,29 +16,13 @@ static void MarkVirtualColumns(Table* table, int* changes) {
   }
 }
 
-static bool UsesChangedColumn(const Index* index, int* changes) {
+bool UsesChangedColumn(const Index* index, int* changes) {
   for (int key_index = 0; key_index < index->nKeyCol; ++key_index) {
     Expr column = {.op = TK_COLUMN, .iColumn = index->aiColumn[key_index]};
     Expr* const key = column.iColumn == XN_EXPR ? index->aColExpr->a[key_index].pExpr : &column;
     if (sqlite3ExprReferencesUpdatedColumn(key, changes, false)) return true;
   }
   return sqlite3ExprReferencesUpdatedColumn(index->pPartIdxWhere, changes, false);
-}
-
-bool DependsOnStoredColumn(const Index* index) {
-  Table* const table = index->pTable;
-  if ((table->tabFlags & TF_HasStored) == 0) return false;
-  int changes[table->nCol];
-  for (int column_index = 0; column_index < table->nCol; ++column_index) {
-    changes[column_index] =
-        (table->aCol[column_index].colFlags & COLFLAG_STORED) != 0 ? kChanged : kUnchanged;
-  }
-  MarkVirtualColumns(table, changes);
-  return UsesChangedColumn(index, changes);
-}
-
-bool IsKeyOnlyRecomputed(const Index* index, int* changes) {
-  return DependsOnStoredColumn(index) && !UsesChangedColumn(index, changes);
 }
 
 struct IdentifierSearch {

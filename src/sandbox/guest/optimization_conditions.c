@@ -17,6 +17,17 @@ bool IsSubqueryOrderReliable(const SrcList* sources, int flags) {
   return true;
 }
 
+bool MayResolveViolations(const Parse* parser, Table* table) {
+  if ((database->flags & SQLITE_ForeignKeys) == 0) return false;
+  // Outside a trigger, an INSERT starts without violations of immediate keys.
+  const bool counts_immediate_keys =
+      parser->pToplevel != NULL || (database->flags & SQLITE_DeferFKs) != 0;
+  for (const FKey* key = sqlite3FkReferences(table); key != NULL; key = key->pNextTo) {
+    if (key->isDeferred || counts_immediate_keys) return true;
+  }
+  return false;
+}
+
 bool CanCopyRecords(const Table* source, const Table* destination) {
   if ((database->mDbFlags & DBFLAG_Vacuum) != 0) return true;
   // A UNIQUE index of a WITHOUT ROWID table can pass for a primary key with another column order.

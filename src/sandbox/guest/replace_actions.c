@@ -1,6 +1,6 @@
 // An UPDATE computes its new row before REPLACE deletes the conflicting rows. It must not overwrite
 // what the foreign key actions or triggers of those deletions then write to the same row.
-// An INSERT replaces a rowid after its uniqueness checks, which such writes can invalidate too.
+// Such writes can also invalidate the uniqueness checks that precede a deletion.
 
 #include "guest.h"
 
@@ -71,17 +71,42 @@ void CodeReplacedRowExemption(Parse* parser, int cursor, int rowid_register, int
   sqlite3VdbeChangeP5(parser->pVdbe, SQLITE_NOTNULL);
 }
 
-void CodeUniquenessRecheck(Parse* parser, const Table* table, int first_cursor,
-                           const int* record_registers) {
+// The same for a WITHOUT ROWID table, whose columns follow register `row`.
+static void CodePrimaryKeyExemption(Parse* parser, Index* index, int cursor, int row,
+                                    int success_label) {
+  Vdbe* const machine = parser->pVdbe;
+  const Index* const primary_key = sqlite3PrimaryKeyIndex(index->pTable);
+  const int conflicting_value = ++parser->nMem;
+  const int mismatch_label = sqlite3VdbeMakeLabel(parser);
+  for (int key_index = 0; key_index < primary_key->nKeyCol; ++key_index) {
+    const int column = primary_key->aiColumn[key_index];
+    sqlite3VdbeAddOp3(machine, OP_Column, cursor, sqlite3TableColumnToIndex(index, column),
+                      conflicting_value);
+    sqlite3VdbeAddOp4(machine, OP_Ne, conflicting_value, mismatch_label,
+                      row + 1 + sqlite3TableColumnToStorage(index->pTable, (i16)column),
+                      (char*)sqlite3LocateCollSeq(parser, primary_key->azColl[key_index]),
+                      P4_COLLSEQ);
+  }
+  sqlite3VdbeGoto(machine, success_label);
+  sqlite3VdbeResolveLabel(machine, mismatch_label);
+}
+
+void CodeUniquenessRecheck(Parse* parser, Table* table, int first_cursor,
+                           const int* record_registers, int old_row) {
   Vdbe* const machine = parser->pVdbe;
   int position = 0;
   for (Index* index = table->pIndex; index != NULL; index = index->pNext, ++position) {
-    if (!IsUniqueIndex(index)) continue;
-    const int success_label = sqlite3VdbeMakeLabel(parser);
     const int record = record_registers[position];
+    if (!IsUniqueIndex(index) || record == 0) continue;
+    const int cursor = first_cursor + position;
+    const int success_label = sqlite3VdbeMakeLabel(parser);
     if (index->pPartIdxWhere != NULL) sqlite3VdbeAddOp2(machine, OP_IsNull, record, success_label);
-    sqlite3VdbeAddOp4Int(machine, OP_NoConflict, first_cursor + position, success_label, record + 1,
-                         index->nKeyCol);
+    sqlite3VdbeAddOp4Int(machine, OP_NoConflict, cursor, success_label, record + 1, index->nKeyCol);
+    if (old_row != 0 && HasRowid(table)) {
+      CodeReplacedRowExemption(parser, cursor, old_row, success_label);
+    } else if (old_row != 0) {
+      CodePrimaryKeyExemption(parser, index, cursor, old_row, success_label);
+    }
     sqlite3UniqueConstraint(parser, OE_Abort, index);
     sqlite3VdbeResolveLabel(machine, success_label);
   }

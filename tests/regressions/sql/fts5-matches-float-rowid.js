@@ -1,9 +1,10 @@
 // FTS5 ignores `rowid = ?` beside MATCH unless the value is an integer, and @libsql/client sends each JavaScript
 // number as a float. CONTROL=1 casts the argument to INTEGER.
 // Bug id: sql-142.
-import { requirePackage } from "../support/harness.js";
-import { checkSqlCases } from "../support/sql_cases.js";
+import { IS_CONTROL, reportVerdict, requirePackage } from "../support/harness.js";
+import { ManualCluster } from "../support/ops_cluster.js";
 
+// A statement that is an array has the form [trigger, control].
 const CASES = [
   {
     name: "SELECT",
@@ -54,9 +55,18 @@ const CASES = [
   },
 ];
 
-await checkSqlCases(CASES, async (cluster, node, database, statements) => {
-  const client = requirePackage("@libsql/client").createClient({
-    url: `${node.url}/db/${database}/`,
-  });
-  return (await client.batch(statements, "write")).at(-1).rows.map((row) => Array.from(row));
-});
+const { createClient } = requirePackage("@libsql/client");
+const cluster = await ManualCluster.start();
+const node = await cluster.addNode("a", "us");
+const failures = [];
+for (const [index, { name, statements, expected }] of CASES.entries()) {
+  await cluster.requireAdmin(node, "PUT", `/databases/db${index}`, {});
+  const results = await createClient({ url: `${node.url}/db/db${index}/` }).batch(
+    statements.map((item) => (Array.isArray(item) ? item[Number(IS_CONTROL)] : item)),
+    "write",
+  );
+  const rows = results.at(-1).rows.map((row) => Array.from(row));
+  if (rows.join(";") !== expected.join(";"))
+    failures.push(`${name}: [${rows.join(";")}] instead of [${expected.join(";")}]`);
+}
+reportVerdict(failures.length > 0, failures.join(" | ") || "all results are correct");

@@ -112,4 +112,66 @@ export default [
       },
     ],
   })),
+  // sql-200: A REPLACE deletion cascades to a trigger that writes a UNIQUE value that was already
+  // checked.
+  ...[
+    "INSERT INTO parent VALUES (3, 9, 1)",
+    "INSERT OR REPLACE INTO parent VALUES (1, 9, 1) ON CONFLICT(a) DO UPDATE SET b = 0",
+  ].map((sql) => ({
+    name: `the cascade of a replaced UNIQUE value keeps another key unique: ${sql.includes("CONFLICT") ? "upsert" : "INSERT"}`,
+    steps: [
+      "PRAGMA foreign_keys = ON",
+      "CREATE TABLE parent(id INTEGER PRIMARY KEY, a UNIQUE, b UNIQUE ON CONFLICT REPLACE)",
+      "CREATE TABLE child(parent_id REFERENCES parent ON DELETE CASCADE)",
+      {
+        sql: "CREATE TRIGGER assign_key AFTER DELETE ON child BEGIN UPDATE parent SET a = 9 WHERE id = 2; END",
+        control:
+          "CREATE TRIGGER assign_key AFTER DELETE ON child BEGIN UPDATE parent SET a = 8 WHERE id = 2; END",
+      },
+      "INSERT INTO parent VALUES (1, 1, 1), (2, 2, 2)",
+      "INSERT INTO child VALUES (1)",
+      { sql, error: "SQLITE_CONSTRAINT: UNIQUE constraint failed: parent.a" },
+      { sql: "PRAGMA integrity_check", rows: [["ok"]] },
+    ],
+  })),
+  // sql-200: The second check of an UPDATE omits the same indexes. For the others, it compares an outdated register.
+  ...["", "WITHOUT ROWID"].flatMap((options) => [
+    {
+      name: `the trigger of a row that an UPDATE replaces keeps another key unique ${options}`.trim(),
+      steps: [
+        "PRAGMA recursive_triggers = ON",
+        `CREATE TABLE t(id INTEGER PRIMARY KEY, a UNIQUE, b UNIQUE ON CONFLICT REPLACE) ${options}`,
+        "CREATE TABLE child(id REFERENCES t ON DELETE CASCADE)",
+        "CREATE TRIGGER assign_key AFTER DELETE ON child BEGIN UPDATE t SET a = 9 WHERE id = 2; END",
+        "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3)",
+        "INSERT INTO child VALUES (1)",
+        {
+          sql: "UPDATE t SET a = 9, b = 1 WHERE id = 3",
+          error: "SQLITE_CONSTRAINT: UNIQUE constraint failed: t.a",
+        },
+        { sql: "PRAGMA integrity_check", rows: [["ok"]] },
+      ],
+    },
+    {
+      name: `UPDATE OR REPLACE does not conflict with its own row ${options}`.trim(),
+      steps: [
+        `CREATE TABLE t(id INTEGER PRIMARY KEY, a UNIQUE, b UNIQUE) ${options}`,
+        "CREATE TABLE child(id REFERENCES t)",
+        "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)",
+        "UPDATE OR REPLACE t SET a = 1, b = 2 WHERE id = 2",
+        { sql: "SELECT * FROM t", rows: [[2, 1, 2]] },
+      ],
+    },
+  ]),
+  // sql-210: After a conflict of the rowid, the excluded values lack the affinity of their columns.
+  ...["", "STRICT"].map((options) => ({
+    name: `an upsert applies the affinity to its excluded values ${options}`.trim(),
+    steps: [
+      `CREATE TABLE stock(id INTEGER PRIMARY KEY, quantity INTEGER) ${options}`,
+      "INSERT INTO stock VALUES (1, 10)",
+      "INSERT INTO stock VALUES (1, '9') ON CONFLICT(id) DO UPDATE SET quantity = max(quantity, excluded.quantity)",
+      "INSERT INTO stock VALUES (1, 'unused') ON CONFLICT(id) DO UPDATE SET quantity = quantity + 1",
+      { sql: "SELECT quantity FROM stock", rows: [[11]] },
+    ],
+  })),
 ];

@@ -166,4 +166,46 @@ export default [
       { sql: "SELECT * FROM node", rows: [["2", null]] },
     ],
   },
+  // sql-183: An UPDATE of a key finds its own old row as a child, which cancels the violation of
+  // another child.
+  {
+    name: "an UPDATE of a key counts its own row once",
+    steps: [
+      "CREATE TABLE node(id TEXT PRIMARY KEY, parent_id TEXT REFERENCES node)",
+      "INSERT INTO node VALUES (1, NULL), (2, 1), (3, 2)",
+      {
+        sql: "UPDATE OR REPLACE node SET id = 1 WHERE id = 2",
+        control: "UPDATE OR REPLACE node SET id = 1, parent_id = 1 WHERE id = 2",
+        error: "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed",
+      },
+      { sql: "SELECT count(*) FROM pragma_foreign_key_check", rows: [[0]] },
+    ],
+  },
+  // sql-184: A row that references itself only under the collation of its key is refused.
+  {
+    name: "a self-reference obeys the collation of its key",
+    steps: [
+      "CREATE TABLE node(id TEXT COLLATE NOCASE PRIMARY KEY, parent_id TEXT REFERENCES node)",
+      { sql: "INSERT INTO node VALUES ('a', 'A')", control: "INSERT INTO node VALUES ('a', 'a')" },
+      { sql: "SELECT count(*) FROM node", rows: [[1]] },
+    ],
+  },
+  // sql-213: INSERT ... SELECT * copies its records without searching for their children.
+  ...[
+    ["DEFERRABLE INITIALLY DEFERRED", "OFF"],
+    ["NOT DEFERRABLE", "ON"],
+  ].map(([deferral, pragmaValue]) => ({
+    name: `INSERT ... SELECT * resolves a deferred violation: ${deferral}`,
+    steps: [
+      "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
+      "CREATE TABLE source(id INTEGER PRIMARY KEY)",
+      `CREATE TABLE child(parent_id REFERENCES parent ${deferral})`,
+      "INSERT INTO source VALUES (1)",
+      "BEGIN",
+      `PRAGMA defer_foreign_keys = ${pragmaValue}`,
+      "INSERT INTO child VALUES (1)",
+      "INSERT INTO parent SELECT * FROM source",
+      "COMMIT",
+    ],
+  })),
 ];

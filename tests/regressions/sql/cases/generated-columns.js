@@ -100,4 +100,82 @@ export default [
       },
     ],
   },
+  // sql-91: An UPDATE of another column changes a STORED column with a JSON input, and does not
+  // check its constraints.
+  {
+    name: "a recomputed STORED column obeys its constraint: CHECK",
+    steps: [
+      "CREATE TABLE post(tags, view_count, document AS (json_array(tags)) STORED CHECK (document = '[[1]]'))",
+      "INSERT INTO post VALUES (json_array(1), 0)",
+      {
+        sql: "UPDATE post SET view_count = 1",
+        control: "SELECT 1",
+        error: "SQLITE_CONSTRAINT: CHECK constraint failed: document = '[[1]]'",
+      },
+      { sql: "PRAGMA integrity_check", rows: [["ok"]] },
+    ],
+  },
+  {
+    name: "a recomputed STORED column obeys its constraint: foreign key",
+    steps: [
+      "CREATE TABLE template(document PRIMARY KEY)",
+      "INSERT INTO template VALUES ('[[1]]')",
+      "CREATE TABLE post(tags, view_count, document AS (json_array(tags)) STORED REFERENCES template)",
+      "INSERT INTO post VALUES (json_array(1), 0)",
+      {
+        sql: "UPDATE post SET view_count = 1",
+        control: "SELECT 1",
+        error:
+          "SQLITE_CONSTRAINT: the UPDATE would change the generated column post.document, which a foreign key uses, without assigning any of its inputs; assign one too",
+      },
+      "PRAGMA foreign_key_check",
+    ],
+  },
+  {
+    name: "a recomputed STORED column obeys its constraint: parent key",
+    steps: [
+      "CREATE TABLE post(tags, view_count, document AS (json_array(tags)) STORED UNIQUE)",
+      "CREATE TABLE link(document REFERENCES post(document) ON UPDATE CASCADE)",
+      "INSERT INTO post VALUES (json_array(1), 0)",
+      "INSERT INTO link VALUES ('[[1]]')",
+      {
+        sql: "UPDATE post SET view_count = 1",
+        error:
+          "SQLITE_CONSTRAINT: the UPDATE would change the generated column post.document, which a foreign key uses, without assigning any of its inputs; assign one too",
+      },
+      "UPDATE post SET view_count = 1, tags = tags",
+      "UPDATE post SET view_count = 2",
+      "PRAGMA foreign_key_check",
+    ],
+  },
+  // sql-212: Before a BEFORE UPDATE trigger, an input of a generated column is NULL unless the trigger or SET names it.
+  {
+    name: "a BEFORE trigger reads a generated column",
+    steps: [
+      "CREATE TABLE t(a, b, g AS (a + b))",
+      "CREATE TABLE audit(value)",
+      "CREATE TRIGGER record BEFORE UPDATE ON t BEGIN INSERT INTO audit VALUES (new.g); END",
+      "INSERT INTO t VALUES (1, 2)",
+      "UPDATE t SET a = 10",
+      { sql: "SELECT value FROM audit", rows: [[12]] },
+    ],
+  },
+  {
+    name: "a BEFORE trigger causes no error in a generated column that it does not read",
+    steps: [
+      "CREATE TABLE t(label, value, g AS (json_object(label, value)))",
+      "CREATE TRIGGER inspect BEFORE UPDATE ON t BEGIN SELECT new.value; END",
+      "INSERT INTO t VALUES ('a', 1)",
+      "UPDATE t SET value = 2",
+    ],
+  },
+  // sql-215: An untyped STORED column stores a whole number of a generated REAL column as an INTEGER.
+  {
+    name: "an untyped STORED column keeps the type of a generated REAL",
+    steps: [
+      "CREATE TABLE t(a, g REAL AS (a + 1), s AS (g) STORED)",
+      "INSERT INTO t VALUES (2)",
+      { sql: "SELECT s FROM t", rows: [[{ real: 3 }]] },
+    ],
+  },
 ];

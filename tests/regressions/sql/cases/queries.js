@@ -101,4 +101,17 @@ export default [
       },
     ],
   },
+  // sql-211: The later rows of VALUES skip name resolution, which gives IS TRUE its meaning and checks function calls.
+  {
+    name: "every row of VALUES is resolved",
+    steps: [
+      "CREATE TABLE t(a)",
+      "INSERT INTO t VALUES (0), (2 IS TRUE), (NULL IS NOT FALSE)",
+      { sql: "SELECT a FROM t", rows: [[0], [1], [1]] },
+      {
+        sql: "VALUES (1), (sqlite_drop_column(0, '', 0))",
+        error: "SQLITE_ERROR: no such function: sqlite_drop_column",
+      },
+    ],
+  },
 ];

@@ -90,4 +90,23 @@ export default [
       { sql: "SELECT rowid FROM documents('x') ORDER BY rank", rows: [[1], [2]] },
     ],
   },
+  // sql-214: RETURNING is computed before the module assigns the rowid, or ignores the row.
+  ...[
+    ["fts5(a, b)", "rowid"],
+    ["fts4(a, b)", "docid"],
+    ["rtree(id, a, b)", "id"],
+  ].map(([module, rowidName]) => ({
+    name: `RETURNING has the assigned rowid: ${module}`,
+    steps: [
+      `CREATE VIRTUAL TABLE t USING ${module}`,
+      {
+        sql: `INSERT INTO t(a, b) VALUES (1, 2), (3, 4) RETURNING rowid * 10 + ${rowidName}`,
+        rows: [[11], [22]],
+      },
+      {
+        sql: `INSERT OR IGNORE INTO t(${rowidName}, a, b) VALUES (2, 5, 6), (7, 5, 6) RETURNING rowid`,
+        rows: [[7]],
+      },
+    ],
+  })),
 ];

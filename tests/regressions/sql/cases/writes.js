@@ -145,4 +145,48 @@ export default [
       { sql: "PRAGMA integrity_check", rows: [["ok"]] },
     ],
   },
+  // sql-217: After INSERT ... SELECT * into an empty table with a unique index, a trigger skips its remaining statements.
+  {
+    name: "a trigger continues after INSERT ... SELECT *",
+    steps: [
+      "CREATE TABLE source(a UNIQUE)",
+      "CREATE TABLE destination(a UNIQUE)",
+      "CREATE TABLE event(a)",
+      "CREATE TABLE audit(a)",
+      "CREATE TRIGGER copy AFTER INSERT ON event BEGIN INSERT INTO destination SELECT * FROM source; INSERT INTO audit VALUES (new.a); END",
+      "INSERT INTO event VALUES (7)",
+      { sql: "SELECT a FROM audit", rows: [[7]] },
+    ],
+  },
+  // sql-216: PRAGMA max_page_count succeeds without effect.
+  {
+    name: "max_page_count limits the writes of its stream",
+    steps: [
+      "CREATE TABLE t(a)",
+      "PRAGMA max_page_count = 20",
+      "PRAGMA max_page_count = 0",
+      { sql: "PRAGMA max_page_count", rows: [[20]] },
+      {
+        sql: "INSERT INTO t VALUES (zeroblob(1000000))",
+        error:
+          "SQLITE_FULL: database or disk is full (the database size limit is 68719476736 bytes) (the stream's max_page_count is 20)",
+      },
+      "INSERT INTO t VALUES (zeroblob(10000))",
+      {
+        sql: "PRAGMA temp.max_page_count = 20",
+        error: "SQLITE_AUTH: setting PRAGMA temp.max_page_count is not allowed",
+      },
+      NEW_STREAM,
+      "PRAGMA max_page_count = 20",
+      NEW_STREAM,
+      "INSERT INTO t VALUES (zeroblob(1000000))",
+      "BEGIN",
+      "DELETE FROM t",
+      "PRAGMA max_page_count = 1",
+      "INSERT INTO t VALUES (zeroblob(900000))",
+      "COMMIT",
+      "PRAGMA max_page_count = 0x7fffffffff",
+      { sql: "PRAGMA max_page_count", rows: [[2 ** 24]] },
+    ],
+  },
 ];
