@@ -68,6 +68,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Point-in-time restore](point-in-time-restore.md)
 - [Restore in place](restore-in-place.md)
 - [Restorable deletion](restorable-deletion.md)
+- [Erasing an export's free space](export-free-space.md)
 - [Ending a database's tokens](token-revocation.md)
 
 ## SQLite

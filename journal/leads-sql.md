@@ -28,10 +28,10 @@ made; and a write far beyond the end of the file, which commits zeros at little 
 
 ## K32: deleted rows in exports
 
-Open, and shown by `known-32-export-contains-deleted-rows`. With `secure_delete` on, that script and the SQL tests pass, but every freed page is journaled
+With `secure_delete` on, the script of known-32 and the SQL tests pass, but every freed page is journaled
 and written. On a cold table of 200 MB, `DROP TABLE` took 2.6 s instead of 1.0 s and wrote 424 MB of local files instead of 1 kB, and a `DELETE` took 5.3 s instead of 2.4 s.
 Dropping a table of 20 GB would need about 40 GB of disk, and rows that were deleted earlier would stay. The mode `FAST` leaves freed pages as they are, which is the script's case.
-Clearing the free space during an export would cost writes nothing, and was not tried.
+Clearing the free space during an export costs writes nothing, and is [the fix](export-free-space.md).
 
 K9 has the script `known-09`. K38 and K39 have `known-38` and `known-39`, and [their reasons](leads-migrations.md).
 

@@ -33,6 +33,7 @@ struct DbOptions {
   bool purges = false;
   bool drops_cache = false;
   bool skips_history = false;
+  bool is_raw = false;
   bool is_confirmed = false;
   bool overwrites = false;
   bool prints_json = false;
@@ -165,8 +166,9 @@ Result<Json> ExportDatabase(NodeClient& client, const DbOptions& options) {
       progress.AddBytes(bytes.size());
       return last_write = sink(bytes);
     };
-    const Result<HttpResponse> response =
-        client.SendRequest({.target = options.MakeTarget("/export"), .response_sink = write_bytes});
+    const Result<HttpResponse> response = client.SendRequest(
+        {.target = options.MakeTarget(options.is_raw ? "/export?raw=true" : "/export"),
+         .response_sink = write_bytes});
     RETURN_IF_ERROR(last_write);
     RETURN_IF_ERROR(response);
     return size_bytes == 0 ? write_bytes(MakeEmptyDatabaseFile()) : Status();
@@ -428,6 +430,7 @@ void AddDbCommand(CLI::App& app) {
   download->add_option("file", options->file_path, "Path of the new file.")->required();
   download->add_flag("--force", options->overwrites, "Replace an existing file.");
   sleep->add_flag("--drop-cache", options->drops_cache, "Also drop its replicas and cached data.");
+  download->add_flag("--raw", options->is_raw, "Keep the free space, which can hold deleted rows");
   verify->add_flag("--skip-history", options->skips_history,
                    "Do not read what only a restore needs.");
   move->add_option("region", options->region, "New primary region.")->required();

@@ -149,7 +149,7 @@ class ClusterAdministration final : public Administration {
   }
 
   Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
-                        const ByteSink& sink) override {
+                        const ByteSink& sink, bool is_raw) override {
     const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
     return ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) -> Status {
       const StoredSnapshot& snapshot = manifest.snapshot;
@@ -161,7 +161,8 @@ class ClusterAdministration final : public Administration {
       }
       ASSIGN_OR_RETURN(const ByteSink file_sink, PrepareExportSink(node_, manifest, sink));
       RETURN_IF_ERROR(on_start(snapshot.GetSizeBytes(), token));
-      return ExportDatabaseFile(store, snapshot, file_sink, &node_.storage.GetTransferLimits());
+      return ExportDatabaseFile(store, snapshot, file_sink, &node_.storage.GetTransferLimits(),
+                                /*erases_free_space=*/!is_raw);
     });
   }
 

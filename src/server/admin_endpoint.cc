@@ -190,6 +190,7 @@ Status ImportDatabase(const AdminRequest& request) {
 }
 
 Status ExportDatabase(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const bool is_raw, request.GetBooleanParameter("raw", false));
   bool is_streaming = false;
   // The whole-database checksum is verified after the last page. Holding back the last byte until
   // then makes a failed export a truncated response.
@@ -217,7 +218,8 @@ Status ExportDatabase(const AdminRequest& request) {
         RETURN_IF_ERROR(request.exchange.WriteResponseChunk({unsent.data(), unsent.size() - 1}));
         unsent.erase(0, unsent.size() - 1);
         return {};
-      });
+      },
+      is_raw);
   if (status) status = begin_response();
   if (!is_streaming) return status;
   if (status) status = request.exchange.WriteResponseChunk(unsent);
@@ -261,7 +263,7 @@ constexpr Route kRoutes[] = {
     {"POST", "databases/*/revoke-tokens", RevokeTokens},
     {"POST", "databases/*/sleep", SleepDatabase},
     {"POST", "databases/*/import", ImportDatabase, {"primary_region", "max_size_bytes"}},
-    {"GET", "databases/*/export", ExportDatabase},
+    {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
 };
 

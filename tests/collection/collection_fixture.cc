@@ -65,7 +65,7 @@ Result<std::string> CollectionFixture::ExportDatabase(const std::string& name, C
     return Status();
   };
   RETURN_IF_ERROR(cluster.CallAdministration("us-0", &Administration::ExportDatabase, name,
-                                             on_start, append_bytes));
+                                             on_start, append_bytes, /*is_raw=*/true));
   return file;
 }
 

@@ -285,9 +285,9 @@ TEST(Collection, ReaderAndExportThatOutliveTheGracePeriodGetRetryableErrors) {
       WaitForCollection();
       return replaced;
     };
-    EXPECT_ERROR(fixture.cluster.CallAdministration("us-0", &Administration::ExportDatabase, "db",
-                                                    expire_snapshot,
-                                                    [](std::string_view) { return Status(); }),
+    EXPECT_ERROR(fixture.cluster.CallAdministration(
+                     "us-0", &Administration::ExportDatabase, "db", expire_snapshot,
+                     [](std::string_view) { return Status(); }, /*is_raw=*/false),
                  ErrorCode::kUnavailable, "expired");
     ReadContext context{kNoDeadline};
     EXPECT_ERROR(pages->GetVisibleSnapshot()->ReadPage(9, context), ErrorCode::kUnavailable,

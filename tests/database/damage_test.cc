@@ -72,7 +72,7 @@ class DamageTest : public testing::TestWithParam<Damage> {
     }
     const auto discard = [](auto&&...) { return Status(); };
     EXPECT_ERROR(cluster_->CallAdministration(node_id, &Administration::ExportDatabase, "db",
-                                              discard, discard),
+                                              discard, discard, /*is_raw=*/false),
                  ErrorCode::kCorrupt, expected_key);
   }
 

@@ -13,7 +13,8 @@ Result<std::string> ExportFile(TestCluster& cluster) {
       [&](std::string_view bytes) {
         file.append(bytes);
         return Status();
-      }));
+      },
+      /*is_raw=*/false));
   return file;
 }
 

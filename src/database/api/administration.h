@@ -145,9 +145,9 @@ class Administration {
   virtual Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
                                                 const DatabaseSettings& settings) = 0;
   // Includes every write acknowledged before the call. Reads the store alone and verifies the
-  // checksums of what it reads.
+  // checksums of what it reads. Unless `is_raw`, the file's free space has zeros.
   virtual Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
-                                const ByteSink& sink) = 0;
+                                const ByteSink& sink, bool is_raw) = 0;
   // Like an export, but also verifies superseded pages, wake packs and optionally all that a
   // restore can need.
   virtual Result<VerificationReport> VerifyDatabase(const std::string& name,

@@ -80,10 +80,10 @@ Status RunExport(Workload& workload, const std::string& node_id, const std::stri
     file.append(bytes);
     return Status();
   };
-  RETURN_IF_ERROR(
-      CheckOutcome(workload, "export", request,
-                   workload.cluster.CallAdministration(node_id, &Administration::ExportDatabase,
-                                                       database_name, store_token, append_bytes)));
+  RETURN_IF_ERROR(CheckOutcome(
+      workload, "export", request,
+      workload.cluster.CallAdministration(node_id, &Administration::ExportDatabase, database_name,
+                                          store_token, append_bytes, /*is_raw=*/false)));
   auto write_ids = ReadWriteIdsFromFile(file);
   if (write_ids && write_ids->size() != token.lsn) {
     write_ids = MakeError(ErrorCode::kCorrupt, "the export at LSN {} has {} writes", token.lsn,
