@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error_effect.h"
 #include "base/metrics.h"
 #include "cluster/message_stream.h"
 
@@ -78,7 +79,7 @@ class OutboundCalls {
     if (sink_status) return std::move(*call.result);
     // The handler has run, so the sink's error must not be retryable.
     if (IsRetryable(sink_status.error().code)) {
-      sink_status.error().code = ErrorCode::kOutcomeUnknown;
+      SetEffect(sink_status.error(), ErrorEffect::kUnknown);
     }
     return std::unexpected(sink_status.error());
   }

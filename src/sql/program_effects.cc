@@ -1,5 +1,6 @@
 #include "sql/program_effects.h"
 
+#include "base/error_effect.h"
 #include "sql/result_writer.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
@@ -116,8 +117,10 @@ bool MayHaveFailedStep(std::string_view events) {
 }
 
 void ResolveUnknownOutcome(const Program& program, Error& error) {
-  if (error.code == ErrorCode::kOutcomeUnknown && !AnalyzeEffects(program).may_end_transaction)
-    error = {ErrorCode::kStreamExpired, "the transaction was rolled back: " + error.message};
+  if (GetEffect(error) != ErrorEffect::kUnknown || AnalyzeEffects(program).may_end_transaction)
+    return;
+  SetEffect(error, ErrorEffect::kRolledBack);
+  error.message.insert(0, "the transaction was rolled back: ");
 }
 
 bool StartsWithRollback(const Program& program) {

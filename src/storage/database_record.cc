@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error_effect.h"
 #include "storage/layer_key.h"
 #include "storage/relocation_record.h"
 #include "store/partitioned_keys.h"
@@ -93,7 +94,7 @@ Status CheckLayerIsCurrent(ObjectStore& store, DatabaseId database_id, const Lay
 Status PutImmutableObject(ObjectStore& store, std::string_view path, std::string bytes,
                           const StoreContext& context) {
   auto etag = store.PutObject(MakePartitionedKey(path), ShareBytes(std::move(bytes)), {}, context);
-  if (etag.HasError(ErrorCode::kOutcomeUnknown)) etag.error().code = ErrorCode::kUnavailable;
+  if (!etag) RuleOutCommit(etag.error());
   RETURN_IF_ERROR(etag);
   return {};
 }

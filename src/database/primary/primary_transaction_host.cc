@@ -1,5 +1,6 @@
 #include "database/primary/primary_transaction_host.h"
 
+#include "base/error_effect.h"
 #include "database/api/statement_hints.h"
 
 namespace wakedb {
@@ -92,8 +93,7 @@ Status PrimaryTransactionHost::CommitWrite(WriteSet& write_set) {
           primary_.CommitWrite(write_set, read_context_, wait_budget_.GetRemainingTime());
       !committed) {
     // An unconfirmed layer upload commits nothing.
-    if (committed.HasError(ErrorCode::kOutcomeUnknown))
-      committed.error().code = ErrorCode::kUnavailable;
+    RuleOutCommit(committed.error());
     return committed;
   }
   validator_.RecordCommit(lsn);

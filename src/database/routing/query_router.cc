@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/error_effect.h"
 #include "base/metrics.h"
 #include "database/common/retry.h"
 #include "database/routing/slow_query_log.h"
@@ -115,11 +116,11 @@ Result<QueryAnswer> QueryRouter::RouteWithRetries(QueryEnvelope& envelope,
       AddRoutingRounds(query, answer->response.timing);
       return answer;
     }
-    ErrorCode& code = answer.error().code;
+    const ErrorCode code = answer.error().code;
     // A read that was running on a node when it failed may be the cause, and would then make the
     // next node fail too (journal/read-retries.md).
     const bool may_retry = IsRetryable(code);
-    if (code == ErrorCode::kOutcomeUnknown && query.IsIdempotent()) code = ErrorCode::kUnavailable;
+    if (query.IsIdempotent()) RuleOutCommit(answer.error());
     if (code == ErrorCode::kOverloaded || request.stop_token.stop_requested()) return answer;
     InvalidateRoute(envelope.database_name);
     if (!may_retry || has_streamed || envelope.session.binding ||
@@ -196,7 +197,7 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
     }
     Status status = write_chunk(chunk);
     // The target runs ahead of the sink, so it may have committed.
-    if (!status && !query.IsIdempotent()) status.error().code = ErrorCode::kOutcomeUnknown;
+    if (!status && !query.IsIdempotent()) SetEffect(status.error(), ErrorEffect::kUnknown);
     return status;
   };
   // The target enforces the statement timeouts, and the connection detects its failure.
@@ -208,7 +209,7 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   if (target.region != node_.GetLocalNode().region) ++query.routing_rounds.cross_region_count;
   Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
   if (!outcome) {
-    outcome.error().code = ErrorCode::kOutcomeUnknown;
+    SetEffect(outcome.error(), ErrorEffect::kUnknown);
   } else if (const auto* redirect = std::get_if<QueryRedirect>(&*outcome)) {
     if (target.region != node_.GetLocalNode().region && redirect->node.region != target.region)
       catalog_.RefreshLocationHint(query.envelope.database_name);
