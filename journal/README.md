@@ -92,6 +92,8 @@ Each entry records one design decision: the problem, the options that were tried
 - [The Hrana pipeline path](hrana-pipeline.md)
 - [HTTP parsing](http-parser.md)
 - [Resuming HTTP streams](stream-resumption.md)
+- [One state machine for a stream](stream-state.md)
+- [A stream's state in its URL](stream-urls.md)
 - [Cancelling requests](cancellation.md)
 - [Importing users' files](command-line-import.md)
 - [Usage accounting and request logs](usage-accounting.md)

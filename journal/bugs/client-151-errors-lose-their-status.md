@@ -3,5 +3,5 @@
 - **Found by:** the independent check of the second fix of client-113.
 - **Symptom:** An autocommit write of `@tursodatabase/serverless` with an unknown outcome got 200, where the API specifies 504.
 - **Cause:** That fix counted every stream's commit token as session state.
-- **Fix:** It was undone, so client-113 stays partly open.
+- **Fix:** It was undone. [Stream URLs](../stream-urls.md) then fixed client-113.
 - **Test:** None of its own.

@@ -1,19 +1,18 @@
-# libsql loses its PRAGMAs at the next write (client-44, open)
+# libsql loses its PRAGMAs at the next write (client-44)
 
 - **Found by:** the independent check of the clients.
 - **Symptom:** After `pragma("foreign_keys = OFF")`, the first `REPLACE` keeps its child rows and the second deletes them.
 - **Cause:** Outside a transaction, the driver appends `close` to each `exec()` and `run()`, and continues on a new stream.
-- **Tests:** `tests/regressions/open/client-44-*.js`.
+- **Fix:** The [stream URL](../stream-urls.md) has the PRAGMA values and counters.
+- **Tests:** `drivers/libsql-keeps-pragmas-after-close.js`, `drivers/libsql-rebuilds-table-like-local-file.js`.
 
-## Why a node cannot fix it
+## Why we first thought that a node cannot fix it
 
-The script also runs an execution in which another connection sends the second `REPLACE`, which must cascade. It asserts that the node receives
+The script also ran an execution in which another connection sends the second `REPLACE`, which must cascade. It asserted that the node receives
 the same requests in both.
 
 | Alternative | Why it fails |
 |---|---|
 | Return a baton despite the `close` | The driver discards its baton after a successful `close`. |
 | Fail the `close`, or refuse its request, while the stream has PRAGMA values | The driver throws. That breaks the usual migration: the PRAGMA, one script or transaction, and the opposite PRAGMA. |
-| Keep the values in `base_url` | The node does not know its client's URL ([driver-02](driver-02-lost-baton.md)). |
-
-A PRAGMA holds for the statements of its own `exec()`. The `DROP TABLE` guard refuses a rebuild that would cascade.
+| Keep the values in `base_url` | The node did not know its client's URL. It now requires `public_url`. |

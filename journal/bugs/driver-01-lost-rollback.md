@@ -1,9 +1,9 @@
-# A ROLLBACK of libsql that reaches no node (driver-01, open)
+# A ROLLBACK of libsql that reaches no node (driver-01, bounded)
 
 - **Found by:** the independent check of the clients, with client-16.
 - **Symptom:** `transaction()` throws a connection error. The next `INSERT` on that connection succeeds, and is lost when the old transaction times out.
 - **Cause:** In libsql 0.9.30, a failed request changes none of the stream's state: its baton, its URLs and `is_autocommit`. `transaction()` sends one `ROLLBACK`.
-- **Tests:** `tests/regressions/open/driver-01-*.js`.
+- **Tests:** `open/driver-01-*.js`, and for the bound `drivers/libsql-lost-rollback-is-bounded.js` and `StreamUrlTest`.
 
 ## Why no server can fix it
 
@@ -25,3 +25,18 @@ The script runs both clients with the real driver, and asserts that their reques
 | Answering `is_autocommit: true` inside transactions | The driver then closes its stream after each statement, so no transaction works. |
 
 The driver reports `inTransaction` as true, like SQLite after a failed `ROLLBACK`. An application can repeat `ROLLBACK` until that is false, or reconnect.
+
+## The bound
+
+Each later write restarts the idle timeout, so the loss had no end: with one write every 500 ms, 30 of 30 were acknowledged and lost. Any bound also ends a correct transaction
+with the same bytes, so it applies only to write transactions of this driver, which fail with an error.
+
+| Limit | Assessment |
+|---|---|
+| The transaction's age | A migration's `CREATE INDEX` can take minutes. |
+| All the time that it waits for its client, 10 s | A migration of 50 statements from 120 ms away takes 100 round trips, and would fail. |
+| Only its pauses, 10 s (`max_libsql_pause_time`) | Chosen. The driver is synchronous, so a transaction's requests follow each other within about the round trip time, which the stream's shortest wait estimates. After 10 s, the writers that wait for its lock fail anyway. That workload now loses about 20 writes. |
+| All its waits, 10 min (`max_libsql_wait_time`) | Added, because an application that writes without pauses looks like a bulk load. |
+| A second `BEGIN` | Added. It shows that the application expects no transaction, and it came soon in both episodes of a recorded history. |
+
+A `COMMIT` passes at any time. The node logs `libsql_transaction_lost` for every such transaction that its client does not end. A read transaction has no bound: its later reads use its old snapshot.

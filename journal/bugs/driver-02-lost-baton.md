@@ -1,14 +1,15 @@
-# The serverless driver autocommits after a broken connection (driver-02, open)
+# The serverless driver autocommits after a broken connection (driver-02)
 
 - **Found by:** the independent check of the clients, with client-01.
 - **Symptom:** Of three `INSERT`s in `Promise.all()`, the second fails and the transaction is rejected, but the third commits.
 - **Cause:** `@tursodatabase/serverless` 1.4 drops its baton after a failed `fetch()`, and sends the next queued statement on a new stream.
-- **Tests:** `tests/regressions/open/driver-02-*.js`.
+- **Fix:** The [stream URL](../stream-urls.md) shows the transaction. Statements that are queued behind a `BEGIN` that fails still autocommit, because no response has marked them.
+- **Tests:** `drivers/serverless-commits-nothing-after-broken-connection.js`, `drivers/serverless-recovers-from-lost-rollback.js`, `StreamUrlTest`.
 
-## Why a node cannot fix it
+## Why we first thought that a node cannot fix it
 
 The third request has the same bytes as another client's autocommit `INSERT`, which must succeed. Both can have the same token and address.
-The script runs both executions with the real driver, and asserts that their requests are equal, apart from the batons that the node chose.
+The script ran both executions with the real driver, and asserted that their requests are equal, apart from the batons that the node chose.
 
 | Attempt | Outcome |
 |---|---|
@@ -23,4 +24,4 @@ That setting was rejected too, from reading the driver. After the failed `fetch(
 `ROLLBACK` sends none, and continues with independent statements. These also arrive at the marked URL without a baton, exactly like the queued ones.
 A node that refuses them breaks that connection permanently, and one that stops refusing commits the rest of a queue.
 
-An application that awaits each statement, and ends its transaction at an error, is not affected.
+That was wrong. The driver takes `inTransaction` from each response, so such a program gets one more error, and then sends its `ROLLBACK`.

@@ -9,9 +9,11 @@
 #include <fstream>
 
 #include "cluster/peer_frame.h"
+#include "http/url.h"
 #include "runtime/fiber_context.h"
 #include "runtime/real/descriptor_limits.h"
 #include "runtime/real/process_memory.h"
+#include "server/hrana/stream_url.h"
 #include "server/json_writer.h"
 #include "server/text.h"
 #include "storage/database_header.h"
@@ -197,6 +199,26 @@ Result<std::shared_ptr<TlsContext>> LoadTlsContext(std::string_view setting_pref
   return CreateTlsContext(options);
 }
 
+// Drivers send their token to the URL that a response names, and a proxy can end TLS without a
+// trace.
+Status ResolvePublicUrl(NodeOptions& node) {
+  std::string& url = node.hrana.public_url;
+  if (url.empty()) {
+    return CheckCondition(node.http.tls || node.authentication.is_insecure_dev,
+                          "public_url is required without tls_certificate_file: set it to the URL "
+                          "under which clients reach this region, such as https://db.example.com");
+  }
+  while (url.size() > 1 && url.ends_with('/')) url.pop_back();
+  if (HasWildcardHost(url)) return {};
+  RETURN_IF_ERROR(
+      CheckCondition(!url.contains('*'), "public_url: \"*\" must be all that follows the scheme"));
+  const Result<HttpUrl> parsed = ParseHttpUrl(url);
+  if (!parsed)
+    return MakeError(ErrorCode::kInvalidArgument, "public_url: {}", parsed.error().message);
+  return CheckCondition(parsed->uses_tls || !node.http.tls,
+                        "public_url must start with https:// if tls_certificate_file is set");
+}
+
 Status ResolveSimulatedRoundTrips(ServeConfig& config) {
   ASSIGN_OR_RETURN(const auto entries,
                    SplitRegionEntries("simulated_rtt_ms", config.simulated_round_trips_ms));
@@ -274,6 +296,7 @@ Result<BucketConfig> ResolveServeConfig(
   RETURN_IF_ERROR(ResolveSimulatedRoundTrips(config));
   ASSIGN_OR_RETURN(config.node.http.tls, LoadTlsContext("tls", config.client_tls));
   ASSIGN_OR_RETURN(config.node.peers.tls, LoadTlsContext("peer_tls", config.peer_tls));
+  RETURN_IF_ERROR(ResolvePublicUrl(config.node));
   ASSIGN_OR_RETURN(BucketConfig buckets, ResolveBuckets(config, get_variable));
   RETURN_IF_ERROR(ResolveMinCancelledBytes(config, buckets));
   return buckets;

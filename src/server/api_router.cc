@@ -33,13 +33,19 @@ std::optional<std::string> FindDatabaseInHeaders(std::span<const HttpHeaderView>
 
 struct SqlTarget {
   std::optional<std::string> database_name;
-  // The part after the name, without a leading slash.
+  std::string_view encoded_checkpoint;
+  // The part after the base URL, without a leading slash.
   std::string_view path;
 };
 
+// Some drivers append "/v3/pipeline" to a base URL that already ends with a slash.
+void RemoveLeadingSlashes(std::string_view& path) {
+  while (path.starts_with('/')) path.remove_prefix(1);
+}
+
 SqlTarget ParseSqlTarget(const HttpRequestHead& head) {
   SqlTarget target{.path = head.path};
-  auto& [database_name, path] = target;
+  auto& [database_name, encoded_checkpoint, path] = target;
   if (path.starts_with(kDatabasePrefix)) {
     path.remove_prefix(kDatabasePrefix.size());
     database_name = path.substr(0, path.find('/'));
@@ -47,8 +53,13 @@ SqlTarget ParseSqlTarget(const HttpRequestHead& head) {
   } else {
     database_name = FindDatabaseInHeaders(head.headers);
   }
-  // Some drivers append "/v3/pipeline" to a base URL that already ends with a slash.
-  while (path.starts_with('/')) path.remove_prefix(1);
+  RemoveLeadingSlashes(path);
+  if (path.starts_with(kStreamSegment)) {
+    path.remove_prefix(kStreamSegment.size());
+    encoded_checkpoint = path.substr(0, path.find('/'));
+    path.remove_prefix(encoded_checkpoint.size());
+    RemoveLeadingSlashes(path);
+  }
   return target;
 }
 
@@ -81,7 +92,7 @@ ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership&
 
 std::optional<std::string> ApiRouter::FindDatabaseOfNewStream(const HttpRequestHead& head,
                                                               std::string_view body) {
-  const auto [database_name, path] = ParseSqlTarget(head);
+  const auto [database_name, encoded_checkpoint, path] = ParseSqlTarget(head);
   if (!database_name || (!IsPipelinePath(path) && path != kCursorPath) || MayHaveBaton(body))
     return std::nullopt;
   // Otherwise any client could use up the database's share of the admission queue.
@@ -125,7 +136,7 @@ Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
 
 Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
   const HttpRequestHead& head = exchange.GetRequest();
-  const auto [database_name, path] = ParseSqlTarget(head);
+  const auto [database_name, encoded_checkpoint, path] = ParseSqlTarget(head);
   if (IsPipelinePath(path)) {
     endpoint = Endpoint::kPipeline;
   } else if (path == kCursorPath) {
@@ -151,7 +162,15 @@ Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
     return websocket_endpoint_.ServeConnection(exchange, *database_name);
   }
   if (!RequireMethod(exchange, "POST")) return {};
-  return http_endpoint_.HandleRequest(exchange, *database_name);
+  StreamUrl url{.encoded_checkpoint = std::string(encoded_checkpoint)};
+  // No driver of version 2 discards its baton. A node below level 4 does not know the path, and a
+  // request that has it shows that the cluster's level has risen.
+  if (!encoded_checkpoint.empty() ||
+      (path.starts_with("v3") && membership_.GetFormatLevel() >= FormatLevel::kV4)) {
+    if (const auto public_url = FindPublicUrl(context_.options, head.headers))
+      url.prefix = fmt::format("{}{}{}/", *public_url, kDatabasePrefix, *database_name);
+  }
+  return http_endpoint_.HandleRequest(exchange, *database_name, std::move(url));
 }
 
 Status ApiRouter::ServeMonitoringRequest(HttpExchange& exchange) {

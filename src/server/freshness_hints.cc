@@ -15,6 +15,12 @@ bool IsTransactionControl(Token keyword) {
   return keyword == "BEGIN" || keyword == "COMMIT" || keyword == "END" || keyword == "ROLLBACK";
 }
 
+// @tursodatabase/serverless appends it to each cursor.
+bool IsAutocommitProbe(const Step& step) {
+  return step.sql == "SELECT 1" && !step.returns_rows && step.condition.size() == 1 &&
+         step.condition.front().kind == ConditionTerm::Kind::kIsAutocommit;
+}
+
 Status TightenFreshness(Freshness& freshness, const FreshnessHints& hints) {
   // A token alone sets no time bound, and no field at all means linearizable.
   if (hints.max_staleness || !hints.min_token) {
@@ -38,11 +44,13 @@ Result<FreshnessHints> ParseFreshnessHeaders(std::span<const HttpHeaderView> hea
   return hints;
 }
 
-Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints& defaults) {
+Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints& defaults,
+                                   bool ignores_probes) {
   Freshness freshness{.max_staleness = std::nullopt};
   for (TextSlicer slicer; const Step& step : program.steps) {
     slicer.CountBytes(step.sql.size());
-    if (step.kind == Step::Kind::kGetAutocommit) continue;
+    if (step.kind == Step::Kind::kGetAutocommit || (ignores_probes && IsAutocommitProbe(step)))
+      continue;
     std::string_view sql = step.sql;
     do {
       StatementHints hints;

@@ -58,6 +58,7 @@ class NodeImpl final : public Node {
                                                       options_.database, deadline));
     HranaOptions hrana_options = options_.hrana;
     hrana_options.idle_transaction_timeout = options_.database.idle_transaction_timeout;
+    hrana_options.serves_tls = options_.http.tls != nullptr;
     router_.emplace(*databases_, *peers_, *membership_, hrana_options, options_.authentication,
                     options_.peers.cluster_secret);
     is_started_ = true;

@@ -1,11 +1,19 @@
 #pragma once
 
+#include <string>
+
 #include "base/bytes.h"
 #include "base/time.h"
 
 namespace wakedb {
 
 struct HranaOptions {
+  // The URL under which clients reach the node's region, without a trailing slash. A host of "*"
+  // stands for each request's Host. Empty means "http://*", which TLS changes to https.
+  std::string public_url;
+  // The node copies it from HttpServerOptions.
+  bool serves_tls = false;
+
   // Limit on an HTTP body or a WebSocket message.
   size_t max_request_bytes = 32 * kMiB;
 
@@ -13,6 +21,10 @@ struct HranaOptions {
   Duration stream_idle_timeout = 60s;
   // The node copies it from DatabaseOptions.
   Duration idle_transaction_timeout = 5s;
+  // Limits on the time that a write transaction of the libsql driver waits for its client: in
+  // pauses, and in total. See LibsqlTransactionLimit.
+  Duration max_libsql_pause_time = 10s;
+  Duration max_libsql_wait_time = 10min;
   // Limits on open HTTP streams.
   size_t max_streams = 100000;
   // Limit on the stored SQL of all streams and WebSocket connections together.

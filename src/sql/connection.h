@@ -72,6 +72,7 @@ struct PortableState {
   // Connection-scoped PRAGMAs that the session has set, such as foreign_keys.
   std::vector<std::pair<std::string, std::string>> pragmas;
 
+  bool operator==(const PortableState&) const = default;
   WAKEDB_FIELDS(last_insert_rowid, change_count, total_change_count, pragmas)
 };
 

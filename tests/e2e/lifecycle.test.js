@@ -41,7 +41,7 @@ async function startAuthenticatedCluster(context) {
     const address = await findFreeAddress();
     const flags = `--node-id=${region} --region=${region} --threads=2 --data-dir=${region}
       --store=s3://wakedb --store-endpoint=http://${storeAddress}
-      --listen=${address} --peer-listen=127.0.0.1:0
+      --listen=${address} --public-url=http://${address} --peer-listen=127.0.0.1:0
       --jwt-public-key-file=jwt-public.pem --cluster-secret-file=cluster-secret`.split(/\s+/);
     await environment.startServer(
       [WAKEDB_PATH, "serve", ...flags],

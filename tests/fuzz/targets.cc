@@ -3,6 +3,7 @@
 #include "cluster/peer_frame.h"
 #include "server/hrana/baton.h"
 #include "server/hrana/request_decoder.h"
+#include "server/hrana/stream_url.h"
 #include "server/jwt.h"
 #include "tests/fuzz/hrana_samples.h"
 #include "tests/fuzz/layer_target.h"
@@ -41,6 +42,13 @@ void VerifyTokens() {
       VerifyBaton(InterceptPayload("baton", SignBaton(baton, "a", "secret")), "a", "secret");
   CheckStep(verified.has_value(), "VerifyBaton");
   WAKEDB_CHECK(!verified || *verified == baton);
+
+  const CheckpointCipher cipher("secret");
+  const SessionCheckpoint checkpoint{.portable = {.pragmas = {{"foreign_keys", "0"}}}};
+  const auto decrypted = cipher.DecryptCheckpoint(
+      InterceptPayload("stream URL", cipher.EncryptCheckpoint(checkpoint, "a")), "a");
+  CheckStep(decrypted.has_value(), "DecryptCheckpoint");
+  WAKEDB_CHECK(!decrypted || *decrypted == checkpoint);
 }
 
 void ParseFrameBytes() {
@@ -66,7 +74,8 @@ void RunTextTarget() {
 
 const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
   static const std::map<std::string, FuzzTarget> targets = {
-      {"text", {RunTextTarget, {"json", "key", "claims", "jwt", "baton", "frame bytes"}}},
+      {"text",
+       {RunTextTarget, {"json", "key", "claims", "jwt", "baton", "stream URL", "frame bytes"}}},
       {"layer", {RunLayerTarget, {"page", "WKLY", "block"}}},
       {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},
       {"storage",

@@ -102,6 +102,7 @@ const cluster = await startCluster({
   directory,
   nodeFlags: [
     ...(flags.lifecycle ? setUpAuthentication(flags.binary, directory) : ["--insecure-dev"]),
+    ...(flags.lifecycle && !previousBinary ? ["--public-url=http://*"] : []),
     ...(hostileDatabases.length > 0 ? ["--fault-functions=true"] : []),
     ...nodeFlags,
   ],

@@ -18,6 +18,25 @@ RC_GTEST_PROP(BatonTest, IsValidOnlyForItsDatabaseAndSecret,
   RC_ASSERT(!VerifyBaton(text, "shop", "secret2").has_value());
 }
 
+TEST(BatonTest, KeepsEveryStateAtLevel4AndWhatRelease030ReadsAtLevel3) {
+  for (const auto phase : {TransactionPhase::kAutocommit, TransactionPhase::kOpen,
+                           TransactionPhase::kAborted, TransactionPhase::kInDoubt}) {
+    for (const auto local_state : {LocalState::kNone, LocalState::kPresent, LocalState::kLost}) {
+      const SessionCheckpoint checkpoint{{phase, local_state}, {7}, CommitToken{{1, 2}, 3}};
+      const auto transfer_checkpoint = [&](FormatLevel level) {
+        const std::string text = SignBaton({.checkpoint = checkpoint}, "shop", "secret", level);
+        return VerifyBaton(text, "shop", "secret").value().checkpoint;
+      };
+      EXPECT_EQ(transfer_checkpoint(FormatLevel::kV4), checkpoint);
+      const auto [state, portable, token] = transfer_checkpoint(FormatLevel::kV3);
+      EXPECT_EQ(state.IsInTransaction(), checkpoint.state.IsInTransaction());
+      EXPECT_EQ(state.IsResumable(), checkpoint.state.IsResumable());
+      EXPECT_EQ(portable.last_insert_rowid, state.IsResumable() ? 7 : 0);
+      EXPECT_EQ(token, checkpoint.token);
+    }
+  }
+}
+
 TEST(BatonTest, RejectsEveryBitFlipAndTruncation) {
   const std::string text = SignBaton({"a", "us", {1, 2}, 3, 4}, "shop", "secret");
   std::string bytes;

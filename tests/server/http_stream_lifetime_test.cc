@@ -471,7 +471,8 @@ TEST_F(HttpStreamLifetimeTest, MalformedBodyIsNotForwardedAfterAnAccessError) {
   });
 }
 
-TEST_F(HttpStreamLifetimeTest, RequestThatIsRefusedForMemoryKeepsItsBaton) {
+TEST_F(HttpStreamLifetimeTest, RequestThatIsRefusedForMemoryKeepsItsBatonWithoutAUrl) {
+  options.max_format_level = 3;
   options.database.memory_limit_bytes = kGiB;
   RunWithNodes([&] {
     ExpectSuccess({"BEGIN", kInsert});

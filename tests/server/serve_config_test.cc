@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <fstream>
+
 #include "tests/server/hrana_json.h"
 #include "tests/support/assertions.h"
 #include "tests/support/scoped_descriptor_limit.h"
@@ -137,11 +139,29 @@ TEST_F(ServeConfigTest, RefusesUnsafeOrInconsistentSettings) {
       {"tls_certificate_file = 'a.pem'", "tls_private_key_file"},
       {"default_page_size = 1000", "power of two"},
       {"region_store = ['s3://bucket']", "REGION=VALUE"},
+      {"public_url = 'db.example.com'", "public_url: URL"},
+      {"public_url = '/'", "public_url: URL"},
+      {"public_url = 'https://db.example.com/?a'", "public_url: URL"},
+      {"public_url = 'https://*.example.com'", "must be all"},
       {"store = ''", "store is required"}};
   for (const auto& [line, expected] : cases) {
     EXPECT_ERROR(ResolveToml("insecure_dev = true\n" + line), ErrorCode::kInvalidArgument,
                  expected);
   }
+}
+
+TEST_F(ServeConfigTest, RequiresPublicUrlWithoutTls) {
+  const std::string key_path = testing::TempDir() + fmt::format("key-{}.pem", getpid());
+  std::ofstream(key_path) << GenerateKeyPair().public_key;
+  const std::string text =
+      fmt::format("cluster_secret = '0123456789abcdef'\njwt_public_key_file = '{}'\n", key_path);
+  EXPECT_ERROR(ResolveToml(text), ErrorCode::kInvalidArgument, "public_url is required");
+  for (const std::string url : {"https://db.example.com/sql/", "http://*"}) {
+    // The credentials are checked last.
+    EXPECT_ERROR(ResolveToml(fmt::format("{}public_url = '{}'", text, url)),
+                 ErrorCode::kInvalidArgument, "AWS_ACCESS_KEY_ID");
+  }
+  std::remove(key_path.c_str());
 }
 
 TEST(LoggingTest, SplitsMessageIntoJsonFields) {

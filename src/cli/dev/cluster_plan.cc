@@ -84,6 +84,9 @@ Result<std::vector<std::string>> BuildServeArgv(const DevOptions& options, const
   add_flag("--node-id", node.id);
   add_flag("--region", node.region);
   add_flag("--listen", node.address.ToString());
+  // The command line then also works with authentication. Release 0.3.0 does not have the flag.
+  if (!options.uses_other_build && std::getenv("WAKEDB_PUBLIC_URL") == nullptr)
+    add_flag("--public-url", "http://*");
   add_flag("--peer-listen", node.peer_address.ToString());
   // No key prefix: the store partitions its rate limit by a key's first byte.
   add_flag("--store", "s3://" + GetBucketName(options.regions.front()));
@@ -114,6 +117,7 @@ Result<std::vector<std::string>> BuildServeArgv(const DevOptions& options, const
 Result<ClusterPlan> PlanCluster(DevOptions options, const std::string& executable) {
   if (options.regions == std::vector<std::string>{"world"}) options.regions = GetWorldRegionNames();
   RETURN_IF_ERROR(ValidateOptions(options));
+  options.uses_other_build = !options.node_executable.empty();
   options.node_executable = options.node_executable.empty()
                                 ? executable
                                 : std::filesystem::absolute(options.node_executable).native();

@@ -19,6 +19,8 @@ struct DevOptions {
   std::optional<int> region_rtt_ms;
   // Empty selects the executable that runs the store.
   std::string node_executable;
+  // PlanCluster() sets it if `node_executable` was given.
+  bool uses_other_build = false;
   // FIRST-LAST, or one CPU number. Empty sets no affinity.
   std::string node_cpus;
   std::string store_cpus;

@@ -5,7 +5,9 @@
 
 #include "base/bytes.h"
 #include "database/api/freshness.h"
+#include "database/api/stream_state.h"
 #include "sql/connection.h"
+#include "sql/pragmas.h"
 
 namespace wakedb {
 
@@ -85,13 +87,20 @@ struct ResultSink {
 
 // What a session on any node needs to continue another one.
 struct SessionCheckpoint {
+  // Also resets the PRAGMA values that end with a transaction.
+  void ApplyEvent(StreamEvent event) {
+    const bool was_in_transaction = state.IsInTransaction();
+    state.ApplyEvent(event);
+    if (was_in_transaction && !state.IsInTransaction()) ResetTransactionPragmas(portable.pragmas);
+  }
+
+  StreamState state;
   PortableState portable;
   // The newest state that the session has seen.
   std::optional<CommitToken> token;
-  // The client may assume an open transaction, which the continuing session has lost.
-  bool is_in_transaction = false;
 
-  WAKEDB_FIELDS(portable, token, is_in_transaction)
+  bool operator==(const SessionCheckpoint&) const = default;
+  WAKEDB_FIELDS(state, portable, token)
 };
 
 // One client's stream of programs on one database. It runs each program wherever it belongs, waking
@@ -104,28 +113,28 @@ class Session {
 
   // Returns, and streams to `result_sink` if that is not null, only results whose state is durable.
   // If any commit of the program may have taken effect, an error is kOutcomeUnknown. Any error
-  // rolls back the open transaction. Unless the program was a stateless read, later calls then fail
-  // with kStreamExpired: until one starts with ROLLBACK, or permanently if the session had
-  // temporary objects.
+  // rolls back the open transaction. Unless the program was a stateless read, it is a
+  // StreamEvent::kProgramFailure, after which StreamState::SelectAction() refuses later calls.
   virtual Result<QueryResponse> ExecuteQuery(const QueryRequest& request,
                                              const ResultSink* result_sink) = 0;
 
-  // For a request that failed without a call of ExecuteQuery(). Rolls back the transaction that is
-  // open, or that the request would have begun. Later calls fail as after an error of that
-  // function.
+  // For a request that failed without a call of ExecuteQuery(): StreamEvent::kRefusal. Rolls back
+  // the open transaction.
   virtual void AbortTransaction() = 0;
+  // The same for a request that has failed in any way, followed by StreamState::AcknowledgeError().
+  virtual void AcknowledgeError(TransactionPhase request_phase) = 0;
 
-  // Also true for a lost transaction that the client has not rolled back yet.
-  virtual bool IsInTransaction() const = 0;
+  virtual StreamState GetState() const = 0;
+  bool IsInTransaction() const { return GetState().IsInTransaction(); }
 
   // Whether `program` would be a stateless read now: IsStatelessRead() holds, and the session has
   // neither a transaction nor temporary objects.
   virtual bool RunsAsStatelessRead(const Program& program) const = 0;
 
-  // Returns nothing if the session has or has lost temporary objects. A result sink may call it
-  // too, and gets the state before the program, with the token of the result's head.
-  virtual std::optional<SessionCheckpoint> CreateCheckpoint() const = 0;
-  // Rolls back the open transaction. The session must have no temporary objects.
+  // A result sink may call it too, and gets the state before the program, with the token of the
+  // result's head.
+  virtual SessionCheckpoint CreateCheckpoint() const = 0;
+  // Applies StreamEvent::kResumption to `checkpoint`. The session must be new.
   virtual void RestoreCheckpoint(SessionCheckpoint checkpoint) = 0;
 };
 

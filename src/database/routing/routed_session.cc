@@ -1,16 +1,13 @@
 #include "database/routing/routed_session.h"
 
+#include "base/error_effect.h"
 #include "sql/pragmas.h"
 #include "sql/program_effects.h"
 
 namespace wakedb {
 namespace {
 
-bool HasOnlySteps(const Program& program, Step::Kind kind) {
-  return std::ranges::all_of(program.steps, [&](const Step& step) { return step.kind == kind; });
-}
-
-// The authority on whether the client of a stream has a transaction, on every transport.
+// Runs the programs that its StreamState admits, and reports their outcomes to it.
 class RoutedSession final : public Session {
  public:
   RoutedSession(QueryRouter& router, RevocationTracker& revocations, std::string database_name)
@@ -20,75 +17,67 @@ class RoutedSession final : public Session {
 
   Result<QueryResponse> ExecuteQuery(const QueryRequest& request,
                                      const ResultSink* result_sink) override {
-    if (is_expired_) return ExecuteAfterExpiry(request, result_sink);
+    const bool was_aborted = state_.phase == TransactionPhase::kAborted;
     const bool was_bound = envelope_.session.binding.has_value();
-    Result<QueryResponse> response = ExecuteProgram(request, result_sink);
-    if (response || !was_bound || has_temporary_objects_) return response;
+    Result<QueryResponse> response = ExecuteAction(request, result_sink);
+    if (response || was_aborted || !was_bound || !state_.IsResumable()) return response;
     // The error has rolled the transaction back. A sink's own kStreamExpired comes from a program
     // that has started.
     const bool is_unstarted = !has_streamed_ && response.HasError(ErrorCode::kStreamExpired);
     if (IsRollbackOnly(request.program) || DescribesRollbackOnly(request.program) ||
         (is_unstarted && StartsWithRollback(request.program))) {
-      return ExecuteAfterExpiry(request, result_sink);
+      return ExecuteAction(request, result_sink);
     }
     return response;
   }
 
   void AbortTransaction() override {
-    if (std::exchange(is_in_transaction_, false)) CloseBinding();
-    is_expired_ = true;
+    if (state_.phase == TransactionPhase::kOpen) CloseBinding();
+    state_.ApplyEvent(StreamEvent::kRefusal);
   }
 
-  bool IsInTransaction() const override { return is_in_transaction_ || is_expired_; }
+  void AcknowledgeError(TransactionPhase request_phase) override {
+    AbortTransaction();
+    state_.AcknowledgeError(request_phase);
+  }
+
+  StreamState GetState() const override { return state_; }
 
   bool RunsAsStatelessRead(const Program& program) const override {
     return !envelope_.session.binding && IsStatelessRead(program);
   }
 
-  std::optional<SessionCheckpoint> CreateCheckpoint() const override {
-    if (has_temporary_objects_) return std::nullopt;
-    return SessionCheckpoint{envelope_.session.portable, token_, IsInTransaction()};
+  SessionCheckpoint CreateCheckpoint() const override {
+    return {state_, envelope_.session.portable, token_};
   }
 
   void RestoreCheckpoint(SessionCheckpoint checkpoint) override {
-    CloseBinding();
-    is_in_transaction_ = false;
+    checkpoint.ApplyEvent(StreamEvent::kResumption);
+    state_ = checkpoint.state;
     envelope_.session.portable = std::move(checkpoint.portable);
     token_ = checkpoint.token;
-    is_expired_ = checkpoint.is_in_transaction;
   }
 
  private:
-  Result<QueryResponse> ExecuteAfterExpiry(QueryRequest request, const ResultSink* result_sink) {
-    if (has_temporary_objects_ && !envelope_.session.binding) {
-      return MakeError(ErrorCode::kStreamExpired,
-                       "the stream has lost its temporary objects: open a new stream");
-    }
-    using enum Step::Kind;
-    Program& program = request.program;
-    // These need no primary, so that a client can end its transaction during an outage.
-    if (IsRollbackOnly(program)) {
-      is_expired_ = false;
-      ResetTransactionPragmas(envelope_.session.portable.pragmas);
-      return MakeLocalResponse(program);
-    }
-    if (HasOnlySteps(program, kGetAutocommit) || DescribesRollbackOnly(program))
-      return MakeLocalResponse(program);
-    if (StartsWithRollback(program)) {
-      // SQLite refuses a ROLLBACK outside a transaction.
-      program.steps.front().kind = kSequence;
-      program.steps.front().sql.insert(0, "BEGIN;");
-      is_expired_ = false;
-    } else if (!HasOnlySteps(program, kDescribe)) {
-      return MakeError(ErrorCode::kStreamExpired,
-                       "an earlier request of this stream failed, or its transaction was rolled "
-                       "back: send ROLLBACK or open a new stream");
-    }
-    return ExecuteProgram(request, result_sink);
+  Result<QueryResponse> ExecuteAction(const QueryRequest& request, const ResultSink* result_sink) {
+    using enum StreamAction;
+    ASSIGN_OR_RETURN(const StreamAction action, state_.SelectAction(request.program));
+    if (action == kExecute) return ExecuteProgram(request, result_sink);
+    if (action == kAnswerLocally) return MakeLocalResponse(request.program);
+    state_.ApplyEvent(StreamEvent::kTransactionEnd);
+    ResetTransactionPragmas(envelope_.session.portable.pragmas);
+    if (action == kRollBackLocally) return MakeLocalResponse(request.program);
+    if (action == kEndAndExecute) return ExecuteProgram(request, result_sink);
+    // SQLite refuses a ROLLBACK outside a transaction.
+    QueryRequest prefixed_request = request;
+    Step& rollback = prefixed_request.program.steps.front();
+    rollback.kind = Step::Kind::kSequence;
+    rollback.sql.insert(0, "BEGIN;");
+    return ExecuteProgram(prefixed_request, result_sink);
   }
 
   QueryResponse MakeLocalResponse(const Program& program) const {
-    QueryResponse response{.results = EncodeEmptyResults(program, !is_expired_),
+    QueryResponse response{.results = EncodeEmptyResults(program, !state_.IsInTransaction()),
                            .token = token_.value_or(CommitToken())};
     router_.SetLocalOrigin(response);
     return response;
@@ -119,25 +108,27 @@ class RoutedSession final : public Session {
       Status access = CheckReadAccess(request, answer->response.token);
       if (!access) answer = std::unexpected(std::move(access).error());
     }
-    const bool was_in_transaction =
-        std::exchange(is_in_transaction_, answer && answer->response.is_in_transaction);
     if (!answer) {
-      if (was_in_transaction) ResolveUnknownOutcome(request.program, answer.error());
-      // A client may have pipelined statements behind a failed BEGIN. They must not autocommit.
-      is_expired_ |= !envelope_.is_stateless_read;
+      if (state_.phase == TransactionPhase::kOpen)
+        ResolveUnknownOutcome(request.program, answer.error());
+      if (!envelope_.is_stateless_read) state_.ApplyEvent(StreamEvent::kProgramFailure);
       CloseBinding();
       // This error tells the client that its database was replaced. Its next request uses the new
       // one.
       if (token_ && IsForeignTokenError(answer.error(), *token_, envelope_.database_name)) {
         token_.reset();
-        if (!request.freshness.min_token) answer.error().code = ErrorCode::kStreamExpired;
+        if (!request.freshness.min_token) SetEffect(answer.error(), ErrorEffect::kRolledBack);
       }
       return std::unexpected(std::move(answer).error());
     }
     envelope_.session = std::move(answer->session);
-    has_temporary_objects_ =
-        envelope_.session.binding &&
-        (has_temporary_objects_ || AnalyzeEffects(request.program).may_create_temporary_state);
+    state_.ApplyEvent(answer->response.is_in_transaction ? StreamEvent::kTransactionResult
+                                                         : StreamEvent::kAutocommitResult);
+    if (!envelope_.session.binding) {
+      state_.ApplyEvent(StreamEvent::kConnectionRelease);
+    } else if (state_.IsResumable() && AnalyzeEffects(request.program).may_create_temporary_state) {
+      state_.ApplyEvent(StreamEvent::kLocalStateCreation);
+    }
     RecordToken(answer->response.token);
     return std::move(answer->response);
   }
@@ -205,12 +196,9 @@ class RoutedSession final : public Session {
   QueryEnvelope envelope_;
   // The newest state that the session has seen.
   std::optional<CommitToken> token_;
-  bool is_in_transaction_ = false;
-  // Stays true if the binding is lost.
-  bool has_temporary_objects_ = false;
+  StreamState state_;
   // Whether the latest program has used its result sink.
   bool has_streamed_ = false;
-  bool is_expired_ = false;
 };
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/identifiers.h"
-#include "database/api/freshness.h"
+#include "database/api/session.h"
 
 namespace wakedb {
 
@@ -15,22 +15,16 @@ struct Baton {
   UniqueId incarnation;
   uint64_t stream_number = 0;
   uint64_t sequence_number = 0;
-  // A serialized SessionCheckpoint, from which any node can resume the stream. Empty if the stream
-  // has other state.
-  std::string checkpoint;
-  // These are set only without a checkpoint. Whether the client is known to have no transaction,
-  // and the newest state that the stream has seen.
-  bool is_autocommit = false;
-  std::optional<CommitToken> token;
+  // If it is resumable, any node can continue the stream from it.
+  SessionCheckpoint checkpoint;
 
   bool operator==(const Baton&) const = default;
-  WAKEDB_FIELDS(node_id, region, incarnation, stream_number, sequence_number)
-  WAKEDB_FIELDS_V2(checkpoint)
-  WAKEDB_FIELDS_V3(is_autocommit, token)
 };
 
-// Returns base64url text whose HMAC also covers `database_name`.
-std::string SignBaton(const Baton& baton, std::string_view database_name, std::string_view secret);
+// Returns base64url text whose HMAC also covers `database_name`. Below level 4, it shows only
+// whether the state is in a transaction and resumable, and has no PortableState unless it is.
+std::string SignBaton(const Baton& baton, std::string_view database_name, std::string_view secret,
+                      FormatLevel level = FormatLevel::kNewest);
 
 // Fails with kInvalidArgument unless SignBaton() produced `text` for this database and secret.
 Result<Baton> VerifyBaton(std::string_view text, std::string_view database_name,

@@ -21,9 +21,11 @@ struct ForwardedRequest {
   std::string body;
   // Always set: without it, release 0.3.0 does not use ForwardedResponse::error.
   bool accepts_error_field = false;
+  StreamUrl url;
 
   WAKEDB_FIELDS(database_name, path, headers, body)
   WAKEDB_FIELDS_V2(accepts_error_field)
+  WAKEDB_FIELDS_V4(url)
 };
 
 // The call's response or, if the body is streamed, its first chunk.
@@ -131,13 +133,14 @@ class ForwardedExchange final : public HttpExchange {
 }  // namespace
 
 Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
-                                   std::string_view database_name, std::string_view body,
-                                   bool is_idempotent, HttpExchange& exchange) {
+                                   std::string_view database_name, const StreamUrl& url,
+                                   std::string_view body, bool is_idempotent,
+                                   HttpExchange& exchange) {
   const HttpRequestHead& head = exchange.GetRequest();
   const std::string request =
       SerializeValue(ForwardedRequest{std::string(database_name), std::string(head.path),
                                       HttpHeaders(head.headers.begin(), head.headers.end()),
-                                      std::string(body), /*accepts_error_field=*/true},
+                                      std::string(body), /*accepts_error_field=*/true, url},
                      node.GetFormatLevel());
   const auto decode_response = [](std::string_view bytes) {
     return DeserializeValue<ForwardedResponse>(bytes, "forwarded response");
@@ -215,7 +218,7 @@ void SetForwardedRequestHandler(PeerNetwork& peers, ForwardedRequestHandler hand
           return std::string();
         }
         ForwardedExchange exchange(request, chunk_sink, stop_token);
-        const Status status = handler(exchange, request.database_name);
+        const Status status = handler(exchange, request.database_name, std::move(request.url));
         if (!status) return SerializeValue(ForwardedResponse{.error = status.error()});
         return exchange.TakeResponse();
       });

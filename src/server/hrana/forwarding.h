@@ -4,17 +4,19 @@
 
 #include "cluster/peer_network.h"
 #include "http/server.h"
+#include "server/hrana/stream_url.h"
 
 namespace wakedb {
 
 using ForwardedRequestHandler =
-    std::function<Status(HttpExchange& exchange, std::string_view database_name)>;
+    std::function<Status(HttpExchange& exchange, std::string_view database_name, StreamUrl url)>;
 
 // `body` is the body already read from `exchange`. Returns the status of the remote handler, or a
 // transport error of PeerNetwork::CallPeer(). After either error, no response has been sent.
 Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
-                                   std::string_view database_name, std::string_view body,
-                                   bool is_idempotent, HttpExchange& exchange);
+                                   std::string_view database_name, const StreamUrl& url,
+                                   std::string_view body, bool is_idempotent,
+                                   HttpExchange& exchange);
 
 // Closes the stream of `baton` on `node`, with the credentials in `head`. Returns like the above.
 Result<Status> CloseRemoteStream(PeerNetwork& peers, const NodeInfo& node,

@@ -3,11 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
+#include "base/error_effect.h"
 #include "runtime/backoff.h"
 #include "server/hrana/forwarding.h"
 #include "server/hrana/keep_alive.h"
 #include "server/hrana/request_decoder.h"
-#include "sql/pragmas.h"
 #include "sql/program_effects.h"
 
 namespace wakedb {
@@ -49,22 +49,6 @@ std::optional<std::string> FindLeadingBaton(std::string_view body) {
   return std::string(body.substr(0, body.find('"')));
 }
 
-bool IsAccessError(const Error& error) {
-  return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kPermissionDenied;
-}
-
-// Gives `session` the state that its client assumes after a failed request.
-void RecoverSession(Session& session, bool was_in_transaction) {
-  if (was_in_transaction) return session.AbortTransaction();
-  if (std::optional<SessionCheckpoint> checkpoint = session.CreateCheckpoint()) {
-    // Over HTTP, no statement can have been pipelined behind a BEGIN of the failed request.
-    checkpoint->is_in_transaction = false;
-    session.RestoreCheckpoint(*std::move(checkpoint));
-  } else if (session.IsInTransaction()) {
-    session.AbortTransaction();
-  }
-}
-
 }  // namespace
 
 HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
@@ -76,8 +60,8 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
       streams_(context.options) {
   SetForwardedRequestHandler(
       peers,
-      [this](HttpExchange& exchange, std::string_view database_name) {
-        return DispatchRequest(exchange, database_name, /*is_forwarded=*/true);
+      [this](HttpExchange& exchange, std::string_view database_name, StreamUrl url) {
+        return DispatchRequest(exchange, database_name, std::move(url), /*is_forwarded=*/true);
       },
       [this](BatonEvent event, std::string_view text, std::string_view database_name) -> Status {
         ASSIGN_OR_RETURN(const Baton baton, VerifyBaton(text, database_name, cluster_secret_));
@@ -94,7 +78,8 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
   });
 }
 
-Status HranaHttpEndpoint::HandleRequest(HttpExchange& exchange, std::string_view database_name) {
+Status HranaHttpEndpoint::HandleRequest(HttpExchange& exchange, std::string_view database_name,
+                                        StreamUrl url) {
   const HttpRequestHead& head = exchange.GetRequest();
   const Duration interval = GetKeepAliveInterval(context_.options);
   TimePoint report_time = head.arrival_time + interval;
@@ -109,7 +94,7 @@ Status HranaHttpEndpoint::HandleRequest(HttpExchange& exchange, std::string_view
   };
   exchange.SetProgressHandler(std::ref(handle_progress));
   const absl::Cleanup remove_handler = [&] { exchange.SetProgressHandler(nullptr); };
-  return DispatchRequest(exchange, database_name, /*is_forwarded=*/false);
+  return DispatchRequest(exchange, database_name, std::move(url), /*is_forwarded=*/false);
 }
 
 Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
@@ -123,47 +108,10 @@ Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
     return {};
   }
   // The transfer pauses meanwhile, so it must not wait for the node of a stream that can resume.
-  const auto checkpoint = DeserializeValue<SessionCheckpoint>(baton.checkpoint, "baton");
-  if (checkpoint && !checkpoint->is_in_transaction) return {};
+  if (baton.checkpoint.state.IsMovable()) return {};
   ASSIGN_OR_RETURN(const NodeRef node, FindStreamNode(baton));
   return ReportBatonEvent(peers_, *node, BatonEvent::kTransferProgress, database_name, baton_text,
                           GetTime() + GetKeepAliveInterval(context_.options));
-}
-
-// @tursodatabase/serverless drops its baton after any other status, and sends its next statement on
-// a new stream. Each of its requests is a cursor, or ends with get_autocommit.
-bool HranaHttpEndpoint::Request::ReportsInResults(const Error& error) const {
-  if (has_lost_response) return true;
-  // On a new stream, such a client's next read could miss its own writes.
-  const bool needs_stream_token =
-      token && !keeps_baton && !hints.min_token && hints.max_staleness > Duration::zero();
-  const bool has_session_state =
-      needs_stream_token || !checkpoint || !checkpoint->portable.pragmas.empty();
-  if ((!has_session_state && is_autocommit) || IsAccessError(error)) return false;
-  if (error.code == ErrorCode::kOutcomeUnknown) {
-    const ProgramEffects effects = AnalyzeEffects(pipeline.program);
-    const bool continues_transaction =
-        !is_autocommit && (!effects.may_commit_or_roll_back || effects.leaves_transaction_open);
-    const bool needs_baton = continues_transaction || (has_session_state && !keeps_baton);
-    if (!needs_baton || pipeline.UsesStoredSql()) return false;
-  }
-  // The driver sends this after a failed cursor, and hides its status from the application.
-  const bool is_autocommit_probe = pipeline.requests.size() == 1 &&
-                                   pipeline.requests.front().type == RequestType::kGetAutocommit;
-  // The stream cannot resume, and no statement of a transaction can follow.
-  if (error.code == ErrorCode::kStreamExpired && !checkpoint && !is_autocommit_probe &&
-      (is_autocommit || StartsWithRollback(pipeline.program))) {
-    return false;
-  }
-  if (!is_decoded) return is_version_3;
-  return is_cursor || (!pipeline.requests.empty() &&
-                       pipeline.requests.back().type == RequestType::kGetAutocommit);
-}
-
-// The client then has no baton of the old stream, so nothing can commit its transaction.
-bool HranaHttpEndpoint::Request::CanRollBackWithoutStream(const Error& error) const {
-  return (checkpoint ? !is_autocommit : pipeline.EndsWithClose()) && !IsAccessError(error) &&
-         !pipeline.UsesStoredSql() && IsRollbackOnly(pipeline.program);
 }
 
 void HranaHttpEndpoint::DecodeRefusedBody(std::string_view prefix, Request& request) {
@@ -197,12 +145,13 @@ Status HranaHttpEndpoint::ReadRequest(HttpExchange& exchange, Request& request,
 }
 
 Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_view database_name,
-                                          bool is_forwarded) {
+                                          StreamUrl url, bool is_forwarded) {
   const HttpRequestHead& head = exchange.GetRequest();
-  Request request{.database_name = database_name,
-                  .is_cursor = head.path.ends_with("cursor"),
-                  .is_version_3 = !head.path.ends_with("v2/pipeline"),
-                  .keeps_baton = IsFromLibsql(head)};
+  Request request{{.database_name = database_name,
+                   .url = std::move(url),
+                   .is_cursor = head.path.ends_with("cursor"),
+                   .is_version_3 = !head.path.ends_with("v2/pipeline"),
+                   .keeps_baton = IsFromLibsql(head)}};
   std::string_view body;
   request.refusal = ReadRequest(exchange, request, body);
   if (!request.refusal) {
@@ -216,42 +165,26 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   }
 
   const WorkScope scope({current_work_tag.work_class, MakeTenantId(database_name)});
-  if (!request.pipeline.baton && request.pipeline.EndsWithClose()) {
-    // The stream ends with its first request, so it needs neither the shared table nor a baton.
-    HttpStream stream{.session = context_.databases.OpenSession(std::string(database_name))};
-    HttpResponder responder(exchange, stream);
-    Status status = ExecuteRequest(request, stream, responder);
-    return responder.FinishResponse(std::move(status));
-  }
-  if (!request.pipeline.baton) {
-    ASSIGN_OR_RETURN(HttpStream* const stream, streams_.OpenStream(database_name));
-    return ServeOnStream(request, *stream, exchange);
-  }
+  if (!request.pipeline.baton) return StartStream(request, exchange);
   ASSIGN_OR_RETURN(const Baton baton,
                    VerifyBaton(*request.pipeline.baton, database_name, cluster_secret_));
-  if (!baton.checkpoint.empty()) {
-    ASSIGN_OR_RETURN(request.checkpoint,
-                     DeserializeValue<SessionCheckpoint>(baton.checkpoint, "baton"));
-  }
-  request.is_autocommit =
-      request.checkpoint ? !request.checkpoint->is_in_transaction : baton.is_autocommit;
-  request.token = request.checkpoint ? request.checkpoint->token : baton.token;
+  request.checkpoint = baton.checkpoint;
+  const StreamState& state = request.checkpoint.state;
   const bool is_local = baton.incarnation == peers_.GetLocalNode()->incarnation;
   if (!request.refusal) {
     const Error& error = request.refusal.error();
     // The stream learns of the refusal if it may have a transaction. Its node repeats the checks.
-    const bool is_stateless = request.checkpoint && !request.checkpoint->is_in_transaction;
     // That node cannot detect a truncated HTTP body whose JSON is complete.
     const bool can_forward = exchange.IsBodyComplete();
-    if (is_stateless || (!is_local && !can_forward)) return DetachStream(request, error, exchange);
+    if (state.IsMovable() || (!is_local && !can_forward))
+      return DetachStream(request, error, exchange);
   }
   if (is_local) {
-    const Result<HttpStream*> stream = streams_.AcquireStream(
-        baton, database_name, /*is_stateless=*/request.checkpoint && request.is_autocommit);
+    const Result<HttpStream*> stream = streams_.AcquireStream(baton, database_name);
     if (stream) return ServeOnStream(request, **stream, exchange);
     // In both cases, the client's next baton no longer names this stream.
-    if (request.CanRollBackWithoutStream(stream.error()) ||
-        (!request.is_autocommit && request.ReportsInResults(stream.error()))) {
+    if (CanRollBackWithoutStream(request, stream.error()) ||
+        (state.IsInTransaction() && ReportsInResults(request, stream.error()))) {
       streams_.RollBackCursor(baton);
     }
     return HandleRefusedBaton(request, baton, stream.error(), exchange);
@@ -260,10 +193,35 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
                       : ForwardRequest(request, baton, body, exchange);
 }
 
+Status HranaHttpEndpoint::StartStream(Request& request, HttpExchange& exchange) {
+  SessionCheckpoint& checkpoint = request.checkpoint;
+  if (!request.url.encoded_checkpoint.empty()) {
+    ASSIGN_OR_RETURN(checkpoint, cipher_.DecryptCheckpoint(request.url.encoded_checkpoint,
+                                                           request.database_name));
+    checkpoint.ApplyEvent(StreamEvent::kBatonLoss);
+  }
+  if (request.pipeline.EndsWithClose()) {
+    // The stream ends with its first request, so it needs neither the shared table nor a baton.
+    HttpStream stream;
+    OpenSession(request, stream);
+    HttpResponder responder(exchange, stream);
+    Status status = ExecuteRequest(request, stream, responder);
+    return status ? responder.FinishResponse({})
+                  : DetachStream(request, std::move(status).error(), exchange);
+  }
+  // The client may have lost the baton of a transaction that its URL does not show. An error of its
+  // ROLLBACK would replace the one that caused that.
+  if (!checkpoint.state.IsInTransaction() && StartsWithRollback(request.pipeline.program))
+    checkpoint.state.phase = TransactionPhase::kEndedInDoubt;
+  const Result<HttpStream*> stream = streams_.OpenStream(request.database_name);
+  return stream ? ServeOnStream(request, **stream, exchange)
+                : DetachStream(request, stream.error(), exchange);
+}
+
 Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
                                          std::string_view body, HttpExchange& exchange) {
   // Such a stream loses nothing by moving, so it does not wait until its node is known to be down.
-  const bool is_stateless = request.checkpoint && !request.checkpoint->is_in_transaction;
+  const bool is_stateless = request.checkpoint.state.IsMovable();
   const Result<NodeRef> node = FindStreamNode(baton);
   if (node.HasError(ErrorCode::kStreamExpired) ||
       (is_stateless && (!node || membership_.IsSuspect(baton.node_id)))) {
@@ -275,18 +233,17 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
   // A replaceable one lacks the store, so it would fail a read.
   if (is_stateless && (!is_idempotent || membership_.IsReplaceable(baton.node_id)))
     return MoveStream(request, baton, *node, exchange);
-  Result<Status> forwarded =
-      ForwardHranaRequest(peers_, **node, request.database_name, body, is_idempotent, exchange);
+  Result<Status> forwarded = ForwardHranaRequest(peers_, **node, request.database_name, request.url,
+                                                 body, is_idempotent, exchange);
   if (forwarded) return *forwarded;
-  ErrorCode& code = forwarded.error().code;
-  if (code == ErrorCode::kUnavailable && (is_stateless || IsNodeDown(membership_, baton.node_id))) {
+  if (forwarded.HasError(ErrorCode::kUnavailable) &&
+      (is_stateless || IsNodeDown(membership_, baton.node_id))) {
     return ResumeStream(request, baton, exchange);
   }
-  if (code == ErrorCode::kOutcomeUnknown) {
-    ReinstateBaton(request, *node);
-    if (is_idempotent) code = ErrorCode::kUnavailable;
-  }
-  return DetachStream(request, std::move(forwarded).error(), exchange);
+  Error& error = forwarded.error();
+  if (GetEffect(error) == ErrorEffect::kUnknown) ReinstateBaton(request, *node);
+  if (is_idempotent) RuleOutCommit(error);
+  return DetachStream(request, std::move(error), exchange);
 }
 
 Status HranaHttpEndpoint::MoveStream(Request& request, const Baton& baton, const NodeRef& node,
@@ -302,7 +259,8 @@ Status HranaHttpEndpoint::MoveStream(Request& request, const Baton& baton, const
 Status HranaHttpEndpoint::HandleRefusedBaton(Request& request, const Baton& baton, Error error,
                                              HttpExchange& exchange) {
   request.has_lost_response = error.code == ErrorCode::kStreamExpired && request.keeps_baton &&
-                              request.checkpoint && !request.pipeline.program.steps.empty();
+                              request.checkpoint.state.IsResumable() &&
+                              !request.pipeline.program.steps.empty();
   // Any other request could be a proxy's repetition of the one that has run.
   if (request.has_lost_response && request.pipeline.IsKnownStatelessRead())
     return ResumeStream(request, baton, exchange);
@@ -326,50 +284,52 @@ void HranaHttpEndpoint::ReinstateBaton(const Request& request, const NodeRef& no
 
 Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchange& exchange) {
   const Pipeline& pipeline = request.pipeline;
-  std::optional<SessionCheckpoint>& checkpoint = request.checkpoint;
-  const bool is_rollback = request.CanRollBackWithoutStream(error);
+  const StreamState& state = request.checkpoint.state;
+  const bool is_rollback = CanRollBackWithoutStream(request, error);
   Error resolved_error = error;
-  if (checkpoint && checkpoint->is_in_transaction && !pipeline.UsesStoredSql())
+  if (state.IsResumable() && state.IsInTransaction() && !state.IsInDoubt() &&
+      !pipeline.UsesStoredSql()) {
     ResolveUnknownOutcome(pipeline.program, resolved_error);
-  if (!is_rollback && !request.ReportsInResults(resolved_error))
+  }
+  const auto replacement =
+      is_rollback ? std::nullopt : FindReplacementCheckpoint(request, resolved_error);
+  if (!is_rollback && !replacement && !ReportsInResults(request, resolved_error))
     return std::unexpected(std::move(error));
 
   // No process has the zero incarnation, so the next node resumes the stream from the checkpoint.
   // Nothing can commit the old stream's transaction, which times out.
   const NodeInfo& node = *peers_.GetLocalNode();
-  if (is_rollback && checkpoint) {
-    checkpoint->is_in_transaction = false;
-    ResetTransactionPragmas(checkpoint->portable.pragmas);
-  }
   Baton new_baton{.node_id = node.id,
                   .region = node.region,
-                  .checkpoint = checkpoint ? SerializeValue(*checkpoint) : "",
-                  .is_autocommit = request.is_autocommit,
-                  .token = request.token};
-  if (checkpoint && !checkpoint->is_in_transaction) {
+                  .checkpoint = replacement.value_or(request.checkpoint)};
+  if (is_rollback) new_baton.checkpoint.ApplyEvent(StreamEvent::kTransactionEnd);
+  const StreamState new_state = new_baton.checkpoint.state;
+  if (new_state.IsMovable()) {
     // The next request can commit, so one node must record that it has used the baton.
     new_baton.incarnation = node.incarnation;
     new_baton.stream_number = streams_.ReserveStreamNumber();
     new_baton.sequence_number = 1;
   }
-  const std::string baton = EncodeBaton(std::move(new_baton), request.database_name);
-  QueryResponse response = MakeLocalResponse(request.token);
+  QueryResponse response = MakeLocalResponse(new_baton.checkpoint.token);
+  const StreamHandle handle =
+      EncodeHandle(request, std::move(new_baton), is_rollback && pipeline.EndsWithClose());
   HttpStream stream{.last_response = response};
   HttpResponder responder(exchange, stream);
   if (is_rollback) {
     response.results = EncodeEmptyResults(pipeline.program, /*is_autocommit=*/true);
-    RETURN_IF_ERROR(responder.SetResults(std::move(response), request.is_cursor, pipeline, baton));
+    RETURN_IF_ERROR(responder.SetResults(std::move(response), request, handle));
   } else {
     RequestMetrics::RecordFailure(resolved_error);
-    responder.SetErrorResults(resolved_error, request.is_cursor, pipeline.requests.size(), baton);
+    responder.SetErrorResults(resolved_error, request, new_state, handle);
   }
   return responder.FinishResponse({});
 }
 
 Status HranaHttpEndpoint::ResumeStream(Request& request, const Baton& baton,
                                        HttpExchange& exchange) {
-  const Result<HttpStream*> stream =
-      request.checkpoint ? streams_.OpenStream(request.database_name) : MakeNodeStoppedError(baton);
+  const Result<HttpStream*> stream = request.checkpoint.state.IsResumable()
+                                         ? streams_.OpenStream(request.database_name)
+                                         : MakeNodeStoppedError(baton);
   return stream ? ServeOnStream(request, **stream, exchange)
                 : DetachStream(request, stream.error(), exchange);
 }
@@ -388,27 +348,39 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
                                         HttpExchange& exchange) {
   HttpResponder responder(exchange, stream);
   SqlStore previous_sql_store = stream.sql_store;
-  if (!stream.session) {
-    stream.session = context_.databases.OpenSession(std::string(request.database_name));
-    if (request.checkpoint) stream.session->RestoreCheckpoint(*request.checkpoint);
-    if (request.token) stream.last_response = MakeLocalResponse(request.token);
+  if (!stream.session) OpenSession(request, stream);
+  Session& session = *stream.session;
+  const TransactionPhase request_phase = session.GetState().phase;
+  // A COMMIT loses no write, however late it is.
+  if (Status admitted = stream.libsql_limit.AdmitRequest(context_.options, GetTime());
+      !admitted && request.refusal && !EndsTransaction(request.pipeline.program)) {
+    request.refusal = std::move(admitted);
   }
-  const bool was_in_transaction = stream.session->IsInTransaction();
   Status status = ExecuteRequest(request, stream, responder);
-  if (!status && !responder.HasSentBaton()) RecoverSession(*stream.session, was_in_transaction);
+  if (!status && !responder.HasSentBaton()) session.AcknowledgeError(request_phase);
+  if (request.keeps_baton && request.is_version_3) {
+    if (session.GetState().phase == TransactionPhase::kOpen &&
+        stream.libsql_limit.IsUnexpectedTransaction(request.pipeline.program)) {
+      session.AbortTransaction();
+    }
+    stream.libsql_limit.RecordResponse(request.database_name, session.GetState().phase,
+                                       stream.may_have_written, GetTime());
+  }
   if (status ? !request.pipeline.EndsWithClose() || responder.HasRefusedClose()
              : responder.HasSentBaton()) {
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
-  } else if (!status && request.pipeline.EndsWithClose() &&
-             request.CanRollBackWithoutStream(status.error())) {
+  } else if (!status &&
+             (!request.pipeline.baton || FindReplacementCheckpoint(request, status.error()) ||
+              (request.pipeline.EndsWithClose() &&
+               CanRollBackWithoutStream(request, status.error())))) {
     streams_.CloseStream(stream);
     return DetachStream(request, std::move(status).error(), exchange);
-  } else if (!status && request.pipeline.baton && request.ReportsInResults(status.error())) {
+  } else if (!status && ReportsInResults(request, status.error())) {
     stream.sql_store = std::move(previous_sql_store);
     RequestMetrics::RecordFailure(status.error());
     responder.SetErrorResults(
-        status.error(), request.is_cursor, request.pipeline.requests.size(),
-        CreateBaton(request, stream, /*has_checkpoint=*/true, request.is_autocommit));
+        status.error(), request, session.GetState(),
+        CreateHandle(request, stream, session.CreateCheckpoint(), /*is_closed=*/false));
     status = {};
     streams_.ReleaseStream(stream, /*consumes_baton=*/true);
   } else if (!status && stream.sequence_number > 0) {
@@ -432,41 +404,54 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
       pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);
   const absl::Cleanup restore_program = [&] { pipeline.program = std::move(query.program); };
-  ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints));
+  // The driver that sends probes keeps its commit token only with a URL.
+  ASSIGN_OR_RETURN(query.freshness,
+                   ComputeFreshness(query.program, request.hints,
+                                    /*ignores_probes=*/!request.url.prefix.empty()));
   request.access.RestrictQuery(query);
 
-  const auto create_baton = [&](HttpResponder::BatonState state) {
-    using enum HttpResponder::BatonState;
-    const bool has_checkpoint = state == kCheckpoint;
-    const bool is_autocommit =
-        has_checkpoint ? !stream.session->IsInTransaction() : state == kAutocommit;
-    return CreateBaton(request, stream, has_checkpoint, is_autocommit);
+  const auto create_handle = [&](SessionCheckpoint checkpoint, bool is_closed) {
+    return CreateHandle(request, stream, std::move(checkpoint), is_closed);
   };
-  return request.is_cursor ? responder.ExecuteCursor(query, create_baton,
+  return request.is_cursor ? responder.ExecuteCursor(query, create_handle,
                                                      context_.options.idle_transaction_timeout)
-                           : responder.ExecutePipeline(query, pipeline.requests, create_baton);
+                           : responder.ExecutePipeline(query, pipeline.requests, create_handle);
 }
 
-std::string HranaHttpEndpoint::CreateBaton(const Request& request, const HttpStream& stream,
-                                           bool has_checkpoint, bool is_autocommit) {
+void HranaHttpEndpoint::OpenSession(const Request& request, HttpStream& stream) {
+  stream.session = context_.databases.OpenSession(std::string(request.database_name));
+  stream.session->RestoreCheckpoint(request.checkpoint);
+  if (request.checkpoint.token) stream.last_response = MakeLocalResponse(request.checkpoint.token);
+}
+
+StreamHandle HranaHttpEndpoint::CreateHandle(const Request& request, const HttpStream& stream,
+                                             SessionCheckpoint checkpoint, bool is_closed) {
+  // Only libsql uses a URL after it has closed its stream.
+  if (is_closed && !request.keeps_baton && !request.FollowsUrl()) return {};
+  if (!stream.sql_store.IsEmpty()) checkpoint.ApplyEvent(StreamEvent::kLocalStateCreation);
   const NodeInfo& node = *peers_.GetLocalNode();
-  Baton baton{node.id, node.region, node.incarnation, stream.stream_number,
-              stream.sequence_number + 1};
-  if (has_checkpoint && stream.sql_store.IsEmpty()) {
-    if (const auto checkpoint = stream.session->CreateCheckpoint())
-      baton.checkpoint = SerializeValue(*checkpoint);
-  }
-  baton.is_autocommit = is_autocommit;
-  if (stream.last_response) baton.token = stream.last_response->token;
-  return EncodeBaton(std::move(baton), request.database_name);
+  return EncodeHandle(request,
+                      {node.id, node.region, node.incarnation, stream.stream_number,
+                       stream.sequence_number + 1, std::move(checkpoint)},
+                      is_closed);
 }
 
-std::string HranaHttpEndpoint::EncodeBaton(Baton baton, std::string_view database_name) {
-  if (!baton.checkpoint.empty()) {
-    baton.is_autocommit = false;
-    baton.token.reset();
+StreamHandle HranaHttpEndpoint::EncodeHandle(const Request& request, Baton baton, bool is_closed) {
+  const std::string& prefix = request.url.prefix;
+  StreamHandle handle;
+  if (is_closed) {
+    baton.checkpoint.ApplyEvent(StreamEvent::kRestart);
+  } else {
+    // Another node can see the cluster's level rise first.
+    handle.baton = SignBaton(baton, request.database_name, cluster_secret_,
+                             prefix.empty() ? membership_.GetFormatLevel() : FormatLevel::kV4);
   }
-  return SignBaton(baton, database_name, cluster_secret_);
+  if (!prefix.empty()) {
+    handle.base_url =
+        fmt::format("{}{}{}/", prefix, kStreamSegment,
+                    cipher_.EncryptCheckpoint(baton.checkpoint, request.database_name));
+  }
+  return handle;
 }
 
 QueryResponse HranaHttpEndpoint::MakeLocalResponse(const std::optional<CommitToken>& token) const {

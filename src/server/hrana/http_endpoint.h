@@ -17,38 +17,22 @@ class HranaHttpEndpoint {
 
   // Serves a POST whose path ends in "pipeline" or "cursor". After an error, no response has been
   // sent.
-  Status HandleRequest(HttpExchange& exchange, std::string_view database_name);
+  Status HandleRequest(HttpExchange& exchange, std::string_view database_name, StreamUrl url);
 
  private:
-  struct Request {
-    std::string_view database_name;
-    bool is_cursor = false;
-    bool is_version_3 = false;
-    // The client keeps its baton after a status other than 200.
-    bool keeps_baton = false;
+  struct Request : HranaHttpRequest {
     DatabaseAccess access;
-    FreshnessHints hints;
-    Pipeline pipeline;
     // An error that was found before the request reached its stream.
     Status refusal;
-    bool is_decoded = false;
-    // From the baton, or its checkpoint.
-    std::optional<SessionCheckpoint> checkpoint;
-    bool is_autocommit = true;
-    std::optional<CommitToken> token;
-    // The client needs another baton, because it has not received the response to this one.
-    bool has_lost_response = false;
-
-    // For a request with a baton: whether `error` is sent with status 200 and a new baton.
-    bool ReportsInResults(const Error& error) const;
-    // For a request with a baton: whether it is a ROLLBACK that succeeds despite `error`.
-    bool CanRollBackWithoutStream(const Error& error) const;
   };
 
   // Keeps the transaction of `baton_text` alive, on whichever node has its stream.
   Status ReportTransferProgress(const HttpRequestHead& head, std::string_view database_name,
                                 std::string_view baton_text);
-  Status DispatchRequest(HttpExchange& exchange, std::string_view database_name, bool is_forwarded);
+  Status DispatchRequest(HttpExchange& exchange, std::string_view database_name, StreamUrl url,
+                         bool is_forwarded);
+  // Serves a request without a baton, on a stream that starts with the checkpoint of its URL.
+  Status StartStream(Request& request, HttpExchange& exchange);
   // Sets `body` if all of it was read.
   Status ReadRequest(HttpExchange& exchange, Request& request, std::string_view& body);
   // Decodes a small body, or else only its baton. `prefix` can be incomplete or malformed.
@@ -73,10 +57,11 @@ class HranaHttpEndpoint {
   // Serves the request on an acquired stream of `streams_`, and releases or closes it.
   Status ServeOnStream(Request& request, HttpStream& stream, HttpExchange& exchange);
   Status ExecuteRequest(Request& request, HttpStream& stream, HttpResponder& responder);
-  std::string CreateBaton(const Request& request, const HttpStream& stream, bool has_checkpoint,
-                          bool is_autocommit);
-  // Omits the fields that another node might not read.
-  std::string EncodeBaton(Baton baton, std::string_view database_name);
+  // Gives `stream` a session with the request's checkpoint.
+  void OpenSession(const Request& request, HttpStream& stream);
+  StreamHandle CreateHandle(const Request& request, const HttpStream& stream,
+                            SessionCheckpoint checkpoint, bool is_closed);
+  StreamHandle EncodeHandle(const Request& request, Baton baton, bool is_closed);
   // Returns the origin of a response that no database has given.
   QueryResponse MakeLocalResponse(const std::optional<CommitToken>& token) const;
 
@@ -84,6 +69,7 @@ class HranaHttpEndpoint {
   PeerNetwork& peers_;
   Membership& membership_;
   const std::string cluster_secret_;
+  const CheckpointCipher cipher_{cluster_secret_};
   StreamTable streams_;
 };
 

@@ -94,8 +94,9 @@ void HttpResponder::RecordWrites(const ProgramEffects& effects, bool was_in_tran
 }
 
 Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
-                                      BatonFactory create_baton) {
+                                      HandleFactory create_handle) {
   query.stop_token = exchange_.GetStopToken();
+  bool is_rolled_back = false;
   if (query.program.steps.empty() && stream_.last_response) {
     // Closing a stream must work without a round trip to the primary.
     response_ = stream_.last_response;
@@ -105,31 +106,32 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
     if (response_->is_in_transaction)
       RecordWrites(AnalyzeEffects(query.program), was_in_transaction);
     RETURN_IF_ERROR(pipeline_encoder_.EncodeResults(std::move(response_->results), query.program));
-    CheckCloseRequest(requests, was_in_transaction);
+    is_rolled_back = CheckCloseRequest(requests, was_in_transaction);
   }
-  const bool is_closed = query.closes_session && !has_refused_close_;
+  SessionCheckpoint checkpoint = stream_.session->CreateCheckpoint();
+  if (is_rolled_back) ResetTransactionPragmas(checkpoint.portable.pragmas);
   body_ = pipeline_encoder_.FormatPipelineBody(
-      requests, is_closed ? std::nullopt : std::optional(create_baton(BatonState::kCheckpoint)));
+      requests, create_handle(std::move(checkpoint), query.closes_session && !has_refused_close_));
   return {};
 }
 
 // The libsql driver appends get_autocommit and close to a batch that it expects to end in
 // autocommit mode, and drops its baton unless one of the three fails. If the close rolled back a
 // transaction silently, the rest of that transaction would autocommit.
-void HttpResponder::CheckCloseRequest(std::span<const HranaRequest> requests,
+bool HttpResponder::CheckCloseRequest(std::span<const HranaRequest> requests,
                                       bool was_in_transaction) {
   using enum RequestType;
   constexpr RequestType kTypes[] = {kBatch, kGetAutocommit, kClose};
   if (!std::ranges::equal(requests, kTypes, {}, &HranaRequest::type) ||
       pipeline_encoder_.IsAutocommit(requests[1])) {
-    return;
+    return false;
   }
   // The driver reports only the first failed request.
   std::string error(pipeline_encoder_.FindStepError(requests[0]).value_or(""));
   if (!was_in_transaction && !error.empty()) {
     // The driver takes that result for its state after the close.
     if (IsFromLibsql(exchange_.GetRequest())) pipeline_encoder_.SetAutocommit(requests[1]);
-    return;
+    return true;
   }
   if (error.empty()) {
     AppendJsonError(error,
@@ -140,9 +142,10 @@ void HttpResponder::CheckCloseRequest(std::span<const HranaRequest> requests,
   pipeline_encoder_.SetCloseError(std::move(error));
   has_refused_close_ = was_in_transaction;
   if (has_refused_close_) stream_.session->AbortTransaction();
+  return true;
 }
 
-Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_baton,
+Status HttpResponder::ExecuteCursor(QueryRequest& query, HandleFactory create_handle,
                                     Duration idle_timeout) {
   const bool is_stateless_read = stream_.session->RunsAsStatelessRead(query.program);
   const ProgramEffects effects = AnalyzeEffects(query.program);
@@ -175,6 +178,16 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
   encoder.DiscardFailedWrites(&query.program);
   // A write that blocks must not keep the transaction's lock after its ROLLBACK was acknowledged.
   TaskGroup writer;
+  const auto create_early_handle = [&] {
+    SessionCheckpoint checkpoint = stream_.session->CreateCheckpoint();
+    if (!keeps_checkpoint) {
+      // Only this node will know the state after the program.
+      checkpoint.ApplyEvent(StreamEvent::kLocalStateCreation);
+      checkpoint.ApplyEvent(encoder.IsAutocommit() ? StreamEvent::kAutocommitResult
+                                                   : StreamEvent::kTransactionResult);
+    }
+    return create_handle(std::move(checkpoint), /*is_closed=*/false);
+  };
   const auto write_events = [&](std::string_view events) -> Status {
     if (has_idle_cursor_ || stream_.rollback_token.stop_requested()) return MakeRolledBackError();
     if (is_disconnected) return CheckNotCancelled(query.stop_token);
@@ -192,13 +205,9 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
     }
     if (*is_withheld) return CheckWithheldBody();
     event_bytes += events.size();
-    BatonState baton_state = BatonState::kCheckpoint;
-    if (!keeps_checkpoint) {
-      if (event_bytes <= kMaxEventBytesBeforeCheckpoint) return {};
-      baton_state = encoder.IsAutocommit() ? BatonState::kAutocommit : BatonState::kUnknown;
-    }
+    if (!keeps_checkpoint && event_bytes <= kMaxEventBytesBeforeCheckpoint) return {};
     encoder.DiscardFailedWrites(nullptr);
-    bool is_sent = is_streaming_ || BeginCursorResponse(create_baton(baton_state));
+    bool is_sent = is_streaming_ || BeginCursorResponse(create_early_handle());
     if (is_sent && (is_in_transaction || may_hold_lock)) {
       ASSIGN_OR_RETURN(is_sent,
                        SendEntriesUntilRollback(
@@ -226,7 +235,8 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, BatonFactory create_bat
                                         GetAppendBytes(body_, response_->results), query.program));
   RETURN_IF_ERROR(encoder.EncodeEvents(response_->results));
   body_reservation_.MarkResident();
-  if (!is_streaming_) PrependBatonLine(create_baton(BatonState::kCheckpoint));
+  if (!is_streaming_)
+    PrependBatonLine(create_handle(stream_.session->CreateCheckpoint(), /*is_closed=*/false));
   AppendFinalToken();
   return {};
 }
@@ -247,41 +257,48 @@ void HttpResponder::AppendFinalToken() {
   body_ += "}\n";
 }
 
-void HttpResponder::SetErrorResults(const Error& error, bool is_cursor, size_t request_count,
-                                    const std::string& baton) {
+void HttpResponder::SetErrorResults(const Error& error, const HranaHttpRequest& request,
+                                    StreamState state, const StreamHandle& handle) {
   response_ = stream_.last_response;
   std::string error_field = R"("error":)";
   AppendJsonError(error_field, error);
-  if (is_cursor) {
+  if (request.is_cursor) {
     // The libsql driver reports the code and message only of a step's error.
     body_ = R"({"type":"step_error","step":0,)" + error_field + "}\n";
     CursorEncoder(body_).EncodeError(error);
-    return PrependBatonLine(baton);
+    return PrependBatonLine(handle);
   }
   body_ = "{";
-  AppendBatonFields(body_, baton);
+  AppendBatonFields(body_, handle);
   body_ += R"(,"results":[)";
-  for (size_t index = 0; index < std::max<size_t>(request_count, 1); ++index) {
+  const std::vector<HranaRequest>& requests = request.pipeline.requests;
+  const size_t result_count = request.is_decoded ? requests.size() : kServerlessRequestCount;
+  for (size_t index = 0; index < result_count; ++index) {
     if (index > 0) body_ += ',';
-    body_.append(R"({"type":"error",)").append(error_field) += '}';
+    if (index > 0 && request.FollowsUrl() && requests[index].type == RequestType::kGetAutocommit) {
+      body_ += R"({"type":"ok","response":{"type":"get_autocommit","is_autocommit":)";
+      body_ += state.IsInTransaction() ? "false}}" : "true}}";
+    } else {
+      body_.append(R"({"type":"error",)").append(error_field) += '}';
+    }
   }
   body_ += "]}";
 }
 
-Status HttpResponder::SetResults(QueryResponse response, bool is_cursor, const Pipeline& pipeline,
-                                 const std::string& baton) {
+Status HttpResponder::SetResults(QueryResponse response, const HranaHttpRequest& request,
+                                 const StreamHandle& handle) {
+  const Pipeline& pipeline = request.pipeline;
   response_ = std::move(response);
   body_.clear();
-  if (is_cursor) {
+  if (request.is_cursor) {
     RETURN_IF_ERROR(CursorEncoder(body_).EncodeEvents(response_->results));
-    PrependBatonLine(baton);
+    PrependBatonLine(handle);
     AppendFinalToken();
     return {};
   }
   ResponseEncoder encoder;
   RETURN_IF_ERROR(encoder.EncodeEvents(response_->results, pipeline.program.steps.size()));
-  body_ = encoder.FormatPipelineBody(
-      pipeline.requests, pipeline.EndsWithClose() ? std::nullopt : std::optional(baton));
+  body_ = encoder.FormatPipelineBody(pipeline.requests, handle);
   return {};
 }
 
@@ -297,15 +314,15 @@ Status HttpResponder::FinishResponse(Status status) {
   return {};
 }
 
-void HttpResponder::PrependBatonLine(const std::string& baton) {
+void HttpResponder::PrependBatonLine(const StreamHandle& handle) {
   std::string line = "{";
-  AppendBatonFields(line, baton);
+  AppendBatonFields(line, handle);
   body_.insert(0, line + "}\n");
 }
 
-Status HttpResponder::BeginCursorResponse(const std::string& baton) {
+Status HttpResponder::BeginCursorResponse(const StreamHandle& handle) {
   is_streaming_ = true;
-  PrependBatonLine(baton);
+  PrependBatonLine(handle);
   return CallWithHeaders(
       [&](auto headers) { return exchange_.BeginResponse(200, headers, std::nullopt); });
 }

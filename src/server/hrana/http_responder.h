@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/server.h"
+#include "server/hrana/failure_policy.h"
 #include "server/hrana/result_encoder.h"
 #include "server/hrana/stream_table.h"
 #include "sql/program_effects.h"
@@ -16,10 +17,8 @@ inline bool IsFromLibsql(const HttpRequestHead& head) {
 // release the stream before the client sees the end of the response.
 class HttpResponder {
  public:
-  // What is known about the session's state after the program.
-  enum class BatonState : uint8_t { kUnknown, kAutocommit, kCheckpoint };
-  // Returns the next baton.
-  using BatonFactory = absl::FunctionRef<std::string(BatonState)>;
+  // Returns the handle of a stream that has the checkpoint. It has no baton if `is_closed`.
+  using HandleFactory = absl::FunctionRef<StreamHandle(SessionCheckpoint, bool is_closed)>;
 
   HttpResponder(HttpExchange& exchange, HttpStream& stream)
       : exchange_(exchange), stream_(stream) {}
@@ -27,17 +26,18 @@ class HttpResponder {
   // Calls SqlStore::ResolveSqlTexts() on the stream's store, and holds the reservation.
   Status ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name);
   Status ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
-                         BatonFactory create_baton);
+                         HandleFactory create_handle);
   // Starts sending the response if the results exceed one chunk. Rolls back a write transaction if
   // that makes no progress for `idle_timeout`.
-  Status ExecuteCursor(QueryRequest& query, BatonFactory create_baton, Duration idle_timeout);
+  Status ExecuteCursor(QueryRequest& query, HandleFactory create_handle, Duration idle_timeout);
 
   // These replace the response, of which nothing must have been sent, by one with status 200.
-  // The first reports `error` as the result of each request, or as the entries of a cursor.
-  void SetErrorResults(const Error& error, bool is_cursor, size_t request_count,
-                       const std::string& baton);
-  Status SetResults(QueryResponse response, bool is_cursor, const Pipeline& pipeline,
-                    const std::string& baton);
+  // The first reports `error` as the result of each request, or as the entries of a cursor. Only a
+  // client that follows its URL gets `state` from a get_autocommit that comes after that error.
+  void SetErrorResults(const Error& error, const HranaHttpRequest& request, StreamState state,
+                       const StreamHandle& handle);
+  Status SetResults(QueryResponse response, const HranaHttpRequest& request,
+                    const StreamHandle& handle);
 
   bool HasSentBaton() const { return is_streaming_; }
   // Whether the stream continues although its pipeline ended with a close request.
@@ -48,11 +48,12 @@ class HttpResponder {
   Status FinishResponse(Status status);
 
  private:
-  void CheckCloseRequest(std::span<const HranaRequest> requests, bool was_in_transaction);
-  void PrependBatonLine(const std::string& baton);
+  // Returns whether the close request has rolled a transaction back.
+  bool CheckCloseRequest(std::span<const HranaRequest> requests, bool was_in_transaction);
+  void PrependBatonLine(const StreamHandle& handle);
   Status CheckWithheldBody() const;
   void AppendFinalToken();
-  Status BeginCursorResponse(const std::string& baton);
+  Status BeginCursorResponse(const StreamHandle& handle);
   Status SendCursorEntries();
   // Runs SendCursorEntries() in `writer`, and returns whether it succeeded. Fails if the stream's
   // `rollback_token` is stopped first, or after `idle_timeout` without progress. `body_` is then in

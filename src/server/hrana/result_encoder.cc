@@ -187,10 +187,10 @@ void ResponseEncoder::AppendResponse(std::string& output, const HranaRequest& re
 }
 
 std::string ResponseEncoder::FormatPipelineBody(std::span<const HranaRequest> requests,
-                                                const std::optional<std::string>& baton) {
+                                                const StreamHandle& handle) {
   return BuildMessage([&](std::string& body) {
     body += '{';
-    AppendBatonFields(body, baton);
+    AppendBatonFields(body, handle);
     body += R"(,"results":)";
     AppendArray(body, requests, [&](const HranaRequest& request) {
       if (const auto error = FindError(request)) {
@@ -331,11 +331,12 @@ void CursorEncoder::VisitStepError(std::string_view code, std::string_view messa
   output_ += "}\n";
 }
 
-void AppendBatonFields(std::string& output, const std::optional<std::string>& baton) {
+void AppendBatonFields(std::string& output, const StreamHandle& handle) {
   JsonAppender appender(output);
   appender += R"("baton":)";
-  AppendNullableString(appender, baton);
-  appender += R"(,"base_url":null)";
+  AppendNullableString(appender, handle.baton);
+  appender += R"(,"base_url":)";
+  AppendNullableString(appender, handle.base_url);
 }
 
 void AppendTokenFields(std::string& output, const QueryResponse& response) {

@@ -13,6 +13,12 @@
 
 namespace wakedb {
 
+// What the client of an HTTP stream uses for its next request.
+struct StreamHandle {
+  std::optional<std::string> baton;
+  std::optional<std::string> base_url;
+};
+
 // Encodes the responses to the requests of one pipeline.
 class ResponseEncoder final : private ResultVisitor {
  public:
@@ -43,7 +49,7 @@ class ResponseEncoder final : private ResultVisitor {
   void AppendResponse(std::string& output, const HranaRequest& request);
 
   std::string FormatPipelineBody(std::span<const HranaRequest> requests,
-                                 const std::optional<std::string>& baton);
+                                 const StreamHandle& handle);
 
  private:
   enum class Outcome : uint8_t { kSkipped, kSucceeded, kFailed };
@@ -123,7 +129,7 @@ class CursorEncoder final : private ResultVisitor {
 };
 
 // Appends the "baton" and "base_url" fields of an HTTP response.
-void AppendBatonFields(std::string& output, const std::optional<std::string>& baton);
+void AppendBatonFields(std::string& output, const StreamHandle& handle);
 
 // Appends a comma and the "commit_token" and "served_by" fields, which replace the response
 // headers where those cannot be sent.

@@ -28,14 +28,14 @@ Result<HttpStream*> StreamTable::AddEntry(uint64_t stream_number, std::string_vi
   return &entry->stream;
 }
 
-Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_view database_name,
-                                               bool is_stateless) {
+Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_view database_name) {
   const TimePoint deadline = GetTime() + kCursorWaitTimeout;
   std::unique_lock lock(mutex_);
   while (true) {
     const auto found = entries_by_number_.find(baton.stream_number);
     if (found == entries_by_number_.end()) {
-      if (!baton.checkpoint.empty() && !closed_stream_numbers_.contains(baton.stream_number)) {
+      if (baton.checkpoint.state.IsResumable() &&
+          !closed_stream_numbers_.contains(baton.stream_number)) {
         ASSIGN_OR_RETURN(HttpStream* const stream, AddEntry(baton.stream_number, database_name));
         stream->sequence_number = baton.sequence_number;
         return stream;
@@ -56,7 +56,7 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
       acquired_entries_.splice(acquired_entries_.end(), idle_entries_, entry);
       return &entry->stream;
     }
-    if (is_executing && is_stateless) {
+    if (is_executing && baton.checkpoint.state.IsMovable()) {
       ASSIGN_OR_RETURN(HttpStream* const stream, AddEntry(next_stream_number_++, database_name));
       std::swap(entries_by_number_.at(stream->stream_number),
                 entries_by_number_.at(baton.stream_number));

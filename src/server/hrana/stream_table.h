@@ -9,6 +9,7 @@
 #include "database/api/session.h"
 #include "runtime/sync.h"
 #include "server/hrana/baton.h"
+#include "server/hrana/libsql_transaction_limit.h"
 #include "server/hrana/sql_store.h"
 #include "server/options.h"
 
@@ -30,6 +31,7 @@ struct HttpStream {
   std::stop_token rollback_token;
   // Whether its open transaction, if it has one, may hold the write lock.
   bool may_have_written = false;
+  LibsqlTransactionLimit libsql_limit;
   // When StreamTable::KeepStreamAlive() last got the baton of its running cursor.
   std::atomic<TimePoint> cursor_progress_time = TimePoint::min();
 };
@@ -47,12 +49,11 @@ class StreamTable {
 
   // Fails with kStreamExpired if the stream is closed or the sequence number was used. A cursor
   // sends the next baton before it finishes, so the request with that baton waits for it.
-  // If the baton `is_stateless`, the stream is instead opened again, and the cursor ends on its
-  // own. If the baton has a checkpoint, an expired stream is opened again, without a session.
-  Result<HttpStream*> AcquireStream(const Baton& baton, std::string_view database_name,
-                                    bool is_stateless);
+  // If the baton's state is movable, the stream is instead opened again, and the cursor ends on its
+  // own. If it is resumable, an expired stream is opened again, without a session.
+  Result<HttpStream*> AcquireStream(const Baton& baton, std::string_view database_name);
 
-  // Returns a number that no stream has had. A baton with it and a checkpoint opens its stream.
+  // Returns a number that no stream has had. A resumable baton with it opens its stream.
   uint64_t ReserveStreamNumber();
 
   // Asks the running cursor that has sent `baton`, if any, to stop and roll back its transaction.

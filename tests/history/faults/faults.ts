@@ -106,6 +106,7 @@ export const upgradeNode: Fault = async ({ cluster: { nodes, options }, random }
   if (!node) return;
   await node.stop(random.drawElement(["SIGTERM", "SIGKILL"]));
   node.binary = options.binary;
+  node.addedArguments = ["--public-url=http://*"];
   await node.start();
 };
 

@@ -33,6 +33,8 @@ export class ServerProcess {
   readonly crashes: string[] = [];
   /** The executable of the next start. */
   binary: string;
+  /** Arguments that `binary` needs, and that an earlier release does not have. */
+  addedArguments: string[] = [];
   private child?: ChildProcess;
   private stopSignal?: NodeJS.Signals;
 
@@ -62,6 +64,7 @@ export class ServerProcess {
       ...variables,
       this.binary,
       ...this.options.arguments,
+      ...this.addedArguments,
     ]);
     for (const output of [child.stdout, child.stderr]) {
       output.pipe(createWriteStream(`${this.dataDirectory}.log`, { flags: "a" }));

@@ -63,6 +63,7 @@ const node = spawnProcess(
     path.join(directory, "node"),
     "--threads=2",
     "--memory-limit=1GiB",
+    "--public-url=http://*",
     "--jwt-public-key-file",
     keyPath,
   ],

@@ -25,6 +25,7 @@ execFileSync(WAKEDB, ["token", "generate-keys", "--output-dir", "keys"], {
 const node = await startNode("a", await startLocalStore(), {
   flags: [
     "--insecure-dev=false",
+    "--public-url=http://*",
     "--jwt-public-key-file",
     "keys/jwt-public.pem",
     "--cluster-secret-file",

@@ -12,6 +12,7 @@
 #include "server/hrana/request_decoder.h"
 #include "server/hrana/result_encoder.h"
 #include "server/hrana/stream_table.h"
+#include "server/hrana/stream_url.h"
 #include "server/request_metrics.h"
 #include "sql/result_writer.h"
 
@@ -64,7 +65,7 @@ void ReportCodecs() {
   const auto encode_response = [&] {
     ResponseEncoder encoder;
     WAKEDB_CHECK(encoder.EncodeEvents(response.results, 1).has_value());
-    return encoder.FormatPipelineBody(pipeline.requests, std::nullopt);
+    return encoder.FormatPipelineBody(pipeline.requests, {});
   };
   ReportStage("decode request", decode_request);
   ReportStage("compute freshness", [&] { return ComputeFreshness(pipeline.program, {}); });
@@ -84,6 +85,11 @@ void ReportAuthentication() {
   ReportStage("authorize cached token",
               [&] { return authenticator.AuthorizeDatabase(token, "shop"); });
   ReportStage("alternative: verify token", [&] { return VerifyJwt(token, keys); });
+  const CheckpointCipher cipher("secret");
+  const std::string encoded_checkpoint = cipher.EncryptCheckpoint({}, "shop");
+  ReportStage("stream URL: encrypt", [&] { return cipher.EncryptCheckpoint({}, "shop"); });
+  ReportStage("stream URL: decrypt",
+              [&] { return cipher.DecryptCheckpoint(encoded_checkpoint, "shop"); });
   ReportStage("alternative: sign baton",
               [&] { return SignBaton({"us-1", "us"}, "shop", "secret"); });
   StreamTable streams({});

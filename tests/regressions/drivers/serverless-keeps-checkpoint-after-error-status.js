@@ -1,5 +1,6 @@
 // With bounds only in comments, a serverless connection continues after an error without its baton or a token,
 // so a replica that lacks its write may answer. CONTROL=1 sends the bound as a header.
+// Bug id: client-113.
 import { createDatabase } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, requirePackage, startCluster } from "../support/harness.js";
 

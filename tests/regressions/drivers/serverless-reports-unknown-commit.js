@@ -1,5 +1,6 @@
 // The COMMIT of transaction() in @tursodatabase/serverless gets 504 and takes effect. The driver sends its
 // ROLLBACK on a new stream, and throws that SQL error instead. CONTROL=1 does not delay the store.
+// Bug id: client-140.
 import { IS_CONTROL, reportVerdict, requirePackage, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 

@@ -1,5 +1,6 @@
 // With @tursodatabase/serverless, a read with a staleness hint is never served by a replica.
 // CONTROL=1 sends the same statement with batch(), which has no probe step.
+// Bug id: client-115.
 import { createDatabase } from "../support/client_helpers.js";
 import * as harness from "../support/harness.js";
 

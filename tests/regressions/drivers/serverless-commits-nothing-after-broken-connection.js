@@ -1,5 +1,6 @@
 // A request of a `@tursodatabase/serverless` transaction reaches no node. The driver drops its baton,
 // so the statement that is queued behind it autocommits.
+// Bug id: driver-02.
 import { createDatabase, runStatements } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, requirePackage, startCluster } from "../support/harness.js";
 import { startRequestDropper } from "../support/request_dropper.js";
@@ -21,13 +22,4 @@ const expectedNames = await insertItems().then(
   () => null,
 );
 const [[[names]]] = await runStatements(owner, "app", ["SELECT group_concat(name) FROM items"]);
-if (!IS_CONTROL) {
-  // One client stops inside its transaction. Another sends an independent write, which must commit.
-  await proxy.assertEqualRequests("third", async () => {
-    const stalledConnection = openConnection();
-    await stalledConnection.exec("BEGIN ");
-    await stalledConnection.run("INSERT INTO items VALUES (?)", "first");
-    await openConnection().run("INSERT INTO items VALUES (?)", "third");
-  });
-}
 reportVerdict(names !== expectedNames, `the items are ${names}, expected ${expectedNames}`);

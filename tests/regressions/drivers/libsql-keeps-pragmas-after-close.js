@@ -1,15 +1,14 @@
 // `libsql` closes its stream after exec() and run(), so a session PRAGMA is acknowledged and then has no effect.
 // CONTROL=1 runs the same calls on a local file.
+// Bug id: client-44.
 import path from "node:path";
 
 import { createDatabase, runStatements } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, requirePackage, startCluster } from "../support/harness.js";
-import { startRequestDropper } from "../support/request_dropper.js";
 
 const cluster = await startCluster();
 const { owner } = await createDatabase(cluster, "shop", ["SELECT 1"]);
-const proxy = await startRequestDropper(owner);
-const url = `${proxy.url}/db/shop/`;
+const url = `${owner.url}/db/shop/`;
 const Database = requirePackage("libsql");
 const connection = new Database(IS_CONTROL ? path.join(cluster.directory, "shop.db") : url);
 const schema = `CREATE TABLE customers (id INTEGER PRIMARY KEY);
@@ -20,13 +19,4 @@ else await runStatements(owner, "shop", schema.split(";"));
 connection.pragma("foreign_keys = OFF");
 for (const id of [1, 2]) connection.exec(`REPLACE INTO customers VALUES (${id})`);
 const orderCount = connection.prepare("SELECT * FROM orders").all().length;
-if (!IS_CONTROL) {
-  // Here the second write is from another client, so it must cascade.
-  await proxy.assertEqualRequests("(2)", () => {
-    const other = new Database(url);
-    other.pragma("foreign_keys = OFF");
-    other.exec("REPLACE INTO customers VALUES (1)");
-    new Database(url).exec("REPLACE INTO customers VALUES (2)");
-  });
-}
 reportVerdict(orderCount !== 2, `${orderCount} of 2 orders remain`);

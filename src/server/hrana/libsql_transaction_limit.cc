@@ -1,0 +1,62 @@
+#include "server/hrana/libsql_transaction_limit.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/log_rate_limiter.h"
+#include "sql/statement_kind.h"
+
+namespace wakedb {
+namespace {
+
+// A wait is a pause if it exceeds twice the round trip time by this much.
+constexpr Duration kMinPauseTime = 10ms;
+
+}  // namespace
+
+Status LibsqlTransactionLimit::AdmitRequest(const HranaOptions& options, TimePoint now) {
+  if (!response_time_) return {};
+  const Duration wait_time = now - *response_time_;
+  min_wait_time_ = std::min(min_wait_time_, wait_time);
+  if (!transaction_) return {};
+  WriteTransaction& transaction = *transaction_;
+  transaction.wait_time += wait_time;
+  if (wait_time > 2 * min_wait_time_ + kMinPauseTime) transaction.pause_time += wait_time;
+  const bool has_paused = transaction.pause_time > options.max_libsql_pause_time;
+  if (!has_paused && transaction.wait_time <= options.max_libsql_wait_time) return {};
+  return MakeError(
+      ErrorCode::kStreamExpired,
+      "the transaction was rolled back, because it waited for its client for {}={}s. If an earlier "
+      "ROLLBACK failed, all writes since then are lost too. Send ROLLBACK",
+      has_paused ? "max_libsql_pause_time" : "max_libsql_wait_time",
+      ToSeconds(has_paused ? options.max_libsql_pause_time : options.max_libsql_wait_time));
+}
+
+bool LibsqlTransactionLimit::IsUnexpectedTransaction(const Program& program) const {
+  return transaction_ && !program.steps.empty() &&
+         program.steps.front().kind != Step::Kind::kDescribe &&
+         IsBegin(ClassifyStatement(program.steps.front().sql));
+}
+
+void LibsqlTransactionLimit::RecordResponse(std::string_view database_name, TransactionPhase phase,
+                                            bool may_have_written, TimePoint now) {
+  response_time_ = now;
+  if (phase == TransactionPhase::kOpen && may_have_written) {
+    if (!transaction_) transaction_ = {std::string(database_name)};
+    ++transaction_->response_count;
+    return;
+  }
+  if (phase == TransactionPhase::kAborted) LogLostTransaction();
+  transaction_.reset();
+}
+
+void LibsqlTransactionLimit::LogLostTransaction() const {
+  static LogRateLimiter limiter;
+  if (!transaction_) return;
+  if (const auto suppressed = limiter.AdmitLine(transaction_->database_name, *response_time_)) {
+    spdlog::warn("libsql_transaction_lost database={} responses={} wait_ms={} suppressed={}",
+                 transaction_->database_name, transaction_->response_count,
+                 transaction_->wait_time / 1ms, *suppressed);
+  }
+}
+
+}  // namespace wakedb
