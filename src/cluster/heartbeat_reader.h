@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include "cluster/heartbeat.h"
 
 namespace wakedb {
@@ -53,7 +55,7 @@ class HeartbeatReader {
   const ResultHandler handle_result_;
   std::mutex mutex_;
   // A node has an entry while its reading fiber runs. The value is the next request, or null.
-  std::map<NodeKey, std::shared_ptr<Future<Status>>> queued_reads_;
+  std::map<NodeKey, std::shared_ptr<Future<Status>>> queued_reads_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

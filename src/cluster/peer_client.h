@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <map>
 #include <mutex>
 #include <vector>
@@ -35,7 +37,7 @@ class PeerClient {
   PeerNetwork::RefusalHandler handle_refusal_ = [](const NodeInfo&, const Error&) {};
   std::vector<std::map<PeerKey, std::shared_ptr<Link>, std::less<>>> links_by_worker_;
   std::mutex mutex_;
-  std::map<PeerKey, std::weak_ptr<Reachability>> reachability_by_peer_;
+  std::map<PeerKey, std::weak_ptr<Reachability>> reachability_by_peer_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <mutex>
 
 #include "cluster/membership.h"
@@ -18,7 +20,7 @@ class PlacementTable {
  private:
   struct alignas(64) WorkerCopy {
     std::mutex mutex;
-    std::map<std::string, std::vector<NodeRef>, std::less<>> nodes_by_region;
+    std::map<std::string, std::vector<NodeRef>, std::less<>> nodes_by_region ABSL_GUARDED_BY(mutex);
   };
 
   std::vector<WorkerCopy> copies_;

@@ -45,8 +45,9 @@ void SuspectTracker::WaitWhileSuspect(std::string_view node_id, Duration max_dur
   std::unique_lock lock(mutex_);
   const auto entry = suspicion_times_.find(node_id);
   if (entry == suspicion_times_.end()) return;
-  changed_.WaitUntil(lock, std::min(deadline, entry->second + max_duration),
-                     [&] { return !suspicion_times_.contains(node_id); });
+  changed_.WaitUntil(
+      lock, std::min(deadline, entry->second + max_duration),
+      [&]() ABSL_NO_THREAD_SAFETY_ANALYSIS { return !suspicion_times_.contains(node_id); });
 }
 
 }  // namespace wakedb

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <array>
 #include <atomic>
 #include <map>
@@ -28,13 +30,12 @@ class RequestStatistics {
     uint64_t throttled_count = 0;
   };
 
-  // Needs `mutex_`.
-  Counters& GetKindCounters(std::string_view key);
+  Counters& GetKindCounters(std::string_view key) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::atomic<uint64_t> handshake_count_ = 0;
   std::mutex mutex_;
-  Counters total_;
-  std::map<std::string, Counters> counters_by_kind_;
+  Counters total_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Counters> counters_by_kind_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -1,11 +1,15 @@
 #include "runtime/sync.h"
 
+#include <absl/base/thread_annotations.h>
+
 #include <algorithm>
 
 namespace wakedb {
 
+// The analysis cannot tell which mutex `lock` holds.
 bool ConditionVariable::WaitForNotification(std::unique_lock<std::mutex>& lock, TimePoint deadline,
-                                            const std::stop_token& stop_token) {
+                                            const std::stop_token& stop_token)
+    ABSL_NO_THREAD_SAFETY_ANALYSIS {
   Waiter waiter;
   waiter.fiber = &GetRuntime().GetCurrentFiber();
   waiters_.push_back(waiter);

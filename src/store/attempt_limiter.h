@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <bitset>
 #include <deque>
 #include <mutex>
@@ -63,11 +65,12 @@ class AttemptLimiter {
     std::bitset<kPartitionCount> partitions;
   };
 
-  // These need `mutex_`.
-  std::bitset<kPartitionCount> GetActivePartitions(uint64_t tenant, TimePoint now) const;
-  void MarkTenantActive(const AttemptPermit& permit, TimePoint now);
-  bool IsKeyHot(const AttemptPermit& permit) const;
-  PermitPool& AttributeSlowDown(const AttemptPermit& permit);
+  std::bitset<kPartitionCount> GetActivePartitions(uint64_t tenant, TimePoint now) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void MarkTenantActive(const AttemptPermit& permit, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsKeyHot(const AttemptPermit& permit) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  PermitPool& AttributeSlowDown(const AttemptPermit& permit) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   prometheus::Gauge& queue_length_gauge_;
   prometheus::Gauge& limit_gauge_;
@@ -75,16 +78,16 @@ class AttemptLimiter {
   const size_t max_window_bytes_;
 
   std::mutex mutex_;
-  PermitPool bucket_pool_;
-  std::deque<PermitPool> partition_pools_;
-  CongestionWindow window_;
-  double retry_budget_;
+  PermitPool bucket_pool_ ABSL_GUARDED_BY(mutex_);
+  std::deque<PermitPool> partition_pools_ ABSL_GUARDED_BY(mutex_);
+  CongestionWindow window_ ABSL_GUARDED_BY(mutex_);
+  double retry_budget_ ABSL_GUARDED_BY(mutex_);
   // The attempts that got the most recent 503s.
-  std::deque<AttemptPermit> slow_downs_;
+  std::deque<AttemptPermit> slow_downs_ ABSL_GUARDED_BY(mutex_);
   // By partition. If a few keys cause its throttling, the other keys are exempt from its limit.
-  std::bitset<kPartitionCount> has_hot_key_;
+  std::bitset<kPartitionCount> has_hot_key_ ABSL_GUARDED_BY(mutex_);
   // A direct-mapped cache. A collision only makes a tenant look new.
-  std::vector<ActiveTenant> active_tenants_;
+  std::vector<ActiveTenant> active_tenants_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <mutex>
 #include <set>
 
@@ -40,8 +42,8 @@ class RegionRegistry {
   const RegionalStores stores_;
   const std::string local_region_;
   std::mutex mutex_;
-  std::set<std::string, std::less<>> verified_regions_;
-  std::map<UniqueId, const ObjectStore*> stores_by_id_;
+  std::set<std::string, std::less<>> verified_regions_ ABSL_GUARDED_BY(mutex_);
+  std::map<UniqueId, const ObjectStore*> stores_by_id_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <memory>
 #include <mutex>
 #include <string>
@@ -39,7 +41,7 @@ class RenewableCredentials {
 
  private:
   std::mutex mutex_;
-  std::shared_ptr<const S3Credentials> credentials_;
+  std::shared_ptr<const S3Credentials> credentials_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <memory>
 #include <mutex>
 
@@ -31,7 +33,7 @@ class S3Signer {
   const std::shared_ptr<RenewableCredentials> credentials_;
   const std::string region_;
   std::mutex mutex_;
-  std::shared_ptr<const SigningKey> signing_key_;
+  std::shared_ptr<const SigningKey> signing_key_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

@@ -1,5 +1,7 @@
 #include "runtime/real/worker.h"
 
+#include <absl/base/thread_annotations.h>
+
 #include <ctime>
 
 #include "base/prefetch.h"
@@ -132,7 +134,8 @@ bool Worker::TryBeginMigration() {
   return true;
 }
 
-void Worker::NotifyWorker(std::unique_lock<std::mutex>& lock) {
+// The analysis cannot tell which mutex `lock` holds.
+void Worker::NotifyWorker(std::unique_lock<std::mutex>& lock) ABSL_NO_THREAD_SAFETY_ANALYSIS {
   const bool is_blocked = std::exchange(inbox_.is_worker_blocked, false);
   lock.unlock();
   if (is_blocked) poller_.InterruptPoll();

@@ -34,8 +34,7 @@ class ArrivalTracker {
   void Notify();
 
  private:
-  // Needs `mutex_`.
-  void ChangePendingCount(BatchId batch, int64_t difference);
+  void ChangePendingCount(BatchId batch, int64_t difference) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::mutex mutex_;
   ConditionVariable changed_;

@@ -70,7 +70,8 @@ size_t SelectBurstWorker(size_t reader_worker_index) {
 
 }  // namespace
 
-// Turns one list of blocks into fetches. It needs the queue's mutex.
+// Turns one list of blocks into fetches. It needs the queue's mutex for its whole life, which the
+// thread safety analysis cannot express.
 class FetchQueue::Coalescer {
  public:
   Coalescer(FetchQueue& queue, std::span<BlockRequest> requests, CachePolicy policy,
@@ -85,7 +86,7 @@ class FetchQueue::Coalescer {
 
   // `order` has the indexes of the requests, by layer and block. Queues the new fetches in the
   // order of their first request.
-  void QueueFetches(std::span<const uint32_t> order) {
+  void QueueFetches(std::span<const uint32_t> order) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     for (const BlockRequest* previous = nullptr; const uint32_t index : order) {
       BlockRequest& request = requests_[index];
       request_index_ = index;
@@ -118,7 +119,7 @@ class FetchQueue::Coalescer {
            block_number < fetch.end_block;
   }
 
-  void AttachToLastFetch(const BlockRequest& request) {
+  void AttachToLastFetch(const BlockRequest& request) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     NewFetch& last = new_fetches_.back();
     last.first_request_index = std::min(last.first_request_index, request_index_);
     if (policy_ == CachePolicy::kFill && request.page_number != 0 && requests_.size() > 1) {
@@ -128,7 +129,7 @@ class FetchQueue::Coalescer {
   }
 
   // A fetch fills the cache before it is unregistered, so a block is found in one of the two.
-  bool FindBlock(BlockRequest& request) const {
+  bool FindBlock(BlockRequest& request) const ABSL_NO_THREAD_SAFETY_ANALYSIS {
     const uint64_t fingerprint = request.layer->fingerprint;
     if (IsInLastFetch(*request.layer, request.block_number)) {
       request.fetch = new_fetches_.back().fetch;
@@ -201,7 +202,8 @@ class FetchQueue::Coalescer {
     return true;
   }
 
-  const FetchRef& AddBlock(const LayerHandle& layer, uint32_t block_number) {
+  const FetchRef& AddBlock(const LayerHandle& layer,
+                           uint32_t block_number) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (!CanExtendLastFetch(layer, block_number)) {
       FetchRef fetch = queue_.CreateFetch(layer, policy_, context_);
       fetch->first_block = fetch->end_block = block_number;
@@ -308,7 +310,7 @@ bool FetchQueue::IsFull() {
 void FetchQueue::DropPrefetches() {
   const std::lock_guard lock(mutex_);
   Lane& lane = GetLane(CachePolicy::kFill);
-  std::erase_if(lane.queue, [&](const FetchRef& fetch) {
+  std::erase_if(lane.queue, [&](const FetchRef& fetch) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     // The queue has one reference, and `fetches_` has one for each block.
     const bool has_reader = fetch.use_count() > 1 + fetch->end_block - fetch->first_block;
     if (has_reader) return false;

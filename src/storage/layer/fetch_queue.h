@@ -75,13 +75,16 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
   };
 
   FetchRef CreateFetch(const LayerHandle& layer, CachePolicy policy, ReadContext& context) const;
-  Lane& GetLane(CachePolicy policy) { return lanes_[std::to_underlying(policy)]; }
+  Lane& GetLane(CachePolicy policy) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return lanes_[std::to_underlying(policy)];
+  }
 
-  // These need `mutex_`.
-  FetchRef JoinFetch(const FetchKey& key, StorePriority priority);
-  void StartQueuedFetches(Lane& lane);
-  void StartFetch(const FetchRef& fetch);
-  void UnregisterFetch(const Fetch& fetch, std::vector<FetchRef>& replacements);
+  FetchRef JoinFetch(const FetchKey& key, StorePriority priority)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartQueuedFetches(Lane& lane) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartFetch(const FetchRef& fetch) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UnregisterFetch(const Fetch& fetch, std::vector<FetchRef>& replacements)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   void RunFetch(const FetchRef& fetch);
   void CompleteFetch(Fetch& fetch, Fetch::Outcome outcome);
