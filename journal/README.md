@@ -138,6 +138,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Review of the performance changes after 0.1.0](code-review.md)
 - [Independent check of the final code](final-check.md)
 - [Review of the tests that changed after 0.2.0](changed-tests.md)
+- [Shorter and stricter CI](ci-duration.md)
 - [Leads in membership, takeover and the store](leads-cluster.md)
 - [Leads on deletion, restore and relocation](leads-lifecycle.md)
 - [Leads on memory and overload](leads-memory.md)

@@ -205,8 +205,7 @@ Status Cluster::MoveDatabase(std::string_view database, const std::string& regio
   RETURN_IF_ERROR(CallAdmin("PATCH", database, Json{{"primary_region", region}}.dump()));
   for (; GetTime() < deadline; SleepFor(200ms)) {
     ASSIGN_OR_RETURN(const Json status, CallAdmin("GET", database));
-    // Release 0.1.0 has no such field, and moves no data.
-    if (status.value("data_region", region) == region) return {};
+    if (status.value("data_region", "") == region) return {};
   }
   return MakeError(ErrorCode::kTimeout, "the data of database {} did not reach region {}", database,
                    region);

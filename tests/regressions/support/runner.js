@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 const ROOT_DIRECTORY = fileURLToPath(new URL("..", import.meta.url));
 const SCRIPT_TIMEOUT_MS = 900_000;
 // A script runs a cluster, and most of its time is spent waiting.
-const CONCURRENCY = Math.ceil(Number(process.env.JOBS ?? availableParallelism()) / 4);
+const CONCURRENCY = Math.ceil(Number(process.env.JOBS ?? availableParallelism()) / 3);
 
 /** Node also exits with 1 after a syntax or import error, so the last line must agree. */
 export function parseVerdict(exitCode, output) {
