@@ -1,176 +1,19 @@
 // Opens the buckets that each release wrote. See store_fixtures/README.md.
 
-import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { gunzipSync, gzipSync } from "node:zlib";
 
-import { createClient } from "@libsql/client";
-
-import {
-  createDatabase,
-  exportAndCheckDatabase,
-  importDatabase,
-  inspectDatabase,
-  openClient,
-  selectColumn,
-  selectColumnFromFile,
-  sendAdminRequest,
-} from "./support/api.js";
-import { readBucket, replaceBucket } from "./support/bucket.js";
-import { startClusterWithBinary } from "./support/cluster.js";
-import { REPOSITORY_ROOT, waitUntil, WAKEDB_PATH } from "./support/processes.js";
+import { REPOSITORY_ROOT, WAKEDB_PATH } from "./support/processes.js";
+import { checkFixture, createFixture } from "./support/store_fixture.js";
 
 const FIXTURE_DIRECTORY = join(REPOSITORY_ROOT, "tests/e2e/store_fixtures");
-const REGIONS = ["us", "eu"];
-const SETTINGS = [
-  "--retention-period=87600h", // The maximum, so that restore points do not expire.
-  "--tree-pack-bytes=3600", // Small enough to need page outlines.
-  "--base-layer-bytes=128KiB",
-  "--max-write-set-memory-bytes=256KiB",
-];
-const CREATE_ITEMS = "CREATE TABLE items(value UNIQUE)";
-const SELECT_ITEMS = "SELECT value FROM items ORDER BY rowid";
-
-function buildInsert(prefix, rowCount) {
-  return `WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT ${rowCount})
-    INSERT INTO items SELECT printf('%-900s', '${prefix}' || (id * 7919 % 10007)) FROM ids`;
-}
-
-function computeDigest(values) {
-  const hash = createHash("sha256").update(JSON.stringify(values)).digest("hex");
-  return `${values.length} rows, SHA-256 ${hash}`;
-}
-
-async function startFixtureCluster(context, binaryPath) {
-  const flags = [`--regions=${REGIONS}`, "--", ...SETTINGS];
-  const cluster = await startClusterWithBinary(context, binaryPath, ...flags);
-  const [node] = cluster.nodes;
-  return {
-    ...cluster,
-    node,
-    getBucketUrl: (region) => `${cluster.store.url}/wakedb-${region}`,
-    killNodes: () => Promise.all(cluster.nodes.map((member) => cluster.killAndWipeNode(member))),
-    restartNodes: () => Promise.all(cluster.nodes.map(cluster.restartNode)),
-    executeSql: (name, sql) => openClient(context, node, name).executeMultiple(sql),
-    readItems: (name) => selectColumn(openClient(context, node, name), SELECT_ITEMS),
-  };
-}
-
-async function createFixture(context, binaryPath) {
-  const cluster = await startFixtureCluster(context, binaryPath);
-  const { node, executeSql, readItems } = cluster;
-  const fixture = { digests: {}, restorePoints: [], buckets: {} };
-  const sleepDatabase = (name) => sendAdminRequest(node, "POST", `databases/${name}/sleep`, {});
-  const insertRows = async (database, rowCount = 1) => {
-    await executeSql(database, buildInsert(`${fixture.restorePoints.length}-é-`, rowCount));
-    const digest = (fixture.digests[database] = computeDigest(await readItems(database)));
-    const { token } = await inspectDatabase(node, database);
-    fixture.restorePoints.push({ database, token, digest });
-  };
-
-  const importPath = join(cluster.directory, "import.db");
-  const file = createClient({ url: `file:${importPath}` });
-  await file.executeMultiple(`PRAGMA page_size = 1024; PRAGMA encoding = 'UTF-16le';
-    ${CREATE_ITEMS}; ${buildInsert("é", 100)}`);
-  file.close();
-  await importDatabase(node, "imported", importPath);
-  await insertRows("imported");
-  await sleepDatabase("imported");
-
-  await createDatabase(node, "moved", { primary_region: "eu" });
-  await executeSql("moved", CREATE_ITEMS);
-  await sendAdminRequest(node, "PATCH", "databases/moved", { primary_region: "us" });
-  for (const name of ["compacted", "crashed", "deleted", "recreated"]) {
-    await createDatabase(node, name);
-    await executeSql(name, `${CREATE_ITEMS}; ${buildInsert(name, 1)}`);
-    await sleepDatabase(name);
-  }
-  for (const [name, database] of Object.entries({ fork: "deleted", "nested-fork": "fork" })) {
-    await createDatabase(node, name, { fork_from: { database } });
-    await insertRows(name);
-    await sleepDatabase(name);
-  }
-  await sendAdminRequest(node, "DELETE", "databases/deleted");
-  await sendAdminRequest(node, "DELETE", "databases/recreated");
-  await createDatabase(node, "recreated");
-  await executeSql("recreated", CREATE_ITEMS);
-  await insertRows("recreated");
-  await sleepDatabase("recreated");
-
-  // Each sleep adds a layer, and only a database that stays in use is compacted.
-  const countLayers = async () => (await inspectDatabase(node, "compacted")).layer_count;
-  await insertRows("compacted", 300);
-  for (let index = 0; index < 10; index++) {
-    await insertRows("compacted");
-    await insertRows("compacted");
-    await sleepDatabase("compacted");
-  }
-  const layerCount = await countLayers();
-  await waitUntil("layers are compacted", async () => {
-    await executeSql("compacted", "SELECT count(*) FROM items");
-    return (await countLayers()) < layerCount;
-  });
-  await insertRows("compacted");
-  await sleepDatabase("compacted");
-
-  // Each restart seals a stream. After the last crash, the newest commits are only in the log.
-  for (const encoding of ["dictionary", "xor"]) {
-    await insertRows("crashed");
-    await insertRows("crashed");
-    await cluster.killAndWipeNode(node);
-    node.argv.push(`--page-encoding=${encoding}`);
-    await cluster.restartNode(node);
-  }
-  await insertRows("crashed", 200);
-  await insertRows("crashed");
-  await insertRows("crashed");
-  await insertRows("moved");
-  assert.ok((await inspectDatabase(node, "crashed")).log_tail_bytes > 0);
-  await cluster.killNodes();
-  for (const region of REGIONS) {
-    fixture.buckets[region] = await readBucket(cluster.getBucketUrl(region));
-  }
-  return fixture;
-}
-
-async function checkFixture(context, { digests, restorePoints, buckets }) {
-  const cluster = await startFixtureCluster(context, WAKEDB_PATH);
-  const { node, executeSql, readItems } = cluster;
-  await cluster.killNodes();
-  for (const region of REGIONS) await replaceBucket(cluster.getBucketUrl(region), buckets[region]);
-  await cluster.restartNodes();
-  await waitUntil("the format level is the newest", async () =>
-    /^wakedb_format_level 4$/m.test(await (await fetch(`${node.url}/metrics`)).text()),
-  );
-
-  const { databases } = await sendAdminRequest(node, "GET", "databases");
-  assert.deepEqual(databases.map(({ name }) => name).sort(), Object.keys(digests).sort());
-  await assert.rejects(inspectDatabase(node, "deleted"), { status: 404 });
-  for (const [name, digest] of Object.entries(digests)) {
-    const values = await readItems(name);
-    assert.equal(computeDigest(values), digest, name);
-    // The rest runs on a mix of the fixture's objects and this build's.
-    await executeSql(name, "INSERT INTO items VALUES ('new')");
-    await sendAdminRequest(node, "POST", `databases/${name}/sleep`, { drop_cache: true });
-    const report = await sendAdminRequest(node, "POST", `databases/${name}/verify`, {});
-    assert.deepEqual(report.damaged_wake_packs, []);
-    const exportPath = join(cluster.directory, `${name}.db`);
-    await exportAndCheckDatabase(node, name, exportPath);
-    assert.deepEqual(await selectColumnFromFile(exportPath, SELECT_ITEMS), [...values, "new"]);
-  }
-  for (const [index, { database, token, digest }] of restorePoints.entries()) {
-    const name = `restored-${index}`;
-    await createDatabase(node, name, { fork_from: { database, token } });
-    assert.equal(computeDigest(await readItems(name)), digest, `${database} at ${token}`);
-  }
-}
+const FORMAT_LEVEL = 4;
 
 test("opens buckets that were just written", async (context) => {
   const fixture = await createFixture(context, resolve(process.env.FIXTURE_WAKEDB ?? WAKEDB_PATH));
-  await checkFixture(context, fixture);
+  await checkFixture(context, WAKEDB_PATH, FORMAT_LEVEL, fixture);
   if (process.env.NEW_STORE_FIXTURE) {
     const path = join(FIXTURE_DIRECTORY, `${process.env.NEW_STORE_FIXTURE}.json.gz`);
     writeFileSync(path, gzipSync(JSON.stringify(fixture, null, 1)), { flag: "wx" });
@@ -179,5 +22,10 @@ test("opens buckets that were just written", async (context) => {
 
 for (const fileName of readdirSync(FIXTURE_DIRECTORY).filter((name) => name.endsWith(".gz"))) {
   test(`opens the buckets in ${fileName}`, (context) =>
-    checkFixture(context, JSON.parse(gunzipSync(readFileSync(join(FIXTURE_DIRECTORY, fileName))))));
+    checkFixture(
+      context,
+      WAKEDB_PATH,
+      FORMAT_LEVEL,
+      JSON.parse(gunzipSync(readFileSync(join(FIXTURE_DIRECTORY, fileName)))),
+    ));
 }

@@ -16,6 +16,7 @@ import {
 } from "./support/api.js";
 import { startClusterWithBinary } from "./support/cluster.js";
 import { waitUntil, WAKEDB_PATH } from "./support/processes.js";
+import { checkFixture, createFixture, readFormatLevel } from "./support/store_fixture.js";
 import { CREATE_WRITES, SELECT_WRITE_IDS, WriteLoad } from "./support/write_load.js";
 
 // With this many names, each of the two nodes of the primary region owns some.
@@ -28,11 +29,6 @@ const SCHEMA = `
 const INSERT_ITEM = "INSERT INTO items DEFAULT VALUES RETURNING id";
 const COUNT_ITEMS = "SELECT count(*) FROM items";
 const DECODING_ERROR = /malformed|format version|has no handler|peer_protocol_error|_unreadable/;
-
-async function readFormatLevel(node) {
-  const metrics = await (await fetch(`${node.url}/metrics`)).text();
-  return Number(/^wakedb_format_level (\d+)/m.exec(metrics)?.[1] ?? 1);
-}
 
 /** Waits until a replica answers through `node`. Every answer must have `expectedCount` rows. */
 async function checkReplicaRead(node, name, token, expectedCount) {
@@ -165,3 +161,12 @@ test("max_format_level keeps a rollback possible through crashes", { skip }, asy
   }
   await cluster.finishUpgrade();
 });
+
+test(
+  "the previous release opens everything that is stored at its level",
+  { skip },
+  async (context) => {
+    const fixture = await createFixture(context, WAKEDB_PATH, ["--max-format-level=3"]);
+    await checkFixture(context, PREVIOUS_PATH, 3, fixture);
+  },
+);
