@@ -272,6 +272,18 @@ TEST_F(StreamUrlTest, CheckpointDoesNotApplyToTheNextDatabaseOfItsName) {
   });
 }
 
+TEST_F(StreamUrlTest, TransactionDoesNotContinueOnTheNextDatabaseOfItsName) {
+  RunWithNodes([&] {
+    ExpectCode("ok", {"BEGIN", kInsert});
+    LoseBaton();
+    ASSERT_EQ(SendRequest("DELETE", "/admin/v1/databases/shop?purge=true").status, 200);
+    ASSERT_EQ(SendRequest("PUT", "/admin/v1/databases/shop").status, 201);
+    EXPECT_EQ(SendRequests({{{"type", "describe"}, {"sql", "SELECT 1"}}}), "STREAM_EXPIRED");
+    ExpectCode("STREAM_EXPIRED", {"CREATE TABLE t(n)"});
+    ExpectCode("ok", {"ROLLBACK", "CREATE TABLE t(n)"});
+  });
+}
+
 TEST_F(StreamUrlTest, GrantsNoAccess) {
   RunWithNodes([&] {
     ExpectCode("ok", {"SELECT 1"});

@@ -74,8 +74,9 @@ std::optional<SessionCheckpoint> FindReplacementCheckpoint(const HranaHttpReques
   // A client that keeps its baton does not depend on its URL.
   if (request.keeps_baton && pipeline.baton) return std::nullopt;
   SessionCheckpoint checkpoint = request.checkpoint;
+  // The rest of a transaction must not run on the next database of that name.
   if (checkpoint.token && IsForeignTokenError(error, *checkpoint.token, request.database_name))
-    return SessionCheckpoint();
+    return SessionCheckpoint{.state = {.phase = checkpoint.state.phase}};
   if (!HasServerlessShape(request) || IsAutocommitProbe(pipeline)) return std::nullopt;
   const StreamState& state = request.checkpoint.state;
   // What the request would do if the stream had only lost its transaction.
