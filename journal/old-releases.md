@@ -34,6 +34,7 @@ Now a string has trailers only up to its own level, and each trailer traverses t
 A fixture is the script's own setup, run once by the old release: 250 KB for all. The setup stays in the script as its source.
 Data of up to 400 MB cannot be committed. Those scripts need only indexes whose function revision is unknown. The guest treats revision 3, which an import keeps, exactly as revision 0.
 Ten of the longer converted scripts were run in both forms, and gave the same kinds of statuses, errors and delays.
+The fixture scripts also pass with the clocks 400 days later. With clocks before the recording, the three that wait for the collector fail, because no grace period ends.
 
 | Decision | Scripts, in `tests/regressions/upgrade` unless stated |
 |---|---|
