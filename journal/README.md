@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The VFS and the limits around SQLite](vfs.md)
 - [SQLite in a sandbox](sqlite-sandbox.md)
 - [Patching SQLite](sqlite-patches.md)
+- [Math functions on different nodes](math-functions.md)
 - [Review of the sandbox boundary](sandbox-review.md)
 - [Correcting SQLite's writes without causing the next bug](sql-corrections.md)
 - [SQLite's page cache](sqlite-page-cache.md)

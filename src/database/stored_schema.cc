@@ -77,9 +77,10 @@ Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaChec
       return execute(program);
     };
     status = CheckComputedIndexes(execute_with_own_timeout);
-    // An index with LIKE is stale until it is rebuilt, so either behavior is valid.
+    // An index with LIKE is stale until it is rebuilt, so either behavior is valid. From level 4
+    // on, so is one with a math function that another C library may have computed.
     if (status.HasError(ErrorCode::kInvalidArgument)) {
-      host.SetFormatLevel(FormatLevel::kV3);
+      host.SetFormatLevel(node.GetFormatLevel());
       status = CheckComputedIndexes(execute_with_own_timeout);
     }
   }
@@ -117,10 +118,16 @@ Result<ByteSink> PrepareExportSink(const NodeContext& node, const Manifest& mani
   if (!status && IsRetryable(status.error().code)) return std::unexpected(status.error());
   const char marker = status.HasError(ErrorCode::kInvalidArgument) ? char{kUnknownRevision} : '\0';
   return [&sink, marker, offset = uint64_t{0}](std::string_view bytes) mutable {
-    const auto index = FindFunctionRevision(offset, bytes.size());
-    offset += bytes.size();
-    if (!index) return sink(bytes);
+    const uint64_t start = std::exchange(offset, offset + bytes.size());
+    if (start > kFunctionRevisionOffset) return sink(bytes);
     std::string copy(bytes);
+    // SQLite's file format requires zeros there.
+    for (uint64_t position = std::max<uint64_t>(start, kMathFingerprintOffset);
+         position < std::min<uint64_t>(offset, kMathFingerprintOffset + sizeof(uint32_t));
+         ++position)
+      copy[position - start] = 0;
+    const auto index = FindFunctionRevision(start, bytes.size());
+    if (!index) return sink(copy);
     const bool has_valid_indexes = copy[*index] == kFunctionRevision ||
                                    copy[*index] == kTextLikeRevision ||
                                    copy[*index] == kImportedRevision;

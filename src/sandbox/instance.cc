@@ -7,6 +7,7 @@
 #include "base/prefetch.h"
 #include "runtime/fiber_context.h"
 #include "sandbox/guest_context.h"
+#include "sandbox/math_fingerprint.h"
 #include "sandbox/memory_clone.h"
 
 namespace wakedb {
@@ -46,8 +47,8 @@ Instance::Image Instance::CreateImage() {
   Instance instance(host, LinearMemory::CreateMemory().value(), nullptr);
   const uint32_t shared_state_address = instance.CallGuest(kGuestInitialize);
   std::string_view memory(instance.memory_.GetData() + kGuestStackBytes, instance.GetMemoryBytes());
-  const auto& state =
-      *reinterpret_cast<const SharedState*>(instance.memory_.GetData() + shared_state_address);
+  auto& state = *reinterpret_cast<SharedState*>(instance.memory_.GetData() + shared_state_address);
+  state.math_fingerprint = ComputeMathFingerprint();
   std::array<GuestRange, kHotRangeCount> hot_ranges;
   std::memcpy(hot_ranges.data(), state.input_buffer, sizeof(hot_ranges));
   return {*instance.module_, std::string(memory.substr(0, memory.find_last_not_of('\0') + 1)),

@@ -280,9 +280,12 @@ SqlStatus StatementRunner::ReportStaleIndexOfQuery() {
 Status StatementRunner::PinSnapshot(StatementKind kind) {
   if (connection_.has_retained_file)
     return MakeError(ErrorCode::kInternal, "SQLite has not released its previous snapshot");
-  if (const bool permits_blob_like = context_.host.GetFormatLevel() >= FormatLevel::kV3;
-      std::exchange(connection_.guest.permits_blob_like, permits_blob_like) != permits_blob_like)
-    file_.RequireSchemaCheck();
+  const FormatLevel level = context_.host.GetFormatLevel();
+  const auto set_flag = [&](uint32_t& flag, bool value) {
+    if (std::exchange(flag, value) != value) file_.RequireSchemaCheck();
+  };
+  set_flag(connection_.guest.permits_blob_like, level >= FormatLevel::kV3);
+  set_flag(connection_.guest.requires_math_fingerprint, level >= FormatLevel::kV4);
   if (IsWrite(kind)) return file_.PinForWrite();
   bool may_write = connection_.IsInTransaction() && !IsReadOnly();
   if (may_write) {

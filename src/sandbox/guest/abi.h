@@ -95,6 +95,11 @@ enum : uint32_t {
   kHasUnbuiltUniqueIndex = 0x20,
   kHasDuplicateKeys = 0x40,
   kHasUnbuiltIndex = 0x80,
+  // Four of the header's reserved bytes hold the `math_fingerprint` of the node that has computed
+  // the indexes with math functions, or 0 if no node at format level 4 has recorded one.
+  kMathFingerprintOffset = 72,
+  // Equals no node's.
+  kUnknownMathFingerprint = 1,
 };
 
 struct GuestRange {
@@ -174,6 +179,10 @@ struct SharedState {
   // The host sets this before SQLite reads the file header: whether no node that lacks
   // kFunctionRevision can open the file.
   uint32_t permits_blob_like;
+  // Likewise, whether every node maintains the header's math fingerprint.
+  uint32_t requires_math_fingerprint;
+  // That of this process.
+  uint32_t math_fingerprint;
   // As of that read.
   uint32_t like_matches_blobs;
   uint32_t rebuild_failures;

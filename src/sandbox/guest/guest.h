@@ -61,10 +61,12 @@ enum IndexDependency {
   kUsesUnknownFunction = 8,
   // A column for which HasAmbiguousDefault() holds, or a STORED one. It is stale after an import.
   kUsesAmbiguousDefault = 16,
+  // A function that the host's C library computes.
+  kUsesMathLibrary = 32,
   // Only within ClassifyIndex().
-  kUsesVirtualColumn = 32,
-  kUsesTextColumn = 64,
-  kComputesReal = 128,
+  kUsesVirtualColumn = 64,
+  kUsesTextColumn = 128,
+  kComputesReal = 256,
 };
 // Returns a combination of IndexDependency.
 int ClassifyIndex(const Index* index);

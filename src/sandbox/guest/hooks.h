@@ -54,6 +54,8 @@ bool PrepareIndexCopy(struct Parse* parser, const struct Index* source);
 void PrepareTableRename(struct Parse* parser, const struct Table* table);
 // For the header of a new file, which VACUUM creates too.
 void WriteFunctionRevision(uint8_t* header);
+// For the header of each commit, which may have computed entries with this node's math library.
+void ClearOtherMathFingerprint(uint8_t* header);
 void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);
 // Stores the current revision unless an index is stale. Returns a SQLite result code.
 int AdoptFunctionRevision(void);
@@ -263,7 +265,7 @@ static inline bool IgnoreIntegrityError(void) {
   }
 
 // The host's C library computes these. An index on such an expression needs the same last bit as
-// the SQLite that built it.
+// the SQLite that built it. ComputeMathFingerprint() and IsMathLibraryFunction() list them too.
 #define acos NativeAcos
 #define acosh NativeAcosh
 #define asin NativeAsin

@@ -184,8 +184,10 @@ void CodeIndexComparison(Parse* parser, const char* index_name) {
   sqlite3MultiWrite(parser);
   sqlite3MayAbort(parser);
   const int dependencies = ClassifyIndex(index);
-  // Entries with another build's value of a default are no damage.
-  const bool awaits_rebuild = (dependencies & kUsesAmbiguousDefault) != 0 &&
+  // Entries with another build's value of a default or of a math function are no damage.
+  const int tolerated_dependencies =
+      kUsesAmbiguousDefault | (shared_state.stale_dependencies & kUsesMathLibrary);
+  const bool awaits_rebuild = (dependencies & tolerated_dependencies) != 0 &&
                               shared_state.rebuild_failures == 0 && IsStaleIndex(index) &&
                               !IsRebuilding();
   if (!awaits_rebuild && (index->bHasExpr || index->pPartIdxWhere != NULL || dependencies != 0))

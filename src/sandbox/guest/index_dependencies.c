@@ -55,6 +55,17 @@ static int ClassifyColumn(Table* table, int column_index) {
   return HasAmbiguousDefault(table, column) ? kUsesAmbiguousDefault : 0;
 }
 
+// The other math functions are exact.
+static bool IsMathLibraryFunction(const char* name) {
+  static const char* const kNames[] = {"acos", "acosh", "asin", "asinh", "atan", "atan2", "atanh",
+                                       "cos",  "cosh",  "exp",  "ln",    "log",  "log10", "log2",
+                                       "pow",  "power", "sin",  "sinh",  "tan",  "tanh"};
+  for (int index = 0; index < ArraySize(kNames); ++index) {
+    if (sqlite3StrICmp(name, kNames[index]) == 0) return true;
+  }
+  return false;
+}
+
 static int ClassifyCall(const Expr* call) {
   const int argument_count = call->x.pList == NULL ? 0 : call->x.pList->nExpr;
   int flags = kUsesRedefinableName;
@@ -62,6 +73,7 @@ static int ClassifyCall(const Expr* call) {
     flags |= kUsesUnknownFunction;
   if (sqlite3StrICmp(call->u.zToken, "like") == 0 || sqlite3StrICmp(call->u.zToken, "glob") == 0)
     flags |= kUsesLike;
+  if (IsMathLibraryFunction(call->u.zToken)) flags |= kUsesMathLibrary;
   return flags;
 }
 

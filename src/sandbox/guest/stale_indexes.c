@@ -16,6 +16,8 @@ enum { kTableMaskBitCount = 24, kTableHashCount = 8 };
 static int stale_dependencies;
 // The union of ComputeTableMask() of the tables that have an unbuilt unique index.
 static uint32_t unbuilt_table_mask;
+// What the header has if its indexes with math functions are valid on this node.
+static uint32_t expected_math_fingerprint;
 
 // Part of the file format. Unlike its root page, a table's name survives VACUUM.
 static uint32_t ComputeTableMask(const Table* table) {
@@ -172,10 +174,25 @@ static void WriteRevisionWord(uint8_t* header, uint32_t rebuild_failures, uint32
   const uint32_t revision = GetFunctionRevisionByte() & ~shared_state.rebuild_failures;
   sqlite3Put4byte(header + kFunctionRevisionOffset,
                   (revision | rebuild_failures) << kTableMaskBitCount | table_mask);
+  sqlite3Put4byte(header + kMathFingerprintOffset, expected_math_fingerprint);
 }
 
 void WriteFunctionRevision(uint8_t* header) {
   WriteRevisionWord(header, shared_state.rebuild_failures, unbuilt_table_mask);
+}
+
+void ClearOtherMathFingerprint(uint8_t* header) {
+  const uint32_t fingerprint = sqlite3Get4byte(header + kMathFingerprintOffset);
+  if (fingerprint != 0 && fingerprint != shared_state.math_fingerprint)
+    sqlite3Put4byte(header + kMathFingerprintOffset, kUnknownMathFingerprint);
+}
+
+// Returns the dependency that the fingerprint in `header` makes stale. An empty file has no header.
+static int LoadMathFingerprint(const uint8_t* header) {
+  const uint32_t stored = header == NULL ? 0 : sqlite3Get4byte(header + kMathFingerprintOffset);
+  expected_math_fingerprint =
+      shared_state.requires_math_fingerprint || stored != 0 ? shared_state.math_fingerprint : 0;
+  return header == NULL || stored == expected_math_fingerprint ? 0 : kUsesMathLibrary;
 }
 
 void LoadFunctionRevision(BtShared* file, MemPage* first_page) {
@@ -188,7 +205,8 @@ void LoadFunctionRevision(BtShared* file, MemPage* first_page) {
       byte & (kHasDuplicateKeys | kHasUnbuiltIndex | kHasUnbuiltUniqueIndex);
   const int revision = byte & ~(int)shared_state.rebuild_failures;
   shared_state.like_matches_blobs = GetExpectedRevision(revision) == kFunctionRevision;
-  const int dependencies = GetStaleDependencies(revision);
+  const int dependencies = GetStaleDependencies(revision) |
+                           LoadMathFingerprint(file->nPage > 0 ? first_page->aData : NULL);
   const uint32_t table_mask = (byte & kHasUnbuiltUniqueIndex) == 0
                                   ? 0
                                   : sqlite3Get4byte(first_page->aData + kFunctionRevisionOffset) %
