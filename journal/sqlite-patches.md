@@ -20,4 +20,4 @@ The sed script was split into 56 groups of rules, which were applied cumulativel
 and the marker comments of the old check were removed. Clang's raw lexer gave the same 1,170,548 tokens for the script's output and for the patched file.
 That comparison caught a first `apply-patches` that stopped at the first empty line of `series` and applied nothing.
 
-The patches showed one accident: the expression for the interpreter's `switch` also matched two nested ones in the arithmetic instructions.
+The patches showed one accident: the expression for the interpreter's `switch` also matched two nested ones in the arithmetic instructions. Those calls are removed.
