@@ -21,3 +21,10 @@ and the marker comments of the old check were removed. Clang's raw lexer gave th
 That comparison caught a first `apply-patches` that stopped at the first empty line of `series` and applied nothing.
 
 The patches showed one accident: the expression for the interpreter's `switch` also matched two nested ones in the arithmetic instructions. Those calls are removed.
+
+## The source
+
+Only Debian's unstable suite has 3.53.4, and no suite has a newer version, so a fresh build would fail once it moves on. sqlite.org keeps old releases, but it was not reachable here,
+and Debian repacks the archive, so the checksum of either archive could not cover both. The pin is therefore a hash of the 2,205 files that SQLite's `manifest` lists, and of its three
+manifest files. In Debian's tree, each listed file has the hash that the manifest states, and the manifest has the hash in `SQLITE_SOURCE_ID`. So it is the upstream check-in.
+The fallback was tested with a zip of that tree on a loopback server. The URL follows the site's naming scheme and has never been requested.
