@@ -162,5 +162,9 @@ test("a dump is refused only if it renumbers the rows of a full-text index", asy
     // These indexes deliberately lack a row.
     checkImport(makeDump("TEXT", definition, "--preserve-rowids"));
     checkImport(makeDump("INTEGER", definition));
+    const withOidColumn = dump
+      .replace("(id TEXT", "(oid TEXT")
+      .replaceAll('"My notes" VALUES', '"My notes"(oid, body) VALUES');
+    cli.expectFailure("db import refused -", /index "search" does not match/, withOidColumn);
   }
 });

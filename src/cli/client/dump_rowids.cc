@@ -10,10 +10,21 @@ struct FullTextIndex {
   bool is_fts5 = false;
   // Empty unless the index has external content.
   std::string content_table;
-  std::string rowid_column = "_rowid_";
+  std::string rowid_column = "rowid";
 };
 
 std::string GetLowerCaseName(Token token) { return absl::AsciiStrToLower(token.GetIdentifier()); }
+
+// Returns 0 unless `column` is a name of the rowid.
+int GetAliasBit(std::string_view column) {
+  const Token name{column};
+  return name == "ROWID" ? 1 : name == "_ROWID_" ? 2 : name == "OID" ? 4 : 0;
+}
+
+std::string_view GetText(std::span<const ValueView> row, size_t column) {
+  const auto* text = column < row.size() ? std::get_if<std::string_view>(&row[column]) : nullptr;
+  return text != nullptr ? *text : "";
+}
 
 FullTextIndex ParseDefinition(std::string_view name, std::string_view sql) {
   FullTextIndex index{.name = std::string(name)};
@@ -50,35 +61,43 @@ void DumpRowids::RecordStatement(std::string_view sql) {
     table = tokenizer.ReadToken();
     token = tokenizer.ReadToken();
   }
-  for (; token == "(" || token == ","; token = tokenizer.ReadToken()) {
-    const std::string column = GetLowerCaseName(tokenizer.ReadToken());
-    if (column == "rowid" || column == "_rowid_" || column == "oid") return;
-  }
-  tables_.insert(GetLowerCaseName(table));
+  int aliases = 0;
+  for (; token == "(" || token == ","; token = tokenizer.ReadToken())
+    aliases |= GetAliasBit(tokenizer.ReadToken().GetUnquotedText());
+  inserted_aliases_[GetLowerCaseName(table)].insert(aliases);
+}
+
+bool DumpRowids::HasNewRowids(LocalDatabase& database, const std::string& table) const {
+  const auto inserts = inserted_aliases_.find(table);
+  if (inserts == inserted_aliases_.end()) return false;
+  int column_aliases = 0;
+  const SqlStatus status = database.ExecuteSql(
+      fmt::format("PRAGMA main.table_xinfo({})", QuoteIdentifier(table)),
+      [&](std::span<const ValueView> row) { column_aliases |= GetAliasBit(GetText(row, 1)); });
+  return !status || std::ranges::any_of(inserts->second, [&](int aliases) {
+    return (aliases & ~column_aliases) == 0;
+  });
 }
 
 // The authorizer resolves views, and reports an INTEGER PRIMARY KEY under its own name.
 bool DumpRowids::ReadsNewRowids(LocalDatabase& database, const std::string& sql) const {
-  bool reads_new_rowids = false;
+  std::vector<std::string> tables;
   database.SetAuthorizer([&](int action, auto table, auto column) {
-    reads_new_rowids |= action == SQLITE_READ && column == "ROWID" &&
-                        tables_.contains(absl::AsciiStrToLower(std::string(table.value_or(""))));
+    if (action == SQLITE_READ && column == "ROWID")
+      tables.push_back(absl::AsciiStrToLower(std::string(table.value_or(""))));
     return SQLITE_OK;
   });
   const bool is_valid = database.ExecuteSql(sql).has_value();
   database.SetAuthorizer(nullptr);
-  return is_valid && reads_new_rowids;
+  return is_valid && std::ranges::any_of(tables, [&](const std::string& table) {
+           return HasNewRowids(database, table);
+         });
 }
 
 Status DumpRowids::CheckFullTextIndexes(LocalDatabase& database) const {
   std::vector<FullTextIndex> indexes;
   const auto add_index = [&](std::span<const ValueView> row) {
-    const auto get_text = [&](size_t column) {
-      const auto* text =
-          column < row.size() ? std::get_if<std::string_view>(&row[column]) : nullptr;
-      return text != nullptr ? *text : "";
-    };
-    indexes.push_back(ParseDefinition(get_text(0), get_text(1)));
+    indexes.push_back(ParseDefinition(GetText(row, 0), GetText(row, 1)));
   };
   // A script can leave query_only set, and the check is an INSERT.
   if (const SqlStatus status =
@@ -90,7 +109,7 @@ Status DumpRowids::CheckFullTextIndexes(LocalDatabase& database) const {
   }
   for (const auto& [name, is_fts5, content_table, rowid_column] : indexes) {
     const bool is_copied =
-        tables_.contains(absl::AsciiStrToLower(name) + (is_fts5 ? "_data" : "_segdir"));
+        inserted_aliases_.contains(absl::AsciiStrToLower(name) + (is_fts5 ? "_data" : "_segdir"));
     if (content_table.empty() || !is_copied ||
         !ReadsNewRowids(
             database, fmt::format("SELECT t.{} FROM main.{} AS t LIMIT 0",
@@ -104,14 +123,18 @@ Status DumpRowids::CheckFullTextIndexes(LocalDatabase& database) const {
                 : fmt::format("INSERT INTO main.{0}({0}) VALUES ('integrity-check')", quoted_name));
     if (status) continue;
     if (status.error().code != "SQLITE_CORRUPT") {
-      return MakeError(ErrorCode::kInvalidArgument, "cannot check full-text index {:?}: {}", name,
-                       status.error().message);
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "cannot compare full-text index {:?} with {:?}, whose rowids the dump omits "
+                       "({}): use `.dump --preserve-rowids`, or import the SQLite file",
+                       name, content_table, status.error().message);
     }
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "full-text index {0:?} does not match {1:?}, whose rowids the dump omits: use "
-                     "`.dump --preserve-rowids`, or append `PRAGMA writable_schema = RESET; INSERT "
-                     "INTO {2}({2}) VALUES ('rebuild');`",
-                     name, content_table, quoted_name);
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "full-text index {0:?} does not match {1:?}, whose rowids the dump omits: use "
+        "`.dump --preserve-rowids`, or import the SQLite file. If the index should have "
+        "every row, you can instead append `PRAGMA writable_schema = RESET; INSERT INTO "
+        "{2}({2}) VALUES ('rebuild');`",
+        name, content_table, quoted_name);
   }
   return {};
 }

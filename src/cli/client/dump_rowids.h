@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "cli/client/local_database.h"
@@ -17,10 +18,12 @@ class DumpRowids {
   Status CheckFullTextIndexes(LocalDatabase& database) const;
 
  private:
+  bool HasNewRowids(LocalDatabase& database, const std::string& table) const;
   bool ReadsNewRowids(LocalDatabase& database, const std::string& sql) const;
 
-  // The lower-case names of the tables that an INSERT has written without naming the rowid.
-  absl::flat_hash_set<std::string> tables_;
+  // Maps a table's lower-case name to the names of the rowid that each of its INSERTs has listed,
+  // as a bit set. An ordinary column can have such a name too.
+  absl::flat_hash_map<std::string, absl::flat_hash_set<int>> inserted_aliases_;
 };
 
 }  // namespace wakedb
