@@ -69,6 +69,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Restore in place](restore-in-place.md)
 - [Restorable deletion](restorable-deletion.md)
 - [Erasing an export's free space](export-free-space.md)
+- [The purge as a stored job](purge-jobs.md)
 - [Ending a database's tokens](token-revocation.md)
 
 ## SQLite

@@ -12,5 +12,5 @@
 
 **Cost and limits.** Such a failure takes up to 3 s longer. If the creator crashes, garbage collection removes them.
 
-**Open.** `open/ops-33-crashed-import-outlives-purge.js` shows that for an import, and is expected to fail.
-A purge cannot tell a crashed import from a running one, whose database it must not touch.
+**A crashed import** still outlived the purge of its name, because only its id named its layers. An import now stores a marker under the name, and a purge erases
+each marked import that is cancelled, or that R1 would cancel. It leaves a running one alone. Tests: `purge/erases-crashed-import.js`, `PurgeJob.ErasesACrashedImportAndSparesARunningOne`.

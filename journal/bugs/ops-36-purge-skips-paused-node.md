@@ -10,9 +10,10 @@
 
 **Tests.** The script `ops-36`.
 
-**Cost and limits.** While a node of the database's buckets is down, a purge can take a lease longer, and that node's databases are taken over even if it resumes. A layer that it was uploading is left to garbage collection.
+**Cost and limits.** While a node of the database's buckets is down, a purge can take a lease longer, and that node's databases are taken over even if it resumes.
 
-**Open.** `open/ops-36-late-layer-outlives-purge.js` shows that, and is expected to fail.
+**Late PUTs.** The purge now stays pending, and repeats its pass after the grace period ([purge-jobs.md](../purge-jobs.md)). Tests: `purge/second-pass-erases-late-layer.slow.js`,
+`PurgeJob.IsPendingUntilItHasRemovedEveryKindOfLatePut`.
 The store has no condition that refuses the late creation of a key.
 With 3% of the store's PUTs delayed, failed or duplicated, 4 of 312 purged databases left a layer or wake pack. A proxy's trace showed the same order for each:
 an abandoned PUT, its successful retry, the purge's DELETE, and then the first PUT's arrival.

@@ -12,4 +12,5 @@
 
 **Cost and limits.** One more GET per rewritten slot. Such a slot exists until that deletion, or until garbage collection if the purging node stops first or a duplicate of its PUT lands later.
 
-**Open.** `open/ops-37-late-put-recreates-slot-on-minio.js` shows the duplicate, and is expected to fail.
+**A late duplicate** is erased by the second pass of the purge whose rows it has ([purge-jobs.md](../purge-jobs.md)): it was sent before that purge's first pass ended.
+Test: `purge/second-pass-erases-recreated-slot.slow.js`.

@@ -32,6 +32,7 @@ void AddDevCommand(CLI::App& app);
 void AddStoreCommand(CLI::App& app);
 void AddDbCommand(CLI::App& app);
 void AddTopCommand(CLI::App& db);
+void AddJobCommand(CLI::App& app);
 void AddShellCommand(CLI::App& app);
 
 }  // namespace wakedb

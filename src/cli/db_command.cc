@@ -77,25 +77,13 @@ Result<Json> CreateDatabase(NodeClient& client, const DbOptions& options) {
   return client.SendJson("PUT", options.MakeTarget(), body);
 }
 
-// `target` has a query string.
-Result<Json> ListAllPages(NodeClient& client, const std::string& target) {
-  Json databases = Json::array();
-  std::string cursor_parameter;
-  while (true) {
-    ASSIGN_OR_RETURN(Json page, client.SendJson("GET", target + cursor_parameter));
-    for (Json& database : page.at("databases")) databases.push_back(std::move(database));
-    if (page.at("next_cursor").is_null()) return databases;
-    cursor_parameter = "&cursor=" + EncodePercent(FormatScalar(page["next_cursor"]));
-  }
-}
-
 Result<Json> ListDatabases(NodeClient& client, const DbOptions& /*options*/) {
-  return ListAllPages(client, fmt::format("{}?limit=1000", kDatabasesPath));
+  return client.ListAllPages(fmt::format("{}?limit=1000", kDatabasesPath), "databases");
 }
 
 Result<Json> ListDeletedDatabases(NodeClient& client, const DbOptions& options) {
-  return ListAllPages(client,
-                      "/admin/v1/deleted-databases?limit=1000&name=" + EncodePercent(options.name));
+  return client.ListAllPages(
+      "/admin/v1/deleted-databases?limit=1000&name=" + EncodePercent(options.name), "databases");
 }
 
 Result<Json> ShowDatabase(NodeClient& client, const DbOptions& options) {
@@ -224,8 +212,10 @@ Result<Json> DeleteDatabase(NodeClient& client, const DbOptions& options) {
 
 Result<Json> PurgeDeletedDatabases(NodeClient& client, const DbOptions& options) {
   RETURN_IF_ERROR(ConfirmPurge(options));
-  RETURN_IF_ERROR(client.SendJson("POST", options.MakeTarget("/purge"), MakeSelection(options)));
-  return Json{{"name", options.name}};
+  ASSIGN_OR_RETURN(Json report,
+                   client.SendJson("POST", options.MakeTarget("/purge"), MakeSelection(options)));
+  report["name"] = options.name;
+  return report;
 }
 
 Result<Json> UndeleteDatabase(NodeClient& client, const DbOptions& options) {
@@ -331,8 +321,17 @@ std::string FormatRevocation(const Json& status) {
                      FormatUnreachedNodes(status));
 }
 
-std::string FormatDeletion(const Json& report) {
-  return MakeSummaryFormatter("Deleted")(report) + FormatUnreachedNodes(report);
+// Adds a line for each purge that is still pending.
+ResultFormatter MakeDeletionFormatter(const char* verb) {
+  return [verb](const Json& report) {
+    std::string text = MakeSummaryFormatter(verb)(report) + FormatUnreachedNodes(report);
+    for (const Json& job : report.value("jobs", Json::array())) {
+      if (job.at("state") != "running") continue;
+      text += fmt::format("The purge is pending until at least {}: wakedb job show {}\n",
+                          FormatScalar(job.at("next_step_at")), FormatScalar(job.at("id")));
+    }
+    return text;
+  };
 }
 
 // CLI11's own binding would turn an empty value into an absent one.
@@ -388,14 +387,14 @@ void AddDbCommand(CLI::App& app) {
                   VerifyDatabase, FormatVerification);
   auto* const remove =
       add_command("delete", "Delete a database, restorably for the retention period.",
-                  DeleteDatabase, FormatDeletion);
+                  DeleteDatabase, MakeDeletionFormatter("Deleted"));
   auto* const list_deleted =
       add_command("list-deleted", "List the deleted databases that are restorable.",
                   ListDeletedDatabases, FormatDeletedListing);
   auto* const undelete = add_command("undelete", "Restore a deleted database.", UndeleteDatabase,
                                      MakeSummaryFormatter("Undeleted"));
   auto* const purge = add_command("purge", "Erase the deleted databases of a name.",
-                                  PurgeDeletedDatabases, MakeSummaryFormatter("Purged"));
+                                  PurgeDeletedDatabases, MakeDeletionFormatter("Purged"));
   auto* const restore = add_command("restore", "Commit an earlier state of a database again.",
                                     RestoreDatabase, FormatRestore);
   auto* const revoke =

@@ -126,11 +126,11 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
   });
 
   add_settings("Retention", {
-    BindSetting("collection_grace_period", database.collection.grace_period, "How long readers and exports can use a dropped layer."),
+    BindSetting("collection_grace_period", database.collection.grace_period, "How long readers and exports can use a dropped layer, and a purge waits for late PUTs."),
     BindSetting("creation_timeout", database.collection.creation_timeout, "A fork or import that takes longer is cancelled."),
     BindSetting("collection_step_interval", database.collection.step_interval, "Pause of garbage collection after each listing and each database."),
     BindSetting("collection_pass_interval", database.collection.pass_interval, "Pause between two passes over the databases."),
-    BindSetting("collection_stream_pass_interval", database.collection.stream_pass_interval, "Pause between two passes over the log streams."),
+    BindSetting("collection_stream_pass_interval", database.collection.stream_pass_interval, "Pause between two passes over the log streams, and over the jobs."),
   });
 
   add_settings("SQL", {

@@ -6,7 +6,6 @@
 
 #include "cluster/heartbeat_reader.h"
 #include "database/collection/collection_context.h"
-#include "database/collection/damaged_manifests.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/fork_point.h"
 #include "database/collection/layer_collection.h"
@@ -14,6 +13,8 @@
 #include "database/common/catalog_entry.h"
 #include "database/common/database_copy.h"
 #include "database/common/retry.h"
+#include "database/purge/damaged_manifests.h"
+#include "database/purge/import_markers.h"
 #include "database/revocation_clock.h"
 #include "database/stored_schema.h"
 #include "storage/database_file.h"
@@ -71,13 +72,14 @@ class ClusterAdministration final : public Administration {
  public:
   ClusterAdministration(const NodeContext& node, Catalog& catalog, OwnerControl& control,
                         RelocationService& relocations, UsageSampler& usage_sampler,
-                        RestoreService& restores)
+                        RestoreService& restores, PurgeService& purges)
       : node_(node),
         catalog_(catalog),
         control_(control),
         relocations_(relocations),
         usage_sampler_(usage_sampler),
-        restores_(restores) {}
+        restores_(restores),
+        purges_(purges) {}
 
   std::unique_ptr<Administration> BindConditions(RequestConditions conditions) override {
     auto view = std::make_unique<ClusterAdministration>(*this);
@@ -127,6 +129,10 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(const auto record,
                      catalog_.BeginCreation(name, manifest, "", {MakeDeadline()}));
     absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
+    const StorageLocation location{manifest.home_region, manifest.database_id};
+    const bool has_marker = node_.GetFormatLevel() >= FormatLevel::kV4;
+    if (has_marker)
+      RETURN_IF_ERROR(WriteImportMarker(node_.stores, name, location, {MakeDeadline()}));
     const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
     bool is_export = false;
     auto snapshot =
@@ -141,6 +147,8 @@ class ClusterAdministration final : public Administration {
     ASSIGN_OR_RETURN(manifest.snapshot.commit.commit_time, node_.clock.GetCommitTime());
     std::move(discard_objects).Cancel();
     ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
+    if (has_marker)
+      std::ignore = DeleteImportMarker(node_.stores, name, location, {GetTime() + kDiscardTimeout});
     // After a failure, the first sleep builds the pack.
     ReadContext context{MakeDeadline(), StorePriority::kBackground};
     std::ignore = OpenManifestPages(node_, manifest, node_.storage.CreateWakePacks(name))
@@ -309,13 +317,13 @@ class ClusterAdministration final : public Administration {
                       node_.clock.GetCurrentTime());
   }
 
-  Status PurgeDeletedDatabases(const std::string& name,
-                               std::optional<DatabaseId> database_id) override {
+  Result<std::vector<Job>> PurgeDeletedDatabases(const std::string& name,
+                                                 std::optional<DatabaseId> database_id) override {
     RETURN_IF_ERROR(ValidateName("database", name));
-    return PurgeDatabases(name, database_id, {});
+    return purges_.PurgeDatabases(name, database_id, {}, conditions_.stop_token);
   }
 
-  Status DeleteAndPurgeDatabase(const std::string& name) override {
+  Result<std::vector<Job>> DeleteAndPurgeDatabase(const std::string& name) override {
     const Result<Manifest> deleted = WriteTombstone(name, DeletionMode::kPermanent);
     std::vector<Manifest> manifests;
     if (deleted) {
@@ -324,7 +332,17 @@ class ClusterAdministration final : public Administration {
       ASSIGN_OR_RETURN(manifests, DeleteDamagedDatabase(name));
     }
     if (manifests.empty() && !deleted.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(deleted);
-    return PurgeDatabases(name, conditions_.database_id, manifests);
+    return purges_.PurgeDatabases(name, conditions_.database_id, manifests, conditions_.stop_token);
+  }
+
+  Result<Job> InspectJob(JobId id) override {
+    ASSIGN_OR_RETURN(StoredJob stored, ReadJob(node_.stores, id, {MakeDeadline()}));
+    return std::move(stored.job);
+  }
+
+  Result<JobListing> ListJobs(const std::string& start_after, size_t max_count) override {
+    if (!start_after.empty()) RETURN_IF_ERROR(ValidateName("cursor", start_after));
+    return ListRunningJobs(node_.stores, start_after, max_count, {MakeDeadline()});
   }
 
  private:
@@ -461,29 +479,6 @@ class ClusterAdministration final : public Administration {
     });
   }
 
-  // Fails with kNotFound if nothing was purged. `just_deleted` has no deleted manifest.
-  Status PurgeDatabases(const std::string& name, std::optional<DatabaseId> database_id,
-                        std::span<const Manifest> just_deleted) {
-    const StoreContext context{GetTime() + kPurgeTimeout, StorePriority::kBackground};
-    bool has_match = !just_deleted.empty();
-    const auto purge = [&]() -> Status {
-      for (const Manifest& manifest : just_deleted)
-        RETURN_IF_ERROR(PurgeDatabaseObjects(node_, control_, name, manifest, context));
-      RETURN_IF_ERROR(catalog_.FinishPendingChange(name, context));
-      return PurgeDeletedManifests(node_, control_, name, database_id, conditions_.stop_token,
-                                   has_match, context);
-    };
-    Status status = RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge,
-                                       conditions_.stop_token);
-    // No attempt erases anything before it has set `has_match`.
-    if (status.HasError(ErrorCode::kOutcomeUnknown) && !has_match)
-      status.error().code = ErrorCode::kUnavailable;
-    RETURN_IF_ERROR(status);
-    if (has_match) return {};
-    return MakeError(ErrorCode::kNotFound, "no deleted database {}{} is stored", name,
-                     database_id ? " with id " + database_id->ToString() : "");
-  }
-
   // If damage prevents the flush, the error names the last token that a fork can use without one.
   Result<VersionedManifest> FlushDatabase(const std::string& name) {
     Result<VersionedManifest> flushed = control_.FlushDatabase(name, MakeDeadline());
@@ -596,6 +591,7 @@ class ClusterAdministration final : public Administration {
   RelocationService& relocations_;
   UsageSampler& usage_sampler_;
   RestoreService& restores_;
+  PurgeService& purges_;
   RequestConditions conditions_;
 };
 
@@ -605,9 +601,10 @@ std::unique_ptr<Administration> CreateClusterAdministration(const NodeContext& n
                                                             Catalog& catalog, OwnerControl& control,
                                                             RelocationService& relocations,
                                                             UsageSampler& usage_sampler,
-                                                            RestoreService& restores) {
+                                                            RestoreService& restores,
+                                                            PurgeService& purges) {
   return std::make_unique<ClusterAdministration>(node, catalog, control, relocations, usage_sampler,
-                                                 restores);
+                                                 restores, purges);
 }
 
 }  // namespace wakedb

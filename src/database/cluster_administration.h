@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "database/api/administration.h"
+#include "database/purge/purge_service.h"
 #include "database/relocation/relocation_service.h"
 #include "database/restore_service.h"
 #include "database/routing/owner_control.h"
@@ -14,6 +15,7 @@ std::unique_ptr<Administration> CreateClusterAdministration(const NodeContext& n
                                                             Catalog& catalog, OwnerControl& control,
                                                             RelocationService& relocations,
                                                             UsageSampler& usage_sampler,
-                                                            RestoreService& restores);
+                                                            RestoreService& restores,
+                                                            PurgeService& purges);
 
 }  // namespace wakedb

@@ -6,6 +6,7 @@
 #include "database/clock_monitor.h"
 #include "database/cluster_administration.h"
 #include "database/collection/collector.h"
+#include "database/jobs/job_reconciler.h"
 #include "database/memory_controller.h"
 #include "database/replication/publisher.h"
 #include "database/routing/routed_session.h"
@@ -69,7 +70,10 @@ class NodeDatabaseService final : public DatabaseService {
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
     SpawnFiberOnAnyWorker([this] { RunEvictions(); });
     memory_controller_.StartFibers();
-    StartGarbageCollection(node_, catalog_, control_, request_relocation);
+    StartGarbageCollection(node_, catalog_, control_, purges_, request_relocation);
+    SpawnFiberOnAnyWorker(
+        [this] { RunJobReconciler(node_, std::bind_front(&PurgeService::RunJobStep, &purges_)); },
+        {WorkClass::kBackground});
     StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader());
     return {};
   }
@@ -139,9 +143,10 @@ class NodeDatabaseService final : public DatabaseService {
   OwnerControl control_{node_, catalog_, primaries_, resolver_, replicas_, router_, revocations_};
   RestoreService restores_{node_, catalog_, resolver_};
   RelocationService relocations_{node_, catalog_, primaries_, resolver_};
+  PurgeService purges_{node_, catalog_, control_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
   const std::unique_ptr<Administration> administration_ = CreateClusterAdministration(
-      node_, catalog_, control_, relocations_, usage_sampler_, restores_);
+      node_, catalog_, control_, relocations_, usage_sampler_, restores_, purges_);
 };
 
 }  // namespace

@@ -18,20 +18,6 @@ constexpr size_t kSlotConcurrency = 64;
 // A smaller object is read whole without a look at its header.
 constexpr uint64_t kMaxDirectReadBytes = 64 * kKiB;
 
-// Calls `visit_segment` with the stream id, slot and size of each slot that is not a seal.
-Status VisitSegments(ObjectStore& store, const StoreContext& context,
-                     const std::function<Status(StreamId, SlotNumber, uint64_t)>& visit_segment) {
-  const auto visit_object = [&](const ObjectInfo& object) -> Status {
-    const std::vector<std::string> components = absl::StrSplit(object.key, '/');
-    SlotNumber slot = 0;
-    if (components.size() != 3 || !absl::SimpleAtoi(components[2], &slot)) return {};
-    const std::optional<StreamId> stream_id = UniqueId::ParseHex(components[1]);
-    if (!stream_id || object.size == EncodeSeal(*stream_id, slot).size()) return {};
-    return visit_segment(*stream_id, slot, object.size);
-  };
-  return VisitPartitionedPaths(store, "log/", kSlotConcurrency, context, visit_object);
-}
-
 class RecordEraser {
  public:
   RecordEraser(ObjectStore& store, DatabaseId database_id, const StoreContext& context)
@@ -84,31 +70,40 @@ class RecordEraser {
 
 }  // namespace
 
-Status EraseLogRecords(ObjectStore& store, DatabaseId database_id,
-                       std::span<const StreamId> skipped_stream_ids, const StoreContext& context) {
+Result<std::vector<ListedSegment>> ListSegments(ObjectStore& store, const StoreContext& context) {
+  std::vector<ListedSegment> segments;
+  const auto visit_object = [&](const ObjectInfo& object) -> Status {
+    const std::vector<std::string> components = absl::StrSplit(object.key, '/');
+    SlotNumber slot = 0;
+    if (components.size() != 3 || !absl::SimpleAtoi(components[2], &slot)) return {};
+    const std::optional<StreamId> stream_id = UniqueId::ParseHex(components[1]);
+    if (stream_id && object.size != EncodeSeal(*stream_id, slot).size())
+      segments.push_back({*stream_id, slot, object.size});
+    return {};
+  };
+  RETURN_IF_ERROR(VisitPartitionedPaths(store, "log/", kPartitionCount, context, visit_object));
+  return segments;
+}
+
+std::vector<StreamId> CollectStreamIds(std::span<const ListedSegment> segments) {
+  std::set<StreamId> stream_ids;
+  for (const ListedSegment& segment : segments) stream_ids.insert(segment.stream_id);
+  return {stream_ids.begin(), stream_ids.end()};
+}
+
+Status EraseRecordsInSegments(ObjectStore& store, DatabaseId database_id,
+                              std::span<const ListedSegment> segments,
+                              const StoreContext& context) {
   RecordEraser eraser(store, database_id, context);
-  const auto erase_records = [&](StreamId stream_id, SlotNumber slot,
-                                 uint64_t size_bytes) -> Status {
-    if (std::ranges::any_of(skipped_stream_ids, std::bind_front(AreInSameStreamGroup, stream_id)))
-      return {};
+  return RunConcurrently(segments.size(), kSlotConcurrency, [&](size_t index) {
+    const auto& [stream_id, slot, size_bytes] = segments[index];
     // Repeating the whole scan could meet another slot that a trim is deleting.
     Status status;
     do {
       status = eraser.EraseRecords(stream_id, slot, size_bytes);
     } while (status.HasError(ErrorCode::kPreconditionFailed) && GetTime() < context.deadline);
     return status;
-  };
-  return VisitSegments(store, context, erase_records);
-}
-
-Result<std::vector<StreamId>> ListStreamsWithSegments(ObjectStore& store,
-                                                      const StoreContext& context) {
-  std::set<StreamId> stream_ids;
-  RETURN_IF_ERROR(VisitSegments(store, context, [&](StreamId stream_id, SlotNumber, uint64_t) {
-    stream_ids.insert(stream_id);
-    return Status();
-  }));
-  return std::vector(stream_ids.begin(), stream_ids.end());
+  });
 }
 
 }  // namespace wakedb

@@ -24,6 +24,7 @@ struct AdminRequest {
   Membership& membership;
   const Authenticator& authenticator;
   std::string database_name;
+  JobId job_id;
   QueryParameters parameters;
 
   std::optional<std::string> FindParameter(std::string_view name) const {
@@ -66,9 +67,10 @@ struct AdminRequest {
   }
 
   // Answers a revocation or deletion once a new token would be accepted.
-  void SendRevocationReport(const std::optional<DatabaseStatus>& status) const {
+  void SendRevocationReport(const std::optional<DatabaseStatus>& status,
+                            const std::optional<std::vector<Job>>& jobs = {}) const {
     const std::string body =
-        FormatRevocationReport(status, authenticator.FindMissedNotice(database_name));
+        FormatRevocationReport(status, authenticator.FindMissedNotice(database_name), jobs);
     SleepFor(authenticator.GetReissueDelay(database_name));
     SendJsonResponse(exchange, 200, body);
   }
@@ -138,9 +140,13 @@ Status DeleteDatabase(const AdminRequest& request) {
   RETURN_IF_ERROR(request.ReadEmptyBody());
   ASSIGN_OR_RETURN(const auto database_id, ParseDatabaseId(request.FindParameter("id")));
   const auto administration = request.BindClient(database_id);
-  RETURN_IF_ERROR(purges ? administration->DeleteAndPurgeDatabase(request.database_name)
-                         : administration->DeleteDatabase(request.database_name));
-  request.SendRevocationReport(std::nullopt);
+  std::optional<std::vector<Job>> jobs;
+  if (purges) {
+    ASSIGN_OR_RETURN(jobs, administration->DeleteAndPurgeDatabase(request.database_name));
+  } else {
+    RETURN_IF_ERROR(administration->DeleteDatabase(request.database_name));
+  }
+  request.SendRevocationReport(std::nullopt, jobs);
   return {};
 }
 
@@ -164,8 +170,24 @@ Status UndeleteDatabase(const AdminRequest& request) {
 Status PurgeDeletedDatabases(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const std::optional<DatabaseId> database_id, ParsePurgeBody(body));
-  RETURN_IF_ERROR(request.BindClient()->PurgeDeletedDatabases(request.database_name, database_id));
-  SendJsonResponse(request.exchange, 200, "{}");
+  ASSIGN_OR_RETURN(const auto jobs,
+                   request.BindClient()->PurgeDeletedDatabases(request.database_name, database_id));
+  SendJsonResponse(request.exchange, 200, FormatPurgeReport(jobs));
+  return {};
+}
+
+Status ListJobs(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
+  ASSIGN_OR_RETURN(const JobListing listing,
+                   request.administration.ListJobs(request.FindParameter("cursor").value_or(""),
+                                                   limit.value_or(kDefaultListLimit)));
+  SendJsonResponse(request.exchange, 200, FormatJobListing(listing));
+  return {};
+}
+
+Status InspectJob(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const Job job, request.administration.InspectJob(request.job_id));
+  SendJsonResponse(request.exchange, 200, FormatJob(job));
   return {};
 }
 
@@ -242,7 +264,7 @@ Status VerifyDatabase(const AdminRequest& request) {
 
 struct Route {
   std::string_view method;
-  // "*" stands for the database name.
+  // "*" stands for the database name or job id.
   std::string_view pattern;
   Status (*handler)(const AdminRequest&);
   std::array<std::string_view, 3> parameter_names;
@@ -265,6 +287,8 @@ constexpr Route kRoutes[] = {
     {"POST", "databases/*/import", ImportDatabase, {"primary_region", "max_size_bytes"}},
     {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
+    {"GET", "jobs", ListJobs, {"cursor", "limit"}},
+    {"GET", "jobs/*", InspectJob},
 };
 
 Status CallHandler(const Route& route, AdminRequest& request) {
@@ -291,6 +315,7 @@ Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
                           Administration& administration, Membership& membership,
                           const Authenticator& authenticator) {
   constexpr std::string_view kPrefix = "databases/";
+  constexpr std::string_view kJobPrefix = "jobs/";
   AdminRequest request{exchange, administration, membership, authenticator};
   std::string pattern(path);
   if (path.starts_with(kPrefix)) {
@@ -298,6 +323,10 @@ Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
     request.database_name = path.substr(0, path.find('/'));
     RETURN_IF_ERROR(ValidateName("database", request.database_name));
     pattern.replace(kPrefix.size(), request.database_name.size(), "*");
+  } else if (path.starts_with(kJobPrefix)) {
+    ASSIGN_OR_RETURN(const auto job_id, ParseDatabaseId(pattern.substr(kJobPrefix.size())));
+    request.job_id = *job_id;
+    pattern = "jobs/*";
   }
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : kRoutes) {

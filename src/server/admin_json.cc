@@ -148,6 +148,42 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
       {"replicas", std::move(replicas)}};
 }
 
+const char* DescribePhase(const PurgeTask& task) {
+  if (task.erasure_time == WallTime()) return "erasing";
+  return task.fork_count == 0 ? "grace_period" : "separating_forks";
+}
+
+OrderedJson ConvertToJson(const Job& job) {
+  constexpr const char* kStateNames[] = {"running", "succeeded", "failed", "cancelled"};
+  static_assert(std::size(kStateNames) == std::to_underlying(JobState::kMaxValue) + 1);
+  const auto& task = std::get<PurgeTask>(job.task);
+  OrderedJson storage_ids = OrderedJson::array();
+  for (const StorageLocation& location : task.locations)
+    storage_ids.push_back(location.storage_id.ToString());
+  return {{"id", job.id.ToString()},
+          {"kind", "purge"},
+          {"state", kStateNames[std::to_underlying(job.state)]},
+          {"total_count", job.total_count},
+          {"done_count", job.done_count},
+          {"failed_count", job.failed_count},
+          {"created_at", ConvertToJson(job.creation_time)},
+          {"next_step_at", ConvertToJson(job.IsRunning() ? job.due_time : WallTime())},
+          {"ended_at", ConvertToJson(job.IsRunning() ? WallTime() : job.due_time)},
+          {"last_error", job.last_error.empty() ? OrderedJson() : OrderedJson(job.last_error)},
+          {"database", task.target.name},
+          {"database_id", task.target.database_id.ToString()},
+          {"phase", job.IsRunning() ? OrderedJson(DescribePhase(task)) : OrderedJson()},
+          {"fork_count", task.fork_count},
+          {"storage_ids", std::move(storage_ids)},
+          {"absent_nodes", task.absent_node_ids}};
+}
+
+OrderedJson ConvertToJson(const std::vector<Job>& jobs) {
+  OrderedJson entries = OrderedJson::array();
+  for (const Job& job : jobs) entries.push_back(ConvertToJson(job));
+  return entries;
+}
+
 std::string FormatJson(const OrderedJson& json) {
   return json.dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
 }
@@ -220,8 +256,10 @@ std::string FormatDatabaseStatus(const DatabaseStatus& status) {
 }
 
 std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
-                                   const std::optional<MissedNotice>& missed_notice) {
+                                   const std::optional<MissedNotice>& missed_notice,
+                                   const std::optional<std::vector<Job>>& jobs) {
   OrderedJson report = status ? ConvertToJson(*status) : OrderedJson::object();
+  if (jobs) report["jobs"] = ConvertToJson(*jobs);
   if (missed_notice) {
     report["unreached_nodes"] = missed_notice->node_ids;
     report["revocation_effective_at"] = ConvertToJson(missed_notice->effective_time);
@@ -254,6 +292,17 @@ std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) 
   }
   return FormatJson(
       {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
+}
+
+std::string FormatJob(const Job& job) { return FormatJson(ConvertToJson(job)); }
+
+std::string FormatJobListing(const JobListing& listing) {
+  return FormatJson(
+      {{"jobs", ConvertToJson(listing.jobs)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
+}
+
+std::string FormatPurgeReport(const std::vector<Job>& jobs) {
+  return FormatJson({{"jobs", ConvertToJson(jobs)}});
 }
 
 std::string FormatUsageSample(const UsageSample& sample) {

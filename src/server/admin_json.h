@@ -28,9 +28,13 @@ Result<std::optional<DatabaseId>> ParseDatabaseId(const std::optional<std::strin
 std::string FormatDatabaseStatus(const DatabaseStatus& status);
 // The fields of `status`, and when the revocation takes effect on the nodes that it missed.
 std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
-                                   const std::optional<MissedNotice>& missed_notice);
+                                   const std::optional<MissedNotice>& missed_notice,
+                                   const std::optional<std::vector<Job>>& jobs);
 std::string FormatDatabaseListing(const DatabaseListing& listing);
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing);
+std::string FormatJob(const Job& job);
+std::string FormatJobListing(const JobListing& listing);
+std::string FormatPurgeReport(const std::vector<Job>& jobs);
 std::string FormatUsageSample(const UsageSample& sample);
 std::string FormatRestoreReport(const std::string& database_name, const RestoreReport& report);
 std::string FormatVerificationReport(const VerificationReport& report);

@@ -212,6 +212,23 @@ PageSet SelectPagesToCompact(const StoredSnapshot& snapshot, std::span<const Pag
   return pages;
 }
 
+bool HasInheritedLayers(const StoredSnapshot& snapshot, StorageId storage_id) {
+  return std::ranges::any_of(
+      snapshot.layers, [&](const LayerInfo& layer) { return layer.id.database_id != storage_id; });
+}
+
+PageSet SelectInheritedPages(const StoredSnapshot& snapshot, std::span<const PageSet> page_sets,
+                             uint32_t pages_per_range, StorageId storage_id) {
+  const std::vector<PageSet> live_pages = ComputeLivePages(page_sets, snapshot.commit.page_count);
+  PageSet pages;
+  for (size_t i = 0; i < live_pages.size(); ++i) {
+    if (pages.cardinality() >= kMaxRewrittenRanges * pages_per_range) break;
+    if (snapshot.layers[i].id.database_id != storage_id) pages |= live_pages[i];
+  }
+  ExtendToBaseRanges(snapshot, pages_per_range, pages);
+  return pages;
+}
+
 std::vector<LayerId> FindSupersededLayers(const StoredSnapshot& snapshot,
                                           std::span<const PageSet> page_sets,
                                           const PageSet& new_pages) {

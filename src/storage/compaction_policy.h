@@ -36,6 +36,12 @@ bool IsCompactionInherited(const StoredSnapshot& snapshot, DatabaseId database_i
 PageSet SelectPagesToCompact(const StoredSnapshot& snapshot, std::span<const PageSet> page_sets,
                              uint32_t pages_per_range);
 
+// Whether `snapshot` lists a layer of an ancestor of `storage_id`.
+bool HasInheritedLayers(const StoredSnapshot& snapshot, StorageId storage_id);
+// Like SelectPagesToCompact(), but repeated compaction makes HasInheritedLayers() false.
+PageSet SelectInheritedPages(const StoredSnapshot& snapshot, std::span<const PageSet> page_sets,
+                             uint32_t pages_per_range, StorageId storage_id);
+
 // Returns the layers that have no live page once newer layers hold `new_pages`.
 std::vector<LayerId> FindSupersededLayers(const StoredSnapshot& snapshot,
                                           std::span<const PageSet> page_sets,

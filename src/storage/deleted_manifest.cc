@@ -13,7 +13,7 @@ constexpr ObjectFormat kDeletionMarkerFormat = {"WKDM", 1};
 std::string MakePurgeMarkerPath(StorageId storage_id) { return "purged/" + storage_id.ToString(); }
 
 std::string MakePurgeHintPrefix(std::string_view name) {
-  return fmt::format("purge-hints/{}/", name);
+  return fmt::format("{}{}/", kPurgeHintPrefix, name);
 }
 
 }  // namespace

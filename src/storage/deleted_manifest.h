@@ -8,6 +8,7 @@
 namespace wakedb {
 
 inline constexpr std::string_view kDeletedManifestPrefix = "deleted/";
+inline constexpr std::string_view kPurgeHintPrefix = "purge-hints/";
 
 // Returns "deleted/<name>/<storage id>".
 std::string MakeDeletedManifestPath(std::string_view name, StorageId storage_id);
@@ -32,8 +33,8 @@ Result<bool> IsDatabasePurged(ObjectStore& store, StorageId storage_id,
                               const StoreContext& context);
 
 // A permanent deletion stores no deleted manifest, and a creator may replace its tombstone. A purge
-// hint precedes that tombstone, so that a repeated purge finds the storage id by the name. It does
-// not prove that the database was deleted.
+// hint precedes that tombstone, so that a repeated purge or a collector finds the storage id by the
+// name. It does not prove that the database was deleted.
 std::string MakePurgeHintPath(std::string_view name, StorageId storage_id);
 Status WritePurgeHint(ObjectStore& store, std::string_view name, StorageId storage_id,
                       const StoreContext& context);

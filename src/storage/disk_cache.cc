@@ -55,6 +55,7 @@ void DiskCache::InsertBlock(const CacheKey& key, std::string_view bytes) {
       (end_offset + reserved_bytes > usable_bytes ? capacity_bytes_ - end_offset : 0);
   end_position_ = position + reserved_bytes;
   extents_[key] = {position, bytes.size()};
+  inserted_ids_.insert(key.database_id);
   keys_by_position_.emplace_back(position, key);
   while (keys_by_position_.front().first + capacity_bytes_ < end_position_) {
     const auto& [oldest_position, oldest_key] = keys_by_position_.front();
@@ -75,6 +76,12 @@ void DiskCache::EraseDatabase(DatabaseId database_id) {
   while (entry != extents_.end() && entry->first.database_id == database_id) {
     entry = extents_.erase(entry);
   }
+}
+
+void DiskCache::PurgeDatabase(DatabaseId database_id) {
+  const std::lock_guard write_lock(write_mutex_);
+  const std::lock_guard lock(mutex_);
+  if (inserted_ids_.contains(database_id)) DiscardFileLocked();
 }
 
 void DiskCache::WriteBlock(const CacheKey& key, uint64_t position, std::string_view bytes) {
@@ -101,13 +108,18 @@ void DiskCache::ShrinkAfterFailure(uint64_t failed_offset, const Error& error) {
   reduced_capacity_bytes_ = failed_offset / 2;
   recovery_delay_ = std::clamp(2 * recovery_delay_, kMinRecoveryDelay, kMaxRecoveryDelay);
   recovery_time_ = GetTime() + recovery_delay_;
+  DiscardFileLocked();
+  spdlog::warn("disk_cache_shrunk capacity_bytes={} recovery_seconds={} error={:?}",
+               reduced_capacity_bytes_, ToSeconds(recovery_delay_), error.message);
+}
+
+void DiskCache::DiscardFileLocked() {
   file_ = nullptr;
   extents_.clear();
+  inserted_ids_.clear();
   keys_by_position_.clear();
   // Restarts at offset 0. Positions keep rising, so no pending write matches a new extent.
   end_position_ += capacity_bytes_ - end_position_ % capacity_bytes_;
-  spdlog::warn("disk_cache_shrunk capacity_bytes={} recovery_seconds={} error={:?}",
-               reduced_capacity_bytes_, ToSeconds(recovery_delay_), error.message);
 }
 
 DiskCache::Extent* DiskCache::FindExtent(const CacheKey& key, uint64_t position) {

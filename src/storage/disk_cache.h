@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "runtime/disk.h"
@@ -25,7 +26,10 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   // A failed write empties the cache and halves it, because transactions spill to the same disk.
   // The full capacity returns after a delay that doubles with each failure.
   void InsertBlock(const CacheKey& key, std::string_view bytes);
+  // Leaves the bytes in the file until the ring overwrites them.
   void EraseDatabase(DatabaseId database_id);
+  // Discards the whole file if it may have a block of the database.
+  void PurgeDatabase(DatabaseId database_id);
 
  private:
   struct Extent {
@@ -37,6 +41,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
 
   void WriteBlock(const CacheKey& key, uint64_t position, std::string_view bytes);
   void ShrinkAfterFailure(uint64_t failed_offset, const Error& error);
+  // Needs both mutexes.
+  void DiscardFileLocked();
   // Needs `mutex_`. Returns null if the key has been erased or inserted again.
   Extent* FindExtent(const CacheKey& key, uint64_t position);
 
@@ -54,6 +60,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   std::shared_ptr<TemporaryFile> file_;
   std::map<CacheKey, Extent> extents_;
   std::deque<std::pair<uint64_t, CacheKey>> keys_by_position_;
+  // Since the file was last discarded.
+  std::set<DatabaseId> inserted_ids_;
   uint64_t end_position_ = 0;
   size_t pending_write_count_ = 0;
 };

@@ -220,6 +220,21 @@ class LayeredPageStore final : public PageStore {
   bool NeedsCompaction() override { return needs_compaction_; }
 
   Result<Compaction> UploadCompaction(Epoch epoch, ReadContext& context) override {
+    return UploadSelectedPages(epoch, SelectPagesToCompact, context);
+  }
+
+  Result<Compaction> UploadInheritedPages(Epoch epoch, ReadContext& context) override {
+    const auto select_pages = [&](const StoredSnapshot& base, std::span<const PageSet> page_sets,
+                                  uint32_t pages_per_range) {
+      return SelectInheritedPages(base, page_sets, pages_per_range,
+                                  base.GetStorageId(database_id_));
+    };
+    return UploadSelectedPages(epoch, select_pages, context);
+  }
+
+  Result<Compaction> UploadSelectedPages(
+      Epoch epoch, const std::function<decltype(SelectPagesToCompact)>& select_pages,
+      ReadContext& context) {
     static auto& byte_count = RegisterCounter("wakedb_compaction_written_bytes_total",
                                               "Bytes of layers uploaded by compactions.");
     const LayerSet layers = GetLayers();
@@ -228,8 +243,7 @@ class LayeredPageStore final : public PageStore {
     Compaction compaction;
     PageSet pages;
     RunBlocking([&] {
-      pages = SelectPagesToCompact(base, page_sets,
-                                   GetPagesPerRange(resources_.options, base.page_size));
+      pages = select_pages(base, page_sets, GetPagesPerRange(resources_.options, base.page_size));
       compaction.inputs = FindSupersededLayers(base, page_sets, pages);
     });
     ASSIGN_OR_RETURN(const TransferPermit permit,

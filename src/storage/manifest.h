@@ -83,6 +83,9 @@ struct Manifest {
   std::optional<LocationHint> location_hint;
   // The object with the commits from the snapshot to the start of the owner's epoch (T5).
   std::optional<LayerId> inherited_tail;
+  // In a tombstone, whether `revocation_time` was zero until this deletion. The name has then had
+  // no earlier database (P3).
+  bool is_first_deletion = false;
 
   // Whether this manifest is the authority on its name.
   bool IsLive() const { return !is_tombstone && !relocation; }
@@ -111,6 +114,7 @@ struct Manifest {
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
   WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint, inherited_tail)
+  WAKEDB_FIELDS_V4(is_first_deletion)
 };
 
 struct VersionedManifest {

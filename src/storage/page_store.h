@@ -103,6 +103,8 @@ class PageStore {
   virtual bool NeedsCompaction() = 0;
   // Merges some layers of the base into new ones. Changes no state, and may run beside flushes.
   virtual Result<Compaction> UploadCompaction(Epoch epoch, ReadContext& context) = 0;
+  // The same for some of the layers that a fork has inherited, whether or not that pays.
+  virtual Result<Compaction> UploadInheritedPages(Epoch epoch, ReadContext& context) = 0;
 
   // Rewrites each wake pack from the base, if enough of it would change.
   virtual Status UpdateWakePacks(ReadContext& context) = 0;

@@ -34,6 +34,11 @@ class LayeredStorageEngine final : public StorageEngine {
     if (resources_.disk_cache) resources_.disk_cache->EraseDatabase(database_id);
   }
 
+  void PurgeCachedData(DatabaseId database_id) override {
+    resources_.cache->EraseDatabase(database_id);
+    if (resources_.disk_cache) resources_.disk_cache->PurgeDatabase(database_id);
+  }
+
   MemoryCache& GetCache() override { return *resources_.cache; }
   TransferLimits& GetTransferLimits() override { return *resources_.transfer_limits; }
 

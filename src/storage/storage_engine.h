@@ -78,6 +78,8 @@ class StorageEngine {
                                                    std::shared_ptr<WakePacks> packs = nullptr) = 0;
 
   virtual void DropCachedData(DatabaseId database_id) = 0;
+  // Also removes its bytes from the disk. It may suspend.
+  virtual void PurgeCachedData(DatabaseId database_id) = 0;
   virtual MemoryCache& GetCache() = 0;
 
   // For ImportDatabaseFile() and ExportDatabaseFile().

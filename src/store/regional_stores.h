@@ -34,6 +34,14 @@ struct RegionalStores {
     return entry == stores_by_region.end() ? *default_store : *entry->second;
   }
 
+  // Returns a region for which GetStore() returns `store`. It can be empty for the default bucket.
+  std::string FindRegion(const ObjectStore& store) const {
+    for (const auto& [region, region_store] : stores_by_region) {
+      if (region_store.get() == &store) return region;
+    }
+    return {};
+  }
+
   std::vector<ObjectStore*> GetDistinctStores() const {
     std::vector<ObjectStore*> stores = {default_store.get()};
     for (const auto& [region, store] : stores_by_region) {

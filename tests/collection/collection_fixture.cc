@@ -1,6 +1,9 @@
 #include "tests/collection/collection_fixture.h"
 
+#include <absl/strings/str_split.h>
+
 #include "database/common/retry.h"
+#include "log/segment.h"
 #include "storage/layer_key.h"
 #include "store/partitioned_keys.h"
 
@@ -110,6 +113,26 @@ void CollectionFixture::ExpectNoDatabaseObjects() {
                              "purge-hints/", "restorable/"}) {
     EXPECT_EQ(ListPaths(prefix), PathSet());
   }
+}
+
+int CollectionFixture::CountReadableChunks(DatabaseId database_id) {
+  int count = 0;
+  for (const std::string& path : ListPaths("log/")) {
+    const auto object = store->GetObject(MakePartitionedKey(path), {}, {kNoDeadline});
+    if (!object) continue;
+    const std::vector<std::string> components = absl::StrSplit(path, '/');
+    SlotContent slot =
+        DecodeSlot(object->bytes, *StreamId::ParseHex(components[1]), std::stoull(components[2]));
+    std::vector<SlotContent> segments = TakeSegmentCopies(slot);
+    segments.push_back(std::move(slot));
+    for (const SlotContent& segment : segments) {
+      for (size_t index = 0; index < segment.header.chunks.size(); ++index) {
+        count += segment.header.directory[index].database_id == database_id &&
+                 DecodeChunk(segment, index);
+      }
+    }
+  }
+  return count;
 }
 
 void CollectionFixture::HoldRequests(StoreOperation operation, const std::string& key_part,

@@ -40,6 +40,8 @@ class CollectionFixture {
   // The paths of the layers that the manifests list.
   PathSet ListLivePaths(const std::vector<std::string>& names);
   void ExpectNoDatabaseObjects();
+  // In the log, including the copies in summary slots.
+  int CountReadableChunks(DatabaseId database_id);
 
   // Holds back the matching requests until ReleaseRequests().
   void HoldRequests(StoreOperation operation, const std::string& key_part,

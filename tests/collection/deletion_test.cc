@@ -22,7 +22,8 @@ Result<DatabaseStatus> UndeleteDatabase(CollectionFixture& fixture,
   return fixture.cluster.CallAdministration("us-0", &Administration::UndeleteDatabase, request);
 }
 
-Status PurgeDatabases(CollectionFixture& fixture, std::optional<DatabaseId> database_id = {}) {
+Result<std::vector<Job>> PurgeDatabases(CollectionFixture& fixture,
+                                        std::optional<DatabaseId> database_id = {}) {
   return fixture.cluster.CallAdministration("us-0", &Administration::PurgeDeletedDatabases, "db",
                                             database_id);
 }
@@ -74,8 +75,6 @@ TEST(Deletion, SucceedsIfItsFirstRequestToTheOwnerCompletesDuringTheSecond) {
   for (int step = 0; step < 40; ++step) {
     SCOPED_TRACE(step);
     const bool purges = step % 2 == 1;
-    const auto delete_database =
-        purges ? &Administration::DeleteAndPurgeDatabase : &Administration::DeleteDatabase;
     RunWithLongRetention([&](CollectionFixture& fixture) {
       TestCluster& cluster = fixture.cluster;
       ASSERT_OK(fixture.CreateDatabase("db"));
@@ -84,8 +83,7 @@ TEST(Deletion, SucceedsIfItsFirstRequestToTheOwnerCompletesDuringTheSecond) {
       const std::string owner_id = fixture.GetManifest("db").owner.value().node_id;
       fixture.HoldRequests(StoreOperation::kPut, "manifests/");
       TaskGroup group;
-      group.SpawnTask(
-          [&] { EXPECT_OK(cluster.CallAdministration("eu-0", delete_database, "db")); });
+      group.SpawnTask([&] { EXPECT_OK(cluster.DeleteDatabase("eu-0", "db", purges)); });
       fixture.WaitForHeldRequest();
       cluster.GetSimulation().SetLinkBlocked(owner_id, "eu-0", true);
       SleepFor(2200ms);

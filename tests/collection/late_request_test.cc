@@ -50,11 +50,12 @@ TEST(LateRequest, DeletionWithAnIdSkipsTheNextDatabaseOfTheName) {
     ASSERT_OK(CallWithConditions(fixture, "us-0", conditions,
                                  &Administration::DeleteAndPurgeDatabase, "db"));
     ASSERT_OK(fixture.CreateDatabase("db"));
-    for (const auto method :
-         {&Administration::DeleteDatabase, &Administration::DeleteAndPurgeDatabase}) {
+    const auto expect_not_found = [&](auto method) {
       EXPECT_ERROR(CallWithConditions(fixture, "us-0", conditions, method, "db"),
                    ErrorCode::kNotFound, token.database_id.ToString());
-    }
+    };
+    expect_not_found(&Administration::DeleteDatabase);
+    expect_not_found(&Administration::DeleteAndPurgeDatabase);
     EXPECT_OK(fixture.UpdateRow("db"));
   });
 }

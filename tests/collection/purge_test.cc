@@ -1,5 +1,3 @@
-#include <absl/strings/str_split.h>
-
 #include "log/stream_objects.h"
 #include "storage/database_record.h"
 #include "storage/deleted_manifest.h"
@@ -19,28 +17,7 @@ TestClusterOptions MakePurgeOptions() {
 }
 
 Status DeleteAndPurge(CollectionFixture& fixture, const std::string& name) {
-  return fixture.cluster.CallAdministration("us-0", &Administration::DeleteAndPurgeDatabase, name);
-}
-
-// Includes the copies in summary slots.
-int CountReadableChunks(CollectionFixture& fixture, DatabaseId database_id) {
-  int count = 0;
-  for (const std::string& path : fixture.ListPaths("log/")) {
-    const auto object = fixture.store->GetObject(MakePartitionedKey(path), {}, {kNoDeadline});
-    if (!object) continue;
-    const std::vector<std::string> components = absl::StrSplit(path, '/');
-    SlotContent slot =
-        DecodeSlot(object->bytes, *StreamId::ParseHex(components[1]), std::stoull(components[2]));
-    std::vector<SlotContent> segments = TakeSegmentCopies(slot);
-    segments.push_back(std::move(slot));
-    for (const SlotContent& segment : segments) {
-      for (size_t index = 0; index < segment.header.chunks.size(); ++index) {
-        count += segment.header.directory[index].database_id == database_id &&
-                 DecodeChunk(segment, index);
-      }
-    }
-  }
-  return count;
+  return fixture.cluster.DeleteDatabase("us-0", name, /*purges=*/true);
 }
 
 void DamageObject(ObjectStore& store, const std::string& key) {
@@ -93,12 +70,12 @@ TEST(Purge, ErasesTheRecordsInTheStreamOfACrashedNodeAndKeepsTheOthers) {
   const auto test = [](CollectionFixture& fixture) {
     const DatabaseId database_id = WriteSharedSlots(fixture);
     RestartNode(fixture);
-    ASSERT_GT(CountReadableChunks(fixture, database_id), 20);
+    ASSERT_GT(fixture.CountReadableChunks(database_id), 20);
     const DatabaseId neighbor_id = fixture.GetManifest("neighbor").database_id;
-    const int neighbor_chunk_count = CountReadableChunks(fixture, neighbor_id);
+    const int neighbor_chunk_count = fixture.CountReadableChunks(neighbor_id);
     ASSERT_OK(DeleteAndPurge(fixture, "db"));
-    EXPECT_EQ(CountReadableChunks(fixture, database_id), 0);
-    EXPECT_EQ(CountReadableChunks(fixture, neighbor_id), neighbor_chunk_count);
+    EXPECT_EQ(fixture.CountReadableChunks(database_id), 0);
+    EXPECT_EQ(fixture.CountReadableChunks(neighbor_id), neighbor_chunk_count);
     RestartNode(fixture);
     EXPECT_EQ(CountItems(fixture, "neighbor"), 60);
   };
@@ -132,7 +109,7 @@ TEST(Purge, NeedsNoFlushOfANeighborAndNoLaterSlotCopiesTheRecords) {
     ASSERT_OK(DeleteAndPurge(fixture, "db"));
     for (int index = 0; index < 20; ++index)
       ASSERT_OK(fixture.ExecuteSql("neighbor", "INSERT INTO items VALUES (1)"));
-    EXPECT_EQ(CountReadableChunks(fixture, database_id), 0);
+    EXPECT_EQ(fixture.CountReadableChunks(database_id), 0);
     fixture.ReleaseRequests();
     RestartNode(fixture);
     EXPECT_EQ(CountItems(fixture, "neighbor"), 80);
@@ -339,7 +316,7 @@ TEST(Purge, StopsTheOwnerOfADamagedManifestAndKeepsItsOtherDatabases) {
     ASSERT_OK(fixture.UpdateRow("db"));
     ASSERT_OK(DeleteAndPurge(fixture, "db"));
     EXPECT_ERROR(fixture.UpdateRow("db"), ErrorCode::kNotFound, "db");
-    EXPECT_EQ(CountReadableChunks(fixture, database_id), 0);
+    EXPECT_EQ(fixture.CountReadableChunks(database_id), 0);
     EXPECT_EQ(fixture.ListPaths("layers/" + database_id.ToString()), PathSet());
     EXPECT_EQ(CountItems(fixture, "neighbor"), 60);
     ASSERT_OK(fixture.CreateDatabase("db"));
@@ -395,7 +372,7 @@ TEST(Purge, KeepsADamagedManifestUntilADamagedTrimMarkIsRestored) {
     ASSERT_OK(
         fixture.store->PutObject(mark_key, ShareBytes(std::string(mark.bytes)), {}, {kNoDeadline}));
     ASSERT_OK(DeleteAndPurge(fixture, "db"));
-    EXPECT_EQ(CountReadableChunks(fixture, manifest.database_id), 0);
+    EXPECT_EQ(fixture.CountReadableChunks(manifest.database_id), 0);
   };
   RunWithFixture(test, MakePurgeOptions());
 }

@@ -140,6 +140,13 @@ void TestCluster::SetRegionsPartitioned(const std::string& first, const std::str
   }
 }
 
+Status TestCluster::DeleteDatabase(const std::string& node_id, const std::string& name,
+                                   bool purges) {
+  if (!purges) return CallAdministration(node_id, &Administration::DeleteDatabase, name);
+  RETURN_IF_ERROR(CallAdministration(node_id, &Administration::DeleteAndPurgeDatabase, name));
+  return {};
+}
+
 Result<QueryResult> TestCluster::CreateItemsDatabase(const std::string& node_id) {
   RETURN_IF_ERROR(
       CallAdministration(node_id, &Administration::CreateDatabase, "db", DatabaseSettings{}));

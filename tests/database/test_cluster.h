@@ -104,6 +104,8 @@ class TestCluster {
     });
   }
 
+  Status DeleteDatabase(const std::string& node_id, const std::string& name, bool purges);
+
   // The following use the database "db".
   // Creates it with one table: items(id INTEGER PRIMARY KEY, value).
   Result<QueryResult> CreateItemsDatabase(const std::string& node_id);

@@ -189,6 +189,9 @@ void RunStorageTarget() {
     node.SendAdminRequest("GET", "/a/export");
     node.SendAdminRequest("GET", "");
     node.SendAdminRequest("DELETE", "/a");
+    const std::string job_id = FindStringField(node.SendAdminRequest("POST", "/a/purge"), "id");
+    SleepFor(1500ms);  // The job makes its next pass.
+    node.SendRequest("GET", "/admin/v1/jobs/" + job_id, "");
   });
 }
 

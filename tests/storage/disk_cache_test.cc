@@ -45,6 +45,22 @@ SIMULATED_TEST(DiskCacheTest, ServesBlocksUntilErasedDamagedOrEvicted) {
   EXPECT_EQ(CountGets(database, cache), 1);
 }
 
+SIMULATED_TEST(DiskCacheTest, PurgeDiscardsOnlyAFileThatHasHeldTheDatabase) {
+  ModeledPageStore database;
+  database.LoadPages(1, 8);
+  const auto cache = std::make_shared<DiskCache>(kMiB);
+  const DatabaseId purged_id = GenerateUniqueId();
+  cache->InsertBlock({purged_id}, "block");
+  EXPECT_EQ(CountGets(database, cache), 1);
+  cache->EraseDatabase(purged_id);
+  cache->PurgeDatabase(GenerateUniqueId());
+  EXPECT_EQ(CountGets(database, cache), 0);
+  cache->PurgeDatabase(purged_id);
+  EXPECT_EQ(CountGets(database, cache), 1);
+  cache->PurgeDatabase(purged_id);
+  EXPECT_EQ(CountGets(database, cache), 0);
+}
+
 SIMULATED_TEST(DiskCacheTest, BypassesAStalledDiskUntilItAnswers) {
   ModeledPageStore database;
   database.LoadPages(1, 8);

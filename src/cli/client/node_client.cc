@@ -95,6 +95,17 @@ Result<Json> NodeClient::SendJson(std::string_view method, std::string target, c
   return Json::parse(response.body);
 }
 
+Result<Json> NodeClient::ListAllPages(const std::string& target, const char* field_name) {
+  Json entries = Json::array();
+  std::string cursor_parameter;
+  while (true) {
+    ASSIGN_OR_RETURN(Json page, SendJson("GET", target + cursor_parameter));
+    for (Json& entry : page.at(field_name)) entries.push_back(std::move(entry));
+    if (page.at("next_cursor").is_null()) return entries;
+    cursor_parameter = "&cursor=" + EncodePercent(page["next_cursor"].get<std::string>());
+  }
+}
+
 void SetClientAction(CLI::App& command, std::function<Status(NodeClient&)> action) {
   const auto options = std::make_shared<ConnectionOptions>();
   command.add_option("--url", options->url, "URL of any node.")->envname("WAKEDB_URL");

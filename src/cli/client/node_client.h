@@ -27,6 +27,8 @@ class NodeClient {
 
   // A null `body` sends none.
   Result<Json> SendJson(std::string_view method, std::string target, const Json& body = nullptr);
+  // Follows "next_cursor", and concatenates the arrays `field_name`. `target` has a query string.
+  Result<Json> ListAllPages(const std::string& target, const char* field_name);
 
  private:
   HttpUrl url_;

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "database/api/freshness.h"
+#include "database/api/job.h"
 #include "storage/usage.h"
 
 namespace wakedb {
@@ -178,10 +179,14 @@ class Administration {
   // Creates a fork of a deleted database.
   virtual Result<DatabaseStatus> UndeleteDatabase(const UndeleteRequest& request) = 0;
   // Erases the deleted database `database_id`, or else all that had `name`. Forks keep their pages.
-  virtual Status PurgeDeletedDatabases(const std::string& name,
-                                       std::optional<DatabaseId> database_id) = 0;
+  // Returns the jobs that finish the purge, or none below format level 4.
+  virtual Result<std::vector<Job>> PurgeDeletedDatabases(const std::string& name,
+                                                         std::optional<DatabaseId> database_id) = 0;
   // Also erases the live database, if there is one, without reading or flushing it.
-  virtual Status DeleteAndPurgeDatabase(const std::string& name) = 0;
+  virtual Result<std::vector<Job>> DeleteAndPurgeDatabase(const std::string& name) = 0;
+
+  virtual Result<Job> InspectJob(JobId id) = 0;
+  virtual Result<JobListing> ListJobs(const std::string& start_after, size_t max_count) = 0;
 };
 
 }  // namespace wakedb

@@ -1,13 +1,12 @@
 #include "database/collection/collector.h"
 
-#include "database/collection/damaged_manifests.h"
-#include "database/collection/deleted_databases.h"
 #include "database/collection/layer_collection.h"
 #include "database/collection/object_scan.h"
 #include "database/collection/pins.h"
 #include "database/collection/stream_collection.h"
 #include "database/common/catalog_entry.h"
 #include "database/common/frozen_manifest.h"
+#include "database/purge/damaged_manifests.h"
 #include "storage/deleted_manifest.h"
 #include "storage/pack/pack_format.h"
 #include "storage/relocation_record.h"
@@ -27,6 +26,7 @@ struct CollectorServices {
   const NodeContext& node;
   Catalog& catalog;
   OwnerControl& control;
+  PurgeService& purges;
   ManifestHandler handle_live_database;
 };
 
@@ -107,7 +107,7 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
   if (state.phase == DatabasePhase::kDeleted) {
     RETURN_IF_ERROR(CheckManifestWasNotLost(services, context, state));
     return CollectDeletedDatabase(context, state, [&] {
-      return ResumeLogErasure(services.node, services.control, context.store, state.record);
+      return services.purges.PrepareCollection(context.store, state.record);
     });
   }
   if (state.phase == DatabasePhase::kCreating &&
@@ -130,7 +130,8 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
   }
   services.handle_live_database(name, manifest);
   Status pin_status = CheckRequiredPins(context.store, name, manifest, context.request);
-  RETURN_IF_ERROR(CollectLiveDatabase(context, state, is_full_visit));
+  RETURN_IF_ERROR(CollectLiveDatabase(
+      context, state, is_full_visit ? CollectionScope::kOrphans : CollectionScope::kDroppedLayers));
   return pin_status;
 }
 
@@ -154,6 +155,16 @@ Status VisitLateObjects(const CollectionContext& context, const std::string& com
   return context.DeletePaths(paths);
 }
 
+// A hint's path is "purge-hints/<name>/<storage id>".
+Status VisitPurgeHint(const CollectorServices& services, const CollectionContext& context,
+                      const std::string& component, Objects hints) {
+  ASSIGN_OR_RETURN(const StorageId storage_id, ParseId(component));
+  const std::string path = hints.front().key.substr(kPurgeHintPrefix.size());
+  RETURN_IF_ERROR(
+      services.purges.ResumePurge(context.store, path.substr(0, path.find('/')), storage_id));
+  return VisitLateObjects(context, component, hints);
+}
+
 // A pack is a cache, so deleting that of a database re-created meanwhile costs only time.
 Status VisitWakePack(const CollectionContext& context, const std::string& name, Objects packs) {
   ASSIGN_OR_RETURN(const auto stored,
@@ -165,10 +176,11 @@ Status VisitWakePack(const CollectionContext& context, const std::string& name, 
 }  // namespace
 
 void StartGarbageCollection(const NodeContext& node, Catalog& catalog, OwnerControl& control,
-                            const ManifestHandler& handle_live_database) {
+                            PurgeService& purges, const ManifestHandler& handle_live_database) {
   const CollectionOptions& options = node.options.collection;
   const auto bind_node = [&](auto visit) {
-    return std::bind_front(visit, CollectorServices{node, catalog, control, handle_live_database});
+    return std::bind_front(visit,
+                           CollectorServices{node, catalog, control, purges, handle_live_database});
   };
   const std::vector<ObjectScan> scans = {
       {kDatabaseRecordPrefix, 1, options.pass_interval, bind_node(VisitDatabase)},
@@ -176,6 +188,7 @@ void StartGarbageCollection(const NodeContext& node, Catalog& catalog, OwnerCont
       {kLayerPrefix, 1, options.pass_interval, VisitLateObjects},
       {kPinPrefix, kForkIdComponentIndex, options.pass_interval, VisitLateObjects},
       {kDeletedManifestPrefix, 2, options.pass_interval, VisitLateObjects},
+      {kPurgeHintPrefix, 2, options.pass_interval, bind_node(VisitPurgeHint)},
       {GetPackPrefix(kWorkingSetPack), 1, options.pass_interval, VisitWakePack},
       {GetPackPrefix(kTreePack), 1, options.pass_interval, VisitWakePack},
   };

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "database/routing/owner_control.h"
+#include "database/purge/purge_service.h"
 
 namespace wakedb {
 
 // Starts this node's share of garbage collection (G1 to G5), which runs as long as the process.
 // Each pass calls `handle_live_database` for the databases that it visits.
 void StartGarbageCollection(const NodeContext& node, Catalog& catalog, OwnerControl& control,
-                            const ManifestHandler& handle_live_database);
+                            PurgeService& purges, const ManifestHandler& handle_live_database);
 
 }  // namespace wakedb

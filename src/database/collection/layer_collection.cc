@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "database/collection/damaged_records.h"
-#include "database/collection/pins.h"
 #include "database/common/retry.h"
 #include "storage/deleted_manifest.h"
 #include "storage/layer_key.h"
@@ -50,12 +49,11 @@ Status DeletePin(const CollectionContext& context, const std::string& path) {
 }
 
 // Deletes the `candidates` that no fork pins and, with `releases_pin`, the database's own pin
-// unless a fork inherits layers through it. The manifest or a purge marker must already refuse new
-// pins on all of them. Returns whether no layer is pinned.
-Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const DatabaseRecord& record,
-                                   const LayerSizes& candidates, bool releases_pin) {
-  ASSIGN_OR_RETURN(const auto pinned,
-                   ListPinnedLayers(context.store, record.database_id, context.request));
+// unless a fork inherits layers through it. `pinned` must have been listed after the manifest or a
+// purge marker began to refuse new pins on all of them.
+Status DeleteUnpinnedObjects(const CollectionContext& context, const DatabaseRecord& record,
+                             const LayerSizes& candidates, const std::set<LayerId>& pinned,
+                             bool releases_pin) {
   std::vector<std::string> paths;
   for (const auto& [layer_id, size_bytes] : candidates) {
     if (!pinned.contains(layer_id)) paths.push_back(MakeLayerPath(layer_id));
@@ -63,8 +61,7 @@ Result<bool> DeleteUnpinnedObjects(const CollectionContext& context, const Datab
   const auto is_inherited = [&](const LayerId& id) { return id.database_id != record.database_id; };
   if (releases_pin && std::ranges::none_of(pinned, is_inherited))
     RETURN_IF_ERROR(DeletePin(context, record.pin_path));
-  RETURN_IF_ERROR(context.DeletePaths(paths));
-  return pinned.empty();
+  return context.DeletePaths(paths);
 }
 
 // A database that returns to this bucket replaces the tombstone with the time at which it left.
@@ -109,8 +106,9 @@ Result<std::optional<WallTime>> FindRestorableDeletionTime(const CollectionConte
   return manifest.GetDeletionTime();
 }
 
-// Returns whether no layer is pinned.
-Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord& record) {
+// Returns whether no layer is pinned. `discard_fork` may be null.
+Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord& record,
+                         const PinVisitor& discard_fork = nullptr) {
   // While forks pin its layers, each pass comes here again, and must cost no PUT.
   ASSIGN_OR_RETURN(const bool is_purged,
                    IsDatabasePurged(context.store, record.database_id, context.request));
@@ -118,19 +116,38 @@ Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord&
     RETURN_IF_ERROR(MarkDatabasePurged(context.store, record.database_id, context.request));
   ASSIGN_OR_RETURN(const auto candidates,
                    ListStoredLayers(context.store, record.database_id, context.request));
-  return DeleteUnpinnedObjects(context, record, candidates, !record.pin_path.empty());
+  bool may_be_pinned = !discard_fork;
+  const auto visit_pin = [&](const std::string& pin_path, DatabaseId fork_id) {
+    may_be_pinned = true;
+    return discard_fork(pin_path, fork_id);
+  };
+  if (discard_fork)
+    RETURN_IF_ERROR(VisitPins(context.store, record.database_id, context.request, visit_pin));
+  std::set<LayerId> pinned;
+  if (may_be_pinned) {
+    ASSIGN_OR_RETURN(pinned, ListPinnedLayers(context.store, record.database_id, context.request));
+  }
+  RETURN_IF_ERROR(
+      DeleteUnpinnedObjects(context, record, candidates, pinned, !record.pin_path.empty()));
+  return pinned.empty();
+}
+
+// Deletes the objects by which a purge or an undeletion finds the storage id.
+Status DeleteNamedObjects(const CollectionContext& context, const DatabaseRecord& record) {
+  // The name of an ancestor with a damaged record is unknown.
+  if (record.name.empty()) return {};
+  for (const std::string& path : {MakeDeletionMarkerPath(record.database_id),
+                                  MakeDeletedManifestPath(record.name, record.database_id),
+                                  MakePurgeHintPath(record.name, record.database_id)}) {
+    RETURN_IF_ERROR(context.store.DeleteObject(MakePartitionedKey(path), context.request));
+  }
+  return {};
 }
 
 Status FinishPurge(const CollectionContext& context, const DatabaseRecord& record,
                    bool is_unpinned) {
   // After the layers, so that a repeated purge request still finds the database.
-  for (const std::string& path : {MakeDeletionMarkerPath(record.database_id),
-                                  MakeDeletedManifestPath(record.name, record.database_id),
-                                  MakePurgeHintPath(record.name, record.database_id)}) {
-    // The name of an ancestor with a damaged record is unknown.
-    if (!record.name.empty())
-      RETURN_IF_ERROR(context.store.DeleteObject(MakePartitionedKey(path), context.request));
-  }
+  RETURN_IF_ERROR(DeleteNamedObjects(context, record));
   if (!is_unpinned) return {};
   RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
   return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});
@@ -164,14 +181,15 @@ Result<LayerSizes> ListStoredLayers(ObjectStore& store, StorageId storage_id,
 }
 
 Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState& state,
-                           bool finds_orphans) {
+                           CollectionScope scope) {
+  const bool finds_orphans = scope != CollectionScope::kDroppedLayers;
   const Manifest& manifest = state.stored.manifest;
   const CollectionOptions& options = context.options;
   const Duration period = options.retention_period + options.grace_period;
   const bool is_idle =
       context.HasElapsed(manifest.snapshot.commit.commit_time, period, kIdlePeriodCount);
   const auto is_batch_complete = [&](const StoredSnapshot& snapshot) {
-    return is_idle ||
+    return is_idle || scope == CollectionScope::kAllGarbage ||
            snapshot.lineage.version >= manifest.min_retained_version + kBatchVersionCount;
   };
   const auto is_due = [&](const StoredSnapshot& snapshot) {
@@ -209,12 +227,13 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
   for (const auto& [layer_id, size_bytes] : candidates) garbage_bytes += size_bytes;
   if (!is_batch_complete(oldest) && garbage_bytes < kBatchBytes) return {};
   RETURN_IF_ERROR(RaiseMinRetainedVersion(context, state.record, oldest.lineage.version));
-  RETURN_IF_ERROR(DeleteUnpinnedObjects(context, state.record, candidates, releases_pin));
-  return {};
+  ASSIGN_OR_RETURN(const auto pinned,
+                   ListPinnedLayers(context.store, state.record.database_id, context.request));
+  return DeleteUnpinnedObjects(context, state.record, candidates, pinned, releases_pin);
 }
 
 Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseState& state,
-                              const std::function<Status()>& erase_log) {
+                              const std::function<Status()>& prepare_collection) {
   const DatabaseRecord& record = state.record;
   const Manifest& manifest = state.stored.manifest;
   if (manifest.is_restorable) {
@@ -235,7 +254,7 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
                      IsDatabasePurged(context.store, record.database_id, context.request));
     if (!is_purged) return {};
   }
-  RETURN_IF_ERROR(erase_log());
+  RETURN_IF_ERROR(prepare_collection());
   return PurgeDeletedDatabase(context, record);
 }
 
@@ -244,10 +263,11 @@ Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseReco
   return FinishPurge(context, record, is_unpinned);
 }
 
-Status DiscardUnfinishedForks(const CollectionContext& context, const RegionalStores& stores,
-                              StorageId source_id) {
+Status DiscardUnfinishedFork(const CollectionContext& context, const RegionalStores& stores,
+                             const std::string& pin_path, DatabaseId fork_id,
+                             const std::function<Status()>& prepare_deletion) {
   ObjectStore& store = context.store;
-  const auto discard_fork = [&](const std::string& pin_path, DatabaseId fork_id) -> Status {
+  const auto discard_fork = [&]() -> Status {
     ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, fork_id, context.request));
     if (state.phase == DatabasePhase::kRetired) return DeletePin(context, pin_path);
     const DatabaseRecord& record = state.record;
@@ -275,18 +295,24 @@ Status DiscardUnfinishedForks(const CollectionContext& context, const RegionalSt
     // replaced with a lower revision.
     if (state.phase == DatabasePhase::kCreating)
       RETURN_IF_ERROR(SwapManifest(store, record.name, state.stored, context.request));
+    RETURN_IF_ERROR(prepare_deletion());
     return PurgeDeletedDatabase(context, record);
   };
-  return VisitPins(store, source_id, context.request, [&](const auto& path, DatabaseId fork_id) {
-    Status status = discard_fork(path, fork_id);
-    // A damaged fork keeps its pin. After kNotFound, a fork of it has just released its pin.
-    if (status.HasError(ErrorCode::kNotFound)) status.error().code = ErrorCode::kUnavailable;
-    return status.HasError(ErrorCode::kCorrupt) ? Status() : status;
-  });
+  Status status = discard_fork();
+  // A damaged fork keeps its pin.
+  return status.HasError(ErrorCode::kCorrupt) ? Status() : status;
 }
 
-Status PurgeWithAncestors(const CollectionContext& context, const DatabaseRecord& record) {
-  ASSIGN_OR_RETURN(const bool is_unpinned, PurgeLayers(context, record));
+Status DeleteLateObjects(const CollectionContext& context, const DatabaseRecord& record) {
+  ASSIGN_OR_RETURN(const auto layers,
+                   ListStoredLayers(context.store, record.database_id, context.request));
+  RETURN_IF_ERROR(DeleteUnpinnedObjects(context, record, layers, {}, /*releases_pin=*/false));
+  return DeleteNamedObjects(context, record);
+}
+
+Status PurgeWithAncestors(const CollectionContext& context, const DatabaseRecord& record,
+                          const PinVisitor& discard_fork) {
+  ASSIGN_OR_RETURN(const bool is_unpinned, PurgeLayers(context, record, discard_fork));
   std::vector<std::pair<DatabaseRecord, bool>> chain = {{record, is_unpinned}};
   while (const auto source_id = ParsePinSourceId(chain.back().first.pin_path)) {
     ASSIGN_OR_RETURN(const bool is_purged,

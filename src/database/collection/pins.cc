@@ -30,6 +30,26 @@ std::string RemoveCopySuffix(const std::string& path) {
   return absl::StrReplaceAll(path, {{kCopySuffix, ""}});
 }
 
+std::string GetDirectory(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+
+std::optional<DatabaseId> ParseForkId(const std::string& path) {
+  return DatabaseId::ParseHex(path.substr(path.rfind('/') + 1));
+}
+
+// Returns nothing for the pin of a retired fork, which a late PUT has stored.
+Result<std::optional<Pin>> ReadEffectivePin(ObjectStore& store, const std::string& path,
+                                            const StoreContext& context) {
+  if (const auto fork_id = ParseForkId(path)) {
+    ASSIGN_OR_RETURN(const bool is_retired, IsDatabaseRetired(store, *fork_id, context));
+    if (is_retired) return std::nullopt;
+  }
+  // A pin deleted since the listing fails the call, because it stood for its whole version.
+  const std::string key = MakePartitionedKey(path);
+  ASSIGN_OR_RETURN(const auto object, store.GetObject(key, std::nullopt, context));
+  ASSIGN_OR_RETURN(Pin pin, DecodeObject<Pin>(object.bytes, key));
+  return pin;
+}
+
 // Accepts a missing copy, because a fork of an earlier release has none.
 Status CheckPinCopy(ObjectStore& store, const std::string& pin_path, const StoreContext& context) {
   const std::string key = MakePartitionedKey(MakePinCopyPath(pin_path));
@@ -126,14 +146,15 @@ Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Mani
 }
 
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
-                 const std::function<Status(const std::string&, DatabaseId)>& visit_pin) {
+                 const PinVisitor& visit_pin) {
   std::set<DatabaseId> visited_ids;
-  return VisitPartitionedPaths(
-      store, MakeSourcePrefix(source_id), kReadConcurrency, context, [&](const ObjectInfo& object) {
-        const auto fork_id = DatabaseId::ParseHex(object.key.substr(object.key.rfind('/') + 1));
-        if (!fork_id || !visited_ids.insert(*fork_id).second) return Status();
-        return visit_pin(RemoveCopySuffix(object.key), *fork_id);
-      });
+  return VisitPartitionedPaths(store, MakeSourcePrefix(source_id), kReadConcurrency, context,
+                               [&](const ObjectInfo& object) {
+                                 const auto fork_id = ParseForkId(object.key);
+                                 if (!fork_id || !visited_ids.insert(*fork_id).second)
+                                   return Status();
+                                 return visit_pin(RemoveCopySuffix(object.key), *fork_id);
+                               });
 }
 
 Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
@@ -149,6 +170,17 @@ Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
   return path;
 }
 
+Result<std::vector<LayerId>> ReadPinnedLayers(ObjectStore& store, const std::string& pin_path,
+                                              const StoreContext& context) {
+  for (const std::string& path : {pin_path, MakePinCopyPath(pin_path)}) {
+    Result<std::optional<Pin>> pin = ReadEffectivePin(store, path, context);
+    if (pin.HasError(ErrorCode::kNotFound)) continue;
+    RETURN_IF_ERROR(pin);
+    return pin->value_or(Pin()).layer_ids;
+  }
+  return std::vector<LayerId>();
+}
+
 Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
                                            const StoreContext& context) {
   std::set<LayerId> layer_ids;
@@ -157,20 +189,25 @@ Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source
     ASSIGN_OR_RETURN(
         const ObjectListing listing,
         ListPartitionedPaths(store, MakeSourcePrefix(source_id), cursor, kListPageSize, context));
-    std::vector<std::string> keys;
-    for (const ObjectInfo& object : listing.objects) {
-      if (object.key < cursor) continue;
-      keys.push_back(MakePartitionedKey(object.key));
-      // Sorts after every other pin of this version.
-      cursor = object.key.substr(0, object.key.rfind('/')) + "/~";
+    std::vector<std::vector<std::string>> paths_by_version;
+    for (std::string directory; const ObjectInfo& object : listing.objects) {
+      if (GetDirectory(object.key) != directory) paths_by_version.emplace_back();
+      directory = GetDirectory(object.key);
+      paths_by_version.back().push_back(object.key);
+      cursor = object.key;
     }
-    RETURN_IF_ERROR(RunConcurrently(keys.size(), kReadConcurrency, [&](size_t index) -> Status {
-      // A pin deleted since the listing fails the call, because it stood for its whole version.
-      ASSIGN_OR_RETURN(const auto object, store.GetObject(keys[index], std::nullopt, context));
-      ASSIGN_OR_RETURN(const Pin pin, DecodeObject<Pin>(object.bytes, keys[index]));
-      layer_ids.insert(pin.layer_ids.begin(), pin.layer_ids.end());
+    const auto read_version = [&](size_t index) -> Status {
+      for (const std::string& path : paths_by_version[index]) {
+        ASSIGN_OR_RETURN(const std::optional<Pin> pin, ReadEffectivePin(store, path, context));
+        if (!pin) continue;
+        layer_ids.insert(pin->layer_ids.begin(), pin->layer_ids.end());
+        // Sorts after every other pin of this version.
+        cursor = std::max(cursor, GetDirectory(path) + '~');
+        break;
+      }
       return {};
-    }));
+    };
+    RETURN_IF_ERROR(RunConcurrently(paths_by_version.size(), kReadConcurrency, read_version));
     if (!listing.is_truncated) return layer_ids;
   }
 }

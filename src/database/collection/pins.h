@@ -35,17 +35,23 @@ Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const
 Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Manifest& manifest,
                          const StoreContext& context);
 
+using PinVisitor = std::function<Status(const std::string& pin_path, DatabaseId fork_id)>;
+
 // Calls `visit_pin` concurrently with the path and the fork id of each pin on `source_id`, also if
 // only its copy is stored.
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
-                 const std::function<Status(const std::string&, DatabaseId)>& visit_pin);
+                 const PinVisitor& visit_pin);
 
 // Returns the path of the pin of `fork_id`, or an empty string. It lists every pin in `store`.
 Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
                                 const StoreContext& context);
 
+// Returns the layers of the pin or else of its copy, or none if neither is stored.
+Result<std::vector<LayerId>> ReadPinnedLayers(ObjectStore& store, const std::string& pin_path,
+                                              const StoreContext& context);
+
 // Includes the layers that the source inherited. Reads one pin per pinned snapshot, whatever the
-// number of forks. A damaged pin fails the call.
+// number of forks. It ignores the pins of retired forks. Any other damaged pin fails the call.
 Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
                                            const StoreContext& context);
 

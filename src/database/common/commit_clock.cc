@@ -57,6 +57,8 @@ Status CommitClock::CheckLead(WallTime wall_time) const {
 void ConvertToTombstone(Manifest& manifest, DeletionMode mode, const CommitClock& clock) {
   // The time of the deletion orders the deleted databases of a name, so it is not rounded.
   ConvertToTombstone(manifest, mode, clock.GetCurrentTime());
+  manifest.is_first_deletion =
+      manifest.revocation_time == WallTime() && clock.GetFormatLevel() >= FormatLevel::kV4;
   manifest.revocation_time = std::max(manifest.revocation_time, clock.GetRevocationTime());
 }
 

@@ -40,6 +40,8 @@ class CommitClock {
     return std::max(GetCurrentTime(), latest_write_time_.load());
   }
 
+  FormatLevel GetFormatLevel() const { return membership_.GetFormatLevel(); }
+
  private:
   Status CheckLead(WallTime wall_time) const;
 

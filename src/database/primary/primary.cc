@@ -170,6 +170,20 @@ bool Primary::TryStartFlush() {
   return true;
 }
 
+Status Primary::ReplaceInheritedLayers(TimePoint deadline) {
+  RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
+  for (Backoff backoff(1s); snapshots_.HasInheritedLayers();) {
+    const bool is_active = state_ == State::kActive;
+    if (is_active)
+      SpawnSnapshotTask(is_compacting_, "compaction", &SnapshotWriter::ReplaceInheritedLayers);
+    if (!is_active || !backoff.WaitBeforeRetry(deadline)) {
+      return MakeError(ErrorCode::kUnavailable, "database {} has not copied its shared pages yet",
+                       GetName());
+    }
+  }
+  return {};
+}
+
 void Primary::FlushIfDue() {
   if (!is_flushing_ && state_ <= State::kQuiescing && pipeline_.NeedsFlush()) {
     SpawnSnapshotTask(is_flushing_, "flush", &SnapshotWriter::FlushTail);

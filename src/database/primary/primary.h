@@ -112,6 +112,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
 
   // Puts every commit appended before the call into the manifest's snapshot.
   Status FlushTail();
+  // Compacts until the manifest's snapshot has no layer of an ancestor, also after `deadline`.
+  Status ReplaceInheritedLayers(TimePoint deadline);
 
   Usage GetLocalUsage() const override {
     return DatabaseCopy::GetLocalUsage() + Usage{.wake_count = 1};

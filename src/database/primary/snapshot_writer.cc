@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "database/common/retry.h"
+#include "storage/compaction_policy.h"
 
 namespace wakedb {
 namespace {
@@ -62,12 +63,22 @@ Status SnapshotWriter::FlushTailLocked() {
   return StoreSnapshotLocked(std::move(snapshot));
 }
 
-Status SnapshotWriter::CompactLayers() {
+bool SnapshotWriter::HasInheritedLayers() const {
+  const auto base = database_.GetPages().GetBase();
+  return wakedb::HasInheritedLayers(*base, base->GetStorageId(database_.GetId()));
+}
+
+Status SnapshotWriter::ReplaceInheritedLayers() {
+  while (HasInheritedLayers()) RETURN_IF_ERROR(RunCompaction(&PageStore::UploadInheritedPages));
+  return {};
+}
+
+Status SnapshotWriter::RunCompaction(Result<Compaction> (PageStore::*upload)(Epoch, ReadContext&)) {
   is_compacting_ = true;
   const absl::Cleanup end_compaction = [&] { is_compacting_ = false; };
   PageStore& pages = database_.GetPages();
   ReadContext context{kNoDeadline, StorePriority::kBackground};
-  ASSIGN_OR_RETURN(const Compaction compaction, pages.UploadCompaction(epoch_, context));
+  ASSIGN_OR_RETURN(const Compaction compaction, (pages.*upload)(epoch_, context));
   const std::lock_guard lock(mutex_);
   // A bulk record lists the inputs, so the manifest may drop them only if it covers that record.
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(last_bulk_lsn_, context.deadline));

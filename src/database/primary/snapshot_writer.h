@@ -28,7 +28,10 @@ class SnapshotWriter {
 
   // Puts every confirmed commit into the manifest's snapshot.
   Status FlushTail();
-  Status CompactLayers();
+  Status CompactLayers() { return RunCompaction(&PageStore::UploadCompaction); }
+  bool HasInheritedLayers() const;
+  // Compacts until that is false. Calls must not overlap with those of CompactLayers().
+  Status ReplaceInheritedLayers();
   // Needs no ownership, so it may follow ReleaseEpoch().
   Status UpdateWakePacks();
   // Uploads the write set as layers and appends the record that names them. Needs the write lock.
@@ -50,6 +53,7 @@ class SnapshotWriter {
   bool IsOwnerLocked() const;
   std::unexpected<Error> MakeEpochEndedError() const;
   Status FlushTailLocked();
+  Status RunCompaction(Result<Compaction> (PageStore::*upload)(Epoch, ReadContext&));
   Status StoreSnapshotLocked(StoredSnapshot snapshot);
   Status UpdateManifestLocked(const std::function<void(Manifest&)>& update);
   // Also postpones the next checkpoint. Returns whether `manifest` changed.

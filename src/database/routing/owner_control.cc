@@ -144,15 +144,32 @@ std::optional<OwnerStatus> OwnerControl::InspectOwner(const std::string& name,
 
 Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
                                 TimePoint deadline) {
+  return SendToActiveNodes({ControlOperation::kDropCache, name, database_id}, deadline);
+}
+
+Result<std::vector<std::string>> OwnerControl::EraseCaches(const std::string& name,
+                                                           DatabaseId database_id,
+                                                           TimePoint deadline) {
+  const std::vector<NodeStatus> earlier_nodes = node_.membership.ListNodes();
+  RETURN_IF_ERROR(SendToActiveNodes({ControlOperation::kPurgeCache, name, database_id}, deadline));
+  std::set<std::string> absent_ids;
+  for (const std::vector<NodeStatus>& nodes : {earlier_nodes, node_.membership.ListNodes()}) {
+    for (const NodeStatus& peer : nodes) {
+      if (peer.state != NodeState::kActive) absent_ids.insert(peer.node->id);
+    }
+  }
+  return std::vector(absent_ids.begin(), absent_ids.end());
+}
+
+Status OwnerControl::SendToActiveNodes(const Request& request, TimePoint deadline) {
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
-  const Request request{ControlOperation::kDropCache, name, database_id};
   // One node's failure must not keep the request from the others.
   Status status;
   TaskGroup calls;
   for (const NodeStatus& peer : nodes) {
     if (peer.state != NodeState::kActive) continue;
     calls.SpawnTask([&] {
-      const auto drop_cache = [&]() -> Status {
+      const auto send_request = [&]() -> Status {
         // The node may have restarted with another address, or left, since the last attempt.
         for (const NodeStatus& current : node_.membership.ListNodes()) {
           if (current.node->id == peer.node->id && current.state == NodeState::kActive)
@@ -160,8 +177,8 @@ Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
         }
         return {};
       };
-      const Status dropped = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, drop_cache);
-      if (!dropped) status = dropped;
+      const Status sent = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, send_request);
+      if (!sent) status = sent;
     });
   }
   calls.JoinAll();
@@ -200,11 +217,44 @@ void OwnerControl::BroadcastNotice(const std::string& name, DatabaseId database_
   revocations_.RecordBroadcast(name, std::move(missed_node_ids), start_wall_time);
 }
 
+Status OwnerControl::EraseLogRecords(const std::string& name, DatabaseId database_id,
+                                     std::span<ObjectStore* const> stores,
+                                     const StoreContext& context) {
+  const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
+  ASSIGN_OR_RETURN(const std::vector<StreamId> unaffected_ids,
+                   PreparePurge(name, database_id, stores, nodes, context.deadline));
+  const auto list_segments = [&](ObjectStore& store) -> Result<std::vector<ListedSegment>> {
+    ASSIGN_OR_RETURN(auto segments, ListSegments(store, context));
+    std::erase_if(segments, [&](const ListedSegment& segment) {
+      return std::ranges::any_of(unaffected_ids,
+                                 std::bind_front(AreInSameStreamGroup, segment.stream_id));
+    });
+    return segments;
+  };
+  for (ObjectStore* const store : stores) {
+    ASSIGN_OR_RETURN(std::vector<ListedSegment> segments, list_segments(*store));
+    const std::vector<StreamId> stream_ids = CollectStreamIds(segments);
+    bool has_unlisted_stream = false;
+    RETURN_IF_ERROR(RunConcurrently(stream_ids.size(), kFenceConcurrency, [&](size_t index) {
+      const auto is_closed =
+          FenceUnlistedStream(*store, stream_ids[index], nodes, context.deadline);
+      has_unlisted_stream |= is_closed.value_or(true);
+      return is_closed ? Status() : ConvertPurgeFenceStatus(std::unexpected(is_closed.error()));
+    }));
+    // Its writer may have copied a record between the listing and the seal.
+    if (has_unlisted_stream) {
+      ASSIGN_OR_RETURN(segments, list_segments(*store));
+    }
+    RETURN_IF_ERROR(EraseRecordsInSegments(*store, database_id, segments, context));
+  }
+  return {};
+}
+
 Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name,
                                                          DatabaseId database_id,
                                                          std::span<ObjectStore* const> stores,
+                                                         std::span<const NodeStatus> nodes,
                                                          TimePoint deadline) {
-  const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
   std::vector<StreamId> stream_ids;
   RETURN_IF_ERROR(RunConcurrently(nodes.size(), nodes.size(), [&](size_t index) -> Status {
     const NodeInfo& peer = *nodes[index].node;
@@ -220,14 +270,6 @@ Result<std::vector<StreamId>> OwnerControl::PreparePurge(const std::string& name
     if (stream_id) stream_ids.push_back(*stream_id);
     return {};
   }));
-  for (ObjectStore* const store : stores) {
-    ASSIGN_OR_RETURN(const auto stored_ids,
-                     ListStreamsWithSegments(*store, {deadline, StorePriority::kBackground}));
-    RETURN_IF_ERROR(RunConcurrently(stored_ids.size(), kFenceConcurrency, [&](size_t index) {
-      return ConvertPurgeFenceStatus(
-          FenceUnlistedStream(*store, stored_ids[index], nodes, deadline));
-    }));
-  }
   return stream_ids;
 }
 
@@ -235,12 +277,11 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
   // A claim with a later stream conflicts with the caller's CAS of the manifest.
   std::vector<std::pair<ObjectStore*, StreamId>> streams;
   for (ObjectStore* const store : node_.stores.GetDistinctStores()) {
-    std::set<StreamId> stream_ids;
     // A stream that has a segment but no trim mark must fail the call.
-    for (const auto list_streams : {ListStreamsWithSegments, ListAllStreams}) {
-      ASSIGN_OR_RETURN(const auto listed_ids, list_streams(*store, {deadline}));
-      stream_ids.insert(listed_ids.begin(), listed_ids.end());
-    }
+    ASSIGN_OR_RETURN(const auto segments, ListSegments(*store, {deadline}));
+    ASSIGN_OR_RETURN(const auto marked_ids, ListAllStreams(*store, {deadline}));
+    std::set<StreamId> stream_ids(marked_ids.begin(), marked_ids.end());
+    for (const ListedSegment& segment : segments) stream_ids.insert(segment.stream_id);
     for (const StreamId stream_id : stream_ids) streams.emplace_back(store, stream_id);
   }
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
@@ -255,8 +296,10 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
     RETURN_IF_ERROR(SendRequest(peer, {ControlOperation::kStopOwnerStream, name}, deadline));
     return {};
   }));
-  return RunConcurrently(streams.size(), kFenceConcurrency, [&](size_t index) {
-    return FenceUnlistedStream(*streams[index].first, streams[index].second, nodes, deadline);
+  return RunConcurrently(streams.size(), kFenceConcurrency, [&](size_t index) -> Status {
+    RETURN_IF_ERROR(
+        FenceUnlistedStream(*streams[index].first, streams[index].second, nodes, deadline));
+    return {};
   });
 }
 
@@ -286,8 +329,9 @@ Status OwnerControl::StopOwnerStream(const std::string& name, TimePoint deadline
   return {};
 }
 
-Status OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
-                                         std::span<const NodeStatus> nodes, TimePoint deadline) {
+Result<bool> OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
+                                               std::span<const NodeStatus> nodes,
+                                               TimePoint deadline) {
   ASSIGN_OR_RETURN(const TrimMark mark, StreamObjects(store, stream_id).ReadTrimMark({deadline}));
   const Result<Heartbeat> heartbeat =
       FetchHeartbeat(store, MakeHeartbeatKey(mark.writer_region, mark.writer_node_id), deadline);
@@ -299,7 +343,7 @@ Status OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
     if (std::ranges::any_of(nodes, is_writer) &&
         std::ranges::any_of(heartbeat->stream_ids,
                             std::bind_front(AreInSameStreamGroup, stream_id)))
-      return {};
+      return false;
   } else if (!heartbeat.HasError(ErrorCode::kNotFound) &&
              !heartbeat.HasError(ErrorCode::kCorrupt)) {
     return std::unexpected(heartbeat.error());
@@ -307,13 +351,13 @@ Status OwnerControl::FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
   const Owner writer{mark.writer_node_id, mark.writer_region, stream_id};
   if (&store == &node_.stores.GetStore(writer.region)) {
     ASSIGN_OR_RETURN(const bool is_fenced, resolver_.FenceFailedOwner(writer, deadline));
-    if (is_fenced) return {};
+    if (is_fenced) return true;
   } else if (node_.membership.IsStreamAbandoned(writer.region, writer.node_id, stream_id,
                                                 deadline)) {
     // The region has changed its bucket. That may hold a later copy of the stream, so takeovers
     // must not find this one in their cache.
     RETURN_IF_ERROR(SealStream(store, stream_id, deadline));
-    return {};
+    return true;
   }
   return MakeError(ErrorCode::kUnavailable, "node {} may still write to log stream {}",
                    mark.writer_node_id, stream_id.ToString());
@@ -398,6 +442,13 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     RETURN_IF_ERROR(StopOwnerStream(name, GetTime() + kPurgePreparationTimeout));
     return std::string();
   }
+  if (request.operation == ControlOperation::kPurgeCache) {
+    // The name may belong to a later database by now.
+    const std::shared_ptr<Replica> replica = replicas_.FindReplica(name);
+    if (replica && replica->GetId() == request.database_id) replica->Close();
+    node_.storage.PurgeCachedData(request.database_id);
+    return std::string();
+  }
   if (request.operation == ControlOperation::kDropCache) {
     if (request.notice) revocations_.RecordNotice(name, *request.notice);
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();
@@ -421,6 +472,8 @@ Status OwnerControl::ControlPrimary(const Request& request, const std::stop_toke
                      request.database_name);
   }
   if (request.operation == ControlOperation::kFlush) return primary->FlushTail();
+  if (request.operation == ControlOperation::kReplaceInheritedLayers)
+    return primary->ReplaceInheritedLayers(GetTime() + kPurgePreparationTimeout);
   RETURN_IF_ERROR(primary->CheckObservedEpoch(request.observed_epoch));
   Primary::ReleaseMode mode = Primary::ReleaseMode::kSleep;
   if (request.operation == ControlOperation::kDeleteRestorably) {

@@ -17,7 +17,9 @@ enum class ControlOperation : uint8_t {
   kPreparePurge,
   kWaitForClaim,
   kStopOwnerStream,
-  kMaxValue = kStopOwnerStream
+  kPurgeCache,              // Format level 4.
+  kReplaceInheritedLayers,  // Format level 4.
+  kMaxValue = kReplaceInheritedLayers
 };
 
 // What only a database's owner knows.
@@ -74,11 +76,20 @@ class OwnerControl {
   void BroadcastNotice(const std::string& name, DatabaseId database_id,
                        const RevocationNotice& notice);
 
-  // Makes the nodes that use one of `stores` finish their uploads and log writes for the deleted
-  // database. Returns the live streams of those that never owned it.
-  Result<std::vector<StreamId>> PreparePurge(const std::string& name, DatabaseId database_id,
-                                             std::span<ObjectStore* const> stores,
-                                             TimePoint deadline);
+  // G6: makes the nodes that use one of `stores` finish their uploads and log writes for the
+  // deleted database, and then erases its records there.
+  Status EraseLogRecords(const std::string& name, DatabaseId database_id,
+                         std::span<ObjectStore* const> stores, const StoreContext& context);
+  // Removes a deleted database from the memory and disk of every active node. Returns the ids of
+  // the other nodes. It needs format level 4.
+  Result<std::vector<std::string>> EraseCaches(const std::string& name, DatabaseId database_id,
+                                               TimePoint deadline);
+  // P6: wakes the fork, whose owner then copies the pages that it shares into layers of its own.
+  // The copying continues after a timeout. It needs format level 4.
+  Status ReplaceInheritedLayers(const std::string& name, const Manifest& manifest,
+                                TimePoint deadline) {
+    return SendToOwner(name, manifest, ControlOperation::kReplaceInheritedLayers, deadline);
+  }
   // C6 for an unreadable manifest: stops the stream of every node that may own the name's database.
   // The caller must have read the ETag that it will replace.
   Status FenceUnknownOwner(const std::string& name, TimePoint deadline);
@@ -93,15 +104,20 @@ class OwnerControl {
                                   TimePoint deadline, const std::stop_token& stop_token = {});
   Status SendToOwner(const std::string& name, const Manifest& manifest, ControlOperation operation,
                      TimePoint deadline, const std::stop_token& stop_token = {});
+  Status SendToActiveNodes(const Request& request, TimePoint deadline);
+  // Returns the live streams of the nodes that never owned the database.
+  Result<std::vector<StreamId>> PreparePurge(const std::string& name, DatabaseId database_id,
+                                             std::span<ObjectStore* const> stores,
+                                             std::span<const NodeStatus> nodes, TimePoint deadline);
   // If this node has the primary of `name`, releases its stream's other primaries and stops it.
   Status StopOwnerStream(const std::string& name, TimePoint deadline);
   // T1 to T4 for each stream that the heartbeat of `peer` names, also after kCorrupt for one.
   Status FenceDownNode(const NodeInfo& peer, TimePoint deadline);
   // T1 to T4 for a stream in `store`, unless the heartbeat of a running process in `nodes` names
   // it. A paused process is missing from `nodes` if another has taken its id, or if it is long
-  // down.
-  Status FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
-                             std::span<const NodeStatus> nodes, TimePoint deadline);
+  // down. Returns whether the stream is closed.
+  Result<bool> FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
+                                   std::span<const NodeStatus> nodes, TimePoint deadline);
   Status ControlPrimary(const Request& request, const std::stop_token& stop_token);
 
   const NodeContext& node_;

@@ -2,6 +2,7 @@
 import { once } from "node:events";
 import http from "node:http";
 import { buffer } from "node:stream/consumers";
+import { waitUntil } from "./harness.js";
 
 export const MARKER = "CONFIDENTIAL-ROW";
 // Random padding keeps the pages incompressible, so the marker is stored literally.
@@ -19,6 +20,15 @@ export async function listMarkedKeys(cluster, region = "us") {
     if (Buffer.from(await response.arrayBuffer()).includes(MARKER)) markedKeys.push(key);
   }
   return markedKeys;
+}
+
+/** Waits until the jobs in the response to a purge have succeeded. */
+export async function waitForPurge(cluster, node, { jobs = [] }) {
+  for (const { id } of jobs) {
+    const hasSucceeded = async () =>
+      (await cluster.requireAdmin(node, "GET", `/jobs/${id}`)).state === "succeeded";
+    await waitUntil(hasSucceeded, 120000, `job ${id} succeeds`);
+  }
 }
 
 /**

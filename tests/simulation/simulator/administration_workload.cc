@@ -1,13 +1,19 @@
 #include <spdlog/spdlog.h>
 
 #include "database/collection/pins.h"
+#include "database/jobs/job_store.h"
+#include "storage/deleted_manifest.h"
 #include "storage/layer_key.h"
+#include "store/partitioned_keys.h"
 #include "tests/simulation/simulator/random_choice.h"
 #include "tests/simulation/simulator/schema.h"
 #include "tests/simulation/simulator/workload.h"
 
 namespace wakedb {
 namespace {
+
+// Once the faults have ended.
+constexpr Duration kJobTimeout = 3min;
 
 template <typename T>
 Status CheckOutcome(Workload& workload, const std::string& operation, const SentRequest& request,
@@ -125,10 +131,7 @@ Status RunDelete(Workload& workload, const std::string& node_id, const std::stri
   if (!workload.cluster.IsRunning(node_id)) return {};
   const SentRequest request{database_name};
   workload.checker.BeginDeletion(request);
-  const Status deleted = workload.cluster.CallAdministration(
-      node_id,
-      DrawOneIn(4) ? &Administration::DeleteAndPurgeDatabase : &Administration::DeleteDatabase,
-      database_name);
+  const Status deleted = workload.cluster.DeleteDatabase(node_id, database_name, DrawOneIn(4));
   workload.checker.EndDeletion(request, deleted.has_value());
   RETURN_IF_ERROR(CheckOutcome(workload, "delete", request, deleted));
   return is_chained && workload.cluster.IsRunning(node_id)
@@ -169,7 +172,7 @@ Status RunUndelete(Workload& workload, const std::string& node_id,
   if (listing->databases.empty() || !workload.cluster.IsRunning(node_id)) return {};
   const DatabaseId deleted_id = DrawElement(listing->databases).token.database_id;
   if (DrawOneIn(4)) {
-    const Status purged = workload.cluster.CallAdministration(
+    const auto purged = workload.cluster.CallAdministration(
         node_id, &Administration::PurgeDeletedDatabases, database_name, deleted_id);
     if (!purged.HasError(ErrorCode::kNotFound))
       RETURN_IF_ERROR(CheckOutcome(workload, "purge", request, purged));
@@ -208,6 +211,44 @@ Status RunFork(Workload& workload, const std::string& node_id, const std::string
     std::ignore = CheckLayersArePinned(workload, *fork);
   }
   return CheckOutcome(workload, source.freshness.min_token ? "restore" : "fork", source, fork);
+}
+
+void CheckPurgeJobs(Workload& workload) {
+  const auto open_bucket = [&](const std::string& region) {
+    return CreateScheduledStore({std::shared_ptr<void>(), &workload.cluster.GetBucket(region)});
+  };
+  const auto list_paths = [](ObjectStore& store, const std::string& prefix) {
+    return ListPartitionedPaths(store, prefix, "", 1000, {kNoDeadline}).value().objects;
+  };
+  const RegionalStores stores{open_bucket(workload.options.regions.front())};
+  const auto list_jobs = [&] { return ListRunningJobs(stores, "", 1000, {kNoDeadline})->jobs; };
+  // A wrong wall clock can postpone a step.
+  WallTime earliest_time = GetWallTime();
+  for (const std::string& node_id : workload.cluster.ListNodeIds()) {
+    const auto get_time = [](DatabaseService&) { return GetWallTime(); };
+    earliest_time = std::min(earliest_time, workload.cluster.CallService(node_id, get_time));
+  }
+  const auto is_overdue = [&](const Job& job) { return job.due_time < earliest_time + 1min; };
+  for (const TimePoint deadline = GetTime() + kJobTimeout;; SleepFor(1s)) {
+    const std::vector<Job> jobs = list_jobs();
+    const auto job = std::ranges::find_if(jobs, is_overdue);
+    if (job == jobs.end()) break;
+    if (GetTime() < deadline) continue;
+    return workload.checker.ReportViolation(
+        fmt::format("no progress: job {}: {}", job->id.ToString(), job->last_error));
+  }
+  for (const ObjectInfo& object : list_paths(*stores.default_store, "jobs/")) {
+    const JobId id = *JobId::ParseHex(object.key.substr(object.key.find('/') + 1));
+    const Job job = ReadJob(stores, id, {kNoDeadline})->job;
+    ++workload.event_counts["finished_purge_job"];
+    for (const auto& [region, storage_id] : std::get<PurgeTask>(job.task).locations) {
+      const auto store = region.empty() ? stores.default_store : open_bucket(region);
+      if (!IsDatabasePurged(*store, storage_id, {kNoDeadline}).value()) {
+        workload.checker.ReportViolation(fmt::format("job {} has not purged storage id {}",
+                                                     id.ToString(), storage_id.ToString()));
+      }
+    }
+  }
 }
 
 Status RunRelocationCheck(Workload& workload, const std::string& node_id,

@@ -143,6 +143,7 @@ void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& 
     return restores.RunFinalRead(node_id);
   };
   RequireProgress(workload, read_restored, kRestoredName);
+  CheckPurgeJobs(workload);
 }
 
 SeedOutcome RunScenario(Simulation& simulation) {

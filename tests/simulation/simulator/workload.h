@@ -59,4 +59,8 @@ Status RunFork(Workload& workload, const std::string& node_id, const std::string
 Status RunRelocationCheck(Workload& workload, const std::string& node_id,
                           const std::string& database_name);
 
+// Once the faults have ended, every purge job must advance until it ends or waits for a long grace
+// period. One that has ended must have purged each of its storage ids.
+void CheckPurgeJobs(Workload& workload);
+
 }  // namespace wakedb

@@ -1,8 +1,10 @@
 // A table is dropped and the database vacuumed before a fork. Its rows outlive the source's purge and the retention period.
 // CONTROL=1 copies the database by export and import instead.
+// Bug id: ops-110.
 import crypto from "node:crypto";
-import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
+import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
+import { waitForPurge } from "../support/purge_support.js";
 
 const cluster = await ManualCluster.start({
   settings: {
@@ -34,8 +36,9 @@ if (IS_CONTROL) {
 } else {
   await cluster.requireAdmin(node, "PUT", "/databases/clean", { fork_from: { database: "shop" } });
 }
-await cluster.requireAdmin(node, "DELETE", "/databases/shop?purge=true");
-await sleep(15000);
+const report = await cluster.requireAdmin(node, "DELETE", "/databases/shop?purge=true");
+await waitForPurge(cluster, node, report);
+await cluster.requireAdmin(node, "POST", "/databases/clean/verify");
 const matchingKeys = [];
 for (const key of await cluster.listKeys("us")) {
   const bytes = Buffer.from(await (await fetch(cluster.buildObjectUrl("us", key))).arrayBuffer());
@@ -43,5 +46,5 @@ for (const key of await cluster.listKeys("us")) {
 }
 reportVerdict(
   matchingKeys.length > 0,
-  `${matchingKeys.length} objects hold the deleted row 15 s after the purge ${matchingKeys}`,
+  `${matchingKeys.length} objects hold the deleted row after the purge ${matchingKeys}`,
 );

@@ -1,5 +1,7 @@
 // The network delays the PUTs with which a purge rewrites log slots. They reach MinIO after a trim, and store the rows
-// of another database whose own purge has returned. CONTROL=1 delivers them before that second purge.
+// of another database whose own purge has returned. They must be gone when that purge is no longer pending.
+// CONTROL=1 delivers them before that second purge.
+// Bug id: ops-37.
 import { IS_CONTROL, reportVerdict, waitUntil } from "../support/harness.js";
 import { createMinioCluster, sendSignedRequest, startMinio } from "../support/minio_server.js";
 import {
@@ -7,10 +9,15 @@ import {
   delayFirstPuts,
   INSERT_MARKED_ROW,
   MARKER,
+  waitForPurge,
 } from "../support/purge_support.js";
 
 await startMinio();
-const cluster = createMinioCluster({ trim_interval: "500ms", segment_delete_delay: "500ms" });
+const cluster = createMinioCluster({
+  trim_interval: "500ms",
+  segment_delete_delay: "500ms",
+  collection_grace_period: "15s",
+});
 const node = await cluster.addNode("us-1", "us", { usesProxy: true });
 for (const name of ["neighbor", "shop"]) await createItemDatabase(cluster, node, name);
 // A summary slot then has the records of both.
@@ -28,13 +35,14 @@ node.proxy.intercept = () => "pass";
 const readSlots = () => Promise.all(listUrls().map((url) => sendSignedRequest("GET", url)));
 
 if (IS_CONTROL) await deliverPuts();
-await cluster.requireAdmin(node, "DELETE", "/databases/shop?purge=true");
+const report = await cluster.requireAdmin(node, "DELETE", "/databases/shop?purge=true");
 await waitUntil(
   async () => (await readSlots()).every(({ status }) => status === 404),
   120000,
   "a trim deletes the slots",
 );
 if (!IS_CONTROL) await deliverPuts();
+await waitForPurge(cluster, node, report);
 const markedCount = (await readSlots()).filter(({ text }) => text.includes(MARKER)).length;
 reportVerdict(
   markedCount > 0,

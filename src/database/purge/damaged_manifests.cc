@@ -1,4 +1,4 @@
-#include "database/collection/damaged_manifests.h"
+#include "database/purge/damaged_manifests.h"
 
 #include "database/common/catalog_entry.h"
 #include "database/revocation_clock.h"
@@ -51,10 +51,7 @@ Result<Manifest> ReconstructManifest(const RegionalStores& stores, ObjectStore& 
   Manifest manifest;
   ASSIGN_OR_RETURN(manifest.database_id, FindDatabaseId(store, storage_id, context));
   if (storage_id != manifest.database_id) manifest.snapshot.lineage.storage_id = storage_id;
-  // A region without an entry has the default bucket.
-  for (const auto& [region, region_store] : stores.stores_by_region) {
-    if (region_store.get() == &store) manifest.home_region = region;
-  }
+  manifest.home_region = stores.FindRegion(store);
   return manifest;
 }
 

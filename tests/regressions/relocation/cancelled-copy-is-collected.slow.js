@@ -1,5 +1,6 @@
 // A database is deleted during its relocation to eu, and a node crashes while it creates that name in eu. No object is damaged,
 // but the collector reports a replaced manifest and never deletes the copied layers. CONTROL=1 omits the creation.
+// Bug id: ops-91.
 import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
 import fs from "node:fs";
 import { pollUntil } from "../support/known_support.js";

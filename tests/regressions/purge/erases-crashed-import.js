@@ -1,5 +1,6 @@
 // A node crashes during an import, which is then repeated. A purge of the name leaves the layers of the first attempt.
 // CONTROL=1 crashes the node before it stores a layer.
+// Bug id: ops-33.
 import { IS_CONTROL, reportVerdict, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { createItemDatabase, INSERT_MARKED_ROW, listMarkedKeys } from "../support/purge_support.js";

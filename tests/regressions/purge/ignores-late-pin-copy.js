@@ -1,5 +1,6 @@
 // The first PUT of a fork's pin copy arrives after the purges of that fork and its source.
 // The purge of the last fork then keeps the source's rows. CONTROL=1 drops that PUT.
+// Bug id: ops-133.
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import {

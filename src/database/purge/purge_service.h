@@ -1,0 +1,47 @@
+#pragma once
+
+#include "database/jobs/job_store.h"
+#include "database/purge/purge_pass.h"
+#include "storage/database_record.h"
+
+namespace wakedb {
+
+// Runs purges as jobs, one for each database (P1 to P6). Below format level 4 it stores no job, so
+// a purge makes only its first pass. Thread-safe.
+class PurgeService {
+ public:
+  PurgeService(const NodeContext& node, Catalog& catalog, OwnerControl& control)
+      : node_(node), catalog_(catalog), control_(control) {}
+
+  // Makes the first pass over `just_deleted`, and over `database_id` or else every database that
+  // was deleted under `name`. Returns their jobs, or kNotFound if there is no such database. It
+  // adds no database if `stop_token` is stopped when it has found them.
+  Result<std::vector<Job>> PurgeDatabases(const std::string& name,
+                                          std::optional<DatabaseId> database_id,
+                                          std::span<const Manifest> just_deleted,
+                                          const std::stop_token& stop_token);
+
+  // P2, for a purge hint that a collector has found in `store`.
+  Status ResumePurge(ObjectStore& store, const std::string& name, StorageId storage_id);
+
+  // Precedes the collection of a storage id, after which nothing leads to the database's log
+  // records or to its objects in other buckets.
+  Status PrepareCollection(ObjectStore& store, const DatabaseRecord& record);
+
+  // The JobStep of a purge.
+  Status RunJobStep(StoredJob& stored, WallTime now);
+
+ private:
+  bool StoresJobs() const { return node_.GetFormatLevel() >= FormatLevel::kV4; }
+  Result<StoredJob> CreatePurgeJob(const PurgeTask& task, const StoreContext& context);
+  Result<std::optional<Job>> RunFirstPass(const PurgeTarget& target, const StoreContext& context);
+  // P6. Returns whether a layer of the job's storage ids remains.
+  Result<bool> SeparateSharedLayers(StoredJob& stored, WallTime now);
+  Status RunRecordedPass(StoredJob& stored, const StoreContext& context);
+
+  const NodeContext& node_;
+  Catalog& catalog_;
+  OwnerControl& control_;
+};
+
+}  // namespace wakedb
