@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "database/administration/cluster_administration.h"
 #include "database/balancing/load_balancer.h"
 #include "database/clock_monitor.h"
-#include "database/cluster_administration.h"
 #include "database/collection/collector.h"
 #include "database/jobs/job_reconciler.h"
 #include "database/memory_controller.h"
@@ -146,7 +146,7 @@ class NodeDatabaseService final : public DatabaseService {
   PurgeService purges_{node_, catalog_, control_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
   const std::unique_ptr<Administration> administration_ = CreateClusterAdministration(
-      node_, catalog_, control_, relocations_, usage_sampler_, restores_, purges_);
+      {node_, catalog_, control_, relocations_, usage_sampler_, restores_, purges_});
 };
 
 }  // namespace

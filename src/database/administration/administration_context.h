@@ -1,0 +1,35 @@
+#pragma once
+
+#include "database/api/administration.h"
+#include "database/purge/purge_service.h"
+#include "database/relocation/relocation_service.h"
+#include "database/restore_service.h"
+#include "database/routing/owner_control.h"
+#include "database/usage_sampler.h"
+
+namespace wakedb {
+
+// The deadline of one step of an administrative request.
+inline TimePoint MakeDeadline() { return GetTime() + 30s; }
+
+void ApplySettings(const DatabaseSettings& settings, Manifest& manifest);
+
+// The services and the conditions of an administrative request, and the steps that several share.
+struct AdministrationContext {
+  const NodeContext& node;
+  Catalog& catalog;
+  OwnerControl& control;
+  RelocationService& relocations;
+  UsageSampler& usage_sampler;
+  RestoreService& restores;
+  PurgeService& purges;
+  RequestConditions conditions;
+
+  DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) const;
+  Result<VersionedManifest> FindManifest(const std::string& name) const;
+  // If damage prevents the flush, the error names the last token that a fork can use without one.
+  Result<VersionedManifest> FlushDatabase(const std::string& name) const;
+  Status ValidateSettings(const DatabaseSettings& settings) const;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,293 @@
+#include "database/administration/cluster_administration.h"
+
+#include <algorithm>
+
+#include "database/administration/database_creator.h"
+#include "database/administration/database_deleter.h"
+#include "database/collection/collection_context.h"
+#include "database/collection/deleted_databases.h"
+#include "database/collection/pins.h"
+#include "database/common/retry.h"
+#include "database/revocation_clock.h"
+#include "database/stored_schema.h"
+#include "storage/database_file.h"
+#include "storage/pack/wake_packs.h"
+#include "storage/relocation_record.h"
+#include "storage/restore_history.h"
+#include "storage/verification.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kListConcurrency = 128;
+// Enough for a release, a wake, and the relocation that follows it.
+constexpr int kMaxStatusReadCount = 6;
+
+class ClusterAdministration final : public Administration {
+ public:
+  explicit ClusterAdministration(AdministrationContext context) : context_(std::move(context)) {}
+
+  std::unique_ptr<Administration> BindConditions(RequestConditions conditions) override {
+    auto view = std::make_unique<ClusterAdministration>(*this);
+    view->context_.conditions = std::move(conditions);
+    return view;
+  }
+
+  Result<DatabaseStatus> CreateDatabase(const std::string& name,
+                                        const DatabaseSettings& settings) override {
+    return DatabaseCreator(context_).CreateDatabase(name, settings);
+  }
+
+  Result<DatabaseStatus> ForkDatabase(const std::string& name, const ForkSource& source,
+                                      const DatabaseSettings& settings) override {
+    return DatabaseCreator(context_).ForkDatabase(name, source, settings);
+  }
+
+  Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
+                                        const DatabaseSettings& settings) override {
+    return DatabaseCreator(context_).ImportDatabase(name, file, settings);
+  }
+
+  Result<DatabaseStatus> UndeleteDatabase(const UndeleteRequest& request) override {
+    return DatabaseCreator(context_).UndeleteDatabase(request);
+  }
+
+  Status DeleteDatabase(const std::string& name) override {
+    return DatabaseDeleter(context_).DeleteDatabase(name);
+  }
+
+  Result<std::vector<Job>> DeleteAndPurgeDatabase(const std::string& name) override {
+    return DatabaseDeleter(context_).DeleteAndPurgeDatabase(name);
+  }
+
+  Status ExportDatabase(const std::string& name, const ExportStartHandler& on_start,
+                        const ByteSink& sink, bool is_raw) override {
+    const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
+    return ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) -> Status {
+      const StoredSnapshot& snapshot = manifest.snapshot;
+      const CommitToken token{manifest.database_id, snapshot.commit.lsn};
+      if (snapshot.commit.page_count == 0) {
+        // An import refuses a file of 0 bytes, which is usually a failed download.
+        RETURN_IF_ERROR(on_start(snapshot.page_size, token));
+        return sink(MakeEmptyDatabaseFile(snapshot.page_size));
+      }
+      ASSIGN_OR_RETURN(const ByteSink file_sink, PrepareExportSink(context_.node, manifest, sink));
+      RETURN_IF_ERROR(on_start(snapshot.GetSizeBytes(), token));
+      return ExportDatabaseFile(store, snapshot, file_sink,
+                                &context_.node.storage.GetTransferLimits(),
+                                /*erases_free_space=*/!is_raw);
+    });
+  }
+
+  Result<VerificationReport> VerifyDatabase(const std::string& name,
+                                            bool includes_history) override {
+    const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
+    VerificationReport report;
+    RETURN_IF_ERROR(
+        ReadFlushedDatabase(name, [&](ObjectStore& store, const Manifest& manifest) -> Status {
+          report.status = context_.DescribeManifest(name, manifest);
+          RETURN_IF_ERROR(VerifyDatabaseFile(store, manifest.snapshot,
+                                             context_.node.storage.GetTransferLimits()));
+          RETURN_IF_ERROR(VerifyStoredSchema(context_.node, manifest));
+          RETURN_IF_ERROR(CheckRequiredPins(store, name, manifest, {MakeDeadline()}));
+          ASSIGN_OR_RETURN(report.damaged_pack_keys, ListDamagedPacks(store, name));
+          return includes_history ? VerifyRestoreHistory(store, name, manifest) : Status();
+        }));
+    return report;
+  }
+
+  Result<DatabaseStatus> InspectDatabase(const std::string& name) override {
+    std::optional<Epoch> unanswered_epoch;
+    for (int read_count = 1;; ++read_count) {
+      ASSIGN_OR_RETURN(const VersionedManifest stored, context_.FindManifest(name));
+      const Manifest& manifest = stored.manifest;
+      DatabaseStatus status = context_.DescribeManifest(name, manifest);
+      if (read_count == kMaxStatusReadCount) return status;
+      if (!manifest.owner) {
+        // During a wake or relocation, a database with queries has no owner in its manifest.
+        if (!context_.control.WaitForPendingClaim(name, manifest)) return status;
+      } else if (manifest.epoch == unanswered_epoch) {
+        return status;
+      } else if (std::optional<OwnerStatus> owner = context_.control.InspectOwner(name, manifest)) {
+        status.token.lsn = owner->commit.lsn;
+        status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
+        status.log_tail_bytes = owner->log_tail_bytes;
+        status.replicas = std::move(owner->replicas);
+        status.usage = owner->usage.value_or(status.usage);
+        status.has_current_token = true;
+        return status;
+      } else {
+        // The owner may have just released the database.
+        unanswered_epoch = manifest.epoch;
+      }
+    }
+  }
+
+  Result<DatabaseListing> ListDatabases(const std::string& start_after, size_t max_count) override {
+    if (!start_after.empty()) RETURN_IF_ERROR(ValidateName("cursor", start_after));
+    ASSIGN_OR_RETURN(const auto page,
+                     context_.catalog.ListNames(start_after, max_count, {MakeDeadline()}));
+    DatabaseListing listing{std::vector<DatabaseStatus>(page.names.size())};
+    RETURN_IF_ERROR(
+        RunConcurrently(page.names.size(), kListConcurrency, [&](size_t index) -> Status {
+          const auto stored = context_.FindManifest(page.names[index]);
+          if (stored.HasError(ErrorCode::kNotFound)) {
+            // A restorable database that this listing omits must be in that of the deleted ones.
+            return context_.catalog.FinishPendingChange(page.names[index], {MakeDeadline()});
+          }
+          // One damaged manifest must not hide the other databases. Inspecting it names the damage.
+          listing.databases[index].name = page.names[index];
+          if (stored.HasError(ErrorCode::kCorrupt)) return {};
+          RETURN_IF_ERROR(stored);
+          listing.databases[index] = context_.DescribeManifest(page.names[index], stored->manifest);
+          return {};
+        }));
+    std::erase_if(listing.databases,
+                  [](const DatabaseStatus& status) { return status.name.empty(); });
+    if (page.is_truncated && !page.names.empty()) listing.next_cursor = page.names.back();
+    return listing;
+  }
+
+  UsageSample SampleUsage(Duration interval) override {
+    return context_.usage_sampler.SampleCluster(interval);
+  }
+
+  Result<DatabaseStatus> UpdateDatabase(const std::string& name,
+                                        const DatabaseSettings& settings) override {
+    RETURN_IF_ERROR(context_.ValidateSettings(settings));
+    ASSIGN_OR_RETURN(const auto released,
+                     UpdateSettings(name, std::bind_front(ApplySettings, settings)));
+    context_.catalog.PublishLocation(name, released.manifest.GetLocation());
+    context_.relocations.RequestRelocation(name, released.manifest);
+    return context_.DescribeManifest(name, released.manifest);
+  }
+
+  Status SleepDatabase(const std::string& name, bool drop_cache) override {
+    const TimePoint deadline = MakeDeadline();
+    ASSIGN_OR_RETURN(const VersionedManifest stored, context_.FindManifest(name));
+    if (stored.manifest.owner) {
+      RETURN_IF_ERROR(context_.control.ReleaseDatabase(name, stored.manifest, deadline));
+    } else {
+      context_.control.ReleaseClaimingPrimary(name, stored.manifest, deadline);
+    }
+    return drop_cache ? context_.control.DropCaches(name, stored.manifest.database_id, deadline)
+                      : Status();
+  }
+
+  Result<RestoreReport> RestoreDatabase(const ForkSource& target) override {
+    return context_.restores.RestoreDatabase(target, MakeDeadline(),
+                                             context_.conditions.stop_token);
+  }
+
+  Result<DatabaseStatus> RevokeTokens(const std::string& name) override {
+    RETURN_IF_ERROR(SynchronizeRevocationClock(context_.node, MakeDeadline()));
+    ASSIGN_OR_RETURN(const auto released, UpdateSettings(name, [&](Manifest& manifest) {
+                       manifest.revocation_time = std::max(manifest.revocation_time,
+                                                           context_.node.clock.GetRevocationTime());
+                     }));
+    // R2 does not cover the copies that serve stale reads without contacting the store.
+    if (!released.manifest.owner)
+      context_.control.ReleaseClaimingPrimary(name, released.manifest, MakeDeadline());
+    const WallTime revocation_time = released.manifest.revocation_time;
+    context_.control.BroadcastNotice(name, released.manifest.database_id, {revocation_time});
+    return context_.DescribeManifest(name, released.manifest);
+  }
+
+  Result<DeletedDatabaseListing> ListDeletedDatabases(const std::string& name,
+                                                      const std::string& start_after,
+                                                      size_t max_count) override {
+    if (!name.empty()) {
+      RETURN_IF_ERROR(ValidateName("database", name));
+      RETURN_IF_ERROR(context_.catalog.FinishPendingChange(name, {MakeDeadline()}));
+    }
+    return ListRestorableDatabases(context_.node, name, start_after, max_count, {MakeDeadline()});
+  }
+
+  Result<std::vector<Job>> PurgeDeletedDatabases(const std::string& name,
+                                                 std::optional<DatabaseId> database_id) override {
+    RETURN_IF_ERROR(ValidateName("database", name));
+    return context_.purges.PurgeDatabases(name, database_id, {}, context_.conditions.stop_token);
+  }
+
+  Result<Job> InspectJob(JobId id) override {
+    ASSIGN_OR_RETURN(StoredJob stored, ReadJob(context_.node.stores, id, {MakeDeadline()}));
+    return std::move(stored.job);
+  }
+
+  Result<JobListing> ListJobs(const std::string& start_after, size_t max_count) override {
+    if (!start_after.empty()) RETURN_IF_ERROR(ValidateName("cursor", start_after));
+    return ListRunningJobs(context_.node.stores, start_after, max_count, {MakeDeadline()});
+  }
+
+ private:
+  // C5. Returns a manifest from after the epoch in which the settings changed.
+  Result<VersionedManifest> UpdateSettings(const std::string& name,
+                                           const std::function<void(Manifest&)>& update) {
+    const TimePoint deadline = MakeDeadline();
+    const auto update_settings = [&]() -> Result<VersionedManifest> {
+      ASSIGN_OR_RETURN(VersionedManifest stored, context_.FindManifest(name));
+      Manifest& manifest = stored.manifest;
+      ObjectStore& home = context_.node.stores.GetStore(manifest.home_region);
+      const std::string former_region = manifest.primary_region;
+      update(manifest);
+      if (manifest.primary_region != former_region &&
+          &context_.node.stores.GetStore(former_region) != &home)
+        RETURN_IF_ERROR(MarkFormerRegion(home, manifest.database_id, former_region, {deadline}));
+      RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
+      return SwapManifest(home, name, stored, {deadline});
+    };
+    ASSIGN_OR_RETURN(const auto updated,
+                     RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings,
+                                        context_.conditions.stop_token));
+    // Settings apply from the next wake.
+    return context_.control.ReleaseDatabase(name, updated.manifest, deadline);
+  }
+
+  Status ReadFlushedDatabase(
+      const std::string& name,
+      const std::function<Status(ObjectStore&, const Manifest&)>& read_layers) {
+    RETURN_IF_ERROR(ValidateName("database", name));
+    ASSIGN_OR_RETURN(const VersionedManifest stored, context_.FlushDatabase(name));
+    const Manifest& manifest = stored.manifest;
+    ObjectStore& store = context_.node.stores.GetStore(manifest.home_region);
+    Status status = read_layers(store, manifest);
+    if (status.HasError(ErrorCode::kCorrupt)) {
+      RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest,
+                                             manifest.snapshot.lineage.version, {MakeDeadline()}));
+    }
+    return status;
+  }
+
+  Status VerifyRestoreHistory(ObjectStore& store, const std::string& name,
+                              const Manifest& manifest) {
+    ASSIGN_OR_RETURN(const WallTime min_time, ReadRetentionStart(context_.node, {MakeDeadline()}));
+    HistoryCursor cursor{manifest.snapshot};
+    Status status = VerifyHistory(store, min_time, manifest.min_retained_version,
+                                  context_.node.storage.GetTransferLimits(), cursor);
+    if (!status.HasError(ErrorCode::kCorrupt)) return status;
+    const uint64_t version = cursor.link->base_version;
+    if (Status retained = CheckVersionIsRetained(store, name, manifest, version, {MakeDeadline()});
+        !retained) {
+      ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store, name, {MakeDeadline()}));
+      // The newest entry is verified first, so no retained entry follows an expired one.
+      const bool has_expired = !stored.manifest.is_tombstone &&
+                               stored.manifest.GetStorageId() == manifest.GetStorageId() &&
+                               stored.manifest.min_retained_version > version;
+      return has_expired ? Status() : retained;
+    }
+    return MakeError(ErrorCode::kCorrupt,
+                     "{} (the current state is intact, but restores before token {} can fail)",
+                     status.error().message,
+                     CommitToken{manifest.database_id, cursor.link->end_lsn}.ToString());
+  }
+
+  AdministrationContext context_;
+};
+
+}  // namespace
+
+std::unique_ptr<Administration> CreateClusterAdministration(AdministrationContext context) {
+  return std::make_unique<ClusterAdministration>(std::move(context));
+}
+
+}  // namespace wakedb

@@ -1,0 +1,186 @@
+#include "database/administration/database_creator.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "database/collection/deleted_databases.h"
+#include "database/collection/fork_point.h"
+#include "database/collection/layer_collection.h"
+#include "database/common/database_copy.h"
+#include "database/purge/import_markers.h"
+#include "database/stored_schema.h"
+#include "storage/database_file.h"
+#include "storage/pack/wake_packs.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kDiscardTimeout = 3s;
+
+// Whether no commit after `snapshot` can be the one that `source` selects.
+bool ContainsTarget(const StoredSnapshot& snapshot, const ForkSource& source) {
+  return source.token ? source.token->lsn <= snapshot.commit.lsn
+                      : source.timestamp && *source.timestamp < snapshot.commit.commit_time;
+}
+
+}  // namespace
+
+Result<DatabaseStatus> DatabaseCreator::CreateDatabase(const std::string& name,
+                                                       const DatabaseSettings& settings) {
+  ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+  ASSIGN_OR_RETURN(const WallTime commit_time, context_.node.clock.GetCommitTime());
+  manifest.snapshot = {context_.node.options.default_page_size, {.commit_time = commit_time}};
+  ASSIGN_OR_RETURN(const auto record,
+                   context_.catalog.BeginCreation(name, manifest, "", {MakeDeadline()}));
+  return RegisterDatabase(record, manifest);
+}
+
+Result<DatabaseStatus> DatabaseCreator::ForkDatabase(const std::string& name,
+                                                     const ForkSource& source,
+                                                     const DatabaseSettings& settings) {
+  RETURN_IF_ERROR(ValidateName("database", source.database_name));
+  for (const TimePoint deadline = MakeDeadline();;) {
+    ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+    ASSIGN_OR_RETURN(const WallTime start_time, context_.node.clock.GetCommitTime());
+    ASSIGN_OR_RETURN(VersionedManifest parent, context_.FindManifest(source.database_name));
+    // An earlier state must stay reachable if damage prevents the flush.
+    if (parent.manifest.owner && !ContainsTarget(parent.manifest.snapshot, source)) {
+      ASSIGN_OR_RETURN(parent, context_.FlushDatabase(source.database_name));
+    }
+    auto fork =
+        CreateFork(name, std::move(manifest), settings, source, parent.manifest, start_time);
+    if (!fork.HasError(ErrorCode::kUnavailable) || GetTime() >= deadline) return fork;
+    // A relocation of the source invalidates the pin.
+    const auto current = context_.FindManifest(source.database_name);
+    if (!current || current->manifest.GetStorageId() == parent.manifest.GetStorageId()) return fork;
+  }
+}
+
+Result<DatabaseStatus> DatabaseCreator::ImportDatabase(const std::string& name,
+                                                       const ByteSource& file,
+                                                       const DatabaseSettings& settings) {
+  ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+  // Refuses a name in use before the upload instead of after it.
+  if (const auto existing = context_.FindManifest(name); !existing.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(existing);
+    return MakeNameInUseError(name);
+  }
+  ASSIGN_OR_RETURN(const auto record,
+                   context_.catalog.BeginCreation(name, manifest, "", {MakeDeadline()}));
+  absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
+  const StorageLocation location{manifest.home_region, manifest.database_id};
+  const bool has_marker = context_.node.GetFormatLevel() >= FormatLevel::kV4;
+  if (has_marker)
+    RETURN_IF_ERROR(WriteImportMarker(context_.node.stores, name, location, {MakeDeadline()}));
+  const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
+  bool is_export = false;
+  auto snapshot =
+      ImportDatabaseFile(context_.node.stores.GetStore(manifest.home_region), manifest.database_id,
+                         PrepareImportSource(file, is_export), manifest.max_size_bytes,
+                         context_.node.options.storage, &context_.node.storage.GetTransferLimits());
+  // An unconfirmed layer upload creates no database.
+  if (snapshot.HasError(ErrorCode::kOutcomeUnknown))
+    snapshot.error().code = ErrorCode::kUnavailable;
+  ASSIGN_OR_RETURN(manifest.snapshot, std::move(snapshot));
+  RETURN_IF_ERROR(CheckImportedSchema(context_.node, manifest, is_export));
+  ASSIGN_OR_RETURN(manifest.snapshot.commit.commit_time, context_.node.clock.GetCommitTime());
+  std::move(discard_objects).Cancel();
+  ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
+  if (has_marker)
+    std::ignore =
+        DeleteImportMarker(context_.node.stores, name, location, {GetTime() + kDiscardTimeout});
+  // After a failure, the first sleep builds the pack.
+  ReadContext context{MakeDeadline(), StorePriority::kBackground};
+  std::ignore =
+      OpenManifestPages(context_.node, manifest, context_.node.storage.CreateWakePacks(name))
+          ->UpdateWakePacks(context);
+  return status;
+}
+
+Result<DatabaseStatus> DatabaseCreator::UndeleteDatabase(const UndeleteRequest& request) {
+  const std::string& deleted_name = request.source.database_name;
+  const std::string name = request.new_name.value_or(deleted_name);
+  RETURN_IF_ERROR(ValidateName("database", deleted_name));
+  ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, {}));
+  RETURN_IF_ERROR(context_.catalog.FinishPendingChange(deleted_name, {MakeDeadline()}));
+  ASSIGN_OR_RETURN(
+      const Manifest deleted,
+      FindRestorableManifest(context_.node, deleted_name, request.database_id, {MakeDeadline()}));
+  return CreateFork(name, std::move(manifest), {}, request.source, deleted,
+                    context_.node.clock.GetCurrentTime());
+}
+
+Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Manifest manifest,
+                                                   const DatabaseSettings& settings,
+                                                   const ForkSource& source, const Manifest& parent,
+                                                   WallTime flush_start_time) {
+  manifest.home_region = parent.home_region;
+  ApplySettings({parent.primary_region, parent.max_size_bytes}, manifest);
+  ApplySettings(settings, manifest);
+
+  ObjectStore& store = context_.node.stores.GetStore(manifest.home_region);
+  ASSIGN_OR_RETURN(const ForkPoint point,
+                   FindForkPoint(context_.node, parent, source, flush_start_time, {MakeDeadline()},
+                                 context_.node.storage.GetTransferLimits().forks, MakeDeadline()));
+  const StorageId source_id = parent.GetStorageId();
+  const uint64_t version = point.base.lineage.version;
+  ASSIGN_OR_RETURN(
+      const auto record,
+      context_.catalog.BeginCreation(
+          name, manifest, MakePinPath(source_id, version, manifest.database_id), {MakeDeadline()}));
+  absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
+  // G4: the pin counts only if the snapshot is still retained after the pin is stored.
+  RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, {MakeDeadline()}));
+  RETURN_IF_ERROR(
+      CheckVersionIsRetained(store, source.database_name, parent, version, {MakeDeadline()}));
+  // Large records may need longer than one request on a slow link.
+  const TimePoint deadline =
+      point.permit ? GetTime() + context_.node.options.sql.write_statement_timeout : MakeDeadline();
+  ASSIGN_OR_RETURN(manifest.snapshot, BuildForkSnapshot(context_.node.storage, store,
+                                                        manifest.database_id, point, deadline));
+  // An abandoned undelete could otherwise revert its client's later deletion.
+  if (parent.is_tombstone) RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
+  std::move(discard_objects).Cancel();
+  ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
+  // The packs under a deleted database's name can be those of a later database. A fork of an
+  // earlier state must not store later pages, which a purge of the source would not erase.
+  if (!parent.is_tombstone && !source.token && !source.timestamp)
+    context_.node.storage.CreateWakePacks(name)->CopyPacks(store, source.database_name,
+                                                           {MakeDeadline()});
+  context_.relocations.RequestRelocation(name, manifest);
+  return status;
+}
+
+Result<Manifest> DatabaseCreator::PrepareManifest(const std::string& name,
+                                                  const DatabaseSettings& settings) {
+  RETURN_IF_ERROR(ValidateName("database", name));
+  RETURN_IF_ERROR(context_.ValidateSettings(settings));
+  RETURN_IF_ERROR(context_.node.clock.CheckLead());
+  Manifest manifest{.database_id = GenerateUniqueId(),
+                    .primary_region = context_.node.GetLocalNode().region};
+  ApplySettings(settings, manifest);
+  manifest.home_region = manifest.primary_region;
+  return manifest;
+}
+
+// For a creation whose manifest will never be stored. Its pin would keep a purged source's
+// layers, and its record would cancel a later creation (G5). Garbage collection repeats this.
+void DatabaseCreator::DiscardCreation(const DatabaseRecord& record,
+                                      const std::string& home_region) {
+  std::ignore = PurgeWithAncestors({context_.node.options.collection,
+                                    context_.node.stores.GetStore(home_region),
+                                    {GetTime() + kDiscardTimeout}},
+                                   record);
+}
+
+Result<DatabaseStatus> DatabaseCreator::RegisterDatabase(const DatabaseRecord& record,
+                                                         const Manifest& manifest) {
+  const auto stored = context_.catalog.RegisterDatabase(record, manifest, {MakeDeadline()});
+  const bool has_objects = !record.pin_path.empty() || !manifest.snapshot.layers.empty();
+  if (has_objects && !stored && !stored.HasError(ErrorCode::kOutcomeUnknown))
+    DiscardCreation(record, manifest.home_region);
+  RETURN_IF_ERROR(stored);
+  context_.catalog.PublishLocation(record.name, manifest.GetLocation());
+  return context_.DescribeManifest(record.name, stored->manifest);
+}
+
+}  // namespace wakedb
