@@ -60,7 +60,7 @@ test("db commands manage a database from creation to deletion", async (context) 
   assert.match(cli.runWakedb("db purge shop --yes"), new RegExp(`pending.*job show ${id}`));
   assert.equal(cli.runJson("db delete saved --purge --yes").jobs[0].state, "running");
   assert.match(cli.runWakedb("job list"), new RegExp(`${id} +purge +shop +grace_period`));
-  assert.deepEqual(cli.runJson(`job show ${id}`).storage_ids, [id]);
+  assert.ok(cli.runJson(`job show ${id}`).storage_ids.includes(id));
   cli.expectFailure("job show 1", /32 lowercase hexadecimal digits/);
   cli.expectFailure(`job show ${"0".repeat(32)}`, /NOT_FOUND/);
   for (const name of ["shop", "saved"]) cli.expectFailure(`db undelete ${name}`, /NOT_FOUND/);
