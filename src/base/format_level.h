@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 
 namespace wakedb {
 
@@ -16,8 +15,5 @@ enum class FormatLevel : uint8_t {
   kOldestPeer = kV3,
   kNewest = kV4,
 };
-
-// Returns the highest level that every node of the cluster reads. Thread-safe; never suspends.
-using FormatLevelSource = std::function<FormatLevel()>;
 
 }  // namespace wakedb

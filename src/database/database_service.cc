@@ -18,11 +18,6 @@ constexpr Duration kEvictionInterval = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr uint64_t kMaintenanceRoundsPerTrim = 8;
 
-DatabaseOptions BindFormatLevel(DatabaseOptions options, Membership& membership) {
-  options.storage.get_format_level = [&membership] { return membership.GetFormatLevel(); };
-  return options;
-}
-
 class NodeDatabaseService final : public DatabaseService {
  public:
   NodeDatabaseService(const RegionalStores& stores, PeerNetwork& peers, Membership& membership,
@@ -156,8 +151,7 @@ Result<std::unique_ptr<DatabaseService>> StartDatabaseService(const RegionalStor
                                                               Membership& membership,
                                                               const DatabaseOptions& options,
                                                               TimePoint deadline) {
-  auto service = std::make_unique<NodeDatabaseService>(stores, peers, membership,
-                                                       BindFormatLevel(options, membership));
+  auto service = std::make_unique<NodeDatabaseService>(stores, peers, membership, options);
   RETURN_IF_ERROR(service->StartService(deadline));
   return service;
 }

@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "base/format_level.h"
 #include "storage/memory_cache.h"
 #include "storage/page_delta.h"
 #include "storage/page_store.h"
@@ -60,8 +59,6 @@ struct StorageOptions {
   // and the default directory may be in memory. Turn it on where a node has a local SSD and its
   // working sets exceed memory (journal/disk-cache.md).
   size_t disk_cache_bytes = 0;
-  // Limits the formats of new objects. A node sets it to Membership::GetFormatLevel().
-  FormatLevelSource get_format_level = [] { return FormatLevel::kNewest; };
 };
 
 // One node's caches, shared by its open databases. It outlives them. Thread-safe.
