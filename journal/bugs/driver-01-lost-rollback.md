@@ -36,6 +36,7 @@ with the same bytes, so it applies only to write transactions of this driver, wh
 | The transaction's age | A migration's `CREATE INDEX` can take minutes. |
 | All the time that it waits for its client, 10 s | A migration of 50 statements from 120 ms away takes 100 round trips, and would fail. |
 | Only its pauses, 10 s (`max_libsql_pause_time`) | Chosen. The driver is synchronous, so a transaction's requests follow each other within about the round trip time, which the stream's shortest wait estimates. After 10 s, the writers that wait for its lock fail anyway. That workload now loses about 20 writes. |
+| The time of a transfer as a pause | That [ended correct bulk loads](client-301-libsql-upload-counts-as-pause.md), so a wait also has the time that its bytes take at 1 Mbit/s. |
 | All its waits, 10 min (`max_libsql_wait_time`) | Added, because an application that writes without pauses looks like a bulk load. |
 | A second `BEGIN` | Added. It shows that the application expects no transaction, and it came soon in both episodes of a recorded history. |
 

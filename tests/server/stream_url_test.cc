@@ -336,6 +336,11 @@ TEST_F(StreamUrlTest, WriteTransactionOfLibsqlHasLimitedWaits) {
     // A distant client does not pause.
     EXPECT_EQ(measure_lifetime(kInsert, 200ms, 300ms), 30);
     EXPECT_EQ(measure_lifetime("SELECT 1", 0ms, 500ms), 60);
+    // Nor does one that transfers a large request or response.
+    EXPECT_EQ(measure_lifetime(fmt::format("{}{:100000}", kInsert, ""), 0ms, 500ms), 30);
+    const std::string large_result_sql = fmt::format("{} RETURNING zeroblob(100000)", kInsert);
+    EXPECT_EQ(measure_lifetime(large_result_sql, 0ms, 500ms), 30);
+    EXPECT_EQ(measure_lifetime(large_result_sql, 0ms, 2s), 10);
     extra_headers.clear();
     EXPECT_EQ(measure_lifetime(kInsert, 0ms, 500ms), 60);
     EXPECT_EQ(CountRows(), 0);

@@ -27,6 +27,7 @@ struct HranaHttpRequest {
   // If not `is_decoded`, it has at most its baton.
   Pipeline pipeline;
   bool is_decoded = false;
+  size_t body_bytes = 0;
   // From the baton, or else from the URL.
   SessionCheckpoint checkpoint;
   // The client needs another baton, because it has not received the response to this one.

@@ -137,6 +137,7 @@ Status HranaHttpEndpoint::ReadRequest(HttpExchange& exchange, Request& request,
   RETURN_IF_ERROR(exchange.ChargeConnection(request.database_name));
   const WorkScope scope({current_work_tag.work_class, MakeTenantId(request.database_name)});
   ASSIGN_OR_RETURN(body, exchange.ReadBody(context_.options.max_request_bytes));
+  request.body_bytes = body.size();
   ASSIGN_OR_RETURN(request.pipeline,
                    request.is_cursor ? DecodeCursorBody(body) : DecodePipelineBody(body));
   request.is_decoded = true;
@@ -352,7 +353,8 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
   Session& session = *stream.session;
   const TransactionPhase request_phase = session.GetState().phase;
   // A COMMIT loses no write, however late it is.
-  if (Status admitted = stream.libsql_limit.AdmitRequest(context_.options, GetTime());
+  if (Status admitted =
+          stream.libsql_limit.AdmitRequest(context_.options, request.body_bytes, GetTime());
       !admitted && request.refusal && !EndsTransaction(request.pipeline.program)) {
     request.refusal = std::move(admitted);
   }
@@ -364,7 +366,8 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
       session.AbortTransaction();
     }
     stream.libsql_limit.RecordResponse(request.database_name, session.GetState().phase,
-                                       stream.may_have_written, GetTime());
+                                       stream.may_have_written, responder.GetBodyBytes(),
+                                       GetTime());
   }
   if (status ? !request.pipeline.EndsWithClose() || responder.HasRefusedClose()
              : responder.HasSentBaton()) {

@@ -333,6 +333,7 @@ Status HttpResponder::SendCursorEntries() {
   if (size == 0) return {};
   RETURN_IF_ERROR(exchange_.WriteResponseChunk(std::string_view(body_).substr(0, size)));
   body_.erase(0, size);
+  sent_bytes_ += size;
   return {};
 }
 

@@ -40,6 +40,8 @@ class HttpResponder {
                     const StreamHandle& handle);
 
   bool HasSentBaton() const { return is_streaming_; }
+  // Of the body so far, whether or not it has been sent.
+  size_t GetBodyBytes() const { return sent_bytes_ + body_.size(); }
   // Whether the stream continues although its pipeline ended with a close request.
   bool HasRefusedClose() const { return has_refused_close_; }
 
@@ -76,6 +78,7 @@ class HttpResponder {
   std::optional<QueryResponse> response_;
   // The part that has not been sent.
   std::string body_;
+  size_t sent_bytes_ = 0;
   // These hold the memory of `body_`, for a pipeline and for a cursor.
   ResponseEncoder pipeline_encoder_;
   MemoryReservation body_reservation_{kExemptResponseBytes};

@@ -8,19 +8,25 @@
 namespace wakedb {
 namespace {
 
-// A wait is a pause if it exceeds twice the round trip time by this much.
+// A wait is a pause if it exceeds twice the round trip time, and the transfer time, by this much.
 constexpr Duration kMinPauseTime = 10ms;
+// That of a link of 1 Mbit/s. The buffers of sockets and proxies hide the real transfer time.
+constexpr Duration kTransferTimePerByte = 8us;
 
 }  // namespace
 
-Status LibsqlTransactionLimit::AdmitRequest(const HranaOptions& options, TimePoint now) {
+Status LibsqlTransactionLimit::AdmitRequest(const HranaOptions& options, size_t request_bytes,
+                                            TimePoint now) {
   if (!response_time_) return {};
   const Duration wait_time = now - *response_time_;
   min_wait_time_ = std::min(min_wait_time_, wait_time);
   if (!transaction_) return {};
   WriteTransaction& transaction = *transaction_;
   transaction.wait_time += wait_time;
-  if (wait_time > 2 * min_wait_time_ + kMinPauseTime) transaction.pause_time += wait_time;
+  const Duration transfer_time =
+      static_cast<int64_t>(response_bytes_ + request_bytes) * kTransferTimePerByte;
+  if (wait_time > 2 * min_wait_time_ + transfer_time + kMinPauseTime)
+    transaction.pause_time += wait_time;
   const bool has_paused = transaction.pause_time > options.max_libsql_pause_time;
   if (!has_paused && transaction.wait_time <= options.max_libsql_wait_time) return {};
   return MakeError(
@@ -38,8 +44,10 @@ bool LibsqlTransactionLimit::IsUnexpectedTransaction(const Program& program) con
 }
 
 void LibsqlTransactionLimit::RecordResponse(std::string_view database_name, TransactionPhase phase,
-                                            bool may_have_written, TimePoint now) {
+                                            bool may_have_written, size_t response_bytes,
+                                            TimePoint now) {
   response_time_ = now;
+  response_bytes_ = response_bytes;
   if (phase == TransactionPhase::kOpen && may_have_written) {
     if (!transaction_) transaction_ = {std::string(database_name)};
     ++transaction_->response_count;

@@ -18,13 +18,13 @@ class LibsqlTransactionLimit {
   ~LibsqlTransactionLimit() { LogLostTransaction(); }
 
   // Fails with kStreamExpired if the transaction has exceeded a limit of `options`.
-  Status AdmitRequest(const HranaOptions& options, TimePoint now);
+  Status AdmitRequest(const HranaOptions& options, size_t request_bytes, TimePoint now);
   // Whether `program`, which has left a write transaction open, shows that its client expected
   // none.
   bool IsUnexpectedTransaction(const Program& program) const;
   // `phase` and `may_have_written` describe the stream after the request.
   void RecordResponse(std::string_view database_name, TransactionPhase phase, bool may_have_written,
-                      TimePoint now);
+                      size_t response_bytes, TimePoint now);
 
  private:
   struct WriteTransaction {
@@ -38,6 +38,7 @@ class LibsqlTransactionLimit {
   void LogLostTransaction() const;
 
   std::optional<TimePoint> response_time_;
+  size_t response_bytes_ = 0;
   // Approximates the round trip time to the client.
   Duration min_wait_time_ = Duration::max();
   std::optional<WriteTransaction> transaction_;
