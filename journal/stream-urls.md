@@ -48,6 +48,7 @@ only for a request that has arrived at such a URL: an unknown `COMMIT`, the loss
 | The same if the node listens on loopback and sees no forwarding header | That is exactly what nginx sends by default, with the node's own address as `Host`. |
 | No URL unless `public_url` is set | The default would keep the losses. |
 | Refuse to start without `public_url`, TLS or development mode | Chosen. The first node of an upgrade fails, while a rollback is still possible. |
+| The same on loopback | [Tried](bugs/ops-300-loopback-node-needs-public-url.md). It stopped every local setup with tokens, also those that use no stream URL. Such a node now starts, and refuses only Hrana 3 over HTTP. |
 
 `http://*` and `https://*` state only the scheme, for nodes that clients reach under several names. A node of 0.3.0 answers 404 for the path, so URLs start at format level 4. A node that has
 not seen that level yet still answers a request at such a URL with a new one: with null, the client would keep an old state.

@@ -204,7 +204,8 @@ Result<std::shared_ptr<TlsContext>> LoadTlsContext(std::string_view setting_pref
 Status ResolvePublicUrl(NodeOptions& node) {
   std::string& url = node.hrana.public_url;
   if (url.empty()) {
-    return CheckCondition(node.http.tls || node.authentication.is_insecure_dev,
+    node.hrana.lacks_public_url = !node.http.tls && !node.authentication.is_insecure_dev;
+    return CheckCondition(!node.hrana.lacks_public_url || IsLoopbackHost(node.http.address.host),
                           "public_url is required without tls_certificate_file: set it to the URL "
                           "under which clients reach this region, such as https://db.example.com");
   }

@@ -163,12 +163,16 @@ Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
   }
   if (!RequireMethod(exchange, "POST")) return {};
   StreamUrl url{.encoded_checkpoint = std::string(encoded_checkpoint)};
-  // No driver of version 2 discards its baton. A node below level 4 does not know the path, and a
-  // request that has it shows that the cluster's level has risen.
-  if (!encoded_checkpoint.empty() ||
-      (path.starts_with("v3") && membership_.GetFormatLevel() >= FormatLevel::kV4)) {
-    if (const auto public_url = FindPublicUrl(context_.options, head.headers))
-      url.prefix = fmt::format("{}{}{}/", *public_url, kDatabasePrefix, *database_name);
+  // No driver of version 2 discards its baton.
+  if (!encoded_checkpoint.empty() || path.starts_with("v3")) {
+    // Also below level 4, so that a wrong setting shows while a rollback is possible.
+    ASSIGN_OR_RETURN(const std::string public_url, FindPublicUrl(context_.options, head.headers));
+    // A node below level 4 does not know the path, and a request that has it shows that the
+    // cluster's level has risen.
+    if (!public_url.empty() &&
+        (!encoded_checkpoint.empty() || membership_.GetFormatLevel() >= FormatLevel::kV4)) {
+      url.prefix = fmt::format("{}{}{}/", public_url, kDatabasePrefix, *database_name);
+    }
   }
   return http_endpoint_.HandleRequest(exchange, *database_name, std::move(url));
 }

@@ -59,6 +59,8 @@ class NodeImpl final : public Node {
     HranaOptions hrana_options = options_.hrana;
     hrana_options.idle_transaction_timeout = options_.database.idle_transaction_timeout;
     hrana_options.serves_tls = options_.http.tls != nullptr;
+    if (hrana_options.lacks_public_url)
+      spdlog::warn(R"(public_url_missing effect="Hrana 3 over HTTP is refused")");
     router_.emplace(*databases_, *peers_, *membership_, hrana_options, options_.authentication,
                     options_.peers.cluster_secret);
     is_started_ = true;

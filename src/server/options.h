@@ -13,6 +13,8 @@ struct HranaOptions {
   std::string public_url;
   // The node copies it from HttpServerOptions.
   bool serves_tls = false;
+  // Set if `public_url` is empty although a proxy may end TLS. Hrana 3 over HTTP is then refused.
+  bool lacks_public_url = false;
 
   // Limit on an HTTP body or a WebSocket message.
   size_t max_request_bytes = 32 * kMiB;

@@ -150,15 +150,17 @@ TEST_F(ServeConfigTest, RefusesUnsafeOrInconsistentSettings) {
   }
 }
 
-TEST_F(ServeConfigTest, RequiresPublicUrlWithoutTls) {
+TEST_F(ServeConfigTest, RequiresPublicUrlWithoutTlsExceptOnLoopback) {
   const std::string key_path = testing::TempDir() + fmt::format("key-{}.pem", getpid());
   std::ofstream(key_path) << GenerateKeyPair().public_key;
   const std::string text =
       fmt::format("cluster_secret = '0123456789abcdef'\njwt_public_key_file = '{}'\n", key_path);
-  EXPECT_ERROR(ResolveToml(text), ErrorCode::kInvalidArgument, "public_url is required");
+  const std::string exposed_text = text + "listen = '0.0.0.0:80'\n";
+  EXPECT_ERROR(ResolveToml(exposed_text), ErrorCode::kInvalidArgument, "public_url is required");
+  // The credentials are checked last.
+  EXPECT_ERROR(ResolveToml(text), ErrorCode::kInvalidArgument, "AWS_ACCESS_KEY_ID");
   for (const std::string url : {"https://db.example.com/sql/", "http://*"}) {
-    // The credentials are checked last.
-    EXPECT_ERROR(ResolveToml(fmt::format("{}public_url = '{}'", text, url)),
+    EXPECT_ERROR(ResolveToml(fmt::format("{}public_url = '{}'", exposed_text, url)),
                  ErrorCode::kInvalidArgument, "AWS_ACCESS_KEY_ID");
   }
   std::remove(key_path.c_str());

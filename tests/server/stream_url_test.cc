@@ -93,11 +93,12 @@ TEST(PublicUrlTest, IsNeverHttpForAClientOfHttps) {
   EXPECT_EQ(FindPublicUrl({.public_url = "http://a/b"}, {{host}}), "http://a/b");
   for (const HttpHeaderView& header : proxy_headers) {
     EXPECT_EQ(FindPublicUrl({}, {{host, header}}), "https://db:81");
-    EXPECT_EQ(FindPublicUrl({.public_url = "http://a"}, {{host, header}}), std::nullopt);
+    EXPECT_ERROR(FindPublicUrl({.public_url = "http://a"}, {{host, header}}),
+                 ErrorCode::kInvalidArgument, "public_url");
     EXPECT_EQ(FindPublicUrl({.public_url = "https://a"}, {{host, header}}), "https://a");
   }
   for (const std::string_view invalid_host : {"", "a@b", "a/b", "a\"b"})
-    EXPECT_EQ(FindPublicUrl({}, {{{"Host", invalid_host}}}), std::nullopt);
+    EXPECT_EQ(FindPublicUrl({}, {{{"Host", invalid_host}}}), "");
 }
 
 TEST_F(StreamUrlTest, IsAbsentBelowLevel4AndInVersion2) {

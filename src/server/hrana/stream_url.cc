@@ -51,14 +51,23 @@ bool RunCipher(bool encrypts, std::string_view key, std::string_view associated_
 
 }  // namespace
 
-std::optional<std::string> FindPublicUrl(const HranaOptions& options,
-                                         std::span<const HttpHeaderView> headers) {
+Result<std::string> FindPublicUrl(const HranaOptions& options,
+                                  std::span<const HttpHeaderView> headers) {
+  if (options.lacks_public_url) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "Hrana 3 over HTTP needs the node's setting public_url: the URL of its proxy, "
+                     "or http://* if clients connect directly");
+  }
   const std::string& url = options.public_url;
   const bool is_https_url = url.starts_with("https://");
   const bool uses_tls = is_https_url || options.serves_tls || IsForwardedFromTls(headers);
-  if (!HasWildcardHost(url)) return uses_tls == is_https_url ? std::optional(url) : std::nullopt;
+  if (!HasWildcardHost(url)) {
+    if (uses_tls == is_https_url) return url;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the request has used https, but the node's setting public_url has http");
+  }
   const std::string_view host = FindHeader(headers, "Host").value_or("");
-  if (host.empty() || !std::ranges::all_of(host, IsAuthorityCharacter)) return std::nullopt;
+  if (host.empty() || !std::ranges::all_of(host, IsAuthorityCharacter)) return std::string();
   return std::string(uses_tls ? "https://" : "http://").append(host);
 }
 

@@ -26,10 +26,11 @@ struct StreamUrl {
   WAKEDB_FIELDS(prefix, encoded_checkpoint)
 };
 
-// Returns the URL under which the client reaches this region, without a trailing slash. Returns
-// nothing if the request has no valid Host, or if the client has used https and the URL does not.
-std::optional<std::string> FindPublicUrl(const HranaOptions& options,
-                                         std::span<const HttpHeaderView> headers);
+// Returns the URL under which the client reaches this region, without a trailing slash. It is empty
+// if the request has no valid Host, which every driver sends. Fails if the client may have used
+// https and the URL would not: without one, a driver would silently lose its stream's state.
+Result<std::string> FindPublicUrl(const HranaOptions& options,
+                                  std::span<const HttpHeaderView> headers);
 
 // Proxies log URLs, so a checkpoint is encrypted. It names no stream, and grants no access.
 class CheckpointCipher {
