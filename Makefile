@@ -46,7 +46,7 @@ CTEST_FLAGS_tsan = -E '^($(CLUSTER_SIMULATIONS)|$(PART_SIMULATIONS)|$(FLEET_SIMU
 
 # `nice` keeps the compilers from delaying the tests of a concurrent stage of .ci/run.
 ctest: configure typescript
-	nice cmake --build build/$(PRESET) -j $(JOBS)
+	nice cmake --build build/$(PRESET) -j $(or $(BUILD_JOBS),$(JOBS))
 	ctest --test-dir build/$(PRESET) -j $(JOBS) --output-on-failure --no-tests=error \
 	  $(CTEST_FLAGS_$(PRESET)) $(LABEL:%=-L %) $(EXCLUDED_LABEL:%=-LE %)
 

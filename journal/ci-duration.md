@@ -23,6 +23,9 @@ and a random failure costs a whole run. So a script gets three cores instead of 
 
 The only release that is still [needed](old-releases.md) is built in the first phase, at a low priority. That takes two serial builds out of the last phase, and adds one build's CPU time to the first.
 
+In a run with an empty cache for the sanitizers, beside other builds, the builds took 408 s (release), 691 s (tsan) and 1,060 s (asan) with 10 jobs each. Lint took 9,000 s of CPU time.
+The asan stage ended last, on a mostly idle machine, so its build now has 21 jobs.
+
 Rejected without a run: lint beside the slow scripts. It would hide about 3 minutes, but scripts with time limits would always run on a saturated machine.
 
 ## Open bugs

@@ -77,7 +77,7 @@ Result<Message> ReadMessage(Socket& socket, TimePoint deadline) {
   return DecodeObject<Message>(envelope, "peer handshake");
 }
 
-Result<AuthenticatedSocket> RunClientHandshake(Hello client_hello, const NodeInfo& peer,
+Result<AuthenticatedSocket> RunClientHandshake(const Hello& client_hello, const NodeInfo& peer,
                                                const PeerNetworkOptions& options,
                                                TimePoint deadline) {
   const auto entry = options.simulated_round_trips.find(peer.region);
