@@ -70,6 +70,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Restorable deletion](restorable-deletion.md)
 - [Erasing an export's free space](export-free-space.md)
 - [The purge as a stored job](purge-jobs.md)
+- [Jobs on many databases](fleet-jobs.md)
 - [Ending a database's tokens](token-revocation.md)
 
 ## SQLite

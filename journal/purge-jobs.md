@@ -22,7 +22,7 @@ Safety is decided once, when the job is stored (P1). A job erases by id, and ids
 | Store the job before or after the tombstone? | After. The purge hint of 0.3.0 already precedes the tombstone, and a scan turns it into a job (P2). That same rule finishes the purges of 0.3.0 and of format level 3. | Before: a request that fails leaves a job for a live database, which must later tell its own deletion from a restorable one. |
 | One job for each request, or for each database? | Database: a repeated request finds it with one GET, and so can a cache. | Request: repeated requests multiply the jobs, and nothing finds them by database. |
 | Which bucket? | The default one, so one place answers for the cluster. In its outage, `delete --purge` now erases nothing until it ends. | The home bucket: it may have no nodes, and `GET /jobs/ID` would ask every bucket. |
-| Partitioned keys? | No. Each node lists once a minute, and takes the jobs that hash to it. | 16 partitions, the first version: it raised the test's background rate to 6,748 requests against its limit of 6,000, and used at most 16 nodes. |
+| Partitioned keys? | No. Each node lists every 10 s, and takes the jobs that hash to it. | 16 partitions, the first version: it raised the test's background rate to 6,748 requests against its limit of 6,000, and used at most 16 nodes. |
 | A lease for the request's own pass? | None. The reconciler repeated about 2% of the first passes in the measurement below. | A due time one interval ahead: in the simulation, a fast clock postponed the recovery of a crashed purge. |
 
 ### Forks
@@ -66,10 +66,9 @@ whose process has owned the database. One scan for many databases would remove t
 - An existing script: a collector that only stored the job, and then retired the id, let a repeated request answer 404 while the log still had the rows. The collector now makes the first pass itself.
 - By reading: a hint can outlive a failed request. If that database later moves and is deleted restorably, the deletion marker is in another bucket than the hint (`NO_P2_EVERY_STORAGE_ID`).
 
-## For later kinds of job
+## Other kinds of job
 
-A kind is one more alternative of `Job::task` and one `JobStep`. The store and the reconciler know nothing about purges. A job over a selector keeps its cursor and counts in the job, and advances them with `UpdateJob()`,
-which is a CAS, so a step that runs twice counts once. Cancelling is an `UpdateJob()` to a final state, after which every other update does nothing. A fleet purge starts one purge job for each database.
+A kind is one more alternative of `Job::task` and one `JobStep`. The store and the reconciler know nothing about purges. [fleet-jobs.md](fleet-jobs.md) adds the jobs over a selector.
 
 ## For persistent caches and backups
 

@@ -23,7 +23,8 @@ enum class PeerMethod : uint8_t {
   kRestoreDatabase,
   kRelocateDatabase,
   kRefreshBinding,
-  kMaxValue = kRefreshBinding,
+  kRunFleetAction,  // Format level 4.
+  kMaxValue = kRunFleetAction,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

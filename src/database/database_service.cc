@@ -56,6 +56,10 @@ class NodeDatabaseService final : public DatabaseService {
         [this](std::string_view message, const ByteSink&, const std::stop_token& stop_token) {
           return restores_.HandlePeerRequest(message, stop_token);
         });
+    node_.peers.SetCallHandler(PeerMethod::kRunFleetAction,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return fleet_jobs_.HandlePeerRequest(message);
+                               });
     node_.peers.SetChannelHandler([this](std::shared_ptr<PeerChannel> channel) {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });
@@ -67,7 +71,9 @@ class NodeDatabaseService final : public DatabaseService {
     memory_controller_.StartFibers();
     StartGarbageCollection(node_, catalog_, control_, purges_, request_relocation);
     SpawnFiberOnAnyWorker(
-        [this] { RunJobReconciler(node_, std::bind_front(&PurgeService::RunJobStep, &purges_)); },
+        [this] {
+          RunJobReconciler(node_, std::bind_front(&NodeDatabaseService::RunJobStep, this));
+        },
         {WorkClass::kBackground});
     StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader());
     return {};
@@ -102,6 +108,11 @@ class NodeDatabaseService final : public DatabaseService {
   }
 
  private:
+  Status RunJobStep(StoredJob& stored, WallTime now) {
+    return std::holds_alternative<PurgeTask>(stored.job.task) ? purges_.RunJobStep(stored, now)
+                                                              : fleet_jobs_.ResumeJob(stored);
+  }
+
   // An evicted process does not exit: restarted by its supervisor, it would evict its successor.
   void RunEvictions() {
     for (; !node_.membership.IsEvicted(); SleepFor(kEvictionInterval))
@@ -139,9 +150,14 @@ class NodeDatabaseService final : public DatabaseService {
   RestoreService restores_{node_, catalog_, resolver_};
   RelocationService relocations_{node_, catalog_, primaries_, resolver_};
   PurgeService purges_{node_, catalog_, control_};
+  FleetService fleet_jobs_{{node_, catalog_,
+                            [this](RequestConditions conditions) {
+                              return administration_->BindConditions(std::move(conditions));
+                            },
+                            [this](const std::string& name) { return OpenSession(name); }}};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
   const std::unique_ptr<Administration> administration_ = CreateClusterAdministration(
-      {node_, catalog_, control_, relocations_, usage_sampler_, restores_, purges_});
+      {node_, catalog_, control_, relocations_, usage_sampler_, restores_, purges_, fleet_jobs_});
 };
 
 }  // namespace

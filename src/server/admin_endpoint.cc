@@ -15,6 +15,8 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxBodySize = 16 * kKiB;
+// Each update of a job stores its migration again.
+constexpr size_t kMaxJobBodySize = 256 * kKiB;
 constexpr uint64_t kDefaultListLimit = 100;
 constexpr uint64_t kMaxListLimit = 1000;
 
@@ -185,6 +187,21 @@ Status ListJobs(const AdminRequest& request) {
   return {};
 }
 
+Status StartJob(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxJobBodySize));
+  ASSIGN_OR_RETURN(const FleetJobRequest parsed, ParseJobBody(body));
+  ASSIGN_OR_RETURN(const Job job, request.BindClient()->StartJob(parsed));
+  SendJsonResponse(request.exchange, 201, FormatJob(job));
+  return {};
+}
+
+Status CancelJob(const AdminRequest& request) {
+  RETURN_IF_ERROR(request.ReadEmptyBody());
+  ASSIGN_OR_RETURN(const Job job, request.administration.CancelJob(request.job_id));
+  SendJsonResponse(request.exchange, 200, FormatJob(job));
+  return {};
+}
+
 Status InspectJob(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const Job job, request.administration.InspectJob(request.job_id));
   SendJsonResponse(request.exchange, 200, FormatJob(job));
@@ -288,7 +305,9 @@ constexpr Route kRoutes[] = {
     {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
     {"GET", "jobs", ListJobs, {"cursor", "limit"}},
+    {"POST", "jobs", StartJob},
     {"GET", "jobs/*", InspectJob},
+    {"POST", "jobs/*/cancel", CancelJob},
 };
 
 Status CallHandler(const Route& route, AdminRequest& request) {
@@ -324,9 +343,11 @@ Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
     RETURN_IF_ERROR(ValidateName("database", request.database_name));
     pattern.replace(kPrefix.size(), request.database_name.size(), "*");
   } else if (path.starts_with(kJobPrefix)) {
-    ASSIGN_OR_RETURN(const auto job_id, ParseDatabaseId(pattern.substr(kJobPrefix.size())));
+    path.remove_prefix(kJobPrefix.size());
+    const std::string id_text(path.substr(0, path.find('/')));
+    ASSIGN_OR_RETURN(const auto job_id, ParseDatabaseId(id_text));
     request.job_id = *job_id;
-    pattern = "jobs/*";
+    pattern.replace(kJobPrefix.size(), id_text.size(), "*");
   }
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : kRoutes) {

@@ -14,6 +14,9 @@ using Json = nlohmann::json;
 using OrderedJson = nlohmann::ordered_json;
 using FieldNames = std::initializer_list<std::string_view>;
 
+constexpr std::string_view kJobKindNames[] = {"migrate", "patch", "delete", "purge"};
+static_assert(std::size(kJobKindNames) == std::to_underlying(FleetJobKind::kMaxValue) + 1);
+
 Status CheckFieldNames(const Json& object, std::string_view description, FieldNames known_names) {
   if (!object.is_object()) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must be a JSON object", description);
@@ -103,6 +106,29 @@ Result<std::optional<DatabaseId>> ReadDatabaseId(const Json& object) {
   return ParseDatabaseId(text);
 }
 
+// Keeps `value` if the field is absent or null.
+template <typename T>
+Status ReadFieldOrDefault(const Json& object, const char* name, T& value) {
+  std::optional<T> field;
+  RETURN_IF_ERROR(ReadField(object, name, field));
+  if (field) value = *std::move(field);
+  return {};
+}
+
+Result<JobSelector> ReadJobSelector(const Json& object) {
+  RETURN_IF_ERROR(CheckFieldNames(object, "selector", {"prefix", "region"}));
+  JobSelector selector;
+  RETURN_IF_ERROR(ReadFieldOrDefault(object, "prefix", selector.prefix));
+  RETURN_IF_ERROR(ReadFieldOrDefault(object, "region", selector.region));
+  // An empty variable in a script must not widen the selection.
+  for (const auto& field : object.items()) {
+    if (!field.value().is_null() && !field.value().get<std::string>().empty()) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "field \"{}\" of the selector is empty",
+                     field.key());
+  }
+  return selector;
+}
+
 // Zero becomes null.
 OrderedJson ConvertToJson(WallTime time) {
   if (time == WallTime()) return {};
@@ -153,29 +179,56 @@ const char* DescribePhase(const PurgeTask& task) {
   return task.fork_count == 0 ? "grace_period" : "separating_forks";
 }
 
-OrderedJson ConvertToJson(const Job& job) {
-  constexpr const char* kStateNames[] = {"running", "succeeded", "failed", "cancelled"};
-  static_assert(std::size(kStateNames) == std::to_underlying(JobState::kMaxValue) + 1);
-  const auto& task = std::get<PurgeTask>(job.task);
+OrderedJson DescribeTask(const PurgeTask& task) {
   OrderedJson storage_ids = OrderedJson::array();
   for (const StorageLocation& location : task.locations)
     storage_ids.push_back(location.storage_id.ToString());
-  return {{"id", job.id.ToString()},
-          {"kind", "purge"},
-          {"state", kStateNames[std::to_underlying(job.state)]},
-          {"total_count", job.total_count},
-          {"done_count", job.done_count},
-          {"failed_count", job.failed_count},
-          {"created_at", ConvertToJson(job.creation_time)},
-          {"next_step_at", ConvertToJson(job.IsRunning() ? job.due_time : WallTime())},
-          {"ended_at", ConvertToJson(job.IsRunning() ? WallTime() : job.due_time)},
-          {"last_error", job.last_error.empty() ? OrderedJson() : OrderedJson(job.last_error)},
+  return {{"kind", "purge"},
+          {"phase", DescribePhase(task)},
           {"database", task.target.name},
           {"database_id", task.target.database_id.ToString()},
-          {"phase", job.IsRunning() ? OrderedJson(DescribePhase(task)) : OrderedJson()},
           {"fork_count", task.fork_count},
           {"storage_ids", std::move(storage_ids)},
           {"absent_nodes", task.absent_node_ids}};
+}
+
+OrderedJson DescribeTask(const FleetTask& task) {
+  constexpr const char* kPhaseNames[] = {"selecting", "selecting", "running", "waiting_for_purges"};
+  static_assert(std::size(kPhaseNames) == std::to_underlying(FleetPhase::kMaxValue) + 1);
+  const FleetJobRequest& request = task.request;
+  OrderedJson selector = OrderedJson::object();
+  if (!request.selector.prefix.empty()) selector["prefix"] = request.selector.prefix;
+  if (!request.selector.region.empty()) selector["region"] = request.selector.region;
+  OrderedJson failures = OrderedJson::array();
+  for (const auto& [name, error] : task.failures)
+    failures.push_back({{"database", name}, {"error", error}});
+  OrderedJson fields = {{"kind", kJobKindNames[std::to_underlying(request.kind)]},
+                        {"phase", kPhaseNames[std::to_underlying(task.position.phase)]},
+                        {"selector", std::move(selector)},
+                        {"dry_run", request.is_dry_run},
+                        {"concurrency", request.concurrency},
+                        {"failures", std::move(failures)}};
+  if (request.kind == FleetJobKind::kMigrate) fields["migration_name"] = request.migration.name;
+  if (request.is_dry_run) fields["databases"] = task.selected_names;
+  return fields;
+}
+
+OrderedJson ConvertToJson(const Job& job) {
+  constexpr const char* kStateNames[] = {"running", "succeeded", "failed", "cancelled"};
+  static_assert(std::size(kStateNames) == std::to_underlying(JobState::kMaxValue) + 1);
+  OrderedJson fields = {
+      {"id", job.id.ToString()},
+      {"state", kStateNames[std::to_underlying(job.state)]},
+      {"total_count", job.total_count},
+      {"done_count", job.done_count},
+      {"failed_count", job.failed_count},
+      {"created_at", ConvertToJson(job.creation_time)},
+      {"next_step_at", ConvertToJson(job.IsRunning() ? job.due_time : WallTime())},
+      {"ended_at", ConvertToJson(job.IsRunning() ? WallTime() : job.due_time)},
+      {"last_error", job.last_error.empty() ? OrderedJson() : OrderedJson(job.last_error)}};
+  fields.update(std::visit([](const auto& task) { return DescribeTask(task); }, job.task));
+  if (!job.IsRunning()) fields["phase"] = nullptr;
+  return fields;
 }
 
 OrderedJson ConvertToJson(const std::vector<Job>& jobs) {
@@ -244,6 +297,39 @@ Result<std::optional<DatabaseId>> ParsePurgeBody(std::string_view body) {
   Json object;
   RETURN_IF_ERROR(ParseBody(body, {"id"}, object));
   return ReadDatabaseId(object);
+}
+
+Result<FleetJobRequest> ParseJobBody(std::string_view body) {
+  Json object;
+  RETURN_IF_ERROR(ParseBody(
+      body, {"kind", "selector", "migration", "settings", "dry_run", "concurrency"}, object));
+  std::string kind;
+  RETURN_IF_ERROR(ReadFieldOrDefault(object, "kind", kind));
+  const auto* const kind_name = std::ranges::find(kJobKindNames, kind);
+  if (kind_name == std::end(kJobKindNames)) {
+    return MakeError(ErrorCode::kInvalidArgument, "kind must be one of {}, got {}",
+                     fmt::join(kJobKindNames, ", "), QuoteExcerpt(kind));
+  }
+  FleetJobRequest request{static_cast<FleetJobKind>(kind_name - kJobKindNames)};
+  ASSIGN_OR_RETURN(request.selector, ReadJobSelector(object["selector"]));
+  RETURN_IF_ERROR(ReadFieldOrDefault(object, "dry_run", request.is_dry_run));
+  RETURN_IF_ERROR(ReadFieldOrDefault(object, "concurrency", request.concurrency));
+  const Json& migration = object["migration"];
+  const Json& settings = object["settings"];
+  if ((!migration.is_null() && request.kind != FleetJobKind::kMigrate) ||
+      (!settings.is_null() && request.kind != FleetJobKind::kPatch)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"("migration" is only for kind migrate, and "settings" for kind patch)");
+  }
+  if (request.kind == FleetJobKind::kMigrate) {
+    RETURN_IF_ERROR(CheckFieldNames(migration, "migration", {"name", "sql"}));
+    RETURN_IF_ERROR(ReadFieldOrDefault(migration, "name", request.migration.name));
+    RETURN_IF_ERROR(ReadFieldOrDefault(migration, "sql", request.migration.sql));
+  } else if (request.kind == FleetJobKind::kPatch) {
+    RETURN_IF_ERROR(CheckFieldNames(settings, "settings", {"primary_region", "max_size_bytes"}));
+    ASSIGN_OR_RETURN(request.settings, ReadSettings(settings));
+  }
+  return request;
 }
 
 Status ParseEmptyBody(std::string_view body) {

@@ -22,6 +22,7 @@ Result<ForkSource> ParseRestoreBody(const std::string& database_name, std::strin
 Result<UndeleteRequest> ParseUndeleteBody(const std::string& database_name, std::string_view body);
 // Returns the value of "id".
 Result<std::optional<DatabaseId>> ParsePurgeBody(std::string_view body);
+Result<FleetJobRequest> ParseJobBody(std::string_view body);
 Status ParseEmptyBody(std::string_view body);
 Result<std::optional<DatabaseId>> ParseDatabaseId(const std::optional<std::string>& text);
 

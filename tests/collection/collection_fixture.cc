@@ -135,6 +135,16 @@ int CollectionFixture::CountReadableChunks(DatabaseId database_id) {
   return count;
 }
 
+Result<Job> CollectionFixture::WaitForJob(JobId id) {
+  for (const TimePoint deadline = GetTime() + 10min;; SleepFor(1s)) {
+    Result<Job> job = cluster.CallAdministration("us-0", &Administration::InspectJob, id);
+    if (job && !job->IsRunning()) return job;
+    if (GetTime() < deadline) continue;
+    return MakeError(ErrorCode::kTimeout, "job {} has not ended: {}", id.ToString(),
+                     job ? job->last_error : job.error().message);
+  }
+}
+
 void CollectionFixture::HoldRequests(StoreOperation operation, const std::string& key_part,
                                      std::optional<StorePriority> priority) {
   held_ = std::make_shared<Future<bool>>();

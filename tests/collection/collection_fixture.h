@@ -35,6 +35,9 @@ class CollectionFixture {
   Status DeleteDatabase(const std::string& name);
   testing::AssertionResult HasContent(const std::string& name, const std::string& expected_file);
 
+  // Returns the job once it has ended.
+  Result<Job> WaitForJob(JobId id);
+
   Manifest GetManifest(const std::string& name);
   PathSet ListPaths(const std::string& prefix);
   // The paths of the layers that the manifests list.

@@ -36,16 +36,6 @@ Result<Job> InspectJob(CollectionFixture& fixture, JobId id) {
   return fixture.cluster.CallAdministration("us-0", &Administration::InspectJob, id);
 }
 
-Result<Job> WaitForJob(CollectionFixture& fixture, JobId id) {
-  for (const TimePoint deadline = GetTime() + 10min;; SleepFor(1s)) {
-    Result<Job> job = InspectJob(fixture, id);
-    if (job && !job->IsRunning()) return job;
-    if (GetTime() < deadline) continue;
-    return MakeError(ErrorCode::kTimeout, "job {} has not ended: {}", id.ToString(),
-                     job ? job->last_error : job.error().message);
-  }
-}
-
 size_t CountRunningJobObjects(CollectionFixture& fixture) {
   return fixture.store->ListObjects("running-jobs/", "", 100, {kNoDeadline})->objects.size();
 }
@@ -108,7 +98,7 @@ TEST(PurgeJob, IsPendingUntilItHasRemovedEveryKindOfLatePut) {
     PutObjects(fixture, objects);
     ASSERT_GT(fixture.CountReadableChunks(id), 0);
     EXPECT_TRUE(InspectJob(fixture, id).value().IsRunning());
-    ASSERT_OK_AND_ASSIGN(const Job job, WaitForJob(fixture, id));
+    ASSERT_OK_AND_ASSIGN(const Job job, fixture.WaitForJob(id));
     EXPECT_EQ(job.state, JobState::kSucceeded);
     EXPECT_EQ(job.done_count, 1);
     EXPECT_GE(job.due_time, start_time + kGracePeriod);
@@ -150,7 +140,7 @@ bool RunWithKill(int step) {
     const bool is_deleted = fixture.GetManifest("db").is_tombstone;
     if (is_deleted) {
       ASSERT_OK(fixture.CreateDatabase("db"));
-      ASSERT_OK(WaitForJob(fixture, id));
+      ASSERT_OK(fixture.WaitForJob(id));
       SleepFor(2 * kGracePeriod);
       EXPECT_EQ(fixture.CountReadableChunks(id), 0);
       EXPECT_EQ(CountRunningJobObjects(fixture), 0);
@@ -208,7 +198,7 @@ TEST(PurgeJob, ForksCopyTheirPagesAndKeepTheirHistory) {
     ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UndeleteDatabase,
                                          UndeleteRequest{{"deleted"}}));
 
-    ASSERT_OK(WaitForJob(fixture, token.database_id));
+    ASSERT_OK(fixture.WaitForJob(token.database_id));
     EXPECT_EQ(fixture.ListPaths("layers/" + token.database_id.ToString()), PathSet());
     for (const char* name : {"idle", "grandchild", "restored", "deleted"})
       EXPECT_TRUE(fixture.HasContent(name, source_file));
@@ -260,7 +250,7 @@ TEST(PurgeJob, ReportsItsErrorAndEndsAfterTheRepair) {
     ASSERT_EQ(listing.jobs.size(), 1);
     EXPECT_THAT(listing.jobs[0].last_error, testing::HasSubstr("pins/"));
     PutObjects(fixture, pins);
-    ASSERT_OK_AND_ASSIGN(const Job job, WaitForJob(fixture, token.database_id));
+    ASSERT_OK_AND_ASSIGN(const Job job, fixture.WaitForJob(token.database_id));
     EXPECT_EQ(job.last_error, "");
     EXPECT_OK(fixture.ExportDatabase("fork"));
   };
@@ -273,7 +263,7 @@ TEST(PurgeJob, StaysEndedAfterALatePutOfItsOwnObject) {
     ASSERT_OK(DeleteAndPurge(fixture));
     const std::string key = "running-jobs/" + token.database_id.ToString();
     const std::string bytes = fixture.store->GetObject(key, std::nullopt, {kNoDeadline})->bytes;
-    ASSERT_OK(WaitForJob(fixture, token.database_id));
+    ASSERT_OK(fixture.WaitForJob(token.database_id));
     SleepFor(1s);
     ASSERT_EQ(CountRunningJobObjects(fixture), 0);
     PutObjects(fixture, {{key, bytes}});
@@ -292,7 +282,7 @@ TEST(PurgeJob, DamagedJobIsReportedAndReplacedByTheNextRequest) {
     EXPECT_ERROR(InspectJob(fixture, token.database_id), ErrorCode::kCorrupt, key);
     EXPECT_OK(fixture.cluster.CallAdministration("us-0", &Administration::ListJobs, "", 10));
     ASSERT_OK(DeleteAndPurge(fixture));
-    EXPECT_OK(WaitForJob(fixture, token.database_id));
+    EXPECT_OK(fixture.WaitForJob(token.database_id));
   };
   RunWithFixture(test, MakeJobOptions());
 }
@@ -304,7 +294,7 @@ TEST(PurgeJob, ListsANodeThatIsDownWithoutWaitingForIt) {
     ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.CreateDatabase("db"));
     ASSERT_OK(DeleteAndPurge(fixture));
     fixture.cluster.KillNode("us-1");
-    ASSERT_OK_AND_ASSIGN(const Job job, WaitForJob(fixture, token.database_id));
+    ASSERT_OK_AND_ASSIGN(const Job job, fixture.WaitForJob(token.database_id));
     EXPECT_THAT(std::get<PurgeTask>(job.task).absent_node_ids, testing::ElementsAre("us-1"));
   };
   RunWithFixture(test, options);

@@ -161,6 +161,11 @@ void RunClientTarget() {
         node.SendAdminRequest("PATCH", "/a", R"({"max_size_bytes":2000000})"), "token");
     node.SendAdminRequest("PUT", "/b",
                           R"({"fork_from":{"database":"a","token":")" + token + R"("}})");
+    node.SendRequest("POST", "/admin/v1/jobs",
+                     R"({"kind":"migrate","selector":{"prefix":"b","region":"us"},"concurrency":1,)"
+                     R"json("migration":{"name":"m","sql":"CREATE TABLE m (x); SELECT 1"}})json");
+    SleepFor(300ms);
+    node.SendRequest("GET", "/admin/v1/jobs?limit=1", "");
   });
 }
 

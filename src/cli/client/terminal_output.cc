@@ -22,6 +22,13 @@ void ReplaceStatusLine(std::string_view text) {
   if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\r{}\x1b[K", text);
 }
 
+// Returns nothing if `total` is 0.
+std::string FormatBar(uint64_t completed, uint64_t total) {
+  if (total == 0) return {};
+  const uint64_t percent = std::min<uint64_t>(100, 100 * completed / total);
+  return fmt::format(" [{:25}] {:3}%", std::string(percent / 4, '#'), percent);
+}
+
 }  // namespace
 
 std::string EscapeControlCharacters(std::string_view text, std::string_view preserved) {
@@ -80,16 +87,17 @@ ProgressBar::ProgressBar(std::string label, uint64_t total_bytes)
 
 ProgressBar::~ProgressBar() { ReplaceStatusLine(""); }
 
+void ProgressBar::ShowCounts(uint64_t completed_count, uint64_t total_count) {
+  ReplaceStatusLine(fmt::format("{}{}  {} of {}", label_, FormatBar(completed_count, total_count),
+                                completed_count, total_count));
+}
+
 void ProgressBar::AddBytes(uint64_t byte_count) {
   completed_bytes_ += byte_count;
   const Clock::time_point now = Clock::now();
   if (now <= next_draw_time_) return;
   next_draw_time_ = now + 100ms;
-  std::string bar;
-  if (total_bytes_ != 0) {
-    const uint64_t percent = std::min<uint64_t>(100, 100 * completed_bytes_ / total_bytes_);
-    bar = fmt::format(" [{:25}] {:3}%", std::string(percent / 4, '#'), percent);
-  }
+  const std::string bar = FormatBar(completed_bytes_, total_bytes_);
   const double rate = static_cast<double>(completed_bytes_) / ToSeconds(now - start_time_);
   ReplaceStatusLine(fmt::format("{}{}  {}  {}/s", label_, bar, FormatByteCount(completed_bytes_),
                                 FormatByteCount(static_cast<uint64_t>(rate))));

@@ -27,6 +27,8 @@ class ProgressBar {
   ~ProgressBar();
 
   void AddBytes(uint64_t byte_count);
+  // For work that is not measured in bytes.
+  void ShowCounts(uint64_t completed_count, uint64_t total_count);
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -63,6 +63,13 @@ Result<VersionedManifest> AdministrationContext::FlushDatabase(const std::string
       flushed.error(), {stored->manifest.database_id, stored->manifest.snapshot.commit.lsn});
 }
 
+Status AdministrationContext::CheckDatabaseId(const std::string& name,
+                                              const Manifest& manifest) const {
+  if (conditions.database_id.value_or(manifest.database_id) == manifest.database_id) return {};
+  return MakeError(ErrorCode::kNotFound, "database {} has id {}, not {}", name,
+                   manifest.database_id.ToString(), conditions.database_id->ToString());
+}
+
 Status AdministrationContext::ValidateSettings(const DatabaseSettings& settings) const {
   if (!settings.primary_region) return {};
   const std::string& region = *settings.primary_region;

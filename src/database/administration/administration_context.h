@@ -1,6 +1,7 @@
 #pragma once
 
 #include "database/api/administration.h"
+#include "database/jobs/fleet_service.h"
 #include "database/purge/purge_service.h"
 #include "database/relocation/relocation_service.h"
 #include "database/restore_service.h"
@@ -23,12 +24,15 @@ struct AdministrationContext {
   UsageSampler& usage_sampler;
   RestoreService& restores;
   PurgeService& purges;
+  FleetService& fleet_jobs;
   RequestConditions conditions;
 
   DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) const;
   Result<VersionedManifest> FindManifest(const std::string& name) const;
   // If damage prevents the flush, the error names the last token that a fork can use without one.
   Result<VersionedManifest> FlushDatabase(const std::string& name) const;
+  // Fails with kNotFound if `conditions` name another database.
+  Status CheckDatabaseId(const std::string& name, const Manifest& manifest) const;
   Status ValidateSettings(const DatabaseSettings& settings) const;
 };
 

@@ -209,6 +209,16 @@ class ClusterAdministration final : public Administration {
     return context_.purges.PurgeDatabases(name, database_id, {}, context_.conditions.stop_token);
   }
 
+  Result<Job> StartJob(const FleetJobRequest& request) override {
+    RETURN_IF_ERROR(context_.ValidateSettings(request.settings));
+    RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
+    return context_.fleet_jobs.StartJob(request, {MakeDeadline()});
+  }
+
+  Result<Job> CancelJob(JobId id) override {
+    return context_.fleet_jobs.CancelJob(id, {MakeDeadline()});
+  }
+
   Result<Job> InspectJob(JobId id) override {
     ASSIGN_OR_RETURN(StoredJob stored, ReadJob(context_.node.stores, id, {MakeDeadline()}));
     return std::move(stored.job);
@@ -227,6 +237,7 @@ class ClusterAdministration final : public Administration {
     const auto update_settings = [&]() -> Result<VersionedManifest> {
       ASSIGN_OR_RETURN(VersionedManifest stored, context_.FindManifest(name));
       Manifest& manifest = stored.manifest;
+      RETURN_IF_ERROR(context_.CheckDatabaseId(name, manifest));
       ObjectStore& home = context_.node.stores.GetStore(manifest.home_region);
       const std::string former_region = manifest.primary_region;
       update(manifest);

@@ -43,10 +43,7 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
   RETURN_IF_ERROR(stored);
   Manifest& manifest = stored->manifest;
   const DatabaseId database_id = manifest.database_id;
-  if (context_.conditions.database_id.value_or(database_id) != database_id) {
-    return MakeError(ErrorCode::kNotFound, "database {} has id {}, not {}", name,
-                     database_id.ToString(), context_.conditions.database_id->ToString());
-  }
+  RETURN_IF_ERROR(context_.CheckDatabaseId(name, manifest));
   if (mode != DeletionMode::kRestorable) {
     const TimePoint deadline = MakeDeadline();
     RETURN_IF_ERROR(RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {

@@ -15,13 +15,6 @@
 
 namespace wakedb {
 
-// An absent field keeps its value. For a new database it selects the default: the region of the
-// fork's source, or else of the node that received the request.
-struct DatabaseSettings {
-  std::optional<std::string> primary_region;
-  std::optional<uint64_t> max_size_bytes;
-};
-
 // Without `token` and `timestamp`, the fork includes every write acknowledged before the request.
 struct ForkSource {
   std::string database_name;
@@ -123,7 +116,7 @@ struct DeletedDatabaseListing {
 struct RequestConditions {
   // A deletion, purge, restore or change of settings tests it after reading the state to replace.
   std::stop_token stop_token;
-  // A deletion acts only on this database.
+  // A deletion or a change of settings acts only on this database.
   std::optional<DatabaseId> database_id;
 };
 
@@ -185,6 +178,9 @@ class Administration {
   // Also erases the live database, if there is one, without reading or flushing it.
   virtual Result<std::vector<Job>> DeleteAndPurgeDatabase(const std::string& name) = 0;
 
+  // Returns once the job is stored. It needs format level 4.
+  virtual Result<Job> StartJob(const FleetJobRequest& request) = 0;
+  virtual Result<Job> CancelJob(JobId id) = 0;
   virtual Result<Job> InspectJob(JobId id) = 0;
   virtual Result<JobListing> ListJobs(const std::string& start_after, size_t max_count) = 0;
 };

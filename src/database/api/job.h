@@ -9,6 +9,7 @@
 #include "base/envelope.h"
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "database/api/database_settings.h"
 #include "storage/stored_snapshot.h"
 
 namespace wakedb {
@@ -57,6 +58,84 @@ struct PurgeTask {
   WAKEDB_FIELDS(target, is_requested, locations, erasure_time, fork_count, absent_node_ids)
 };
 
+enum class FleetJobKind : uint8_t { kMigrate, kPatch, kDelete, kPurge, kMaxValue = kPurge };
+
+// Selects the databases that match each field that is not empty.
+struct JobSelector {
+  std::string prefix;
+  // The primary region.
+  std::string region;
+
+  WAKEDB_FIELDS(prefix, region)
+};
+
+struct Migration {
+  // A database applies each name once.
+  std::string name;
+  std::string sql;
+
+  WAKEDB_FIELDS(name, sql)
+};
+
+struct FleetJobRequest {
+  FleetJobKind kind = FleetJobKind::kMigrate;
+  JobSelector selector;
+  Migration migration;
+  // For kPatch.
+  DatabaseSettings settings;
+  // The job only counts and lists its databases.
+  bool is_dry_run = false;
+  // How many databases it works on at once. 0 selects the default.
+  uint64_t concurrency = 0;
+
+  WAKEDB_FIELDS(kind, selector, migration, settings, is_dry_run, concurrency)
+};
+
+enum class FleetPhase : uint8_t {
+  kSelectingLive,
+  kSelectingDeleted,  // Only for a purge.
+  kRunning,
+  kWaitingForPurges,  // Only for a purge.
+  kMaxValue = kWaitingForPurges
+};
+
+// It only advances.
+struct FleetPosition {
+  FleetPhase phase = FleetPhase::kSelectingLive;
+  // Of the selection's listing.
+  std::string cursor;
+  // The next database, after the selection.
+  uint64_t selection_index = 0;
+  uint64_t offset = 0;
+
+  bool operator==(const FleetPosition&) const = default;
+  WAKEDB_FIELDS(phase, cursor, selection_index, offset)
+};
+
+struct JobFailure {
+  std::string database_name;
+  std::string error;
+
+  WAKEDB_FIELDS(database_name, error)
+};
+
+// The limit of FleetTask::selected_names and FleetTask::failures.
+inline constexpr size_t kMaxListedDatabaseCount = 1000;
+
+struct FleetTask {
+  FleetJobRequest request;
+  // The incarnation of the process that runs it, or zero. Safety does not depend on it (J2).
+  UniqueId worker_id;
+  FleetPosition position;
+  // The objects that list its databases.
+  std::vector<UniqueId> selection_ids;
+  // Only for a dry run.
+  std::vector<std::string> selected_names;
+  std::vector<JobFailure> failures;
+
+  WAKEDB_FIELDS(request, worker_id, position, selection_ids, selected_names, failures)
+};
+
 struct Job {
   static constexpr ObjectFormat kFormat = {"WKJB", 1};
 
@@ -73,7 +152,7 @@ struct Job {
   // Of the last step, which will be repeated. Empty if it succeeded.
   std::string last_error;
   // Each kind of job is one alternative.
-  std::variant<PurgeTask> task;
+  std::variant<PurgeTask, FleetTask> task;
 
   bool IsRunning() const { return state == JobState::kRunning; }
 

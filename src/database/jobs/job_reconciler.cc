@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kListPageSize = 1000;
 constexpr size_t kStepConcurrency = 16;
 constexpr Duration kRequestTimeout = 30s;
+// Bounds how long a job waits after its node has failed.
+constexpr Duration kMaxListInterval = 10s;
 
 StoreContext MakeRequestContext() {
   return {GetTime() + kRequestTimeout, StorePriority::kBackground};
@@ -23,10 +25,6 @@ void ReportFailure(std::string_view key, const Status& status) {
   if (status) return;
   failure_count.Increment();
   spdlog::warn("job_deferred key={:?} error={:?}", key, status.error().message);
-}
-
-Duration GetReconciliationInterval(const CollectionOptions& options) {
-  return std::min(options.stream_pass_interval, std::max<Duration>(options.grace_period, 1s));
 }
 
 class JobReconciler {
@@ -84,10 +82,13 @@ class JobReconciler {
     if (stored.job.IsRunning() && stored.job.due_time <= now) status = run_step_(stored, now);
     if (!stored.job.IsRunning()) return ArchiveJob(node_.stores, stored, MakeRequestContext());
     if (!status) {
+      const auto record_failure = [&](Job& job) {
+        job.last_error = status.error().message;
+        job.due_time =
+            now + std::chrono::ceil<WallTime::duration>(GetRetryInterval(node_.options.collection));
+      };
       // The log has the error too.
-      std::ignore = UpdateJob(
-          node_.stores, stored, [&](Job& job) { job.last_error = status.error().message; },
-          MakeRequestContext());
+      std::ignore = UpdateJob(node_.stores, stored, record_failure, MakeRequestContext());
     }
     due_times_[stored.etag] = stored.job.due_time;
     return status;
@@ -102,9 +103,13 @@ class JobReconciler {
 
 }  // namespace
 
+Duration GetRetryInterval(const CollectionOptions& options) {
+  return std::min(options.stream_pass_interval, std::max<Duration>(options.grace_period, 1s));
+}
+
 void RunJobReconciler(const NodeContext& node, const JobStep& run_step) {
   for (JobReconciler reconciler(node, run_step);;) {
-    SleepFor(GetReconciliationInterval(node.options.collection));
+    SleepFor(std::min(kMaxListInterval, GetRetryInterval(node.options.collection)));
     if (node.GetFormatLevel() >= FormatLevel::kV4)
       ReportFailure(kRunningJobPrefix, reconciler.ReconcileAssignedJobs());
   }

@@ -10,6 +10,9 @@ namespace wakedb {
 // a failure or crash, and several nodes can run it at once (J2).
 using JobStep = std::function<Status(StoredJob& stored, WallTime now)>;
 
+// The pause after a step that has failed or must wait.
+Duration GetRetryInterval(const CollectionOptions& options);
+
 // Runs the due jobs forever. Rendezvous hashing assigns each job to one active node of the cluster.
 void RunJobReconciler(const NodeContext& node, const JobStep& run_step);
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/serialization.h"
+
+namespace wakedb {
+
+// An absent field keeps its value. For a new database it selects the default: the region of the
+// fork's source, or else of the node that received the request.
+struct DatabaseSettings {
+  std::optional<std::string> primary_region;
+  std::optional<uint64_t> max_size_bytes;
+
+  bool operator==(const DatabaseSettings&) const = default;
+  WAKEDB_FIELDS(primary_region, max_size_bytes)
+};
+
+}  // namespace wakedb

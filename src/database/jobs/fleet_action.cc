@@ -1,0 +1,54 @@
+#include "database/jobs/fleet_action.h"
+
+#include "database/jobs/migration.h"
+
+namespace wakedb {
+namespace {
+
+// Exceeds the timeouts of a deletion and a purge together.
+constexpr Duration kActionTimeout = 5min;
+
+struct ActionMessage {
+  FleetJobRequest request;
+  SelectedDatabase database;
+
+  WAKEDB_FIELDS(request, database)
+};
+
+Status ApplyRequest(const FleetServices& services, const FleetJobRequest& request,
+                    const SelectedDatabase& database) {
+  const auto& [name, database_id, region] = database;
+  if (database_id == DatabaseId())
+    return MakeError(ErrorCode::kCorrupt, "the manifest of database {} is damaged", name);
+  if (request.kind == FleetJobKind::kMigrate)
+    return ApplyMigration(*services.open_session(name), name, database_id, request.migration);
+  const auto administration = services.bind_administration({.database_id = database_id});
+  if (request.kind == FleetJobKind::kDelete) return administration->DeleteDatabase(name);
+  if (request.kind == FleetJobKind::kPatch) {
+    RETURN_IF_ERROR(administration->UpdateDatabase(name, request.settings));
+  } else {
+    RETURN_IF_ERROR(administration->DeleteAndPurgeDatabase(name));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status RunFleetAction(const FleetServices& services, const FleetJobRequest& request,
+                      const SelectedDatabase& database) {
+  const NodeContext& node = services.node;
+  const NodeRef peer = node.membership.GetPlacement(database.primary_region, database.name);
+  if (!peer || peer->id == node.GetLocalNode().id) return ApplyRequest(services, request, database);
+  RETURN_IF_ERROR(node.peers.CallPeer(*peer, PeerMethod::kRunFleetAction,
+                                      SerializeValue(ActionMessage{request, database}),
+                                      GetTime() + kActionTimeout, nullptr));
+  return {};
+}
+
+Result<std::string> HandleFleetAction(const FleetServices& services, std::string_view message) {
+  ASSIGN_OR_RETURN(const auto action, DeserializeValue<ActionMessage>(message, "job action"));
+  RETURN_IF_ERROR(ApplyRequest(services, action.request, action.database));
+  return std::string();
+}
+
+}  // namespace wakedb

@@ -1,0 +1,26 @@
+#pragma once
+
+// What a fleet job does to one database. Each kind is idempotent, and acts only on the selected id.
+
+#include "database/api/session.h"
+#include "database/jobs/fleet_selection.h"
+
+namespace wakedb {
+
+// What a fleet job acts through.
+struct FleetServices {
+  const NodeContext& node;
+  Catalog& catalog;
+  std::function<std::unique_ptr<Administration>(RequestConditions)> bind_administration;
+  std::function<std::unique_ptr<Session>(const std::string& database_name)> open_session;
+};
+
+// Runs the action on a node of the database's region if that has one, because its many serial store
+// requests would otherwise cross regions. Fails with kNotFound if the database was deleted.
+Status RunFleetAction(const FleetServices& services, const FleetJobRequest& request,
+                      const SelectedDatabase& database);
+
+// The handler of PeerMethod::kRunFleetAction.
+Result<std::string> HandleFleetAction(const FleetServices& services, std::string_view message);
+
+}  // namespace wakedb

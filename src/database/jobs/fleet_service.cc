@@ -1,0 +1,108 @@
+#include "database/jobs/fleet_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "database/jobs/migration.h"
+
+namespace wakedb {
+namespace {
+
+constexpr size_t kMaxWorkerCount = 64;
+constexpr size_t kMaxConcurrency = 1024;
+constexpr size_t kDefaultConcurrencyPerNode = 4;
+
+Status ValidateRequest(const FleetJobRequest& request) {
+  const auto& [prefix, region] = request.selector;
+  if (prefix.empty() && region.empty())
+    return MakeError(ErrorCode::kInvalidArgument, R"(the selector needs a "prefix" or a "region")");
+  if (!prefix.empty()) RETURN_IF_ERROR(ValidateName("prefix", prefix));
+  if (!region.empty()) RETURN_IF_ERROR(ValidateName("region", region));
+  if (request.concurrency > kMaxConcurrency) {
+    return MakeError(ErrorCode::kInvalidArgument, "concurrency must be at most {}, got {}",
+                     kMaxConcurrency, request.concurrency);
+  }
+  if (request.kind == FleetJobKind::kMigrate) return ValidateMigration(request.migration);
+  if (request.kind == FleetJobKind::kPatch && request.settings == DatabaseSettings())
+    return MakeError(ErrorCode::kInvalidArgument, "a patch needs at least one setting");
+  return {};
+}
+
+}  // namespace
+
+Result<Job> FleetService::StartJob(FleetJobRequest request, const StoreContext& context) {
+  const NodeContext& node = services_.node;
+  RETURN_IF_ERROR(ValidateRequest(request));
+  RETURN_IF_ERROR(node.RequireUpgradedCluster("a job", FormatLevel::kV4));
+  if (request.concurrency == 0) {
+    const size_t node_count =
+        std::ranges::count(node.membership.ListNodes(), NodeState::kActive, &NodeStatus::state);
+    request.concurrency =
+        std::clamp<size_t>(kDefaultConcurrencyPerNode * node_count, 1, kMaxConcurrency);
+  }
+  Job job{.id = GenerateUniqueId(),
+          .creation_time = node.clock.GetCurrentTime(),
+          .task = FleetTask{std::move(request)}};
+  RETURN_IF_ERROR(ReserveWorker(job.id));
+  absl::Cleanup release_worker = [&] { ReleaseWorker(job.id); };
+  Result<StoredJob> stored = CreateJob(node.stores, job, context);
+  if (stored.HasError(ErrorCode::kOutcomeUnknown))
+    stored.error().message += fmt::format(" (job {} may have started)", job.id.ToString());
+  RETURN_IF_ERROR(stored);
+  std::move(release_worker).Cancel();
+  SpawnWorker(*stored);
+  return job;
+}
+
+Result<Job> FleetService::CancelJob(JobId id, const StoreContext& context) {
+  const NodeContext& node = services_.node;
+  ASSIGN_OR_RETURN(StoredJob stored, ReadJob(node.stores, id, context));
+  if (!std::holds_alternative<FleetTask>(stored.job.task)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "job {} is the purge of a deleted database, which cannot be cancelled",
+                     id.ToString());
+  }
+  const auto cancel_job = [&](Job& job) {
+    job.state = JobState::kCancelled;
+    job.due_time = node.clock.GetCurrentTime();
+  };
+  RETURN_IF_ERROR(UpdateJob(node.stores, stored, cancel_job, context));
+  return std::move(stored.job);
+}
+
+Status FleetService::ResumeJob(const StoredJob& stored) {
+  const NodeContext& node = services_.node;
+  const JobId id = stored.job.id;
+  const UniqueId local_id = node.GetLocalNode().incarnation;
+  const UniqueId worker_id = std::get<FleetTask>(stored.job.task).worker_id;
+  const auto is_worker = [&](const NodeStatus& peer) {
+    return peer.state == NodeState::kActive && peer.node->incarnation == worker_id;
+  };
+  if (worker_id != local_id && std::ranges::any_of(node.membership.ListNodes(), is_worker))
+    return {};
+  if (const std::lock_guard lock(mutex_); running_ids_.contains(id)) return {};
+  RETURN_IF_ERROR(ReserveWorker(id));
+  SpawnWorker(stored);
+  return {};
+}
+
+Status FleetService::ReserveWorker(JobId id) {
+  const std::lock_guard lock(mutex_);
+  if (running_ids_.size() >= kMaxWorkerCount)
+    return MakeError(ErrorCode::kOverloaded, "this node runs {} jobs already", kMaxWorkerCount);
+  running_ids_.insert(id);
+  return {};
+}
+
+void FleetService::ReleaseWorker(JobId id) {
+  const std::lock_guard lock(mutex_);
+  running_ids_.erase(id);
+}
+
+void FleetService::SpawnWorker(const StoredJob& stored) {
+  SpawnFiberOnAnyWorker([this, stored] {
+    RunFleetWorker(services_, stored);
+    ReleaseWorker(stored.job.id);
+  });
+}
+
+}  // namespace wakedb

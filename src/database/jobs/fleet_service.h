@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+
+#include <set>
+
+#include "database/jobs/fleet_worker.h"
+
+namespace wakedb {
+
+// Starts, resumes and cancels the jobs over a selector. A job runs on the node that received it,
+// and on the one that the reconciler assigns it to once that process has left. Thread-safe.
+class FleetService {
+ public:
+  explicit FleetService(FleetServices services) : services_(std::move(services)) {}
+
+  // Checks everything but `request.settings`, and returns once the job is stored.
+  Result<Job> StartJob(FleetJobRequest request, const StoreContext& context);
+  // The databases that the worker has already started are finished. An ended job stays as it is.
+  Result<Job> CancelJob(JobId id, const StoreContext& context);
+
+  Result<std::string> HandlePeerRequest(std::string_view message) const {
+    return HandleFleetAction(services_, message);
+  }
+
+  // The JobStep of a fleet job.
+  Status ResumeJob(const StoredJob& stored);
+
+ private:
+  Status ReserveWorker(JobId id);
+  void ReleaseWorker(JobId id);
+  void SpawnWorker(const StoredJob& stored);
+
+  const FleetServices services_;
+  std::mutex mutex_;
+  // The jobs that have a worker in this process.
+  std::set<JobId> running_ids_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace wakedb

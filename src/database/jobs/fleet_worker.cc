@@ -1,0 +1,197 @@
+#include "database/jobs/fleet_worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "database/common/retry.h"
+#include "database/jobs/job_reconciler.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kStepTimeout = 2min;
+// How long the retryable errors of one database are retried.
+constexpr Duration kDatabaseTimeout = 2min;
+// A batch starts no further database after this time, so that progress and cancellations show.
+constexpr Duration kBatchDuration = 2s;
+constexpr size_t kMaxErrorSize = 300;
+constexpr size_t kReadConcurrency = 64;
+
+StoreContext MakeStepContext() { return {GetTime() + kStepTimeout}; }
+
+class FleetWorker {
+ public:
+  FleetWorker(const FleetServices& services, StoredJob stored)
+      : services_(services), node_(services.node), stored_(std::move(stored)) {}
+
+  void RunSteps() {
+    // The job names only a process whose worker is waiting for that outcome or running.
+    const UniqueId previous_id = std::get<FleetTask>(stored_.job.task).worker_id;
+    const auto take_job = [&](Job& job) {
+      UniqueId& worker_id = std::get<FleetTask>(job.task).worker_id;
+      if (worker_id == previous_id) worker_id = node_.GetLocalNode().incarnation;
+    };
+    for (Backoff backoff(30s); !UpdateJob(node_.stores, stored_, take_job, MakeStepContext());)
+      backoff.WaitBeforeRetry();
+    for (Backoff backoff(30s); stored_.job.IsRunning() && IsOwnJob(stored_.job);) {
+      const Status status = RunStep();
+      if (status) continue;
+      spdlog::warn("job_deferred id={} error={:?}", stored_.job.id.ToString(),
+                   status.error().message);
+      std::ignore = UpdateJob(
+          node_.stores, stored_, [&](Job& job) { job.last_error = status.error().message; },
+          MakeStepContext());
+      backoff.WaitBeforeRetry();
+    }
+    // After a failure, the reconciler repeats this.
+    if (!stored_.job.IsRunning())
+      std::ignore = ArchiveJob(node_.stores, stored_, MakeStepContext());
+  }
+
+ private:
+  bool IsOwnJob(const Job& job) const {
+    return std::get<FleetTask>(job.task).worker_id == node_.GetLocalNode().incarnation;
+  }
+
+  // Each step starts from the stored job, so it sees a cancellation or another worker.
+  Status RunStep() {
+    ASSIGN_OR_RETURN(stored_, ReadJob(node_.stores, stored_.job.id, MakeStepContext()));
+    if (!stored_.job.IsRunning() || !IsOwnJob(stored_.job)) return {};
+    const FleetTask task = std::get<FleetTask>(stored_.job.task);
+    const FleetPosition& position = task.position;
+    if (position.phase < FleetPhase::kRunning) return SelectNextPage(task);
+    if (task.request.is_dry_run || position.selection_index >= task.selection_ids.size())
+      return FinishPhase(task);
+    const UniqueId selection_id = task.selection_ids[position.selection_index];
+    if (selection_id != selection_id_) {
+      ASSIGN_OR_RETURN(selection_, ReadSelection(node_.stores, selection_id, MakeStepContext()));
+      selection_id_ = selection_id;
+    }
+    const auto remaining =
+        std::span(selection_).subspan(std::min<size_t>(position.offset, selection_.size()));
+    return position.phase == FleetPhase::kRunning ? RunBatch(task, remaining)
+                                                  : WaitForPurges(task, remaining);
+  }
+
+  // J3: applies `update` only to the position from which the step started, so that a step which
+  // runs twice counts once. `update` must change the position or the state.
+  Status RecordStep(const FleetTask& initial, const std::function<void(Job&, FleetTask&)>& update) {
+    const auto update_job = [&](Job& job) {
+      auto& task = std::get<FleetTask>(job.task);
+      if (task.position != initial.position) return;
+      job.last_error.clear();
+      update(job, task);
+    };
+    return UpdateJob(node_.stores, stored_, update_job, MakeStepContext());
+  }
+
+  Status SelectNextPage(const FleetTask& initial) {
+    const FleetJobRequest& request = initial.request;
+    const std::string& cursor = initial.position.cursor;
+    const bool selects_live = initial.position.phase == FleetPhase::kSelectingLive;
+    ASSIGN_OR_RETURN(const SelectionPage page,
+                     selects_live ? SelectLiveDatabases(node_, services_.catalog, request.selector,
+                                                        cursor, MakeStepContext())
+                                  : SelectRestorableDatabases(node_, request.selector, cursor,
+                                                              MakeStepContext()));
+    std::optional<UniqueId> selection_id;
+    if (!page.databases.empty() && !request.is_dry_run) {
+      ASSIGN_OR_RETURN(selection_id,
+                       WriteSelection(node_.stores, page.databases, MakeStepContext()));
+    }
+    return RecordStep(initial, [&](Job& job, FleetTask& task) {
+      job.total_count += page.databases.size();
+      if (selection_id) task.selection_ids.push_back(*selection_id);
+      for (const SelectedDatabase& database : page.databases) {
+        if (request.is_dry_run && task.selected_names.size() < kMaxListedDatabaseCount)
+          task.selected_names.push_back(database.name);
+      }
+      task.position.cursor = page.next_cursor.value_or("");
+      if (page.next_cursor) return;
+      task.position.phase = selects_live && request.kind == FleetJobKind::kPurge
+                                ? FleetPhase::kSelectingDeleted
+                                : FleetPhase::kRunning;
+    });
+  }
+
+  Status FinishPhase(const FleetTask& initial) {
+    return RecordStep(initial, [&](Job& job, FleetTask& task) {
+      if (task.position.phase == FleetPhase::kRunning &&
+          task.request.kind == FleetJobKind::kPurge) {
+        task.position = {FleetPhase::kWaitingForPurges};
+        return;
+      }
+      job.state = job.failed_count == 0 ? JobState::kSucceeded : JobState::kFailed;
+      job.due_time = node_.clock.GetCurrentTime();
+    });
+  }
+
+  void AdvancePosition(FleetPosition& position, size_t database_count) const {
+    position.offset += database_count;
+    if (position.offset < selection_.size()) return;
+    ++position.selection_index;
+    position.offset = 0;
+  }
+
+  Status RunBatch(const FleetTask& initial, std::span<const SelectedDatabase> databases) {
+    const TimePoint end_time = GetTime() + kBatchDuration;
+    size_t started_count = 0;
+    std::vector<JobFailure> failures;
+    TaskGroup fibers;
+    for (size_t index = 0; index < std::min(initial.request.concurrency, databases.size());
+         ++index) {
+      fibers.SpawnTask([&] {
+        while (started_count < databases.size() && (started_count == 0 || GetTime() < end_time)) {
+          const SelectedDatabase& database = databases[started_count++];
+          const Status status = RetryUntilDeadline(
+              GetTime() + kDatabaseTimeout, ErrorCode::kOutcomeUnknown,
+              [&] { return RunFleetAction(services_, initial.request, database); });
+          // It has been deleted since the selection, perhaps by an earlier attempt.
+          if (status || status.HasError(ErrorCode::kNotFound)) continue;
+          spdlog::warn("job_database_failed id={} database={} error={:?}",
+                       stored_.job.id.ToString(), database.name, status.error().message);
+          failures.push_back({database.name, status.error().message.substr(0, kMaxErrorSize)});
+        }
+      });
+    }
+    fibers.JoinAll();
+    return RecordStep(initial, [&](Job& job, FleetTask& task) {
+      job.done_count += started_count - failures.size();
+      job.failed_count += failures.size();
+      for (const JobFailure& failure : failures) {
+        if (task.failures.size() < kMaxListedDatabaseCount) task.failures.push_back(failure);
+      }
+      AdvancePosition(task.position, started_count);
+    });
+  }
+
+  // Passes the databases whose own job has ended, or that have none.
+  Status WaitForPurges(const FleetTask& initial, std::span<const SelectedDatabase> databases) {
+    size_t ended_count = std::min(databases.size(), kReadConcurrency);
+    RETURN_IF_ERROR(RunConcurrently(ended_count, kReadConcurrency, [&](size_t index) -> Status {
+      const auto purge = ReadJob(node_.stores, databases[index].database_id, MakeStepContext());
+      if (!purge.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(purge);
+      if (purge && purge->job.IsRunning()) ended_count = std::min(ended_count, index);
+      return {};
+    }));
+    if (ended_count == 0 && !databases.empty()) {
+      SleepFor(GetRetryInterval(node_.options.collection));
+      return {};
+    }
+    return RecordStep(initial,
+                      [&](Job&, FleetTask& task) { AdvancePosition(task.position, ended_count); });
+  }
+
+  const FleetServices& services_;
+  const NodeContext& node_;
+  StoredJob stored_;
+  UniqueId selection_id_;
+  std::vector<SelectedDatabase> selection_;
+};
+
+}  // namespace
+
+void RunFleetWorker(const FleetServices& services, StoredJob stored) {
+  FleetWorker(services, std::move(stored)).RunSteps();
+}
+
+}  // namespace wakedb
