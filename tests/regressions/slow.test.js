@@ -8,9 +8,7 @@ const intermittentBugIds = [
   "core-111",
   "core-112",
   "core-114",
-  "ops-49",
   "ops-112",
-  "ops-141",
   "sql-122",
 ];
 
