@@ -50,3 +50,27 @@ The peers are the third. Each answer to a membership probe carries its sender's 
 - The node stays ready. It can still forward, and a rollout that waits for readiness could otherwise never start the second node that would outvote a slow store.
 
 What remains: a lead within the limit, a fast store (commit times follow it, so that slow nodes cannot shorten retention), and a fast majority.
+
+## The sender's time
+
+A node that resumes with both clocks unchanged [has no local evidence of the pause](bugs/known-22-frozen-monotonic-clock.md). The request can bring it (F7).
+
+The first idea was a threshold: demand a new proof if the sender is a lease ahead. That is too lax. A node that pauses with 0.1 s of its lease left is taken over when it is only 0.2 s behind.
+So the sender's time is simply a third clock by which the proof must hold. That needs no threshold, and covers a replica's bound in the same way.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Whose proof does a time invalidate? | Only that request's | Dropping the node's lease would protect requests without a time too, but one client with a wrong clock would then slow down everyone. |
+| When does the new proof start? | At once, with one GET in flight per stream | Waiting for the periodic probe takes up to 400 ms, during which an interactive transaction holds its write lock. 100 concurrent readers with a fast clock cause fewer than 10 GETs. |
+| An owner whose clock is always behind its replica's | It answers an earlier probe once a renewal has followed that one's arrival. | Excluding every subscription would leave the replica without a proof for good. |
+| A replica that is cut off | It waits for its next sweep. | Forwarding fails, and each retry arrives anew, so the wrong clock would cost the answer. |
+| The snapshot age of an open transaction | Ignores the sender's time | A fast client would get 400. |
+| Where the time travels | In the query, the probe and a header | In the peer frame it would reach the handlers only through every signature. |
+
+Forks, exports and other control calls need no time: they read the manifest first, so they reach a deposed owner only if its takeover had not finished when they began.
+
+With the check removed, 10 of 600 simulation seeds fail on `hidden_pause`. The first version of that fault was too short for a takeover, and failed none of 300.
+
+What remains: requests without a time (stock drivers, WebSockets) that arrive at the resumed node itself, and a replica and its owner that miss the same pause.
+An independent test confirmed the latter: a read with a bound of 800 ms was 1.3 s stale, because the new probe has the replica's late time. A probe could carry the latest time of the reads that wait for it, but one
+client's fast clock would then delay the proof for all. Forwarding such a read instead is untried.

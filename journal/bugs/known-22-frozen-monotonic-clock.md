@@ -10,7 +10,7 @@
 
 **Cost.** One more clock read per lease check. A forward step of the wall clock delays reads until the next renewal, about 200 ms.
 
-**A pause that both clocks miss** has no fix that keeps leases. Take two runs in which a read reaches the primary within its lease: in one the
+**A pause that both clocks miss** is covered if [the request carries its sender's time](../clocks.md#the-senders-time). For other requests it has no fix that keeps leases. Take two runs in which a read reaches the primary within its lease: in one the
 machine never paused, and in the other it paused, was taken over, and resumed with the read first in its input. Memory, clocks and input are
 equal, so the node acts alike in both. It is right in the second only if it also waits for the store or another node in the first, which
 would give every linearizable read a store request, and end reads with a bound on replicas. `tests/regressions/open/known-22-both-clocks-frozen.js` shows it.

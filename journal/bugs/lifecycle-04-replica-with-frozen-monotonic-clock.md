@@ -13,4 +13,4 @@ pause arrives after it.
 **Tests.** `tests/regressions/freshness/replica-with-frozen-monotonic-clock-keeps-bound.slow.js`.
 
 **Cost and limits.** Three clock readings per read with a bound. After a forward step above 20 ms, such reads are forwarded until the next probe,
-and get 400 in a transaction whose snapshot is no longer the newest. [A pause that both clocks miss](known-22-frozen-monotonic-clock.md) stays invisible.
+and get 400 in a transaction whose snapshot is no longer the newest. [A pause that both clocks miss](known-22-frozen-monotonic-clock.md) shows only in [the sender's time](../clocks.md#the-senders-time).

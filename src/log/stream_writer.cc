@@ -89,15 +89,18 @@ class PipelinedWriter final : public StreamWriter,
   }
 
   // A hypervisor may hide a pause from the monotonic clock, and correct only the wall clock.
-  bool HasLease() override {
+  bool HasLease(const RequestTimes& request) override {
     return GetTime() < lease_expiry_.load() && GetWallTime() < lease_wall_expiry_.load() &&
-           !stopped_;
+           !stopped_ &&
+           (request.send_time < lease_wall_expiry_.load() ||
+            request.arrival_time + options_.lease_duration <= lease_expiry_.load());
   }
 
-  Status WaitForLease(TimePoint deadline) override {
-    if (HasLease()) return {};
+  Status WaitForLease(TimePoint deadline, const RequestTimes& request) override {
+    if (HasLease(request)) return {};
     std::unique_lock lock(mutex_);
-    if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || HasLease(); })) {
+    if (HasLease({})) RequestProbeLocked();
+    if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || HasLease(request); })) {
       return MakeError(ErrorCode::kUnavailable, "the object store has not renewed the lease of {}",
                        GetId().ToString());
     }
@@ -269,7 +272,7 @@ class PipelinedWriter final : public StreamWriter,
           wall_time + std::chrono::floor<WallTime::duration>(options_.lease_duration);
       lease_expiry_ = start_time + options_.lease_duration;
     }
-    if (old_expiry != TimePoint::min() && old_expiry <= GetTime() && HasLease()) {
+    if (old_expiry != TimePoint::min() && old_expiry <= GetTime() && HasLease({})) {
       GetMetrics().lease_lapses.Increment();
     }
     progress_.NotifyAll();
@@ -288,6 +291,25 @@ class PipelinedWriter final : public StreamWriter,
                     wall_time = GetWallTime()] { self->ProbeSlot(slot, now, wall_time); });
       }
     } while (!WaitForStop(GetTime() + interval));
+  }
+
+  // F7. At most one such probe is in flight, and the requests that arrive meanwhile share the next.
+  // If it renews nothing, they wait for RunProbeLoop() or a slot.
+  void RequestProbeLocked() {
+    is_probe_requested_ = true;
+    if (std::exchange(is_serving_probe_requests_, true)) return;
+    SpawnSystemFiber([this, self = shared_from_this()] {
+      std::unique_lock lock(mutex_);
+      while (std::exchange(is_probe_requested_, false) && pipeline_.IsWindowOpen()) {
+        const SlotNumber slot = pipeline_.GetNextSlot();
+        const TimePoint now = GetTime();
+        const WallTime wall_time = GetWallTime();
+        lock.unlock();
+        ProbeSlot(slot, now, wall_time);
+        lock.lock();
+      }
+      is_serving_probe_requests_ = false;
+    });
   }
 
   void ProbeSlot(SlotNumber slot, TimePoint start_time, WallTime wall_time) {
@@ -361,6 +383,8 @@ class PipelinedWriter final : public StreamWriter,
   // A slot was confirmed, or the lease was renewed.
   ConditionVariable progress_;
   ConditionVariable stop_requested_;
+  bool is_probe_requested_ = false;
+  bool is_serving_probe_requests_ = false;
   SlotNumber first_undeleted_slot_ = 0;
   std::atomic<SlotNumber> stored_mark_ = 0;
   std::atomic<bool> stopped_ = false;

@@ -45,6 +45,13 @@ struct StreamOptions {
   std::string writer_node_id;
 };
 
+// F7: what a request shows of a pause that this node's clocks may have missed.
+struct RequestTimes {
+  // On the sender's wall clock. Zero if it is unknown.
+  WallTime send_time;
+  TimePoint arrival_time;
+};
+
 // Appends the records of one database in one epoch to a stream. Thread-safe.
 //
 // It holds the trim mark at its oldest record that no snapshot covers (G1). Destroying it
@@ -89,9 +96,10 @@ class StreamWriter {
   virtual Status WaitForCapacity(TimePoint deadline) = 0;
 
   // Whether the lease holds now. Lock-free. The writer renews it in the background.
-  virtual bool HasLease() = 0;
+  // A lease that had ended by the send time of `request` counts only if it began after its arrival.
+  virtual bool HasLease(const RequestTimes& request = {}) = 0;
   // Fails with kUnavailable at `deadline`, or with kFenced.
-  virtual Status WaitForLease(TimePoint deadline) = 0;
+  virtual Status WaitForLease(TimePoint deadline, const RequestTimes& request = {}) = 0;
 
   // True once the writer has read a seal (A5) or was closed. It then holds no lease. Lock-free.
   virtual bool IsStopped() = 0;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/decimal.h"
+#include "server/json_writer.h"
 #include "server/text.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
@@ -19,6 +21,17 @@ bool IsTransactionControl(Token keyword) {
 bool IsAutocommitProbe(const Step& step) {
   return step.sql == "SELECT 1" && !step.returns_rows && step.condition.size() == 1 &&
          step.condition.front().kind == ConditionTerm::Kind::kIsAutocommit;
+}
+
+// Accepts the time of any clock, however wrong.
+Result<WallTime> ParseSendTime(std::string_view text) {
+  const std::optional<int64_t> time_ms = ParseDecimal<int64_t>(text);
+  if (!time_ms) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} must be an integer of milliseconds since 1970, got {}", kSendTimeHeader,
+                     QuoteExcerpt(text));
+  }
+  return WallTime(std::clamp<int64_t>(*time_ms, 0, WallTime::duration::max() / 1ms) * 1ms);
 }
 
 Status TightenFreshness(Freshness& freshness, const FreshnessHints& hints) {
@@ -39,6 +52,9 @@ Result<FreshnessHints> ParseFreshnessHeaders(std::span<const HttpHeaderView> hea
       RETURN_IF_ERROR(hints.SetMaxStaleness(name, value));
     } else if (absl::EqualsIgnoreCase(ToAbslView(name), "Wakedb-Min-Token")) {
       RETURN_IF_ERROR(hints.SetMinToken(name, value));
+    } else if (absl::EqualsIgnoreCase(ToAbslView(name), ToAbslView(kSendTimeHeader))) {
+      ASSIGN_OR_RETURN(const WallTime send_time, ParseSendTime(value));
+      hints.send_time = std::max(hints.send_time, send_time);
     }
   }
   return hints;
@@ -69,6 +85,7 @@ Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints&
   if (const Duration age = defaults.max_staleness.value_or(Duration::zero());
       age != freshness.GetMaxSnapshotAge())
     freshness.max_snapshot_age = age;
+  freshness.send_time = defaults.send_time;
   return freshness;
 }
 

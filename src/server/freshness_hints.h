@@ -6,6 +6,9 @@
 
 namespace wakedb {
 
+// F7. A node that forwards a request adds another one, and the latest time counts.
+inline constexpr std::string_view kSendTimeHeader = "Wakedb-Request-Time-Ms";
+
 Result<FreshnessHints> ParseFreshnessHeaders(std::span<const HttpHeaderView> headers);
 
 // Returns the strictest requirement over the statements of `program`. A field in a statement's

@@ -13,7 +13,9 @@ std::string GetRegion(const std::string& node_id) { return node_id.substr(0, nod
 
 TestCluster::Client::Client(TestCluster& cluster, const std::string& node_id,
                             const std::string& database_name)
-    : node_(*cluster.nodes_.at(node_id)), session_(node_.service->OpenSession(database_name)) {}
+    : sends_request_time_(cluster.options_.sends_request_time),
+      node_(*cluster.nodes_.at(node_id)),
+      session_(node_.service->OpenSession(database_name)) {}
 
 TestCluster::Client::~Client() {
   node_.runtime->SpawnFiber(0, [session = std::move(session_)]() mutable { session.reset(); });
@@ -21,7 +23,9 @@ TestCluster::Client::~Client() {
 
 Result<QueryResponse> TestCluster::Client::ExecuteQuery(const QueryRequest& request,
                                                         const ResultSink* result_sink) {
-  return CallInProcess(node_, [&] { return session_->ExecuteQuery(request, result_sink); });
+  QueryRequest sent_request = request;
+  if (sends_request_time_) sent_request.freshness.send_time = GetWallTime();
+  return CallInProcess(node_, [&] { return session_->ExecuteQuery(sent_request, result_sink); });
 }
 
 Result<QueryResult> TestCluster::Client::SendRequest(const QueryRequest& request) {

@@ -24,6 +24,8 @@ struct TestClusterOptions {
   TimestampRounding timestamp_rounding = TimestampRounding::kNone;
   Duration region_round_trip = 100ms;
   bool shares_bucket = false;
+  // Whether the requests of a Client carry the true time (F7).
+  bool sends_request_time = false;
   // A query takes no simulated time.
   DatabaseOptions database{.balancing = {.min_forwarded_percent = 0}};
   MembershipOptions membership;
@@ -67,6 +69,7 @@ class TestCluster {
                                    const Freshness& freshness = {});
 
    private:
+    const bool sends_request_time_;
     Node& node_;
     std::unique_ptr<Session> session_;
   };

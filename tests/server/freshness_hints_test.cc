@@ -94,6 +94,18 @@ TEST(FreshnessHintsTest, RejectsMalformedHints) {
                "wakedb-max-staleness-ms");
 }
 
+TEST(FreshnessHintsTest, KeepsTheLatestSendTimeOfAnyClock) {
+  const auto compute_send_time = [](const char* first, const char* second) -> Result<WallTime> {
+    const HttpHeaderView headers[] = {{"wakedb-request-time-ms", first}, {kSendTimeHeader, second}};
+    ASSIGN_OR_RETURN(const FreshnessHints hints, ParseFreshnessHeaders(headers));
+    return ComputeForStatements({"SELECT 1"}, hints).value().send_time;
+  };
+  EXPECT_EQ(compute_send_time("2000", "1000").value(), WallTime(2s));
+  EXPECT_EQ(compute_send_time("-5", "1000").value(), WallTime(1s));
+  EXPECT_GT(compute_send_time("9223372036854775807", "1").value(), WallTime(24h * 365 * 9999));
+  EXPECT_ERROR(compute_send_time("1.5", "1"), ErrorCode::kInvalidArgument, "Wakedb-Request-Time");
+}
+
 TEST(FreshnessHintsTest, RejectsTokensOfTwoDatabases) {
   const std::string query = MakeTokenQuery(MakeToken(1, 2));
   EXPECT_ERROR(ComputeForStatements({query, MakeTokenQuery(MakeToken(1))}),

@@ -1,6 +1,6 @@
 import * as libsql from "@libsql/client/http";
 
-import { formatFreshnessHint, type Freshness } from "./freshness.js";
+import { addRequestTime, formatFreshnessHint, type Freshness } from "./freshness.js";
 import { addOutcomeCheck, addRetries, type Fetch } from "./retry.js";
 import { addSessionTracking, Session } from "./session.js";
 
@@ -108,7 +108,7 @@ export function createClient(config: Config): Client {
   if (!url.pathname.endsWith("/")) url.pathname += "/";
   const openClient = (fetch: Fetch) => libsql.createClient({ ...config, url: url.href, fetch });
 
-  const sendRequest = addOutcomeCheck(config.fetch ?? fetch);
+  const sendRequest = addRequestTime(addOutcomeCheck(config.fetch ?? fetch));
   const retryingClient: libsql.Client = openClient(
     addRetries(
       addSessionTracking(sendRequest, session),

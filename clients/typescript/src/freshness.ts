@@ -1,3 +1,5 @@
+import type { Fetch } from "./retry.js";
+
 /**
  * What a read includes besides everything that its session has read or written:
  * - `"linearizable"`: every write acknowledged before the read arrived.
@@ -18,4 +20,15 @@ export function formatFreshnessHint(freshness: Freshness): string {
     );
   }
   return `/*+ max_staleness_ms=${maxStalenessMs} */ `;
+}
+
+/**
+ * Wraps `sendRequest` so that requests carry the current time. A node whose own clocks have missed a
+ * pause then proves its freshness again, instead of answering from an outdated state.
+ */
+export function addRequestTime(sendRequest: Fetch): Fetch {
+  return (request) => {
+    request.headers.set("Wakedb-Request-Time-Ms", String(Date.now()));
+    return sendRequest(request);
+  };
 }

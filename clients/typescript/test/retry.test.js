@@ -50,6 +50,18 @@ async function startMockServer(context, replies, config) {
   return { client: createClient({ url, ...config }), requests };
 }
 
+test("sends the current time with every request", async (context) => {
+  const { client, requests } = await startMockServer(context, []);
+  const startTime = Date.now();
+  await client.execute(INSERT);
+  await (await client.transaction()).execute(INSERT);
+  assert.equal(requests.length, 2);
+  for (const { headers } of requests) {
+    const time = Number(headers["wakedb-request-time-ms"]);
+    assert(time >= startTime && time <= Date.now(), `the request's time is ${time}`);
+  }
+});
+
 test("repeats a refused request unchanged, no earlier than Retry-After", async (context) => {
   const { client, requests } = await startMockServer(context, [
     replyWithError(429, "OVERLOADED", "1"),

@@ -50,9 +50,13 @@ struct Freshness {
   std::optional<CommitToken> min_token;
   // Overrides `max_staleness` for GetMaxSnapshotAge().
   std::optional<Duration> max_snapshot_age;
+  // F7: the latest time at which a client or node sent the request, by its own clock. Zero if none
+  // is known.
+  WallTime send_time;
 
   WAKEDB_FIELDS(max_staleness, min_token)
   WAKEDB_FIELDS_V3(max_snapshot_age)
+  WAKEDB_FIELDS_V4(send_time)
 };
 
 }  // namespace wakedb

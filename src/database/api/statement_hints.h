@@ -13,6 +13,8 @@ struct FreshnessHints {
 
   std::optional<Duration> max_staleness;
   std::optional<CommitToken> min_token;
+  // Freshness::send_time. No comment states it.
+  WallTime send_time;
 };
 
 // The combination of a statement's comments and the request's headers.

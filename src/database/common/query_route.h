@@ -9,6 +9,7 @@
 #include "database/api/session.h"
 #include "database/common/round_counts.h"
 #include "log/stream_recovery.h"
+#include "log/stream_writer.h"
 #include "runtime/runtime.h"
 #include "sql/connection.h"
 
@@ -67,6 +68,8 @@ struct ActiveQuery {
   bool IsIdempotent() const { return envelope.is_stateless_read || request.is_read_only; }
   bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
 
+  RequestTimes GetTimes() const { return {envelope.freshness.send_time, arrival_time}; }
+
   // Returns `bound` on a clock that is as slow as the protocol allows.
   static Duration ToLocalBound(Duration bound) {
     return bound / 100 * (100 - kClockRateMarginPercent);
@@ -76,8 +79,16 @@ struct ActiveQuery {
   // Whether a copy that is fresh as of `time` satisfies the staleness bound. The minimum time
   // means that nothing is known about the copy yet.
   bool AcceptsFreshTime(TimePoint time) const {
-    return IsWithinBound(time, envelope.freshness.max_staleness);
+    const Freshness& freshness = envelope.freshness;
+    if (!IsWithinBound(time, freshness.max_staleness)) return false;
+    if (!freshness.max_staleness || time >= arrival_time || freshness.send_time == WallTime())
+      return true;
+    // F7.
+    const Duration remaining_time = GetLocalBound() - (GetTime() - time);
+    return freshness.send_time <=
+           GetWallTime() + std::chrono::floor<WallTime::duration>(remaining_time);
   }
+  // By this node's clocks alone.
   bool IsWithinBound(TimePoint time, std::optional<Duration> bound) const {
     if (time == TimePoint::min()) return false;
     if (!bound || time >= arrival_time) return true;

@@ -288,15 +288,15 @@ std::shared_ptr<void> Primary::HoldDuringClaim(std::shared_ptr<void> resource) {
           }};
 }
 
-bool Primary::HasLease() {
+bool Primary::HasLease(const RequestTimes& request) {
   const State state = state_;
-  return (state == State::kActive || state == State::kQuiescing) && stream_->HasLease();
+  return (state == State::kActive || state == State::kQuiescing) && stream_->HasLease(request);
 }
 
-Status Primary::WaitForLease(TimePoint deadline) {
-  if (HasLease()) return {};
+Status Primary::WaitForLease(TimePoint deadline, const RequestTimes& request) {
+  if (HasLease(request)) return {};
   RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
-  RETURN_IF_ERROR(stream_->WaitForLease(deadline));
+  RETURN_IF_ERROR(stream_->WaitForLease(deadline, request));
   if (state_ <= State::kQuiescing) return {};
   return MakeError(ErrorCode::kFenced, "this node does not own database {}", GetName());
 }

@@ -28,7 +28,7 @@ Status ResultValidator::CheckToken() {
 
 void ResultValidator::StartProgram() {
   // Proven first, so that the read stays valid if the database is released while it runs.
-  is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease();
+  is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease(query_.GetTimes());
   observed_lsn_ = binding_.GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
 }
 
@@ -46,7 +46,7 @@ void ResultValidator::RecordCommit(Lsn lsn) {
 bool ResultValidator::TryProveFreshness() {
   // Results wait for the commit's confirmation, which shows that the stream was still open after
   // the query arrived.
-  is_fresh_ = is_fresh_ || has_committed_ || primary_.HasLease() ||
+  is_fresh_ = is_fresh_ || has_committed_ || primary_.HasLease(query_.GetTimes()) ||
               (query_.envelope.is_stateless_read &&
                query_.AcceptsFreshTime(primary_.GetInitialFreshTime()));
   return is_fresh_;

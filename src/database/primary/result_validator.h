@@ -28,7 +28,9 @@ class ResultValidator {
 
   // Returns whether the program's freshness is proven. Never suspends.
   bool TryProveFreshness();
-  Status WaitForLease() { return primary_.WaitForLease(wait_budget_.GetDeadline()); }
+  Status WaitForLease() {
+    return primary_.WaitForLease(wait_budget_.GetDeadline(), query_.GetTimes());
+  }
   Status WaitUntilResultsAreValid();
 
   Lsn GetObservedLsn() const { return observed_lsn_; }

@@ -42,8 +42,11 @@ struct ProbeMessage {
   Duration send_time{};
   // The subscriptions whose applied LSN has changed since the previous probe.
   std::vector<std::pair<SubscriptionId, Lsn>> applied_lsns;
+  // F7.
+  WallTime send_wall_time;
 
   WAKEDB_FIELDS(send_time, applied_lsns)
+  WAKEDB_FIELDS_V4(send_wall_time)
 };
 
 // Every subscription that has had an update, and is not listed, is fresh as of the probe.

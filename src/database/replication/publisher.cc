@@ -17,13 +17,18 @@ constexpr size_t kUpdateBytes = 128 * kKiB;
 // A replica that is further behind skips to the primary's base. Subscriptions share the records.
 constexpr size_t kMaxBacklogBytes = 16 * kMiB;
 
+struct ReceivedProbe {
+  Duration echoed_time{};
+  RequestTimes times;
+};
+
 // The sender's pending work. Primaries add to it from any worker.
 struct SendQueue {
   std::mutex mutex;
   ConditionVariable changed;
   std::set<SubscriptionId> changed_ids;
   // A newer probe supersedes an unanswered one.
-  std::optional<Duration> probe_send_time;
+  std::optional<ReceivedProbe> probe;
   bool is_closed = false;
 
   template <typename Function>
@@ -214,7 +219,8 @@ class Publisher {
       if (const auto subscription = FindSubscription(id))
         subscription->RecordReport(applied_lsn, min_round_trip_);
     }
-    queue_->UpdateQueue([&] { queue_->probe_send_time = probe.send_time; });
+    queue_->UpdateQueue(
+        [&] { queue_->probe = {probe.send_time, {probe.send_wall_time, GetTime()}}; });
     return {};
   }
 
@@ -222,33 +228,52 @@ class Publisher {
   Status SendPendingWork() {
     std::unique_lock lock(queue_->mutex);
     queue_->changed.WaitUntil(lock, kNoDeadline, [&] {
-      return queue_->is_closed || queue_->probe_send_time || !queue_->changed_ids.empty();
+      return queue_->is_closed || queue_->probe || !queue_->changed_ids.empty();
     });
     if (queue_->is_closed) return MakeError(ErrorCode::kUnavailable, "the channel is closed");
     std::set<SubscriptionId> changed_ids = std::exchange(queue_->changed_ids, {});
-    const std::optional<Duration> probe_send_time = std::exchange(queue_->probe_send_time, {});
+    std::optional<ReceivedProbe> probe = std::exchange(queue_->probe, {});
     lock.unlock();
 
     // A subscription that arrives after this point gets its first update after the reply.
     std::vector<std::pair<SubscriptionId, Lsn>> required_lsns;
-    if (probe_send_time) {
+    if (probe) {
+      probe = SelectProbeToAnswer(*probe);
       for (const auto& [id, subscription] : subscriptions_) {
         Primary& primary = subscription->GetPrimary();
-        required_lsns.emplace_back(id, primary.HasLease() ? primary.GetPipeline().GetShownLsn()
-                                                          : std::numeric_limits<Lsn>::max());
+        required_lsns.emplace_back(id, primary.HasLease(probe->times)
+                                           ? primary.GetPipeline().GetShownLsn()
+                                           : std::numeric_limits<Lsn>::max());
         if (!subscription->HasSentUpdate()) changed_ids.insert(id);
       }
     }
     for (const SubscriptionId id : changed_ids) RETURN_IF_ERROR(SendChange(id));
-    if (!probe_send_time) return {};
+    if (!probe) return {};
 
-    ProbeReplyMessage reply{*probe_send_time};
+    ProbeReplyMessage reply{probe->echoed_time};
     for (const auto& [id, required_lsn] : required_lsns) {
       const auto subscription = FindSubscription(id);
       if (!subscription || subscription->GetSentLsn() < required_lsn)
         reply.excluded_ids.push_back(id);
     }
     return SendMessage(std::move(reply));
+  }
+
+  // F7. If the sender's clock is ahead, no lease ever covers the newest probe. An earlier one is
+  // then answered, until a renewal has followed its arrival.
+  ReceivedProbe SelectProbeToAnswer(const ReceivedProbe& newest) {
+    const auto needs_renewal = [&](const ReceivedProbe& probe) {
+      return std::ranges::any_of(subscriptions_, [&](const auto& entry) {
+        Primary& primary = entry.second->GetPrimary();
+        return !primary.HasLease(probe.times) && primary.HasLease();
+      });
+    };
+    if (!needs_renewal(newest)) {
+      held_probe_.reset();
+      return newest;
+    }
+    if (!held_probe_) held_probe_ = newest;
+    return needs_renewal(*held_probe_) ? *held_probe_ : std::exchange(*held_probe_, newest);
   }
 
   Status SendChange(SubscriptionId id) {
@@ -282,6 +307,7 @@ class Publisher {
   const std::shared_ptr<SendQueue> queue_ = std::make_shared<SendQueue>();
   std::map<SubscriptionId, std::shared_ptr<Subscription>> subscriptions_;
   Duration min_round_trip_ = 1h;
+  std::optional<ReceivedProbe> held_probe_;
 };
 
 }  // namespace

@@ -96,7 +96,12 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
   has_demand_ = true;
   demanded_.NotifyAll();
   const TimePoint fresh_as_of = fresh_as_of_;
-  if (!is_subscribed_ || fresh_as_of == TimePoint::min()) return false;
+  if (!is_subscribed_) {
+    // F7: if only the sender's clock demands a newer proof, the primary may be unable to answer.
+    return has_token() && query.IsWithinBound(fresh_as_of, freshness.max_staleness) &&
+           progressed_.WaitUntil(lock, GetTime() + (query.deadline - GetTime()) / 2, is_satisfied);
+  }
+  if (fresh_as_of == TimePoint::min()) return false;
   if (query.IsLinearizable()) {
     // Probes are periodic too, so an old reply shows a stalled owner.
     if (!request_probe_ || query.arrival_time - fresh_as_of > kMaxAwaitedShortfall) return false;

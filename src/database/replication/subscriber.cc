@@ -140,14 +140,14 @@ class Subscriber::Link {
         AppendProbe(messages);
       }
       for (const auto& message : messages)
-        RETURN_IF_ERROR(channel_->SendMessage(SerializeValue(message)));
+        RETURN_IF_ERROR(channel_->SendMessage(SerializeValue(message, node_.GetFormatLevel())));
     }
   }
 
   // Also reports usage, and ends the subscriptions of closed replicas.
   void AppendProbe(std::vector<SubscriberMessage>& messages) {
     const TimePoint now = GetTime();
-    ProbeMessage probe{now.time_since_epoch()};
+    ProbeMessage probe{.send_time = now.time_since_epoch(), .send_wall_time = GetWallTime()};
     for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
       const auto& [id, subscription] = *entry++;
       const bool is_closed = subscription->replica->IsClosed();

@@ -36,9 +36,12 @@ struct ForwardingOptions {
   Duration timeout{};
   // The id for the binding of the answer, so that the sender can refresh it before it has that.
   std::optional<UniqueId> next_binding_id;
+  // F7.
+  WallTime send_time;
 
   WAKEDB_FIELDS(timeout)
   WAKEDB_FIELDS_V3(next_binding_id)
+  WAKEDB_FIELDS_V4(send_time)
 };
 
 // The sender's instance has references.
@@ -173,7 +176,9 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   const absl::Cleanup stop_refresh = [&] { refresh_source.request_stop(); };
   const std::string message = SerializeValue(
       ForwardedQuery<const QueryEnvelope&, const QueryRequest&>{
-          query.envelope, query.request, {query.deadline - GetTime(), next_binding_id}},
+          query.envelope,
+          query.request,
+          {query.deadline - GetTime(), next_binding_id, GetWallTime()}},
       level);
   std::string fragments;
   MemoryReservation fragment_reservation;
@@ -224,7 +229,8 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
                                                  const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(auto forwarded, DeserializeValue<ForwardedQuery<>>(message, "forwarded query"));
   auto& [envelope, request, options] = forwarded;
-  const auto& [timeout, next_binding_id] = options;
+  const auto& [timeout, next_binding_id, send_time] = options;
+  envelope.freshness.send_time = std::max(envelope.freshness.send_time, send_time);
   request.stop_token = stop_token;
   const WorkScope scope(ClassifyQuery(envelope));
   ResourceCharge fiber_charge(Resource::kRequestFibers);

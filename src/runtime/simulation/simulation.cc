@@ -82,6 +82,18 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
       pause_end_time_ = GetTime();
     scheduler_.SetPaused(state_, paused);
   }
+  void SetFrozen(bool is_frozen) override {
+    const Duration now = scheduler_.GetSimulatedTime();
+    if (is_frozen) {
+      pause_start_time_ = GetTime();
+      freeze_simulated_time_ = now;
+    } else {
+      state_.clock_origin = pause_start_time_;
+      state_.clock_origin_simulated_time = now;
+      wall_clock_offset_ -= now - freeze_simulated_time_;
+    }
+    scheduler_.SetPaused(state_, is_frozen);
+  }
   TimePoint DetectLastPauseEnd() override { return pause_end_time_; }
   void SetClockRate(double rate) override { scheduler_.SetClockRate(state_, rate); }
   void SetCpuUtilization(double utilization) override {
@@ -150,6 +162,7 @@ class Process final : public SimulatedProcess, public Runtime, public Disk {
   Duration busy_time_{};
   Duration wall_clock_offset_{};
   TimePoint pause_start_time_;
+  Duration freeze_simulated_time_{};
   TimePoint pause_end_time_ = TimePoint::min();
   bool disk_full_ = false;
   Duration disk_read_delay_{};

@@ -15,6 +15,8 @@ class SimulatedProcess {
   virtual void Kill() = 0;
   // Like SIGSTOP and SIGCONT: its clock keeps running and its sockets stay open.
   virtual void SetPaused(bool paused) = 0;
+  // Like the pause of a virtual machine that both of its clocks miss. Not during SetPaused().
+  virtual void SetFrozen(bool is_frozen) = 0;
   // From now on its monotonic clock runs at `rate` times simulated time.
   virtual void SetClockRate(double rate) = 0;
   // Sets the rate of Runtime::ReadWorkerBusyTime(), initially 0. It slows nothing down.

@@ -2,6 +2,7 @@
 
 #include "cluster/message_stream.h"
 #include "runtime/runtime.h"
+#include "server/freshness_hints.h"
 #include "server/json_writer.h"
 
 namespace wakedb {
@@ -137,11 +138,12 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
                                    std::string_view body, bool is_idempotent,
                                    HttpExchange& exchange) {
   const HttpRequestHead& head = exchange.GetRequest();
-  const std::string request =
-      SerializeValue(ForwardedRequest{std::string(database_name), std::string(head.path),
-                                      HttpHeaders(head.headers.begin(), head.headers.end()),
-                                      std::string(body), /*accepts_error_field=*/true, url},
-                     node.GetFormatLevel());
+  HttpHeaders headers(head.headers.begin(), head.headers.end());
+  headers.emplace_back(kSendTimeHeader, std::to_string(GetWallTime().time_since_epoch() / 1ms));
+  const std::string request = SerializeValue(
+      ForwardedRequest{std::string(database_name), std::string(head.path), std::move(headers),
+                       std::string(body), /*accepts_error_field=*/true, url},
+      node.GetFormatLevel());
   const auto decode_response = [](std::string_view bytes) {
     return DeserializeValue<ForwardedResponse>(bytes, "forwarded response");
   };

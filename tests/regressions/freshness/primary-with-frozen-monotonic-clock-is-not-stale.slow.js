@@ -1,56 +1,6 @@
 // A primary that resumes after a takeover must serve no stale linearizable read, although its monotonic clocks stood still.
-// SIGSTOP and a preloaded library imitate the paused virtual machine. CONTROL=1 lets the clocks count the pause.
+// CONTROL=1 lets the clocks count the pause.
 // Bug id: known-22.
-import fs from "node:fs";
-import path from "node:path";
-import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
-import { buildPreloadLauncher } from "../support/known_support.js";
-import { ManualCluster } from "../support/ops_cluster.js";
+import { checkResumedPrimary } from "../support/hidden_pause.js";
 
-const cluster = await ManualCluster.start({ profile: "standard" });
-const pausedTimePath = path.join(cluster.directory, "paused-time");
-fs.writeFileSync(pausedTimePath, Buffer.alloc(8));
-const pausedNode = await cluster.addNode("us-1", "us", {
-  binary: buildPreloadLauncher({ PAUSED_TIME_PATH: pausedTimePath }),
-});
-await cluster.requireAdmin(pausedNode, "PUT", "/databases/shop", {});
-await cluster.requireSql(pausedNode, "shop", [
-  "CREATE TABLE counter (value)",
-  "INSERT INTO counter VALUES (1)",
-]);
-const otherNode = await cluster.addNode("us-2", "us");
-await sleep(2000);
-const sendReads = () =>
-  Promise.all(
-    Array.from({ length: 8 }, () =>
-      cluster.runSql(pausedNode, "shop", "SELECT value FROM counter"),
-    ),
-  );
-if (!(await sendReads())[0].headers.get("wakedb-served-by").includes("us-1"))
-  throw new Error("us-1 is not the primary");
-
-pausedNode.process.kill("SIGSTOP");
-await sleep(20);
-const pauseStartNs = process.hrtime.bigint();
-await waitUntil(
-  async () =>
-    (await cluster.runSql(otherNode, "shop", "UPDATE counter SET value = 2")).status === 200,
-  60000,
-  "the other node commits",
-);
-await sleep(1000);
-const pendingReads = sendReads();
-await sleep(500);
-const pausedNs = process.hrtime.bigint() - pauseStartNs;
-if (!IS_CONTROL)
-  fs.writeFileSync(pausedTimePath, new Uint8Array(BigInt64Array.of(pausedNs).buffer), {
-    flag: "r+",
-  });
-pausedNode.process.kill("SIGCONT");
-const outcomes = (await pendingReads).map(
-  (response) => response.rows[0]?.[0][0] ?? `status ${response.status}`,
-);
-reportVerdict(
-  outcomes.includes("1"),
-  `after a pause of ${pausedNs / 1000000n} ms and an acknowledged write of 2, linearizable reads returned [${outcomes}]`,
-);
+await checkResumedPrimary({ pausesWallClock: false, sendsRequestTime: false });

@@ -48,6 +48,14 @@ class FaultInjector {
     std::vector<FaultKind> kinds = {DrawElement(kKinds)};
     std::ranges::copy_if(kKinds, std::back_inserter(kinds),
                          [](const auto&) { return DrawOneIn(3); });
+    // F7 needs the time of each request, and right clocks on the other nodes.
+    const auto shifts_clock = [](const FaultKind& kind) {
+      return kind.inject == &FaultInjector::ShiftWallClock;
+    };
+    if (targets_.options.sends_request_time && std::ranges::none_of(kinds, shifts_clock) &&
+        DrawOneIn(2)) {
+      kinds.push_back({"hidden_pause", &FaultInjector::FreezeNode, true});
+    }
     SetInterceptors([this](const InterceptedRequest& request, RequestBehavior& behavior) {
       CheckCommitTime(request);
       for (const auto& rule : request_rules_) rule(request, behavior);
@@ -131,6 +139,17 @@ class FaultInjector {
     cluster_.GetProcess(node_id).SetPaused(true);
     WaitForFaultEnd();
     cluster_.GetProcess(node_id).SetPaused(false);
+  }
+
+  // Only one node's clock may fall behind. It resumes without the store, so it cannot read its
+  // seal.
+  void FreezeNode(const std::string& node_id) {
+    if (frozen_node_id_.empty()) frozen_node_id_ = node_id;
+    if (frozen_node_id_ != node_id) return;
+    cluster_.GetProcess(node_id).SetFrozen(true);
+    TakeOverUnnoticed(node_id);
+    cluster_.GetProcess(node_id).SetFrozen(false);
+    SetUntilFaultEnd(targets_.node_faults[node_id].drops_store_requests);
   }
 
   // Isolates the node, or blocks a random subset of its links in one direction each.
@@ -285,6 +304,7 @@ class FaultInjector {
   std::set<std::string> stopped_node_ids_;
   // The nodes whose clock has been over kMaxCommitTimeLead ahead.
   std::set<std::string> fast_node_ids_;
+  std::string frozen_node_id_;
   // They never suspend.
   std::list<MemoryStore::Interceptor> request_rules_;
   size_t fault_count_ = 0;

@@ -100,6 +100,7 @@ TestClusterOptions DrawClusterOptions() {
   options.store_profile = DrawValue({"express", "standard", "faulty", "faulty"});
   using enum TimestampRounding;
   options.timestamp_rounding = DrawValue({kNone, kDown, kUp});
+  options.sends_request_time = DrawOneIn(2);
   options.region_round_trip = DrawValue<Duration>({2ms, 30ms, 150ms});
   options.shares_bucket = DrawOneIn(3);
   VarySetting(options.membership, {{250ms, 750ms}, {1s, 3s}});

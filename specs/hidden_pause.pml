@@ -1,0 +1,103 @@
+/* F7: the clocks of the owner or of a replica stand still during a pause, while another node takes
+ * over and commits. One read arrives with its sender's time, which is right. The owner serves it as
+ * linearizable, and the replica with a bound (src/log/stream_writer.cc, src/database/replication). */
+
+#include "rules.inc"
+
+#ifndef MAX_TIME
+#define MAX_TIME 6
+#endif
+#define LEASE 2
+#define BOUND 1
+#define OWNER 0
+#define REPLICA 1
+
+byte now;
+byte clock[2];
+bit paused_node;
+
+bool is_sealed, is_written;
+byte seal_time, write_time;
+
+/* A tick holds many events, so flags order a proof after an arrival. */
+byte lease_expiry;
+bool lease_follows_read, lease_follows_probe;
+
+bool has_read, must_see_write;
+bit read_node;
+byte read_send_time, read_arrival_time;
+
+bool is_probe_at_owner;
+bool is_fresh, proof_follows_read;
+byte fresh_time;
+
+#define IS_READ_AT(node) (has_read && read_node == node)
+#define HAS_LEASE (clock[OWNER] < lease_expiry)
+
+active proctype AdvanceTime() {
+  if
+  :: paused_node = OWNER
+  :: paused_node = REPLICA
+  fi;
+  do
+  :: d_step { now < MAX_TIME -> now++; clock[OWNER]++; clock[REPLICA]++ }
+  :: d_step { now < MAX_TIME -> now++; clock[1 - paused_node]++ }
+  od
+}
+
+/* T2 and T4. The replica never gets this commit. */
+active proctype TakeOver() {
+  d_step { is_sealed = true; seal_time = now };
+  d_step { now >= seal_time + LEASE -> is_written = true; write_time = now }
+}
+
+/* F1. */
+active proctype RenewLease() {
+  byte start_time;
+  bool follows_read, follows_probe;
+  do
+  :: d_step {
+       !is_sealed; /* The GET is sent, and finds the slot empty. */
+       start_time = clock[OWNER];
+       follows_read = IS_READ_AT(OWNER); follows_probe = is_probe_at_owner
+     };
+     d_step {
+       lease_expiry = start_time + LEASE;
+       lease_follows_read = follows_read || (NO_F7_LATER_LEASE && IS_READ_AT(OWNER));
+       lease_follows_probe = follows_probe;
+       start_time = 0; follows_read = false; follows_probe = false
+     }
+  od
+}
+
+/* F3, for one probe. */
+active proctype ProbeOwner() {
+  byte send_time;
+  bool follows_read;
+  d_step { send_time = clock[REPLICA]; follows_read = IS_READ_AT(REPLICA) };
+  is_probe_at_owner = true;
+  HAS_LEASE && (send_time < lease_expiry || lease_follows_probe || NO_F7_PROBE_TIME);
+  d_step {
+    is_fresh = true; fresh_time = send_time;
+    proof_follows_read = follows_read || (NO_F7_LATER_PROBE && IS_READ_AT(REPLICA))
+  }
+}
+
+active proctype Read() {
+  atomic {
+    if
+    :: read_node = OWNER; must_see_write = is_written
+    :: read_node = REPLICA; must_see_write = is_written && write_time + BOUND < now
+    fi;
+    has_read = true; read_send_time = now; read_arrival_time = clock[read_node]
+  };
+  if
+  :: read_node == OWNER && HAS_LEASE &&
+     (read_send_time < lease_expiry || lease_follows_read || NO_F7_OWNER) ->
+     assert(!must_see_write) /* linearizability */
+  :: read_node == REPLICA && is_fresh &&
+     (proof_follows_read || (read_arrival_time <= fresh_time + BOUND &&
+                             (read_send_time <= fresh_time + BOUND || NO_F7_REPLICA))) ->
+     assert(!must_see_write) /* bounded-staleness */
+  fi
+}
