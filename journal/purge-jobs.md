@@ -47,6 +47,8 @@ Each is removed by `DELETE ?purge=true` in its own region. Single runs.
 | Databases a second with 24 clients | 3.2 | 7.7 |
 | Databases a second with 240 clients | 27 (1,402 in 52 s) | 78 (10,000 in 129 s) |
 
+Those figures are from a reconciler that listed once a minute. At 10 s it repeats more first passes: 70 LISTs for each database, and 10,000 in 120 s.
+
 | Change | LISTs saved |
 |---|---|
 | List `deleted/` and `purge-hints/` only if a manifest shows that the name was reused (P3), for 12 GETs | 384 |
