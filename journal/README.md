@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Takeover: scanning, sealing and detecting lost segments](takeover.md)
 - [A takeover at the cost of a wake](takeover-cost.md)
 - [Rolling restart under load](rolling-restart.md)
+- [Which wall clock a node may believe](clocks.md)
 - [Changing formats during a rolling upgrade](format-levels.md)
 - [Dropping the releases before 0.3.0](old-releases.md)
 

@@ -4,7 +4,7 @@
 
 Two drivers continue on a new stream without telling the application. `libsql` closes its stream after each write outside a transaction, and
 `@tursodatabase/serverless` drops its baton after any failed request. The rest of a transaction then autocommitted ([driver-02](bugs/driver-02-lost-baton.md)),
-`foreign_keys = OFF` ended at the next write ([client-44](bugs/client-44-libsql-loses-pragmas.md)), a bounded read missed its own write
+`foreign_keys = OFF` ended at the next write ([client-44](bugs/client-44-libsql-closes-stream.md)), a bounded read missed its own write
 ([client-113](bugs/client-113-failed-request-loses-session-token.md)), and `last_insert_rowid()` was 0 after `run()`.
 
 We had shown that such a request has the same bytes as another client's, and concluded that no node can fix it. That overlooked that the node chooses
