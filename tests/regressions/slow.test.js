@@ -8,6 +8,7 @@ const intermittentBugIds = [
   "core-111",
   "core-112",
   "core-114",
+  "core-300",
   "ops-112",
   "sql-122",
 ];
