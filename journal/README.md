@@ -141,6 +141,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Review against the specifications](specification-review.md)
 - [Review of the performance changes after 0.1.0](code-review.md)
 - [Independent check of the final code](final-check.md)
+- [Independent check of the fixes of the known issues after 0.3.0](check-of-known-fixes.md)
 - [Review of the tests that changed after 0.2.0](changed-tests.md)
 - [Shorter and stricter CI](ci-duration.md)
 - [Leads in membership, takeover and the store](leads-cluster.md)

@@ -37,7 +37,8 @@ The same dialect loses the writes between its `INSERT INTO __new_NAME ... SELECT
 | Record the LSN of the copy | The two statements share no session, and a write to another table would cause a refusal. |
 | Compare the rows | Chosen: `GROUP BY` over both tables with a sign, which needs no key and counts duplicates. |
 
-A join could apply the new column's affinity exactly, but is quadratic in duplicates. Instead, a column whose type has changed compares numbers and their text as equal.
+A join could apply the new column's affinity exactly, but is quadratic in duplicates. Instead, both sides of a column whose type has changed get an expression for that affinity.
+The first version compared every such column as numbers, and so missed an update from `'1'` to `'001'` when `text` became `text(10)`.
 An edited migration may convert values while it copies them. So the check applies neither in a transaction nor to a session that has changed a row, which has
 probably made the copy itself. A converting copy from another stream is refused, with the advice to use a transaction.
 

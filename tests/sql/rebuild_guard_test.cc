@@ -37,6 +37,14 @@ SQL_TEST(RebuildGuardTest, RefusesAfterEachKindOfWrite) {
   }
 }
 
+SQL_TEST(RebuildGuardTest, DistinguishesSpellingsOfANumberThatTheCopyKeeps) {
+  constexpr char kUpdateSql[] = R"(UPDATE "a""?" SET "b""?" = '01.5' WHERE id = 2)";
+  for (const char* type : {"text(10)", "VARCHAR", "CLOB", "BLOB"})
+    EXPECT_EQ(RebuildTable(type, kUpdateSql), "SQLITE_CONSTRAINT") << type;
+  for (const char* type : {"REAL", "CHARINT"})
+    EXPECT_EQ(RebuildTable(type, kUpdateSql), "") << type;
+}
+
 // Their copies can differ on purpose.
 SQL_TEST(RebuildGuardTest, IgnoresTransactionsAndSessionsThatHaveWritten) {
   constexpr char kConversionSql[] = R"(UPDATE "__new_a""?" SET id = -id)";

@@ -1,7 +1,7 @@
-import driver from "@libsql/sqlite3";
 import type { Knex } from "knex";
 import SqliteTransaction from "knex/lib/dialects/sqlite3/execution/sqlite-transaction.js";
 import SqliteClient from "knex/lib/dialects/sqlite3/index.js";
+import { Connection } from "./connection.js";
 import { OptionalResult } from "./optional-result.js";
 
 /** Knex's own commit() resolves after a failure, which only `executionPromise` reports. */
@@ -26,15 +26,26 @@ function isSqlError(error: unknown): boolean {
 }
 
 export class WakedbClient extends SqliteClient {
+  /** Knex would otherwise load the package sqlite3. */
   override _driver(): unknown {
-    return driver;
+    return Connection;
+  }
+
+  override acquireRawConnection(): Promise<Connection> {
+    const { filename } = this.connectionSettings as { filename: string };
+    return Promise.resolve(new Connection(filename));
+  }
+
+  /** A draining node closes its idle WebSockets. */
+  override validateConnection(connection: Connection): Promise<boolean> {
+    return Promise.resolve(!connection.isClosed());
   }
 
   override transaction(container: unknown, config: unknown, outer: unknown): Knex.Transaction {
     return new CheckedTransaction(this, container, config, outer) as unknown as Knex.Transaction;
   }
 
-  override async _query(connection: SqliteClient.Connection, query: { sql: string }) {
+  override async _query(connection: Connection, query: { sql: string }) {
     try {
       return await super._query(connection, query);
     } catch (error) {

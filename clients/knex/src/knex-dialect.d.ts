@@ -5,14 +5,7 @@ declare module "knex/lib/dialects/sqlite3/index.js" {
 
   class SqliteClient extends Knex.Client {
     _driver(): unknown;
-    _query(connection: SqliteClient.Connection, query: { sql: string }): Promise<unknown>;
-  }
-
-  namespace SqliteClient {
-    interface Connection {
-      /** If set, the pool replaces the connection and logs this value. */
-      __knex__disposed?: unknown;
-    }
+    _query(connection: unknown, query: { sql: string }): Promise<unknown>;
   }
 
   export = SqliteClient;

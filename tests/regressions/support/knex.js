@@ -1,11 +1,15 @@
 import { requirePackage } from "./harness.js";
 
-/** With STOCK_KNEX=1, it is Knex's own SQLite dialect on the same driver, as in @libsql/knex-libsql 0.1. */
-export function createKnex(url) {
-  const config = requirePackage("@wakedb/knex").createKnexConfig({ url, authToken: "unchecked" });
-  if (process.env.STOCK_KNEX) {
-    delete config.client.prototype.transaction;
-    delete config.client.prototype._query;
+/** Knex's own SQLite dialect on the driver of @libsql/knex-libsql 0.1, which adds nothing else. */
+class StockClient extends requirePackage("knex/lib/dialects/sqlite3/index.js") {
+  _driver() {
+    return requirePackage("@libsql/sqlite3");
   }
-  return requirePackage("knex")(config);
+}
+
+/** Uses @wakedb/knex, or with STOCK_KNEX=1 that class. */
+export function createKnex(url, options = {}) {
+  const config = requirePackage("@wakedb/knex").createKnexConfig({ url, authToken: "unchecked" });
+  if (process.env.STOCK_KNEX) config.client = StockClient;
+  return requirePackage("knex")({ ...config, ...options });
 }
