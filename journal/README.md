@@ -133,6 +133,7 @@ Each entry records one design decision: the problem, the options that were tried
 ## Testing and reviews
 
 - [The cluster simulation](simulation.md)
+- [Drivers in the simulation](driver-simulation.md)
 - [Model checking the protocol as built](model-checking.md)
 - [History checker](history-checker.md)
 - [Fuzzing behind checksums, and the sanitizers](fuzzing.md)

@@ -87,6 +87,7 @@ void TestCluster::StopNode(const std::string& node_id, Duration timeout) {
   std::ignore = CallInProcess(node, [&] {
     const TimePoint deadline = GetTime() + timeout;
     node.service->DrainDatabases(deadline);
+    if (node.frontend) node.frontend->DrainConnections(deadline);
     node.peers->DrainCalls(deadline);
     return node.membership->PublishState(NodeState::kDown, deadline);
   });
@@ -130,6 +131,10 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
   }
   ASSIGN_OR_RETURN(node.service, StartDatabaseService(node.stores, *node.peers, *node.membership,
                                                       options_.database, deadline));
+  if (options_.start_frontend) {
+    ASSIGN_OR_RETURN(node.frontend,
+                     options_.start_frontend(*node.service, *node.peers, *node.membership));
+  }
   return {};
 }
 

@@ -16,6 +16,13 @@
 
 namespace wakedb {
 
+// Serves a node's clients over the network.
+class TestFrontend {
+ public:
+  virtual ~TestFrontend() = default;
+  virtual void DrainConnections(TimePoint deadline) = 0;
+};
+
 struct TestClusterOptions {
   // Node ids are "<region>-<index>", from 0.
   std::vector<std::string> regions = {"us"};
@@ -41,6 +48,9 @@ struct TestClusterOptions {
       wrap_store;
   std::function<std::unique_ptr<Membership>(const NodeRef&, std::unique_ptr<Membership>)>
       wrap_membership;
+  // Optional, and called likewise.
+  std::function<Result<std::unique_ptr<TestFrontend>>(DatabaseService&, PeerNetwork&, Membership&)>
+      start_frontend;
 };
 
 struct QueryResult {
@@ -130,6 +140,7 @@ class TestCluster {
     std::unique_ptr<PeerNetwork> peers;
     std::unique_ptr<Membership> membership;
     std::unique_ptr<DatabaseService> service;
+    std::unique_ptr<TestFrontend> frontend;
     bool is_killed = false;
     std::list<std::function<void()>> kill_handlers;
   };

@@ -9,12 +9,13 @@ constexpr Duration kTimeout = 5min;
 
 }  // namespace
 
-WebSocketClient::WebSocketClient(const Address& address, std::string_view header_lines)
+WebSocketClient::WebSocketClient(const Address& address, std::string_view header_lines,
+                                 std::string_view database_name)
     : socket_(GetRuntime().GetNetwork().Connect(address, GetTime() + kTimeout).value()) {
   const std::string head = fmt::format(
-      "GET /db/shop/ HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+      "GET /db/{}/ HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
       "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n{}\r\n",
-      header_lines);
+      database_name, header_lines);
   socket_->WriteBytes(head, GetTime() + kTimeout).value();
   while (!response_head_.ends_with("\r\n\r\n")) response_head_ += ReadBytes(1);
 }

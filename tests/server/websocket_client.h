@@ -17,8 +17,9 @@ class WebSocketClient {
   static constexpr uint8_t kPing = 9;
   static constexpr uint8_t kPong = 10;
 
-  // Connects to database "shop". Each of `header_lines` ends with CRLF.
-  explicit WebSocketClient(const Address& address, std::string_view header_lines = "");
+  // Each of `header_lines` ends with CRLF.
+  explicit WebSocketClient(const Address& address, std::string_view header_lines = "",
+                           std::string_view database_name = "shop");
 
   const std::string& GetResponseHead() const { return response_head_; }
 

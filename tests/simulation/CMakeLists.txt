@@ -1,7 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS simulator/*.cc)
 list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
-add_library(wakedb_simulator STATIC ${sources} ../database/test_cluster.cc)
-target_link_libraries(wakedb_simulator PUBLIC wakedb_database wakedb_test_support GTest::gtest)
+add_library(wakedb_simulator STATIC ${sources} ../database/test_cluster.cc
+  ../server/websocket_client.cc)
+target_link_libraries(wakedb_simulator PUBLIC wakedb_server wakedb_test_support GTest::gtest)
 
 add_executable(simulate simulator/main.cc)
 if(NOT WAKEDB_SANITIZE)

@@ -18,6 +18,7 @@ constexpr rlimit kCpuSecondsPerSeed = {300, 300};
 struct RunnerOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
+  uint64_t seed_step = 1;
   size_t job_count = 1;
   size_t max_failure_count = 20;
   bool prints_summaries = false;
@@ -43,7 +44,7 @@ int RunSeeds(const RunnerOptions& options) {
   while (true) {
     while (running_seeds.size() < options.job_count && started_count < options.seed_count &&
            failed_seeds.size() < options.max_failure_count) {
-      const uint64_t seed = options.first_seed + started_count++;
+      const uint64_t seed = options.first_seed + options.seed_step * started_count++;
       const pid_t process_id = fork();
       WAKEDB_CHECK(process_id >= 0);
       if (process_id == 0) RunSeedAndExit(seed, options);
@@ -70,6 +71,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--first-seed", options.first_seed, "First seed of the range");
   app.add_option("--seed-count", options.seed_count, "Number of seeds");
+  app.add_option("--seed-step", options.seed_step, "Difference between consecutive seeds");
   app.add_option("--jobs", options.job_count, "Concurrent processes")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);

@@ -56,6 +56,9 @@ void PromiseChecker::CheckFinalToken(const CommitToken& token) {
 }
 
 void PromiseChecker::RecordCommit(const CommitToken& token, WriteId write_id) {
+  if (write_id < 0)
+    ReportViolation(
+        fmt::format("partial transaction: write {} at {}", -write_id, token.ToString()));
   DatabaseHistory& database = databases_[token.database_id];
   const auto [entry, is_new] = database.writes_by_lsn.emplace(token.lsn, write_id);
   if (entry->second != write_id) {

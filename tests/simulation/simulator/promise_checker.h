@@ -9,7 +9,7 @@
 
 namespace wakedb {
 
-// Positive, and unique in one simulation.
+// Positive, and unique in one simulation. Its negation marks a part of that write's transaction.
 using WriteId = int64_t;
 
 // What a client asked of a database, and when.

@@ -33,6 +33,13 @@ std::string MakeInsertSql(WriteId write_id, size_t payload_bytes) {
                      write_id, payload_bytes);
 }
 
+std::array<std::string, 2> MakeTwoPartInsertSql(WriteId write_id, size_t payload_bytes) {
+  return {MakeInsertSql(-write_id, 0),
+          fmt::format("REPLACE INTO history SELECT max(position), iif(count(*), {0}, -{0}), {1} "
+                      "FROM history WHERE write_id = -{0} RETURNING position",
+                      write_id, payload_bytes)};
+}
+
 std::string MakeSelectSql(size_t padding_bytes) {
   return fmt::format(
       "SELECT write_id, CASE WHEN position + 4 <= (SELECT max(position) FROM history) THEN 1 "

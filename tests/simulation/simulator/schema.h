@@ -15,6 +15,10 @@ std::string MakeInitialFile(uint32_t page_size, bool uses_auto_vacuum);
 // The statement returns the write's position in `history`, which is the LSN of its commit.
 std::string MakeInsertSql(WriteId write_id, size_t payload_bytes);
 
+// Two statements of one transaction, which together equal MakeInsertSql(). Either alone inserts the
+// negated id.
+std::array<std::string, 2> MakeTwoPartInsertSql(WriteId write_id, size_t payload_bytes);
+
 // The statement returns each write id with `padding_bytes` of padding, and verifies `payloads`.
 std::string MakeSelectSql(size_t padding_bytes = 0);
 

@@ -3,7 +3,9 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "tests/simulation/simulator/driver_workload.h"
 #include "tests/simulation/simulator/fault_injector.h"
+#include "tests/simulation/simulator/hrana_frontend.h"
 #include "tests/simulation/simulator/random_choice.h"
 #include "tests/simulation/simulator/restore_workload.h"
 #include "tests/simulation/simulator/schema.h"
@@ -48,6 +50,7 @@ void RunClients(Workload& workload, const Schedule& schedule, Duration mean_inte
 }
 
 void RunSessions(Workload& workload, const Schedule& schedule) {
+  if (workload.options.start_frontend) return RunDriverApplications(workload, schedule);
   RunClients(workload, schedule, DrawValue<Duration>({50ms, 100ms, 300ms}),
              [&](const std::string& node_id) {
                RunRandomSession(workload, node_id, DrawDatabaseName(workload));
@@ -146,7 +149,7 @@ void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& 
   CheckPurgeJobs(workload);
 }
 
-SeedOutcome RunScenario(Simulation& simulation) {
+SeedOutcome RunScenario(Simulation& simulation, bool uses_drivers, ClientDefect client_defect) {
   std::map<std::string, NodeFaults> node_faults;
   TestClusterOptions options = DrawClusterOptions();
   options.wrap_store = [&](const std::string& node_id, std::shared_ptr<ObjectStore> store) {
@@ -155,12 +158,14 @@ SeedOutcome RunScenario(Simulation& simulation) {
   options.wrap_membership = [&](const NodeRef& node, std::unique_ptr<Membership> membership) {
     return CreateFaultyMembership(node, std::move(membership), node_faults[node->id]);
   };
+  if (uses_drivers) AddHranaFrontend(options);
   TestCluster cluster(simulation, options);
 
   Workload workload{cluster,
                     options,
                     MakeInitialFile(options.database.default_page_size, DrawOneIn(3)),
                     {"first", "second", "third"}};
+  workload.client_defect = client_defect;
   workload.permanent_names.resize(DrawValue({1, 2, 3}));
   if (DrawOneIn(2)) workload.transient_names = {"transient-a", "transient-b"};
   for (const std::string& name : workload.permanent_names)
@@ -182,14 +187,14 @@ SeedOutcome RunScenario(Simulation& simulation) {
 
 }  // namespace
 
-SeedOutcome SimulateSeed(uint64_t seed, bool prints_log) {
+SeedOutcome SimulateSeed(uint64_t seed, bool prints_log, ClientDefect client_defect) {
   const auto previous_logger = spdlog::default_logger();
   SeedOutcome outcome;
   RunSimulation(seed, [&](Simulation& simulation) {
     spdlog::set_default_logger(
         std::make_shared<spdlog::logger>("simulation", std::make_shared<SimulatedTimeSink>()));
     spdlog::default_logger()->set_level(prints_log ? spdlog::level::debug : spdlog::level::off);
-    outcome = RunScenario(simulation);
+    outcome = RunScenario(simulation, seed % kDriverSeedStep == 1, client_defect);
   });
   spdlog::set_default_logger(previous_logger);
   return outcome;

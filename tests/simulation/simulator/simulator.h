@@ -14,8 +14,12 @@ struct SeedOutcome {
   bool operator==(const SeedOutcome&) const = default;
 };
 
+// The seeds 1, 1 + kDriverSeedStep, ... have models of drivers on HTTP instead of direct sessions.
+inline constexpr uint64_t kDriverSeedStep = 4;
+
 // Runs a cluster under the settings, workload and faults that `seed` selects. It leaks what the
 // cluster's fibers own. `prints_log` prints the nodes' and clients' log with simulated times.
-SeedOutcome SimulateSeed(uint64_t seed, bool prints_log = false);
+SeedOutcome SimulateSeed(uint64_t seed, bool prints_log = false,
+                         ClientDefect client_defect = ClientDefect::kNone);
 
 }  // namespace wakedb

@@ -8,6 +8,17 @@ namespace wakedb {
 // By event name, such as "replica_read".
 using EventCounts = std::map<std::string, uint64_t>;
 
+// A client that breaks the documented rules, to show that the checks can fail.
+enum class ClientDefect : uint8_t {
+  kNone,
+  // The application sends one ROLLBACK, and continues even if that fails.
+  kSingleRollback,
+  // The application commits although a statement may not have reached its stream.
+  kCommitsAfterBrokenConnection,
+  // The driver keeps its first URL.
+  kIgnoresBaseUrl,
+};
+
 // What the clients of one simulation share.
 struct Workload {
   TestCluster& cluster;
@@ -20,6 +31,8 @@ struct Workload {
 
   // Sessions start no transaction after this time.
   TimePoint end_time;
+
+  ClientDefect client_defect = ClientDefect::kNone;
 
   PromiseChecker checker;
   EventCounts event_counts;
