@@ -67,6 +67,8 @@ class FaultInjector {
       faults.SpawnTask([&] { RunFault(DrawElement(kinds)); });
     }
     faults.JoinAll();
+    // A node whose clock is ahead owns no database, so progress needs these undone.
+    for (const auto& [process, offset] : forward_jumps_) process->ShiftWallClock(-offset);
     SetInterceptors(nullptr);
     return fault_count_;
   }
@@ -224,9 +226,7 @@ class FaultInjector {
     if (DrawOneIn(2)) return process.ShiftWallClock(-offset);
     if (offset > kMaxCommitTimeLead) fast_node_ids_.insert(node_id);
     process.ShiftWallClock(offset);
-    // It must end, because a node whose clock is ahead owns no database.
-    WaitForFaultEnd();
-    process.ShiftWallClock(-offset);
+    forward_jumps_.emplace_back(&process, offset);
   }
 
   // Several fast clocks can be a majority.
@@ -304,6 +304,7 @@ class FaultInjector {
   std::set<std::string> stopped_node_ids_;
   // The nodes whose clock has been over kMaxCommitTimeLead ahead.
   std::set<std::string> fast_node_ids_;
+  std::vector<std::pair<SimulatedProcess*, Duration>> forward_jumps_;
   std::string frozen_node_id_;
   // They never suspend.
   std::list<MemoryStore::Interceptor> request_rules_;
