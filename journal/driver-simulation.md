@@ -10,7 +10,7 @@ link, which hid everything that follows one.
 
 | Option | Outcome |
 |---|---|
-| More runs of the real drivers | Kept, and made stricter. A failure cannot be replayed, and a dropped request in a write transaction blocks its database for 5 s, which limits the rate of faults. |
+| More runs of the real drivers | Kept. A failure cannot be replayed, and a dropped request in a write transaction blocks its database for 5 s, which limits the rate of faults. |
 | Call the stream's state machine directly | It misses what the bugs needed: the status, the shape of the results, forwarding, and which baton the client kept. |
 | A second simulation of whole `Node`s | It would repeat the faults, the settings and the administration workload. |
 | Add `ApiRouter` and an HTTP server to the simulation's nodes | Chosen. Admission and authentication stay outside. |
@@ -27,7 +27,7 @@ that row. Either statement alone still appends one row, whose sign shows the par
 
 The first violation of each seed, on the server before it kept stream state in `base_url`, and then with it:
 
-| Violation | Bug | Before, 300 seeds | After, SEEDCOUNT seeds |
+| Violation | Bug | Before, 300 seeds | After, 600 seeds |
 |---|---|---|---|
 | A lost PRAGMA | client-44 | 124 | 0 |
 | A session that goes backwards | client-113, and `libsql` after a `close` | 25 | 0 |
@@ -46,8 +46,8 @@ Up to three of those 37 were the first wrong guess below. Clients that break the
 - That every error of the serverless driver loses its transaction. After a truncated cursor it has its next baton and the statement has run, so its `COMMIT` rightly succeeds.
 - That a connection notices its own lost write. Inside the old transaction it reads that write, so each later read checks all acknowledged ids again.
 - That `max_streams = 4`, or a temporary table with `max_bound_sessions = 1`, would only delay clients. Both refuse some for good, as they should.
-- That dropping 0.2% of the real drivers' requests would find driver-02. Release 0.3.0 passed 99 s of that. The workload now also drops the first statement of
-  a fifth of its deferred transactions, which hold no lock yet, and 0.3.0 fails it.
+- That dropping 0.2% of the real drivers' requests would find driver-02. Release 0.3.0 passed 99 s of that. It failed a variant that also drops the first statement of
+  a fifth of its deferred transactions, which hold no lock yet. That variant is not in `tests/history` yet.
 
 ## The 732 anomalies of `libsql`
 
@@ -60,7 +60,7 @@ never replaces its connection. The load balancer recorded each request. An *epis
 | 0.1%, 0.2% | 143,342 | 2 | 2 | 2,276 | 0 |
 | 3%, 0 | 151,292 | 8 | 0 | 0 | 0 |
 | 1%, 2% | 164,836 | 10 | 4 | 1,577 | 0 |
-NEWRUNS
+
 All 3,853 violations have one cause, [driver-01](bugs/driver-01-lost-rollback.md): the `ROLLBACK` reached no node, and the next statements ran in the old transaction.
 Only 76 were the connection's own: lost writes, reads of them, and a refused `BEGIN`. The other 3,777 were correct operations of other clients, which the checker
 blamed for missing a state that `libsql` had seen. One episode gave 60 to 1,518 violations, so the 732 were probably a single lost `ROLLBACK`. That cannot be proven without their history.

@@ -165,6 +165,9 @@ const drivers = await Promise.all(
     return driver;
   }),
 );
+// A node that is ahead of the store may own no database, and the final reads need an owner.
+for (const node of cluster.nodes)
+  node.setClockOffset(Math.min(node.clockOffsetSeconds, cluster.store.clockOffsetSeconds));
 await minDuration;
 workload.kill("SIGTERM");
 await Promise.all([workloadExit, hostileClients]);

@@ -65,19 +65,13 @@ export const ENVIRONMENT_FAULTS: Record<string, Fault> = {
   },
   "store-full-disk": (driver) => fillDisks([driver.cluster.store], driver.waitRandomTime),
   "full-disk": (driver) => fillDisks(driver.cluster.nodes, driver.waitRandomTime),
-  // A node that is ahead of the store may own no database, so it is then set to the store's clock.
-  // The other offsets stay until the next jump, so later faults happen with skewed clocks.
+  // The offsets stay until the next jump, so later faults happen with skewed clocks.
   "clock-jump": async ({ cluster, random }) => {
-    const offsets: number[] = [];
     for (const server of [cluster.store, ...cluster.nodes]) {
       const seconds = random.drawElement([5, 600, 40 * 86_400]);
-      offsets.push(random.drawBoolean() ? seconds : -seconds);
-      server.setClockOffset(offsets.at(-1)!);
+      server.setClockOffset(random.drawBoolean() ? seconds : -seconds);
       await sleep(300);
     }
-    await sleep(3000);
-    for (const [index, node] of cluster.nodes.entries())
-      node.setClockOffset(Math.min(offsets[index + 1]!, offsets[0]!));
   },
 };
 

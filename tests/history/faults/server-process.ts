@@ -35,6 +35,7 @@ export class ServerProcess {
   binary: string;
   /** Arguments that `binary` needs, and that an earlier release does not have. */
   addedArguments: string[] = [];
+  clockOffsetSeconds = 0;
   private child?: ChildProcess;
   private stopSignal?: NodeJS.Signals;
 
@@ -111,6 +112,7 @@ export class ServerProcess {
   }
 
   setClockOffset(seconds: number): void {
+    this.clockOffsetSeconds = seconds;
     const path = `${this.dataDirectory}.clock`;
     writeFileSync(`${path}.new`, `${seconds < 0 ? "" : "+"}${seconds}\n`);
     renameSync(`${path}.new`, path);
