@@ -44,7 +44,7 @@ A control shows that the check can fail.
 | Change | Judgement |
 |---|---|
 | 58 SQL scripts became tables | Stricter. A trace of 0.3.0's scripts has 93 databases, and the tables send each one the same requests. They check every result with its type. The plan patterns and bounds of `rows_read` are equal. |
-| The faults `clock-jump` and `wall_clock_jump` end a forward jump | **Weaker**: a fast node, or a slow store, no longer meets later faults in the history checker. Three runs with the old `clock-jump` and six other faults had 826,000 operations and no violation. Both now keep a jump until the last fault has ended; nobody has checked that change. |
+| The faults `clock-jump` and `wall_clock_jump` end a forward jump | **Weaker**: a fast node, or a slow store, no longer meets later faults in the history checker. Three runs with the old `clock-jump` and six other faults had 826,000 operations and no violation. Both now keep a jump until the last fault has ended; a second reader found the faults equal to 0.3.0's, but progress with a fast clock is no longer required. |
 | Three tests of fast clocks, and `Revocation.FastClockDoesNotRevokeLaterTokens` | As strict, for the new rule |
 | `ReportsTheMemoryLimitInATransferOfPragmas` | As strict: it still requires a failure, and now checks the error of each one. It still depends on the heap's layout, but fails visibly if no length reaches the limit. |
 | The scripts of client-44 and driver-02, and `RequestThatIsRefusedForMemoryKeepsItsBaton` | As strict. The removed assertions were the proofs that no fix exists. |

@@ -65,5 +65,7 @@ All 3,853 violations have one cause, [driver-01](bugs/driver-01-lost-rollback.md
 Only 76 were the connection's own: lost writes, reads of them, and a refused `BEGIN`. The other 3,777 were correct operations of other clients, which the checker
 blamed for missing a state that `libsql` had seen. One episode gave 60 to 1,518 violations, so the 732 were probably a single lost `ROLLBACK`. That cannot be proven without their history.
 
+On the server with stream URLs and the bound on driver-01, the last row's workload had 170,430 operations, 10 episodes, 6 of them with violations, and 98 violations, all within episodes.
+
 Three of the six episodes began with an abandoned request, which suggested that a node discards a `ROLLBACK` whose client has disconnected. It does not:
 all 200 that were written to a socket before its close took effect. Of 200 that Node abandoned at once, exactly the 72 that it had not yet written did not.
