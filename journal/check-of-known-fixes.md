@@ -9,8 +9,8 @@ The tester also made the fixes of sql-300, client-301 and ops-300, so those thre
 |---|---|---|
 | A full-text index was imported with wrong rowids if its content table had a column `oid` | Wrong answer | Fixed ([ops-150](bugs/ops-150-dump-import-mismatches-full-text-index.md)) |
 | An export held deleted rows of an R*Tree | Leak | Fixed ([sql-300](bugs/sql-300-export-contains-deleted-rtree-rows.md)) |
-| The guard of a table rebuild took `'1'` and `'001'` for equal if `TEXT` became `TEXT(10)` | Loss | Reported. A fix was in progress, and was not checked. |
-| `@wakedb/knex` hung for ever after a truncated response | Hang | Reported as client-300. A fix was in progress, and was not checked. |
+| The guard of a table rebuild took `'1'` and `'001'` for equal if `TEXT` became `TEXT(10)` | Loss | Fixed afterwards, without an independent check. |
+| `@wakedb/knex` hung for ever after a truncated response | Hang | Fixed afterwards (client-300), and passes the script of this check. |
 | A `BEGIN` of `libsql` with a truncated response leaves a hidden transaction | Loss | Open, and no server can fix it ([client-302](bugs/client-302-libsql-truncated-begin.md)) |
 | A bounded read is stale if a replica and its primary miss the same pause | Wrong answer, outside the assumption on clocks | Open ([core-300](bugs/core-300-replica-and-primary-frozen.md)) |
 | An upload counted as a pause of a `libsql` transaction | A correct program failed | Fixed ([client-301](bugs/client-301-libsql-upload-counts-as-pause.md)) |
