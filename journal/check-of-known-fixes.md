@@ -12,7 +12,7 @@ The tester also made the fixes of sql-300, client-301 and ops-300, so those thre
 | The guard of a table rebuild took `'1'` and `'001'` for equal if `TEXT` became `TEXT(10)` | Loss | Fixed afterwards, without an independent check. |
 | `@wakedb/knex` hung for ever after a truncated response | Hang | Fixed afterwards (client-300), and passes the script of this check. |
 | A `BEGIN` of `libsql` with a truncated response leaves a hidden transaction | Loss | Open, and no server can fix it ([client-302](bugs/client-302-libsql-truncated-begin.md)) |
-| A bounded read is stale if a replica and its primary miss the same pause | Wrong answer, outside the assumption on clocks | Open ([core-300](bugs/core-300-replica-and-primary-frozen.md)) |
+| A bounded read is stale if a replica and its primary miss the same pause | Wrong answer, outside the assumption on clocks | Fixed ([core-300](bugs/core-300-replica-and-primary-frozen.md)) |
 | An upload counted as a pause of a `libsql` transaction | A correct program failed | Fixed ([client-301](bugs/client-301-libsql-upload-counts-as-pause.md)) |
 | A node on loopback did not start without `public_url` | The same | Fixed ([ops-300](bugs/ops-300-loopback-node-needs-public-url.md)) |
 | A dump is refused if its full-text index covers only some rows, and its `'localtime'` is UTC | The same | Upgrade steps |

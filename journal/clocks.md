@@ -71,6 +71,14 @@ Forks, exports and other control calls need no time: they read the manifest firs
 
 With the check removed, 10 of 600 simulation seeds fail on `hidden_pause`. The first version of that fault was too short for a takeover, and failed none of 300.
 
-What remains: requests without a time (stock drivers, WebSockets) that arrive at the resumed node itself, and a replica and its owner that miss the same pause.
-An independent test confirmed the latter: a read with a bound of 800 ms was 1.3 s stale, because the new probe has the replica's late time. A probe could carry the latest time of the reads that wait for it, but one
-client's fast clock would then delay the proof for all. Forwarding such a read instead is untried.
+A replica and its owner can miss the same pause (core-300). A read with a bound of 800 ms was then 1.3 s stale, because the new probe has the replica's late time.
+
+| Option | Result |
+|---|---|
+| The probe carries the latest time of the reads that wait for it | One client's fast clock would delay the proof for all. |
+| Forward every read whose time the probe's own time does not cover | A client that is 5 ms ahead would send each linearizable read of a hot database to its primary. |
+| The reply names the end of the owner's lease, and the replica forwards a read that this does not cover | Chosen. It is the owner's own test, so it tolerates the same skew. |
+
+The model needed a second change. With the lease's end in the reply, it no longer failed without "the probe follows the read", because only a successor ever committed. The owner now commits too.
+
+What remains: requests without a time (stock drivers, WebSockets) that arrive at the resumed node itself.

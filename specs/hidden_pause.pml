@@ -1,11 +1,11 @@
-/* F7: the clocks of the owner or of a replica stand still during a pause, while another node takes
+/* F7: the clocks of the owner, of a replica or of both stand still during a pause, while another node takes
  * over and commits. One read arrives with its sender's time, which is right. The owner serves it as
  * linearizable, and the replica with a bound (src/log/stream_writer.cc, src/database/replication). */
 
 #include "rules.inc"
 
 #ifndef MAX_TIME
-#define MAX_TIME 6
+#define MAX_TIME 5
 #endif
 #define LEASE 2
 #define BOUND 1
@@ -14,9 +14,8 @@
 
 byte now;
 byte clock[2];
-bit paused_node;
 
-bool is_sealed, is_written;
+bool is_sealed, is_written, owner_has_write, replica_has_write;
 byte seal_time, write_time;
 
 /* A tick holds many events, so flags order a proof after an arrival. */
@@ -29,26 +28,27 @@ byte read_send_time, read_arrival_time;
 
 bool is_probe_at_owner;
 bool is_fresh, proof_follows_read;
-byte fresh_time;
+byte fresh_time, proof_expiry;
 
 #define IS_READ_AT(node) (has_read && read_node == node)
 #define HAS_LEASE (clock[OWNER] < lease_expiry)
 
 active proctype AdvanceTime() {
-  if
-  :: paused_node = OWNER
-  :: paused_node = REPLICA
-  fi;
   do
   :: d_step { now < MAX_TIME -> now++; clock[OWNER]++; clock[REPLICA]++ }
-  :: d_step { now < MAX_TIME -> now++; clock[1 - paused_node]++ }
+  :: d_step { now < MAX_TIME -> now++; clock[OWNER]++ }
+  :: d_step { now < MAX_TIME -> now++; clock[REPLICA]++ }
+  :: d_step { now < MAX_TIME -> now++ }
   od
 }
 
-/* T2 and T4. The replica never gets this commit. */
-active proctype TakeOver() {
-  d_step { is_sealed = true; seal_time = now };
-  d_step { now >= seal_time + LEASE -> is_written = true; write_time = now }
+/* The owner commits, or a successor does (T2, T4), whose commit the replica never gets. */
+active proctype Commit() {
+  if
+  :: d_step { is_written = true; write_time = now; owner_has_write = true }
+  :: d_step { is_sealed = true; seal_time = now };
+     d_step { now >= seal_time + LEASE -> is_written = true; write_time = now; seal_time = 0 }
+  fi
 }
 
 /* F1. */
@@ -76,9 +76,12 @@ active proctype ProbeOwner() {
   bool follows_read;
   d_step { send_time = clock[REPLICA]; follows_read = IS_READ_AT(REPLICA) };
   is_probe_at_owner = true;
-  HAS_LEASE && (send_time < lease_expiry || lease_follows_probe || NO_F7_PROBE_TIME);
   d_step {
-    is_fresh = true; fresh_time = send_time;
+    HAS_LEASE && (send_time < lease_expiry || lease_follows_probe || NO_F7_PROBE_TIME) ->
+    proof_expiry = lease_expiry; replica_has_write = owner_has_write
+  };
+  d_step {
+    is_fresh = true; fresh_time = send_time; send_time = 0;
     proof_follows_read = follows_read || (NO_F7_LATER_PROBE && IS_READ_AT(REPLICA))
   }
 }
@@ -94,10 +97,11 @@ active proctype Read() {
   if
   :: read_node == OWNER && HAS_LEASE &&
      (read_send_time < lease_expiry || lease_follows_read || NO_F7_OWNER) ->
-     assert(!must_see_write) /* linearizability */
+     assert(!must_see_write || owner_has_write) /* linearizability */
   :: read_node == REPLICA && is_fresh &&
-     (proof_follows_read || (read_arrival_time <= fresh_time + BOUND &&
-                             (read_send_time <= fresh_time + BOUND || NO_F7_REPLICA))) ->
-     assert(!must_see_write) /* bounded-staleness */
+     ((proof_follows_read && (read_send_time < proof_expiry + BOUND || NO_F7_REPLY_EXPIRY)) ||
+      (read_arrival_time <= fresh_time + BOUND &&
+       (read_send_time <= fresh_time + BOUND || NO_F7_REPLICA))) ->
+     assert(!must_see_write || replica_has_write) /* bounded-staleness */
   fi
 }

@@ -96,6 +96,8 @@ class PipelinedWriter final : public StreamWriter,
             request.arrival_time + options_.lease_duration <= lease_expiry_.load());
   }
 
+  WallTime GetLeaseExpiry() override { return lease_wall_expiry_; }
+
   Status WaitForLease(TimePoint deadline, const RequestTimes& request) override {
     if (HasLease(request)) return {};
     std::unique_lock lock(mutex_);

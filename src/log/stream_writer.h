@@ -98,6 +98,8 @@ class StreamWriter {
   // Whether the lease holds now. Lock-free. The writer renews it in the background.
   // A lease that had ended by the send time of `request` counts only if it began after its arrival.
   virtual bool HasLease(const RequestTimes& request = {}) = 0;
+  // F7: no successor commits before this time, even if this node's clocks have missed a pause.
+  virtual WallTime GetLeaseExpiry() = 0;
   // Fails with kUnavailable at `deadline`, or with kFenced.
   virtual Status WaitForLease(TimePoint deadline, const RequestTimes& request = {}) = 0;
 

@@ -46,6 +46,21 @@ TEST(HiddenPause, ReplicaServesOnlyAReadWithoutATimeFromItsOldState) {
   }
 }
 
+TEST(HiddenPause, ReplicaUsesALaterProbeOnlyIfThePrimarysLeaseCoversTheRequestTime) {
+  RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({1s}), 0);
+    const auto is_served_by_replica = [&](Duration clock_offset) {
+      const Freshness freshness = MakeFreshness(20ms, clock_offset);
+      return cluster.ExecuteSql("eu-0", {kCountItems}, freshness).value().response.is_replica;
+    };
+    for (int round = 0; round < 10; ++round, SleepFor(330ms)) {
+      EXPECT_TRUE(is_served_by_replica(300ms));
+      EXPECT_FALSE(is_served_by_replica(5s));
+    }
+  });
+}
+
 // Leaves "us-0" with the clock that a hidden pause would, and makes each renewal take 500 ms.
 void SlowPrimaryClockAndProbes(TestCluster& cluster) {
   cluster.GetProcess("us-0").ShiftWallClock(-10s);

@@ -8,7 +8,6 @@ const intermittentBugIds = [
   "core-111",
   "core-112",
   "core-114",
-  "core-300",
   "ops-112",
   "sql-122",
 ];

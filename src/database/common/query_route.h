@@ -77,13 +77,16 @@ struct ActiveQuery {
   Duration GetLocalBound() const { return ToLocalBound(*envelope.freshness.max_staleness); }
 
   // Whether a copy that is fresh as of `time` satisfies the staleness bound. The minimum time
-  // means that nothing is known about the copy yet.
-  bool AcceptsFreshTime(TimePoint time) const {
+  // means that nothing is known about the copy yet. A proof that rests on another node's lease ends
+  // at `lease_expiry`.
+  bool AcceptsFreshTime(TimePoint time, WallTime lease_expiry = WallTime::max()) const {
     const Freshness& freshness = envelope.freshness;
     if (!IsWithinBound(time, freshness.max_staleness)) return false;
-    if (!freshness.max_staleness || time >= arrival_time || freshness.send_time == WallTime())
-      return true;
+    if (!freshness.max_staleness || freshness.send_time == WallTime()) return true;
     // F7.
+    const WallTime required_time =
+        freshness.send_time - std::chrono::floor<WallTime::duration>(GetLocalBound());
+    if (time >= arrival_time && required_time < lease_expiry) return true;
     const Duration remaining_time = GetLocalBound() - (GetTime() - time);
     return freshness.send_time <=
            GetWallTime() + std::chrono::floor<WallTime::duration>(remaining_time);

@@ -92,6 +92,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Whether the confirmed state is fresh as of now (F1), also by the clock of the sender of
   // `request` (F7).
   bool HasLease(const RequestTimes& request = {});
+  WallTime GetLeaseExpiry() const { return stream_->GetLeaseExpiry(); }
   Status WaitForLease(TimePoint deadline, const RequestTimes& request = {});
   // The manifest GET alone proves the confirmed state fresh as of this time (F2).
   TimePoint GetInitialFreshTime() const { return fresh_as_of_; }

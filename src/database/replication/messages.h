@@ -54,8 +54,11 @@ struct ProbeReplyMessage {
   Duration probe_send_time{};
   // In ascending order.
   std::vector<SubscriptionId> excluded_ids;
+  // F7: the earliest end of the leases that prove this.
+  WallTime lease_expiry;
 
   WAKEDB_FIELDS(probe_send_time, excluded_ids)
+  WAKEDB_FIELDS_V4(lease_expiry)
 };
 
 struct UpdateMessage {

@@ -237,20 +237,22 @@ class Publisher {
 
     // A subscription that arrives after this point gets its first update after the reply.
     std::vector<std::pair<SubscriptionId, Lsn>> required_lsns;
+    WallTime lease_expiry = WallTime::max();
     if (probe) {
       probe = SelectProbeToAnswer(*probe);
       for (const auto& [id, subscription] : subscriptions_) {
         Primary& primary = subscription->GetPrimary();
-        required_lsns.emplace_back(id, primary.HasLease(probe->times)
-                                           ? primary.GetPipeline().GetShownLsn()
-                                           : std::numeric_limits<Lsn>::max());
+        const bool has_lease = primary.HasLease(probe->times);
+        if (has_lease) lease_expiry = std::min(lease_expiry, primary.GetLeaseExpiry());
+        required_lsns.emplace_back(
+            id, has_lease ? primary.GetPipeline().GetShownLsn() : std::numeric_limits<Lsn>::max());
         if (!subscription->HasSentUpdate()) changed_ids.insert(id);
       }
     }
     for (const SubscriptionId id : changed_ids) RETURN_IF_ERROR(SendChange(id));
     if (!probe) return {};
 
-    ProbeReplyMessage reply{probe->echoed_time};
+    ProbeReplyMessage reply{.probe_send_time = probe->echoed_time, .lease_expiry = lease_expiry};
     for (const auto& [id, required_lsn] : required_lsns) {
       const auto subscription = FindSubscription(id);
       if (!subscription || subscription->GetSentLsn() < required_lsn)
@@ -291,7 +293,7 @@ class Publisher {
   Status SendMessage(const PublisherMessage& message) {
     static auto& sent_bytes = RegisterCounter("wakedb_replication_sent_bytes_total",
                                               "Bytes of replication messages sent to replicas.");
-    std::string bytes = SerializeValue(message);
+    std::string bytes = SerializeValue(message, node_.GetFormatLevel());
     sent_bytes.Increment(bytes.size());
     return channel_.SendMessage(std::move(bytes));
   }

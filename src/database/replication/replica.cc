@@ -68,10 +68,13 @@ Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
   return {};
 }
 
-void Replica::MarkFresh(TimePoint time) {
+void Replica::MarkFresh(TimePoint time, WallTime lease_expiry) {
   // A closed replica has discarded updates, and a read may still be waiting on it.
   if (is_closed_) return;
-  fresh_as_of_ = std::max(fresh_as_of_.load(), time);
+  if (time >= fresh_as_of_.load()) {
+    proof_expiry_ = lease_expiry;
+    fresh_as_of_ = time;
+  }
   NotifyProgress();
 }
 
@@ -89,7 +92,7 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
     return !freshness.min_token || (freshness.min_token->database_id == GetId() &&
                                     freshness.min_token->lsn <= applied_lsn_);
   };
-  const auto is_satisfied = [&] { return has_token() && query.AcceptsFreshTime(fresh_as_of_); };
+  const auto is_satisfied = [&] { return has_token() && IsFreshEnough(query); };
   if (is_satisfied()) return true;
 
   std::unique_lock lock(mutex_);
@@ -106,13 +109,14 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
     // Probes are periodic too, so an old reply shows a stalled owner.
     if (!request_probe_ || query.arrival_time - fresh_as_of > kMaxAwaitedShortfall) return false;
     request_probe_();
-    progressed_.WaitUntil(lock, GetTime() + kMaxAwaitedShortfall,
-                          [&] { return !request_probe_ || query.AcceptsFreshTime(fresh_as_of_); });
+    progressed_.WaitUntil(lock, GetTime() + kMaxAwaitedShortfall, [&] {
+      return !request_probe_ || fresh_as_of_.load() >= query.arrival_time;
+    });
     return is_satisfied();
   }
   // A commit is pushed when it is acknowledged, and probe replies arrive at the probe interval.
   Duration shortfall{};
-  if (!query.AcceptsFreshTime(fresh_as_of)) {
+  if (!IsFreshEnough(query)) {
     shortfall = query.arrival_time - fresh_as_of - query.GetLocalBound();
   }
   // A token from another region precedes its commit by at most half a round trip, and a round trip

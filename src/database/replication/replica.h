@@ -24,8 +24,9 @@ class Replica final : public DatabaseCopy {
   // Skips the records that it already has. If the node lacks memory for the others, it applies none
   // and closes the replica.
   Status ApplyRecords(const std::vector<RecordRef>& records);
-  // Records that the applied state is fresh as of `time`.
-  void MarkFresh(TimePoint time);
+  // Records that the applied state is fresh as of `time`. F7: if the owner's lease proves that, and
+  // not the store, the proof ends at `lease_expiry`.
+  void MarkFresh(TimePoint time, WallTime lease_expiry = WallTime::max());
   // Whether the owner is pushing commits, which makes a short wait for them worthwhile.
   void SetSubscribed(bool is_subscribed) { is_subscribed_ = is_subscribed; }
   // Whether to forward a read that the replica could finish. Without a subscription the primary may
@@ -80,11 +81,17 @@ class Replica final : public DatabaseCopy {
            end_time.compare_exchange_strong(previous_end_time, now + interval);
   }
 
+  bool IsFreshEnough(const ActiveQuery& query) const {
+    const TimePoint fresh_as_of = fresh_as_of_;
+    return query.AcceptsFreshTime(fresh_as_of, proof_expiry_);
+  }
   void NotifyProgress();
 
   std::atomic<Lsn> applied_lsn_;
   std::atomic<Lsn> confirmed_lsn_ = applied_lsn_.load();
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();
+  // Written before `fresh_as_of_` and read after it, so it never belongs to an earlier proof.
+  std::atomic<WallTime> proof_expiry_ = WallTime::min();
   std::atomic<bool> is_subscribed_ = false;
   std::atomic<TimePoint> forward_resume_time_ = TimePoint::min();
   std::atomic<TimePoint> next_optional_forward_time_ = TimePoint::min();

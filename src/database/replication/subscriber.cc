@@ -196,7 +196,7 @@ class Subscriber::Link {
   void HandleMessage(const ProbeReplyMessage& reply) {
     for (const auto& [id, subscription] : subscriptions_) {
       if (subscription->has_update && !std::ranges::binary_search(reply.excluded_ids, id)) {
-        subscription->replica->MarkFresh(TimePoint(reply.probe_send_time));
+        subscription->replica->MarkFresh(TimePoint(reply.probe_send_time), reply.lease_expiry);
       }
     }
   }

@@ -1,5 +1,6 @@
 // A primary and its replica resume together from a pause that all their clocks have missed. A read on the replica that
 // has the client's time must not exceed its staleness bound. CONTROL=1 lets the replica's clocks count the pause.
+// Bug id: core-300.
 import fs from "node:fs";
 import path from "node:path";
 
