@@ -23,6 +23,7 @@ struct DbOptions {
   std::string name;
   std::string region;
   std::string max_size;
+  std::optional<std::string> cache_policy;
   std::string source_name;
   // Optional, so that an empty value is an error and not a fork of the current state.
   std::optional<std::string> commit_token;
@@ -32,6 +33,7 @@ struct DbOptions {
   std::string file_path;
   bool purges = false;
   bool drops_cache = false;
+  bool drops_memory_cache = false;
   bool skips_history = false;
   bool is_raw = false;
   bool is_confirmed = false;
@@ -52,6 +54,7 @@ Result<Json> MakeSettings(const DbOptions& options) {
         ApplySetting(BindSetting("max_size", size, ""), {&options.max_size, 1}, "--max-size"));
     settings["max_size_bytes"] = size;
   }
+  if (options.cache_policy) settings["cache_policy"] = *options.cache_policy;
   return settings;
 }
 
@@ -166,13 +169,21 @@ Result<Json> ExportDatabase(NodeClient& client, const DbOptions& options) {
 }
 
 Result<Json> SleepDatabase(NodeClient& client, const DbOptions& options) {
+  const Json drop_cache = options.drops_memory_cache ? Json("memory") : Json(options.drops_cache);
   RETURN_IF_ERROR(
-      client.SendJson("POST", options.MakeTarget("/sleep"), {{"drop_cache", options.drops_cache}}));
+      client.SendJson("POST", options.MakeTarget("/sleep"), {{"drop_cache", drop_cache}}));
   return ShowDatabase(client, options);
 }
 
 Result<Json> MoveDatabase(NodeClient& client, const DbOptions& options) {
   return client.SendJson("PATCH", options.MakeTarget(), {{"primary_region", options.region}});
+}
+
+Result<Json> UpdateDatabase(NodeClient& client, const DbOptions& options) {
+  ASSIGN_OR_RETURN(const Json settings, MakeSettings(options));
+  if (settings.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "give --max-size or --cache-policy");
+  return client.SendJson("PATCH", options.MakeTarget(), settings);
 }
 
 Result<Json> VerifyDatabase(NodeClient& client, const DbOptions& options) {
@@ -382,6 +393,8 @@ void AddDbCommand(CLI::App& app) {
                                   SleepDatabase, MakeSummaryFormatter("Released"));
   auto* const move = add_command("move", "Move a database's primary to another region.",
                                  MoveDatabase, MakeSummaryFormatter("Moved"));
+  auto* const update = add_command("update", "Change a database's settings.", UpdateDatabase,
+                                   MakeSummaryFormatter("Updated"));
   auto* const verify =
       add_command("verify", "Read every page from the store and check the checksums.",
                   VerifyDatabase, FormatVerification);
@@ -403,13 +416,17 @@ void AddDbCommand(CLI::App& app) {
 
   AddNameArgument(*fork, "source", options->source_name, "Database to copy.");
   for (CLI::App* command :
-       {show, download, sleep, move, verify, remove, undelete, purge, restore, revoke}) {
+       {show, download, sleep, move, update, verify, remove, undelete, purge, restore, revoke}) {
     AddNameArgument(*command, "name", options->name);
   }
   for (CLI::App* command : {create, fork, upload}) {
     AddNameArgument(*command, "name", options->name, "Name of the new database.");
     command->add_option("--region", options->region, "Primary region.");
+  }
+  for (CLI::App* command : {create, fork, upload, update}) {
     command->add_option("--max-size", options->max_size, "Size limit, such as 10GiB.");
+    AddOptionalText(*command, "--cache-policy", options->cache_policy,
+                    "Whether disks cache it: auto, always or never.");
   }
   for (CLI::App* command : {fork, undelete, restore}) {
     CLI::Option* const token = AddOptionalText(*command, "--token", options->commit_token,
@@ -428,7 +445,12 @@ void AddDbCommand(CLI::App& app) {
       ->required();
   download->add_option("file", options->file_path, "Path of the new file.")->required();
   download->add_flag("--force", options->overwrites, "Replace an existing file.");
-  sleep->add_flag("--drop-cache", options->drops_cache, "Also drop its replicas and cached data.");
+  CLI::Option* const drop_cache = sleep->add_flag("--drop-cache", options->drops_cache,
+                                                  "Also drop its replicas and cached data.");
+  sleep
+      ->add_flag("--drop-memory-cache", options->drops_memory_cache,
+                 "The same, but keep the disk caches and cache_store.")
+      ->excludes(drop_cache);
   download->add_flag("--raw", options->is_raw, "Keep the free space, which can hold deleted rows");
   verify->add_flag("--skip-history", options->skips_history,
                    "Do not read what only a restore needs.");

@@ -159,7 +159,7 @@ void AddJobCommand(CLI::App& app) {
   auto* const show = add_command("show", "Show a job, also after it has ended.", ShowJob);
   auto* const cancel = add_command("cancel", "Stop a job. It undoes nothing.", CancelJob);
   auto* const migrate = add_kind("migrate", "Apply a migration once to each selected database.");
-  auto* const patch = add_kind("patch", "Move the selected databases, or change their size limit.");
+  auto* const patch = add_kind("patch", "Move the selected databases, or change their settings.");
   auto* const remove = add_kind("delete", "Delete the selected databases restorably.");
   auto* const purge = add_kind("purge", "Erase the selected live and deleted databases.");
 
@@ -169,6 +169,8 @@ void AddJobCommand(CLI::App& app) {
   migrate->add_option("name", options->migration_name, "Name of the migration.")->required();
   migrate->add_option("file", options->file_path, "Its SQL.")->required()->check(CLI::ExistingFile);
   AddFieldOption(*patch, "--move-to", options->settings, "primary_region", "New primary region.");
+  AddFieldOption(*patch, "--cache-policy", options->settings, "cache_policy",
+                 "Whether disks cache them: auto, always or never.");
   patch
       ->add_option_function<uint64_t>(
           "--max-size", [options](uint64_t size) { options->settings["max_size_bytes"] = size; },

@@ -210,8 +210,8 @@ Status InspectJob(const AdminRequest& request) {
 
 Status SleepDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
-  ASSIGN_OR_RETURN(const bool drop_cache, ParseSleepBody(body));
-  RETURN_IF_ERROR(request.administration.SleepDatabase(request.database_name, drop_cache));
+  ASSIGN_OR_RETURN(const CacheDrop cache_drop, ParseSleepBody(body));
+  RETURN_IF_ERROR(request.administration.SleepDatabase(request.database_name, cache_drop));
   SendJsonResponse(request.exchange, 200, "{}");
   return {};
 }
@@ -221,6 +221,7 @@ Status ImportDatabase(const AdminRequest& request) {
   if (settings.primary_region) RETURN_IF_ERROR(ValidateName("region", *settings.primary_region));
   ASSIGN_OR_RETURN(settings.max_size_bytes,
                    request.FindIntegerParameter("max_size_bytes", UINT64_MAX));
+  ASSIGN_OR_RETURN(settings.cache_policy, ParseCachePolicy(request.FindParameter("cache_policy")));
   const ByteSource file = [&](std::span<char> buffer) {
     return request.exchange.ReadBodyChunk(buffer);
   };
@@ -301,7 +302,10 @@ constexpr Route kRoutes[] = {
     {"POST", "databases/*/restore", RestoreDatabase},
     {"POST", "databases/*/revoke-tokens", RevokeTokens},
     {"POST", "databases/*/sleep", SleepDatabase},
-    {"POST", "databases/*/import", ImportDatabase, {"primary_region", "max_size_bytes"}},
+    {"POST",
+     "databases/*/import",
+     ImportDatabase,
+     {"primary_region", "max_size_bytes", "cache_policy"}},
     {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
     {"GET", "jobs", ListJobs, {"cursor", "limit"}},

@@ -17,6 +17,19 @@ using FieldNames = std::initializer_list<std::string_view>;
 constexpr std::string_view kJobKindNames[] = {"migrate", "patch", "delete", "purge"};
 static_assert(std::size(kJobKindNames) == std::to_underlying(FleetJobKind::kMaxValue) + 1);
 
+constexpr std::string_view kCachePolicyNames[] = {"auto", "always", "never"};
+static_assert(std::size(kCachePolicyNames) ==
+              std::to_underlying(DatabaseCachePolicy::kMaxValue) + 1);
+
+template <typename Enum>
+Result<Enum> ParseEnumName(std::string_view field_name, std::span<const std::string_view> names,
+                           std::string_view text) {
+  const auto name = std::ranges::find(names, text);
+  if (name != names.end()) return static_cast<Enum>(name - names.begin());
+  return MakeError(ErrorCode::kInvalidArgument, "{} must be one of {}, got {}", field_name,
+                   fmt::join(names, ", "), QuoteExcerpt(text));
+}
+
 Status CheckFieldNames(const Json& object, std::string_view description, FieldNames known_names) {
   if (!object.is_object()) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must be a JSON object", description);
@@ -58,6 +71,9 @@ Result<DatabaseSettings> ReadSettings(const Json& object) {
   DatabaseSettings settings;
   RETURN_IF_ERROR(ReadField(object, "primary_region", settings.primary_region));
   RETURN_IF_ERROR(ReadField(object, "max_size_bytes", settings.max_size_bytes));
+  std::optional<std::string> cache_policy;
+  RETURN_IF_ERROR(ReadField(object, "cache_policy", cache_policy));
+  ASSIGN_OR_RETURN(settings.cache_policy, ParseCachePolicy(cache_policy));
   if (settings.primary_region) RETURN_IF_ERROR(ValidateName("region", *settings.primary_region));
   return settings;
 }
@@ -168,6 +184,8 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
       {"max_size_bytes", status.max_size_bytes},
       {"layer_count", status.layer_count},
       {"layer_bytes", status.layer_bytes},
+      {"cache_policy", kCachePolicyNames[std::to_underlying(status.cache_policy)]},
+      {"cached_bytes", status.cached_bytes},
       {"tokens_revoked_at", ConvertToJson(status.revocation_time)},
       {"log_tail_bytes", status.log_tail_bytes},
       {"usage", ConvertToJson(status.usage)},
@@ -250,9 +268,18 @@ Result<std::optional<DatabaseId>> ParseDatabaseId(const std::optional<std::strin
                    QuoteExcerpt(*text));
 }
 
+Result<std::optional<DatabaseCachePolicy>> ParseCachePolicy(
+    const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  ASSIGN_OR_RETURN(const auto policy,
+                   ParseEnumName<DatabaseCachePolicy>("cache_policy", kCachePolicyNames, *text));
+  return policy;
+}
+
 Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
   Json object;
-  RETURN_IF_ERROR(ParseBody(body, {"primary_region", "max_size_bytes", "fork_from"}, object));
+  RETURN_IF_ERROR(
+      ParseBody(body, {"primary_region", "max_size_bytes", "cache_policy", "fork_from"}, object));
   CreateDatabaseRequest request;
   ASSIGN_OR_RETURN(request.settings, ReadSettings(object));
   if (const Json& source = object["fork_from"]; !source.is_null()) {
@@ -263,16 +290,19 @@ Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
 
 Result<DatabaseSettings> ParseUpdateBody(std::string_view body) {
   Json object;
-  RETURN_IF_ERROR(ParseBody(body, {"primary_region", "max_size_bytes"}, object));
+  RETURN_IF_ERROR(ParseBody(body, {"primary_region", "max_size_bytes", "cache_policy"}, object));
   return ReadSettings(object);
 }
 
-Result<bool> ParseSleepBody(std::string_view body) {
+Result<CacheDrop> ParseSleepBody(std::string_view body) {
   Json object;
   RETURN_IF_ERROR(ParseBody(body, {"drop_cache"}, object));
-  std::optional<bool> drop_cache;
-  RETURN_IF_ERROR(ReadField(object, "drop_cache", drop_cache));
-  return drop_cache.value_or(false);
+  const Json& field = object["drop_cache"];
+  if (field.is_null()) return CacheDrop::kNone;
+  if (field.is_boolean()) return field.get<bool>() ? CacheDrop::kAll : CacheDrop::kNone;
+  if (field == "memory") return CacheDrop::kMemory;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   R"(field "drop_cache" must be a boolean or "memory")");
 }
 
 Result<ForkSource> ParseRestoreBody(const std::string& database_name, std::string_view body) {
@@ -305,12 +335,8 @@ Result<FleetJobRequest> ParseJobBody(std::string_view body) {
       body, {"kind", "selector", "migration", "settings", "dry_run", "concurrency"}, object));
   std::string kind;
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "kind", kind));
-  const auto* const kind_name = std::ranges::find(kJobKindNames, kind);
-  if (kind_name == std::end(kJobKindNames)) {
-    return MakeError(ErrorCode::kInvalidArgument, "kind must be one of {}, got {}",
-                     fmt::join(kJobKindNames, ", "), QuoteExcerpt(kind));
-  }
-  FleetJobRequest request{static_cast<FleetJobKind>(kind_name - kJobKindNames)};
+  FleetJobRequest request;
+  ASSIGN_OR_RETURN(request.kind, ParseEnumName<FleetJobKind>("kind", kJobKindNames, kind));
   ASSIGN_OR_RETURN(request.selector, ReadJobSelector(object["selector"]));
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "dry_run", request.is_dry_run));
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "concurrency", request.concurrency));
@@ -326,7 +352,8 @@ Result<FleetJobRequest> ParseJobBody(std::string_view body) {
     RETURN_IF_ERROR(ReadFieldOrDefault(migration, "name", request.migration.name));
     RETURN_IF_ERROR(ReadFieldOrDefault(migration, "sql", request.migration.sql));
   } else if (request.kind == FleetJobKind::kPatch) {
-    RETURN_IF_ERROR(CheckFieldNames(settings, "settings", {"primary_region", "max_size_bytes"}));
+    RETURN_IF_ERROR(CheckFieldNames(settings, "settings",
+                                    {"primary_region", "max_size_bytes", "cache_policy"}));
     ASSIGN_OR_RETURN(request.settings, ReadSettings(settings));
   }
   return request;
@@ -358,6 +385,7 @@ std::string FormatDatabaseListing(const DatabaseListing& listing) {
   for (const DatabaseStatus& status : listing.databases) {
     OrderedJson& database = databases.emplace_back(ConvertToJson(status));
     // A listing reads manifests only, which do not have these.
+    database.erase("cached_bytes");
     database.erase("log_tail_bytes");
     database.erase("replicas");
   }

@@ -14,10 +14,11 @@ struct CreateDatabaseRequest {
 };
 
 // An empty body stands for {}. An unknown or mistyped field is an error that names it.
+Result<std::optional<DatabaseCachePolicy>> ParseCachePolicy(const std::optional<std::string>& text);
 Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body);
 Result<DatabaseSettings> ParseUpdateBody(std::string_view body);
 // Returns the value of "drop_cache".
-Result<bool> ParseSleepBody(std::string_view body);
+Result<CacheDrop> ParseSleepBody(std::string_view body);
 Result<ForkSource> ParseRestoreBody(const std::string& database_name, std::string_view body);
 Result<UndeleteRequest> ParseUndeleteBody(const std::string& database_name, std::string_view body);
 // Returns the value of "id".

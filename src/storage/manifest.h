@@ -8,6 +8,7 @@
 
 #include "base/envelope.h"
 #include "runtime/runtime.h"
+#include "storage/database_cache_policy.h"
 #include "storage/stored_snapshot.h"
 #include "storage/usage.h"
 #include "store/object_store.h"
@@ -86,6 +87,8 @@ struct Manifest {
   // In a tombstone, whether `revocation_time` was zero until this deletion. The name has then had
   // no earlier database (P3).
   bool is_first_deletion = false;
+  // A setting.
+  DatabaseCachePolicy cache_policy = DatabaseCachePolicy::kAuto;
 
   // Whether this manifest is the authority on its name.
   bool IsLive() const { return !is_tombstone && !relocation; }
@@ -114,7 +117,7 @@ struct Manifest {
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
   WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint, inherited_tail)
-  WAKEDB_FIELDS_V4(is_first_deletion)
+  WAKEDB_FIELDS_V4(is_first_deletion, cache_policy)
 };
 
 struct VersionedManifest {

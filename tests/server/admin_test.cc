@@ -62,6 +62,28 @@ TEST_F(AdminTest, ExportsImportsForksAndLists) {
   });
 }
 
+TEST_F(AdminTest, StoresCachePolicy) {
+  RunWithNodes([&] {
+    const auto get_policy = [&](std::string_view method, const std::string& path,
+                                std::string_view body = "") {
+      return GetBodyField(SendAdmin(method, "databases/" + path, body), "/cache_policy");
+    };
+    EXPECT_EQ(get_policy("GET", "shop"), "auto");
+    EXPECT_EQ(get_policy("PATCH", "shop", R"({"cache_policy":"never"})"), "never");
+    EXPECT_EQ(ExecuteSql("INSERT INTO t VALUES (1)").status, 200);
+    EXPECT_EQ(get_policy("PATCH", "shop", R"({"max_size_bytes":1048576})"), "never");
+    EXPECT_EQ(get_policy("PUT", "fork", R"({"fork_from":{"database":"shop"}})"), "never");
+    EXPECT_EQ(get_policy("PUT", "new", R"({"cache_policy":"always"})"), "always");
+    EXPECT_EQ(get_policy("POST", "copy/import?cache_policy=always",
+                         SendAdmin("GET", "databases/shop/export").body),
+              "always");
+    EXPECT_EQ(SendAdmin("POST", "databases/shop/sleep", R"({"drop_cache":"memory"})").status, 200);
+    EXPECT_TRUE(IsHttpError(SendAdmin("POST", "databases/shop/sleep", R"({"drop_cache":"disk"})"),
+                            400, "drop_cache"));
+    EXPECT_EQ(get_policy("GET", "shop"), "never");
+  });
+}
+
 TEST_F(AdminTest, ErrorsNameTheInvalidInput) {
   RunWithNodes([&] {
     const std::pair<std::string_view, std::string_view> cases[] = {
@@ -69,6 +91,7 @@ TEST_F(AdminTest, ErrorsNameTheInvalidInput) {
         {"[]", "JSON object"},
         {R"({"primary_regoin":"us"})", "primary_regoin"},
         {R"({"max_size_bytes":-1})", "max_size_bytes"},
+        {R"({"cache_policy":"on"})", "auto, always, never"},
         {R"({"fork_from":{"database":"shop","time":1}})", "time"},
         {R"({"fork_from":{"database":"a/b"}})", "database name"},
         {R"({"fork_from":{"database":"shop","token":"7"}})", "commit token"},

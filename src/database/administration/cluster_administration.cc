@@ -162,7 +162,7 @@ class ClusterAdministration final : public Administration {
     return context_.DescribeManifest(name, released.manifest);
   }
 
-  Status SleepDatabase(const std::string& name, bool drop_cache) override {
+  Status SleepDatabase(const std::string& name, CacheDrop cache_drop) override {
     const TimePoint deadline = MakeDeadline();
     ASSIGN_OR_RETURN(const VersionedManifest stored, context_.FindManifest(name));
     if (stored.manifest.owner) {
@@ -170,8 +170,9 @@ class ClusterAdministration final : public Administration {
     } else {
       context_.control.ReleaseClaimingPrimary(name, stored.manifest, deadline);
     }
-    return drop_cache ? context_.control.DropCaches(name, stored.manifest.database_id, deadline)
-                      : Status();
+    if (cache_drop == CacheDrop::kNone) return {};
+    return context_.control.DropCaches(name, stored.manifest.database_id,
+                                       /*includes_disks=*/cache_drop == CacheDrop::kAll, deadline);
   }
 
   Result<RestoreReport> RestoreDatabase(const ForkSource& target) override {

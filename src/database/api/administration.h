@@ -66,6 +66,9 @@ struct DatabaseStatus {
   uint64_t max_size_bytes = 0;
   uint64_t layer_count = 0;
   uint64_t layer_bytes = 0;
+  DatabaseCachePolicy cache_policy = DatabaseCachePolicy::kAuto;
+  // The bytes of its layers in the disk cache of its node, or 0 if that was not asked.
+  uint64_t cached_bytes = 0;
   uint64_t log_tail_bytes = 0;
   std::vector<ReplicaStatus> replicas;
   // See Manifest::revocation_time.
@@ -112,6 +115,9 @@ struct DeletedDatabaseListing {
   std::optional<std::string> next_cursor;
 };
 
+// What a sleep drops on every node. kAll includes the disks and `cache_store`.
+enum class CacheDrop : uint8_t { kNone, kMemory, kAll };
+
 // Keeps a request that is executed late from acting on a later state or a later database.
 struct RequestConditions {
   // A deletion, purge, restore or change of settings tests it after reading the state to replace.
@@ -156,7 +162,7 @@ class Administration {
 
   virtual Result<DatabaseStatus> UpdateDatabase(const std::string& name,
                                                 const DatabaseSettings& settings) = 0;
-  virtual Status SleepDatabase(const std::string& name, bool drop_cache) = 0;
+  virtual Status SleepDatabase(const std::string& name, CacheDrop cache_drop) = 0;
   // Commits the content of an earlier commit, which `target` selects by token or timestamp. Like
   // any write, it takes effect at most once, and after an error only if that is kOutcomeUnknown.
   virtual Result<RestoreReport> RestoreDatabase(const ForkSource& target) = 0;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/serialization.h"
+#include "storage/database_cache_policy.h"
 
 namespace wakedb {
 
@@ -12,9 +13,11 @@ namespace wakedb {
 struct DatabaseSettings {
   std::optional<std::string> primary_region;
   std::optional<uint64_t> max_size_bytes;
+  std::optional<DatabaseCachePolicy> cache_policy;
 
   bool operator==(const DatabaseSettings&) const = default;
   WAKEDB_FIELDS(primary_region, max_size_bytes)
+  WAKEDB_FIELDS_V4(cache_policy)
 };
 
 }  // namespace wakedb

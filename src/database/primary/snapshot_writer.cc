@@ -212,6 +212,7 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
     }
     if (current->manifest.primary_region != stored_.manifest.primary_region ||
         current->manifest.max_size_bytes != stored_.manifest.max_size_bytes ||
+        current->manifest.cache_policy != stored_.manifest.cache_policy ||
         current->manifest.revocation_time != stored_.manifest.revocation_time) {
       has_changed_settings_ = true;
     }

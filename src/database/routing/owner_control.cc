@@ -43,9 +43,11 @@ struct OwnerControl::Request {
   std::optional<Epoch> observed_epoch;
   // For kDropCache.
   std::optional<RevocationNotice> notice;
+  bool includes_disks = false;
 
   WAKEDB_FIELDS(operation, database_name, database_id)
   WAKEDB_FIELDS_V3(observed_epoch, notice)
+  WAKEDB_FIELDS_V4(includes_disks)
 };
 
 Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, TimePoint deadline) {
@@ -143,8 +145,10 @@ std::optional<OwnerStatus> OwnerControl::InspectOwner(const std::string& name,
 }
 
 Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
-                                TimePoint deadline) {
-  return SendToActiveNodes({ControlOperation::kDropCache, name, database_id}, deadline);
+                                bool includes_disks, TimePoint deadline) {
+  Request request{ControlOperation::kDropCache, name, database_id};
+  request.includes_disks = includes_disks;
+  return SendToActiveNodes(request, deadline);
 }
 
 Result<std::vector<std::string>> OwnerControl::EraseCaches(const std::string& name,
@@ -452,7 +456,11 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
   if (request.operation == ControlOperation::kDropCache) {
     if (request.notice) revocations_.RecordNotice(name, *request.notice);
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();
-    node_.storage.DropCachedData(request.database_id);
+    if (request.includes_disks) {
+      node_.storage.PurgeCachedData(request.database_id);
+    } else {
+      node_.storage.DropCachedData(request.database_id);
+    }
     router_.InvalidateRoute(name);
     catalog_.InvalidateLocation(name);
   } else {

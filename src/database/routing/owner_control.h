@@ -70,7 +70,8 @@ class OwnerControl {
   // Returns nothing if the owner cannot be asked.
   std::optional<OwnerStatus> InspectOwner(const std::string& name, const Manifest& manifest);
   // Drops the replicas and cached data of the database on every live node.
-  Status DropCaches(const std::string& name, DatabaseId database_id, TimePoint deadline);
+  Status DropCaches(const std::string& name, DatabaseId database_id, bool includes_disks,
+                    TimePoint deadline);
   // R6: gives `notice` to every reachable node, which also drops its caches. R5 covers the others,
   // which RevocationTracker::FindMissedNotice() then returns.
   void BroadcastNotice(const std::string& name, DatabaseId database_id,
