@@ -42,6 +42,7 @@ S3Result<void> ParseQueryParameter(const std::string& name, const std::string& v
   } else if (is_list && name == "continuation-token") {
     is_valid = absl::WebSafeBase64Unescape(value, &list.start_after);
   } else if (is_list && name == "start-after") {
+    list.has_start_after = true;
     if (list.start_after.empty()) list.start_after = value;
   } else if (is_list && name == "encoding-type") {
     is_valid = list.encodes_keys = value == "url";
@@ -49,6 +50,9 @@ S3Result<void> ParseQueryParameter(const std::string& name, const std::string& v
     const std::optional<uint64_t> count = ParseDecimal<uint64_t>(value);
     is_valid = count.has_value();
     list.max_count = std::min(list.max_count, count.value_or(0));
+  } else if (is_list && name == "session") {
+    request.operation = StoreOperation::kGet;
+    request.creates_session = true;
   } else if (name != "x-id") {  // AWS SDKs name the operation in x-id.
     return MakeNotImplementedError("the query parameter " + name);
   }
@@ -84,10 +88,6 @@ S3Result<uint64_t> ParseBodySize(const HttpRequestHead& head) {
 }
 
 std::tm ToUtc(WallTime time) { return fmt::gmtime(std::chrono::system_clock::to_time_t(time)); }
-
-std::string FormatIsoTime(WallTime time) {
-  return fmt::format("{:%FT%T}.{:03}Z", ToUtc(time), time.time_since_epoch() / 1ms % 1000);
-}
 
 void AppendElement(pugi::xml_node parent, const char* name, const std::string& text) {
   parent.append_child(name).text().set(text.c_str());
@@ -166,6 +166,10 @@ S3Result<std::optional<ByteRange>> ParseRangeHeader(std::string_view header, uin
 
 std::string FormatHttpDate(WallTime time) {
   return fmt::format("{:%a, %d %b %Y %T} GMT", ToUtc(time));
+}
+
+std::string FormatIsoTime(WallTime time) {
+  return fmt::format("{:%FT%T}.{:03}Z", ToUtc(time), time.time_since_epoch() / 1ms % 1000);
 }
 
 std::string FormatErrorXml(const S3Error& error) {

@@ -27,6 +27,7 @@ struct S3ListParameters {
   std::string start_after;
   size_t max_count = 1000;
   bool encodes_keys = false;
+  bool has_start_after = false;
 };
 
 struct ParsedS3Request {
@@ -35,6 +36,8 @@ struct ParsedS3Request {
   // With an empty key, kPut creates the bucket and kGet checks that it exists.
   StoreOperation operation = StoreOperation::kGet;
   bool is_head = false;
+  // A kGet with an empty key.
+  bool creates_session = false;
   std::string bucket;
   std::string key;
   // For kPut.
@@ -52,6 +55,7 @@ S3Result<ParsedS3Request> ParseS3Request(const HttpRequestHead& head);
 S3Result<std::optional<ByteRange>> ParseRangeHeader(std::string_view header, uint64_t object_size);
 
 std::string FormatHttpDate(WallTime time);
+std::string FormatIsoTime(WallTime time);
 std::string FormatErrorXml(const S3Error& error);
 std::string FormatCopyResultXml(const std::string& etag, WallTime modified_time);
 std::string FormatListingXml(const ParsedS3Request& request, const ObjectListing& listing);

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include "localstore/directory_bucket.h"
+
 namespace wakedb {
 namespace {
 
@@ -138,11 +140,19 @@ S3Result<S3Service::Response> S3Service::ExecuteRequest(const Call& call) {
     return MakeS3Error(404, "NoSuchBucket",
                        fmt::format("bucket {} does not exist", request.bucket));
   }
+  const bool is_directory = IsDirectoryBucket(request.bucket);
+  if (is_directory) RETURN_IF_ERROR(CheckDirectoryRequest(call.exchange.GetRequest(), request));
+  if (request.creates_session) {
+    if (is_directory) return Response{.body = FormatSessionXml(request.bucket)};
+    return MakeS3Error(501, "NotImplemented", "only a directory bucket has sessions");
+  }
   if (IsWrite(request.operation)) return ExecuteWrite(call);
   if (request.operation == StoreOperation::kGet) return ExecuteGet(call);
   const S3ListParameters& list = request.list;
   const ObjectListing listing =
-      table_->ListObjects(request.bucket, list.prefix, list.start_after, list.max_count);
+      is_directory
+          ? ListUnordered(*table_, request)
+          : table_->ListObjects(request.bucket, list.prefix, list.start_after, list.max_count);
   return Response{.body = FormatListingXml(request, listing)};
 }
 

@@ -66,6 +66,7 @@ constexpr StoreProfile::Parameters kProfiles[] = {
      50e6,
      0.5,
      ConnectionBehavior{.allows_resumption = true}},
+    {"s3-express", {4, 8}, {6, 10}, {50, 100}, kRareFaults, 0, 80e6, 0.5, ConnectionBehavior{}},
     {"standard", {25, 100}, {40, 150}, {100, 200}, kRareFaults, 16},
     {"throttled", {25, 100}, {40, 150}, {100, 200}, kRareFaults, 1},
     {"express", {4, 8}, {6, 10}, {50, 100}, kRareFaults, 0},

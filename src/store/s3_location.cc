@@ -12,6 +12,24 @@ namespace {
 // S3 limits a key to 1,024 bytes.
 constexpr size_t kMaxPrefixBytes = 512;
 
+constexpr std::string_view kDirectorySuffix = "--x-s3";
+
+// Returns ZONE of BASE--ZONE--x-s3, or an empty string for any other name.
+std::string_view FindZoneId(std::string_view bucket) {
+  if (!bucket.ends_with(kDirectorySuffix)) return {};
+  bucket.remove_suffix(kDirectorySuffix.size());
+  const size_t separator = bucket.rfind("--");
+  return separator == bucket.npos ? std::string_view() : bucket.substr(separator + 2);
+}
+
+// Amazon's wildcard certificate does not cover a bucket name with a dot, and a host name has no
+// underscore or case.
+bool IsValidHostLabel(std::string_view bucket) {
+  return std::ranges::none_of(bucket, [](char character) {
+    return character == '.' || character == '_' || absl::ascii_isupper(character);
+  });
+}
+
 Status ValidateBucketAndPrefix(const S3StoreOptions& options) {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
@@ -22,11 +40,18 @@ Status ValidateBucketAndPrefix(const S3StoreOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the S3 bucket name must match [A-Za-z0-9][A-Za-z0-9._-]*");
   }
-  if (options.bucket.ends_with("--x-s3") || options.bucket.ends_with("--xa-s3")) {
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        "S3 directory bucket {} is not supported, because it does not list keys in order",
-        options.bucket);
+  if (options.bucket.ends_with(kDirectorySuffix) || options.bucket.ends_with("--xa-s3")) {
+    if (!options.allows_directory_bucket) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "S3 directory bucket {} is not supported except as cache_store, because it "
+                       "does not list keys in order",
+                       options.bucket);
+    }
+    if (FindZoneId(options.bucket).empty() || !IsValidHostLabel(options.bucket)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the name of S3 directory bucket {} must have the form base--zone--x-s3",
+                       options.bucket);
+    }
   }
   if (options.prefix.size() > kMaxPrefixBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "the S3 prefix is longer than {} bytes",
@@ -43,7 +68,7 @@ Status ValidateBucketAndPrefix(const S3StoreOptions& options) {
 
 }  // namespace
 
-Result<S3StoreOptions> ParseS3Url(std::string_view url) {
+Result<S3StoreOptions> ParseS3Url(std::string_view url, bool allows_directory_bucket) {
   constexpr std::string_view kScheme = "s3://";
   if (!url.starts_with(kScheme)) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -51,7 +76,7 @@ Result<S3StoreOptions> ParseS3Url(std::string_view url) {
   }
   url.remove_prefix(kScheme.size());
   const std::string_view path = url.substr(0, url.find('?'));
-  S3StoreOptions options;
+  S3StoreOptions options{.allows_directory_bucket = allows_directory_bucket};
   options.bucket = path.substr(0, path.find('/'));
   options.prefix = path.substr(std::min(options.bucket.size() + 1, path.size()));
   if (!options.prefix.empty() && !options.prefix.ends_with('/')) options.prefix += '/';
@@ -93,15 +118,13 @@ Result<S3Location> ResolveS3Location(const S3StoreOptions& options) {
   S3Location location{.region = options.region.empty() ? "us-east-1" : options.region};
   RETURN_IF_ERROR(ValidateName("S3 region", location.region));
 
-  // Amazon's wildcard certificate does not cover a bucket name with a dot, and a host name has no
-  // underscore or case.
-  const bool is_virtual_hosted =
-      options.endpoint.empty() && std::ranges::none_of(options.bucket, [](char character) {
-        return character == '.' || character == '_' || absl::ascii_isupper(character);
-      });
+  const bool is_virtual_hosted = options.endpoint.empty() && IsValidHostLabel(options.bucket);
+  const std::string_view zone_id = FindZoneId(options.bucket);
+  location.is_directory_bucket = !zone_id.empty();
   const std::string amazon_endpoint =
-      fmt::format("https://{}s3.{}.amazonaws.com{}", is_virtual_hosted ? options.bucket + "." : "",
-                  location.region, location.region.starts_with("cn-") ? ".cn" : "");
+      fmt::format("https://{}s3{}{}.{}.amazonaws.com{}",
+                  is_virtual_hosted ? options.bucket + "." : "", zone_id.empty() ? "" : "express-",
+                  zone_id, location.region, location.region.starts_with("cn-") ? ".cn" : "");
   ASSIGN_OR_RETURN(location.origin,
                    ParseHttpUrl(options.endpoint.empty() ? amazon_endpoint : options.endpoint));
 

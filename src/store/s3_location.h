@@ -12,6 +12,7 @@ struct S3Location {
   // Empty for a virtual-hosted bucket; otherwise it ends in "/BUCKET".
   std::string bucket_path;
   std::string region;
+  bool is_directory_bucket = false;
 };
 
 // Validates `options`. It uses no network.

@@ -171,6 +171,25 @@ Status ParseDeleteResponse(const HttpResponse& response, std::string_view key) {
   return status.HasError(ErrorCode::kNotFound) ? Status() : status;
 }
 
+Result<S3Credentials> ParseSessionResponse(const HttpResponse& response) {
+  constexpr std::string_view kKey = "?session";
+  RETURN_IF_ERROR(CheckStatusOk(response, kGet, kKey));
+  const pugi::xml_document document = ParseXml(response.body);
+  const pugi::xml_node fields = document.document_element().child("Credentials");
+  S3Credentials credentials{fields.child_value("AccessKeyId"),
+                            fields.child_value("SecretAccessKey"),
+                            fields.child_value("SessionToken")};
+  if (credentials.access_key_id.empty() || credentials.session_token.empty() ||
+      !ValidateCredentials(credentials))
+    return MakeMalformedError(kGet, kKey, "Credentials");
+  return credentials;
+}
+
+bool IsSessionRefusal(const HttpResponse& response) {
+  return response.status == 403 ||
+         (response.status == 400 && response.body.contains("Token</Code>"));
+}
+
 Result<S3ListPage> ParseListResponse(const HttpResponse& response, std::string_view prefix) {
   RETURN_IF_ERROR(CheckStatusOk(response, kList, prefix));
   const pugi::xml_document document = ParseXml(response.body);

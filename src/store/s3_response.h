@@ -4,6 +4,7 @@
 
 #include "http/client.h"
 #include "store/object_store.h"
+#include "store/s3_credentials.h"
 
 namespace wakedb {
 
@@ -25,5 +26,9 @@ Status ParseCopyResponse(const HttpResponse& response, std::string_view key);
 Status ParseDeleteResponse(const HttpResponse& response, std::string_view key);
 // `prefix` is the one in the request. Every returned key starts with it.
 Result<S3ListPage> ParseListResponse(const HttpResponse& response, std::string_view prefix);
+// Errors contain no secret.
+Result<S3Credentials> ParseSessionResponse(const HttpResponse& response);
+// Whether a directory bucket may have refused the request for its session.
+bool IsSessionRefusal(const HttpResponse& response);
 
 }  // namespace wakedb

@@ -42,7 +42,7 @@ std::string FormatTimestamp(WallTime time) {
 
 bool IsSignatureHeader(const HttpHeaders::value_type& header) {
   constexpr std::string_view kNames[] = {"authorization", "x-amz-content-sha256", "x-amz-date",
-                                         "x-amz-security-token"};
+                                         "x-amz-security-token", "x-amz-s3session-token"};
   return std::ranges::count(kNames, header.first) > 0;
 }
 
@@ -65,7 +65,7 @@ void S3Signer::SignRequest(HttpRequest& request, WallTime time) {
   headers.emplace_back("x-amz-content-sha256", payload_hash);
   headers.emplace_back("x-amz-date", timestamp);
   if (!credentials->session_token.empty()) {
-    headers.emplace_back("x-amz-security-token", credentials->session_token);
+    headers.emplace_back(scheme_.token_header, credentials->session_token);
   }
   std::ranges::sort(headers);
 
@@ -101,10 +101,11 @@ std::shared_ptr<const S3Signer::SigningKey> S3Signer::GetSigningKey(
   if (!signing_key_ || signing_key_->credentials != credentials ||
       !signing_key_->scope.starts_with(date)) {
     Sha256Digest secret = ComputeHmacSha256("AWS4" + credentials->secret_access_key, date);
-    for (const char* part : {region_.c_str(), "s3", "aws4_request"})
+    for (const char* part : {region_.c_str(), scheme_.service_name, "aws4_request"})
       secret = ComputeHmacSha256(secret.GetBytes(), part);
-    signing_key_ = std::make_shared<SigningKey>(fmt::format("{}/{}/s3/aws4_request", date, region_),
-                                                secret, credentials);
+    signing_key_ = std::make_shared<SigningKey>(
+        fmt::format("{}/{}/{}/aws4_request", date, region_, scheme_.service_name), secret,
+        credentials);
   }
   return signing_key_;
 }

@@ -10,14 +10,24 @@
 
 namespace wakedb {
 
+struct S3SigningScheme {
+  const char* service_name = "s3";
+  const char* token_header = "x-amz-security-token";
+};
+// A directory bucket takes the account's credentials for CreateSession and CopyObject, and a
+// session's for all other requests.
+inline constexpr S3SigningScheme kDirectoryAccountScheme = {"s3express"};
+inline constexpr S3SigningScheme kDirectorySessionScheme = {"s3express", "x-amz-s3session-token"};
+
 // AWS Signature Version 4 for S3. Thread-safe.
 class S3Signer {
  public:
   S3Signer(S3Credentials credentials, std::string region)
       : S3Signer(std::make_shared<RenewableCredentials>(std::move(credentials)),
                  std::move(region)) {}
-  S3Signer(std::shared_ptr<RenewableCredentials> credentials, std::string region)
-      : credentials_(std::move(credentials)), region_(std::move(region)) {}
+  S3Signer(std::shared_ptr<RenewableCredentials> credentials, std::string region,
+           S3SigningScheme scheme = {})
+      : credentials_(std::move(credentials)), region_(std::move(region)), scheme_(scheme) {}
 
   // Sets the x-amz-* and authorization headers, signing the body and every header. Header names
   // must be lowercase and include host. The target must be canonical: percent-encoded, with its
@@ -32,6 +42,7 @@ class S3Signer {
 
   const std::shared_ptr<RenewableCredentials> credentials_;
   const std::string region_;
+  const S3SigningScheme scheme_;
   std::mutex mutex_;
   std::shared_ptr<const SigningKey> signing_key_ ABSL_GUARDED_BY(mutex_);
 };

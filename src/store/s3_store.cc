@@ -10,6 +10,7 @@
 #include "runtime/runtime.h"
 #include "store/s3_location.h"
 #include "store/s3_response.h"
+#include "store/s3_session.h"
 #include "store/s3_signer.h"
 
 namespace wakedb {
@@ -33,7 +34,7 @@ std::string FormatRange(ByteRange range) {
   return fmt::format("bytes={}-{}", offset, offset + std::min(range.size, kMaxValue) - 1);
 }
 
-class S3Store final : public ObjectStore {
+class S3Store final : public ObjectStore, public std::enable_shared_from_this<S3Store> {
  public:
   S3Store(const S3StoreOptions& options, S3Location location, std::unique_ptr<HttpClient> client,
           std::unique_ptr<HttpClient> commit_client)
@@ -44,7 +45,18 @@ class S3Store final : public ObjectStore {
         signer_(options.renewable_credentials
                     ? options.renewable_credentials
                     : std::make_shared<RenewableCredentials>(options.credentials),
-                location_.region) {}
+                location_.region,
+                location_.is_directory_bucket ? kDirectoryAccountScheme : S3SigningScheme()) {}
+
+  // For a directory bucket, before its first request.
+  void EnableSessions() {
+    session_ = std::make_shared<S3Session>(
+        [weak_store = weak_from_this()](const StoreContext& context) -> Result<S3Credentials> {
+          if (const auto store = weak_store.lock()) return store->CreateSession(context);
+          return MakeError(ErrorCode::kUnavailable, "the store is closed");
+        });
+    session_signer_.emplace(session_->GetCredentials(), location_.region, kDirectorySessionScheme);
+  }
 
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
@@ -88,8 +100,8 @@ class S3Store final : public ObjectStore {
     request.headers.emplace_back("x-amz-copy-source",
                                  "/" + options_.bucket + EncodeKey(source_key));
     const std::string keys = fmt::format("{} to {}", source_key, destination_key);
-    ASSIGN_OR_RETURN(const HttpResponse response,
-                     SendRequest(StoreOperation::kCopy, keys, request, context));
+    ASSIGN_OR_RETURN(const HttpResponse response, SendRequest(StoreOperation::kCopy, keys, request,
+                                                              context, /*uses_session=*/false));
     return ParseCopyResponse(response, keys);
   }
 
@@ -102,6 +114,7 @@ class S3Store final : public ObjectStore {
 
   Result<ObjectListing> ListObjects(const std::string& prefix, const std::string& start_after,
                                     size_t max_count, const StoreContext& context) override {
+    if (session_) return ListDirectory(prefix, start_after, max_count, context);
     ObjectListing listing;
     S3ListPage page;
     // A page may be short, or even empty, without being the last.
@@ -133,13 +146,46 @@ class S3Store final : public ObjectStore {
     return EncodePercent("/" + options_.prefix + key, "/");
   }
 
+  std::string MakeBucketTarget() const {
+    return location_.bucket_path.empty() ? "/?" : location_.bucket_path + "?";
+  }
+
+  Result<S3Credentials> CreateSession(const StoreContext& context) {
+    HttpRequest request{.target = MakeBucketTarget() + "session="};
+    ASSIGN_OR_RETURN(
+        const HttpResponse response,
+        SendRequest(StoreOperation::kGet, "?session", request, context, /*uses_session=*/false));
+    return ParseSessionResponse(response);
+  }
+
+  // A directory bucket lists only whole directories, in no order.
+  Result<ObjectListing> ListDirectory(const std::string& prefix, const std::string& start_after,
+                                      size_t max_count, const StoreContext& context) {
+    const std::string directory = prefix.substr(0, prefix.rfind('/') + 1);
+    ObjectListing listing;
+    S3ListPage page;
+    do {
+      ASSIGN_OR_RETURN(
+          page, FetchListPage(directory, "", page.continuation_token, kMaxKeysPerPage, context));
+      for (ObjectInfo& object : page.objects) {
+        object.key.erase(0, options_.prefix.size());
+        if (object.key.starts_with(prefix) && object.key > start_after)
+          listing.objects.push_back(std::move(object));
+      }
+      if (page.continuation_token.empty() || listing.objects.size() / 2 > max_count) {
+        std::ranges::sort(listing.objects, {}, &ObjectInfo::key);
+        listing.TruncateObjects(max_count);
+      }
+    } while (!page.continuation_token.empty());
+    return listing;
+  }
+
   Result<S3ListPage> FetchListPage(const std::string& prefix, const std::string& start_after,
                                    const std::string& continuation_token, size_t page_size,
                                    const StoreContext& context) {
     const std::string full_prefix = options_.prefix + prefix;
     // The signature needs the parameters in sorted order.
-    HttpRequest request{.target =
-                            location_.bucket_path.empty() ? "/?" : location_.bucket_path + "?"};
+    HttpRequest request{.target = MakeBucketTarget()};
     if (!continuation_token.empty()) {
       request.target += fmt::format("continuation-token={}&", EncodePercent(continuation_token));
     }
@@ -155,7 +201,8 @@ class S3Store final : public ObjectStore {
   }
 
   Result<HttpResponse> SendRequest(StoreOperation operation, std::string_view key,
-                                   HttpRequest& request, const StoreContext& context) {
+                                   HttpRequest& request, const StoreContext& context,
+                                   bool uses_session = true) {
     // Without a key, the request would read, create or delete the bucket itself.
     if (key.empty() && operation != StoreOperation::kList) {
       return MakeStoreError(ErrorCode::kInvalidArgument, operation, key, "the key is empty");
@@ -165,12 +212,16 @@ class S3Store final : public ObjectStore {
     request.extends_deadline_by_wait = context.progress != nullptr;
     request.progress = context.progress;
     request.stop_token = context.stop_token;
-    Result<HttpResponse> response = SignAndSendRequest(request, context);
+    const auto send_request = [&] {
+      return session_ && uses_session ? SendInSession(request, context)
+                                      : SignAndSendRequest(signer_, request, context);
+    };
+    Result<HttpResponse> response = send_request();
     if (const auto server_time = response ? FindServerTimeAfterSkew(*response) : std::nullopt) {
       clock_offset_ = *server_time - GetWallTime();
       spdlog::warn("store_clock_skew bucket={} offset_seconds={:.0f}", options_.bucket,
                    ToSeconds(clock_offset_.load()));
-      response = SignAndSendRequest(request, context);
+      response = send_request();
     }
     if (response) return response;
     ErrorCode code = response.error().code;
@@ -180,8 +231,18 @@ class S3Store final : public ObjectStore {
     return MakeStoreError(code, operation, key, response.error().message);
   }
 
-  Result<HttpResponse> SignAndSendRequest(HttpRequest& request, const StoreContext& context) {
-    signer_.SignRequest(request, GetWallTime() + clock_offset_.load());
+  Result<HttpResponse> SendInSession(HttpRequest& request, const StoreContext& context) {
+    RETURN_IF_ERROR(session_->WaitUntilValid(context.deadline, context.stop_token));
+    const TimePoint request_time = GetTime();
+    Result<HttpResponse> response = SignAndSendRequest(*session_signer_, request, context);
+    if (response && IsSessionRefusal(*response) && !FindServerTimeAfterSkew(*response))
+      session_->InvalidateSession(request_time);
+    return response;
+  }
+
+  Result<HttpResponse> SignAndSendRequest(S3Signer& signer, HttpRequest& request,
+                                          const StoreContext& context) {
+    signer.SignRequest(request, GetWallTime() + clock_offset_.load());
     return SelectClient(context.priority).SendRequest(request, context.deadline);
   }
 
@@ -191,6 +252,9 @@ class S3Store final : public ObjectStore {
   // Commits have their own connections, so a burst of other requests never costs them a handshake.
   const std::unique_ptr<HttpClient> commit_client_;
   S3Signer signer_;
+  // Only for a directory bucket.
+  std::shared_ptr<S3Session> session_;
+  std::optional<S3Signer> session_signer_;
   // The store's clock minus ours. S3 refuses a signature whose time is over 15 minutes off.
   std::atomic<WallTime::duration> clock_offset_{};
 };
@@ -212,8 +276,10 @@ Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options
   ASSIGN_OR_RETURN(auto commit_client, CreateHttpClient(location.origin, client_options));
   client_options.connection_budget = std::move(budget);
   ASSIGN_OR_RETURN(auto client, CreateHttpClient(location.origin, std::move(client_options)));
-  return std::make_shared<S3Store>(options, std::move(location), std::move(client),
-                                   std::move(commit_client));
+  auto store =
+      std::make_shared<S3Store>(options, location, std::move(client), std::move(commit_client));
+  if (location.is_directory_bucket) store->EnableSessions();
+  return store;
 }
 
 }  // namespace wakedb

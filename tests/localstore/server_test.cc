@@ -21,7 +21,7 @@ namespace {
 class LocalStoreTest : public testing::Test {
  public:
   Result<std::unique_ptr<LocalStore>> StartStore() const {
-    return StartLocalStore({.directory = directory_.GetPath(), .buckets = {"b"}});
+    return StartLocalStore({.directory = directory_.GetPath(), .buckets = {"b", "d--az1--x-s3"}});
   }
 
   // Each call restarts the store on the same directory.
@@ -75,6 +75,37 @@ class LocalStoreTest : public testing::Test {
   TemporaryDirectory directory_;
   std::unique_ptr<HttpClient> client_;
 };
+
+TEST_F(LocalStoreTest, DirectoryBucketNeedsASessionAndListsUnordered) {
+  RunWithStore([&] {
+    const std::string bucket = "/d--az1--x-s3";
+    EXPECT_EQ(SendRequest({"GET", "/b?session"}).status, 501);
+    pugi::xml_document document;
+    document.load_string(SendRequest({"GET", bucket + "?session"}).body.c_str());
+    const std::string token =
+        document.first_child().child("Credentials").child_value("SessionToken");
+    const HttpHeaders session = {{"x-amz-s3session-token", token}};
+    EXPECT_EQ(PutObject(bucket + "/k/0", ""), 403);
+    EXPECT_EQ(PutObject(bucket + "/k/0", "", {{"x-amz-s3session-token", "d--az1--x-s3/1"}}), 400);
+    EXPECT_EQ(PutObject(bucket + "/k/0", "", {session[0], {"authorization", "a/b/s3/c"}}), 400);
+    for (int index = 0; index < 10; ++index)
+      ASSERT_EQ(PutObject(fmt::format("{}/k/{}", bucket, index), "", session), 200);
+    EXPECT_EQ(PutObject(bucket + "/c", "", {session[0], {"x-amz-copy-source", bucket + "/k/0"}}),
+              403);
+
+    const auto list_objects = [&](const std::string& query) {
+      return SendRequest({"GET", bucket + "?list-type=2&" + query, session});
+    };
+    EXPECT_EQ(list_objects("prefix=k").status, 400);
+    EXPECT_EQ(list_objects("start-after=k").status, 501);
+    document.load_string(list_objects("prefix=k/").body.c_str());
+    std::vector<std::string> keys;
+    for (const pugi::xml_node object : document.first_child().children("Contents"))
+      keys.emplace_back(object.child_value("Key"));
+    EXPECT_EQ(keys.size(), 10);
+    EXPECT_FALSE(std::ranges::is_sorted(keys));
+  });
+}
 
 TEST_F(LocalStoreTest, MatchesModelAcrossRestarts) {
   std::mt19937 random(1);

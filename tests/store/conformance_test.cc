@@ -28,9 +28,14 @@ class ConformanceTest : public testing::TestWithParam<std::string> {
         ASSERT_OK_AND_ASSIGN(options_,
                              minio.StartWithBucket(directory.GetPath(), GetParam() == "MinioTls"));
       } else {
-        ASSERT_OK_AND_ASSIGN(local_store, StartLocalStore({.directory = directory.GetPath(),
-                                                           .buckets = {"bucket"}}));
-        options_ = {.bucket = "bucket", .endpoint = local_store->GetUrl()};
+        const bool is_directory = GetParam() == "DirectoryBucket";
+        const std::string bucket = is_directory ? "bucket--use1-az4--x-s3" : "bucket";
+        ASSERT_OK_AND_ASSIGN(
+            local_store, StartLocalStore({.directory = directory.GetPath(), .buckets = {bucket}}));
+        options_ = {.bucket = bucket,
+                    .endpoint = local_store->GetUrl(),
+                    .allows_directory_bucket = is_directory};
+        if (is_directory) options_.credentials = {"id", "secret", "token"};
       }
       options_.prefix = "test prefix/";
       ASSERT_OK_AND_ASSIGN(const auto store, CreateS3Store(options_));
@@ -171,7 +176,8 @@ TEST_P(ConformanceTest, MisconfigurationIsNeverAbsence) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Backends, ConformanceTest,
-                         testing::Values("Memory", "LocalStore", "Minio", "MinioTls"),
+                         testing::Values("Memory", "LocalStore", "DirectoryBucket", "Minio",
+                                         "MinioTls"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

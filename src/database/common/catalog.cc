@@ -153,7 +153,7 @@ std::shared_ptr<WakePacks> Catalog::PrefetchWakePacks(const std::string& name) {
 Result<VersionedManifest> Catalog::FindManifest(const std::string& name,
                                                 const StoreContext& context, RoundCounts* rounds) {
   ASSIGN_OR_RETURN(auto stored, FindManifestOrHint(name, nullptr, context, rounds));
-  return *std::move(stored);
+  return std::move(stored).value();
 }
 
 Result<std::optional<VersionedManifest>> Catalog::FindManifestOrHint(
