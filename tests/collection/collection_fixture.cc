@@ -73,7 +73,7 @@ Result<std::string> CollectionFixture::ExportDatabase(const std::string& name, C
 }
 
 Status CollectionFixture::SleepDatabase(const std::string& name) {
-  return cluster.CallAdministration("us-0", &Administration::SleepDatabase, name, true);
+  return cluster.CallAdministration("us-0", &Administration::SleepDatabase, name, CacheDrop::kAll);
 }
 
 Status CollectionFixture::DeleteDatabase(const std::string& name) {

@@ -311,7 +311,8 @@ TEST(Placement, WakeThatItsAssigneeDoesNotClaimNeedsAdmission) {
     EXPECT_ERROR(cluster.ExecuteSql(placement, {"SELECT 1"}), ErrorCode::kOverloaded, "CPU time");
     SleepFor(2s);
     // Drops the routing hint that names the assignee.
-    ASSERT_OK(cluster.CallAdministration(placement, &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(cluster.CallAdministration(placement, &Administration::SleepDatabase, "db",
+                                         CacheDrop::kAll));
     EXPECT_ERROR(cluster.ExecuteSql(placement, {"SELECT 1"}), ErrorCode::kOverloaded, "memory");
   });
 }

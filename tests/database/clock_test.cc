@@ -125,7 +125,8 @@ TEST_P(ClockTest, FastOwnerCommitsNothingAndItsDatabaseMoves) {
       ExpectExactTimestampForks(cluster, other_id);
 
       cluster.GetProcess(fast_id).ShiftWallClock(-lead);
-      ASSERT_OK(cluster.CallAdministration(other_id, &Administration::SleepDatabase, "db", true));
+      ASSERT_OK(cluster.CallAdministration(other_id, &Administration::SleepDatabase, "db",
+                                           CacheDrop::kAll));
       SleepFor(1s);
       EXPECT_EQ(cluster.ExecuteSql(other_id, {kInsertItem}).value().response.node_id, fast_id);
     });

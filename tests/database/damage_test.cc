@@ -56,7 +56,8 @@ class DamageTest : public testing::TestWithParam<Damage> {
   }
 
   void SleepDatabase() {
-    EXPECT_OK(cluster_->CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    EXPECT_OK(cluster_->CallAdministration("us-0", &Administration::SleepDatabase, "db",
+                                           CacheDrop::kAll));
     SleepFor(1s);
   }
 
@@ -164,8 +165,8 @@ TEST_P(DamageTest, Segment) {
 
 TEST_P(DamageTest, TrimMark) {
   RunTest([&](TestCluster& cluster) {
-    ASSERT_OK(
-        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "neighbor", false));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "neighbor",
+                                         CacheDrop::kNone));
     const std::string key = ListKeys("streams/").at(0);
     DamageObject(key);
     RestartOwner();

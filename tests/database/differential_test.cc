@@ -37,8 +37,8 @@ Status RunAndCompare(TestCluster& cluster, ReferenceDatabase& reference, const P
 void InterruptDatabase(TestCluster& cluster) {
   const uint64_t choice = GenerateRandom() % 4;
   if (choice < 2) {
-    EXPECT_OK(
-        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", choice == 0));
+    EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db",
+                                         choice == 0 ? CacheDrop::kAll : CacheDrop::kNone));
     return;
   }
   std::vector<std::string> node_ids = {"us-0", "us-1", "us-2"};

@@ -22,7 +22,8 @@ void CreateColdDatabase(TestCluster& cluster, const std::vector<std::string>& st
                    "INSERT INTO items SELECT id, hex(randomblob(1500)) FROM n",
                    kRowCount)}));
   ASSERT_OK(cluster.ExecuteSql("us-0", statements));
-  ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+  ASSERT_OK(
+      cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
   ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE counter SET total = 0"}));
 }
 
@@ -132,7 +133,8 @@ TEST(OptimisticWrite, QueuedWritersShareTheFetchOfFreePages) {
       return {};
     }));
     EXPECT_LT(waiting_count, kInsertCount / 4);
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
     EXPECT_OK(cluster.CallAdministration("us-0", &Administration::VerifyDatabase, "db", true));
   });
 }

@@ -425,7 +425,8 @@ TEST(Admission, OnlyAWorkerWithoutSpareCpuShedsWakes) {
       ASSERT_OK(RunConcurrently(300, 8, [&](size_t index) -> Status {
         const std::string name = std::to_string(index);
         RETURN_IF_ERROR(ExecuteOn(cluster, name, "CREATE TABLE items(value)"));
-        return cluster.CallAdministration("us-0", &Administration::SleepDatabase, name, true);
+        return cluster.CallAdministration("us-0", &Administration::SleepDatabase, name,
+                                          CacheDrop::kAll);
       }));
       if (is_starved) cluster.GetProcess("us-0").SetTimeSliceCost(100us);
       size_t refusal_count = 0;

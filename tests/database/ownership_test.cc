@@ -60,7 +60,8 @@ TEST(Ownership, ReleaseWaitsForUnconfirmedCommits) {  // C3
     TaskGroup group;
     group.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem})); });
     SleepFor(100ms);
-    EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    EXPECT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     EXPECT_EQ(ReadStoredManifest(cluster).manifest.snapshot.commit.lsn, 2);
   });
 }
@@ -109,7 +110,8 @@ TEST(Ownership, BulkCommitBehindAReleaseIsRefusedAsRetryable) {
     HidePutOutcomes(cluster, "layers/", 8s, false);
     TaskGroup group;
     group.SpawnTask([&] {
-      EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+      EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db",
+                                           CacheDrop::kNone));
     });
     SleepFor(3s);
     EXPECT_OK(client.ExecuteSql({"SELECT 1"}));
@@ -122,7 +124,8 @@ TEST(Ownership, BulkCommitBehindAReleaseIsRefusedAsRetryable) {
 TEST(Ownership, ClaimWithUnknownOutcomeIsNotConfirmedByItsEpoch) {
   RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
     cluster.GetBucket("us").SetInterceptor(
         [end_time = GetTime() + 4s](const InterceptedRequest& request, RequestBehavior& behavior) {
           if (GetTime() < end_time && IsPut(request, "manifests/") &&
@@ -143,7 +146,8 @@ TEST(Ownership, ClaimWithUnknownOutcomeIsNotConfirmedByItsEpoch) {
 TEST(Ownership, ClaimThatLandedLateDoesNotBlockAMove) {  // C4
   RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     HidePutOutcomes(cluster, "manifests/", 15s, false);
     ASSERT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
     SleepFor(20s);
@@ -302,7 +306,8 @@ TEST(Ownership, SweepOfAnEmptyLogProvesNothingBehindTheSnapshot) {
 
 TEST(Ownership, SweepProvesNothingForAnotherEpoch) {
   ExpectSweepFindsItem([](TestCluster& cluster) {
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
   });
 }
@@ -334,7 +339,8 @@ TEST(Sleep, ReleasesAPrimaryWhoseClaimIsInFlight) {
       if (IsPut(request, "manifests/")) SleepFor(300ms);
     });
     ASSERT_OK(cluster.ExecuteSql("us-0", {"SELECT 1"}));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     SleepFor(2s);
     EXPECT_EQ(cluster.InspectDatabase("us-0").owner_node_id, std::nullopt);
   });
@@ -346,7 +352,8 @@ TEST(RegionValidation, AcceptsARegionThatIsMissingFromTheViewAfterAnOutage) {
   for (const Duration outage_duration : {11min, 180min}) {
     RunWithCluster(options, [&](TestCluster& cluster) {
       ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db",
+                                           CacheDrop::kNone));
       for (const std::string& node_id : cluster.ListNodeIds()) cluster.KillNode(node_id);
       SleepFor(outage_duration);
       cluster.StartNode("us-0");

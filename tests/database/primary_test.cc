@@ -15,7 +15,8 @@ TEST(Primary, DatabaseAndForkWakeFromPacksWhileLayersStall) {
   RunWithCluster({}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
     ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
     ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, "fork",
                                          ForkSource{"db"}, DatabaseSettings{}));
     cluster.GetBucket("us").SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
@@ -36,7 +37,8 @@ TEST(Primary, ForkOfAnEarlierStateCopiesNoWakePack) {
     const WallTime fork_time = GetWallTime();
     SleepFor(1s);
     ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
     const auto copy_count = std::make_shared<int>();
     cluster.GetBucket("us").SetInterceptor(
         [copy_count](const InterceptedRequest& request, RequestBehavior&) {
@@ -74,7 +76,8 @@ TEST(Primary, QueuedWritersFetchTheirPagesInParallelAndCommitOnce) {
       ASSERT_OK(cluster.ExecuteSql(
           "us-0", {"WITH RECURSIVE n(id) AS (VALUES (0) UNION ALL SELECT id + 1 FROM n LIMIT 4000) "
                    "INSERT INTO items SELECT id, zeroblob(3000) FROM n"}));
-      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db",
+                                           CacheDrop::kAll));
       const TimePoint start_time = GetTime();
       ASSERT_OK(RunConcurrently(100, 100, [&](size_t index) -> Status {
         RETURN_IF_ERROR(cluster.ExecuteSql(
@@ -95,7 +98,8 @@ TEST(Primary, QueuedWritersFetchTheirPagesInParallelAndCommitOnce) {
 TEST(Primary, FirstReadDoesNotWaitForTheClaim) {
   RunWithCluster({}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
     DelayPuts(cluster, "manifests/", 5s);
     const TimePoint start_time = GetTime();
     ASSERT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
@@ -234,7 +238,8 @@ TEST(Takeover, PausedOwnerLosesNothingAndServesNothingStale) {
 TEST(Takeover, ClaimThatLandsAfterItsTimeoutIsReplaced) {
   RunWithCluster({}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     DelayPuts(cluster, "manifests/", 40s);
     const auto refused = cluster.ExecuteSql("us-0", {kInsertItem});
     EXPECT_TRUE(!refused && IsRetryable(refused.error().code));

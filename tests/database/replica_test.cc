@@ -60,7 +60,8 @@ TEST(Replica, SurvivesSleepAndTakeoverAndThenSleepsItself) {
   RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
     ASSERT_EQ(cluster.CountOnReplica({200ms}), 0);
-    ASSERT_OK(cluster.CallAdministration("eu-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(
+        cluster.CallAdministration("eu-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     const std::string owner = cluster.ExecuteSql("us-0", {kInsertItem}).value().response.node_id;
     SleepFor(201ms);
     EXPECT_EQ(cluster.CountOnReplica({200ms}), 1);

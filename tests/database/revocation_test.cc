@@ -55,7 +55,8 @@ TEST(Revocation, StopsAStreamingReadAtItsNextChunk) {
       // The token is for all databases. The second deletion must not displace the first.
       const auto delete_twice = [&](int chunk_index) {
         ASSERT_EQ(chunk_index, 0);
-        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db",
+                                             CacheDrop::kNone));
         ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"));
         ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
         ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteDatabase, "db"));
@@ -142,7 +143,8 @@ TEST(Revocation, UnreachableNodeNeitherFailsItNorKeepsItFromTheOthers) {
 TEST(Revocation, RepeatedDeletionSendsTheNoticeOfAnInterruptedOne) {
   RunWithCluster({}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     const WallTime issue_time = GetWallTime();
     VersionedManifest stored = ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value();
     ConvertToTombstone(stored.manifest, DeletionMode::kRestorable);
@@ -273,7 +275,8 @@ TEST(Revocation, RestartedNodeLearnsOfItFromARefusedQuery) {
 TEST(Revocation, AddsNoStoreRequestToAWake) {
   RunWithCluster({.store_profile = "local"}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
     const QueryTiming expected = cluster.ExecuteSql("us-0", {kCountItems}).value().response.timing;
     ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RevokeTokens, "db"));
     const QueryTiming actual = CountItems(cluster, "us-0", GetWallTime()).value().response.timing;

@@ -152,7 +152,8 @@ TEST_F(RunningQueryTest, ReadSucceedsAfterItsDatabaseIsReleased) {
     // The second read also wakes the database.
     for (int index = 0; index < 2; ++index) {
       RunningQuery query(cluster, other_id, {kLongRead, kCountItems});
-      ASSERT_OK(cluster.CallAdministration(other_id, &Administration::SleepDatabase, "db", true));
+      ASSERT_OK(cluster.CallAdministration(other_id, &Administration::SleepDatabase, "db",
+                                           CacheDrop::kAll));
       EXPECT_OK(query.WaitForResult(5s));
     }
   });

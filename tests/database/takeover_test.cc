@@ -43,7 +43,8 @@ TEST(Takeover, SleepingDatabaseWakesElsewhereWhileItsNodeIsSuspect) {
   RunWithCluster({.store_profile = "local"}, [](TestCluster& cluster) {
     const std::string placement = cluster.CreateItemsDatabase("us-0").value().response.node_id;
     const std::string other = cluster.GetOtherNodeId(placement);
-    ASSERT_OK(cluster.CallAdministration(other, &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration(other, &Administration::SleepDatabase, "db", CacheDrop::kAll));
     cluster.GetProcess(placement).SetPaused(true);
     SleepFor(700ms);
     const TimePoint start_time = GetTime();
@@ -53,7 +54,8 @@ TEST(Takeover, SleepingDatabaseWakesElsewhereWhileItsNodeIsSuspect) {
     cluster.GetProcess(placement).SetPaused(false);
     SleepFor(1s);
     EXPECT_EQ(cluster.ExecuteSql(placement, {kCountItems}).value().GetInteger(), 1);
-    ASSERT_OK(cluster.CallAdministration(other, &Administration::SleepDatabase, "db", true));
+    ASSERT_OK(
+        cluster.CallAdministration(other, &Administration::SleepDatabase, "db", CacheDrop::kAll));
     EXPECT_EQ(cluster.ExecuteSql(other, {kCountItems}).value().response.node_id, placement);
   });
 }
@@ -104,7 +106,8 @@ TEST(Takeover, FalseSuspicionDeposesNobodyAndItsOutdatedPrefetchLosesNothing) {
       EXPECT_EQ(cluster.InspectDatabase(other).epoch, 1);
 
       if (changes_epoch) {
-        ASSERT_OK(cluster.CallAdministration(other, &Administration::SleepDatabase, "db", false));
+        ASSERT_OK(cluster.CallAdministration(other, &Administration::SleepDatabase, "db",
+                                             CacheDrop::kNone));
       }
       EXPECT_EQ(cluster.ExecuteSql(other, {kInsertItem}).value().response.node_id, owner);
       cluster.KillNode(owner);
@@ -132,7 +135,8 @@ std::string ReplaceOwner(TestCluster& cluster, int64_t expected_count) {
 // Leaves the only row in an inherited tail. Returns the owner's id.
 std::string CreateWithInheritedTail(TestCluster& cluster) {
   EXPECT_OK(cluster.CreateItemsDatabase("us-0"));
-  EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+  EXPECT_OK(
+      cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
   EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
   return ReplaceOwner(cluster, 1);
 }
@@ -309,7 +313,8 @@ TEST(InheritedTail, OneOfSmallDeltasIsFlushedOnlyIfTailsExceedAnEighthOfTheLimit
             owner, {"INSERT INTO wide WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM "
                     "s WHERE i < 500) SELECT zeroblob(1000), zeroblob(2800) FROM s"}));
       }
-      ASSERT_OK(cluster.CallAdministration(owner, &Administration::SleepDatabase, "db", true));
+      ASSERT_OK(
+          cluster.CallAdministration(owner, &Administration::SleepDatabase, "db", CacheDrop::kAll));
       ASSERT_OK_AND_ASSIGN(const auto woken, cluster.ExecuteSql(owner, {kCountItems}));
       ASSERT_EQ(woken.response.node_id, owner);
       for (int round = 0; round < (is_large ? 90 : 15); ++round) {

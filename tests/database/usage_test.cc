@@ -46,7 +46,8 @@ TEST(Usage, ReplicaOfASleepingDatabaseStoresItsOwn) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
     ASSERT_EQ(cluster.CountOnReplica({1min}), 0);
     SleepFor(2s);
-    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", false));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
     const uint64_t initial_count = cluster.InspectDatabase("us-0").usage.request_count;
     for (int index = 0; index < 35; ++index, SleepFor(10s))
       ASSERT_TRUE(cluster.ExecuteSql("eu-0", {kCountItems}, {1min}).value().response.is_replica);

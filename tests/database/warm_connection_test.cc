@@ -14,7 +14,8 @@ void CreateBusyDatabase(TestCluster& cluster) {
       "us-0", {fmt::format("WITH n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT {}) "
                            "INSERT INTO items SELECT i, printf('%-3000d', i) FROM n",
                            kRowCount)}));
-  ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", true));
+  ASSERT_OK(
+      cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
   for (int index = 0; index < 20; ++index) ASSERT_OK(cluster.ExecuteSql("us-0", {"SELECT 1"}));
 }
 

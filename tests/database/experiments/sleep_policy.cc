@@ -65,7 +65,8 @@ class SleepExperiment {
                                                 DatabaseSettings{}));
     RETURN_IF_ERROR(TestCluster::Client(cluster_, "us-0", name)
                         .ExecuteSql({"CREATE TABLE items(id INTEGER PRIMARY KEY, value)"}));
-    return cluster_.CallAdministration("us-0", &Administration::SleepDatabase, name, true);
+    return cluster_.CallAdministration("us-0", &Administration::SleepDatabase, name,
+                                       CacheDrop::kAll);
   }
 
   // A burst starts with a read. 70% of the bursts only read.

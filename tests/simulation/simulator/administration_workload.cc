@@ -104,9 +104,11 @@ Status RunExport(Workload& workload, const std::string& node_id, const std::stri
 
 Status RunSleep(Workload& workload, const std::string& node_id, const std::string& database_name) {
   const SentRequest request{database_name};
-  return CheckOutcome(workload, "sleep", request,
-                      workload.cluster.CallAdministration(node_id, &Administration::SleepDatabase,
-                                                          database_name, DrawOneIn(2)));
+  return CheckOutcome(
+      workload, "sleep", request,
+      workload.cluster.CallAdministration(
+          node_id, &Administration::SleepDatabase, database_name,
+          DrawValue({CacheDrop::kNone, CacheDrop::kNone, CacheDrop::kMemory, CacheDrop::kAll})));
 }
 
 Status RunUpdate(Workload& workload, const std::string& node_id, const std::string& database_name) {
