@@ -6,7 +6,7 @@ namespace wakedb {
 namespace {
 
 struct ClassPolicy {
-  int weight;
+  double weight;
   // A class keeps the worker for this long, so that its code stays in the CPU's caches.
   Duration turn_duration = 1ms;
   // The longest wait for admission, and the same after a request has recently exceeded it. The
@@ -19,6 +19,10 @@ struct ClassPolicy {
   Duration admission_interval{};
   // Started work may run this far beyond the share of the class, which later admissions repay.
   Duration credit{};
+
+  Duration DivideByWeight(Duration duration) const {
+    return std::chrono::duration_cast<Duration>(duration / weight);
+  }
 };
 
 // By WorkClass. A read waits until its deadline: refusing it costs half as much as serving it,
@@ -35,6 +39,7 @@ constexpr std::array<ClassPolicy, kWorkClassCount> kPolicies{{
      .admission_interval = 2ms,
      .credit = 20ms},
     {.weight = 4, .turn_duration = 0ms},
+    {.weight = 0.125, .turn_duration = 0ms},
 }};
 
 constexpr int kAdmissionBurstCount = 64;
@@ -157,7 +162,7 @@ RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
 
 void RunQueue::ChargeTimeSlice(Duration duration) {
   duration = std::min(duration, kMaxCharge);
-  GetState(running_class_).virtual_time += duration / GetPolicy(running_class_).weight;
+  GetState(running_class_).virtual_time += GetPolicy(running_class_).DivideByWeight(duration);
   GetState(running_class_).used_time += duration;
   for (Lane* lane : {&running_flow_->ready, &running_flow_->requests})
     lane->debt = std::min(lane->debt + duration, kMaxCharge);
@@ -268,7 +273,7 @@ bool RunQueue::StartTurn(TimePoint now) {
     const ClassPolicy& policy = GetPolicy(work_class);
     // A burst of commits must not delay their own replication.
     if (running_class_ == WorkClass::kNode || &state == selected || state.ready_lanes.empty() ||
-        state.virtual_time - policy.credit / policy.weight >= selected_time) {
+        state.virtual_time - policy.DivideByWeight(policy.credit) >= selected_time) {
       continue;
     }
     running_class_ = work_class;

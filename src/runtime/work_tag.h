@@ -17,8 +17,9 @@ enum class WorkClass : uint8_t {
   kRead,        // Stateless reads of awake databases.
   kWake,        // Wakes and takeovers, with their first queries.
   kBackground,  // Long programs, flushes, compactions, sleeps and bulk transfers.
+  kIdle,        // Optional computation, which gets almost no time while other work is ready.
 };
-inline constexpr size_t kWorkClassCount = 5;
+inline constexpr size_t kWorkClassCount = 6;
 
 // Identifies the database that work and resources are charged to.
 enum class TenantId : uint64_t { kNone = 0 };

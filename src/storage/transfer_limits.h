@@ -108,6 +108,8 @@ struct TransferLimits {
   SmallTransferLimiter small_flushes{32, TransferPriority::kReclaiming};
   SmallTransferLimiter small_compactions{128};
   SmallTransferLimiter working_set_packs{128};
+  // Without a bound, a busy node would start every working set pack and finish none.
+  Semaphore pack_encodings{16};
 };
 
 // A transfer smaller than one batch needs no permit, and gets a null one.

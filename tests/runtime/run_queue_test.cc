@@ -63,6 +63,17 @@ TEST_F(RunQueueTest, ClassesShareTimeByWeightAndSaveNoneWhileIdle) {
   EXPECT_NEAR(used_seconds_[1] / used_seconds_[2], 4, 0.1);
 }
 
+TEST_F(RunQueueTest, IdleClassUsesAnIdleWorkerAndLittleOfABusyOne) {
+  for (uint64_t tenant = 100; tenant < 116; ++tenant) AddReady(kIdle, tenant);
+  RunFor(1s);
+  EXPECT_NEAR(used_seconds_[100], 1.0 / 16, 0.001);
+  used_seconds_.clear();
+  AddReady(kWake, 1);
+  RunFor(1s);
+  EXPECT_GT(used_seconds_[1], 0.98);
+  EXPECT_GT(used_seconds_[100], 0);
+}
+
 TEST_F(RunQueueTest, TenantsGetEqualTimeWhateverTheirCostAndConcurrency) {
   slice_costs_[2] = 1ms;
   for (const uint64_t tenant : {1, 1, 2, 2, 2, 2, 2, 2}) AddReady(kRead, tenant);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/envelope.h"
+#include "runtime/simulation/simulation.h"
 #include "storage/pack/wake_packs.h"
 #include "tests/storage/storage_fixture.h"
 
@@ -71,6 +72,54 @@ SIMULATED_TEST(WakePackTest, WorkingSetPackIgnoresScansAndDropsUnusedPages) {
   const std::string full_pack = run_period(801, 864);
   EXPECT_TRUE(run_period(2, 800) == full_pack);
   EXPECT_LT(run_period(900, 900).size(), full_pack.size() * 3 / 4);
+}
+
+bool IsWorkingSetWritten(bool has_ready_wake) {
+  ModeledPageStore database;
+  database.LoadPages(1, 400);
+  OpenWithPacks(database, *database.pages->GetBase());
+  EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+  TaskGroup wakes;
+  wakes.SpawnTask([&] {
+    const WorkScope scope(WorkClass::kWake);
+    while (has_ready_wake) YieldFiber();
+  });
+  const WorkScope scope(WorkClass::kBackground);
+  ReadContext context{GetTime() + 80ms};
+  EXPECT_OK(database.pages->UpdateWakePacks(context));
+  has_ready_wake = false;
+  return database.store.GetObject(MakePackKey(kWorkingSetPack, "db"), {}, {kNoDeadline})
+      .has_value();
+}
+
+TEST(WakePackTest, WorkingSetIsEncodedOnlyInIdleTime) {
+  RunSimulation(1, [](Simulation& simulation) {
+    Future<bool> completion;
+    const auto run_updates = [&] {
+      EXPECT_FALSE(IsWorkingSetWritten(/*has_ready_wake=*/true));
+      EXPECT_TRUE(IsWorkingSetWritten(/*has_ready_wake=*/false));
+      completion.SetValue(true);
+    };
+    simulation.StartProcess("node", run_updates).SetTimeSliceCost(100us);
+    completion.WaitForValue();
+  });
+}
+
+SIMULATED_TEST(WakePackTest, FullEncodingQueueKeepsTheStoredWorkingSet) {
+  ModeledPageStore database;
+  PackFirstPages(database);
+  const std::string stored_pack = ReadPackBytes(database, kWorkingSetPack);
+  database.LoadPages(1, 40);
+  OpenWithPacks(database, *database.pages->GetBase());
+  EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+  Semaphore& encodings = database.engine->GetTransferLimits().pack_encodings;
+  while (encodings.AcquirePermit(GetTime())) continue;
+  for (const bool is_busy : {true, false}) {
+    ReadContext context{GetTime() + 8s};
+    EXPECT_OK(database.pages->UpdateWakePacks(context));
+    EXPECT_EQ(ReadPackBytes(database, kWorkingSetPack) == stored_pack, is_busy);
+    encodings.ReleasePermit();
+  }
 }
 
 SIMULATED_TEST(WakePackTest, ForeignAndDamagedPacksAreIgnored) {

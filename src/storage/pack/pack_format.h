@@ -104,13 +104,12 @@ class PackBuilder {
   bool AddOutlineGroup(PageNumber first_page, std::string_view group);
   void MarkPartial() { pack_.directory.is_partial = true; }
   size_t GetRemainingBytes() const { return remaining_bytes_; }
+  bool IsFull() const;
 
   // Call it once, last.
   std::string EncodePack();
 
  private:
-  bool IsFull() const;
-
   DecodedPack pack_;
   std::map<PageNumber, PackedPage> pages_;
   size_t remaining_bytes_;

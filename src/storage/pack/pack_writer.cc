@@ -1,9 +1,10 @@
 #include "storage/pack/pack_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "storage/layer_key.h"
-#include "storage/pack/pack_pages.h"
 #include "storage/pack/tree_pack_builder.h"
 
 namespace wakedb {
@@ -24,17 +25,33 @@ constexpr size_t kMinReplacementFactor = 2;
 // A smaller database has no interior level below its roots.
 constexpr PageNumber kMinTreePackPageCount = 64;
 constexpr size_t kPagesPerYield = 128;
+// Encoding this much takes about 0.1 ms, which is the longest that it delays a query.
+constexpr size_t kEncodedBytesPerYield = 16 * kKiB;
 
 StoreContext MakeStoreContext(const ReadContext& context) {
   return {context.deadline, context.priority};
+}
+
+// The stored pack stays valid.
+Status SkipWorkingSetPack() {
+  CountPackEvent(kWorkingSetPack, "skipped");
+  return {};
 }
 
 bool IsTreePackDue(const LayerSet& layers, const PackDirectory* directory) {
   const StoredSnapshot& base = *layers.GetSnapshot();
   if (base.commit.page_count < kMinTreePackPageCount) return false;
   if (!directory || directory->is_partial) return true;
+  // Most awake periods write nothing, and then no page is stale.
+  const auto get_fingerprint = [](const LayerInfo& layer) {
+    return ComputeLayerFingerprint(layer.id);
+  };
+  if (std::ranges::equal(base.layers, directory->layers, {}, get_fingerprint,
+                         &PackedLayer::fingerprint)) {
+    return false;
+  }
   const auto needs_index = [&](const LayerInfo& layer) {
-    return layer.inline_index.empty() && !directory->FindLayer(ComputeLayerFingerprint(layer.id));
+    return layer.inline_index.empty() && !directory->FindLayer(get_fingerprint(layer));
   };
   if (std::ranges::any_of(base.layers, needs_index) ||
       base.commit.page_count > directory->page_count + directory->page_count / kTreeChangeDivisor) {
@@ -49,10 +66,8 @@ bool IsTreePackDue(const LayerSet& layers, const PackDirectory* directory) {
          (stale_count > 0 && stale_count == directory->pages.size());
 }
 
-}  // namespace
-
-Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
-                            TransferLimits& limits, ReadContext& context) {
+// Returns the pages of a new working set pack, most valuable first, or none if it would not pay.
+std::vector<PageNumber> SelectWorkingSet(const HistorySnapshot& snapshot, WakePacks& packs) {
   const size_t max_page_bytes = packs.GetMaxPageBytes(kWorkingSetPack);
   const size_t max_page_count = max_page_bytes * kMaxCompressionRatio / snapshot.GetPageSize();
   const LayerSet& layers = snapshot.GetGeneration().GetLayers();
@@ -92,15 +107,54 @@ Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
     return !snapshot.HasPage(page_number) || !visited_pages.addChecked(page_number);
   });
   candidates.resize(std::min(candidates.size(), max_page_count));
-  ASSIGN_OR_RETURN(
-      const auto permit,
-      limits.working_set_packs.AcquirePermit(
-          std::min(max_page_bytes, candidates.size() * snapshot.GetPageSize()), context.deadline));
+  return candidates;
+}
+
+// Adds the pages that are in memory, in the worker's idle time. Returns false at `deadline`.
+bool AddCachedPages(const HistorySnapshot& snapshot, std::span<const PageNumber> page_numbers,
+                    std::span<const size_t> layer_indexes, TimePoint deadline,
+                    PackBuilder& builder) {
+  const WorkScope scope(WorkClass::kIdle);
+  const LayerSet& layers = snapshot.GetGeneration().GetLayers();
+  size_t slice_bytes = kEncodedBytesPerYield;
+  for (size_t i = 0; i < page_numbers.size() && !builder.IsFull(); ++i) {
+    if (slice_bytes >= kEncodedBytesPerYield) {
+      slice_bytes = 0;
+      YieldFiber();
+      if (GetTime() >= deadline) return false;
+    }
+    if (const auto packed = layers.FindPackedImage(page_numbers[i]); packed.data) {
+      builder.AddEncodedPage(page_numbers[i], layer_indexes[i], packed.bytes);
+    } else if (const PageRef image = snapshot.FindCachedPage(page_numbers[i])) {
+      builder.AddPage(page_numbers[i], layer_indexes[i], {image.get(), snapshot.GetPageSize()});
+      slice_bytes += snapshot.GetPageSize();
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
+                            TransferLimits& limits, ReadContext& context) {
+  const std::vector<PageNumber> page_numbers = SelectWorkingSet(snapshot, packs);
+  if (page_numbers.empty()) return {};
+  const LayerSet& layers = snapshot.GetGeneration().GetLayers();
+  ASSIGN_OR_RETURN(const std::vector<size_t> layer_indexes,
+                   layers.FindSourceLayers(page_numbers, context));
+  // The wait, the encoding and the requests that follow each have a part of the time.
+  const Duration stage_timeout = (context.deadline - GetTime()) / 4;
+  if (!limits.pack_encodings.AcquirePermit(GetTime() + stage_timeout)) return SkipWorkingSetPack();
+  absl::Cleanup end_encoding = [&] { limits.pack_encodings.ReleasePermit(); };
+  const size_t max_page_bytes = packs.GetMaxPageBytes(kWorkingSetPack);
+  ASSIGN_OR_RETURN(const auto permit,
+                   limits.working_set_packs.AcquirePermit(
+                       std::min(max_page_bytes, page_numbers.size() * snapshot.GetPageSize()),
+                       context.deadline));
   PackBuilder builder(*layers.GetSnapshot(), max_page_bytes);
-  const auto find_image = [&](PageNumber page_number) {
-    return snapshot.FindCachedPage(page_number);
-  };
-  RETURN_IF_ERROR(AddPagesToPack(layers, candidates, find_image, builder, context));
+  if (!AddCachedPages(snapshot, page_numbers, layer_indexes, GetTime() + stage_timeout, builder))
+    return SkipWorkingSetPack();
+  std::move(end_encoding).Invoke();
   return packs.StorePack(kWorkingSetPack, builder.EncodePack(), MakeStoreContext(context));
 }
 

@@ -9,7 +9,7 @@
 namespace wakedb {
 
 // Packs the pages that queries used in this awake period, then those of earlier periods. It reads
-// pages only from memory.
+// pages only from memory, and keeps the stored pack if the node has no idle time to encode them.
 Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
                             TransferLimits& limits, ReadContext& context);
 

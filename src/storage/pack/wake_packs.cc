@@ -15,13 +15,14 @@ constexpr Duration kFetchTimeout = 5s;
 // Enough for the page limit and 20,000 layers.
 constexpr size_t kMaxDirectoryBytes = 512 * kKiB;
 
+}  // namespace
+
 void CountPackEvent(PackKind kind, const std::string& event) {
-  RegisterCounter("wakedb_wake_packs_total", "Wake packs fetched, missing, damaged and written.",
+  RegisterCounter("wakedb_wake_packs_total",
+                  "Wake packs fetched, missing, damaged, written and skipped.",
                   {{"kind", kind == kTreePack ? "tree" : "working_set"}, {"event", event}})
       .Increment();
 }
-
-}  // namespace
 
 WakePacks::WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
                      std::shared_ptr<PackRecycler> recycler, const StorageOptions& options)

@@ -12,6 +12,8 @@
 
 namespace wakedb {
 
+void CountPackEvent(PackKind kind, const std::string& event);
+
 // The wake packs of one database name, for one awake period. It holds their directories, and keeps
 // their data in the memory cache, which may evict it. Thread-safe.
 class WakePacks : public std::enable_shared_from_this<WakePacks> {
