@@ -9,6 +9,7 @@
 #endif
 #define LEASE 2
 #define BOUND 1
+#define UNLIMITED 99
 #define OWNER 0
 #define REPLICA 1
 
@@ -51,7 +52,7 @@ active proctype Commit() {
   fi
 }
 
-/* F1. */
+/* F1. The answer can take any time, also longer than the lease. */
 active proctype RenewLease() {
   byte start_time;
   bool follows_read, follows_probe;
@@ -62,9 +63,9 @@ active proctype RenewLease() {
        follows_read = IS_READ_AT(OWNER); follows_probe = is_probe_at_owner
      };
      d_step {
-       lease_expiry = start_time + LEASE;
-       lease_follows_read = follows_read || (NO_F7_LATER_LEASE && IS_READ_AT(OWNER));
-       lease_follows_probe = follows_probe;
+       lease_expiry = (NO_F1_SEND_TIME -> clock[OWNER] : start_time) + LEASE;
+       lease_follows_read = follows_read || (NO_F1_LATER_REQUEST && IS_READ_AT(OWNER));
+       lease_follows_probe = follows_probe || (NO_F3_LATER_REQUEST && is_probe_at_owner);
        start_time = 0; follows_read = false; follows_probe = false
      }
   od
@@ -76,10 +77,13 @@ active proctype ProbeOwner() {
   bool follows_read;
   d_step { send_time = clock[REPLICA]; follows_read = IS_READ_AT(REPLICA) };
   is_probe_at_owner = true;
-  d_step {
-    HAS_LEASE && (send_time < lease_expiry || lease_follows_probe || NO_F7_PROBE_TIME) ->
-    proof_expiry = lease_expiry; replica_has_write = owner_has_write
-  };
+  if
+  :: d_step {
+       HAS_LEASE && (send_time < lease_expiry || NO_F7_PROBE_TIME) ->
+       proof_expiry = lease_expiry; replica_has_write = owner_has_write
+     }
+  :: d_step { lease_follows_probe -> proof_expiry = UNLIMITED; replica_has_write = owner_has_write }
+  fi;
   d_step {
     is_fresh = true; fresh_time = send_time; send_time = 0;
     proof_follows_read = follows_read || (NO_F7_LATER_PROBE && IS_READ_AT(REPLICA))
@@ -95,8 +99,8 @@ active proctype Read() {
     has_read = true; read_send_time = now; read_arrival_time = clock[read_node]
   };
   if
-  :: read_node == OWNER && HAS_LEASE &&
-     (read_send_time < lease_expiry || lease_follows_read || NO_F7_OWNER) ->
+  :: read_node == OWNER &&
+     (lease_follows_read || (HAS_LEASE && (read_send_time < lease_expiry || NO_F7_OWNER))) ->
      assert(!must_see_write || owner_has_write) /* linearizability */
   :: read_node == REPLICA && is_fresh &&
      ((proof_follows_read && (read_send_time < proof_expiry + BOUND || NO_F7_REPLY_EXPIRY)) ||

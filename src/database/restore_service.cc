@@ -93,7 +93,7 @@ Result<std::string> RestoreService::HandlePeerRequest(std::string_view message,
                                             GetTime() + node_.options.request_timeout));
   if (!location.local_primary) return SerializeValue(Reply(*location.remote_node));
   Primary& primary = *location.local_primary;
-  RETURN_IF_ERROR(primary.WaitForLease(GetTime() + node_.options.request_timeout));
+  RETURN_IF_ERROR(primary.WaitForProof(GetTime() + node_.options.request_timeout));
   if (primary.GetId() != request.database_id)
     return MakeError(ErrorCode::kNotFound, "database {} was deleted during the restore", name);
   RETURN_IF_ERROR(primary.CheckObservedEpoch(request.observed_epoch));

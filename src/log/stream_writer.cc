@@ -18,6 +18,8 @@ namespace {
 
 // Probes overlap, so the lease lapses only if this many minus one in a row are slow.
 constexpr int kProbesPerLease = 5;
+// A probe that outlasts the lease still proves the requests that arrived before it was sent.
+constexpr Duration kMinProbeTimeout = 5s;
 constexpr int kLatencySmoothing = 16;
 constexpr Duration kStoreTimeout = 30s;
 // No commit waits for a slot that later ones repeat, so it is hedged only before it fills the
@@ -89,20 +91,20 @@ class PipelinedWriter final : public StreamWriter,
   }
 
   // A hypervisor may hide a pause from the monotonic clock, and correct only the wall clock.
-  bool HasLease(const RequestTimes& request) override {
+  bool HasLease(WallTime send_time) override {
     return GetTime() < lease_expiry_.load() && GetWallTime() < lease_wall_expiry_.load() &&
-           !stopped_ &&
-           (request.send_time < lease_wall_expiry_.load() ||
-            request.arrival_time + options_.lease_duration <= lease_expiry_.load());
+           !stopped_ && send_time < lease_wall_expiry_.load();
   }
+
+  TimePoint GetProofTime() override { return stopped_ ? TimePoint::min() : proof_time_.load(); }
 
   WallTime GetLeaseExpiry() override { return lease_wall_expiry_; }
 
-  Status WaitForLease(TimePoint deadline, const RequestTimes& request) override {
-    if (HasLease(request)) return {};
+  Status WaitForProof(TimePoint deadline, const RequestTimes& request) override {
+    if (HasProof(request)) return {};
     std::unique_lock lock(mutex_);
-    if (HasLease({})) RequestProbeLocked();
-    if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || HasLease(request); })) {
+    if (!stopped_) RequestProbeLocked();
+    if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || HasProof(request); })) {
       return MakeError(ErrorCode::kUnavailable, "the object store has not renewed the lease of {}",
                        GetId().ToString());
     }
@@ -273,6 +275,7 @@ class PipelinedWriter final : public StreamWriter,
       lease_wall_expiry_ =
           wall_time + std::chrono::floor<WallTime::duration>(options_.lease_duration);
       lease_expiry_ = start_time + options_.lease_duration;
+      proof_time_ = start_time;
     }
     if (old_expiry != TimePoint::min() && old_expiry <= GetTime() && HasLease({})) {
       GetMetrics().lease_lapses.Increment();
@@ -295,8 +298,8 @@ class PipelinedWriter final : public StreamWriter,
     } while (!WaitForStop(GetTime() + interval));
   }
 
-  // F7. At most one such probe is in flight, and the requests that arrive meanwhile share the next.
-  // If it renews nothing, they wait for RunProbeLoop() or a slot.
+  // At most one such probe is in flight, and the requests that arrive meanwhile share the next.
+  // If it proves nothing, they wait for RunProbeLoop() or a slot.
   void RequestProbeLocked() {
     is_probe_requested_ = true;
     if (std::exchange(is_serving_probe_requests_, true)) return;
@@ -315,8 +318,8 @@ class PipelinedWriter final : public StreamWriter,
   }
 
   void ProbeSlot(SlotNumber slot, TimePoint start_time, WallTime wall_time) {
-    const Result<SlotContent> content =
-        objects_.ReadSlot(slot, {start_time + options_.lease_duration, StorePriority::kCommit});
+    const TimePoint deadline = start_time + std::max(options_.lease_duration, kMinProbeTimeout);
+    const Result<SlotContent> content = objects_.ReadSlot(slot, {deadline, StorePriority::kCommit});
     if (!content) return;
     if (content->kind == SlotKind::kEmpty) {
       const std::lock_guard lock(mutex_);
@@ -390,6 +393,7 @@ class PipelinedWriter final : public StreamWriter,
   SlotNumber first_undeleted_slot_ = 0;
   std::atomic<SlotNumber> stored_mark_ = 0;
   std::atomic<bool> stopped_ = false;
+  std::atomic<TimePoint> proof_time_ = TimePoint::min();
   std::atomic<TimePoint> lease_expiry_ = TimePoint::min();
   std::atomic<WallTime> lease_wall_expiry_ = WallTime::min();
 };

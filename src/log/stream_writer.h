@@ -45,7 +45,7 @@ struct StreamOptions {
   std::string writer_node_id;
 };
 
-// F7: what a request shows of a pause that this node's clocks may have missed.
+// Decides which proofs of freshness cover a request (F1, F7).
 struct RequestTimes {
   // On the sender's wall clock. Zero if it is unknown.
   WallTime send_time;
@@ -95,13 +95,21 @@ class StreamWriter {
   // kOverloaded at `deadline`, or with kFenced.
   virtual Status WaitForCapacity(TimePoint deadline) = 0;
 
-  // Whether the lease holds now. Lock-free. The writer renews it in the background.
-  // A lease that had ended by the send time of `request` counts only if it began after its arrival.
-  virtual bool HasLease(const RequestTimes& request = {}) = 0;
+  // Whether the lease holds now, and had not ended by `send_time` (F7). Lock-free. The writer
+  // renews it in the background.
+  virtual bool HasLease(WallTime send_time = {}) = 0;
+  // When the latest store request that found the stream open was first sent. No successor committed
+  // before that time. The minimum once the stream has stopped. Lock-free.
+  virtual TimePoint GetProofTime() = 0;
+  // F1: whether no successor committed before `request` was sent. Lock-free.
+  bool HasProof(const RequestTimes& request) {
+    return HasLease(request.send_time) || GetProofTime() >= request.arrival_time;
+  }
   // F7: no successor commits before this time, even if this node's clocks have missed a pause.
   virtual WallTime GetLeaseExpiry() = 0;
-  // Fails with kUnavailable at `deadline`, or with kFenced.
-  virtual Status WaitForLease(TimePoint deadline, const RequestTimes& request = {}) = 0;
+  // Waits for HasProof(). Fails with kUnavailable at `deadline`, or with kFenced.
+  virtual Status WaitForProof(TimePoint deadline,
+                              const RequestTimes& request = {.arrival_time = GetTime()}) = 0;
 
   // True once the writer has read a seal (A5) or was closed. It then holds no lease. Lock-free.
   virtual bool IsStopped() = 0;

@@ -9,6 +9,7 @@
 #include "store/hedge_policy.h"
 #include "store/scale_duration.h"
 #include "store/store_metrics.h"
+#include "store/store_monitor.h"
 
 namespace wakedb {
 
@@ -19,7 +20,7 @@ struct StoreRequestPlan {
   StoreContext context;
   // The bytes that an attempt moves, if known.
   std::optional<uint64_t> size_bytes;
-  // Makes one attempt. Its captures keep `limiter`, `hedge_policy` and `backend` alive.
+  // Makes one attempt. Its captures keep the objects below alive.
   std::function<Result<T>(const std::string& key, const StoreContext&)> send_attempt;
   // For a conditional PUT: succeeds if the object holds this request's bytes.
   std::function<Result<T>(const std::string& key, const StoreContext&)> read_back;
@@ -29,6 +30,7 @@ struct StoreRequestPlan {
   // For a GET: a result of this size cancels the other attempts.
   size_t min_cancelled_bytes = SIZE_MAX;
   AttemptLimiter* limiter = nullptr;
+  StoreMonitor* monitor = nullptr;
   ObjectStore* backend = nullptr;
 };
 
@@ -62,7 +64,6 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
  private:
   static constexpr Duration kFirstRetryDelay = 2ms;
   static constexpr Duration kMaxRetryDelay = 500ms;
-  static constexpr Duration kBaseTimeout = 1s;
   static constexpr Duration kUnknownSizeTimeout = 5s;
   static constexpr Duration kDownloadStallTimeout = 10s;
   // A retry that is still unanswered gets a probe at this interval: a concurrent attempt with a
@@ -315,6 +316,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         has_timed_out ? latency : latency - std::min(latency, progress.connection_wait);
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome,
                                           store_latency, size_bytes, scheduling_delay_});
+    if (IsDecided(outcome)) plan_.monitor->RecordAnswer(store_latency, size_bytes);
     if (transfer.size_bytes > 0) {
       plan_.hedge_policy->RecordSample(
           plan_.size_bytes,
@@ -371,9 +373,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   const StoreRequestPlan<T> plan_;
   const StoreMetrics& metrics_ = GetStoreMetrics(plan_.operation, plan_.context.priority);
-  Duration attempt_timeout_ =
-      plan_.size_bytes ? kBaseTimeout + ScaleDuration(1s, *plan_.size_bytes / kMinBytesPerSecond)
-                       : kUnknownSizeTimeout;
+  Duration attempt_timeout_ = plan_.size_bytes
+                                  ? plan_.monitor->GetBaseTimeout() +
+                                        ScaleDuration(1s, *plan_.size_bytes / kMinBytesPerSecond)
+                                  : kUnknownSizeTimeout;
   // Attempts and read-backs whose completion has not been consumed.
   size_t pending_count_ = 0;
   bool has_undecided_attempt_ = false;

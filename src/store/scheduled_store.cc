@@ -129,6 +129,7 @@ class ScheduledStore final : public ObjectStore,
   template <typename T>
   Result<T> ExecutePlan(StoreRequestPlan<T> plan) {
     plan.limiter = IsWrite(plan.operation) ? &write_limiter_ : &read_limiter_;
+    plan.monitor = &monitor_;
     plan.backend = backend_.get();
     if (plan.operation == StoreOperation::kGet && IsPartOfLongQuery(plan.context))
       plan.context.priority = StorePriority::kLongQuery;
@@ -154,6 +155,7 @@ class ScheduledStore final : public ObjectStore,
   HedgePolicy get_hedge_policy_;
   HedgePolicy put_hedge_policy_;
   ByteRateMeter large_get_meter_;
+  StoreMonitor monitor_;
 };
 
 }  // namespace

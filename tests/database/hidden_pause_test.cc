@@ -102,7 +102,9 @@ TEST(HiddenPause, ProbeOfAReplicaIsAnsweredAfterANewLease) {
     ASSERT_EQ(cluster.CountOnReplica({400ms}), 0);
     SlowPrimaryClockAndProbes(cluster);
     for (int round = 0; round < 10; ++round, SleepFor(330ms)) {
-      EXPECT_FALSE(is_served_by_replica(400ms));
+      EXPECT_FALSE(is_served_by_replica(100ms));
+      // The renewal must start within the bound, and takes 500 ms.
+      EXPECT_GT(MeasureRead(cluster, "eu-0", {400ms}), 100ms);
       EXPECT_TRUE(is_served_by_replica(2s));
     }
   });

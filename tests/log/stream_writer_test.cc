@@ -51,7 +51,7 @@ TEST(StreamWriterTest, A2RetriesASlotThroughEachFaultAndALongOutage) {
     database.AppendSlots(2);
     SleepFor(100s);
     EXPECT_EQ(database.confirmed_lsn, 5);
-    EXPECT_ERROR(log.writer->WaitForLease(GetTime() + 1s), ErrorCode::kUnavailable);
+    EXPECT_ERROR(log.writer->WaitForProof(GetTime() + 1s), ErrorCode::kUnavailable);
     log.store->SetOutage(false);
     SleepFor(1s);
     EXPECT_TRUE(log.writer->HasLease());
@@ -92,7 +92,7 @@ TEST(StreamWriterTest, A5SealStopsTheStreamThroughAPutOrAProbe) {
       EXPECT_FALSE(log.writer->HasLease());
       EXPECT_EQ(database.confirmed_lsn, 1);
       EXPECT_ERROR(database.AppendRecord(), ErrorCode::kFenced);
-      EXPECT_ERROR(log.writer->WaitForLease(MakeDeadline()), ErrorCode::kFenced);
+      EXPECT_ERROR(log.writer->WaitForProof(MakeDeadline()), ErrorCode::kFenced);
       EXPECT_ERROR(log.writer->WaitForCapacity(MakeDeadline()), ErrorCode::kFenced);
     });
   }
@@ -131,7 +131,7 @@ TEST(StreamWriterTest, F1IdleStreamKeepsItsLeaseWithoutPuts) {
   for (const char* profile : {"standard", "faulty"}) {
     RunLogTest([&](LogHarness& log) {
       log.store->SetProfile(profile);
-      ASSERT_OK(log.writer->WaitForLease(MakeDeadline()));
+      ASSERT_OK(log.writer->WaitForProof(MakeDeadline()));
       for (const TimePoint end_time = GetTime() + 600s; GetTime() < end_time; SleepFor(5ms)) {
         ASSERT_TRUE(log.writer->HasLease());
       }
@@ -158,6 +158,19 @@ TEST(StreamWriterTest, F1CountsTheLeaseFromTheFirstAttempt) {
     SleepFor(2s);
     EXPECT_EQ(database.confirmed_lsn, 1);
     EXPECT_FALSE(log.writer->HasLease());
+  });
+}
+
+TEST(StreamWriterTest, F1SlowRequestProvesOnlyWhatArrivedBeforeItWasSent) {
+  RunLogTest([](LogHarness& log) {
+    log.store->SetInterceptor([](const auto&, auto& behavior) { behavior.first_byte_delay = 2s; });
+    SleepFor(5s);
+    const RequestTimes request{.arrival_time = GetTime()};
+    ASSERT_OK(log.writer->WaitForProof(MakeDeadline(), request));
+    EXPECT_GE(GetTime() - request.arrival_time, 2s);
+    EXPECT_LT(GetTime() - request.arrival_time, 2100ms);
+    EXPECT_FALSE(log.writer->HasLease());
+    EXPECT_FALSE(log.writer->HasProof({.arrival_time = request.arrival_time + 100ms}));
   });
 }
 

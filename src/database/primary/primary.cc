@@ -228,7 +228,7 @@ std::optional<Usage> Primary::StoreUsage(TimePoint deadline) {
 
 Status Primary::FlushTail() {
   const TimePoint deadline = GetTime() + GetNode().options.request_timeout;
-  RETURN_IF_ERROR(WaitForLease(deadline));
+  RETURN_IF_ERROR(WaitForProof(deadline));
   // A replica that follows the store may have shown a commit that is still unconfirmed here (F4).
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(pipeline_.GetAppendedLsn(), deadline));
   // The update of the manifest has no deadline (C4), so it must not run on a request's fiber.
@@ -288,15 +288,15 @@ std::shared_ptr<void> Primary::HoldDuringClaim(std::shared_ptr<void> resource) {
           }};
 }
 
-bool Primary::HasLease(const RequestTimes& request) {
-  const State state = state_;
-  return (state == State::kActive || state == State::kQuiescing) && stream_->HasLease(request);
+TimePoint Primary::GetProofTime() {
+  const TimePoint proof_time = stream_->GetProofTime();
+  return HoldsClaim() ? proof_time : TimePoint::min();
 }
 
-Status Primary::WaitForLease(TimePoint deadline, const RequestTimes& request) {
-  if (HasLease(request)) return {};
+Status Primary::WaitForProof(TimePoint deadline, const RequestTimes& request) {
+  if (HasProof(request)) return {};
   RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
-  RETURN_IF_ERROR(stream_->WaitForLease(deadline, request));
+  RETURN_IF_ERROR(stream_->WaitForProof(deadline, request));
   if (state_ <= State::kQuiescing) return {};
   return MakeError(ErrorCode::kFenced, "this node does not own database {}", GetName());
 }
@@ -329,7 +329,7 @@ std::shared_ptr<WriteTransaction> Primary::CreateTransaction(bool is_locked) {
 Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration max_wait_time) {
   const Duration timeout = std::min(max_wait_time, GetNode().options.request_timeout);
   if (write_set.IsBulk()) {
-    RETURN_IF_ERROR(WaitForLease(GetTime() + timeout));
+    RETURN_IF_ERROR(WaitForProof(GetTime() + timeout));
     RETURN_IF_ERROR(FlushTail());
     return snapshots_.CommitBulkWrite(write_set, context);
   }

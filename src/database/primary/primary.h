@@ -89,11 +89,18 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
                                                                           : nullptr;
   }
 
-  // Whether the confirmed state is fresh as of now (F1), also by the clock of the sender of
-  // `request` (F7).
-  bool HasLease(const RequestTimes& request = {});
+  // Whether the claim is confirmed and no release can have been sent (C1, C3).
+  bool HoldsClaim() const {
+    const State state = state_;
+    return state == State::kActive || state == State::kQuiescing;
+  }
+  // These four are those of StreamWriter, for the confirmed state, while the claim holds (F1).
+  bool HasLease(WallTime send_time) { return stream_->HasLease(send_time) && HoldsClaim(); }
+  TimePoint GetProofTime();
+  bool HasProof(const RequestTimes& request) { return stream_->HasProof(request) && HoldsClaim(); }
+  Status WaitForProof(TimePoint deadline,
+                      const RequestTimes& request = {.arrival_time = GetTime()});
   WallTime GetLeaseExpiry() const { return stream_->GetLeaseExpiry(); }
-  Status WaitForLease(TimePoint deadline, const RequestTimes& request = {});
   // The manifest GET alone proves the confirmed state fresh as of this time (F2).
   TimePoint GetInitialFreshTime() const { return fresh_as_of_; }
 

@@ -40,7 +40,7 @@ class PrimaryExecution {
     if (!executed && host_.HasStoppedForIndexRebuild()) executed = RestartAfterRebuild(context);
     RecordUsage(context, executed);
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
-    if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(validator_.WaitForLease());
+    if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(validator_.ConfirmOwnership());
     RETURN_IF_ERROR(executed);
     RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
 

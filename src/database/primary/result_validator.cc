@@ -10,7 +10,7 @@ Status ResultValidator::CheckToken() {
   if (is_foreign ||
       (token->lsn > pipeline.GetConfirmedLsn() && token->lsn > pipeline.GetAppendedLsn())) {
     // Only the current owner knows where the log ends.
-    RETURN_IF_ERROR(WaitForLease());
+    RETURN_IF_ERROR(WaitForProof());
     if (is_foreign) return MakeForeignTokenError(*token, primary_.GetName());
     return MakeError(ErrorCode::kInvalidArgument,
                      "commit token {} is beyond the end of the log of database {}",
@@ -28,7 +28,7 @@ Status ResultValidator::CheckToken() {
 
 void ResultValidator::StartProgram() {
   // Proven first, so that the read stays valid if the database is released while it runs.
-  is_fresh_ = query_.envelope.is_stateless_read && primary_.HasLease(query_.GetTimes());
+  is_fresh_ = query_.envelope.is_stateless_read && primary_.HasProof(query_.GetTimes());
   observed_lsn_ = binding_.GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
 }
 
@@ -46,7 +46,7 @@ void ResultValidator::RecordCommit(Lsn lsn) {
 bool ResultValidator::TryProveFreshness() {
   // Results wait for the commit's confirmation, which shows that the stream was still open after
   // the query arrived.
-  is_fresh_ = is_fresh_ || has_committed_ || primary_.HasLease(query_.GetTimes()) ||
+  is_fresh_ = is_fresh_ || has_committed_ || primary_.HasProof(query_.GetTimes()) ||
               (query_.envelope.is_stateless_read &&
                query_.AcceptsFreshTime(primary_.GetInitialFreshTime()));
   return is_fresh_;
@@ -59,7 +59,7 @@ Status ResultValidator::WaitUntilResultsAreValid() {
     RETURN_IF_ERROR(pipeline.WaitForConfirmation(lsn, start_time + options_.commit_timeout));
     commit_wait_time_ += GetTime() - start_time;
   }
-  if (!TryProveFreshness()) RETURN_IF_ERROR(WaitForLease());
+  if (!TryProveFreshness()) RETURN_IF_ERROR(WaitForProof());
   is_fresh_ = true;
   return {};
 }

@@ -28,8 +28,13 @@ class ResultValidator {
 
   // Returns whether the program's freshness is proven. Never suspends.
   bool TryProveFreshness();
-  Status WaitForLease() {
-    return primary_.WaitForLease(wait_budget_.GetDeadline(), query_.GetTimes());
+  Status WaitForProof() {
+    return primary_.WaitForProof(wait_budget_.GetDeadline(), query_.GetTimes());
+  }
+  // Unlike WaitForProof(), it covers the time since the query's arrival.
+  Status ConfirmOwnership() {
+    return primary_.WaitForProof(wait_budget_.GetDeadline(),
+                                 {query_.GetTimes().send_time, GetTime()});
   }
   Status WaitUntilResultsAreValid();
 

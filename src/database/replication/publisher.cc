@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "database/replication/messages.h"
+#include "database/replication/probe_history.h"
 #include "database/replication/send_window.h"
 #include "database/replication/update_encoder.h"
 #include "storage/generation.h"
@@ -16,11 +17,6 @@ namespace {
 constexpr size_t kUpdateBytes = 128 * kKiB;
 // A replica that is further behind skips to the primary's base. Subscriptions share the records.
 constexpr size_t kMaxBacklogBytes = 16 * kMiB;
-
-struct ReceivedProbe {
-  Duration echoed_time{};
-  RequestTimes times;
-};
 
 // The sender's pending work. Primaries add to it from any worker.
 struct SendQueue {
@@ -82,7 +78,7 @@ class Subscription final : public PrimaryObserver {
   // Returns nothing if the replica has everything or the window is full.
   std::optional<UpdateMessage> TakeNextUpdate() {
     // The state of a takeover counts only once its claim is confirmed (T5).
-    if (!sent_base_ && !primary_->HasLease()) return std::nullopt;
+    if (!sent_base_ && !primary_->HoldsClaim()) return std::nullopt;
     ExtendBacklog();
     std::unique_lock lock(mutex_);
     const size_t max_bytes = std::min(kUpdateBytes, window_.GetFreeBytes());
@@ -162,6 +158,13 @@ class Subscription final : public PrimaryObserver {
   ReplicaStatus status_;
 };
 
+// The subscriptions for which one probe is the latest that their primary's stream proves.
+struct ProbeAnswer {
+  // In ascending order of the ids.
+  std::vector<std::pair<SubscriptionId, Lsn>> required_lsns;
+  WallTime lease_expiry = WallTime::max();
+};
+
 // Its receiver and sender are fibers of one worker.
 class Publisher {
  public:
@@ -235,47 +238,45 @@ class Publisher {
     std::optional<ReceivedProbe> probe = std::exchange(queue_->probe, {});
     lock.unlock();
 
-    // A subscription that arrives after this point gets its first update after the reply.
-    std::vector<std::pair<SubscriptionId, Lsn>> required_lsns;
-    WallTime lease_expiry = WallTime::max();
+    // A subscription that arrives after this point gets its first update after the replies.
+    std::map<Duration, ProbeAnswer> answers;
     if (probe) {
-      probe = SelectProbeToAnswer(*probe);
+      probes_.AddProbe(*probe);
       for (const auto& [id, subscription] : subscriptions_) {
-        Primary& primary = subscription->GetPrimary();
-        const bool has_lease = primary.HasLease(probe->times);
-        if (has_lease) lease_expiry = std::min(lease_expiry, primary.GetLeaseExpiry());
-        required_lsns.emplace_back(
-            id, has_lease ? primary.GetPipeline().GetShownLsn() : std::numeric_limits<Lsn>::max());
+        AddToAnswers(id, subscription->GetPrimary(), *probe, answers);
         if (!subscription->HasSentUpdate()) changed_ids.insert(id);
       }
     }
     for (const SubscriptionId id : changed_ids) RETURN_IF_ERROR(SendChange(id));
-    if (!probe) return {};
-
-    ProbeReplyMessage reply{.probe_send_time = probe->echoed_time, .lease_expiry = lease_expiry};
-    for (const auto& [id, required_lsn] : required_lsns) {
-      const auto subscription = FindSubscription(id);
-      if (!subscription || subscription->GetSentLsn() < required_lsn)
-        reply.excluded_ids.push_back(id);
-    }
-    return SendMessage(std::move(reply));
+    for (const auto& [echoed_time, answer] : answers)
+      RETURN_IF_ERROR(SendMessage(MakeReply(echoed_time, answer)));
+    return {};
   }
 
-  // F7. If the sender's clock is ahead, no lease ever covers the newest probe. An earlier one is
-  // then answered, until a renewal has followed its arrival.
-  ReceivedProbe SelectProbeToAnswer(const ReceivedProbe& newest) {
-    const auto needs_renewal = [&](const ReceivedProbe& probe) {
-      return std::ranges::any_of(subscriptions_, [&](const auto& entry) {
-        Primary& primary = entry.second->GetPrimary();
-        return !primary.HasLease(probe.times) && primary.HasLease();
-      });
-    };
-    if (!needs_renewal(newest)) {
-      held_probe_.reset();
-      return newest;
+  // F3. A slow store, or a sender whose clock is ahead (F7), leaves `newest` without a lease. The
+  // answer is then for the last probe that arrived before the stream's latest proof was sent.
+  void AddToAnswers(SubscriptionId id, Primary& primary, const ReceivedProbe& newest,
+                    std::map<Duration, ProbeAnswer>& answers) const {
+    const bool has_lease = primary.HasLease(newest.times.send_time);
+    const ReceivedProbe* const probe =
+        has_lease ? &newest : probes_.FindLatestProbe(primary.GetProofTime());
+    if (probe == nullptr) return;
+    ProbeAnswer& answer = answers[probe->echoed_time];
+    if (has_lease) answer.lease_expiry = std::min(answer.lease_expiry, primary.GetLeaseExpiry());
+    answer.required_lsns.emplace_back(id, primary.GetPipeline().GetShownLsn());
+  }
+
+  ProbeReplyMessage MakeReply(Duration echoed_time, const ProbeAnswer& answer) const {
+    ProbeReplyMessage reply{.probe_send_time = echoed_time, .lease_expiry = answer.lease_expiry};
+    auto required = answer.required_lsns.begin();
+    for (const auto& [id, subscription] : subscriptions_) {
+      while (required != answer.required_lsns.end() && required->first < id) ++required;
+      if (required == answer.required_lsns.end() || required->first != id ||
+          subscription->GetSentLsn() < required->second) {
+        reply.excluded_ids.push_back(id);
+      }
     }
-    if (!held_probe_) held_probe_ = newest;
-    return needs_renewal(*held_probe_) ? *held_probe_ : std::exchange(*held_probe_, newest);
+    return reply;
   }
 
   Status SendChange(SubscriptionId id) {
@@ -309,7 +310,7 @@ class Publisher {
   const std::shared_ptr<SendQueue> queue_ = std::make_shared<SendQueue>();
   std::map<SubscriptionId, std::shared_ptr<Subscription>> subscriptions_;
   Duration min_round_trip_ = 1h;
-  std::optional<ReceivedProbe> held_probe_;
+  ProbeHistory probes_{node_.options.replica_probe_interval};
 };
 
 }  // namespace

@@ -42,6 +42,7 @@ class FaultInjector {
         {"slow_cpu", &FaultInjector::SlowCpu},
         {"full_disk", &FaultInjector::FillDisk},
         {"store_outage", &FaultInjector::StopBucket},
+        {"slow_store", &FaultInjector::SlowBuckets},
         {"slow_requests", &FaultInjector::DelayRequests},
         {"failed_requests", &FaultInjector::FailRequests},
     };
@@ -264,6 +265,17 @@ class FaultInjector {
     bucket.SetOutage(true);
     WaitForFaultEnd();
     bucket.SetOutage(false);
+  }
+
+  // Each request outlasts a lease, so that no read can use one (F1).
+  void SlowBuckets(const std::string& /*node_id*/) {
+    const Duration delay = targets_.options.database.stream.lease_duration + DrawDuration(500ms);
+    const auto rule = request_rules_.emplace(
+        request_rules_.end(),
+        [&](const auto&, RequestBehavior& behavior) { behavior.first_byte_delay += delay; });
+    SleepFor(2 * delay);
+    WaitForFaultEnd();
+    request_rules_.erase(rule);
   }
 
   // Applies `change` to a fraction of the requests for one kind of object.
