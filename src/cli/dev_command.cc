@@ -9,6 +9,8 @@ void AddDevCommand(CLI::App& app) {
       *app.add_subcommand("dev", "Run a store and a multi-region cluster on loopback");
   command.add_option("--data-dir", options->data_directory,
                      "Directory for data, logs and cluster.json");
+  command.add_option("--cache-dir", options->cache_directory,
+                     "Directory for the nodes' disk caches, instead of DATA_DIR/cache");
   command
       .add_option("--regions", options->regions,
                   "Comma-separated names, or 'world' for 12 regions with modelled delays")

@@ -10,6 +10,7 @@
 #include "runtime/disk.h"
 #include "runtime/real/descriptor_limits.h"
 #include "runtime/real/memory_teardown.h"
+#include "runtime/real/real_cache_directory.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/signals.h"
 #include "runtime/sync.h"
@@ -71,9 +72,14 @@ Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) 
   RETURN_IF_ERROR(GetRuntime().GetDisk().CreateTemporaryFile());  // Checks data_dir.
   GetRuntime().GetLedger()->SetCapacity(Resource::kTemporaryFiles,
                                         ReadDescriptorLimits().temporary_file_count);
+  NodeOptions options = config.node;
+  StorageOptions& storage = options.database.storage;
+  if (!config.cache_directory.empty() && storage.cache_bytes > 0) {
+    ASSIGN_OR_RETURN(storage.cache_directory, OpenRealCacheDirectory(config.cache_directory));
+  }
   if (!buckets.credentials_path.empty()) SpawnFiber([&] { RenewCredentialsPeriodically(buckets); });
   ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets));
-  ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(config.node, std::move(stores)));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(options, std::move(stores)));
   WaitForTerminationSignal();
   node->DrainNode();
   return {};

@@ -28,6 +28,7 @@ struct ServeConfig {
   size_t isolated_niceness = 10;
   size_t isolated_cpu_percent = 50;
   std::string data_directory;
+  std::string cache_directory;
 
   std::string store_url;
   std::string store_endpoint;

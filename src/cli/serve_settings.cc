@@ -30,6 +30,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("advertise_url", node.advertised_url, "Base URL that the node list shows. Empty derives it from listen."),
     BindSetting("advertise_peer_address", node.advertised_peer_address, "HOST:PORT that other nodes connect to. Empty selects peer_listen."),
     BindSetting("data_dir", config.data_directory, "Directory for temporary files. Empty selects the system's."),
+    BindSetting("cache_dir", config.cache_directory, "Directory of the persistent disk cache, best on a local SSD. Empty disables the cache."),
+    BindSetting("cache_bytes", storage.cache_bytes, "Size of the disk cache, which also leaves a part of its disk free. 0 disables the cache.", kAllowZero),
     BindSetting("threads", config.thread_count, "Worker threads. 0 selects one per available core.", kAllowZero),
     BindSetting("memory_limit", database.memory_limit_bytes, "Resident memory of the process. 0 selects 80% of the machine's or cgroup's memory.", kAllowZero),
     BindSetting("log_format", config.logging.format, "text or json."),
@@ -171,7 +173,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("wake_pack_growth_bytes", storage.wake_pack_growth_bytes, "Bytes per second by which wake packs may grow the heap. Beyond that, new packs evict unused ones, which are fetched again on demand."),
     BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. Its last third is only for outlines. 0 disables it.", kAllowZero),
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
-    BindSetting("disk_cache_bytes", storage.disk_cache_bytes, "Size of the block cache in data_dir. 0 disables it.", kAllowZero),
+    BindSetting("cache_write_bytes_per_second", storage.cache_write_bytes_per_second, "Limit on the writes to cache_dir."),
     BindSetting("read_ahead", storage.read_ahead, "Prefetch more of a B-tree after serial misses, and all of it after many scattered ones."),
     BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read nearby blocks of a layer, and the rest of an overflow chain, with one GET."),
   });

@@ -8,12 +8,15 @@
 #include "database/collection/collector.h"
 #include "database/jobs/job_reconciler.h"
 #include "database/memory_controller.h"
+#include "database/purge/cache_sweeper.h"
 #include "database/replication/publisher.h"
 #include "database/routing/routed_session.h"
+#include "storage/cache/disk_cache.h"
 
 namespace wakedb {
 namespace {
 
+constexpr Duration kCacheFlushTimeout = 2s;
 constexpr Duration kEvictionInterval = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr uint64_t kMaintenanceRoundsPerTrim = 8;
@@ -76,6 +79,7 @@ class NodeDatabaseService final : public DatabaseService {
         },
         {WorkClass::kBackground});
     StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader());
+    StartDiskCache(node_, streams_);
     return {};
   }
 
@@ -105,6 +109,8 @@ class NodeDatabaseService final : public DatabaseService {
     resolver_.WaitForResolutions(deadline);
     primaries_.DrainPrimaries(deadline);
     streams_.CloseStream(deadline);
+    if (DiskCache* const disk = storage_->GetDiskCache())
+      disk->FlushCache(std::min(deadline, GetTime() + kCacheFlushTimeout));
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "runtime/read_mostly_mutex.h"
+#include "storage/cache/cached_database.h"
 #include "storage/compaction_policy.h"
 #include "storage/layer/layer_writer.h"
 #include "storage/pack/pack_writer.h"
@@ -13,6 +14,9 @@ namespace {
 
 // The indexes that name the previous trees of changed pages are nearly always in memory.
 constexpr Duration kTreeLookupTimeout = 1s;
+
+// A database on the local disk needs its tree pack only after it has lost that disk.
+constexpr uint64_t kVersionsPerLocalPackCheck = 16;
 
 using PageSource = std::function<Status(std::span<const PageSet>, const PageBatchConsumer&)>;
 
@@ -39,13 +43,15 @@ PageSource StreamChanges(const LayerSet& base, const PageReader& reader,
 class LayeredPageStore final : public PageStore {
  public:
   LayeredPageStore(const StorageResources& resources, ObjectStore& store, DatabaseId database_id,
-                   StoredSnapshot base, std::shared_ptr<WakePacks> packs)
+                   StoredSnapshot base, std::shared_ptr<WakePacks> packs,
+                   std::shared_ptr<CachedDatabase> disk)
       : resources_(resources),
         store_(store),
         database_id_(database_id),
         fetch_queue_(std::make_shared<FetchQueue>(store, database_id, resources.cache,
                                                   resources.options, std::move(packs),
-                                                  resources.disk_cache)) {
+                                                  std::move(disk))),
+        pack_check_version_(base.lineage.version) {
     RefreshSnapshots(CreateHistory(LayerSet(fetch_queue_, std::move(base))));
   }
 
@@ -263,10 +269,17 @@ class LayeredPageStore final : public PageStore {
   Status UpdateWakePacks(ReadContext& context) override {
     WakePacks* const packs = fetch_queue_->GetReader().GetPacks();
     if (!packs) return {};
+    const uint64_t version = GetBase()->lineage.version;
+    const bool is_local = fetch_queue_->GetReader().IsLocal();
+    if (is_local && version / kVersionsPerLocalPackCheck ==
+                        pack_check_version_.exchange(version) / kVersionsPerLocalPackCheck) {
+      return {};
+    }
     const std::shared_ptr<PageHistory> history = GetHistory();
     const std::shared_ptr<Generation> generation = history->GetState().generation;
     const HistorySnapshot base(history, generation, generation->GetBase().commit);
-    RETURN_IF_ERROR(UpdateWorkingSetPack(base, *packs, *resources_.transfer_limits, context));
+    if (!is_local)
+      RETURN_IF_ERROR(UpdateWorkingSetPack(base, *packs, *resources_.transfer_limits, context));
     return UpdateTreePack(base, *packs, *resources_.transfer_limits, context);
   }
 
@@ -294,6 +307,8 @@ class LayeredPageStore final : public PageStore {
     const PageHistory::State state = history->GetState();
     if (!head_ || &head_->GetGeneration() != state.generation.get()) {
       needs_compaction_ = ShouldCompact(state.generation->GetBase());
+      if (CachedDatabase* const disk = fetch_queue_->GetReader().GetDisk())
+        disk->AdvanceSnapshot(state.generation->GetLayers().GetSnapshot());
     }
     const auto reuse_or_create = [&](const HistorySnapshotRef& snapshot, const CommitInfo& commit) {
       const bool is_current = snapshot && snapshot->GetCommit().lsn == commit.lsn &&
@@ -327,6 +342,7 @@ class LayeredPageStore final : public PageStore {
                         .deadline = context.deadline,
                         .priority = context.priority,
                         .cache = &fetch_queue_->GetReader().GetCache(),
+                        .disk = fetch_queue_->GetReader().GetDisk(),
                         .trailer = entry ? std::move(entry->bytes) : std::string()});
     std::vector<PageSet> page_sets;
     RunCpuTask(pages.cardinality() * sizeof(PageNumber), [&] {
@@ -349,6 +365,7 @@ class LayeredPageStore final : public PageStore {
   ObjectStore& store_;
   const DatabaseId database_id_;
   const std::shared_ptr<FetchQueue> fetch_queue_;
+  std::atomic<uint64_t> pack_check_version_;
 
   // Computed once for each base, because maintenance polls it for every awake database.
   std::atomic<bool> needs_compaction_ = false;
@@ -368,9 +385,10 @@ class LayeredPageStore final : public PageStore {
 std::shared_ptr<PageStore> CreateLayeredPageStore(const StorageResources& resources,
                                                   ObjectStore& store, DatabaseId database_id,
                                                   StoredSnapshot base,
-                                                  std::shared_ptr<WakePacks> packs) {
+                                                  std::shared_ptr<WakePacks> packs,
+                                                  std::shared_ptr<CachedDatabase> disk) {
   return std::make_shared<LayeredPageStore>(resources, store, database_id, std::move(base),
-                                            std::move(packs));
+                                            std::move(packs), std::move(disk));
 }
 
 }  // namespace wakedb

@@ -32,6 +32,8 @@ struct ReadContext {
   uint32_t round_count = 0;
   uint32_t request_count = 0;
   Duration wait_time{};
+  // ReadPage() reads a block of the disk cache even after `deadline`, and counts it only here.
+  Duration disk_wait_time{};
   // Set when ReadPage() finds its page neither cached nor requested.
   bool has_unrequested_miss = false;
 

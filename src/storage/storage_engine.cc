@@ -1,5 +1,6 @@
 #include "storage/storage_engine.h"
 
+#include "storage/cache/disk_cache.h"
 #include "storage/layered_page_store.h"
 #include "storage/pack/wake_packs.h"
 
@@ -10,40 +11,41 @@ class LayeredStorageEngine final : public StorageEngine {
  public:
   explicit LayeredStorageEngine(const StorageOptions& options)
       : resources_{options, std::make_shared<MemoryCache>(options.memory_cache_bytes),
-                   std::make_shared<TransferLimits>(),
-                   options.disk_cache_bytes > 0
-                       ? std::make_shared<DiskCache>(options.disk_cache_bytes)
-                       : nullptr},
+                   std::make_shared<TransferLimits>()},
+        disk_cache_(options.cache_directory ? std::make_shared<DiskCache>(options) : nullptr),
         pack_recycler_(std::make_shared<PackRecycler>(options.wake_pack_growth_bytes)) {}
 
   std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) override {
+    auto disk = disk_cache_ ? disk_cache_->FindDatabase(database_name) : nullptr;
     return std::make_shared<WakePacks>(std::move(database_name), resources_.cache, pack_recycler_,
-                                       resources_.options);
+                                       resources_.options, std::move(disk));
   }
 
   std::shared_ptr<PageStore> OpenPageStore(ObjectStore& store, DatabaseId database_id,
-                                           StoredSnapshot base,
-                                           std::shared_ptr<WakePacks> packs) override {
+                                           StoredSnapshot base, std::shared_ptr<WakePacks> packs,
+                                           DatabaseCachePolicy policy) override {
+    std::shared_ptr<CachedDatabase> disk;
+    if (packs && disk_cache_) {
+      disk = disk_cache_->OpenDatabase(database_id, packs->GetDatabaseName(), policy, store,
+                                       std::make_shared<const StoredSnapshot>(base));
+      packs->AttachDisk(disk);
+    }
     if (packs) packs->StartFetches(store);
-    return CreateLayeredPageStore(resources_, store, database_id, std::move(base),
-                                  std::move(packs));
+    return CreateLayeredPageStore(resources_, store, database_id, std::move(base), std::move(packs),
+                                  std::move(disk));
   }
 
   void DropCachedData(DatabaseId database_id) override {
     resources_.cache->EraseDatabase(database_id);
-    if (resources_.disk_cache) resources_.disk_cache->EraseDatabase(database_id);
   }
 
-  void PurgeCachedData(DatabaseId database_id) override {
-    resources_.cache->EraseDatabase(database_id);
-    if (resources_.disk_cache) resources_.disk_cache->PurgeDatabase(database_id);
-  }
-
+  DiskCache* GetDiskCache() override { return disk_cache_.get(); }
   MemoryCache& GetCache() override { return *resources_.cache; }
   TransferLimits& GetTransferLimits() override { return *resources_.transfer_limits; }
 
  private:
   const StorageResources resources_;
+  const std::shared_ptr<DiskCache> disk_cache_;
   const std::shared_ptr<PackRecycler> pack_recycler_;
 };
 

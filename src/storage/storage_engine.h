@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "storage/database_cache_policy.h"
 #include "storage/memory_cache.h"
 #include "storage/page_delta.h"
 #include "storage/page_store.h"
@@ -9,6 +10,8 @@
 
 namespace wakedb {
 
+class CacheDirectory;
+class DiskCache;
 class WakePacks;
 
 // The order of the pages in a new layer. Each includes the previous one's benefits, as far as
@@ -54,11 +57,11 @@ struct StorageOptions {
   // Lets the tree pack hold lossy copies of the interior pages that do not fit in it, which
   // runahead uses to fetch a page and its child in one round (journal/page-outlines.md).
   bool page_outlines = true;
-  // Size of the block cache on the local disk, which saves the GET of a block that was evicted from
-  // memory (p50 of 0.4 instead of 15 ms). Off because it adds about 17% to the CPU time of a wake
-  // and the default directory may be in memory. Turn it on where a node has a local SSD and its
-  // working sets exceed memory (journal/disk-cache.md).
-  size_t disk_cache_bytes = 0;
+  // The files of the disk cache. Null disables it.
+  std::shared_ptr<CacheDirectory> cache_directory;
+  // The disk cache also stays below the free space of its file system.
+  uint64_t cache_bytes = 16 * kGiB;
+  uint64_t cache_write_bytes_per_second = 128 * kMiB;
 };
 
 // One node's caches, shared by its open databases. It outlives them. Thread-safe.
@@ -69,14 +72,16 @@ class StorageEngine {
   virtual std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) = 0;
 
   // `store` is the database's home bucket. It starts to fetch `packs` from there unless the caller
-  // has, and makes no other store request.
-  virtual std::shared_ptr<PageStore> OpenPageStore(ObjectStore& store, DatabaseId database_id,
-                                                   StoredSnapshot base,
-                                                   std::shared_ptr<WakePacks> packs = nullptr) = 0;
+  // has, and makes no other store request. Only a page store with `packs` uses the disk cache.
+  virtual std::shared_ptr<PageStore> OpenPageStore(
+      ObjectStore& store, DatabaseId database_id, StoredSnapshot base,
+      std::shared_ptr<WakePacks> packs = nullptr,
+      DatabaseCachePolicy policy = DatabaseCachePolicy::kAuto) = 0;
 
+  // From memory alone.
   virtual void DropCachedData(DatabaseId database_id) = 0;
-  // Also removes its bytes from the disk. It may suspend.
-  virtual void PurgeCachedData(DatabaseId database_id) = 0;
+  // Null without a `cache_directory`.
+  virtual DiskCache* GetDiskCache() = 0;
   virtual MemoryCache& GetCache() = 0;
 
   // For ImportDatabaseFile() and ExportDatabaseFile().

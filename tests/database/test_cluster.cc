@@ -61,6 +61,7 @@ TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
 }
 
 Status TestCluster::TryStartNode(const std::string& node_id) {
+  disks_.try_emplace(node_id, std::make_shared<SimulatedCacheDirectory>());
   Future<Status> started;
   SimulatedProcess* process = nullptr;
   process = &simulation_.StartProcess(node_id, [&] {
@@ -129,8 +130,10 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
     node.membership =
         options_.wrap_membership(node.peers->GetLocalNode(), std::move(node.membership));
   }
+  DatabaseOptions database = options_.database;
+  if (options_.has_disk_cache) database.storage.cache_directory = disks_.at(node_id);
   ASSIGN_OR_RETURN(node.service, StartDatabaseService(node.stores, *node.peers, *node.membership,
-                                                      options_.database, deadline));
+                                                      database, deadline));
   if (options_.start_frontend) {
     ASSIGN_OR_RETURN(node.frontend,
                      options_.start_frontend(*node.service, *node.peers, *node.membership));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "database/database_service.h"
+#include "runtime/simulation/simulated_cache_directory.h"
 #include "runtime/simulation/simulation.h"
 #include "runtime/sync.h"
 #include "store/memory_store.h"
@@ -33,6 +34,7 @@ struct TestClusterOptions {
   bool shares_bucket = false;
   // Whether the requests of a Client carry the true time (F7).
   bool sends_request_time = false;
+  bool has_disk_cache = false;
   // A query takes no simulated time.
   DatabaseOptions database{.balancing = {.min_forwarded_percent = 0}};
   MembershipOptions membership;
@@ -99,6 +101,8 @@ class TestCluster {
   SimulatedProcess& GetProcess(const std::string& node_id) { return *nodes_.at(node_id)->process; }
   Simulation& GetSimulation() { return simulation_; }
   MemoryStore& GetBucket(const std::string& region) { return *buckets_.at(region); }
+  // It survives the node's restarts.
+  SimulatedCacheDirectory& GetDisk(const std::string& node_id) { return *disks_.at(node_id); }
   void SetRegionsPartitioned(const std::string& first, const std::string& second,
                              bool is_partitioned);
 
@@ -165,6 +169,7 @@ class TestCluster {
   Simulation& simulation_;
   const TestClusterOptions options_;
   std::map<std::string, std::shared_ptr<MemoryStore>> buckets_;
+  std::map<std::string, std::shared_ptr<SimulatedCacheDirectory>> disks_;
   // Each node lives on the stack of its process's main fiber.
   std::map<std::string, Node*> nodes_;
 };

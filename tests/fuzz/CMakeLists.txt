@@ -1,4 +1,4 @@
-add_executable(fuzz layer_target.cc mutator.cc node_targets.cc payloads.cc targets.cc)
+add_executable(fuzz cache_target.cc layer_target.cc mutator.cc node_targets.cc payloads.cc targets.cc)
 target_link_libraries(fuzz PRIVATE wakedb_server wakedb_test_support CLI11::CLI11)
 
 function(intercept_function macro mangled_name)
@@ -25,7 +25,7 @@ target_link_libraries(libfuzzer_entry PRIVATE wakedb_test_support)
 
 add_subdirectory(regressions)
 
-foreach(target text layer client storage cluster)
+foreach(target text layer cache client storage cluster)
   add_test(NAME fuzz.${target} COMMAND fuzz ${target} --seed-count 500)
   # Shows that mutations reach the product.
   set_tests_properties(fuzz.${target} PROPERTIES FAIL_REGULAR_EXPRESSION " 0 rejected" COST 50)

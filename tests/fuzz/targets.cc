@@ -5,6 +5,7 @@
 #include "server/hrana/request_decoder.h"
 #include "server/hrana/stream_url.h"
 #include "server/jwt.h"
+#include "tests/fuzz/cache_target.h"
 #include "tests/fuzz/hrana_samples.h"
 #include "tests/fuzz/layer_target.h"
 #include "tests/fuzz/node_targets.h"
@@ -77,6 +78,7 @@ const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
       {"text",
        {RunTextTarget, {"json", "key", "claims", "jwt", "baton", "stream URL", "frame bytes"}}},
       {"layer", {RunLayerTarget, {"page", "WKLY", "block"}}},
+      {"cache", {RunCacheTarget, {"WKDC"}}},
       {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},
       {"storage",
        {RunStorageTarget,

@@ -1,134 +1,366 @@
-#include "storage/disk_cache.h"
+#include "storage/cache/disk_cache.h"
 
+#include <deque>
+
+#include "runtime/simulation/simulated_cache_directory.h"
 #include "runtime/simulation/simulation.h"
-#include "storage/layer/layer_set.h"
-#include "storage/layer_key.h"
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
 namespace {
 
-// Reads page 1 with an empty memory cache, and returns the number of GETs.
-size_t CountGets(ModeledPageStore& database, const std::shared_ptr<DiskCache>& cache) {
-  const LayerSet layers(
-      std::make_shared<FetchQueue>(database.store, database.id, std::make_shared<MemoryCache>(kMiB),
-                                   MakeSmallOptions(), nullptr, cache),
-      *database.pages->GetBase());
-  database.store.get_count = 0;
-  const auto images =
-      GetValueOrAbort(layers.ReadPages(std::array{1U}, CachePolicy::kFill, database.context));
-  EXPECT_EQ(std::string_view(images[0].get(), kPageSize), database.model[0]);
-  SleepFor(1s);
-  return database.store.get_count;
-}
+// 16 layers of about 50 KiB.
+constexpr PageNumber kPageCount = 1024;
+constexpr uint64_t kDatabaseBytes = 900 * kKiB;
 
-SIMULATED_TEST(DiskCacheTest, ServesBlocksUntilErasedDamagedOrEvicted) {
-  ModeledPageStore database;
-  database.LoadPages(1, 8);
-  const auto cache = std::make_shared<DiskCache>(30 * kKiB);
-  EXPECT_EQ(CountGets(database, cache), 1);
-  EXPECT_EQ(CountGets(database, cache), 0);
-  cache->EraseDatabase(database.id);
-  EXPECT_EQ(CountGets(database, cache), 1);
-
-  const CacheKey key{database.id, ComputeLayerFingerprint(database.pages->GetBase()->layers[0].id),
-                     0, CacheKind::kBlock};
-  std::string bytes;
-  ASSERT_TRUE(cache->ReadBlock(key, bytes));
-  bytes[100] ^= 1;
-  cache->InsertBlock(key, bytes);
-  SleepFor(1s);
-  EXPECT_EQ(CountGets(database, cache), 1);
-  EXPECT_EQ(CountGets(database, cache), 0);
-
-  for (int i = 0; i < 3; ++i) cache->InsertBlock({GenerateUniqueId()}, "block");
-  EXPECT_EQ(CountGets(database, cache), 1);
-}
-
-SIMULATED_TEST(DiskCacheTest, PurgeDiscardsOnlyAFileThatHasHeldTheDatabase) {
-  ModeledPageStore database;
-  database.LoadPages(1, 8);
-  const auto cache = std::make_shared<DiskCache>(kMiB);
-  const DatabaseId purged_id = GenerateUniqueId();
-  cache->InsertBlock({purged_id}, "block");
-  EXPECT_EQ(CountGets(database, cache), 1);
-  cache->EraseDatabase(purged_id);
-  cache->PurgeDatabase(GenerateUniqueId());
-  EXPECT_EQ(CountGets(database, cache), 0);
-  cache->PurgeDatabase(purged_id);
-  EXPECT_EQ(CountGets(database, cache), 1);
-  cache->PurgeDatabase(purged_id);
-  EXPECT_EQ(CountGets(database, cache), 0);
-}
-
-SIMULATED_TEST(DiskCacheTest, BypassesAStalledDiskUntilItAnswers) {
-  ModeledPageStore database;
-  database.LoadPages(1, 8);
-  const auto cache = std::make_shared<DiskCache>(kMiB);
-  EXPECT_EQ(CountGets(database, cache), 1);
-  auto& node = dynamic_cast<SimulatedProcess&>(GetRuntime());
-  node.SetDiskReadDelay(1min);
-  const TimePoint start_time = GetTime();
-  for (int index = 0; index < 5; ++index) EXPECT_EQ(CountGets(database, cache), 1);
-  // CountGets() sleeps for 1 s, and only the first read waits for the disk.
-  EXPECT_LT(ToSeconds(GetTime() - start_time), 7);
-  node.SetDiskReadDelay(0s);
-  SleepFor(1min);
-  EXPECT_EQ(CountGets(database, cache), 0);
-}
-
-SIMULATED_TEST(DiskCacheTest, ReleasesAFullDiskAndContinuesAtHalfTheSize) {
-  ModeledPageStore database;
-  database.LoadPages(1, 8);
-  const auto cache = std::make_shared<DiskCache>(kMiB);
-  const auto insert_blocks = [&](int count) {
-    for (int i = 0; i < count; ++i)
-      cache->InsertBlock({GenerateUniqueId()}, std::string(10 * kKiB, 'x'));
-    SleepFor(1s);
-  };
-  EXPECT_EQ(CountGets(database, cache), 1);
-  insert_blocks(20);
-  EXPECT_EQ(CountGets(database, cache), 0);
-
-  auto& node = dynamic_cast<SimulatedProcess&>(GetRuntime());
-  node.SetDiskFull(true);
-  insert_blocks(5);
-  node.SetDiskFull(false);
-  EXPECT_EQ(CountGets(database, cache), 1);
-  EXPECT_EQ(CountGets(database, cache), 0);
-  insert_blocks(12);
-  EXPECT_EQ(CountGets(database, cache), 1);
-
-  node.SetDiskFull(true);
-  insert_blocks(1);
-  for (int i = 0; i < 3; ++i) EXPECT_EQ(CountGets(database, cache), 1);
-}
-
-SIMULATED_TEST(DiskCacheTest, RegainsItsCapacityAfterAFailedWriteAtAnyOffset) {
-  auto& node = dynamic_cast<SimulatedProcess&>(GetRuntime());
-  for (const int initial_block_count : {0, 1, 20}) {
-    const auto cache = std::make_shared<DiskCache>(kMiB);
-    const auto insert_blocks = [&](int block_count) {
-      std::map<CacheKey, std::string> blocks;
-      for (int index = 0; index < block_count; ++index)
-        blocks[{GenerateUniqueId()}] = std::to_string(GenerateRandom());
-      for (const auto& [key, bytes] : blocks) cache->InsertBlock(key, bytes);
-      SleepFor(1s);
-      return blocks;
-    };
-    insert_blocks(initial_block_count);
-    node.SetDiskFull(true);
-    insert_blocks(1);
-    node.SetDiskFull(false);
-    auto expected_blocks = insert_blocks(initial_block_count / 2);
-    SleepFor(1min);
-    expected_blocks.merge(insert_blocks(60));
-    for (const auto& [key, expected_bytes] : expected_blocks) {
-      std::string bytes;
-      ASSERT_TRUE(cache->ReadBlock(key, bytes)) << initial_block_count;
-      EXPECT_EQ(bytes, expected_bytes);
-    }
+struct StoredDatabase : ModeledPageStore {
+  StoredDatabase() {
+    LoadPages(1, kPageCount);
+    store.latency = 20ms;
   }
+
+  const std::string name = id.ToString();
+};
+
+// A process with a disk that outlives it.
+class CachingNode {
+ public:
+  CachingNode(Simulation& simulation, uint64_t cache_bytes) : simulation_(simulation) {
+    options.cache_directory = disk;
+    options.cache_bytes = cache_bytes;
+    options.read_ahead = false;
+    RestartProcess();
+  }
+
+  void RestartProcess() {
+    if (process_ != nullptr) process_->Kill();
+    Future<bool> started;
+    process_ = &simulation_.StartProcess("node", [&] {
+      engine_ = &engines_.emplace_back(CreateStorageEngine(options));
+      GetCache().StartCache();
+      runtime_ = &GetRuntime();
+      started.SetValue(true);
+    });
+    started.WaitForValue();
+  }
+
+  void RunInProcess(const std::function<void()>& function) {
+    Future<bool> finished;
+    runtime_->SpawnFiber(0, [&] {
+      function();
+      finished.SetValue(true);
+    });
+    finished.WaitForValue();
+  }
+
+  DiskCache& GetCache() { return *(*engine_)->GetDiskCache(); }
+
+  std::shared_ptr<PageStore> OpenPages(StoredDatabase& database, DatabaseId id,
+                                       DatabaseCachePolicy policy = DatabaseCachePolicy::kAuto) {
+    (*engine_)->DropCachedData(id);
+    return (*engine_)->OpenPageStore(database.store, id, *database.pages->GetBase(),
+                                     (*engine_)->CreateWakePacks(id.ToString()), policy);
+  }
+
+  // Wakes the database as `id`, checks every `stride`th page, and returns the GETs of layers.
+  uint64_t VisitDatabase(StoredDatabase& database, PageNumber stride, PageNumber first_page = 1,
+                         std::optional<DatabaseId> id = std::nullopt,
+                         DatabaseCachePolicy policy = DatabaseCachePolicy::kAuto) {
+    uint64_t get_count = 0;
+    RunInProcess([&] {
+      const auto pages = OpenPages(database, id.value_or(database.id), policy);
+      ReadContext context{kNoDeadline};
+      for (PageNumber page = first_page; page <= database.model.size(); page += stride) {
+        ASSERT_OK_AND_ASSIGN(const PageRef image,
+                             pages->GetVisibleSnapshot()->ReadPage(page, context));
+        ASSERT_EQ(std::string_view(image.get(), kPageSize), database.model[page - 1]);
+      }
+      get_count = pages->GetStoreUsage().store_request_count;
+    });
+    SleepFor(3s);
+    return get_count;
+  }
+
+  void MakeLocal(StoredDatabase& database) {
+    for (const PageNumber first_page : {1, 17}) VisitDatabase(database, 32, first_page);
+    ASSERT_TRUE(IsLocal(database));
+  }
+
+  bool IsLocal(const StoredDatabase& database) {
+    return std::ranges::any_of(GetCache().ListDatabases(), [&](const CacheSummary& summary) {
+      return summary.database_id == database.id && summary.is_local;
+    });
+  }
+
+  const std::shared_ptr<SimulatedCacheDirectory> disk = std::make_shared<SimulatedCacheDirectory>();
+  StorageOptions options = MakeSmallOptions();
+
+ private:
+  Simulation& simulation_;
+  SimulatedProcess* process_ = nullptr;
+  Runtime* runtime_ = nullptr;
+  std::deque<std::unique_ptr<StorageEngine>> engines_;
+  std::unique_ptr<StorageEngine>* engine_ = nullptr;
+};
+
+void RunWithNode(uint64_t cache_bytes, const std::function<void(CachingNode&)>& test) {
+  RunSimulation(1, [&](Simulation& simulation) {
+    CachingNode node(simulation, cache_bytes);
+    test(node);
+  });
+}
+
+TEST(DiskCacheTest, KeepsFetchedBlocksThroughAKillAndCopiesNothingAtAFirstVisit) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    EXPECT_EQ(node.VisitDatabase(database, 32), 32);
+    EXPECT_LT(node.disk->GetAllocatedBytes(), kDatabaseBytes / 4);
+    node.RestartProcess();
+    EXPECT_EQ(node.VisitDatabase(database, 32), 0);
+    EXPECT_FALSE(node.IsLocal(database));
+  });
+}
+
+TEST(DiskCacheTest, CopiesAReturningDatabaseWhichThenNeedsNoRequest) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    // The copies have replaced the fetched blocks.
+    EXPECT_LT(node.disk->GetAllocatedBytes(), kDatabaseBytes);
+    node.RestartProcess();
+    database.store.get_count = 0;
+    node.VisitDatabase(database, 1);
+    EXPECT_EQ(database.store.get_count, 0);
+  });
+}
+
+TEST(DiskCacheTest, ReadsAHitInTheCallersFiberEvenAfterItsDeadline) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    node.RunInProcess([&] {
+      ReadContext context{TimePoint()};
+      EXPECT_OK(node.OpenPages(database, database.id)->GetVisibleSnapshot()->ReadPage(9, context));
+      EXPECT_EQ(context.request_count, 0);
+      EXPECT_GT(context.disk_wait_time, 0s);
+    });
+  });
+}
+
+TEST(DiskCacheTest, KeepsWakePacksUntilAnotherNodeChangesTheDatabase) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    database.pages =
+        database.engine->OpenPageStore(database.store, database.id, *database.pages->GetBase(),
+                                       database.engine->CreateWakePacks(database.name));
+    ASSERT_OK(database.ReadPage(1));
+    ASSERT_OK(database.pages->UpdateWakePacks(database.context));
+    const auto count_gets = [&] {
+      database.store.get_count = 0;
+      EXPECT_EQ(node.VisitDatabase(database, kPageCount), 0);
+      return database.store.get_count.load();
+    };
+    EXPECT_EQ(count_gets(), 2);
+    EXPECT_EQ(count_gets(), 0);
+    database.CommitPages({500});
+    database.FlushTail();
+    EXPECT_EQ(count_gets(), 2);
+  });
+}
+
+TEST(DiskCacheTest, KeepsWrittenLayersAndDiscardsCompactedOnes) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    node.RunInProcess([&] {
+      database.pages = node.OpenPages(database, database.id);
+      database.store.get_count = 0;
+      for (int round = 0; round < 40; ++round) {
+        database.LoadPages(1 + round % 8 * 128, 100 + round % 8 * 128);
+        SleepFor(500ms);
+        database.CompactFully();
+      }
+    });
+    SleepFor(2s);
+    EXPECT_EQ(database.store.get_count, 0);
+    EXPECT_GT(node.disk->written_bytes, 3 * kDatabaseBytes);
+    EXPECT_LT(node.disk->GetAllocatedBytes(), 2 * kDatabaseBytes);
+    node.RestartProcess();
+    EXPECT_EQ(node.VisitDatabase(database, 1), 0);
+  });
+}
+
+TEST(DiskCacheTest, CopiesTheLayersThatAnotherNodeAddedToALocalDatabase) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    database.CommitPages({700});
+    database.FlushTail();
+    EXPECT_EQ(node.VisitDatabase(database, kPageCount), 0);
+    EXPECT_EQ(node.VisitDatabase(database, 1), 0);
+  });
+}
+
+TEST(DiskCacheTest, ADeployNeitherEvictsNorCopies) {
+  RunWithNode(3 * kDatabaseBytes, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    database.store.get_count = 0;
+    TaskGroup wakes;
+    for (int index = 0; index < 200; ++index, SleepFor(20ms))
+      wakes.SpawnTask(
+          [&] { EXPECT_EQ(node.VisitDatabase(database, 32, 1, GenerateUniqueId()), 32); });
+    wakes.JoinAll();
+    // Each has looked for two packs. A fork has no benefit from its source's file.
+    EXPECT_EQ(database.store.get_count, 200 * (32 + 2));
+    EXPECT_TRUE(node.IsLocal(database));
+    EXPECT_LE(node.disk->GetAllocatedBytes(), 3 * kDatabaseBytes);
+  });
+}
+
+TEST(DiskCacheTest, ADatabaseDisplacesOnlyOneWithFewerReadsPerByte) {
+  RunWithNode(2 * kDatabaseBytes, [](CachingNode& node) {
+    StoredDatabase busy;
+    StoredDatabase idle;
+    StoredDatabase rising;
+    node.MakeLocal(busy);
+    node.MakeLocal(idle);
+    for (int visit = 0; visit < 10; ++visit) node.VisitDatabase(busy, 4);
+    node.VisitDatabase(rising, 512);
+    node.VisitDatabase(rising, 512, 100);
+    EXPECT_TRUE(node.IsLocal(idle));
+    for (PageNumber page = 1; page < 32; page += 4) node.VisitDatabase(rising, 32, page);
+    EXPECT_TRUE(node.IsLocal(rising));
+    EXPECT_TRUE(node.IsLocal(busy));
+    EXPECT_FALSE(node.IsLocal(idle));
+    EXPECT_LE(node.disk->GetAllocatedBytes(), 2 * kDatabaseBytes);
+  });
+}
+
+TEST(DiskCacheTest, BoundsItsWriteRate) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    node.options.cache_write_bytes_per_second = 100 * kKiB;
+    node.RestartProcess();
+    StoredDatabase database;
+    const TimePoint start_time = GetTime();
+    for (int visit = 0; !node.IsLocal(database); ++visit) {
+      ASSERT_LT(visit, 20);
+      node.VisitDatabase(database, 32, 1 + 4 * visit);
+      EXPECT_LE(node.disk->written_bytes, (ToSeconds(GetTime() - start_time) + 2) * 100 * kKiB);
+    }
+  });
+}
+
+TEST(DiskCacheTest, PolicyAlwaysFillsWithoutAReadAndNeverRemovesTheFile) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    using enum DatabaseCachePolicy;
+    StoredDatabase database;
+    node.VisitDatabase(database, 1, kPageCount + 1, database.id, kAlways);
+    EXPECT_TRUE(node.IsLocal(database));
+    const uint64_t allocated_bytes = node.disk->GetAllocatedBytes();
+    EXPECT_EQ(node.VisitDatabase(database, 1, 1, GenerateUniqueId(), kAlways), 0);
+    EXPECT_LE(node.disk->GetAllocatedBytes(), allocated_bytes + kSectorBytes);
+    EXPECT_EQ(node.VisitDatabase(database, 32, 1, database.id, kNever), 32);
+    EXPECT_LE(node.disk->GetAllocatedBytes(), kSectorBytes);
+  });
+}
+
+TEST(DiskCacheTest, APurgeRemovesTheFilesOfItsForksAndAnOpenDatabaseWritesNoMore) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    StoredDatabase other;
+    node.VisitDatabase(other, 32);
+    node.VisitDatabase(database, 32, 1, GenerateUniqueId());
+    node.RunInProcess([&] {
+      const auto pages = node.OpenPages(database, database.id);
+      ASSERT_OK(pages->GetVisibleSnapshot()->ReadPage(100, database.context));
+      ASSERT_OK(node.GetCache().PurgeDatabase(database.id, kNoDeadline));
+      ASSERT_OK(pages->GetVisibleSnapshot()->ReadPage(200, database.context));
+    });
+    SleepFor(3s);
+    const SimulatedCacheDirectory::Image image = node.disk->CopyImage();
+    ASSERT_EQ(image.size(), 1);
+    EXPECT_EQ(image.begin()->first, other.name);
+  });
+}
+
+TEST(DiskCacheTest, AStalledDiskDelaysOneReadAndFailsAPurge) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    node.disk->SetStalled(true);
+    const TimePoint start_time = GetTime();
+    EXPECT_EQ(node.VisitDatabase(database, 32), 32);
+    EXPECT_LT(GetTime() - start_time, 3s + 32 * database.store.latency + 150ms);
+    node.disk->SetStalled(false);
+    EXPECT_EQ(node.VisitDatabase(database, 1), 0);
+    node.disk->SetStalled(true);
+    node.RunInProcess(
+        [&] { EXPECT_FALSE(node.GetCache().PurgeDatabase(database.id, GetTime() + 1s)); });
+    node.disk->SetStalled(false);
+    SleepFor(1s);
+    EXPECT_EQ(node.disk->GetAllocatedBytes(), 0);
+  });
+}
+
+TEST(DiskCacheTest, AnOldForeignDamagedEmptyOrBrokenDiskCostsOnlyTime) {
+  using Disk = SimulatedCacheDirectory;
+  for (const bool restarts : {false, true}) {
+    RunWithNode(kGiB, [&](CachingNode& node) {
+      StoredDatabase database;
+      StoredDatabase other;
+      node.MakeLocal(database);
+      node.MakeLocal(other);
+      const Disk::Image old_image = node.disk->CopyImage();
+      Disk::Image foreign_image = old_image;
+      std::swap(foreign_image[database.name], foreign_image[other.name]);
+      database.LoadPages(1, kPageCount);
+      node.MakeLocal(database);
+      const std::function<void(Disk&)> faults[] = {
+          [&](Disk& disk) { disk.RestoreImage(old_image); },
+          [&](Disk& disk) { disk.RestoreImage(foreign_image); },
+          [&](Disk& disk) { disk.DamageSectors(10); },
+          [&](Disk& disk) { disk.DamageSectors(1); },
+          [&](Disk& disk) { disk.RestoreImage({}); },
+          [&](Disk& disk) { disk.is_broken = true; }};
+      for (const auto& inject_fault : faults) {
+        inject_fault(*node.disk);
+        if (restarts && !node.disk->is_broken) node.RestartProcess();
+        EXPECT_GT(node.VisitDatabase(database, 1), 0);
+        node.disk->is_broken = false;
+        SleepFor(15s);
+        node.VisitDatabase(database, 1);
+        EXPECT_EQ(node.VisitDatabase(database, 1), 0);
+      }
+    });
+  }
+}
+
+TEST(DiskCacheTest, ShrinksWhenOtherFilesFillItsDisk) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    node.disk->capacity_bytes = kDatabaseBytes;
+    SleepFor(1s);
+    EXPECT_EQ(node.disk->GetAllocatedBytes(), 0);
+    node.VisitDatabase(database, 1);
+    EXPECT_LE(node.disk->GetAllocatedBytes(), kDatabaseBytes / 2);
+  });
+}
+
+TEST(DiskCacheTest, AStartDiscardsWhatAKilledProcessWroteAfterItsLastHeader) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    node.MakeLocal(database);
+    const uint64_t allocated_bytes = node.disk->GetAllocatedBytes();
+    const std::string bytes(8 * kMiB, 'x');
+    ASSERT_OK(node.disk->OpenFile(database.name, CacheDirectory::OpenMode::kExisting, kNoDeadline)
+                  .value()
+                  ->WriteParts(16 * kMiB, std::array{std::string_view(bytes)}));
+    node.RestartProcess();
+    EXPECT_EQ(node.VisitDatabase(database, 1), 0);
+    EXPECT_EQ(node.disk->GetAllocatedBytes(), allocated_bytes);
+  });
 }
 
 }  // namespace

@@ -93,6 +93,13 @@ Result<std::vector<std::string>> BuildServeArgv(const DevOptions& options, const
   add_flag("--store-endpoint",
            store.tls_address ? "https://" + store.tls_address->ToString() : store.GetUrl());
   add_flag("--data-dir", options.data_directory / "nodes" / node.id);
+  // Release 0.3.0 has no such cache.
+  if (!options.uses_other_build || !options.cache_directory.empty()) {
+    const std::filesystem::path& directory = options.cache_directory;
+    add_flag("--cache-dir",
+             (directory.empty() ? options.data_directory / "cache" : directory) / node.id);
+    if (std::getenv("WAKEDB_CACHE_BYTES") == nullptr) add_flag("--cache-bytes", "2GiB");
+  }
   add_flag("--threads", std::to_string(thread_count));
   // A flag would override the variable. A single node keeps its default.
   if (CountNodes(options) > 1 && std::getenv("WAKEDB_MEMORY_LIMIT") == nullptr) {

@@ -10,6 +10,8 @@ namespace wakedb {
 
 struct DevOptions {
   std::filesystem::path data_directory = ".data";
+  // Has a subdirectory for each node. Empty selects one in `data_directory`.
+  std::filesystem::path cache_directory;
   std::vector<std::string> regions = {"us", "eu", "ap"};
   size_t nodes_per_region = 1;
   // 0 selects free ports.

@@ -98,7 +98,8 @@ inline std::shared_ptr<PageStore> OpenManifestPages(const NodeContext& node,
                                                     const Manifest& manifest,
                                                     std::shared_ptr<WakePacks> packs) {
   return node.storage.OpenPageStore(node.stores.GetStore(manifest.home_region),
-                                    manifest.database_id, manifest.snapshot, std::move(packs));
+                                    manifest.database_id, manifest.snapshot, std::move(packs),
+                                    manifest.cache_policy);
 }
 
 }  // namespace wakedb

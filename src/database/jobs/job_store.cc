@@ -11,10 +11,12 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kReadConcurrency = 64;
+constexpr size_t kListPageSize = 1000;
+constexpr std::string_view kPermanentJobPrefix = "jobs/";
 
 std::string MakeRunningKey(JobId id) { return std::string(kRunningJobPrefix) + id.ToString(); }
 
-std::string MakePermanentPath(JobId id) { return "jobs/" + id.ToString(); }
+std::string MakePermanentPath(JobId id) { return std::string(kPermanentJobPrefix) + id.ToString(); }
 
 Result<StoredJob> ReadJobObject(ObjectStore& store, const std::string& key,
                                 const StoreContext& context) {
@@ -92,6 +94,24 @@ Status ArchiveJob(const RegionalStores& stores, const StoredJob& stored,
     RETURN_IF_ERROR(
         PutImmutableObject(store, MakePermanentPath(job.id), EncodeObject(job), context));
   return store.DeleteObject(MakeRunningKey(job.id), context);
+}
+
+Status VisitJobIds(const RegionalStores& stores, const std::function<void(JobId)>& visit_id,
+                   const StoreContext& context) {
+  ObjectStore& store = *stores.default_store;
+  const auto visit_object = [&](const ObjectInfo& object) {
+    if (const auto id = JobId::ParseHex(object.key.substr(object.key.find('/') + 1))) visit_id(*id);
+    return Status();
+  };
+  // First, because a job is archived before this object is deleted.
+  for (ObjectListing listing{.is_truncated = true}; listing.is_truncated;) {
+    const std::string start_after = listing.objects.empty() ? "" : listing.objects.back().key;
+    ASSIGN_OR_RETURN(listing, store.ListObjects(std::string(kRunningJobPrefix), start_after,
+                                                kListPageSize, context));
+    for (const ObjectInfo& object : listing.objects) RETURN_IF_ERROR(visit_object(object));
+  }
+  return VisitPartitionedPaths(store, std::string(kPermanentJobPrefix), kPartitionCount, context,
+                               visit_object);
 }
 
 Result<JobListing> ListRunningJobs(const RegionalStores& stores, const std::string& start_after,

@@ -36,6 +36,10 @@ Status UpdateJob(const RegionalStores& stores, StoredJob& stored,
 Status ArchiveJob(const RegionalStores& stores, const StoredJob& stored,
                   const StoreContext& context);
 
+// Calls `visit_id` at least once for each job that was stored before the call.
+Status VisitJobIds(const RegionalStores& stores, const std::function<void(JobId)>& visit_id,
+                   const StoreContext& context);
+
 // In the order of their ids.
 Result<JobListing> ListRunningJobs(const RegionalStores& stores, const std::string& start_after,
                                    size_t max_count, const StoreContext& context);

@@ -9,10 +9,12 @@
 #include "database/revocation_clock.h"
 #include "log/record_erasure.h"
 #include "log/stream_objects.h"
+#include "storage/cache/disk_cache.h"
 
 namespace wakedb {
 namespace {
 
+constexpr Duration kDiskErasureTimeout = 5s;
 constexpr Duration kInspectTimeout = 3s;
 constexpr Duration kUsageStoreTimeout = kInspectTimeout / 2;
 // How long a node may refuse or drop connections before a notice skips it.
@@ -450,19 +452,23 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     // The name may belong to a later database by now.
     const std::shared_ptr<Replica> replica = replicas_.FindReplica(name);
     if (replica && replica->GetId() == request.database_id) replica->Close();
-    node_.storage.PurgeCachedData(request.database_id);
+    node_.storage.DropCachedData(request.database_id);
+    if (DiskCache* const disk = node_.storage.GetDiskCache())
+      RETURN_IF_ERROR(disk->PurgeDatabase(request.database_id, GetTime() + kDiskErasureTimeout));
     return std::string();
   }
   if (request.operation == ControlOperation::kDropCache) {
     if (request.notice) revocations_.RecordNotice(name, *request.notice);
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();
-    if (request.includes_disks) {
-      node_.storage.PurgeCachedData(request.database_id);
-    } else {
-      node_.storage.DropCachedData(request.database_id);
-    }
+    node_.storage.DropCachedData(request.database_id);
     router_.InvalidateRoute(name);
     catalog_.InvalidateLocation(name);
+    DiskCache* const disk = node_.storage.GetDiskCache();
+    if (disk && request.includes_disks)
+      RETURN_IF_ERROR(disk->EraseDatabase(request.database_id, GetTime() + kDiskErasureTimeout));
+    // A deletion does not wait for a disk.
+    if (disk && request.notice && request.notice->deleted_database_id)
+      std::ignore = disk->EraseDatabase(request.database_id, TimePoint::min());
   } else {
     RETURN_IF_ERROR(ControlPrimary(request, stop_token));
   }

@@ -9,8 +9,8 @@
 
 namespace wakedb {
 
-// The shares of the open file limit for the uses that grow under overload. They leave 4% for peers,
-// commits, heartbeats and the disk cache.
+// The shares of the open file limit for the uses that grow under overload. They leave 2% for peers,
+// commits and heartbeats.
 struct DescriptorLimits {
   size_t client_count;
   // Connections past `client_count` that are being sent a 503.
@@ -22,6 +22,8 @@ struct DescriptorLimits {
   size_t lingering_count;
   // Journals, sort files, temporary tables and spilled write sets.
   size_t temporary_file_count;
+  // The disk cache's files of databases that have used them in the last second.
+  size_t cache_file_count;
 };
 
 // Raises the open file limit to its maximum, and grows the kernel's descriptor table to match. Call
@@ -46,7 +48,8 @@ inline DescriptorLimits ReadDescriptorLimits() {
           .store_count = limit.rlim_cur / 5,
           .pending_accept_count = limit.rlim_cur / 64 + 1,
           .lingering_count = limit.rlim_cur / 32,
-          .temporary_file_count = limit.rlim_cur / 64};
+          .temporary_file_count = limit.rlim_cur / 64,
+          .cache_file_count = limit.rlim_cur / 64};
 }
 
 }  // namespace wakedb

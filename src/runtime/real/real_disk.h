@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "runtime/disk.h"
 
@@ -14,7 +15,14 @@ class RealDisk final : public Disk {
   Result<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override;
   Result<uint64_t> ReadFreeBytes() override;
 
+  ~RealDisk() override {
+    for (const auto& task : shutdown_tasks_) task();
+  }
+  // `task` runs once the workers have stopped, while their fibers still exist.
+  void AddShutdownTask(std::function<void()> task) { shutdown_tasks_.push_back(std::move(task)); }
+
  private:
+  std::vector<std::function<void()>> shutdown_tasks_;
   const std::filesystem::path directory_;
 };
 

@@ -21,6 +21,10 @@ constexpr int kArrivalDelayFactor = 16;
 // otherwise take a quarter of a busy node's CPU (journal/instance-size.md).
 constexpr uint64_t kSteadyStateProgramCount = 8;
 constexpr Duration kSteadyStateArrivalDelay = 15ms;
+// A statement reads the disk cache serially until that has cost about ten clones. Each further pass
+// follows when its wait has grown by a quarter, so that passes which find nothing stay rare.
+constexpr Duration kDiskWaitPerPass = 3ms;
+constexpr int kDiskWaitGrowthDivisor = 4;
 // More misses than a lookup has always start a pass.
 constexpr size_t kMaxSkippedMissCount = 2;
 // After this many serial misses, a second pass assumes that filters reject their rows. After more,
@@ -76,6 +80,13 @@ class Runahead::PassScheduler {
                      ReadContext& context) {
     history_.requested_pages.insert(page_number);
     return RunPass(page_number, connection, context);
+  }
+
+  void RunDiskPass(PageNumber page_number, const PassConnection& connection, Duration wait_time,
+                   ReadContext& context) {
+    budget_ += wait_time / kWaitPerCostUnit;
+    has_page_arrived_ = false;
+    if (budget_ > 0) RunSinglePass(page_number, connection, context);
   }
 
   bool HasRequestedPage(PageNumber page_number) const {
@@ -299,6 +310,21 @@ bool Runahead::PrefetchAfterMiss(PageNumber page_number, const PageOutline* outl
                      context);
 }
 
+void Runahead::HandleDiskRead(PageNumber page_number, const PassConnection& connection,
+                              Duration wait_time, ReadContext& context) {
+  context.wait_time += wait_time;
+  statement_.disk_wait_time += wait_time;
+  const Duration interval =
+      std::max(kDiskWaitPerPass, statement_.pass_disk_wait_time / kDiskWaitGrowthDivisor);
+  if (statement_.disk_wait_time < statement_.pass_disk_wait_time + interval ||
+      !governor_.CheckResidentMemory(false)) {
+    return;
+  }
+  statement_.pass_disk_wait_time = statement_.disk_wait_time;
+  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, connection.snapshot);
+  scheduler_->RunDiskPass(page_number, connection, interval, context);
+}
+
 Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snapshot,
                                    WriteSet* write_set, ReadContext& context) {
   const PassConnection connection{host_, governor_, statements_, snapshot, write_set};
@@ -319,6 +345,8 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   context.request_count += probe_context.request_count;
   if (!page.HasError(ErrorCode::kTimeout)) {
     if (scheduler_ && page) scheduler_->HandleHit(page_number, connection, context);
+    if (page && probe_context.disk_wait_time > 0s)
+      HandleDiskRead(page_number, connection, probe_context.disk_wait_time, context);
     return page;
   }
   ++statement_.miss_count;

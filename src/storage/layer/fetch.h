@@ -15,6 +15,10 @@ enum class CachePolicy : uint8_t { kFill, kBypass };
 
 // A layer of a snapshot.
 struct LayerHandle {
+  ByteRange GetIndexRange() const {
+    return {info->size_bytes - info->index_size_bytes, info->index_size_bytes};
+  }
+
   std::shared_ptr<const LayerInfo> info;
   uint64_t fingerprint = 0;
   uint32_t page_size = 0;

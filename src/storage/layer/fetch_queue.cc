@@ -231,8 +231,8 @@ class FetchQueue::Coalescer {
 
 FetchQueue::FetchQueue(ObjectStore& store, DatabaseId database_id,
                        std::shared_ptr<MemoryCache> cache, const StorageOptions& options,
-                       std::shared_ptr<WakePacks> packs, std::shared_ptr<DiskCache> disk_cache)
-    : reader_(store, database_id, std::move(cache), std::move(packs), std::move(disk_cache)),
+                       std::shared_ptr<WakePacks> packs, std::shared_ptr<CachedDatabase> disk)
+    : reader_(store, database_id, std::move(cache), std::move(packs), std::move(disk)),
       merges_blocks_(options.merge_adjacent_blocks),
       allows_read_ahead_(options.read_ahead),
       // With the pages decoded from them, that is one database's share of the probation queue.
@@ -273,8 +273,7 @@ FetchRef FetchQueue::RequestIndex(const LayerHandle& layer, ReadContext& context
   if (reader_.GetPacks() && reader_.GetPacks()->GetPendingFetchCount() > 0) --context.request_count;
   fetch->first_block = kIndexPosition;
   fetch->end_block = kIndexPosition + 1;
-  fetch->range = {layer.info->size_bytes - layer.info->index_size_bytes,
-                  layer.info->index_size_bytes};
+  fetch->range = layer.GetIndexRange();
   fetches_[{layer.fingerprint, kIndexPosition}] = fetch;
   StartFetch(fetch);
   return fetch;
@@ -295,6 +294,21 @@ void FetchQueue::RequestBlocks(std::span<BlockRequest> requests, CachePolicy pol
   Lane& lane = GetLane(policy);
   if (requests.size() > 1 || lane.queue.size() == 1) lane.unclaimed_bytes = 0;
   StartQueuedFetches(lane);
+}
+
+void FetchQueue::ReadLocalBlock(BlockRequest& request, ReadContext& context) {
+  const LayerHandle& layer = *request.layer;
+  // A fetch reads the rest of a long value at once.
+  if (!reader_.GetDisk() || layer.index->GetLink(request.block_number) == BlockLink::kRestOfChain)
+    return;
+  request.block = reader_.GetCache().FindBlock(layer.fingerprint, request.block_number);
+  if (request.block) return;
+  if (const std::lock_guard lock(mutex_);
+      fetches_.contains({layer.fingerprint, request.block_number}))
+    return;
+  const TimePoint start_time = GetTime();
+  request.block = reader_.ReadLocalBlock(layer, request.block_number);
+  if (request.block) context.disk_wait_time += GetTime() - start_time;
 }
 
 bool FetchQueue::IsPrefetching(PageNumber page_number) {

@@ -30,15 +30,16 @@ struct BlockRequest {
 
 // Every GET of one database's layers passes through its queue, which merges adjacent blocks, lets
 // concurrent readers share a fetch, and starts fetches in order within a budget. A fetch runs on a
-// detached fiber and outlives its readers. Thread-safe. Only WaitForFetch() suspends.
+// detached fiber and outlives its readers. Thread-safe. Only ReadLocalBlock() and
+// WaitForFetch() suspend.
 class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
  public:
   FetchQueue(ObjectStore& store, DatabaseId database_id, std::shared_ptr<MemoryCache> cache,
              const StorageOptions& options, std::shared_ptr<WakePacks> packs = nullptr,
-             std::shared_ptr<DiskCache> disk_cache = nullptr);
+             std::shared_ptr<CachedDatabase> disk = nullptr);
 
   const LayerReader& GetReader() const { return reader_; }
-  bool AllowsReadAhead() const { return allows_read_ahead_; }
+  bool AllowsReadAhead() const { return allows_read_ahead_ && !reader_.IsLocal(); }
   // Few of these blocks are decoded ahead of their reader.
   size_t GetMaxWholeTreeBytes() const { return 2 * max_unclaimed_bytes_; }
 
@@ -46,6 +47,8 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
   FetchRef RequestIndex(const LayerHandle& layer, ReadContext& context);
   // `requests` are in the order in which they will be read, and may repeat a block.
   void RequestBlocks(std::span<BlockRequest> requests, CachePolicy policy, ReadContext& context);
+  // Sets `request.block` if memory or the disk cache has it, and no fetch will bring it.
+  void ReadLocalBlock(BlockRequest& request, ReadContext& context);
   // Whether the page is one of several that an incomplete fetch was requested for.
   bool IsPrefetching(PageNumber page_number);
   // Whether so many fetches are queued that prefetches must be dropped.

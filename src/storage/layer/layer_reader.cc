@@ -1,8 +1,8 @@
 #include "storage/layer/layer_reader.h"
 
-#include "base/metrics.h"
-#include "storage/database_record.h"
+#include "storage/cache/cached_database.h"
 #include "storage/layer/block_format.h"
+#include "storage/layer/layer_download.h"
 #include "storage/layer_key.h"
 #include "storage/pack/wake_packs.h"
 
@@ -15,16 +15,17 @@ constexpr size_t kMinLargeLayerBytes = 8 * kMiB;
 constexpr size_t kMinPredecodedBytes = 64 * kKiB;
 
 // Each block gets its own buffer, so that the cache can evict it by itself.
-Fetch::Outcome SplitIntoBlocks(const Fetch& fetch, std::string bytes) {
+Fetch::Outcome SplitIntoBlocks(const Fetch& fetch, const SharedBytes& bytes) {
   Fetch::Outcome outcome;
   outcome.blocks.reserve(fetch.end_block - fetch.first_block);
   for (uint32_t number = fetch.first_block; number < fetch.end_block; ++number) {
     ByteRange range = fetch.layer.index->GetByteRange(number, number + 1);
     range.offset -= fetch.range.offset;
-    std::string block = range.size == bytes.size() ? std::exchange(bytes, {})
-                                                   : std::string(SliceBytes(bytes, range));
+    const std::string_view block = SliceBytes(*bytes, range);
     const bool is_valid = HasValidChecksum(fetch.layer.fingerprint, number, block);
-    outcome.blocks.push_back(is_valid ? ShareBytes(std::move(block)) : nullptr);
+    outcome.blocks.push_back(!is_valid                       ? nullptr
+                             : block.size() == bytes->size() ? bytes
+                                                             : ShareBytes(std::string(block)));
     if (!is_valid && outcome.status) {
       outcome.status = MakeLayerError(fetch.layer.info->id,
                                       fmt::format("checksum mismatch in block {}", number));
@@ -33,16 +34,23 @@ Fetch::Outcome SplitIntoBlocks(const Fetch& fetch, std::string bytes) {
   return outcome;
 }
 
+CacheRetention SelectRetention(const LayerHandle& layer, bool is_point_read) {
+  return is_point_read && layer.info->size_bytes > kMinLargeLayerBytes ? CacheRetention::kTransient
+                                                                       : CacheRetention::kNormal;
+}
+
 }  // namespace
 
 LayerReader::LayerReader(ObjectStore& store, DatabaseId database_id,
                          std::shared_ptr<MemoryCache> cache, std::shared_ptr<WakePacks> packs,
-                         std::shared_ptr<DiskCache> disk_cache)
+                         std::shared_ptr<CachedDatabase> disk)
     : store_(store),
       database_id_(database_id),
       cache_(std::move(cache), database_id),
       packs_(std::move(packs)),
-      disk_cache_(std::move(disk_cache)) {}
+      disk_(std::move(disk)) {}
+
+bool LayerReader::IsLocal() const { return disk_ && disk_->IsLocal(); }
 
 LayerIndexRef LayerReader::FindIndex(const LayerInfo& layer, uint64_t fingerprint,
                                      uint32_t page_size) const {
@@ -63,15 +71,39 @@ LayerIndexRef LayerReader::CacheIndex(LayerIndex decoded) const {
   return index;
 }
 
+LayerIndexRef LayerReader::ReadLocalIndex(const LayerHandle& layer) const {
+  LayerIndexRef index;
+  const auto decode_index = [&](std::string bytes) {
+    Result<LayerIndex> decoded = LayerIndex::DecodeIndex(*layer.info, layer.page_size, bytes);
+    if (!decoded) return false;
+    decoded->SetEncodedBytes(std::move(bytes));
+    index = CacheIndex(*std::move(decoded));
+    return true;
+  };
+  if (disk_) disk_->ReadLayer(*layer.info, layer.fingerprint, layer.GetIndexRange(), decode_index);
+  return index;
+}
+
+SharedBytes LayerReader::ReadLocalBlock(const LayerHandle& layer, uint32_t block_number) const {
+  SharedBytes block;
+  const auto accept_block = [&](std::string bytes) {
+    if (!HasValidChecksum(layer.fingerprint, block_number, bytes)) return false;
+    block = ShareBytes(std::move(bytes));
+    cache_.InsertBlock(layer.fingerprint, block_number, block,
+                       SelectRetention(layer, /*is_point_read=*/true));
+    return true;
+  };
+  disk_->ReadLayer(*layer.info, layer.fingerprint,
+                   layer.index->GetByteRange(block_number, block_number + 1), accept_block);
+  return block;
+}
+
 Fetch::Outcome LayerReader::ExecuteFetch(const Fetch& fetch) {
   if (!fetch.layer.index) return ReadIndex(fetch);
   Fetch::Outcome outcome = ReadBlocks(fetch);
   const bool is_point_read =
       outcome.blocks.size() == 1 && fetch.predecoded_pages.size() <= 1 && !fetch.is_part_of_scan;
-  const CacheRetention retention =
-      is_point_read && fetch.layer.info->size_bytes > kMinLargeLayerBytes
-          ? CacheRetention::kTransient
-          : CacheRetention::kNormal;
+  const CacheRetention retention = SelectRetention(fetch.layer, is_point_read);
   for (size_t i = 0; fetch.policy == CachePolicy::kFill && i < outcome.blocks.size(); ++i) {
     if (!outcome.blocks[i]) continue;
     cache_.InsertBlock(fetch.layer.fingerprint, fetch.first_block + i, outcome.blocks[i],
@@ -82,6 +114,7 @@ Fetch::Outcome LayerReader::ExecuteFetch(const Fetch& fetch) {
 
 Fetch::Outcome LayerReader::ReadIndex(const Fetch& fetch) {
   const LayerHandle& layer = fetch.layer;
+  if (LayerIndexRef index = ReadLocalIndex(layer)) return {.index = std::move(index)};
   if (packs_) {
     // The tree pack has the indexes, and is closer to its end than a new request.
     packs_->WaitForTreePack(GetTime() + kMaxWakePackWait);
@@ -92,59 +125,44 @@ Fetch::Outcome LayerReader::ReadIndex(const Fetch& fetch) {
   if (!bytes) return {.status = std::unexpected(bytes.error())};
   Result<LayerIndex> index = LayerIndex::DecodeIndex(*layer.info, layer.page_size, *bytes);
   if (!index) return {.status = std::unexpected(index.error())};
+  KeepOnDisk(fetch, ShareBytes(*bytes));
   index->SetEncodedBytes(*std::move(bytes));
   return {.index = CacheIndex(*std::move(index))};
 }
 
 Fetch::Outcome LayerReader::ReadBlocks(const Fetch& fetch) {
-  if (std::optional<std::string> bytes = ReadFromDisk(fetch)) {
-    Fetch::Outcome outcome = SplitIntoBlocks(fetch, *std::move(bytes));
-    if (outcome.status) return outcome;
-  }
-  Result<std::string> bytes = ReadFromStore(fetch);
-  if (!bytes) return {.status = std::unexpected(std::move(bytes).error())};
-  Fetch::Outcome outcome = SplitIntoBlocks(fetch, *std::move(bytes));
-  if (disk_cache_ && outcome.status && fetch.policy == CachePolicy::kFill) {
-    for (size_t i = 0; i < outcome.blocks.size(); ++i) {
-      disk_cache_->InsertBlock(cache_.MakeBlockKey(fetch.layer.fingerprint, fetch.first_block + i),
-                               *outcome.blocks[i]);
-    }
-  }
+  Fetch::Outcome outcome;
+  const auto accept_blocks = [&](std::string bytes) {
+    outcome = SplitIntoBlocks(fetch, ShareBytes(std::move(bytes)));
+    return outcome.status.has_value();
+  };
+  if (disk_ &&
+      disk_->ReadLayer(*fetch.layer.info, fetch.layer.fingerprint, fetch.range, accept_blocks))
+    return outcome;
+  Result<std::string> fetched = ReadFromStore(fetch);
+  if (!fetched) return {.status = std::unexpected(std::move(fetched).error())};
+  SharedBytes bytes = ShareBytes(*std::move(fetched));
+  outcome = SplitIntoBlocks(fetch, bytes);
+  if (outcome.status) KeepOnDisk(fetch, std::move(bytes));
   return outcome;
 }
 
-std::optional<std::string> LayerReader::ReadFromDisk(const Fetch& fetch) const {
-  if (!disk_cache_) return std::nullopt;
-  std::string bytes;
-  for (uint32_t number = fetch.first_block; number < fetch.end_block; ++number) {
-    if (!disk_cache_->ReadBlock(cache_.MakeBlockKey(fetch.layer.fingerprint, number), bytes)) {
-      return std::nullopt;
-    }
+// A scan is limited by bandwidth and rarely repeats, so the disk would save it little.
+void LayerReader::KeepOnDisk(const Fetch& fetch, SharedBytes bytes) const {
+  if (!disk_ || fetch.policy != CachePolicy::kFill || fetch.is_part_of_scan ||
+      fetch.store_context.priority >= StorePriority::kFlush) {
+    return;
   }
-  return bytes;
+  disk_->KeepFetchedRange(*fetch.layer.info, fetch.layer.fingerprint, fetch.range.offset,
+                          std::move(bytes));
 }
 
 Result<std::string> LayerReader::ReadFromStore(const Fetch& fetch) {
-  static auto& request_count =
-      RegisterCounter("wakedb_layer_reads_total", "Ranged GETs of layers.");
-  static auto& byte_count =
-      RegisterCounter("wakedb_layer_read_bytes_total", "Bytes read from layers.");
-  const LayerId& id = fetch.layer.info->id;
-  request_count.Increment();
   ++read_count_;
-  Result<StoredObject> object =
-      store_.GetObject(MakeLayerKey(id), fetch.range, fetch.store_context);
-  // Absence never means "empty" (G4).
-  if (object.HasError(ErrorCode::kNotFound)) {
-    RETURN_IF_ERROR(CheckLayerIsCurrent(store_, database_id_, id, fetch.store_context));
-    return MakeLayerError(id, "the object is missing");
-  }
-  if (!object) return std::unexpected(std::move(object).error());
-  if (object->bytes.size() != fetch.range.size)
-    return MakeLayerError(id, "the object is truncated");
-  byte_count.Increment(fetch.range.size);
-  read_bytes_ += fetch.range.size;
-  return std::move(object->bytes);
+  Result<std::string> bytes = DownloadLayerRange(store_, database_id_, fetch.layer.info->id,
+                                                 fetch.range, fetch.store_context);
+  if (bytes) read_bytes_ += fetch.range.size;
+  return bytes;
 }
 
 void LayerReader::PredecodePages(const Fetch& fetch) const {

@@ -126,6 +126,7 @@ Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& cont
     const uint64_t fingerprint = request->layer->fingerprint;
     if (DecodedPage page = state_->GetCache().TakeDecodedPage(fingerprint, page_number); page.image)
       return page;
+    queue.ReadLocalBlock(*request, context);
     const uint32_t request_count = context.request_count;
     queue.RequestBlocks({&*request, 1}, CachePolicy::kFill, context);
     context.has_unrequested_miss |= context.request_count > request_count;

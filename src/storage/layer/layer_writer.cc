@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "storage/cache/cached_database.h"
 #include "storage/layer_key.h"
 
 namespace wakedb {
@@ -86,6 +87,9 @@ void LayerWriter::UploadLayer(const LayerId& id, SharedBytes bytes) {
   if (etag) {
     layer_count.Increment();
     byte_count.Increment(bytes->size());
+    const auto layer = std::ranges::find(layers_, id, &LayerInfo::id);
+    if (parameters_.disk && layer != layers_.end())
+      parameters_.disk->KeepWrittenLayer(*layer, bytes);
   } else if (upload_status_) {
     // A layer that no manifest lists has no effect, whether or not it landed.
     const ErrorCode code =

@@ -25,6 +25,8 @@ class LayerWriter {
     StorePriority priority = StorePriority::kBackground;
     // If set, caches the index of each new layer.
     const LayerCache* cache = nullptr;
+    // If set, is offered each new layer.
+    CachedDatabase* disk = nullptr;
     // Stored after the index of the first layer, or in an object of its own if there is no layer.
     std::string trailer;
   };

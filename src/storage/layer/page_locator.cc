@@ -106,6 +106,11 @@ Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& cont
                      snapshot_.snapshot->commit.lsn, page_number);
   }
   FetchQueue& queue = *snapshot_.queue;
+  std::erase_if(unloaded_layers_, [&](LayerHandle* layer) {
+    layer->index = queue.GetReader().ReadLocalIndex(*layer);
+    return layer->index != nullptr;
+  });
+  if (unloaded_layers_.empty()) return {};
   const WaitTimer timer(context);
   const uint32_t request_count = context.request_count;
   std::vector<FetchRef> fetches;

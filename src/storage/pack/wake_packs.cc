@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "storage/btree_page.h"
+#include "storage/cache/cached_database.h"
 #include "storage/pack/outline_codec.h"
 #include "storage/pack/page_codec.h"
 
@@ -25,12 +26,14 @@ void CountPackEvent(PackKind kind, const std::string& event) {
 }
 
 WakePacks::WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
-                     std::shared_ptr<PackRecycler> recycler, const StorageOptions& options)
+                     std::shared_ptr<PackRecycler> recycler, const StorageOptions& options,
+                     std::shared_ptr<CachedDatabase> disk)
     : database_name_(std::move(database_name)),
       cache_(std::move(cache)),
       recycler_(std::move(recycler)),
       max_page_bytes_{options.working_set_pack_bytes, options.tree_pack_bytes},
-      allows_outlines_(options.page_outlines) {}
+      allows_outlines_(options.page_outlines),
+      disk_(std::move(disk)) {}
 
 WakePacks::~WakePacks() {
   for (Slot& slot : slots_) EraseData(slot);
@@ -84,11 +87,27 @@ void WakePacks::BeginRead(PageNumber page_number) {
   }
 }
 
-void WakePacks::StartFetches(ObjectStore& store) {
-  if (store_.exchange(&store) == &store) return;
+void WakePacks::AttachDisk(std::shared_ptr<CachedDatabase> disk) {
   const std::lock_guard lock(mutex_);
+  disk_.swap(disk);
+  is_disk_attached_ = disk_ != nullptr;
   for (const PackKind kind : kPackKinds) {
-    if (GetMaxPageBytes(kind) != 0) StartFetch(kind);
+    const Slot& slot = slots_[kind];
+    if (slot.is_from_disk) {
+      if (!disk_ || disk_ != disk || !disk_->ContainsPack(kind)) fetched_stores_[kind] = nullptr;
+    } else if (SharedBytes data = slot.data.lock(); data && disk_) {
+      disk_->KeepPack(kind, std::move(data));
+    }
+  }
+}
+
+void WakePacks::StartFetches(ObjectStore& store) {
+  store_ = &store;
+  const std::lock_guard lock(mutex_);
+  if (disk_ && disk_->IsLocal()) return;
+  for (const PackKind kind : kPackKinds) {
+    if (GetMaxPageBytes(kind) != 0 && std::exchange(fetched_stores_[kind], &store) != &store)
+      StartFetch(kind);
   }
 }
 
@@ -186,6 +205,13 @@ std::optional<PageOutline> WakePacks::FindOutline(PageNumber page_number, uint32
 }
 
 Status WakePacks::FetchPack(PackKind kind, const StoreContext& context) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<CachedDatabase> disk = disk_;
+  lock.unlock();
+  const auto load_pack = [&](std::string bytes) {
+    return LoadPack(kind, std::move(bytes), /*is_from_disk=*/true);
+  };
+  if (disk && disk->ReadPack(kind, load_pack)) return {};
   // With a range, the GET is hedged by the latency of large objects, not that of manifests.
   const ByteRange range{0, GetMaxPageBytes(kind) + kMaxDirectoryBytes +
                                (kind == kTreePack ? kMaxPackedIndexBytes : 0)};
@@ -225,12 +251,12 @@ void WakePacks::CopyPacks(ObjectStore& store, std::string_view source_name,
   }
 }
 
-void WakePacks::LoadPack(PackKind kind, std::string bytes) {
+bool WakePacks::LoadPack(PackKind kind, std::string bytes, bool is_from_disk) {
   Result<DecodedPack> pack = DecodePack(std::move(bytes), MakePackKey(kind, database_name_));
   if (!pack) {
     CountPackEvent(kind, "damaged");
     spdlog::warn("pack_ignored database={} error={:?}", database_name_, pack.error().message);
-    return;
+    return false;
   }
   // The database id is unknown until the manifest arrives, so the key has a random one.
   Slot slot{std::make_shared<const PackDirectory>(std::move(pack->directory)),
@@ -245,12 +271,15 @@ void WakePacks::LoadPack(PackKind kind, std::string bytes) {
     SpawnFiber([data] { SleepFor(kPinDuration); }, WorkTag());
   }
   slot.data_bytes = data->size();
+  slot.is_from_disk = is_from_disk;
   std::unique_lock lock(mutex_);
+  if (is_disk_attached_ && !is_from_disk) disk_->KeepPack(kind, data);
   std::swap(slots_[kind], slot);
   EraseData(slot);
   last_use_time_ = GetTime();
   lock.unlock();
   recycler_->AddPack(weak_from_this(), data->size());
+  return true;
 }
 
 }  // namespace wakedb

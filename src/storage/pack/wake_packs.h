@@ -14,20 +14,28 @@ namespace wakedb {
 
 void CountPackEvent(PackKind kind, const std::string& event);
 
+class CachedDatabase;
+
 // The wake packs of one database name, for one awake period. It holds their directories, and keeps
 // their data in the memory cache, which may evict it. Thread-safe.
 class WakePacks : public std::enable_shared_from_this<WakePacks> {
  public:
+  // `disk` is the last database of this name in the disk cache, or null.
   WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
-            std::shared_ptr<PackRecycler> recycler, const StorageOptions& options);
+            std::shared_ptr<PackRecycler> recycler, const StorageOptions& options,
+            std::shared_ptr<CachedDatabase> disk);
   ~WakePacks();
 
+  const std::string& GetDatabaseName() const { return database_name_; }
   // 0 if that kind of pack is disabled.
   size_t GetMaxPageBytes(PackKind kind) const { return max_page_bytes_[kind]; }
   bool AllowsOutlines() const { return allows_outlines_; }
 
-  // Fetches the packs in the background, unless the previous call named the same store. Never
-  // suspends.
+  // Replaces the guess of the constructor once the manifest is known. It keeps fetched packs on
+  // `disk`, which may be null, and makes StartFetches() fetch those that the guess has cost.
+  void AttachDisk(std::shared_ptr<CachedDatabase> disk);
+  // Fetches the packs in the background, unless the previous call named the same store or the
+  // database is on the local disk. Never suspends.
   void StartFetches(ObjectStore& store);
   size_t GetPendingFetchCount() const { return pending_count_; }
   // Returns false if at most `pending_count` fetches are pending. Otherwise `handle_arrival` is
@@ -79,6 +87,7 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
     // 0 after EvictIfIdle().
     size_t data_bytes = 0;
     bool needs_refetch = false;
+    bool is_from_disk = false;
   };
 
   // These need `mutex_`.
@@ -86,7 +95,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   void EraseData(Slot& slot);
 
   void FinishFetch();
-  void LoadPack(PackKind kind, std::string bytes);
+  // Returns false if the pack is damaged.
+  bool LoadPack(PackKind kind, std::string bytes, bool is_from_disk = false);
 
   const std::string database_name_;
   const std::shared_ptr<MemoryCache> cache_;
@@ -102,6 +112,10 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // By the `pending_count` that they wait for.
   std::multimap<size_t, std::function<void()>> arrival_handlers_;
   std::array<Slot, kPackKinds.size()> slots_;
+  std::shared_ptr<CachedDatabase> disk_;
+  bool is_disk_attached_ = false;
+  // The bucket from which each pack was requested, or null.
+  std::array<const ObjectStore*, kPackKinds.size()> fetched_stores_{};
   std::vector<CacheKey> decoded_indexes_;
   size_t reader_count_ = 0;
   TimePoint last_use_time_;

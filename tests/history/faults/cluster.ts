@@ -105,6 +105,8 @@ export async function startCluster(options: ClusterOptions): Promise<Cluster> {
     const flags = [
       `--listen=${address}`,
       `--data-dir=${dataDirectory}`,
+      // The previous release has no disk cache.
+      ...(options.previousBinary ? [] : [`--cache-dir=${join(dataDirectory, "cache")}`]),
       "--threads=3",
       `--node-id=${name}`,
       `--region=${getRegion(name)}`,

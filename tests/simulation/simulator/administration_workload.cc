@@ -243,6 +243,17 @@ void CheckPurgeJobs(Workload& workload) {
     const JobId id = *JobId::ParseHex(object.key.substr(object.key.find('/') + 1));
     const Job job = ReadJob(stores, id, {kNoDeadline})->job;
     ++workload.event_counts["finished_purge_job"];
+    for (const std::string& node_id : workload.cluster.ListNodeIds()) {
+      const auto has_file = [&] {
+        return workload.cluster.GetDisk(node_id).CopyImage().contains(id.ToString());
+      };
+      for (const TimePoint deadline = GetTime() + kJobTimeout; has_file() && GetTime() < deadline;)
+        SleepFor(1s);
+      if (has_file()) {
+        workload.checker.ReportViolation(
+            fmt::format("the disk of node {} has purged database {}", node_id, id.ToString()));
+      }
+    }
     for (const auto& [region, storage_id] : std::get<PurgeTask>(job.task).locations) {
       const auto store = region.empty() ? stores.default_store : open_bucket(region);
       if (!IsDatabasePurged(*store, storage_id, {kNoDeadline}).value()) {

@@ -41,6 +41,8 @@ class FaultInjector {
         {"wall_clock_jump", &FaultInjector::ShiftWallClock},
         {"slow_cpu", &FaultInjector::SlowCpu},
         {"full_disk", &FaultInjector::FillDisk},
+        {"failing_cache_disk", &FaultInjector::FailCacheDisk},
+        {"changed_cache_files", &FaultInjector::ChangeCacheFiles},
         {"store_outage", &FaultInjector::StopBucket},
         {"slow_store", &FaultInjector::SlowBuckets},
         {"slow_requests", &FaultInjector::DelayRequests},
@@ -258,6 +260,32 @@ class FaultInjector {
     cluster_.GetProcess(node_id).SetDiskFull(true);
     WaitForFaultEnd();
     cluster_.GetProcess(node_id).SetDiskFull(false);
+  }
+
+  void FailCacheDisk(const std::string& node_id) {
+    SimulatedCacheDirectory& disk = cluster_.GetDisk(node_id);
+    const SimulatedCacheDirectory healthy;
+    disk.SetStalled(DrawOneIn(3));
+    disk.is_broken = DrawOneIn(3);
+    disk.latency = DrawValue<Duration>({healthy.latency, 20ms, 200ms});
+    disk.capacity_bytes = DrawValue({healthy.capacity_bytes, disk.GetAllocatedBytes()});
+    WaitForFaultEnd();
+    disk.SetStalled(false);
+    disk.is_broken = false;
+    disk.latency = healthy.latency;
+    disk.capacity_bytes = healthy.capacity_bytes;
+  }
+
+  // Damages the files, or replaces them with this node's or another's earlier ones.
+  void ChangeCacheFiles(const std::string& node_id) {
+    SimulatedCacheDirectory& disk = cluster_.GetDisk(node_id);
+    if (DrawOneIn(2)) return disk.DamageSectors(DrawValue({1, 8}));
+    auto image = cluster_.GetDisk(DrawElement(cluster_.ListNodeIds())).CopyImage();
+    WaitForFaultEnd();
+    // A running node cannot know that a purged database's file has returned.
+    const auto current_image = disk.CopyImage();
+    std::erase_if(image, [&](const auto& file) { return !current_image.contains(file.first); });
+    disk.RestoreImage(image);
   }
 
   void StopBucket(const std::string& /*node_id*/) {

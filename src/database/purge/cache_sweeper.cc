@@ -1,0 +1,72 @@
+#include "database/purge/cache_sweeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "database/jobs/job_store.h"
+#include "storage/cache/disk_cache.h"
+
+namespace wakedb {
+namespace {
+
+// A larger cache finishes its start beside the first queries.
+constexpr Duration kMaxStartDelay = 1s;
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kRetryInterval = 10s;
+// For a node that its peers took for down without its noticing.
+constexpr Duration kSweepInterval = 1h;
+constexpr Duration kSweepTimeout = 5min;
+
+// A purge's job has the id of its database, and is stored before any node is told.
+Status RemovePurgedFiles(const NodeContext& node, DiskCache& disk) {
+  absl::flat_hash_set<UniqueId> cached_ids;
+  for (const CacheSummary& summary : disk.ListDatabases()) {
+    cached_ids.insert(summary.database_id);
+    cached_ids.insert(summary.storage_ids.begin(), summary.storage_ids.end());
+  }
+  if (cached_ids.empty()) return {};
+  const TimePoint deadline = GetTime() + kSweepTimeout;
+  std::vector<DatabaseId> purged_ids;
+  const auto visit_id = [&](JobId id) {
+    if (cached_ids.erase(id) > 0) purged_ids.push_back(id);
+  };
+  RETURN_IF_ERROR(VisitJobIds(node.stores, visit_id, {deadline, StorePriority::kBackground}));
+  for (const DatabaseId id : purged_ids) RETURN_IF_ERROR(disk.PurgeDatabase(id, deadline));
+  return {};
+}
+
+void SweepAfterAbsences(const NodeContext& node, StreamManager& streams, DiskCache& disk) {
+  const auto get_presence = [&] {
+    return std::tuple(streams.GetLiveStreamId(), GetRuntime().DetectLastPauseEnd(),
+                      node.membership.HasHeartbeatStopped(node.GetLocalNode().id));
+  };
+  while (true) {
+    const auto presence = get_presence();
+    const Status swept = RemovePurgedFiles(node, disk);
+    if (!swept) spdlog::warn("disk_cache_sweep_failed error={:?}", swept.error().message);
+    const TimePoint start_time = GetTime();
+    // Peers learn of a return a little later than the node itself.
+    SleepFor(AddJitter(kRetryInterval));
+    while (swept && presence == get_presence() && GetTime() < start_time + kSweepInterval)
+      SleepFor(kPollInterval);
+  }
+}
+
+}  // namespace
+
+void StartDiskCache(const NodeContext& node, StreamManager& streams) {
+  DiskCache* const disk = node.storage.GetDiskCache();
+  if (disk == nullptr) return;
+  const auto started = std::make_shared<Future<std::monostate>>();
+  SpawnFiberOnAnyWorker(
+      [&node, &streams, disk, started] {
+        for (; node.GetFormatLevel() < FormatLevel::kV4; SleepFor(kPollInterval))
+          started->SetValue({});
+        disk->StartCache();
+        started->SetValue({});
+        SweepAfterAbsences(node, streams, *disk);
+      },
+      {WorkClass::kBackground});
+  started->WaitForValue(GetTime() + kMaxStartDelay);
+}
+
+}  // namespace wakedb

@@ -1,0 +1,398 @@
+#include "storage/cache/cached_database.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "storage/cache/cache_metrics.h"
+#include "storage/cache/disk_cache.h"
+#include "storage/layer_key.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kLoadTimeout = 50ms;
+// After this long behind its database's other reads, a read is faster from the store.
+constexpr Duration kMaxReadQueueTime = 200ms;
+// A deploy visits each database once. Its misses predict no others, so they start no copy.
+constexpr Duration kFirstVisitDuration = 2s;
+// Ranks a first visit below any hit of the last weeks, and the first visits by their age.
+constexpr double kFirstVisitHitCount = 0x1p-20;
+// One miss is no evidence of another.
+constexpr double kMinCopyMissCount = 2;
+// A database is local if the disk lacks at most one in this many of its bytes.
+constexpr uint64_t kLocalMissingDivisor = 10;
+// A smaller change of rank is not worth writing the header.
+constexpr CacheRank kMinSavedRankChange = 0.5;
+
+uint64_t CountCopyRequests(const LayerInfo& layer) {
+  return (layer.size_bytes + DatabaseCacheFile::kChunkBytes - 1) / DatabaseCacheFile::kChunkBytes;
+}
+
+bool IsPack(const CachedObjectInfo& info) { return info.storage_id == StorageId(); }
+
+}  // namespace
+
+CachedObjectInfo DescribeLayer(const LayerInfo& layer) {
+  return {ComputeLayerFingerprint(layer.id), layer.size_bytes, layer.id.database_id};
+}
+
+CachedDatabase::CachedDatabase(std::shared_ptr<DiskCache> cache, CacheSummary summary,
+                               bool has_file)
+    : cache_(std::move(cache)),
+      database_id_(summary.database_id),
+      file_(cache_->GetDirectory(), database_id_, has_file),
+      is_local_(summary.is_local),
+      summary_(std::move(summary)),
+      saved_summary_(summary_) {}
+
+CacheSummary CachedDatabase::GetSummary() {
+  const std::lock_guard lock(mutex_);
+  summary_.is_local = is_local_;
+  file_.DescribeContent(summary_);
+  return summary_;
+}
+
+bool CachedDatabase::IsLocal() const {
+  return is_local_ && !file_.IsLost() && !cache_->GetDirectory().IsStalled();
+}
+
+bool CachedDatabase::IsReturning() const {
+  return summary_.is_pinned || GetWallTime() - summary_.first_use_time >= kFirstVisitDuration;
+}
+
+void CachedDatabase::RecordActivity() {
+  has_activity_ = true;
+  if (!is_scheduled_) cache_->ScheduleMaintenance(shared_from_this());
+}
+
+void CachedDatabase::BeginVisit(std::string name, DatabaseCachePolicy policy, ObjectStore& store,
+                                std::shared_ptr<const StoredSnapshot> snapshot) {
+  const bool is_pinned = policy == DatabaseCachePolicy::kAlways;
+  std::vector<std::shared_ptr<CachedDatabase>> sources;
+  absl::flat_hash_set<StorageId> storage_ids = {database_id_};
+  for (const LayerInfo& layer : snapshot->layers) {
+    if (!is_pinned || !storage_ids.insert(layer.id.database_id).second) continue;
+    if (auto source = cache_->FindDatabase(layer.id.database_id)) sources.push_back(source);
+  }
+  const WallTime now = GetWallTime();
+  bool is_outdated = false;
+  {
+    const std::lock_guard lock(mutex_);
+    summary_.name = std::move(name);
+    summary_.is_pinned = is_pinned;
+    // The wall clock can step back.
+    if (summary_.first_use_time == WallTime() || summary_.first_use_time > now)
+      summary_.first_use_time = now;
+    summary_.hits.AddValue(IsReturning() ? 1 : kFirstVisitHitCount, now);
+    keeps_first_visit_ =
+        cache_->GetWriteBudget().HasSpareCapacity() && !GetRuntime().HasWakeBacklog();
+    store_ = &store;
+    sources_.swap(sources);
+    is_outdated = snapshot->lineage.version > summary_.snapshot_version;
+  }
+  AdvanceSnapshot(snapshot);
+  if (!is_outdated) return;
+  // Another node has changed the database, and may have rewritten its packs.
+  file_.EraseObjects(IsPack);
+  UpdateLocality(ListLayers(std::move(snapshot)));
+}
+
+void CachedDatabase::AdvanceSnapshot(std::shared_ptr<const StoredSnapshot> snapshot) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (store_ == nullptr || snapshot->lineage.version < summary_.snapshot_version) return;
+    for (size_t index = snapshot->layers.size(); index-- > 0 && !unlisted_layers_.empty();)
+      unlisted_layers_.erase(ComputeLayerFingerprint(snapshot->layers[index].id));
+    summary_.snapshot_version = snapshot->lineage.version;
+    snapshot_.swap(snapshot);
+    has_failed_copy_ = false;
+  }
+  RecordActivity();
+}
+
+bool CachedDatabase::WaitUntilLoaded() {
+  if (file_.IsLoaded()) return true;
+  RecordActivity();
+  return !cache_->GetDirectory().IsStalled() && LoadHeader(GetTime() + kLoadTimeout);
+}
+
+bool CachedDatabase::LoadHeader(TimePoint deadline) {
+  if (!load_permit_.AcquirePermit(deadline)) return false;
+  const absl::Cleanup release_permit = [&] { load_permit_.ReleasePermit(); };
+  if (file_.IsLoaded()) return true;
+  std::optional<CacheSummary> stored = file_.LoadHeader(deadline);
+  if (!stored) return false;
+  const std::lock_guard lock(mutex_);
+  if (summary_.snapshot_version > stored->snapshot_version) file_.EraseObjects(IsPack);
+  if (!saved_summary_.name.empty()) return true;
+  saved_summary_ = *std::move(stored);
+  if (store_ == nullptr) {
+    summary_ = saved_summary_;
+    is_local_ = summary_.is_local;
+  } else {
+    std::tie(summary_.first_use_time, summary_.hits, summary_.misses) =
+        std::tie(saved_summary_.first_use_time, saved_summary_.hits, saved_summary_.misses);
+  }
+  return true;
+}
+
+std::shared_ptr<CachedDatabase> CachedDatabase::FindHolder(const LayerInfo& layer,
+                                                           uint64_t fingerprint) {
+  const std::lock_guard lock(mutex_);
+  for (const std::shared_ptr<CachedDatabase>& source : sources_) {
+    if (source->GetId() == layer.id.database_id &&
+        source->file_.ContainsRange(fingerprint, {0, layer.size_bytes})) {
+      return source;
+    }
+  }
+  return shared_from_this();
+}
+
+bool CachedDatabase::WaitUntilAllLoaded() {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::shared_ptr<CachedDatabase>> sources = sources_;
+  lock.unlock();
+  for (const auto& source : sources) source->WaitUntilLoaded();
+  return WaitUntilLoaded();
+}
+
+CachedDatabase::Inventory CachedDatabase::ListLayers(
+    std::shared_ptr<const StoredSnapshot> snapshot) {
+  Inventory inventory{std::move(snapshot)};
+  for (const LayerInfo& layer : inventory.snapshot->layers) {
+    const uint64_t fingerprint = ComputeLayerFingerprint(layer.id);
+    inventory.layers.emplace_back(
+        &layer, fingerprint, FindHolder(layer, fingerprint)->file_.CountStoredBytes(fingerprint));
+  }
+  return inventory;
+}
+
+uint64_t CachedDatabase::CountCachedBytes(const StoredSnapshot& snapshot) {
+  WaitUntilAllLoaded();
+  uint64_t size_bytes = 0;
+  for (const LayerState& layer : ListLayers({shared_from_this(), &snapshot}).layers)
+    size_bytes += layer.stored_bytes;
+  return size_bytes;
+}
+
+void CachedDatabase::UpdateLocality(const Inventory& inventory) {
+  uint64_t total_bytes = 0;
+  uint64_t stored_bytes = 0;
+  for (const LayerState& layer : inventory.layers) {
+    total_bytes += layer.info->size_bytes;
+    stored_bytes += layer.stored_bytes;
+  }
+  const std::lock_guard lock(mutex_);
+  is_local_ = store_ != nullptr && stored_bytes > 0 &&
+              stored_bytes >= total_bytes - total_bytes / kLocalMissingDivisor;
+}
+
+bool CachedDatabase::ReadObject(uint64_t fingerprint, ByteRange range,
+                                absl::FunctionRef<bool(std::string)> accept_bytes) {
+  std::optional<std::string> bytes = file_.ReadRange(fingerprint, range);
+  if (!bytes && !file_.IsLost()) return false;
+  RecordActivity();
+  if (!bytes) return false;
+  if (!accept_bytes(*std::move(bytes))) {
+    ReportCacheError(database_id_, {ErrorCode::kCorrupt, "checksum mismatch in cache_dir"});
+    file_.EraseObjects([&](const auto& info) { return info.fingerprint == fingerprint; });
+    return false;
+  }
+  ++new_hit_count_;
+  GetDiskCacheMetrics().hits.Increment();
+  GetDiskCacheMetrics().read_bytes.Increment(range.size);
+  return true;
+}
+
+bool CachedDatabase::ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range,
+                               absl::FunctionRef<bool(std::string)> accept_bytes) {
+  if (!WaitUntilAllLoaded()) return false;
+  const std::shared_ptr<CachedDatabase> holder = FindHolder(layer, fingerprint);
+  if (!holder->file_.ContainsRange(fingerprint, range) ||
+      !read_permits_.AcquirePermit(GetTime() + kMaxReadQueueTime)) {
+    return false;
+  }
+  const absl::Cleanup release_permit = [&] { read_permits_.ReleasePermit(); };
+  return holder->ReadObject(fingerprint, range, accept_bytes);
+}
+
+bool CachedDatabase::ReadPack(PackKind kind, absl::FunctionRef<bool(std::string)> accept_bytes) {
+  const std::optional<CachedObjectInfo> info =
+      WaitUntilLoaded() ? file_.FindObject(kind) : std::nullopt;
+  return info && ReadObject(kind, {0, info->size_bytes}, accept_bytes);
+}
+
+std::string CachedDatabase::ReadManifest() {
+  return WaitUntilLoaded() ? file_.GetManifest() : std::string();
+}
+
+void CachedDatabase::QueueWrite(const CachedObjectInfo& info, uint64_t offset, SharedBytes bytes) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (store_ == nullptr || (!keeps_first_visit_ && !IsReturning())) return;
+    if (WriteBudget::Permit permit = cache_->GetWriteBudget().TryQueueWrite(bytes->size()))
+      file_.QueueWrite({info, offset, std::move(bytes), std::move(permit)});
+  }
+  RecordActivity();
+}
+
+void CachedDatabase::KeepFetchedRange(const LayerInfo& layer, uint64_t fingerprint, uint64_t offset,
+                                      SharedBytes bytes) {
+  GetDiskCacheMetrics().misses.Increment();
+  if (const std::lock_guard lock(mutex_); store_ != nullptr && IsReturning()) {
+    summary_.misses.AddValue(1, GetWallTime());
+    ++miss_counts_[fingerprint];
+    has_failed_copy_ = false;
+  }
+  QueueWrite({fingerprint, layer.size_bytes, layer.id.database_id}, offset, std::move(bytes));
+}
+
+void CachedDatabase::KeepWrittenLayer(const LayerInfo& layer, SharedBytes bytes) {
+  const CachedObjectInfo info = DescribeLayer(layer);
+  {
+    const std::lock_guard lock(mutex_);
+    unlisted_layers_.insert(info.fingerprint);
+  }
+  QueueWrite(info, 0, std::move(bytes));
+}
+
+void CachedDatabase::KeepPack(PackKind kind, SharedBytes bytes) {
+  if (is_local_) return;
+  const CachedObjectInfo info{kind, bytes->size()};
+  file_.EraseObjects([&](const CachedObjectInfo& stored) { return stored.fingerprint == kind; });
+  QueueWrite(info, 0, std::move(bytes));
+}
+
+void CachedDatabase::KeepManifest(std::string bytes) {
+  if (const std::lock_guard lock(mutex_); store_ != nullptr) file_.SetManifest(std::move(bytes));
+  RecordActivity();
+}
+
+void CachedDatabase::UpdateSummary() {
+  std::unique_lock lock(mutex_);
+  summary_.hits.AddValue(new_hit_count_.exchange(0), GetWallTime());
+  const std::shared_ptr<const StoredSnapshot> snapshot = snapshot_;
+  lock.unlock();
+  if (!snapshot) return;
+  const Inventory inventory = ListLayers(snapshot);
+  UpdateLocality(inventory);
+  absl::flat_hash_set<uint64_t> fingerprints;
+  for (const LayerState& layer : inventory.layers) fingerprints.insert(layer.fingerprint);
+  lock.lock();
+  if (snapshot != snapshot_) return;
+  fingerprints.insert(unlisted_layers_.begin(), unlisted_layers_.end());
+  absl::erase_if(miss_counts_,
+                 [&](const auto& entry) { return !fingerprints.contains(entry.first); });
+  file_.EraseObjects([&](const CachedObjectInfo& info) {
+    return IsPack(info) ? is_local_.load() : !fingerprints.contains(info.fingerprint);
+  });
+}
+
+Result<size_t> CachedDatabase::SaveChanges() {
+  const CacheSummary summary = GetSummary();
+  std::unique_lock lock(mutex_);
+  const auto tie_state = [](const CacheSummary& state) {
+    return std::tie(state.snapshot_version, state.is_local, state.is_pinned);
+  };
+  const bool has_new_summary =
+      tie_state(summary) != tie_state(saved_summary_) ||
+      std::abs(summary.GetRank() - saved_summary_.GetRank()) > kMinSavedRankChange;
+  if (has_new_summary) saved_summary_ = summary;
+  lock.unlock();
+  return file_.SaveChanges([&] { return GetSummary(); }, has_new_summary);
+}
+
+// A copy is worth its GETs once the misses have cost as many. The misses of this awake period are
+// known for each layer, and the earlier ones only for the database.
+std::optional<CachedDatabase::LayerCopy> CachedDatabase::SelectCopy() {
+  std::unique_lock lock(mutex_);
+  if (!snapshot_ || !file_.IsLoaded() || has_failed_copy_ || !IsReturning()) return std::nullopt;
+  std::shared_ptr<const StoredSnapshot> snapshot = snapshot_;
+  lock.unlock();
+  Inventory inventory = ListLayers(std::move(snapshot));
+  std::erase_if(inventory.layers,
+                [](const auto& layer) { return layer.stored_bytes == layer.info->size_bytes; });
+  uint64_t missing_bytes = 0;
+  double request_count = 0;
+  for (const LayerState& layer : inventory.layers) {
+    missing_bytes += layer.info->size_bytes;
+    request_count += CountCopyRequests(*layer.info);
+  }
+
+  lock.lock();
+  const WallTime now = GetWallTime();
+  const double miss_count = summary_.misses.GetValue(now);
+  std::optional<CacheRank> database_rank;
+  if (std::ceil(miss_count) >= std::max(request_count, kMinCopyMissCount))
+    database_rank = summary_.misses.GetRank(missing_bytes);
+  if (summary_.is_pinned || is_local_)
+    database_rank = std::max(database_rank, std::optional(summary_.GetRank(missing_bytes)));
+  const LayerState* best_layer = nullptr;
+  LayerCopy best{.store = store_};
+  // Among equals, the newest layer.
+  for (const LayerState& layer : inventory.layers) {
+    if (copying_layers_.contains(layer.fingerprint)) continue;
+    const auto entry = miss_counts_.find(layer.fingerprint);
+    const double own_count = entry == miss_counts_.end() ? 0 : entry->second;
+    std::optional<CacheRank> rank = database_rank;
+    if (own_count >= std::max<double>(CountCopyRequests(*layer.info), kMinCopyMissCount)) {
+      DecayedCount count;
+      count.AddValue(own_count, now);
+      rank = std::max(rank, std::optional(count.GetRank(layer.info->size_bytes)));
+    }
+    if (!rank || (best_layer != nullptr && *rank < best.rank)) continue;
+    best_layer = &layer;
+    best.rank = *rank;
+    best.saved_miss_count =
+        std::max(own_count, miss_count * layer.info->size_bytes / missing_bytes);
+  }
+  if (best_layer == nullptr || store_ == nullptr) return std::nullopt;
+  best.layer = *best_layer->info;
+  return best;
+}
+
+bool CachedDatabase::BeginCopy(const LayerCopy& copy) {
+  const std::lock_guard lock(mutex_);
+  return copying_layers_.insert(ComputeLayerFingerprint(copy.layer.id)).second;
+}
+
+void CachedDatabase::FinishCopy(const LayerCopy& copy, bool has_succeeded) {
+  {
+    const std::lock_guard lock(mutex_);
+    const uint64_t fingerprint = ComputeLayerFingerprint(copy.layer.id);
+    copying_layers_.erase(fingerprint);
+    has_failed_copy_ |= !has_succeeded;
+    if (has_succeeded) {
+      // Without hits, the copy would be the next to be evicted.
+      summary_.hits.AddValue(copy.saved_miss_count, GetWallTime());
+      summary_.misses.AddValue(-copy.saved_miss_count, GetWallTime());
+      miss_counts_.erase(fingerprint);
+    }
+  }
+  RecordActivity();
+}
+
+Status CachedDatabase::EvictFile(TimePoint deadline) {
+  RETURN_IF_ERROR(file_.RemoveFile(deadline));
+  const std::lock_guard lock(mutex_);
+  const WallTime now = GetWallTime();
+  summary_.misses.AddValue(std::exchange(summary_.hits, {}).GetValue(now), now);
+  is_local_ = false;
+  has_failed_copy_ = true;
+  return {};
+}
+
+Status CachedDatabase::EraseDatabase(TimePoint deadline) {
+  {
+    const std::lock_guard lock(mutex_);
+    store_ = nullptr;
+    snapshot_.reset();
+    sources_.clear();
+    is_local_ = false;
+    new_hit_count_ = 0;
+    miss_counts_.clear();
+    saved_summary_ = summary_ = {.database_id = database_id_, .used_bytes = summary_.used_bytes};
+  }
+  return file_.RemoveFile(deadline);
+}
+
+}  // namespace wakedb

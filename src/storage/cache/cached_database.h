@@ -1,0 +1,139 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "storage/cache/database_cache_file.h"
+#include "storage/database_cache_policy.h"
+#include "storage/pack/pack_format.h"
+
+namespace wakedb {
+
+class DiskCache;
+
+// One database's part of the disk cache: what is worth keeping or copying, and its file. It exists
+// while something uses the database, and there is one for each database id. Thread-safe. Only the
+// functions that say so suspend.
+class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
+ public:
+  // A layer that is worth a copy.
+  struct LayerCopy {
+    LayerInfo layer;
+    ObjectStore* store = nullptr;
+    CacheRank rank = 0;
+    // The misses that it would have saved.
+    double saved_miss_count = 0;
+  };
+
+  CachedDatabase(std::shared_ptr<DiskCache> cache, CacheSummary summary, bool has_file);
+
+  DatabaseId GetId() const { return database_id_; }
+  CacheSummary GetSummary();
+  // Whether the disk has nearly all layers and answers, so that wake packs and read-ahead would
+  // only cost time.
+  bool IsLocal() const;
+
+  // Starts an awake period or a fill. `store` has the layers.
+  void BeginVisit(std::string name, DatabaseCachePolicy policy, ObjectStore& store,
+                  std::shared_ptr<const StoredSnapshot> snapshot);
+  // The layers that `snapshot` no longer lists are dropped.
+  void AdvanceSnapshot(std::shared_ptr<const StoredSnapshot> snapshot);
+
+  // The bytes of the layers of `snapshot` that are on the disk. Suspends.
+  uint64_t CountCachedBytes(const StoredSnapshot& snapshot);
+  bool ContainsPack(PackKind kind) { return file_.FindObject(kind).has_value(); }
+
+  // Calls `accept_bytes` if the disk has the range, and returns whether that succeeded. It must
+  // verify a checksum. A layer that fails is dropped. Suspends.
+  bool ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range,
+                 absl::FunctionRef<bool(std::string)> accept_bytes);
+  bool ReadPack(PackKind kind, absl::FunctionRef<bool(std::string)> accept_bytes);
+  // The last value of KeepManifest(), or nothing. Suspends.
+  std::string ReadManifest();
+
+  // These keep the bytes if the write budget and the database's rank allow it.
+  // For a range that a query has had to fetch. It counts as a miss.
+  void KeepFetchedRange(const LayerInfo& layer, uint64_t fingerprint, uint64_t offset,
+                        SharedBytes bytes);
+  // For a layer that this node has written, and that a later snapshot will list.
+  void KeepWrittenLayer(const LayerInfo& layer, SharedBytes bytes);
+  void KeepPack(PackKind kind, SharedBytes bytes);
+  void KeepManifest(std::string bytes);
+
+ private:
+  friend class DiskCache;
+
+  struct LayerState {
+    const LayerInfo* info = nullptr;
+    uint64_t fingerprint = 0;
+    uint64_t stored_bytes = 0;
+  };
+  // Its layers point into its snapshot.
+  struct Inventory {
+    std::shared_ptr<const StoredSnapshot> snapshot;
+    std::vector<LayerState> layers;
+  };
+
+  // For DiskCache.
+  DatabaseCacheFile& GetFile() { return file_; }
+  // Suspends. A summary that is known only from the directory's listing is replaced.
+  bool LoadHeader(TimePoint deadline);
+  // These return whether its own header is loaded. The second also loads its sources'.
+  bool WaitUntilLoaded();
+  bool WaitUntilAllLoaded();
+  // Applies the hits and snapshots since the last call.
+  void UpdateSummary();
+  // Suspends, and returns the size of the header that it wrote.
+  Result<size_t> SaveChanges();
+  std::optional<LayerCopy> SelectCopy();
+  // Returns false if the layer is being copied already. FinishCopy() must follow.
+  bool BeginCopy(const LayerCopy& copy);
+  void FinishCopy(const LayerCopy& copy, bool has_succeeded);
+  // Removes the file. Its hits count as misses, so it can return once it outranks others. Suspends.
+  Status EvictFile(TimePoint deadline);
+  // Also forgets the database, and keeps nothing before the next BeginVisit(). Suspends.
+  Status EraseDatabase(TimePoint deadline);
+
+  // Returns the source of a pinned fork, if that has the whole layer, and otherwise this object.
+  std::shared_ptr<CachedDatabase> FindHolder(const LayerInfo& layer, uint64_t fingerprint);
+  bool ReadObject(uint64_t fingerprint, ByteRange range,
+                  absl::FunctionRef<bool(std::string)> accept_bytes);
+  Inventory ListLayers(std::shared_ptr<const StoredSnapshot> snapshot);
+  void UpdateLocality(const Inventory& inventory);
+  void QueueWrite(const CachedObjectInfo& info, uint64_t offset, SharedBytes bytes);
+  bool IsReturning() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordActivity();
+
+  const std::shared_ptr<DiskCache> cache_;
+  const DatabaseId database_id_;
+  DatabaseCacheFile file_;
+  Semaphore load_permit_{1};
+  // A scan must not queue so much on the disk that other reads time out.
+  Semaphore read_permits_{16};
+  std::atomic<bool> is_local_;
+  std::atomic<uint64_t> new_hit_count_ = 0;
+  std::atomic<bool> has_activity_ = false;
+  // Whether DiskCache has it in its queue.
+  std::atomic<bool> is_scheduled_ = false;
+
+  std::mutex mutex_;
+  CacheSummary summary_ ABSL_GUARDED_BY(mutex_);
+  // As of the last header.
+  CacheSummary saved_summary_ ABSL_GUARDED_BY(mutex_);
+  // Both are null before BeginVisit().
+  ObjectStore* store_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  std::shared_ptr<const StoredSnapshot> snapshot_ ABSL_GUARDED_BY(mutex_);
+  // Of a pinned fork.
+  std::vector<std::shared_ptr<CachedDatabase>> sources_ ABSL_GUARDED_BY(mutex_);
+  bool keeps_first_visit_ ABSL_GUARDED_BY(mutex_) = false;
+  // A copy is repeated only after another miss or snapshot.
+  bool has_failed_copy_ ABSL_GUARDED_BY(mutex_) = false;
+  // These are by fingerprint.
+  absl::flat_hash_map<uint64_t, uint32_t> miss_counts_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<uint64_t> unlisted_layers_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<uint64_t> copying_layers_ ABSL_GUARDED_BY(mutex_);
+};
+
+CachedObjectInfo DescribeLayer(const LayerInfo& layer);
+
+}  // namespace wakedb
