@@ -55,7 +55,8 @@ class CacheDirectory {
 
   virtual Result<std::vector<FileInfo>> ListFiles() = 0;
   // kExisting fails with kNotFound if there is no such file, and kTruncated creates it. Fails with
-  // kTimeout at `deadline`, and with kOverloaded if too many files are open.
+  // kTimeout at `deadline`, and with kOverloaded if too many files are in use. The most recent
+  // results stay open, so a caller holds a weak_ptr between its operations.
   virtual Result<std::shared_ptr<CacheFile>> OpenFile(const std::string& name, OpenMode mode,
                                                       TimePoint deadline) = 0;
   // Succeeds if there is no such file.

@@ -22,7 +22,6 @@ struct DescriptorLimits {
   size_t lingering_count;
   // Journals, sort files, temporary tables and spilled write sets.
   size_t temporary_file_count;
-  // The disk cache's files of databases that have used them in the last second.
   size_t cache_file_count;
 };
 

@@ -8,7 +8,7 @@
 
 #include "runtime/real/poller.h"
 
-struct io_uring;
+struct io_uring;  // NOLINT(readability-identifier-naming): liburing declares it.
 
 namespace wakedb {
 

@@ -12,6 +12,7 @@
 #include "runtime/real/descriptor_limits.h"
 #include "runtime/real/read_ring.h"
 #include "runtime/real/real_disk.h"
+#include "runtime/recent_files.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -20,6 +21,8 @@ namespace {
 // The pools are not those of RunBlocking(), which a stalled disk would exhaust.
 constexpr size_t kReadThreadCount = 16;
 constexpr size_t kWriteThreadCount = 4;
+// Bounds the search at a removal.
+constexpr size_t kMaxRecentFileCount = 4096;
 
 // `result` is a negative error number.
 std::unexpected<Error> MakeFileError(std::string_view operation, int64_t result) {
@@ -59,6 +62,7 @@ class RealCacheDirectory final : public CacheDirectory {
 
   // Their tasks use the stacks of fibers, so this must precede the end of the runtime.
   void ReleaseDirectory() {
+    recent_files_.ReleaseAllFiles();
     read_pool_.join();
     write_pool_.join();
     close(descriptor_);
@@ -83,19 +87,21 @@ class RealCacheDirectory final : public CacheDirectory {
                                               TimePoint deadline) override {
     if (open_count_ >= max_open_count_)
       return MakeError(ErrorCode::kOverloaded, "{} files of cache_dir are open", max_open_count_);
-    const auto file = std::make_shared<File>(*this);
+    auto file = std::make_shared<File>(*this);
     const auto completion = std::make_shared<Completion>();
     const bool exists = mode == OpenMode::kExisting;
     boost::asio::post(exists ? read_pool_ : write_pool_, [=, this] {
       FinishOperation(*completion, file->OpenDescriptor(name, exists ? 0 : O_CREAT | O_TRUNC));
     });
     RETURN_IF_ERROR(WaitForOperation(*completion, "opening a file", deadline));
+    recent_files_.AddFile(name, file);
     return file;
   }
 
   Status RemoveFile(const std::string& name) override {
     const Status removed = RunWrite(
         "removing a file", [&] { return ToResult(unlinkat(descriptor_, name.c_str(), 0)); });
+    recent_files_.ReleaseFile(name);
     return removed.HasError(ErrorCode::kNotFound) ? Status() : removed;
   }
 
@@ -228,6 +234,7 @@ class RealCacheDirectory final : public CacheDirectory {
   std::atomic<int> overdue_count_ = 0;
   boost::asio::thread_pool read_pool_{kReadThreadCount};
   boost::asio::thread_pool write_pool_{kWriteThreadCount};
+  RecentFiles recent_files_{std::min(max_open_count_ / 2, kMaxRecentFileCount)};
 };
 
 }  // namespace
@@ -248,7 +255,7 @@ Result<std::shared_ptr<CacheDirectory>> OpenRealCacheDirectory(const std::filesy
     return MakeError(ErrorCode::kInvalidArgument, "another process uses cache_dir {}",
                      path.string());
   }
-  const auto directory = std::make_shared<RealCacheDirectory>(path, descriptor, read_method);
+  auto directory = std::make_shared<RealCacheDirectory>(path, descriptor, read_method);
   static_cast<RealDisk&>(GetRuntime().GetDisk()).AddShutdownTask([directory] {
     directory->ReleaseDirectory();
   });

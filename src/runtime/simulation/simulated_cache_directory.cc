@@ -71,6 +71,7 @@ Status SimulatedCacheDirectory::BeginOperation(TimePoint deadline) {
 Result<std::vector<CacheDirectory::FileInfo>> SimulatedCacheDirectory::ListFiles() {
   RETURN_IF_ERROR(BeginOperation());
   std::vector<FileInfo> files;
+  files.reserve(files_.size());
   for (const auto& [name, sectors] : files_) {
     files.emplace_back(name, sectors->empty() ? 0 : sectors->rbegin()->first + kSectorBytes,
                        sectors->size() * kSectorBytes);
@@ -86,7 +87,9 @@ Result<std::shared_ptr<CacheFile>> SimulatedCacheDirectory::OpenFile(const std::
   const auto file = files_.find(name);
   if (file == files_.end())
     return MakeError(ErrorCode::kNotFound, "the simulated cache_dir has no file {}", name);
-  return std::make_shared<File>(*this, file->second);
+  auto opened = std::make_shared<File>(*this, file->second);
+  recent_files_.AddFile(name, opened);
+  return opened;
 }
 
 Status SimulatedCacheDirectory::RemoveFile(const std::string& name) {

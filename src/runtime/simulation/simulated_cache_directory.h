@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "runtime/cache_directory.h"
+#include "runtime/recent_files.h"
 
 namespace wakedb {
 
@@ -42,6 +42,7 @@ class SimulatedCacheDirectory final : public CacheDirectory {
   Status BeginOperation(TimePoint deadline = kNoDeadline);
 
   std::map<std::string, std::shared_ptr<Sectors>> files_;
+  RecentFiles recent_files_{2};
   bool is_stalled_ = false;
   bool is_overdue_ = false;
 };

@@ -60,7 +60,6 @@ bool CachedDatabase::IsReturning() const {
 }
 
 void CachedDatabase::RecordActivity() {
-  has_activity_ = true;
   if (!is_scheduled_) cache_->ScheduleMaintenance(shared_from_this());
 }
 

@@ -112,7 +112,6 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   Semaphore read_permits_{16};
   std::atomic<bool> is_local_;
   std::atomic<uint64_t> new_hit_count_ = 0;
-  std::atomic<bool> has_activity_ = false;
   // Whether DiskCache has it in its queue.
   std::atomic<bool> is_scheduled_ = false;
 

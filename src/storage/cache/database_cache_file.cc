@@ -36,7 +36,7 @@ Result<std::shared_ptr<CacheFile>> DatabaseCacheFile::OpenFile(TimePoint deadlin
   uint64_t generation = 0;
   {
     const std::lock_guard lock(mutex_);
-    if (file_) return file_;
+    if (auto file = file_.lock()) return file;
     generation = generation_;
   }
   ASSIGN_OR_RETURN(auto file, directory_.OpenFile(database_id_.ToString(),
@@ -161,11 +161,6 @@ void DatabaseCacheFile::DropQueuedWrites() {
   queued_writes_.clear();
 }
 
-void DatabaseCacheFile::CloseDescriptor() {
-  const std::lock_guard lock(mutex_);
-  file_.reset();
-}
-
 std::optional<std::string> DatabaseCacheFile::ReadRange(uint64_t fingerprint, ByteRange range) {
   absl::InlinedVector<FileRange, 1> parts;
   {
@@ -178,7 +173,8 @@ std::optional<std::string> DatabaseCacheFile::ReadRange(uint64_t fingerprint, By
     std::string bytes;
     for (const FileRange& part : parts) {
       ASSIGN_OR_RETURN(std::string part_bytes, file->ReadRange(part, MakeReadDeadline(part.size)));
-      bytes = bytes.empty() ? std::move(part_bytes) : std::move(bytes) + part_bytes;
+      if (parts.size() == 1) return part_bytes;
+      bytes += part_bytes;
     }
     return bytes;
   };
@@ -194,7 +190,7 @@ Status DatabaseCacheFile::WriteParts(uint64_t offset, std::span<const std::strin
                      directory_.OpenFile(database_id_.ToString(),
                                          CacheDirectory::OpenMode::kTruncated, kNoDeadline));
     const std::lock_guard lock(mutex_);
-    file_ = std::move(file);
+    file_ = file;
     exists_ = has_changed_ = true;
   }
   const Result<std::shared_ptr<CacheFile>> file = OpenFile(kNoDeadline);

@@ -67,8 +67,6 @@ class DatabaseCacheFile {
   void QueueWrite(Write write);
   uint64_t CountQueuedBytes();
   void DropQueuedWrites();
-  // The next operation opens the file again.
-  void CloseDescriptor();
 
   // Returns nothing if the file lacks a part of `range`, or if the disk fails or is slow.
   std::optional<std::string> ReadRange(uint64_t fingerprint, ByteRange range);
@@ -102,7 +100,7 @@ class DatabaseCacheFile {
   std::atomic<bool> is_lost_ = false;
 
   std::mutex mutex_;
-  std::shared_ptr<CacheFile> file_ ABSL_GUARDED_BY(mutex_);
+  std::weak_ptr<CacheFile> file_ ABSL_GUARDED_BY(mutex_);
   // Counts the removals, so that an operation that spans one changes nothing.
   uint64_t generation_ ABSL_GUARDED_BY(mutex_) = 0;
   ExtentMap extents_ ABSL_GUARDED_BY(mutex_);

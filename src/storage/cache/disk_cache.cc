@@ -99,7 +99,6 @@ void DiskCache::LoadFile(const CacheDirectory::FileInfo& file) {
     database->GetFile().FreeUnusedRanges(file.size_bytes);
     ScheduleMaintenance(database);
   }
-  database->GetFile().CloseDescriptor();
 }
 
 void DiskCache::FlushCache(TimePoint deadline) {
@@ -275,11 +274,7 @@ void DiskCache::MaintainScheduledDatabases() {
   std::ignore = RunConcurrently(databases.size(), kMaintenanceConcurrency, [&](size_t index) {
     std::shared_ptr<CachedDatabase> database = std::move(databases[index]);
     database->is_scheduled_ = false;
-    if (MaintainDatabase(database)) {
-      ScheduleMaintenance(std::move(database));
-    } else {
-      database->GetFile().CloseDescriptor();
-    }
+    if (MaintainDatabase(database)) ScheduleMaintenance(std::move(database));
     YieldFiber();
     return Status();
   });
@@ -288,8 +283,6 @@ void DiskCache::MaintainScheduledDatabases() {
 bool DiskCache::MaintainDatabase(const std::shared_ptr<CachedDatabase>& database) {
   DatabaseCacheFile& file = database->GetFile();
   const DatabaseId database_id = database->GetId();
-  const bool has_activity = database->has_activity_.exchange(false);
-  if (!has_activity && !file.HasUnsavedChanges()) return false;
   if (file.IsLost())
     std::ignore = RemoveFile(database_id, &CachedDatabase::EvictFile, GetTime() + kEvictionTimeout);
   if (file.IsLost() || !database->WaitUntilAllLoaded()) {
@@ -314,9 +307,8 @@ bool DiskCache::MaintainDatabase(const std::shared_ptr<CachedDatabase>& database
   PublishSummary(*database);
   const auto copy = database->SelectCopy();
   if (copy) OfferCopy({copy->rank, database});
-  // It can lose its turn, and no miss will offer it again.
-  if (copy && database->GetSummary().is_pinned) database->has_activity_ = true;
-  return has_activity || file.HasUnsavedChanges();
+  // A pinned database can lose its turn, and no miss will offer it again.
+  return file.HasUnsavedChanges() || (copy && database->GetSummary().is_pinned);
 }
 
 void DiskCache::OfferCopy(CopyCandidate candidate) {
