@@ -12,6 +12,8 @@ constexpr size_t kMaxMergedLayers = 2 * kFanIn;
 constexpr int kMaxSizeTier = 2;
 // Stored pages per page of the database.
 constexpr double kMaxSpaceAmplification = 1.75;
+// A compaction is overdue at this multiple of the limits that make it due.
+constexpr size_t kOverdueFactor = 2;
 // Bounds the work of one compaction for each reason to rewrite a range.
 constexpr size_t kMaxRewrittenRanges = 8;
 // An upload of this many base layers is parallel enough without smaller parts.
@@ -84,12 +86,13 @@ LayerIndexes SelectFullestTier(std::span<const LayerInfo> layers, uint32_t pages
   return fullest;
 }
 
-bool ExceedsSpaceLimit(const StoredSnapshot& snapshot, uint32_t pages_per_range) {
+bool ExceedsSpaceLimit(const StoredSnapshot& snapshot, uint32_t pages_per_range,
+                       double factor = 1) {
   uint64_t stored_page_count = 0;
   for (const LayerInfo& layer : snapshot.layers) stored_page_count += layer.page_count;
   // Without the constant term, a tiny database would be compacted after every flush.
   return stored_page_count >
-         kMaxSpaceAmplification * snapshot.commit.page_count + pages_per_range / 64.0;
+         factor * (kMaxSpaceAmplification * snapshot.commit.page_count + pages_per_range / 64.0);
 }
 
 // Returns the layers that cause the space limit to be exceeded, lowest live fraction first.
@@ -168,6 +171,11 @@ std::vector<PageSet> SplitIntoLayers(PageSet pages, PageNumber page_count, uint3
 bool IsCompactionDue(const StoredSnapshot& snapshot, uint32_t pages_per_range) {
   return ExceedsSpaceLimit(snapshot, pages_per_range) ||
          !SelectFullestTier(snapshot.layers, pages_per_range).empty();
+}
+
+bool IsCompactionOverdue(const StoredSnapshot& snapshot, uint32_t pages_per_range) {
+  return ExceedsSpaceLimit(snapshot, pages_per_range, kOverdueFactor) ||
+         SelectFullestTier(snapshot.layers, pages_per_range).size() >= kOverdueFactor * kFanIn;
 }
 
 bool IsCompactionInherited(const StoredSnapshot& snapshot, DatabaseId database_id,

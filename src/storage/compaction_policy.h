@@ -26,6 +26,8 @@ std::vector<PageSet> SplitIntoLayers(PageSet pages, PageNumber page_count, uint3
 
 // Needs no layer index. Repeated compaction makes it false.
 bool IsCompactionDue(const StoredSnapshot& snapshot, uint32_t pages_per_range);
+// Whether it has been due for so long that the database must not sleep without it.
+bool IsCompactionOverdue(const StoredSnapshot& snapshot, uint32_t pages_per_range);
 // Whether `database_id` is a fork that has written little, and whose source was due already. Each
 // fork of that source would repeat the same compaction, and would stop sharing its inputs.
 bool IsCompactionInherited(const StoredSnapshot& snapshot, DatabaseId database_id,

@@ -166,7 +166,8 @@ class ClusterAdministration final : public Administration {
     const TimePoint deadline = MakeDeadline();
     ASSIGN_OR_RETURN(const VersionedManifest stored, context_.FindManifest(name));
     if (stored.manifest.owner) {
-      RETURN_IF_ERROR(context_.control.ReleaseDatabase(name, stored.manifest, deadline));
+      RETURN_IF_ERROR(
+          context_.control.ReleaseDatabase(name, stored.manifest, deadline, /*may_compact=*/true));
     } else {
       context_.control.ReleaseClaimingPrimary(name, stored.manifest, deadline);
     }

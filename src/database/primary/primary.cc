@@ -150,7 +150,8 @@ void Primary::RunMaintenance() {
 }
 
 bool Primary::TryStartSleep() {
-  if (is_release_started_ || is_compacting_ || !GetObservers().empty()) return false;
+  if (is_release_started_ || is_compacting_ || !GetObservers().empty() || StartOverdueCompaction())
+    return false;
   {
     const std::lock_guard lock(mutex_);
     if (state_ != State::kActive || activity_count_ > 0) return false;
@@ -160,6 +161,24 @@ bool Primary::TryStartSleep() {
   }
   StartRelease(ReleaseMode::kSleep);
   return true;
+}
+
+bool Primary::StartOverdueCompaction() {
+  if (state_ == State::kActive && snapshots_.IsCompactionOverdue() &&
+      !has_overdue_attempt_.exchange(true)) {
+    SpawnSnapshotTask(is_compacting_, "compaction", &SnapshotWriter::CompactLayers);
+  }
+  return has_overdue_attempt_ && is_compacting_;
+}
+
+Status Primary::FinishOverdueCompaction(TimePoint deadline) {
+  RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
+  for (Backoff backoff(20ms); StartOverdueCompaction() && state_ == State::kActive;) {
+    if (backoff.WaitBeforeRetry(deadline)) continue;
+    return MakeError(ErrorCode::kUnavailable,
+                     "database {} must finish compacting its layers before it sleeps", GetName());
+  }
+  return {};
 }
 
 bool Primary::TryStartFlush() {

@@ -57,6 +57,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // `stall_timeout`. Returns whether it started the release. Calls must not overlap.
   bool TryStartRelease(Duration stall_timeout, TimePoint deadline);
   bool TryStartSleep() override;
+  // Precedes a release that can wait. An overdue compaction continues after `deadline`, and its
+  // failure is no error.
+  Status FinishOverdueCompaction(TimePoint deadline);
   // Ends the epoch without the manifest. The stream's other databases are taken over.
   void StopStream(TimePoint deadline) { stream_->CloseStream(deadline); }
   // Starts a flush, compaction or idle release if one is due. Never suspends.
@@ -150,6 +153,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   void HandleConfirmation(Lsn lsn);
   void NotifyObservers();
   void FlushIfDue();
+  // Bounds the layers of a database that is never awake for long. It makes one attempt per epoch,
+  // so a compaction that fails cannot keep the database awake. Returns whether that attempt runs.
+  bool StartOverdueCompaction();
   void SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view operation,
                          Status (SnapshotWriter::*function)());
   // Returns whether the release was confirmed.
@@ -167,6 +173,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   UnlockPolicy unlock_policy_;
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;
+  std::atomic<bool> has_overdue_attempt_ = false;
   std::atomic<bool> is_updating_packs_ = false;
   std::atomic<bool> is_checkpointing_usage_ = false;
   Semaphore usage_store_permit_{1};

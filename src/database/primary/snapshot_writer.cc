@@ -63,6 +63,13 @@ Status SnapshotWriter::FlushTailLocked() {
   return StoreSnapshotLocked(std::move(snapshot));
 }
 
+bool SnapshotWriter::IsCompactionOverdue() const {
+  if (!database_.GetPages().NeedsCompaction()) return false;
+  const auto base = database_.GetPages().GetBase();
+  return wakedb::IsCompactionOverdue(*base,
+                                     GetPagesPerRange(node_.options.storage, base->page_size));
+}
+
 bool SnapshotWriter::HasInheritedLayers() const {
   const auto base = database_.GetPages().GetBase();
   return wakedb::HasInheritedLayers(*base, base->GetStorageId(database_.GetId()));

@@ -29,6 +29,7 @@ class SnapshotWriter {
   // Puts every confirmed commit into the manifest's snapshot.
   Status FlushTail();
   Status CompactLayers() { return RunCompaction(&PageStore::UploadCompaction); }
+  bool IsCompactionOverdue() const;
   bool HasInheritedLayers() const;
   // Compacts until that is false. Calls must not overlap with those of CompactLayers().
   Status ReplaceInheritedLayers();

@@ -63,12 +63,14 @@ Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, T
 
 Result<VersionedManifest> OwnerControl::ReleaseDatabase(const std::string& name,
                                                         const Manifest& manifest,
-                                                        TimePoint deadline) {
+                                                        TimePoint deadline, bool may_compact) {
+  const ControlOperation operation = may_compact && node_.GetFormatLevel() >= FormatLevel::kV4
+                                         ? ControlOperation::kCompactAndSleep
+                                         : ControlOperation::kSleep;
   return RetryUntilDeadline(
       deadline, ErrorCode::kOutcomeUnknown, [&]() -> Result<VersionedManifest> {
-        const Status sent = manifest.owner
-                                ? SendToOwner(name, manifest, ControlOperation::kSleep, deadline)
-                                : Status();
+        const Status sent =
+            manifest.owner ? SendToOwner(name, manifest, operation, deadline) : Status();
         ASSIGN_OR_RETURN(VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
         if (!stored.manifest.owner || stored.manifest.epoch != manifest.epoch) return stored;
         RETURN_IF_ERROR(sent);
@@ -489,6 +491,8 @@ Status OwnerControl::ControlPrimary(const Request& request, const std::stop_toke
   if (request.operation == ControlOperation::kReplaceInheritedLayers)
     return primary->ReplaceInheritedLayers(GetTime() + kPurgePreparationTimeout);
   RETURN_IF_ERROR(primary->CheckObservedEpoch(request.observed_epoch));
+  if (request.operation == ControlOperation::kCompactAndSleep)
+    RETURN_IF_ERROR(primary->FinishOverdueCompaction(deadline));
   Primary::ReleaseMode mode = Primary::ReleaseMode::kSleep;
   if (request.operation == ControlOperation::kDeleteRestorably) {
     // A tail that cannot be flushed fails the request, instead of leaving the release in a loop.

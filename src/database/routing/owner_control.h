@@ -19,7 +19,8 @@ enum class ControlOperation : uint8_t {
   kStopOwnerStream,
   kPurgeCache,              // Format level 4.
   kReplaceInheritedLayers,  // Format level 4.
-  kMaxValue = kReplaceInheritedLayers
+  kCompactAndSleep,         // Format level 4.
+  kMaxValue = kCompactAndSleep
 };
 
 // What only a database's owner knows.
@@ -51,9 +52,10 @@ class OwnerControl {
   // Returns a manifest whose snapshot has every write acknowledged before the call. Like the next
   // two functions, it has the database taken over if its owner has failed.
   Result<VersionedManifest> FlushDatabase(const std::string& name, TimePoint deadline);
-  // Ends the epoch of `manifest`, and returns a later manifest.
+  // Ends the epoch of `manifest`, and returns a later manifest. With `may_compact`, an overdue
+  // compaction precedes that.
   Result<VersionedManifest> ReleaseDatabase(const std::string& name, const Manifest& manifest,
-                                            TimePoint deadline);
+                                            TimePoint deadline, bool may_compact = false);
   // Deletes the database of `latest`, and sets that to the last live manifest that it reads. Starts
   // no attempt once `stop_token` is stopped.
   Status DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
