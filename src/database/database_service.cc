@@ -35,6 +35,7 @@ class NodeDatabaseService final : public DatabaseService {
     const auto request_relocation =
         std::bind_front(&RelocationService::ResumeRelocation, &relocations_);
     resolver_.SetWakeHandler(request_relocation);
+    SpawnFiber([this] { resolver_.ProbeStore(); });
     node_.peers.SetCallHandler(PeerMethod::kRelocateDatabase,
                                [this](std::string_view message, const ByteSink&) {
                                  return relocations_.HandlePeerRequest(message);

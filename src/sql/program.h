@@ -75,4 +75,7 @@ bool IsStatelessRead(const Program& program);
 // transaction that writes. It is only a scheduling hint: conditions and failures are ignored.
 bool HoldsWriteLockThroughout(const Program& program);
 
+// Whether `program`, started in autocommit mode, commits a write. It is such a hint too.
+bool CommitsWrite(const Program& program);
+
 }  // namespace wakedb

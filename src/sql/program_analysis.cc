@@ -92,6 +92,25 @@ bool HoldsWriteLockThroughout(const Program& program) {
   return has_written;
 }
 
+bool CommitsWrite(const Program& program) {
+  bool is_in_transaction = false;
+  bool has_written = false;
+  for (TextSlicer slicer; const Step& step : program.steps) {
+    slicer.CountBytes(step.sql.size());
+    if (!RunsSql(step)) continue;
+    const StatementKind kind = ClassifyStatement(step.sql);
+    if (IsBegin(kind)) {
+      is_in_transaction = true;
+    } else if (kind == StatementKind::kEndTransaction) {
+      is_in_transaction = false;
+    } else {
+      has_written |= IsWrite(kind);
+    }
+    if (has_written && !is_in_transaction) return true;
+  }
+  return false;
+}
+
 Result<bool> EvaluateCondition(std::span<const ConditionTerm> condition,
                                std::span<const StepOutcome> outcomes, bool is_autocommit) {
   using enum ConditionTerm::Kind;

@@ -9,6 +9,7 @@ void ConvertToTombstone(Manifest& manifest, DeletionMode mode, WallTime deletion
   manifest.is_tombstone = true;
   manifest.owner.reset();
   manifest.inherited_tail.reset();
+  manifest.inline_tail.clear();
   manifest.is_restorable = mode == DeletionMode::kRestorable;
   if (!manifest.is_restorable)
     manifest.snapshot = {.lineage = {.storage_id = manifest.snapshot.lineage.storage_id}};
@@ -43,9 +44,10 @@ Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store,
 }
 
 Result<VersionedManifest> SwapManifest(ObjectStore& store, std::string_view database_name,
-                                       VersionedManifest update, const StoreContext& context) {
+                                       VersionedManifest update, const StoreContext& context,
+                                       UniqueId nonce) {
   ++update.manifest.revision;
-  update.manifest.nonce = GenerateUniqueId();
+  update.manifest.nonce = nonce;
   const PutCondition condition =
       update.etag.empty() ? PutCondition::RequireAbsent() : PutCondition::RequireEtag(update.etag);
   ASSIGN_OR_RETURN(update.etag,

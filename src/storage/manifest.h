@@ -87,11 +87,19 @@ struct Manifest {
   // In a tombstone, whether `revocation_time` was zero until this deletion. The name has then had
   // no earlier database (P3).
   bool is_first_deletion = false;
+  // The first commits of the owner's epoch, which its claim has stored (C8). They follow the
+  // snapshot, so a manifest never has both kinds of tail.
+  std::vector<LogRecord> inline_tail;
   // A setting.
   DatabaseCachePolicy cache_policy = DatabaseCachePolicy::kAuto;
 
   // Whether this manifest is the authority on its name.
   bool IsLive() const { return !is_tombstone && !relocation; }
+  // The last commit that is stored outside the owner's stream.
+  Lsn GetLastLsn() const {
+    if (!inline_tail.empty()) return inline_tail.back().commit.lsn;
+    return inherited_tail ? inherited_tail->lsn : snapshot.commit.lsn;
+  }
   StorageId GetStorageId() const { return snapshot.GetStorageId(database_id); }
   LocationHint GetLocation() const { return {primary_region, home_region}; }
   // For a tombstone. Zero if the name has had no database in this bucket.
@@ -117,7 +125,7 @@ struct Manifest {
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
   WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint, inherited_tail)
-  WAKEDB_FIELDS_V4(is_first_deletion, cache_policy)
+  WAKEDB_FIELDS_V4(is_first_deletion, cache_policy, inline_tail)
 };
 
 struct VersionedManifest {
@@ -151,9 +159,11 @@ Result<VersionedManifest> ReadManifestOrTombstone(ObjectStore& store,
                                                   std::string_view database_name,
                                                   const StoreContext& context);
 
-// Writes `update.manifest` with the next revision and a new nonce if the stored ETag is still
-// `update.etag`. Has the three outcomes of ObjectStore::PutObject().
+// Writes `update.manifest` with the next revision and `nonce` if the stored ETag is still
+// `update.etag`. Only a repetition may reuse a nonce. Has the three outcomes of
+// ObjectStore::PutObject().
 Result<VersionedManifest> SwapManifest(ObjectStore& store, std::string_view database_name,
-                                       VersionedManifest update, const StoreContext& context);
+                                       VersionedManifest update, const StoreContext& context,
+                                       UniqueId nonce = GenerateUniqueId());
 
 }  // namespace wakedb

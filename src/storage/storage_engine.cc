@@ -2,10 +2,14 @@
 
 #include "storage/cache/disk_cache.h"
 #include "storage/layered_page_store.h"
+#include "storage/manifest_cache.h"
 #include "storage/pack/wake_packs.h"
 
 namespace wakedb {
 namespace {
+
+// The cached manifests take this fraction of `memory_cache_bytes` in addition.
+constexpr size_t kManifestCacheDivisor = 32;
 
 class LayeredStorageEngine final : public StorageEngine {
  public:
@@ -13,7 +17,8 @@ class LayeredStorageEngine final : public StorageEngine {
       : resources_{options, std::make_shared<MemoryCache>(options.memory_cache_bytes),
                    std::make_shared<TransferLimits>()},
         disk_cache_(options.cache_directory ? std::make_shared<DiskCache>(options) : nullptr),
-        pack_recycler_(std::make_shared<PackRecycler>(options.wake_pack_growth_bytes)) {}
+        pack_recycler_(std::make_shared<PackRecycler>(options.wake_pack_growth_bytes)),
+        manifests_(CreateMemoryManifestCache(options.memory_cache_bytes / kManifestCacheDivisor)) {}
 
   std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) override {
     auto disk = disk_cache_ ? disk_cache_->FindDatabase(database_name) : nullptr;
@@ -41,12 +46,14 @@ class LayeredStorageEngine final : public StorageEngine {
 
   DiskCache* GetDiskCache() override { return disk_cache_.get(); }
   MemoryCache& GetCache() override { return *resources_.cache; }
+  ManifestCache& GetManifestCache() override { return *manifests_; }
   TransferLimits& GetTransferLimits() override { return *resources_.transfer_limits; }
 
  private:
   const StorageResources resources_;
   const std::shared_ptr<DiskCache> disk_cache_;
   const std::shared_ptr<PackRecycler> pack_recycler_;
+  const std::unique_ptr<ManifestCache> manifests_;
 };
 
 }  // namespace

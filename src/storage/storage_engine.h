@@ -12,6 +12,7 @@ namespace wakedb {
 
 class CacheDirectory;
 class DiskCache;
+class ManifestCache;
 class WakePacks;
 
 // The order of the pages in a new layer. Each includes the previous one's benefits, as far as
@@ -83,6 +84,7 @@ class StorageEngine {
   // Null without a `cache_directory`.
   virtual DiskCache* GetDiskCache() = 0;
   virtual MemoryCache& GetCache() = 0;
+  virtual ManifestCache& GetManifestCache() = 0;
 
   // For ImportDatabaseFile() and ExportDatabaseFile().
   virtual TransferLimits& GetTransferLimits() = 0;

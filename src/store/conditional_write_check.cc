@@ -103,9 +103,13 @@ Status CheckReadAfterWrite(ObjectStore& store, const std::string& key,
   return {};
 }
 
+std::string MakeTemporaryKey() {
+  return MakePartitionedKey("checks/" + GenerateUniqueId().ToString());
+}
+
 Status CheckTemporaryKey(decltype(CheckKey)& check, ObjectStore& store, TimePoint deadline) {
   const StoreContext context{deadline, StorePriority::kCommit};
-  const std::string key = MakePartitionedKey("checks/" + GenerateUniqueId().ToString());
+  const std::string key = MakeTemporaryKey();
   Status status = check(store, key, context);
   // An object that is left behind costs a few bytes, which is no reason to refuse to start.
   std::ignore = store.DeleteObject(key, context);
@@ -132,6 +136,17 @@ Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline) {
   races.JoinAll();
   RETURN_IF_ERROR(status);
   return race_status ? read_status : race_status;
+}
+
+Result<bool> RefusesSwapOfMissingKey(ObjectStore& store, TimePoint deadline) {
+  const StoreContext context{deadline, StorePriority::kBackground};
+  const std::string key = MakeTemporaryKey();
+  const auto condition = PutCondition::RequireEtag('"' + GenerateUniqueId().ToString() + '"');
+  const Result<std::string> etag = store.PutObject(key, ShareBytes("created"), condition, context);
+  if (etag.HasError(ErrorCode::kPreconditionFailed)) return true;
+  std::ignore = store.DeleteObject(key, context);
+  RETURN_IF_ERROR(etag);
+  return false;
 }
 
 }  // namespace wakedb

@@ -10,4 +10,7 @@ namespace wakedb {
 // If-None-Match or If-Match, and with the store's error if the bucket is unusable.
 Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline);
 
+// Whether the store refuses If-Match on a missing key, as Amazon S3 does and MinIO does not (G3).
+Result<bool> RefusesSwapOfMissingKey(ObjectStore& store, TimePoint deadline);
+
 }  // namespace wakedb

@@ -133,10 +133,13 @@ TEST(FleetJob, PausedWorkerAppliesAndCountsNothingTwice) {
 TEST(FleetJob, MigrationIsAppliedOnceAfterACommitWithAnUnknownOutcome) {
   TestClusterOptions options = MakeFleetOptions();
   options.store_profile = "faulty";
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
+  for (uint64_t run_index = 0; run_index < 20; ++run_index) {
+    const uint64_t seed = 1 + run_index / 2;
+    const bool is_inline = run_index % 2 == 1;
+    options.database.max_inline_tail_bytes = is_inline ? 64 * kKiB : 0;
     const auto test = [&](CollectionFixture& fixture) {
       CreateFleet(fixture);
-      fixture.HoldRequests(StoreOperation::kPut, "/log/");
+      fixture.HoldRequests(StoreOperation::kPut, is_inline ? "manifests/" : "/log/");
       ASSERT_OK_AND_ASSIGN(const Job started,
                            StartJob(fixture, MakeRequest(FleetJobKind::kMigrate)));
       fixture.WaitForHeldRequest();

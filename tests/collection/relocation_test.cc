@@ -390,6 +390,7 @@ TEST(Relocation, LogOfARelocatedDatabaseIsNotTrimmedBeforeRecovery) {
   TestClusterOptions options = MakeRegionOptions();
   options.database.collection.pass_interval = 24h;
   options.database.flush_interval = 1min;
+  options.database.max_inline_tail_bytes = 0;
   const auto test = [](CollectionFixture& fixture) {
     ASSERT_OK(RelocateDatabase(fixture, "db", "eu"));
     ASSERT_OK(fixture.cluster.ExecuteSql("eu-0", {kInsertItem}));
@@ -408,6 +409,7 @@ TEST(Relocation, LogIsNotTrimmedBeforeRecoveryIfARelocationRecordIsMissing) {
     TestClusterOptions options = MakeRegionOptions();
     options.database.collection.pass_interval = 10min;
     options.database.flush_interval = 1min;
+    options.database.max_inline_tail_bytes = 0;
     const auto test = [&](CollectionFixture& fixture) {
       for (const char* region : {"eu", "us"}) ASSERT_OK(RelocateDatabase(fixture, "db", region));
       while (is_first_id_retired && CountObjects(fixture, "us", "retired/") == 0) SleepFor(10s);

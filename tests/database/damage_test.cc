@@ -90,19 +90,21 @@ class DamageTest : public testing::TestWithParam<Damage> {
 
   const std::string& GetLayerPrefix() const { return layer_prefix_; }
 
+  void DisableInlineTails() { options_.database.max_inline_tail_bytes = 0; }
+
  private:
   MemoryStore& GetBucket() { return cluster_->GetBucket("us"); }
 
-  const TestClusterOptions options_{.regions = {"us", "eu"},
-                                    .nodes_per_region = 1,
-                                    .store_profile = "local",
-                                    .database = {.collection = {.retention_period = 0s,
-                                                                .grace_period = 0s,
-                                                                .creation_timeout = 10s,
-                                                                .step_interval = 20ms,
-                                                                .pass_interval = 5s,
-                                                                .stream_pass_interval = 5s},
-                                                 .stream = {.max_retained_slots = 20}}};
+  TestClusterOptions options_{.regions = {"us", "eu"},
+                              .nodes_per_region = 1,
+                              .store_profile = "local",
+                              .database = {.collection = {.retention_period = 0s,
+                                                          .grace_period = 0s,
+                                                          .creation_timeout = 10s,
+                                                          .step_interval = 20ms,
+                                                          .pass_interval = 5s,
+                                                          .stream_pass_interval = 5s},
+                                           .stream = {.max_retained_slots = 20}}};
   TestCluster* cluster_ = nullptr;
   std::string layer_prefix_;
   std::map<std::string, std::string> original_bytes_;
@@ -154,6 +156,7 @@ TEST_P(DamageTest, Layer) {
 }
 
 TEST_P(DamageTest, Segment) {
+  DisableInlineTails();
   RunTest([&](TestCluster&) {
     const std::string key = ListKeys("/log/").at(1);
     DamageObject(key);

@@ -122,7 +122,10 @@ TEST(Ownership, BulkCommitBehindAReleaseIsRefusedAsRetryable) {
 
 // C4: the manifest shows the claimed epoch, but another node's claim wrote it.
 TEST(Ownership, ClaimWithUnknownOutcomeIsNotConfirmedByItsEpoch) {
-  RunWithCluster(kOneNodePerRegion, [](TestCluster& cluster) {
+  TestClusterOptions options = kOneNodePerRegion;
+  // UnknownClaim.* has the claims that store a commit.
+  options.database.max_inline_tail_bytes = 0;
+  RunWithCluster(options, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
     ASSERT_OK(
         cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));

@@ -235,8 +235,9 @@ TEST(Takeover, PausedOwnerLosesNothingAndServesNothingStale) {
   }
 }
 
+// UnknownClaim.* has the claims that store a commit.
 TEST(Takeover, ClaimThatLandsAfterItsTimeoutIsReplaced) {
-  RunWithCluster({}, [](TestCluster& cluster) {
+  RunWithCluster({.database = {.max_inline_tail_bytes = 0}}, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
     ASSERT_OK(
         cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));

@@ -61,7 +61,9 @@ TEST(Takeover, SleepingDatabaseWakesElsewhereWhileItsNodeIsSuspect) {
 }
 
 TEST(Takeover, StreamPerDatabaseIsSealedOnlyAfterAFailureAndEndsWithItsPrimary) {
-  RunWithCluster({.database = {.stream_per_database = true}}, [](TestCluster& cluster) {
+  const TestClusterOptions options{
+      .database = {.max_inline_tail_bytes = 0, .stream_per_database = true}};
+  RunWithCluster(options, [](TestCluster& cluster) {
     const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
     const std::string other = cluster.GetOtherNodeId(owner);
     std::set<std::string> written_streams;

@@ -191,6 +191,13 @@ TEST(ProgramTest, RecognizesStatelessReads) {
   EXPECT_FALSE(IsStatelessRead(without_rollback));
 }
 
+TEST(ProgramTest, RecognizesCommittedWrites) {
+  EXPECT_TRUE(CommitsWrite(MakeProgram({"SELECT 1", "DELETE FROM t", "BEGIN"})));
+  EXPECT_TRUE(CommitsWrite(MakeDriverBatch("BEGIN IMMEDIATE", "DELETE FROM t")));
+  EXPECT_FALSE(CommitsWrite(MakeDriverBatch("BEGIN IMMEDIATE", "SELECT 1")));
+  EXPECT_FALSE(CommitsWrite(MakeProgram({"BEGIN", "DELETE FROM t"})));
+}
+
 TEST(ResultsTest, RejectsTruncatedEvents) {
   std::string events;
   ResultWriter writer(events);

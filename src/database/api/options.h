@@ -51,6 +51,10 @@ struct DatabaseOptions {
   // multiplies the databases that a crash or drain affects, and a cache that has evicted their
   // pages removes the latency gain. Turn it on if the cache holds them (journal/sleep-policy.md).
   Duration ownership_timeout = 0s;
+  // A wake starts its query and its claim on the manifest that this node stored last (C7).
+  bool wake_from_cached_manifest = true;
+  // A claim stores up to this much of its epoch's first commits (C8). 0 sends them all to the log.
+  size_t max_inline_tail_bytes = 64 * kKiB;
   // The log tail is flushed when it reaches this size or age.
   size_t flush_tail_bytes = 4 * kMiB;
   Duration flush_interval = 60s;

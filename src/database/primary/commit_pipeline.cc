@@ -13,19 +13,48 @@ std::unexpected<Error> MakeFencedError() {
 }  // namespace
 
 CommitPipeline::CommitPipeline(PageStore& pages, StreamWriter& stream,
-                               const DatabaseOptions& options)
+                               const DatabaseOptions& options, size_t max_inline_bytes)
     : pages_(pages),
       stream_(stream),
       options_(options),
       shown_lsn_(pages.GetVisibleSnapshot()->GetCommit().lsn),
       confirmed_lsn_(shown_lsn_.load()),
+      free_inline_bytes_(max_inline_bytes),
       appended_lsn_(shown_lsn_),
       released_lsn_(pages.GetBase()->commit.lsn) {}
+
+Result<std::vector<LogRecord>> CommitPipeline::StartClaim(TimePoint latest_time) {
+  claim_request_.WaitForValue(latest_time);
+  const std::lock_guard lock(mutex_);
+  if (is_rejecting_) return MakeFencedError();
+  may_store_commits_ = !inline_tail_.empty();
+  free_inline_bytes_ = 0;
+  return std::move(inline_tail_);
+}
+
+void CommitPipeline::RecordClaimRefusal() {
+  const std::lock_guard lock(mutex_);
+  may_store_commits_ = false;
+}
+
+bool CommitPipeline::TryCancelClaim() {
+  const std::lock_guard lock(mutex_);
+  if (may_store_commits_) return false;
+  is_rejecting_ = true;
+  return true;
+}
+
+bool CommitPipeline::HasDiscardedCommits() {
+  const std::lock_guard lock(mutex_);
+  return is_rejecting_ && !may_store_commits_;
+}
 
 void CommitPipeline::AcceptCommits(std::shared_ptr<LogAppender> appender) {
   const std::lock_guard lock(mutex_);
   appender_ = std::move(appender);
-  if (appended_lsn_ > released_lsn_) RestartFlushTimerLocked();  // For an inherited tail.
+  may_store_commits_ = true;
+  if (appended_lsn_ > released_lsn_) RestartFlushTimerLocked();  // For the manifest's tail.
+  writer_unblocked_.NotifyAll();
 }
 
 Lsn CommitPipeline::RejectCommits() {
@@ -42,6 +71,7 @@ Status CommitPipeline::CheckAcceptsCommits() {
 
 void CommitPipeline::AbandonCommits() {
   RejectCommits();
+  RequestClaim();
   const std::lock_guard lock(mutex_);
   is_abandoned_ = true;
   for (const auto& [lsn, waiter] : confirmation_waiters_) waiter->SetValue({});
@@ -78,6 +108,15 @@ bool CommitPipeline::FitsInTail(const PageCommit& commit) const {
          tail.total_bytes + commit.record->payload.size() <= options_.max_tail_bytes + exempt_bytes;
 }
 
+Status CommitPipeline::WaitForClaimLocked(std::unique_lock<std::mutex>& lock,
+                                          const LogRecord& record, TimePoint deadline) {
+  if (appender_ || record.payload.size() < free_inline_bytes_) return {};
+  RequestClaim();
+  if (writer_unblocked_.WaitUntil(lock, deadline, [&] { return is_rejecting_ || appender_; }))
+    return {};
+  return MakeError(ErrorCode::kUnavailable, "timed out waiting for the claim of the database");
+}
+
 Status CommitPipeline::AppendPageCommit(PageCommit commit, const CommitClock& clock,
                                         TimePoint deadline) {
   RETURN_IF_ERROR(stream_.WaitForCapacity(deadline));
@@ -89,6 +128,7 @@ Status CommitPipeline::AppendPageCommit(PageCommit commit, const CommitClock& cl
            (!is_writer_stalled_ && appended_lsn_ - confirmed_lsn_ < kMaxUnconfirmedCommitCount);
   });
   is_writer_stalled_ = false;
+  if (has_capacity) RETURN_IF_ERROR(WaitForClaimLocked(lock, *record, deadline));
   if (is_rejecting_) return MakeFencedError();
   if (!has_capacity) {
     return MakeError(ErrorCode::kOverloaded,
@@ -115,6 +155,12 @@ Status CommitPipeline::AppendBulkCommit(RecordRef record, StoredSnapshot snapsho
 
 Result<Lsn> CommitPipeline::AppendRecordLocked(RecordRef record) {
   WAKEDB_CHECK(record->commit.lsn == appended_lsn_ + 1);
+  if (!appender_) {
+    free_inline_bytes_ -= record->payload.size();
+    inline_tail_.push_back(*record);
+    ++appended_lsn_;
+    return inline_tail_.front().commit.lsn;
+  }
   ASSIGN_OR_RETURN(const Lsn batch_start_lsn, appender_->AppendRecord(std::move(record)));
   if (appended_lsn_++ == released_lsn_) RestartFlushTimerLocked();
   return batch_start_lsn;
@@ -154,6 +200,7 @@ Status CommitPipeline::WaitForConfirmation(Lsn lsn, TimePoint deadline) {
   if (confirmed_lsn_ >= lsn) return {};
   std::unique_lock lock(mutex_);
   if (confirmed_lsn_ < lsn && !is_abandoned_) {
+    if (!appender_) RequestClaim();
     const auto waiter =
         confirmation_waiters_.try_emplace(lsn, std::make_shared<Future<std::monostate>>())
             .first->second;

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "database/api/options.h"
 #include "database/common/commit_clock.h"
@@ -15,7 +16,22 @@ namespace wakedb {
 // transaction starts on the previous one's unconfirmed state (A4). Thread-safe.
 class CommitPipeline {
  public:
-  CommitPipeline(PageStore& pages, StreamWriter& stream, const DatabaseOptions& options);
+  // Until the claim is sent, commits of up to `max_inline_bytes` in total join it (C8). Others wait
+  // for AcceptCommits().
+  CommitPipeline(PageStore& pages, StreamWriter& stream, const DatabaseOptions& options,
+                 size_t max_inline_bytes = 0);
+
+  // Ends the delay of StartClaim(). So does each wait of this object that needs the claim.
+  void RequestClaim() { claim_request_.SetValue({}); }
+  // Waits for a request or for `latest_time`, and returns the commits that the claim must store.
+  // Fails if commits are rejected by then.
+  Result<std::vector<LogRecord>> StartClaim(TimePoint latest_time);
+  // Reports that the store has refused the claim.
+  void RecordClaimRefusal();
+  // Rejects commits, unless the claim is confirmed or may store one. Returns whether it did.
+  bool TryCancelClaim();
+  // Whether it is certain that no commit of this pipeline has taken effect or ever will.
+  bool HasDiscardedCommits();
 
   // Called once the claim is confirmed (C1). The appender's handler must call ConfirmCommits().
   void AcceptCommits(std::shared_ptr<LogAppender> appender);
@@ -56,6 +72,9 @@ class CommitPipeline {
 
  private:
   bool FitsInTail(const PageCommit& commit) const;
+  // Waits until `record` can join the claim or the log, or commits are rejected.
+  Status WaitForClaimLocked(std::unique_lock<std::mutex>& lock, const LogRecord& record,
+                            TimePoint deadline);
   // Returns the result of LogAppender::AppendRecord().
   Result<Lsn> AppendRecordLocked(RecordRef record);
   void RestartFlushTimerLocked();
@@ -70,6 +89,11 @@ class CommitPipeline {
 
   std::mutex mutex_;
   std::shared_ptr<LogAppender> appender_;
+  // The claim is confirmed, or has been sent with commits and not been refused.
+  bool may_store_commits_ = false;
+  Future<std::monostate> claim_request_;
+  std::vector<LogRecord> inline_tail_;
+  size_t free_inline_bytes_;
   bool is_rejecting_ = false;
   bool is_abandoned_ = false;
   Lsn appended_lsn_;

@@ -22,25 +22,46 @@ void ReportFailure(std::string_view operation, std::string_view database_name, c
   spdlog::warn("{}_failed database={} error={:?}", operation, database_name, error.message);
 }
 
+size_t GetMaxInlineBytes(const NodeContext& node, const Manifest& manifest) {
+  return !manifest.owner && node.GetFormatLevel() >= FormatLevel::kV4
+             ? node.options.max_inline_tail_bytes
+             : 0;
+}
+
 }  // namespace
 
 Primary::Primary(const NodeContext& node, std::string name, const VersionedManifest& manifest,
                  std::shared_ptr<PageStore> pages, std::shared_ptr<StreamWriter> stream,
-                 TimePoint fresh_as_of)
+                 std::optional<TimePoint> read_time)
     : DatabaseCopy(node, std::move(name), manifest.manifest, std::move(pages)),
       stream_(std::move(stream)),
-      fresh_as_of_(fresh_as_of),
-      pipeline_(GetPages(), *stream_, node.options),
-      snapshots_(node, *this, manifest, *stream_, pipeline_) {}
+      is_takeover_(manifest.manifest.owner.has_value()),
+      initial_nonce_(manifest.manifest.nonce),
+      fresh_as_of_(is_takeover_ ? TimePoint::min() : read_time.value_or(TimePoint::min())),
+      pipeline_(GetPages(), *stream_, node.options, GetMaxInlineBytes(node, manifest.manifest)),
+      snapshots_(node, *this, manifest, *stream_, pipeline_),
+      is_verified_(read_time.has_value()) {}
 
-void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail) {
-  const Status claimed = inherited_tail ? snapshots_.ClaimEpoch(*inherited_tail)
-                                        : std::unexpected(inherited_tail.error());
-  if (!claimed) {
+void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail,
+                             TimePoint latest_time) {
+  static auto& inline_commit_count =
+      RegisterCounter("wakedb_inline_commits_total", "Commits that a claim has stored.");
+  const auto send_claim = [&]() -> Status {
+    RETURN_IF_ERROR(inherited_tail);
+    ASSIGN_OR_RETURN(std::vector<LogRecord> inline_tail, pipeline_.StartClaim(latest_time));
+    const size_t commit_count = inline_tail.size();
+    RETURN_IF_ERROR(snapshots_.ClaimEpoch(*inherited_tail, std::move(inline_tail)));
+    inline_commit_count.Increment(commit_count);
+    return {};
+  };
+  if (const Status claimed = send_claim(); !claimed) {
+    if (claimed.HasError(ErrorCode::kPreconditionFailed)) pipeline_.RecordClaimRefusal();
     ReportFailure("claim", GetName(), claimed.error());
     AdvanceState(State::kClosed);
     return;
   }
+  const Lsn claimed_lsn = pipeline_.GetAppendedLsn();
+  is_verified_ = true;
   pipeline_.AcceptCommits(stream_->CreateAppender([weak_self = weak_from_this()](Lsn lsn) {
     const std::shared_ptr<Primary> self = weak_self.lock();
     if (!self) return;
@@ -49,7 +70,28 @@ void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tai
     GetRuntime().SpawnFiber(SelectLowPriorityWorker(),
                             [self, lsn] { self->HandleConfirmation(lsn); });
   }));
-  AdvanceState(State::kActive);
+  AdvanceState(pipeline_.CheckAcceptsCommits() ? State::kActive : State::kClosed);
+  if (claimed_lsn > pipeline_.GetConfirmedLsn()) HandleConfirmation(claimed_lsn);
+}
+
+void Primary::VerifyCachedManifest(std::optional<UniqueId> nonce, TimePoint read_time) {
+  if (nonce != initial_nonce_ && nonce != snapshots_.GetClaimNonce()) {
+    if (pipeline_.TryCancelClaim()) AdvanceState(State::kClosed);
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  fresh_as_of_ = read_time;
+  is_verified_ = true;
+  changed_.NotifyAll();
+}
+
+Status Primary::WaitForVerification(TimePoint deadline) {
+  if (is_verified_) return {};
+  std::unique_lock lock(mutex_);
+  if (!changed_.WaitUntil(lock, deadline, [&] { return is_verified_ || state_ == State::kClosed; }))
+    return MakeError(ErrorCode::kUnavailable, "timed out waking database {}", GetName());
+  if (is_verified_) return {};
+  return MakeError(ErrorCode::kFenced, "the cached manifest of database {} is outdated", GetName());
 }
 
 void Primary::HandleConfirmation(Lsn lsn) {
@@ -291,6 +333,7 @@ void Primary::AdvanceState(State state) {
 
 Status Primary::WaitForState(State state, TimePoint deadline) {
   if (state_ >= state) return {};
+  pipeline_.RequestClaim();
   std::unique_lock lock(mutex_);
   if (changed_.WaitUntil(lock, deadline, [&] { return state_ >= state; })) return {};
   return MakeError(ErrorCode::kUnavailable, "timed out waiting for the {} of database {}",
@@ -354,9 +397,7 @@ Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration 
   }
   ASSIGN_OR_RETURN(PageCommit commit,
                    GetPages().EncodeCommit(write_set, snapshots_.GetEpoch(), context));
-  const TimePoint deadline = GetTime() + timeout;
-  RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
-  return pipeline_.AppendPageCommit(std::move(commit), GetNode().clock, deadline);
+  return pipeline_.AppendPageCommit(std::move(commit), GetNode().clock, GetTime() + timeout);
 }
 
 void Primary::AddObserver(std::weak_ptr<PrimaryObserver> observer) {

@@ -31,7 +31,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
  public:
   // The state only advances.
   enum class State : uint8_t {
-    kClaiming,  // Programs run, but their results and commits wait for the claim.
+    kClaiming,  // Programs run, but their results and commits wait for the claim or for F2.
     kActive,
     kQuiescing,  // Only stateless reads and programs that have already started may run.
     kReleasing,  // The releasing compare-and-swap may have been sent.
@@ -41,15 +41,24 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Each overrides those before it.
   enum class ReleaseMode : uint8_t { kSleep, kDeleteRestorably, kDeletePermanently };
 
-  // `pages` holds every commit of the epochs up to that of `manifest`.
-  // `fresh_as_of` is when the GET was sent if it showed no owner (F2), and otherwise the minimum.
+  // `pages` holds every commit of the epochs up to that of `manifest`. `read_time` is when the GET
+  // of `manifest` was sent, or nothing if it comes from the manifest cache (C7).
   Primary(const NodeContext& node, std::string name, const VersionedManifest& manifest,
           std::shared_ptr<PageStore> pages, std::shared_ptr<StreamWriter> stream,
-          TimePoint fresh_as_of);
+          std::optional<TimePoint> read_time);
 
   // Advances to kActive, or to kClosed if the claim is not confirmed. `inherited_tail` must hold
-  // the commits that follow the base of the pages. An error in it fails the claim.
-  void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail);
+  // the commits that follow the base of the pages. An error in it fails the claim. The claim is
+  // sent once something waits for it, or at `latest_time`, with the commits until then (C8).
+  void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail, TimePoint latest_time);
+
+  // C7: reports the nonce of the live manifest that a GET sent at `read_time` has found, if any.
+  // After a mismatch the primary closes, unless its claim has been sent with commits and decides.
+  void VerifyCachedManifest(std::optional<UniqueId> nonce, TimePoint read_time);
+  // Until it succeeds, nothing that was computed from this object may leave the node. It fails with
+  // kFenced if the primary has closed without that proof.
+  Status WaitForVerification(TimePoint deadline);
+
   // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
   void StartRelease(ReleaseMode mode);
   // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls
@@ -88,8 +97,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Null unless a takeover still waits for its claim. Until then, reads should hold a permit while
   // they run.
   Semaphore* GetTakeoverReadPermits() {
-    return state_ == State::kClaiming && fresh_as_of_ == TimePoint::min() ? &takeover_read_permits_
-                                                                          : nullptr;
+    return state_ == State::kClaiming && is_takeover_ ? &takeover_read_permits_ : nullptr;
   }
 
   // Whether the claim is confirmed and no release can have been sent (C1, C3).
@@ -162,7 +170,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   bool RunRelease();
 
   const std::shared_ptr<StreamWriter> stream_;
-  const TimePoint fresh_as_of_;
+  const bool is_takeover_;
+  const UniqueId initial_nonce_;
+  std::atomic<TimePoint> fresh_as_of_;
   const TimePoint wake_time_ = GetTime();
   const std::shared_ptr<WriteQueue> write_queue_ = std::make_shared<WriteQueue>();
   // All reads that waited for a takeover start together, and each would open a connection.
@@ -190,6 +200,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::atomic<uint32_t> unreported_get_count_ = 0;
   // Written under `mutex_`.
   std::atomic<State> state_ = State::kClaiming;
+  std::atomic<bool> is_verified_;
   size_t activity_count_ = 0;
   bool delays_activities_ = false;
   std::vector<std::weak_ptr<PrimaryObserver>> observers_;

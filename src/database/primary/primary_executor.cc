@@ -1,5 +1,6 @@
 #include "database/primary/primary_executor.h"
 
+#include "base/error_effect.h"
 #include "database/primary/primary_execution.h"
 #include "runtime/time_slicer.h"
 
@@ -11,11 +12,27 @@ void CloseBindings(std::vector<SessionBinding> bindings) {
   for (TimeSlicer slicer; !bindings.empty(); slicer.YieldIfDue()) bindings.pop_back();
 }
 
+// An error may stem from a cached manifest that is outdated (C7), or from a refused claim (C8).
+Error ValidateError(Primary& primary, Error error, TimePoint deadline) {
+  const ErrorEffect effect = GetEffect(error);
+  if (const Status verified = primary.WaitForVerification(deadline); !verified) {
+    error = verified.error();
+    SetEffect(error, effect);
+  }
+  if (effect == ErrorEffect::kUnknown && primary.GetPipeline().HasDiscardedCommits()) {
+    return MakeError(ErrorCode::kFenced, "this node could not claim database {}", primary.GetName())
+        .error();
+  }
+  return error;
+}
+
 }  // namespace
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> primary,
                                                   const ActiveQuery& query) {
   primary->PrefetchReadState();
+  const std::shared_ptr<Primary> claiming_primary =
+      primary->GetState() == Primary::State::kClaiming ? primary : nullptr;
   SessionBinding binding{std::move(primary)};
   bool is_admitted = binding.primary->GetState() <= Primary::State::kQuiescing;
   if (!query.envelope.is_stateless_read) {
@@ -27,7 +44,9 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> prima
     RETURN_IF_ERROR(binding.primary->WaitForState(Primary::State::kClosed, query.deadline));
     return MakeError(ErrorCode::kFenced, "database {} was released", binding.primary->GetName());
   }
-  return ExecuteOnBinding(std::move(binding), query);
+  Result<QueryAnswer> answer = ExecuteOnBinding(std::move(binding), query);
+  if (answer || !claiming_primary) return answer;
+  return std::unexpected(ValidateError(*claiming_primary, answer.error(), query.deadline));
 }
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteBoundQuery(const ActiveQuery& query) {

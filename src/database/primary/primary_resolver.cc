@@ -3,12 +3,17 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "runtime/backoff.h"
+#include "storage/manifest_cache.h"
+#include "store/conditional_write_check.h"
 
 namespace wakedb {
 namespace {
 
 constexpr Duration kResolutionTimeout = 30s;
 constexpr Duration kRunningResolutionWait = 500ms;
+// Bounds the work that a claim's refusal can waste, and the time in which other nodes see no owner.
+constexpr Duration kMaxClaimDelay = 250ms;
 // For this long after a refused wake, further refusals are likely.
 constexpr Duration kOverloadDuration = 1s;
 // A storm keeps a few manifest reads in flight. Hundreds start together when clients move to this
@@ -18,6 +23,11 @@ constexpr size_t kMaxResolutionsWithPackPrefetch = 32;
 prometheus::Histogram& RegisterWakePhase(const std::string& phase) {
   return RegisterLatencyHistogram("wakedb_wake_phase_seconds", "Duration of each phase of a wake.",
                                   {{"phase", phase}});
+}
+
+prometheus::Counter& RegisterCachedWakeCounter(const std::string& outcome) {
+  return RegisterCounter("wakedb_cached_manifest_wakes_total",
+                         "Wakes that started on a cached manifest.", {{"outcome", outcome}});
 }
 
 }  // namespace
@@ -47,18 +57,25 @@ Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name
 
 Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
                                                         Requester requester, TimePoint deadline,
-                                                        TimePoint arrival_time) {
+                                                        TimePoint arrival_time,
+                                                        bool expects_commit) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto created = std::make_shared<Resolution>();
     const std::shared_ptr<Resolution> resolution = resolutions_.InsertEntry(name, created);
     if (resolution == created) {
-      SpawnFiber([this, name, requester, arrival_time, created] {
-        Result<PrimaryLocation> location = RunResolution(name, requester, arrival_time);
+      SpawnFiber([this, name, requester, arrival_time, expects_commit, created] {
+        Result<PrimaryLocation> location =
+            RunResolution(name, requester, arrival_time, expects_commit, *created);
         resolutions_.EraseEntry(name, created);
-        created->SetValue(std::move(location));
+        created->location.SetValue(location);
+        created->first_location.SetValue(std::move(location));
       });
     }
-    const Result<PrimaryLocation>* const location = resolution->WaitForValue(deadline);
+    const Result<PrimaryLocation>* location = resolution->first_location.WaitForValue(deadline);
+    if (location != nullptr && *location && (*location)->local_primary &&
+        (requester == Requester::kAdministration ||
+         (*location)->local_primary->GetState() == Primary::State::kClosed))
+      location = resolution->location.WaitForValue(deadline);
     if (location == nullptr)
       return MakeError(ErrorCode::kUnavailable, "timed out waking database {}", name);
     if (*location && (*location)->is_hint && requester != Requester::kUnroutedQuery) continue;
@@ -69,36 +86,33 @@ Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
 }
 
 Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, Requester requester,
-                                                       TimePoint arrival_time) {
-  static auto& manifest_seconds = RegisterWakePhase("manifest");
+                                                       TimePoint arrival_time, bool expects_commit,
+                                                       Resolution& resolution) {
   if (const auto suspension = suspensions_.FindEntry(name))
     suspension->completion.WaitForValue(suspension->end_time);
   if (auto primary = primaries_.FindPrimary(name)) return PrimaryLocation{std::move(primary)};
   // The local bucket has a hint, or else the database, which may have been relocated to it.
   catalog_.InvalidateLocation(name);
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester, arrival_time));
-  const TimePoint read_time = GetTime();
+  wake->expects_commit = expects_commit;
+  const std::optional<VersionedManifest> cached = TakeCachedManifest(name);
+  auto outcome = cached && requester != Requester::kAdministration
+                     ? WakeFromCachedManifest(name, requester, *cached, wake, resolution)
+                     : LookUpManifest(name, requester);
+  if (auto* const location = std::get_if<PrimaryLocation>(&outcome)) return std::move(*location);
+  const auto& [read_time, rounds, hinted_node, found] = std::get<ManifestLookup>(outcome);
   const TimePoint deadline = read_time + kResolutionTimeout;
-  RoundCounts rounds;
-  NodeRef hinted_node;
-  const auto accept_hint = [&](const LocationHint& hint) {
-    if (requester == Requester::kUnroutedQuery &&
-        hint.primary_region != node_.GetLocalNode().region)
-      hinted_node = node_.membership.GetPlacement(hint.primary_region, name);
-    return hinted_node != nullptr;
-  };
-  const auto found = catalog_.FindManifestOrHint(name, accept_hint, {deadline}, &rounds);
   // This also cancels a prefetch that still waits for admission.
   if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
   RETURN_IF_ERROR(found);
   const std::optional<VersionedManifest>& stored = *found;
   if (!stored)
     return PrimaryLocation{.remote_node = hinted_node, .manifest_rounds = rounds, .is_hint = true};
-  manifest_seconds.Observe(ToSeconds(GetTime() - read_time));
   if (stored->manifest.owner) wake->admission.reset();
 
   Result<PrimaryLocation> location = LocatePrimary(name, *stored, wake, read_time, deadline);
   if (location) location->manifest_rounds = rounds;
+  if (location && location->local_primary && wake_handler_) wake_handler_(name, stored->manifest);
   if (location.HasError(ErrorCode::kCorrupt)) {
     // Objects that only an outdated manifest needs may have been collected.
     ASSIGN_OR_RETURN(const VersionedManifest current, catalog_.FindManifest(name, {deadline}));
@@ -108,6 +122,87 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
   if (location.HasError(ErrorCode::kOutcomeUnknown))
     location.error().code = ErrorCode::kUnavailable;
   return location;
+}
+
+PrimaryResolver::ManifestLookup PrimaryResolver::LookUpManifest(const std::string& name,
+                                                                Requester requester) {
+  static auto& manifest_seconds = RegisterWakePhase("manifest");
+  ManifestLookup lookup;
+  const auto accept_hint = [&](const LocationHint& hint) {
+    if (requester == Requester::kUnroutedQuery &&
+        hint.primary_region != node_.GetLocalNode().region)
+      lookup.hinted_node = node_.membership.GetPlacement(hint.primary_region, name);
+    return lookup.hinted_node != nullptr;
+  };
+  lookup.found = catalog_.FindManifestOrHint(
+      name, accept_hint, {lookup.start_time + kResolutionTimeout}, &lookup.rounds);
+  if (lookup.found && *lookup.found)
+    manifest_seconds.Observe(ToSeconds(GetTime() - lookup.start_time));
+  return lookup;
+}
+
+std::optional<VersionedManifest> PrimaryResolver::TakeCachedManifest(const std::string& name) {
+  if (!node_.options.wake_from_cached_manifest) return std::nullopt;
+  ManifestCache& cache = node_.storage.GetManifestCache();
+  std::optional<VersionedManifest> cached = cache.FindManifest(name);
+  if (!cached) return std::nullopt;
+  cache.DropManifest(name);
+  const Manifest& manifest = cached->manifest;
+  const bool is_local = manifest.primary_region == node_.GetLocalNode().region &&
+                        &node_.stores.GetStore(manifest.home_region) == &node_.GetLocalStore();
+  if (!is_local || !manifest.IsLive() || manifest.owner || cached->etag.empty()) cached.reset();
+  return cached;
+}
+
+std::variant<PrimaryLocation, PrimaryResolver::ManifestLookup>
+PrimaryResolver::WakeFromCachedManifest(const std::string& name, Requester requester,
+                                        const VersionedManifest& cached,
+                                        const std::shared_ptr<WakePreparation>& wake,
+                                        Resolution& resolution) {
+  static auto& verified_count = RegisterCachedWakeCounter("verified");
+  static auto& outdated_count = RegisterCachedWakeCounter("outdated");
+  struct Verification {
+    // Null if the cached manifest has led to no local wake.
+    Future<std::shared_ptr<Primary>> primary;
+    Future<ManifestLookup> lookup;
+  };
+  const auto verification = std::make_shared<Verification>();
+  // The claim can verify the manifest first, so the lookup may outlive this call.
+  SpawnFiber([this, name, requester, verification] {
+    ManifestLookup lookup = LookUpManifest(name, requester);
+    if (const std::shared_ptr<Primary>& primary = *verification->primary.WaitForValue()) {
+      std::optional<UniqueId> nonce;
+      if (lookup.found && *lookup.found) nonce = (*lookup.found)->manifest.nonce;
+      primary->VerifyCachedManifest(nonce, lookup.start_time);
+    }
+    verification->lookup.SetValue(std::move(lookup));
+  });
+  // The GET is sent before the CPU time of the wake is spent.
+  YieldFiber();
+  Result<PrimaryLocation> location =
+      LocatePrimary(name, cached, wake, std::nullopt, GetTime() + kResolutionTimeout);
+  const std::shared_ptr<Primary> primary = location ? location->local_primary : nullptr;
+  verification->primary.SetValue(primary);
+  if (primary) {
+    location->manifest_rounds = {.store_count = 1};
+    resolution.first_location.SetValue(location);
+    const Status verified = primary->WaitForVerification(kNoDeadline);
+    (verified ? verified_count : outdated_count).Increment();
+    if (verified && wake_handler_) wake_handler_(name, cached.manifest);
+    if (verified) return *std::move(location);
+  }
+  return std::move(*verification->lookup.WaitForValue());
+}
+
+void PrimaryResolver::ProbeStore() {
+  for (Backoff backoff(1min, 1s); node_.options.wake_from_cached_manifest;
+       backoff.WaitBeforeRetry()) {
+    const Result<bool> refuses_swap =
+        RefusesSwapOfMissingKey(node_.GetLocalStore(), GetTime() + kResolutionTimeout);
+    if (!refuses_swap) continue;
+    allows_unverified_claims_ = *refuses_swap;
+    return;
+  }
 }
 
 Result<std::shared_ptr<PrimaryResolver::WakePreparation>> PrimaryResolver::PrepareWake(
@@ -153,14 +248,15 @@ Status PrimaryResolver::WaitForAdmission(WakePreparation& wake) {
 Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
                                                        const VersionedManifest& stored,
                                                        const std::shared_ptr<WakePreparation>& wake,
-                                                       TimePoint read_time, TimePoint deadline) {
+                                                       std::optional<TimePoint> read_time,
+                                                       TimePoint deadline) {
   static auto& takeover_seconds = RegisterWakePhase("takeover");
   static auto& claim_seconds = RegisterWakePhase("claim");
   const Manifest& manifest = stored.manifest;
   const std::optional<Owner>& owner = manifest.owner;
 
   // C4: a manifest that names this node's live stream, without a primary here, stems from a claim
-  // whose outcome was unknown. Nothing was appended in that epoch. A database's own stream has
+  // whose outcome was unknown. The log has no record of that epoch. A database's own stream has
   // stopped with its primary, and is taken over.
   const bool has_other_owner = owner && owner->stream_id != streams_.GetLiveStreamId();
   if (has_other_owner && !takeovers_.MayTakeOver(*owner, deadline)) {
@@ -199,18 +295,20 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
         name, wake->arrival_time, [&] { return primaries_.GetPrimaryCount(); }));
   }
 
+  if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
   ASSIGN_OR_RETURN(RecoveredPages recovered,
                    takeovers_.RecoverPages(
                        manifest, has_other_owner, wake->packs,
                        [&] { return primaries_.SumTailBytes(); }, deadline));
-  if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - read_time));
+  if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - *read_time));
   ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(GetTime() + kResolutionTimeout));
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages),
-                                           std::move(stream), owner ? TimePoint::min() : read_time);
+                                           std::move(stream), read_time);
   primaries_.AddPrimary(primary);
-  if (wake_handler_) wake_handler_(name, manifest);
+  const TimePoint claim_time =
+      wake->expects_commit && !owner ? GetTime() + kMaxClaimDelay : TimePoint::min();
   // A wake has no tail, so only a takeover copies the manifest.
-  SpawnFiber([this, primary, deadline, lease_expiry_time = recovered.lease_expiry_time,
+  SpawnFiber([this, primary, deadline, claim_time, lease_expiry_time = recovered.lease_expiry_time,
               previous = owner ? std::optional(manifest) : std::nullopt,
               tail_permit = std::move(recovered.tail_permit)]() mutable {
     Result<std::optional<LayerId>> inherited_tail;
@@ -219,7 +317,9 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     tail_permit.reset();
     const TimePoint start_time = std::max(GetTime(), lease_expiry_time);
     SleepUntil(start_time);  // T4
-    primary->ClaimOwnership(inherited_tail);
+    // On such a store, the claim of an old manifest would replace a lost one (C7).
+    if (!allows_unverified_claims_) std::ignore = primary->WaitForVerification(kNoDeadline);
+    primary->ClaimOwnership(inherited_tail, claim_time);
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });
   return PrimaryLocation{.local_primary = std::move(primary)};
@@ -231,7 +331,7 @@ std::shared_ptr<void> PrimaryResolver::SuspendWakes(const std::string& name, Tim
   suspensions_.InsertEntry(name, suspension);
   // An attempt that has not started yet waits for the suspension, so this wait must be short.
   if (const auto resolution = resolutions_.FindEntry(name))
-    resolution->WaitForValue(std::min(end_time, GetTime() + kRunningResolutionWait));
+    resolution->location.WaitForValue(std::min(end_time, GetTime() + kRunningResolutionWait));
   return {this, [this, name, suspension](void*) {
             suspensions_.EraseEntry(name, suspension);
             suspension->completion.SetValue({});
@@ -242,7 +342,8 @@ Status PrimaryResolver::WaitForClaim(const std::string& name, TimePoint deadline
   // The queries of the released primary may still be on their way to their next attempt.
   if (const auto suspension = suspensions_.FindEntry(name))
     suspension->completion.WaitForValue(deadline);
-  if (const auto resolution = resolutions_.FindEntry(name)) resolution->WaitForValue(deadline);
+  if (const auto resolution = resolutions_.FindEntry(name))
+    resolution->location.WaitForValue(deadline);
   const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
   if (!primary) return MakeError(ErrorCode::kFenced, "this node does not own database {}", name);
   return primary->WaitForState(Primary::State::kActive, deadline);
@@ -258,7 +359,8 @@ Result<bool> PrimaryResolver::FenceFailedOwner(const Owner& owner, TimePoint dea
 }
 
 void PrimaryResolver::WaitForResolutions(TimePoint deadline) {
-  for (const auto& resolution : resolutions_.ListEntries()) resolution->WaitForValue(deadline);
+  for (const auto& resolution : resolutions_.ListEntries())
+    resolution->location.WaitForValue(deadline);
 }
 
 }  // namespace wakedb

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <variant>
 
 #include "database/common/admission_controller.h"
 #include "database/common/catalog.h"
@@ -42,9 +43,15 @@ class PrimaryResolver {
 
   // Reads the manifest, and wakes or takes over the database if it belongs in this region and has
   // no live owner. Concurrent calls share one attempt, which outlives them. The wait for admission
-  // counts from the `arrival_time` of the query that starts the attempt.
+  // counts from the `arrival_time` of the query that starts the attempt. If that `expects_commit`,
+  // the claim waits for it (C8). Only a query can get a primary that is not verified yet (C7).
   Result<PrimaryLocation> ResolvePrimary(const std::string& name, Requester requester,
-                                         TimePoint deadline, TimePoint arrival_time = GetTime());
+                                         TimePoint deadline, TimePoint arrival_time = GetTime(),
+                                         bool expects_commit = false);
+
+  // Finds out whether a claim may precede the verification of its manifest (C7). It repeats its
+  // request until the store answers.
+  void ProbeStore();
 
   // New attempts for `name` on this node wait until the result is destroyed or `end_time`. Returns
   // once the running attempt has ended.
@@ -64,7 +71,19 @@ class PrimaryResolver {
   void WaitForResolutions(TimePoint deadline);
 
  private:
-  using Resolution = Future<Result<PrimaryLocation>>;
+  struct Resolution {
+    // Set earlier than `location` if the primary is opened from a cached manifest.
+    Future<Result<PrimaryLocation>> first_location;
+    Future<Result<PrimaryLocation>> location;
+  };
+
+  struct ManifestLookup {
+    TimePoint start_time = GetTime();
+    RoundCounts rounds;
+    // Set if the lookup has ended at a location hint, without a manifest.
+    NodeRef hinted_node;
+    Result<std::optional<VersionedManifest>> found;
+  };
 
   struct Suspension {
     TimePoint end_time;
@@ -76,13 +95,22 @@ class PrimaryResolver {
   struct WakePreparation {
     TimePoint arrival_time;
     bool needs_admission = false;
+    bool expects_commit = false;
     std::shared_ptr<WakePacks> packs;
     // Null unless admission was requested before the manifest was read.
     std::shared_ptr<Future<Status>> admission;
   };
 
   Result<PrimaryLocation> RunResolution(const std::string& name, Requester requester,
-                                        TimePoint arrival_time);
+                                        TimePoint arrival_time, bool expects_commit,
+                                        Resolution& resolution);
+  ManifestLookup LookUpManifest(const std::string& name, Requester requester);
+  // Removes the name's cached manifest, and returns it if this node could claim it.
+  std::optional<VersionedManifest> TakeCachedManifest(const std::string& name);
+  // C7. Returns the primary once it is verified, or else the lookup that has run meanwhile.
+  std::variant<PrimaryLocation, ManifestLookup> WakeFromCachedManifest(
+      const std::string& name, Requester requester, const VersionedManifest& cached,
+      const std::shared_ptr<WakePreparation>& wake, Resolution& resolution);
   // If a local wake is likely, requests its admission and then its packs in the background, so that
   // both overlap the manifest read. Under overload it waits for the admission.
   Result<std::shared_ptr<WakePreparation>> PrepareWake(const std::string& name, Requester requester,
@@ -90,9 +118,10 @@ class PrimaryResolver {
   // Sets `wake->admission`, unless the store stays overloaded.
   Status RequestAdmission(const std::string& name, const std::shared_ptr<WakePreparation>& wake);
   Status WaitForAdmission(WakePreparation& wake);
+  // A cached manifest has no `read_time`.
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
                                         const std::shared_ptr<WakePreparation>& wake,
-                                        TimePoint read_time, TimePoint deadline);
+                                        std::optional<TimePoint> read_time, TimePoint deadline);
 
   const NodeContext& node_;
   Catalog& catalog_;
@@ -102,6 +131,7 @@ class PrimaryResolver {
   PrimaryManager& primaries_;
   AdmissionController admission_{node_};
   std::atomic<TimePoint> last_refusal_time_ = TimePoint::min();
+  std::atomic<bool> allows_unverified_claims_ = false;
   NameTable<Resolution> resolutions_;
   NameTable<Suspension> suspensions_;
   ManifestHandler wake_handler_;

@@ -59,6 +59,9 @@ Status ResultValidator::WaitUntilResultsAreValid() {
     RETURN_IF_ERROR(pipeline.WaitForConfirmation(lsn, start_time + options_.commit_timeout));
     commit_wait_time_ += GetTime() - start_time;
   }
+  // The GET that verifies a cached manifest also proves a read fresh (C7, F2).
+  if (query_.envelope.is_stateless_read)
+    RETURN_IF_ERROR(primary_.WaitForVerification(wait_budget_.GetDeadline()));
   if (!TryProveFreshness()) RETURN_IF_ERROR(WaitForProof());
   is_fresh_ = true;
   return {};

@@ -5,6 +5,7 @@
 
 #include "database/common/retry.h"
 #include "storage/compaction_policy.h"
+#include "storage/manifest_cache.h"
 
 namespace wakedb {
 namespace {
@@ -34,7 +35,8 @@ SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& data
       other_usage_(manifest.manifest.usage),
       stored_(std::move(manifest)) {}
 
-Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail) {
+Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail,
+                                  std::vector<LogRecord> inline_tail) {
   const std::lock_guard lock(mutex_);
   const NodeInfo& local_node = node_.GetLocalNode();
   VersionedManifest claim = stored_;
@@ -43,10 +45,46 @@ Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail) 
                           stream_.GetNextUnattemptedSlot()};
   claim.manifest.snapshot = *database_.GetPages().GetBase();
   claim.manifest.inherited_tail = inherited_tail;
+  claim.manifest.inline_tail = std::move(inline_tail);
   UpdateUsage(claim.manifest);
-  ASSIGN_OR_RETURN(stored_, SwapManifest(store_, database_.GetName(), std::move(claim),
-                                         {GetTime() + node_.options.request_timeout}));
+  const TimePoint start_time = GetTime();
+  Result<VersionedManifest> current =
+      SwapManifest(store_, database_.GetName(), claim, {start_time + node_.options.request_timeout},
+                   claim_nonce_);
+  if (!current && !current.HasError(ErrorCode::kPreconditionFailed) &&
+      !claim.manifest.inline_tail.empty())
+    current = ResolveClaim(claim, start_time + node_.options.commit_timeout);
+  RETURN_IF_ERROR(current);
+  AdoptManifestLocked(*std::move(current));
   return {};
+}
+
+Result<VersionedManifest> SnapshotWriter::ResolveClaim(const VersionedManifest& claim,
+                                                       TimePoint deadline) {
+  const std::string& name = database_.GetName();
+  for (Backoff backoff(1s); backoff.WaitBeforeRetry(deadline);) {
+    Result<VersionedManifest> current = ReadManifest(store_, name, {deadline});
+    if (!current && IsRetryable(current.error().code)) continue;
+    if (!current) break;
+    if (current->etag == claim.etag) {
+      // A refusal of this attempt decides nothing: an earlier one may just have landed.
+      if (auto swapped = SwapManifest(store_, name, claim, {deadline}, claim_nonce_))
+        return swapped;
+      continue;
+    }
+    const Manifest& manifest = current->manifest;
+    // A takeover or a deletion may have followed the claim.
+    if (manifest.is_tombstone || manifest.database_id != database_.GetId() ||
+        manifest.epoch > epoch_)
+      break;
+    // An abandoned claim of this node can have the same epoch and owner, but has other commits.
+    if (manifest.owner == claim.manifest.owner &&
+        manifest.inline_tail == claim.manifest.inline_tail)
+      return current;
+    return MakeError(ErrorCode::kPreconditionFailed, "database {} has changed before its claim",
+                     name);
+  }
+  return MakeError(ErrorCode::kOutcomeUnknown, "the claim of database {} is unconfirmed", name);
 }
 
 Status SnapshotWriter::FlushTail() {
@@ -153,6 +191,8 @@ Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& end_lease) {
     manifest.snapshot = snapshot;
     manifest.snapshot.lineage.floor = {epoch_ + 1, 0};
   }));
+  if (node_.options.wake_from_cached_manifest)
+    node_.storage.GetManifestCache().StoreManifest(database_.GetName(), stored_);
   // The wake packs are built from the base.
   database_.GetPages().InstallBase(stored_.manifest.snapshot);
   return {};
@@ -171,6 +211,16 @@ Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<voi
     manifest.snapshot = snapshot;
     ConvertToTombstone(manifest, mode, node_.clock);
   });
+}
+
+void SnapshotWriter::AdoptManifestLocked(VersionedManifest current) {
+  if (current.manifest.primary_region != stored_.manifest.primary_region ||
+      current.manifest.max_size_bytes != stored_.manifest.max_size_bytes ||
+      current.manifest.cache_policy != stored_.manifest.cache_policy ||
+      current.manifest.revocation_time != stored_.manifest.revocation_time) {
+    has_changed_settings_ = true;
+  }
+  stored_ = std::move(current);
 }
 
 bool SnapshotWriter::IsOwnerLocked() const {
@@ -203,8 +253,10 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
     VersionedManifest next = stored_;
     UpdateUsage(next.manifest);
     update(next.manifest);
-    std::optional<LayerId>& tail = next.manifest.inherited_tail;
-    if (tail && tail->lsn <= next.manifest.snapshot.commit.lsn) tail.reset();
+    if (next.manifest.GetLastLsn() <= next.manifest.snapshot.commit.lsn) {
+      next.manifest.inherited_tail.reset();
+      next.manifest.inline_tail.clear();
+    }
     auto current = SwapManifest(store_, database_.GetName(), std::move(next), make_context());
     is_updated = current.has_value();
     if (!is_updated) current = ReadManifest(store_, database_.GetName(), make_context());
@@ -217,13 +269,7 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
                     current.error().message);
       continue;
     }
-    if (current->manifest.primary_region != stored_.manifest.primary_region ||
-        current->manifest.max_size_bytes != stored_.manifest.max_size_bytes ||
-        current->manifest.cache_policy != stored_.manifest.cache_policy ||
-        current->manifest.revocation_time != stored_.manifest.revocation_time) {
-      has_changed_settings_ = true;
-    }
-    stored_ = *std::move(current);
+    AdoptManifestLocked(*std::move(current));
     if (is_updated) break;
   }
   if (!IsOwnerLocked()) pipeline_.ReleaseRecords(pipeline_.RejectCommits());

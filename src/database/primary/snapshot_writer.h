@@ -20,11 +20,14 @@ class SnapshotWriter {
                  StreamWriter& stream, CommitPipeline& pipeline);
 
   Epoch GetEpoch() const { return epoch_; }
+  UniqueId GetClaimNonce() const { return claim_nonce_; }
   // Whether another node has changed the settings since the claim, or they name another region.
   bool HasChangedSettings() const { return has_changed_settings_; }
 
-  // Makes one attempt. If its outcome is unknown, a later wake finds and replaces the claim (C4).
-  Status ClaimEpoch(const std::optional<LayerId>& inherited_tail);
+  // kPreconditionFailed means that the claim never takes effect. After any other error, a later
+  // wake may find and replace it (C4).
+  Status ClaimEpoch(const std::optional<LayerId>& inherited_tail,
+                    std::vector<LogRecord> inline_tail);
 
   // Puts every confirmed commit into the manifest's snapshot.
   Status FlushTail();
@@ -50,6 +53,9 @@ class SnapshotWriter {
   Status WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease);
 
  private:
+  // C4, for a claim with an inline tail whose first attempt has an unknown outcome.
+  Result<VersionedManifest> ResolveClaim(const VersionedManifest& claim, TimePoint deadline);
+  void AdoptManifestLocked(VersionedManifest current);
   // C2: whether the last manifest seen shows this database, epoch and stream.
   bool IsOwnerLocked() const;
   std::unexpected<Error> MakeEpochEndedError() const;
@@ -67,6 +73,7 @@ class SnapshotWriter {
   StreamWriter& stream_;
   CommitPipeline& pipeline_;
   const Epoch epoch_;
+  const UniqueId claim_nonce_ = GenerateUniqueId();
   std::atomic<bool> has_changed_settings_ = false;
   std::atomic<bool> is_compacting_ = false;
 

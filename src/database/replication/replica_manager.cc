@@ -132,11 +132,10 @@ Status ReplicaManager::SweepStream(const std::string& name, Feed& feed) {
   const Epoch epoch = feed.manifest.epoch;
   const Owner owner = *feed.manifest.owner;
   const std::optional<TimePoint> previous_sweep_time = std::exchange(feed.pending_sweep_time, {});
-  if (const auto& tail = feed.manifest.inherited_tail;
-      tail && replica.GetAppliedLsn() < tail->lsn) {
+  if (replica.GetAppliedLsn() < feed.manifest.GetLastLsn()) {
     ASSIGN_OR_RETURN(const std::vector<RecordRef> records,
-                     ReadInheritedTail(node_.stores.GetStore(feed.manifest.home_region),
-                                       feed.manifest, {GetTime() + node_.options.request_timeout}));
+                     ReadManifestTail(node_.stores.GetStore(feed.manifest.home_region),
+                                      feed.manifest, {GetTime() + node_.options.request_timeout}));
     RETURN_IF_ERROR(replica.ApplyRecords(records));
     if (replica.IsClosed()) return {};
   }

@@ -10,6 +10,7 @@
 #include "log/record_erasure.h"
 #include "log/stream_objects.h"
 #include "storage/cache/disk_cache.h"
+#include "storage/manifest_cache.h"
 
 namespace wakedb {
 namespace {
@@ -426,6 +427,7 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     if (!primary || primary->GetId() != request.database_id) {
       return MakeError(ErrorCode::kFenced, "this node does not own database {}", name);
     }
+    RETURN_IF_ERROR(primary->WaitForVerification(GetTime() + kUsageStoreTimeout));
     // First, so that the other fields are current after the wait.
     const std::optional<Usage> usage = primary->StoreUsage(GetTime() + kUsageStoreTimeout);
     OwnerStatus status{primary->GetPages().GetVisibleSnapshot()->GetCommit(),
@@ -454,6 +456,7 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     // The name may belong to a later database by now.
     const std::shared_ptr<Replica> replica = replicas_.FindReplica(name);
     if (replica && replica->GetId() == request.database_id) replica->Close();
+    node_.storage.GetManifestCache().DropManifest(name);
     node_.storage.DropCachedData(request.database_id);
     if (DiskCache* const disk = node_.storage.GetDiskCache())
       RETURN_IF_ERROR(disk->PurgeDatabase(request.database_id, GetTime() + kDiskErasureTimeout));
@@ -465,6 +468,7 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     node_.storage.DropCachedData(request.database_id);
     router_.InvalidateRoute(name);
     catalog_.InvalidateLocation(name);
+    if (request.includes_disks) node_.storage.GetManifestCache().DropManifest(name);
     DiskCache* const disk = node_.storage.GetDiskCache();
     if (disk && request.includes_disks)
       RETURN_IF_ERROR(disk->EraseDatabase(request.database_id, GetTime() + kDiskErasureTimeout));

@@ -374,7 +374,8 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
   const bool is_unrouted = query.envelope.route.may_use_hint;
   Result<PrimaryLocation> location =
       resolver_.ResolvePrimary(name, is_unrouted ? kUnroutedQuery : kQuery, query.deadline,
-                               is_unrouted ? query.arrival_time : start_time);
+                               is_unrouted ? query.arrival_time : start_time,
+                               !query.IsIdempotent() && CommitsWrite(query.request.program));
   if (location) query.routing_rounds += location->manifest_rounds;
   if (location && location->local_primary) {
     const WorkScope scope(WorkClass::kWake);

@@ -11,6 +11,14 @@ namespace {
 
 constexpr ObjectFormat kTailFormat = {"WKIT", 1};
 
+std::vector<RecordRef> ShareRecords(std::vector<LogRecord> records) {
+  std::vector<RecordRef> shared_records;
+  shared_records.reserve(records.size());
+  for (LogRecord& record : records)
+    shared_records.push_back(std::make_shared<const LogRecord>(std::move(record)));
+  return shared_records;
+}
+
 }  // namespace
 
 Result<LayerId> UploadInheritedTail(ObjectStore& store, const Manifest& manifest,
@@ -26,10 +34,9 @@ Result<LayerId> UploadInheritedTail(ObjectStore& store, const Manifest& manifest
   return id;
 }
 
-Result<std::vector<RecordRef>> ReadInheritedTail(ObjectStore& store, const Manifest& manifest,
-                                                 const StoreContext& context) {
-  std::vector<RecordRef> shared_records;
-  if (!manifest.inherited_tail) return shared_records;
+Result<std::vector<RecordRef>> ReadManifestTail(ObjectStore& store, const Manifest& manifest,
+                                                const StoreContext& context) {
+  if (!manifest.inherited_tail) return ShareRecords(manifest.inline_tail);
   const std::string key = MakeLayerKey(*manifest.inherited_tail);
   const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
   if (object.HasError(ErrorCode::kNotFound))
@@ -45,10 +52,7 @@ Result<std::vector<RecordRef>> ReadInheritedTail(ObjectStore& store, const Manif
                      "inherited tail {} does not hold LSNs {} to {} of database {}", key, first_lsn,
                      last_lsn, manifest.database_id.ToString());
   }
-  shared_records.reserve(records.size());
-  for (LogRecord& record : records)
-    shared_records.push_back(std::make_shared<const LogRecord>(std::move(record)));
-  return shared_records;
+  return ShareRecords(std::move(records));
 }
 
 }  // namespace wakedb

@@ -15,8 +15,8 @@ Result<LayerId> UploadInheritedTail(ObjectStore& store, const Manifest& manifest
                                     const std::vector<RecordRef>& records,
                                     const StoreContext& context);
 
-// Returns no record if `manifest` has no inherited tail.
-Result<std::vector<RecordRef>> ReadInheritedTail(ObjectStore& store, const Manifest& manifest,
-                                                 const StoreContext& context);
+// Returns the records of the inherited or inline tail of `manifest`, if it has one.
+Result<std::vector<RecordRef>> ReadManifestTail(ObjectStore& store, const Manifest& manifest,
+                                                const StoreContext& context);
 
 }  // namespace wakedb

@@ -195,7 +195,7 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(
   PageStore& pages = *recovered.pages;
   ASSIGN_OR_RETURN(
       std::vector<RecordRef> records,
-      ReadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, {deadline}));
+      ReadManifestTail(node_.stores.GetStore(manifest.home_region), manifest, {deadline}));
   RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
   if (sealing) {
     ASSIGN_OR_RETURN(const SealedStream sealed,

@@ -3,7 +3,11 @@
 // Bug id: ops-45.
 import { IS_CONTROL, reportVerdict, sendRequest, waitUntil } from "../support/harness.js";
 import { ManualCluster, refuseRelocations } from "../support/ops_cluster.js";
-import { createItemDatabase, INSERT_MARKED_ROW, listMarkedKeys } from "../support/purge_support.js";
+import {
+  createItemDatabase,
+  insertMarkedRowsIntoLog,
+  listMarkedKeys,
+} from "../support/purge_support.js";
 
 const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
@@ -18,7 +22,7 @@ await waitUntil(
 );
 await createItemDatabase(cluster, usNode, "shop");
 await cluster.requireAdmin(usNode, "PATCH", "/databases/shop", { primary_region: "eu" });
-await cluster.requireSql(euNode, "shop", Array(10).fill(INSERT_MARKED_ROW));
+await insertMarkedRowsIntoLog(cluster, euNode, "shop");
 await cluster.requireAdmin(euNode, "POST", "/databases/shop/sleep", {});
 const [key] = await cluster.listKeys("us", /manifests?\/shop$/);
 if (!IS_CONTROL)

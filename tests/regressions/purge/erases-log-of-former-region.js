@@ -3,7 +3,11 @@
 // Bug id: ops-40.
 import { IS_CONTROL, reportVerdict, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
-import { createItemDatabase, INSERT_MARKED_ROW, listMarkedKeys } from "../support/purge_support.js";
+import {
+  createItemDatabase,
+  insertMarkedRowsIntoLog,
+  listMarkedKeys,
+} from "../support/purge_support.js";
 
 const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
@@ -20,7 +24,7 @@ await waitUntil(
 );
 await createItemDatabase(cluster, usNode, "shop");
 await cluster.requireAdmin(usNode, "PATCH", "/databases/shop", { primary_region: "eu" });
-await cluster.requireSql(euNode, "shop", Array(10).fill(INSERT_MARKED_ROW));
+await insertMarkedRowsIntoLog(cluster, euNode, "shop");
 if (!IS_CONTROL)
   await cluster.requireAdmin(euNode, "PATCH", "/databases/shop", { primary_region: "us" });
 if ((await listMarkedKeys(cluster, "eu")).length === 0)

@@ -3,7 +3,11 @@
 // Bug id: ops-45.
 import { IS_CONTROL, reportVerdict, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
-import { createItemDatabase, INSERT_MARKED_ROW, listMarkedKeys } from "../support/purge_support.js";
+import {
+  createItemDatabase,
+  insertMarkedRowsIntoLog,
+  listMarkedKeys,
+} from "../support/purge_support.js";
 
 const cluster = await ManualCluster.start({
   regions: ["us", "eu"],
@@ -20,7 +24,7 @@ await createItemDatabase(cluster, euNode, "neighbor");
 setInterval(() => cluster.runSql(euNode, "neighbor", "INSERT INTO item VALUES (1)"), 1000);
 await createItemDatabase(cluster, usNode, "shop");
 await cluster.requireAdmin(usNode, "PATCH", "/databases/shop", { primary_region: "eu" });
-await cluster.requireSql(euNode, "shop", Array(10).fill(INSERT_MARKED_ROW));
+await insertMarkedRowsIntoLog(cluster, euNode, "shop");
 
 let isCrashPointReached = false;
 deleter.proxy.intercept = ({ url }) => {

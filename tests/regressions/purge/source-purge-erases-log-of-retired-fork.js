@@ -3,7 +3,11 @@
 // Bug id: ops-48.
 import { IS_CONTROL, reportVerdict, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
-import { createItemDatabase, INSERT_MARKED_ROW, listMarkedKeys } from "../support/purge_support.js";
+import {
+  createItemDatabase,
+  insertMarkedRowsIntoLog,
+  listMarkedKeys,
+} from "../support/purge_support.js";
 
 const cluster = await ManualCluster.start();
 const survivor = await cluster.addNode("us-1", "us");
@@ -14,7 +18,7 @@ await createItemDatabase(cluster, survivor, "source");
 await cluster.requireAdmin(survivor, "PUT", "/databases/shop", {
   fork_from: { database: "source" },
 });
-await cluster.requireSql(survivor, "shop", Array(10).fill(INSERT_MARKED_ROW));
+await insertMarkedRowsIntoLog(cluster, survivor, "shop");
 const { id } = await cluster.requireAdmin(survivor, "GET", "/databases/shop");
 const deleter = await cluster.addNode("us-2", "us", { usesProxy: true });
 const logKeys = (await listMarkedKeys(cluster)).filter((key) => key.includes("/log/"));

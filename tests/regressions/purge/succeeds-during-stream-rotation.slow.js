@@ -17,6 +17,8 @@ node.proxy.intercept = (request) =>
   !IS_CONTROL && request.method === "PUT" && request.url.includes(`/layers/${blockedId}/`)
     ? 503
     : "pass";
+// After a wake by a read, the commit is in the log.
+await cluster.requireSql(node, "blocked", "SELECT 1");
 await cluster.requireSql(node, "blocked", "CREATE TABLE item (value)");
 
 // A temporary table keeps a database on the previous stream.

@@ -13,6 +13,12 @@ export async function createItemDatabase(cluster, node, name) {
   await cluster.requireSql(node, name, "CREATE TABLE item (value)");
 }
 
+/** A write that wakes a database would be stored in its manifest, so a read wakes it first. */
+export async function insertMarkedRowsIntoLog(cluster, node, name) {
+  await cluster.requireSql(node, name, "SELECT 1");
+  await cluster.requireSql(node, name, Array(10).fill(INSERT_MARKED_ROW));
+}
+
 export async function listMarkedKeys(cluster, region = "us") {
   const markedKeys = [];
   for (const key of await cluster.listKeys(region)) {

@@ -1,0 +1,314 @@
+// Wakes from a cached manifest (C7), and claims that store commits (C8, C4).
+
+#include "storage/manifest.h"
+#include "tests/database/test_cluster.h"
+#include "tests/support/forwarding_store.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kGetLatency = 30ms;
+constexpr Duration kPutLatency = 50ms;
+const std::string kInsertMarker = "INSERT INTO items(value) VALUES ('confidential-marker')";
+
+TestClusterOptions MakeOptions() {
+  return {.regions = {"us", "eu"},
+          .nodes_per_region = 1,
+          .store_profile = "local",
+          .region_round_trip = 2ms,
+          .shares_bucket = true};
+}
+
+VersionedManifest ReadStoredManifest(TestCluster& cluster) {
+  return ReadManifest(cluster.GetBucket("us"), "db", {kNoDeadline}).value();
+}
+
+Status SleepDatabase(TestCluster& cluster, CacheDrop cache_drop = CacheDrop::kNone) {
+  return cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", cache_drop);
+}
+
+Status MoveDatabase(TestCluster& cluster, const std::string& region) {
+  RETURN_IF_ERROR(cluster.CallAdministration("eu-0", &Administration::UpdateDatabase, "db",
+                                             DatabaseSettings{region}));
+  return {};
+}
+
+// Leaves an empty table, and its pages and manifest in the caches of "us-0".
+void CreateSleepingDatabase(TestCluster& cluster) {
+  ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+  ASSERT_OK(SleepDatabase(cluster));
+  ASSERT_OK(cluster.ExecuteSql("us-0", {kCountItems}));
+  ASSERT_OK(SleepDatabase(cluster));
+}
+
+// Each read of a layer takes a tenth of a GET, like a slow disk.
+void DelayRequests(TestCluster& cluster) {
+  cluster.GetBucket("us").SetInterceptor(
+      [](const InterceptedRequest& request, RequestBehavior& behavior) {
+        behavior.first_byte_delay = IsWrite(request.operation)           ? kPutLatency
+                                    : request.key.contains("manifests/") ? kGetLatency
+                                                                         : kGetLatency / 10;
+      });
+}
+
+Duration MeasureLatency(TestCluster& cluster, const std::vector<std::string>& statements) {
+  const TimePoint start_time = GetTime();
+  EXPECT_OK(cluster.ExecuteSql("us-0", statements));
+  return GetTime() - start_time;
+}
+
+int64_t CountItems(TestCluster& cluster, const std::string& node_id = "us-0") {
+  return cluster.ExecuteSql(node_id, {kCountItems}).value().GetInteger();
+}
+
+bool IsClaimWithCommit(const InterceptedRequest& request) {
+  return IsPut(request, "manifests/db") && request.priority == StorePriority::kQuery &&
+         request.bytes->contains("confidential-marker");
+}
+
+TEST(CachedManifest, ReadWaitsForOneGetAndWriteForOnePut) {
+  for (const bool is_enabled : {true, false}) {
+    TestClusterOptions options = MakeOptions();
+    options.database.wake_from_cached_manifest = is_enabled;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      CreateSleepingDatabase(cluster);
+      DelayRequests(cluster);
+      const Duration read_latency = MeasureLatency(cluster, {kCountItems});
+      EXPECT_GE(read_latency, kGetLatency);
+      EXPECT_TRUE(read_latency < kGetLatency + 1ms || !is_enabled);
+      ASSERT_OK(SleepDatabase(cluster));
+      const Duration write_latency = MeasureLatency(cluster, {kInsertItem, kInsertItem});
+      EXPECT_EQ(write_latency < kPutLatency + kGetLatency, is_enabled);
+      EXPECT_EQ(ReadStoredManifest(cluster).manifest.inline_tail.size(), 2);
+      EXPECT_EQ(CountItems(cluster), 2);
+    });
+  }
+}
+
+TEST(CachedManifest, OutdatedEntryGivesNoResultAndNoError) {
+  // Each statement fails or gives another result on the cached state.
+  const std::vector<std::pair<std::string, int64_t>> cases = {
+      {kCountItems, 1},
+      {"SELECT count(*) FROM added", 0},
+      {"INSERT INTO items(value) VALUES (2) RETURNING id", 2},
+      {"INSERT INTO added VALUES (7) RETURNING a", 7},
+      {"UPDATE items SET value = 3 RETURNING value", 3}};
+  for (const auto& [sql, expected_value] : cases) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      CreateSleepingDatabase(cluster);
+      ASSERT_OK(MoveDatabase(cluster, "eu"));
+      ASSERT_OK(cluster.ExecuteSql("eu-0", {kInsertItem, "CREATE TABLE added(a)"}));
+      ASSERT_OK(MoveDatabase(cluster, "us"));
+      DelayRequests(cluster);
+      ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql("us-0", {sql}));
+      EXPECT_EQ(result.GetInteger(), expected_value) << sql;
+    });
+  }
+}
+
+TEST(CachedManifest, EntryOfAReplacedDatabaseIsNeverShown) {
+  for (const std::string& sql : {kCountItems, kInsertMarker}) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      CreateSleepingDatabase(cluster);
+      ASSERT_OK(cluster.DeleteDatabase("eu-0", "db", /*purges=*/false));
+      DelayRequests(cluster);
+      const auto result = TestCluster::Client(cluster, "us-0", "db")
+                              .SendRequest({.program = MakeProgram({sql}), .freshness = {1h}});
+      EXPECT_ERROR(result, ErrorCode::kNotFound);
+      EXPECT_TRUE(ReadStoredManifest(cluster).manifest.is_tombstone);
+    });
+  }
+}
+
+TEST(CachedManifest, RevocationThatReachedOnlyTheStoreHolds) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    const WallTime issue_time = GetWallTime();
+    VersionedManifest revoked = ReadStoredManifest(cluster);
+    revoked.manifest.revocation_time = issue_time + 1s;
+    ASSERT_OK(SwapManifest(cluster.GetBucket("us"), "db", revoked, {kNoDeadline}));
+    DelayRequests(cluster);
+    EXPECT_ERROR(
+        TestCluster::Client(cluster, "us-0", "db")
+            .SendRequest({.program = MakeProgram({kInsertItem}), .token_issue_time = issue_time}),
+        ErrorCode::kUnauthenticated, "revoked");
+    EXPECT_EQ(CountItems(cluster), 0);
+  });
+}
+
+// Like MinIO.
+class StoreThatSwapsMissingKeys final : public ForwardingStore {
+ public:
+  using ForwardingStore::ForwardingStore;
+
+  Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
+                                const PutCondition& condition,
+                                const StoreContext& context) override {
+    const bool is_missing = condition.kind == PutCondition::Kind::kEtagMatches &&
+                            GetObject(key, ByteRange{0, 1}, context).HasError(ErrorCode::kNotFound);
+    return ForwardingStore::PutObject(key, bytes, is_missing ? PutCondition() : condition, context);
+  }
+};
+
+TEST(CachedManifest, ClaimDoesNotReplaceALostManifest) {
+  TestClusterOptions options = MakeOptions();
+  options.wrap_store = [](const std::string&, std::shared_ptr<ObjectStore> store) {
+    return std::make_shared<StoreThatSwapsMissingKeys>(std::move(store));
+  };
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    ASSERT_OK(cluster.GetBucket("us").DeleteObject(MakeManifestKey("db"), {kNoDeadline}));
+    cluster.GetBucket("us").SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+      if (request.operation == StoreOperation::kGet && !request.range) SleepFor(kGetLatency);
+    });
+    EXPECT_ERROR(cluster.ExecuteSql("us-0", {kInsertItem}), ErrorCode::kCorrupt, "is missing");
+  });
+}
+
+TEST(InlineTail, SurvivesACrashAndIsRemovedByTheFlush) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    const std::string owner = cluster.ExecuteSql("us-0", {kInsertItem}).value().response.node_id;
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    ASSERT_EQ(ReadStoredManifest(cluster).manifest.inline_tail.size(), 1);
+    cluster.KillNode(owner);
+    SleepFor(5s);
+    const std::string survivor = cluster.GetOtherNodeId(owner);
+    EXPECT_EQ(CountItems(cluster, survivor), 2);
+    ASSERT_OK(cluster.CallAdministration(survivor, &Administration::SleepDatabase, "db",
+                                         CacheDrop::kAll));
+    ASSERT_OK(cluster.ExecuteSql(survivor, {kInsertItem}));
+    SleepFor(25s);
+    ASSERT_OK(cluster.CallAdministration(survivor, &Administration::VerifyDatabase, "db", true));
+    const Manifest manifest = ReadStoredManifest(cluster).manifest;
+    EXPECT_TRUE(manifest.owner && manifest.inline_tail.empty());
+    EXPECT_EQ(manifest.snapshot.commit.lsn, 4);
+  });
+}
+
+TEST(InlineTail, ReachesAReplicaThatFollowsTheStore) {
+  TestClusterOptions options = MakeOptions();
+  options.database.replicate_through_store = true;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    SleepFor(1s);
+    EXPECT_EQ(cluster.CountOnReplica({500ms}), 1);
+  });
+}
+
+TEST(InlineTail, IsErasedByAPurge) {
+  for (const bool has_failed_owner : {false, true}) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      const auto has_marker = [&] {
+        return EncodeObject(ReadStoredManifest(cluster).manifest).contains("confidential-marker");
+      };
+      CreateSleepingDatabase(cluster);
+      ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertMarker}));
+      ASSERT_TRUE(has_marker());
+      if (has_failed_owner) {
+        cluster.KillNode("us-0");
+        cluster.StartNode("us-0");
+        SleepFor(5s);
+      }
+      ASSERT_OK(cluster.DeleteDatabase("us-0", "db", /*purges=*/true));
+      EXPECT_FALSE(has_marker());
+    });
+  }
+}
+
+TEST(InlineTail, NeedsFormatLevel4AndASmallCommit) {
+  for (const FormatLevel level : {FormatLevel::kV3, FormatLevel::kV4}) {
+    TestClusterOptions options = MakeOptions();
+    options.get_format_level = [&](const std::string&) { return level; };
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      CreateSleepingDatabase(cluster);
+      ASSERT_OK(cluster.ExecuteSql(
+          "us-0", {kInsertItem, "INSERT INTO items(value) VALUES (randomblob(100000))"}));
+      EXPECT_EQ(ReadStoredManifest(cluster).manifest.inline_tail.size(),
+                level == FormatLevel::kV4 ? 1 : 0);
+      EXPECT_EQ(CountItems(cluster), 2);
+    });
+  }
+}
+
+// The claim has `fault`, and its sender is paused until `interfere` has run. Returns the result of
+// the write.
+Result<QueryResult> WriteWithUnknownClaim(TestCluster& cluster, StoreFault fault,
+                                          const std::function<void()>& interfere) {
+  CreateSleepingDatabase(cluster);
+  bool is_faulty = true;
+  cluster.GetBucket("us").SetInterceptor(
+      [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+        if (!is_faulty || !IsClaimWithCommit(request)) return;
+        behavior.fault = fault;
+        cluster.GetProcess("us-0").SetPaused(true);
+      });
+  Result<QueryResult> result;
+  TaskGroup group;
+  group.SpawnTask([&] { result = cluster.ExecuteSql("us-0", {kInsertMarker}); });
+  SleepFor(100ms);
+  is_faulty = false;
+  interfere();
+  cluster.GetProcess("us-0").SetPaused(false);
+  group.JoinAll();
+  cluster.GetBucket("us").SetInterceptor(nullptr);
+  return result;
+}
+
+void RewriteManifest(TestCluster& cluster, const std::function<void(Manifest&)>& update) {
+  VersionedManifest stored = ReadStoredManifest(cluster);
+  update(stored.manifest);
+  ASSERT_OK(SwapManifest(cluster.GetBucket("us"), "db", stored, {kNoDeadline}));
+}
+
+TEST(UnknownClaim, IsProvedByALaterManifestOfItsEpoch) {
+  for (const StoreFault fault : {StoreFault::kReplyLost, StoreFault::kInternalError}) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      EXPECT_OK(WriteWithUnknownClaim(cluster, fault, [&] {
+        RewriteManifest(cluster, [](Manifest& manifest) { manifest.max_size_bytes = kGiB; });
+      }));
+      EXPECT_EQ(CountItems(cluster), 1);
+    });
+  }
+}
+
+TEST(UnknownClaim, IsRefusedByAnotherClaimOfItsEpoch) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    EXPECT_OK(WriteWithUnknownClaim(cluster, StoreFault::kInternalError, [&] {
+      RewriteManifest(cluster, [](Manifest& manifest) { manifest.primary_region = "eu"; });
+      EXPECT_OK(cluster.ExecuteSql("eu-0", {kInsertItem}));
+    }));
+    EXPECT_EQ(CountItems(cluster), 2);
+  });
+}
+
+TEST(UnknownClaim, IsNeverRepeatedAfterATakeover) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    const auto take_over = [&] {
+      RewriteManifest(cluster, [](Manifest& manifest) { manifest.primary_region = "eu"; });
+      SleepFor(8s);
+      EXPECT_EQ(CountItems(cluster, "eu-0"), 1);
+    };
+    EXPECT_ERROR(WriteWithUnknownClaim(cluster, StoreFault::kReplyLost, take_over),
+                 ErrorCode::kOutcomeUnknown);
+    EXPECT_EQ(CountItems(cluster), 1);
+  });
+}
+
+TEST(UnknownClaim, ThatLandsAfterItsTimeoutIsKeptByTheNextWake) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    cluster.GetBucket("us").SetInterceptor(
+        [end_time = GetTime() + 30s](const InterceptedRequest& request, RequestBehavior&) {
+          if (IsClaimWithCommit(request)) SleepUntil(end_time);
+        });
+    EXPECT_ERROR(cluster.ExecuteSql("us-0", {kInsertMarker}), ErrorCode::kOutcomeUnknown);
+    SleepFor(15s);
+    ASSERT_EQ(ReadStoredManifest(cluster).manifest.inline_tail.size(), 1);
+    EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertItem, kCountItems}).value().GetInteger(), 2);
+  });
+}
+
+}  // namespace
+}  // namespace wakedb
