@@ -28,8 +28,10 @@ struct ReadContext {
   TimePoint deadline;
   StorePriority priority = StorePriority::kQuery;
 
-  // Updated by each call: how often and how long it waited for the store, and the GETs it started.
+  // Updated by each call: its serial rounds, the GETs it started, and how long it waited for them.
+  // A wait is a round if its request started after the previous round had ended.
   uint32_t round_count = 0;
+  TimePoint round_end_time{};
   uint32_t request_count = 0;
   Duration wait_time{};
   // ReadPage() reads a block of the disk cache even after `deadline`, and counts it only here.
@@ -90,6 +92,8 @@ class Snapshot {
   virtual std::optional<PageOutline> FindPageOutline(PageNumber) const { return std::nullopt; }
   // A hint too: false if the two pages were in different B-trees when they were stored.
   virtual bool MayShareTree(PageNumber, PageNumber) const { return true; }
+  // Whether a reader may prefetch pages of which it will probably need only some.
+  virtual bool AllowsReadAhead() const { return false; }
   // Returns whether the tree pack is in flight, which will add cached pages and outlines. If so,
   // the function is called when the next pack has arrived, on any worker. It must not suspend.
   virtual bool SubscribeToWakePacks(const std::function<void()>& /*handle_arrival*/) const {

@@ -52,6 +52,28 @@ SIMULATED_TEST(FetchQueueTest, ScannedPageJoinsTheWorkingSetAtItsSecondRead) {
   EXPECT_EQ(database.context.round_count, 0);
 }
 
+SIMULATED_TEST(FetchQueueTest, WaitsForParallelRequestsAreOneRound) {
+  ModeledPageStore database;
+  database.LoadPages(1, kPageCount);
+  database.ReopenWithoutCache();
+  ASSERT_OK(database.ReadPage(1));
+  database.context.round_count = 0;
+  constexpr std::array kPageNumbers = {3000U, 6000U, 9000U};
+  for (const PageNumber page_number : kPageNumbers) {
+    database.store.latency += 100ms;
+    database.pages->GetVisibleSnapshot()->PrefetchPages({&page_number, 1}, database.context);
+    SleepFor(1ms);
+  }
+  for (const PageNumber page_number : kPageNumbers) {
+    const TimePoint start_time = GetTime();
+    ASSERT_OK(database.ReadPage(page_number));
+    EXPECT_GT(GetTime(), start_time);
+  }
+  EXPECT_EQ(database.context.round_count, 1);
+  ASSERT_OK(database.ReadPage(12000));
+  EXPECT_EQ(database.context.round_count, 2);
+}
+
 SIMULATED_TEST(FetchQueueTest, QueryUsesAnEarlierPrefetchOfLowerPriority) {
   ModeledPageStore database;
   database.LoadPages(1, 64);

@@ -58,6 +58,7 @@ struct Fetch {
   // Whether its reader, instead of the queue, limits the bytes that wait in the cache.
   bool is_limited_by_reader = false;
   size_t reader_worker_index = 0;
+  TimePoint creation_time;
 
   // Guarded by the mutex of the queue.
   bool is_started = false;

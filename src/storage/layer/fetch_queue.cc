@@ -245,6 +245,7 @@ FetchRef FetchQueue::CreateFetch(const LayerHandle& layer, CachePolicy policy,
   fetch->policy = policy;
   fetch->is_limited_by_reader = context.is_cache_thrashing;
   fetch->reader_worker_index = GetRuntime().GetWorkerIndex();
+  fetch->creation_time = GetTime();
   fetch->store_context = {.deadline = context.deadline,
                           .priority = context.priority,
                           .tenant = reader_.GetDatabaseId().low};

@@ -37,6 +37,13 @@ void PrefetchNearbyIndexes(const OpenSnapshot& snapshot, size_t layer_index, Rea
   }
 }
 
+// Call it after a wait for requests, the last of which was created at `creation_time`.
+void CountRound(TimePoint creation_time, ReadContext& context) {
+  if (creation_time < context.round_end_time) return;
+  ++context.round_count;
+  context.round_end_time = GetTime();
+}
+
 }  // namespace
 
 OpenSnapshot::OpenSnapshot(std::shared_ptr<FetchQueue> fetch_queue, StoredSnapshot stored_snapshot)
@@ -122,7 +129,7 @@ Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& cont
       context.request_count > request_count) {
     PrefetchNearbyIndexes(snapshot_, GetLayerIndex(*unloaded_layers_.back()), context);
   }
-  bool has_used_store = false;
+  std::optional<TimePoint> last_creation_time;
   for (size_t i = 0; i < fetches.size(); ++i) {
     LayerHandle& layer = *unloaded_layers_[i];
     if (!queue.WaitForFetch(fetches[i], context.deadline, pending_pack_count)) {
@@ -134,10 +141,11 @@ Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& cont
     }
     RETURN_IF_ERROR(fetches[i]->outcome.status);
     layer.index = fetches[i]->outcome.index;
-    has_used_store |= !fetches[i]->outcome.is_from_pack;
+    if (!fetches[i]->outcome.is_from_pack)
+      last_creation_time = std::max(last_creation_time, std::optional(fetches[i]->creation_time));
   }
   // A wait for a pack is the end of the manifest's round, not another round.
-  context.round_count += has_used_store;
+  if (last_creation_time) CountRound(*last_creation_time, context);
   std::erase_if(unloaded_layers_, [](const LayerHandle* layer) { return layer->index != nullptr; });
   return {};
 }
@@ -181,6 +189,7 @@ Status WaitForBlocks(FetchQueue& queue, std::span<BlockRequest> requests, CacheP
   const auto has_block = [](const BlockRequest& request) { return request.block != nullptr; };
   for (bool may_repeat = true; !std::ranges::all_of(requests, has_block); may_repeat = false) {
     const WaitTimer timer(context);
+    TimePoint last_creation_time{};
     for (BlockRequest& request : requests) {
       if (request.block) continue;
       const FetchRef fetch = std::move(request.fetch);
@@ -188,11 +197,12 @@ Status WaitForBlocks(FetchQueue& queue, std::span<BlockRequest> requests, CacheP
         return MakeTimeoutError(queue);
       }
       if (!fetch->is_complete) return {};
+      last_creation_time = std::max(last_creation_time, fetch->creation_time);
       request.block = fetch->GetBlock(request.block_number);
       const Status& status = fetch->outcome.status;
       if (!request.block && (!may_repeat || status.HasError(ErrorCode::kCorrupt))) return status;
     }
-    ++context.round_count;
+    CountRound(last_creation_time, context);
     queue.RequestBlocks(requests, policy, context);
   }
   return {};
