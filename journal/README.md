@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Wake packs](wake-pack.md)
 - [The order and deadline of wakes](wake-admission.md)
 - [Page outlines](page-outlines.md)
+- [Predicting rows from an index's dividers, and counting rounds](row-prediction.md)
 - [Runahead](runahead.md)
 - [Runahead from a checkpoint](checkpoint-runahead.md)
 - [Speculating on a clone](speculation-clone.md)

@@ -176,7 +176,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. Its last third is only for outlines. 0 disables it.", kAllowZero),
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
     BindSetting("cache_write_bytes_per_second", storage.cache_write_bytes_per_second, "Limit on the writes to cache_dir."),
-    BindSetting("read_ahead", storage.read_ahead, "Prefetch more of a B-tree after serial misses, and all of it after many scattered ones."),
+    BindSetting("read_ahead", storage.read_ahead, "Prefetch more of a B-tree after serial misses, all of it after many scattered ones, and a table's rows with the leaf of an index in insertion order."),
     BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read nearby blocks of a layer, and the rest of an overflow chain, with one GET."),
   });
   // clang-format on

@@ -26,6 +26,17 @@ uint64_t ComputeLocalSize(uint64_t payload_size, size_t usable_size, bool is_tab
   return size <= max_size ? size : min_size;
 }
 
+std::optional<int64_t> DecodeInteger(uint64_t serial_type, std::string_view bytes) {
+  constexpr uint64_t kMaxIntegerType = 6;
+  constexpr uint64_t kConstantZeroType = 8;
+  if (serial_type == kConstantZeroType || serial_type == kConstantZeroType + 1)
+    return serial_type - kConstantZeroType;
+  if (serial_type > kMaxIntegerType || bytes.empty()) return std::nullopt;
+  uint64_t value = bytes.front() & 0x80 ? UINT64_MAX : 0;
+  for (const uint8_t byte : bytes) value = value << 8 | byte;
+  return static_cast<int64_t>(value);
+}
+
 }  // namespace
 
 void AppendSqliteVarint(std::string& output, uint64_t value) {
@@ -34,18 +45,27 @@ void AppendSqliteVarint(std::string& output, uint64_t value) {
 }
 
 std::optional<int64_t> ReadLeadingInteger(std::string_view record) {
-  constexpr uint64_t kMaxIntegerType = 6;
-  constexpr uint64_t kConstantZeroType = 8;
   std::string_view header = record;
   uint64_t header_size = 0;
   uint64_t type = 0;
   if (!ConsumeSqliteVarint(header, header_size) || !ConsumeSqliteVarint(header, type))
     return std::nullopt;
-  if (type == kConstantZeroType || type == kConstantZeroType + 1) return type - kConstantZeroType;
-  const std::string_view bytes = ReadColumn(record, 0);
-  if (type > kMaxIntegerType || bytes.empty()) return std::nullopt;
-  const size_t sign_bit_count = 64 - 8 * bytes.size();
-  return static_cast<int64_t>(ReadUnsignedColumn(record, 0) << sign_bit_count) >> sign_bit_count;
+  return DecodeInteger(type, ReadColumn(record, 0));
+}
+
+std::optional<int64_t> ReadDividerRowid(const BtreePage& page, size_t cell_index) {
+  const std::optional<BtreeCell> cell = page.ParseCell(cell_index);
+  if (!cell || cell->overflow.first_page != 0) return std::nullopt;
+  const std::string_view record = cell->payload;
+  std::string_view header = record;
+  uint64_t header_size = 0;
+  if (!ConsumeSqliteVarint(header, header_size) || header_size < 2 || header_size > record.size())
+    return std::nullopt;
+  // The type of an integer has one byte, and its value ends the record.
+  const auto type = static_cast<uint8_t>(record[header_size - 1]);
+  if (static_cast<uint8_t>(record[header_size - 2]) >= 0x80) return std::nullopt;
+  const size_t size = std::min<uint64_t>(GetSerialTypeSize(type), record.size() - header_size);
+  return DecodeInteger(type, record.substr(record.size() - size));
 }
 
 std::string_view ReadColumn(std::string_view record, size_t column_index) {

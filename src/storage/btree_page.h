@@ -61,6 +61,7 @@ class BtreePage {
   bool IsTable() const {
     return type_ == BtreePageType::kTableInterior || type_ == BtreePageType::kTableLeaf;
   }
+  size_t GetUsableSize() const { return image_.size(); }
   size_t GetCellCount() const { return cell_pointers_.size() / 2; }
   // How many cells of the smallest size fit, with their pointers.
   size_t GetMaxCellCount() const { return image_.size() / 6; }
@@ -158,6 +159,8 @@ inline uint64_t GetSerialTypeSize(uint64_t serial_type) {
 
 // Returns the first column of a record if it is an integer.
 std::optional<int64_t> ReadLeadingInteger(std::string_view record);
+// Returns the last column of a divider of an index if it is an integer, as a rowid is.
+std::optional<int64_t> ReadDividerRowid(const BtreePage& page, size_t cell_index);
 // Returns the stored bytes of a column, or none if `record` is malformed.
 std::string_view ReadColumn(std::string_view record, size_t column_index);
 // Interprets those bytes as a big-endian integer.

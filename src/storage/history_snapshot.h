@@ -23,6 +23,7 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   bool MayShareTree(PageNumber first_page, PageNumber second_page) const override {
     return generation_->GetLayers().MayShareTree(first_page, second_page);
   }
+  bool AllowsReadAhead() const override { return generation_->GetLayers().AllowsReadAhead(); }
   bool SubscribeToWakePacks(const std::function<void()>& handle_arrival) const override;
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;

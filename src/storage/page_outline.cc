@@ -135,9 +135,31 @@ std::vector<OutlineCell> ReadIntegerCells(const BtreePage& page) {
   return cells;
 }
 
+void AddRowidsIfClustered(const BtreePage& page, PageOutline& outline) {
+  std::vector<int64_t> rowids;
+  size_t clustered_count = 0;
+  for (size_t i = 0; i < outline.cells.size(); ++i) {
+    const std::optional<int64_t> rowid = ReadDividerRowid(page, i);
+    if (!rowid) return;
+    // Equal values are not rowids.
+    clustered_count += i > 0 && rowids.back() != *rowid &&
+                       AreRowidsClustered(rowids.back(), *rowid, page.GetUsableSize());
+    rowids.push_back(*rowid);
+  }
+  if (2 * clustered_count <= rowids.size()) return;
+  outline.has_rowids = true;
+  for (size_t i = 0; i < rowids.size(); ++i) outline.cells[i].rowid = rowids[i];
+}
+
+// Returns the value `step_index / step_count` of the way through `distance`, without overflow.
+uint64_t ScaleDistance(uint64_t distance, uint64_t step_index, uint64_t step_count) {
+  return distance / step_count * step_index + distance % step_count * step_index / step_count;
+}
+
 void AddIntegerCells(const PageOutline& outline, PageNumber estimate_offset,
-                     BtreePageBuilder& builder) {
-  const auto add_cell = [&](PageNumber child, uint64_t shifted_key) {
+                     BtreePageBuilder& builder, std::vector<int64_t>& rowids) {
+  const auto add_cell = [&](PageNumber child, uint64_t shifted_key, uint64_t rowid) {
+    if (outline.has_rowids) rowids.push_back(static_cast<int64_t>(rowid));
     // Rounds up, because the row of a table's divider is in the child before it.
     const auto key = static_cast<int64_t>(((shifted_key + 1) << outline.key_shift) - 1);
     if (outline.kind == OutlineKind::kTable) {
@@ -149,7 +171,7 @@ void AddIntegerCells(const PageOutline& outline, PageNumber estimate_offset,
   for (size_t i = 0; i < outline.cells.size(); ++i) {
     const OutlineCell& cell = outline.cells[i];
     if (cell.omitted_count == 0 || i == 0) {
-      add_cell(cell.child, cell.integer_key);
+      add_cell(cell.child, cell.integer_key, cell.rowid);
       continue;
     }
     const OutlineCell& previous = outline.cells[i - 1];
@@ -157,9 +179,11 @@ void AddIntegerCells(const PageOutline& outline, PageNumber estimate_offset,
     const uint64_t distance = GetKeyDistance(previous, cell);
     // The last child is an estimate too, because the divider before it is.
     for (uint64_t step = 1; step <= step_count && !builder.IsFull(); ++step) {
+      const uint64_t rowid_offset =
+          ScaleDistance(GetRowidDistance(previous.rowid, cell.rowid), step, step_count);
       add_cell(estimate_offset + InterpolateChild(previous, cell, step, step_count),
-               previous.integer_key + distance / step_count * step +
-                   distance % step_count * step / step_count);
+               previous.integer_key + ScaleDistance(distance, step, step_count),
+               previous.rowid + (cell.rowid < previous.rowid ? -rowid_offset : rowid_offset));
     }
   }
 }
@@ -175,12 +199,16 @@ bool IsDescending(std::string_view first, std::string_view second) {
 // A key that starts with a truncated divider can be on either side of it. While the page has room,
 // such a divider becomes the two ends of that key range, with an estimate between them.
 void AddPrefixCells(const PageOutline& outline, PageNumber estimate_offset, size_t page_size,
-                    BtreePageBuilder& builder) {
+                    BtreePageBuilder& builder, std::vector<int64_t>& rowids) {
   // The cell pointer, the child and the record's size.
   constexpr int64_t kCellOverheadBytes = 8;
   const std::vector<OutlineCell>& cells = outline.cells;
   const auto get_prefix = [&](size_t index) {
     return index < cells.size() ? cells[index].key_prefix : std::string_view();
+  };
+  const auto add_cell = [&](size_t index, PageNumber child_offset, std::string_view record) {
+    builder.AddIndexChild(child_offset + cells[index].child, record);
+    if (outline.has_rowids) rowids.push_back(cells[index].rowid);
   };
   std::vector<std::string> records;
   records.reserve(cells.size());
@@ -196,7 +224,7 @@ void AddPrefixCells(const PageOutline& outline, PageNumber estimate_offset, size
         BuildRecordFromPrefix(prefix, outline.column_count, KeyPadding::kHighestBytes);
     const int64_t added_bytes = last > i ? 1 : kCellOverheadBytes + std::ssize(end_record);
     if (outline.tolerance == 0 || end_record == records[i] || added_bytes > free_bytes) {
-      builder.AddIndexChild(cells[i].child, records[i]);
+      add_cell(i, 0, records[i]);
       continue;
     }
     free_bytes -= added_bytes;
@@ -207,8 +235,8 @@ void AddPrefixCells(const PageOutline& outline, PageNumber estimate_offset, size
             : IsDescending(prefix, next)) {
       records[i].swap(end_record);
     }
-    builder.AddIndexChild(cells[i].child, records[i]);
-    builder.AddIndexChild(estimate_offset + cells[last].child, end_record);
+    add_cell(i, 0, records[i]);
+    add_cell(last, estimate_offset, end_record);
     i = last;
   }
 }
@@ -231,6 +259,7 @@ std::optional<PageOutline> CreatePageOutline(const BtreePage& page, bool allows_
   outline.column_count = std::min(extract_prefix(0).column_count, kMaxOutlineColumnCount);
   if (!outline.cells.empty()) {
     ShiftIntegerKeys(outline);
+    if (!page.IsTable()) AddRowidsIfClustered(page, outline);
     if (allows_estimates) {
       const std::vector<OutlineCell> cells = std::exchange(outline.cells, {outline.cells.front()});
       AppendRequiredCells(cells, outline);
@@ -243,21 +272,24 @@ std::optional<PageOutline> CreatePageOutline(const BtreePage& page, bool allows_
     outline.cells.push_back({.child = page.GetChild(i), .key_prefix = extract_prefix(i).bytes});
   }
   outline.tolerance = allows_estimates ? 1 : 0;
+  AddRowidsIfClustered(page, outline);
   TruncateKeyPrefixes(outline.cells, allows_estimates);
   return outline;
 }
 
-void RenderPageOutline(const PageOutline& outline, PageNumber estimate_offset,
-                       std::span<char> image) {
+std::vector<int64_t> RenderPageOutline(const PageOutline& outline, PageNumber estimate_offset,
+                                       std::span<char> image) {
+  std::vector<int64_t> rowids;
   BtreePageBuilder builder(outline.kind == OutlineKind::kTable ? BtreePageType::kTableInterior
                                                                : BtreePageType::kIndexInterior,
                            image);
   if (outline.kind == OutlineKind::kPrefixIndex) {
-    AddPrefixCells(outline, estimate_offset, image.size(), builder);
+    AddPrefixCells(outline, estimate_offset, image.size(), builder, rowids);
   } else {
-    AddIntegerCells(outline, estimate_offset, builder);
+    AddIntegerCells(outline, estimate_offset, builder, rowids);
   }
   builder.FinishPage(outline.last_child);
+  return rowids;
 }
 
 std::vector<PageNumber> ListEstimatedPages(OutlineKind kind, uint32_t tolerance,

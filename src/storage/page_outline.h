@@ -4,6 +4,7 @@
 // so that the page and that child can be fetched in one round. It may be stale or wrong, and is
 // never a substitute for the page. See journal/page-outlines.md.
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -38,9 +39,11 @@ struct OutlineCell {
   int64_t integer_key = 0;
   // The divider of kPrefixIndex, in the format of key_prefix.h.
   std::string key_prefix;
+  // The divider's rowid if the outline `has_rowids`, and otherwise 0.
+  int64_t rowid = 0;
 
   bool operator==(const OutlineCell&) const = default;
-  WAKEDB_FIELDS(child, omitted_count, integer_key, key_prefix)
+  WAKEDB_FIELDS(child, omitted_count, integer_key, key_prefix, rowid)
 };
 
 struct PageOutline {
@@ -53,21 +56,36 @@ struct PageOutline {
   uint32_t tolerance = 0;
   std::vector<OutlineCell> cells;
   PageNumber last_child = 0;
+  // Set for a parent of index leaves that mostly have clustered rowids.
+  bool has_rowids = false;
 
   // Leaves out the children of omitted cells.
   void AppendChildren(std::vector<PageNumber>& children) const;
   bool operator==(const PageOutline&) const = default;
-  WAKEDB_FIELDS(kind, column_count, key_shift, tolerance, cells, last_child)
+  WAKEDB_FIELDS(kind, column_count, key_shift, tolerance, cells, last_child, has_rowids)
 };
+
+inline uint64_t GetRowidDistance(int64_t first, int64_t second) {
+  return static_cast<uint64_t>(std::max(first, second)) - std::min(first, second);
+}
+
+// Twice the entries of a leaf with the smallest ones.
+inline uint64_t GetMaxClusteredRowidDistance(size_t page_size) { return page_size / 4; }
+
+// Whether the index entries between two dividers probably have the rowids between theirs.
+inline bool AreRowidsClustered(int64_t first, int64_t second, size_t page_size) {
+  return GetRowidDistance(first, second) <= GetMaxClusteredRowidDistance(page_size);
+}
 
 // Returns nothing if `page` is a leaf or is malformed. `allows_estimates` suits only a parent of
 // leaves, because a descent cannot continue below an estimated child.
 std::optional<PageOutline> CreatePageOutline(const BtreePage& page, bool allows_estimates);
 
 // Builds an interior page in `image`, which is zero-filled and excludes the reserved bytes.
-// `estimate_offset` is added to each child that is an estimate.
-void RenderPageOutline(const PageOutline& outline, PageNumber estimate_offset,
-                       std::span<char> image);
+// `estimate_offset` is added to each child that is an estimate. Returns the rowid of each cell if
+// the outline `has_rowids`.
+std::vector<int64_t> RenderPageOutline(const PageOutline& outline, PageNumber estimate_offset,
+                                       std::span<char> image);
 
 // Returns the pages that `estimate` stands for. It is a child in `image`, less `estimate_offset`.
 // `image` is a rendered outline of that `kind` and `tolerance`. The pages may be out of range.

@@ -63,6 +63,20 @@ RC_GTEST_PROP(PageOutlineTest, CodecPreservesOutlinesOfMutatedPages, (const Muta
   }
 }
 
+TEST(PageOutlineTest, OnlyAnIndexInTheOrderOfItsRowidsKeepsThem) {
+  std::map<OutlineKind, std::array<size_t, 2>> counts;
+  for (const auto& [page_number, outline] : CreateOutlines({})) {
+    ++counts[outline.kind][outline.has_rowids];
+    std::string image(kPageSize, '\0');
+    const std::vector<int64_t> rowids = RenderPageOutline(outline, kEstimateOffset, image);
+    EXPECT_EQ(rowids.size(),
+              outline.has_rowids ? BtreePage::ParseImage(2, image).value().GetCellCount() : 0);
+  }
+  EXPECT_EQ(counts[OutlineKind::kTable][true], 0);
+  EXPECT_GT(counts[OutlineKind::kIntegerIndex][true], 0);
+  EXPECT_GT(counts[OutlineKind::kPrefixIndex][false], 0);
+}
+
 RC_GTEST_PROP(PageOutlineTest, DamagedGroupRendersAsAnInteriorPageOrNotAtAll,
               (uint16_t index, char byte)) {
   const auto outlines = CreateOutlines({});
@@ -139,6 +153,15 @@ TEST(TreePackPlanTest, PrefersOutlinesOfEveryLevelToExactPagesOfSome) {
             std::vector({kExactPages, kOutlines, kOmitted, kExactPages, kOutlines}));
   EXPECT_EQ(list_forms(exact_trees),
             std::vector({kExactPages, kExactPages, kOmitted, kExactPages, kOmitted}));
+}
+
+TEST(TreePackPlanTest, FillsTheRemainingBytesWithAPartOfTheBestLevel) {
+  std::vector<TreePlan> trees = {{.levels = {{100, 10'000, 210'000}}},
+                                 {.levels = {{100, 10'000, 110'000}}}};
+  PlanTreePack(trees, 120'000, /*page_size=*/0, /*allows_outlines=*/true);
+  EXPECT_EQ(trees[0].levels[0].exact_fraction, 0);
+  EXPECT_EQ(trees[1].levels[0].form, LevelForm::kOutlines);
+  EXPECT_NEAR(trees[1].levels[0].exact_fraction, 0.6, 1e-6);
 }
 
 TEST(TreePackPlanTest, ReservesTheLastThirdForSmallOutlines) {

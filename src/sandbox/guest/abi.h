@@ -58,6 +58,9 @@ enum HostCall : uint32_t {
   kHostRecordEstimate,    // (outlined page, estimated child); only in speculation
   kHostLoadRange,         // (address, size); only in a clone: copies it from the original
   kHostHasExceededLimit,  // () -> whether the host has refused the statement time, memory or space
+  // (interior page of an index, index of its missing child, root page of the table); only in
+  // speculation
+  kHostPredictRows,
   kHostCallCount,
 };
 

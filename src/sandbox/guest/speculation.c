@@ -89,8 +89,9 @@ static Op* InterceptStep(Vdbe* machine, Op* instruction) {
 
 // The entry that a search for an equal key will find starts with that key.
 static Op* InterceptColumn(Vdbe* machine, Op* instruction) {
-  const VdbeCursor* const cursor = GetCursor(machine, instruction);
+  VdbeCursor* const cursor = GetCursor(machine, instruction);
   if (!HasUnknownRow(cursor)) return NULL;
+  PredictRow(cursor);
   if (cursor->nullRow == kMissingChild && cursor->seekHit && !cursor->isTable) {
     const Op* const search = &machine->aOp[cursor->movetoTarget];
     if (instruction->p2 < search->p4.i) {
@@ -279,9 +280,7 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
       return InterceptRowid(machine, instruction);
     case OP_DeferredSeek:
       if (!HasUnknownRow(machine->apCsr[p1])) return NULL;
-      ForgetPosition(machine->apCsr[p3]);
-      LoadRootPage(machine->apCsr[p3]);
-      MarkDependentRead();
+      DeferUnknownSeek(machine->apCsr[p1], machine->apCsr[p3]);
       return next;
     case OP_IdxGE:
     case OP_IdxGT:

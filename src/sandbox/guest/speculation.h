@@ -16,6 +16,10 @@ enum {
   kMissingChild = 3,
 };
 
+// A value of VdbeCursor.seekHit with kUnknownPosition: `movetoTarget` names the missing child of an
+// index that has the row's entry.
+enum { kHasMissingEntry = 2 };
+
 // SQLite treats this as NULL, and preserves it in copies and, as serial type 10, in records.
 enum { kUnknownFlags = MEM_Null | MEM_Zero, kUnknownSerialType = 10 };
 
@@ -60,6 +64,10 @@ bool HasUnknownRow(const VdbeCursor* cursor);
 void ForgetPosition(VdbeCursor* cursor);
 // Call it after a move failed with `code`.
 void RecordFailedMove(VdbeCursor* cursor, int code);
+// For a search of `table` for the unknown row of `index`.
+void DeferUnknownSeek(const VdbeCursor* index, VdbeCursor* table);
+// Call it when a column of an unknown row is needed. The host may know which leaves can hold it.
+void PredictRow(VdbeCursor* cursor);
 // Moves a cursor without a known row to the next entry or missing child. Returns false at the end.
 bool SkipMissingChild(VdbeCursor* cursor, bool is_forward);
 // Call it after a read of the row's overflow chain failed.

@@ -91,6 +91,24 @@ void RecordFailedMove(VdbeCursor* cursor, int code) {
   if (cursor->nullRow == kUnknownPosition) MarkDependentRead();
 }
 
+void DeferUnknownSeek(const VdbeCursor* index, VdbeCursor* table) {
+  ForgetPosition(table);
+  LoadRootPage(table);
+  MarkDependentRead();
+  if (index->nullRow != kMissingChild || !IsOnPage(index) || table->iDb != 0) return;
+  const BtCursor* const tree = index->uc.pCursor;
+  table->seekHit = kHasMissingEntry;
+  table->movetoTarget = (i64)((u64)tree->pPage->pgno << 32 | tree->aiIdx[tree->iPage]);
+}
+
+void PredictRow(VdbeCursor* cursor) {
+  if (cursor->nullRow != kUnknownPosition || cursor->seekHit != kHasMissingEntry) return;
+  cursor->seekHit = 0;
+  if (shared_state.speculation.is_guessing) return;
+  const u64 entry = cursor->movetoTarget;
+  CallHost(kHostPredictRows, entry >> 32, (u32)entry, cursor->pgnoRoot, 0);
+}
+
 static bool FinishMove(VdbeCursor* cursor, int code) {
   cursor->cacheStatus = CACHE_STALE;
   cursor->nullRow = code == SQLITE_DONE;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/runahead/row_prediction.h"
 #include "sql/snapshot_file.h"
 #include "sql/statement_values.h"
 #include "storage/btree_page.h"
@@ -23,6 +24,12 @@ constexpr PassCost kMinCostPerTick = kCostPerStalledTick / 16;
 // A pass takes about as long for this as the store takes for a request.
 constexpr PassCost kCostPerReport = 300'000;
 constexpr PassCost kMaxCostPerScannedPage = 200;
+// The table leaves that one missing index leaf, and one pass, may request by prediction. A larger
+// statement gains little from one round less.
+constexpr size_t kMaxPredictedBytesPerLeaf = 64 * kKiB;
+constexpr size_t kMaxPredictedBytesPerPass = 2 * kMiB;
+constexpr size_t kMaxPredictedChildCount = 4096;
+constexpr PassCost kCostPerPrediction = 200;
 // Stands for every file that the pass opens.
 constexpr uint32_t kDiscardedFile = UINT32_MAX;
 
@@ -142,6 +149,9 @@ class SpeculativeHost final : public GuestHost {
       case kHostRecordEstimate:
         RecordEstimate(request.first, request.second);
         return SQLITE_OK;
+      case kHostPredictRows:
+        PredictRows(request.first, request.second, request.third);
+        return SQLITE_OK;
       default:
         return SQLITE_OK;
     }
@@ -203,10 +213,11 @@ class SpeculativeHost final : public GuestHost {
     if (!outline) return nullptr;
     AddCost(kCostPerOutline);
     const auto image = std::make_shared<char[]>(page_size_);
-    RenderPageOutline(*outline, kEstimatedPageOffset, {image.get(), GetUsableSize()});
+    std::vector<int64_t> rowids =
+        RenderPageOutline(*outline, kEstimatedPageOffset, {image.get(), GetUsableSize()});
     image[kOutlineMarkerOffset] = static_cast<char>(kOutlineMarker);
     if (history_.outlines.size() * page_size_ >= kMaxOutlineBytes) history_.outlines.clear();
-    history_.outlines[page_number] = {image, outline->kind, outline->tolerance};
+    history_.outlines[page_number] = {image, outline->kind, outline->tolerance, std::move(rowids)};
     return image;
   }
 
@@ -215,16 +226,80 @@ class SpeculativeHost final : public GuestHost {
                               page_size_);
   }
 
-  void RecordEstimate(PageNumber parent, PageNumber estimate) {
+  std::vector<PageNumber> ExpandEstimate(PageNumber parent, PageNumber estimate) const {
     const auto entry = history_.outlines.find(parent);
-    if (entry == history_.outlines.end()) return;
-    const auto& [image, kind, tolerance] = entry->second;
-    std::vector<PageNumber> page_numbers = ListEstimatedPages(
-        kind, tolerance, {image.get(), GetUsableSize()}, estimate, kEstimatedPageOffset);
+    if (entry == history_.outlines.end()) return {};
+    const PassHistory::RenderedOutline& outline = entry->second;
+    std::vector<PageNumber> page_numbers =
+        ListEstimatedPages(outline.kind, outline.tolerance, {outline.image.get(), GetUsableSize()},
+                           estimate, kEstimatedPageOffset);
     page_numbers.push_back(estimate);
-    for (const PageNumber page_number : page_numbers) {
+    return page_numbers;
+  }
+
+  void RecordEstimate(PageNumber parent, PageNumber estimate) {
+    for (const PageNumber page_number : ExpandEstimate(parent, estimate)) {
       if (connection_.snapshot.MayShareTree(parent, page_number)) RequirePage(page_number);
     }
+  }
+
+  std::optional<RowidRange> PredictRowidsOfChild(PageNumber parent, size_t child_index) {
+    PageRef image = FindImage(parent);
+    const auto entry = image ? history_.outlines.end() : history_.outlines.find(parent);
+    const bool is_outline = entry != history_.outlines.end();
+    if (is_outline) image = entry->second.image;
+    if (!image) return std::nullopt;
+    const auto page = BtreePage::ParseImage(parent, {image.get(), GetUsableSize()});
+    if (!page) return std::nullopt;
+    const auto read_rowid = [&](size_t index) -> std::optional<int64_t> {
+      if (!is_outline) return ReadDividerRowid(*page, index);
+      const std::vector<int64_t>& rowids = entry->second.rowids;
+      return index < rowids.size() ? std::optional(rowids[index]) : std::nullopt;
+    };
+    return PredictRowids(page->GetCellCount(), read_rowid, child_index,
+                         page->GetChild(child_index) >= kEstimatedPageOffset, page_size_);
+  }
+
+  // Most predicted pages are never read, so they are not decoded and do not count as findings.
+  void PredictRows(PageNumber index_page, uint32_t child_index, PageNumber table_root) {
+    if (options_.counts_cached_pages || !connection_.snapshot.AllowsReadAhead() ||
+        predicted_pages_.size() * page_size_ >= kMaxPredictedBytesPerPass ||
+        history_.predicted_children.contains({index_page, child_index})) {
+      return;
+    }
+    const std::optional<RowidRange> rowids = PredictRowidsOfChild(index_page, child_index);
+    if (!rowids) return;
+    AddCost(kCostPerPrediction);
+    const auto request_page = [&](PageNumber parent, PageNumber page_number) {
+      if (page_number != 0 && page_number <= page_count_ &&
+          predicted_pages_.insert(page_number).second &&
+          connection_.snapshot.MayShareTree(parent, page_number)) {
+        new_pages_.push_back(page_number);
+      }
+    };
+    std::vector<PageRef> images;
+    const auto find_page = [&](PageNumber page_number) -> std::optional<BtreePage> {
+      PageRef& image = images.emplace_back(FindImage(page_number));
+      if (!image) request_page(table_root, page_number);
+      if (!image) image = FindOutlineImage(page_number);
+      if (!image) return std::nullopt;
+      return BtreePage::ParseImage(page_number, {image.get(), GetUsableSize()});
+    };
+    const size_t max_leaf_count = kMaxPredictedBytesPerLeaf / page_size_;
+    for (const auto [parent, leaf] :
+         ListTableLeaves(table_root, *rowids, max_leaf_count, page_size_, find_page)) {
+      if (leaf < kEstimatedPageOffset) {
+        request_page(parent, leaf);
+      } else {
+        for (const PageNumber page_number : ExpandEstimate(parent, leaf - kEstimatedPageOffset))
+          request_page(parent, page_number);
+      }
+    }
+    // An interior page of the table may arrive before the leaf of the index.
+    if (std::ranges::count(images, nullptr) > 0) return;
+    if (history_.predicted_children.size() >= kMaxPredictedChildCount)
+      history_.predicted_children.clear();
+    history_.predicted_children.insert({index_page, child_index});
   }
 
   void RequirePage(PageNumber page_number) {
@@ -309,6 +384,7 @@ class SpeculativeHost final : public GuestHost {
   MemoryReservation reservation_;
   absl::flat_hash_set<PageNumber> missing_pages_;
   absl::flat_hash_set<PageNumber> skipped_pages_;
+  absl::flat_hash_set<PageNumber> predicted_pages_;
   // The scratch files whose real contents differ from what the guest expects.
   absl::flat_hash_set<uint32_t> changed_files_;
   size_t cached_page_count_ = 0;

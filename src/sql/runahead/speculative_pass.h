@@ -62,9 +62,13 @@ struct PassHistory {
     PageRef image;
     OutlineKind kind = OutlineKind::kTable;
     uint32_t tolerance = 0;
+    // Of the image's cells, or empty.
+    std::vector<int64_t> rowids;
   };
 
   absl::flat_hash_set<PageNumber> requested_pages;
+  // The index leaves whose rows have been predicted, each as its parent and its index in that.
+  absl::flat_hash_set<std::pair<PageNumber, uint32_t>> predicted_children;
   absl::flat_hash_map<PageNumber, RenderedOutline> outlines;
   // Recently found pages, which each later pass reads again. They may be those of an earlier
   // statement's snapshot.

@@ -37,6 +37,10 @@ constexpr size_t kMinSectionCellCount = 256;
 constexpr size_t kMaxSectionOutlineCount = 768;
 constexpr size_t kMaxSectionCellCount = kMaxSectionOutlineCount + UINT16_MAX;
 
+// In place of an OutlineKind. Releases before 0.4.0 skip such a section.
+constexpr char kRowidSectionKind = 3;
+static_assert(kRowidSectionKind > std::to_underlying(OutlineKind::kMaxValue));
+
 uint8_t GetByteOrZero(std::string_view bytes, size_t offset) {
   return offset < bytes.size() ? bytes[offset] : 0;
 }
@@ -104,6 +108,65 @@ class SectionEncoder {
   std::string previous_prefix_;
 };
 
+class RowidSectionEncoder {
+ public:
+  bool IsEmpty() const { return page_numbers_.empty(); }
+  bool IsFull() const { return rowids_.size() >= kMinSectionCellCount; }
+
+  void AddOutline(PageNumber page_number, const PageOutline& outline) {
+    page_numbers_.push_back(page_number);
+    cell_counts_.push_back(outline.cells.size());
+    for (const OutlineCell& cell : outline.cells) rowids_.push_back(cell.rowid);
+  }
+
+  std::string EncodeSection() const {
+    std::string bytes(1, kRowidSectionKind);
+    AppendVarint(bytes, page_numbers_.size());
+    for (const IntegerColumn* column : {&page_numbers_, &cell_counts_, &rowids_})
+      AppendIntegerColumn(bytes, *column);
+    return bytes;
+  }
+
+ private:
+  IntegerColumn page_numbers_;
+  IntegerColumn cell_counts_;
+  IntegerColumn rowids_;
+};
+
+// Where the cells of one outline are among those of its section.
+struct CellRange {
+  size_t first_cell = 0;
+  size_t cell_count = 0;
+  size_t section_cell_count = 0;
+};
+
+std::optional<CellRange> ReadCellRange(ByteReader& reader, size_t outline_count, size_t index) {
+  const IntegerColumn cell_counts = ReadIntegerColumn(reader, outline_count);
+  CellRange range{.cell_count = cell_counts[index]};
+  for (size_t i = 0; i < outline_count; range.section_cell_count += cell_counts[i++]) {
+    if (cell_counts[i] > kMaxSectionCellCount - range.section_cell_count) return std::nullopt;
+    if (i == index) range.first_cell = range.section_cell_count;
+  }
+  return range;
+}
+
+// Changes nothing unless `section` has the rowids of the page.
+void ReadRowids(std::string_view section, PageNumber page_number, PageOutline& outline) {
+  if (!section.starts_with(kRowidSectionKind)) return;
+  ByteReader reader(section.substr(1));
+  const size_t outline_count = ReadBoundedVarint(reader, kMaxSectionOutlineCount);
+  const IntegerColumn page_numbers = ReadIntegerColumn(reader, outline_count);
+  const size_t index = std::ranges::find(page_numbers, page_number) - page_numbers.begin();
+  if (index == outline_count) return;
+  const std::optional<CellRange> range = ReadCellRange(reader, outline_count, index);
+  if (!range || range->cell_count != outline.cells.size()) return;
+  const IntegerColumn rowids = ReadIntegerColumn(reader, range->section_cell_count);
+  if (reader.HasFailed()) return;
+  outline.has_rowids = true;
+  for (size_t i = range->first_cell; OutlineCell & cell : outline.cells)
+    cell.rowid = static_cast<int64_t>(rowids[i++]);
+}
+
 // `cells` start at `first_cell` among the `cell_count` cells of a section.
 void ReadPrefixes(ByteReader& reader, size_t cell_count, size_t first_cell,
                   std::span<OutlineCell> cells) {
@@ -142,15 +205,12 @@ std::optional<PageOutline> FindOutlineInSection(std::string_view section, PageNu
   outline.key_shift = ReadIntegerColumn(reader, outline_count)[index] % 64;
   outline.tolerance =
       std::min<uint64_t>(ReadIntegerColumn(reader, outline_count)[index], kMaxOutlineTolerance);
-  const IntegerColumn cell_counts = ReadIntegerColumn(reader, outline_count);
-  size_t first_cell = 0;
-  size_t cell_count = 0;
-  for (size_t i = 0; i < outline_count; cell_count += cell_counts[i++]) {
-    if (cell_counts[i] > kMaxSectionCellCount - cell_count) return std::nullopt;
-    if (i == index) first_cell = cell_count;
-  }
+  const std::optional<CellRange> range = ReadCellRange(reader, outline_count, index);
+  if (!range) return std::nullopt;
+  const size_t first_cell = range->first_cell;
+  const size_t cell_count = range->section_cell_count;
   std::vector<OutlineCell>& cells = outline.cells;
-  cells.resize(cell_counts[index]);
+  cells.resize(range->cell_count);
   const IntegerColumn children = ReadIntegerColumn(reader, cell_count + outline_count);
   for (size_t i = 0; i < cells.size(); ++i) cells[i].child = children[first_cell + index + i];
   outline.last_child = children[first_cell + index + cells.size()];
@@ -179,25 +239,33 @@ std::map<PageNumber, std::string> OutlineEncoder::EncodeGroups() const {
   for (auto entry = outlines_.begin(); entry != outlines_.end();) {
     std::string& group = groups[entry->first];
     std::map<SectionKey, SectionEncoder> sections;
+    RowidSectionEncoder rowid_section;
     for (bool is_full = false; entry != outlines_.end() && !is_full; ++entry) {
       const PageOutline outline = DeserializeValue<PageOutline>(entry->second, "outline").value();
       SectionEncoder& section =
           sections[{outline.kind, outline.column_count,
                     std::ranges::is_sorted(outline.cells, {}, &OutlineCell::child)}];
       section.AddOutline(entry->first, outline);
-      is_full = section.IsFull();
+      if (outline.has_rowids) rowid_section.AddOutline(entry->first, outline);
+      is_full = section.IsFull() || rowid_section.IsFull();
     }
     for (auto& [key, section] : sections) AppendLengthPrefixed(group, section.EncodeSection(key));
+    if (!rowid_section.IsEmpty()) AppendLengthPrefixed(group, rowid_section.EncodeSection());
   }
   return groups;
 }
 
 std::optional<PageOutline> DecodeOutline(std::string_view group, PageNumber page_number) {
+  std::optional<PageOutline> outline;
   for (ByteReader reader(group); !reader.IsAtEnd();) {
-    if (auto outline = FindOutlineInSection(reader.ReadLengthPrefixed(), page_number))
-      return outline;
+    const std::string_view section = reader.ReadLengthPrefixed();
+    if (outline) {
+      ReadRowids(section, page_number, *outline);
+    } else {
+      outline = FindOutlineInSection(section, page_number);
+    }
   }
-  return std::nullopt;
+  return outline;
 }
 
 }  // namespace wakedb

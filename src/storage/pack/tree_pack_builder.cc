@@ -63,10 +63,9 @@ class TreePackBuilder {
     PageNumber page_number = 0;
     // The page's level and those below it. Empty for an exact page whose children are not visited.
     std::span<const TreeLevel> levels;
+    bool is_exact = true;
     // Set while its batch is processed.
     std::optional<PageOutline> outline;
-
-    bool IsExact() const { return levels.empty() || levels[0].form == LevelForm::kExactPages; }
   };
 
   Status AddIndexes() {
@@ -95,12 +94,18 @@ class TreePackBuilder {
     return {};
   }
 
+  // The pages of a level are enqueued in key order.
+  bool IsNextPageExact(const TreeLevel& level) {
+    if (level.exact_fraction == 0) return level.form == LevelForm::kExactPages;
+    return ++partial_level_page_count_ > (1 - level.exact_fraction) * level.page_count;
+  }
+
   // A page is visited once, so the walk also ends on a malformed database.
   void EnqueueSubtree(PageNumber page_number, std::span<const TreeLevel> levels) {
     if (levels[0].form != LevelForm::kOmitted && snapshot_.HasPage(page_number) &&
         visited_count_ < 2 * kMaxTreePackSourcePages && visited_pages_.addChecked(page_number)) {
       ++visited_count_;
-      queue_.push_back({page_number, levels});
+      queue_.push_back({page_number, levels, IsNextPageExact(levels[0])});
     }
   }
 
@@ -125,8 +130,8 @@ class TreePackBuilder {
     ASSIGN_OR_RETURN(const std::vector<size_t> layer_indexes,
                      layers_.FindSourceLayers(page_numbers, context_));
     for (size_t i = 0; i < batch.size(); ++i) {
-      if (batch[i].IsExact() || !previous->FindLayer(ComputeLayerFingerprint(
-                                    layers_.GetSnapshot()->layers[layer_indexes[i]].id))) {
+      if (batch[i].is_exact || !previous->FindLayer(ComputeLayerFingerprint(
+                                   layers_.GetSnapshot()->layers[layer_indexes[i]].id))) {
         continue;
       }
       batch[i].outline = packs_.FindStoredOutline(*previous, page_numbers[i]);
@@ -147,7 +152,7 @@ class TreePackBuilder {
     std::vector<PageNumber> exact_pages;
     for (const QueuedPage& page : batch) {
       if (!page.outline) read_pages.push_back(page.page_number);
-      if (page.IsExact()) exact_pages.push_back(page.page_number);
+      if (page.is_exact) exact_pages.push_back(page.page_number);
     }
     ASSIGN_OR_RETURN(const std::vector<PageRef> images,
                      snapshot_.ReadPages(read_pages, CachePolicy::kBypass, context_));
@@ -191,6 +196,8 @@ class TreePackBuilder {
   std::deque<QueuedPage> queue_;
   PageSet visited_pages_;
   size_t visited_count_ = 0;
+  // A plan has at most one level with an `exact_fraction`.
+  size_t partial_level_page_count_ = 0;
   bool is_partial_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "storage/pack/tree_pack_plan.h"
 
 #include <map>
+#include <optional>
 
 namespace wakedb {
 namespace {
@@ -29,6 +30,11 @@ class TreePackPlanner {
 
   void SelectChoices() {
     while (!choices_.empty()) SelectIfItFits(choices_.extract(choices_.begin()).mapped());
+    // Without this, a level that is slightly too large would cost a GET for each of its pages.
+    if (!partial_choice_) return;
+    const double remaining_bytes = (1 - kReservedFraction) * max_bytes_ - total_bytes_;
+    partial_choice_->level->exact_fraction =
+        std::max(remaining_bytes / partial_choice_->added_bytes, 0.0);
   }
 
  private:
@@ -58,8 +64,13 @@ class TreePackPlanner {
         choice.form == LevelForm::kOutlines && choice.added_bytes <= kReservedFraction * max_bytes_;
     const double limit_bytes =
         may_use_reserve || !allows_outlines_ ? max_bytes_ : (1 - kReservedFraction) * max_bytes_;
-    if (total_bytes_ + choice.added_bytes > limit_bytes) return;
     TreeLevel* const level = choice.level;
+    if (total_bytes_ + choice.added_bytes > limit_bytes) {
+      if (!partial_choice_ && level && level->form == LevelForm::kOutlines &&
+          choice.added_bytes > 0)
+        partial_choice_ = choice;
+      return;
+    }
     if (level && level->form == LevelForm::kOmitted) {
       if (page_count_ + level->page_count > kMaxTreePackSourcePages) return;
       page_count_ += level->page_count;
@@ -81,6 +92,8 @@ class TreePackPlanner {
   const bool allows_outlines_;
   // By bytes per unit of gain.
   std::multimap<double, Choice> choices_;
+  // The best choice of exact pages in place of outlines that did not fit.
+  std::optional<Choice> partial_choice_;
   double total_bytes_ = 0;
   double page_count_ = 0;
 };
@@ -95,7 +108,8 @@ size_t PlanTreePack(std::span<TreePlan> trees, size_t max_bytes, size_t page_siz
   double outline_bytes = 0;
   for (const TreePlan& tree : trees) {
     for (const TreeLevel& level : tree.levels) {
-      if (level.form == LevelForm::kOutlines) outline_bytes += level.outline_bytes;
+      if (level.form == LevelForm::kOutlines)
+        outline_bytes += (1 - level.exact_fraction) * level.outline_bytes;
     }
   }
   return outline_bytes;

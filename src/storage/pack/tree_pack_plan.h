@@ -21,6 +21,8 @@ struct TreeLevel {
   double outline_bytes = 0;
   double exact_bytes = 0;
   LevelForm form = LevelForm::kOmitted;
+  // With kOutlines: the share of the pages, from the highest keys down, that is exact instead.
+  double exact_fraction = 0;
 };
 
 struct TreePlan {
@@ -32,8 +34,9 @@ struct TreePlan {
   bool includes_rightmost_path = false;
 };
 
-// Sets each `form` and `includes_rightmost_path`, in descending order of gain per byte. The levels
-// above one that is not omitted are not omitted either. Returns the bytes of the outlines.
+// Sets each `form`, `exact_fraction` and `includes_rightmost_path`, in descending order of gain per
+// byte. The levels above one that is not omitted are not omitted either. Returns the bytes of the
+// outlines.
 size_t PlanTreePack(std::span<TreePlan> trees, size_t max_bytes, size_t page_size,
                     bool allows_outlines);
 

@@ -82,6 +82,21 @@ void AddTable(PageNumber root, PageQueue& queue, SchemaSurvey& schema,
   });
 }
 
+// The first leaf of FTS5's data table lists the segments, so every search and write reads it.
+bool IsFullTextDataTable(std::string_view schema_record) {
+  constexpr size_t kSqlColumnIndex = 4;
+  return ReadColumn(schema_record, kSqlColumnIndex)
+      .ends_with("_data'(id INTEGER PRIMARY KEY, block BLOB)");
+}
+
+void AddLeftmostPath(PageNumber first_page, PageQueue& queue, SchemaSurvey& schema) {
+  queue.AddPage(first_page, [&](PageNumber page_number, std::string_view image) {
+    schema.pages.push_back(page_number);
+    const auto page = BtreePage::ParseImage(page_number, image.substr(0, schema.usable_size));
+    if (page) AddLeftmostPath(page->GetChild(0), queue, schema);
+  });
+}
+
 void AddRightmostPath(PageNumber first_page, size_t usable_size, PageQueue& queue, TreePlan& tree) {
   queue.AddPage(first_page, [&, usable_size](PageNumber page_number, std::string_view image) {
     const auto page = BtreePage::ParseImage(page_number, image.substr(0, usable_size));
@@ -157,6 +172,7 @@ Result<SchemaSurvey> SurveySchema(const HistorySnapshot& snapshot, size_t max_pa
   SchemaSurvey schema;
   PageQueue queue(snapshot, max_page_count);
   std::vector<PageNumber> statistics_roots;
+  std::vector<PageNumber> full_text_roots;
   AddTable(1, queue, schema, [&](std::string_view record) {
     const PageNumber root_page = ReadRootPage(record);
     const std::string_view name = ReadColumn(record, 1);
@@ -164,10 +180,12 @@ Result<SchemaSurvey> SurveySchema(const HistorySnapshot& snapshot, size_t max_pa
       statistics_roots.push_back(root_page);
     } else if (root_page > 1 && schema.root_pages.size() < kMaxTreeCount) {
       schema.root_pages.push_back(root_page);
+      if (IsFullTextDataTable(record)) full_text_roots.push_back(root_page);
     }
   });
   RETURN_IF_ERROR(queue.VisitPages(context));
   for (const PageNumber root : statistics_roots) AddTable(root, queue, schema, [](auto) {});
+  for (const PageNumber root : full_text_roots) AddLeftmostPath(root, queue, schema);
   RETURN_IF_ERROR(queue.VisitPages(context));
   return schema;
 }

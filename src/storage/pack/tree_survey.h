@@ -14,7 +14,7 @@ struct SchemaSurvey {
   // The page size less the reserved bytes.
   size_t usable_size = 0;
   // What opening a connection reads: the B-tree and overflow pages of the schema table, and then
-  // those of the statistics tables.
+  // those of the statistics tables and the first leaf of each full-text index.
   std::vector<PageNumber> pages;
   std::vector<PageNumber> root_pages;
 };

@@ -26,7 +26,8 @@ struct Configuration {
   StorageOptions storage;
   std::string profile = "s3";
   SqlOptions sql{.read_statement_timeout = 1h};
-  StoreSchedulerOptions scheduler;
+  // As over TLS.
+  StoreSchedulerOptions scheduler{.min_cancelled_get_bytes = 4 * kMiB};
   size_t wake_count = 3000;
   std::vector<double> class_weights = {30, 30, 20, 10, 10};
   bool prints_details = false;
@@ -88,6 +89,7 @@ class WakeExperiment {
     }
     const double count = configuration_.wake_count;
     bucket_.SetProfile("local");
+    fmt::print(" {:.0f} |", bench::GetQuantileMs(total_latency_, 0.99));
     fmt::print(" {:.1f} | {:.1f} | {:.2f} | {:.2f} |", layer_usage_.store_request_count / count,
                get_count_ / count, layer_usage_.store_read_bytes / count / 1e6,
                get_bytes_ / count / 1e6);
@@ -111,11 +113,12 @@ class WakeExperiment {
   void PrintDetails() {
     for (const auto& [name, totals] : variants_) {
       const double count = totals.latency.GetCount();
-      fmt::print("  {}: {:.0f} / {:.0f} ms, {:.1f} layer GETs of {:.0f} KB, {:.1f} attempts\n",
-                 name, bench::GetQuantileMs(totals.latency, 0.5),
-                 bench::GetQuantileMs(totals.latency, 0.99),
-                 totals.layer_usage.store_request_count / count,
-                 totals.layer_usage.store_read_bytes / count / 1000, totals.get_count / count);
+      fmt::print(
+          "  {}: {:.0f} / {:.0f} / {:.0f} ms, {:.1f} layer GETs of {:.0f} KB, {:.1f} attempts\n",
+          name, bench::GetQuantileMs(totals.latency, 0.5),
+          bench::GetQuantileMs(totals.latency, 0.9), bench::GetQuantileMs(totals.latency, 0.99),
+          totals.layer_usage.store_request_count / count,
+          totals.layer_usage.store_read_bytes / count / 1000, totals.get_count / count);
     }
     for (const PackKind kind : kPackKinds) {
       auto object = bucket_.GetObject(MakePackKey(kind, TestDatabase::kName), {}, {kNoDeadline});
@@ -156,6 +159,7 @@ class WakeExperiment {
     TestSession session(database_, configuration_.sql);
     RunOperation(session, operation);
     latencies_[variant.class_index].RecordValue((GetTime() - start_time).count());
+    total_latency_.RecordValue((GetTime() - start_time).count());
     VariantTotals& totals = variants_[variant.name];
     totals.latency.RecordValue((GetTime() - start_time).count());
     SleepFor(3s);  // Longer than a stalled request.
@@ -173,6 +177,7 @@ class WakeExperiment {
   const StoredSnapshot base_;
   const std::shared_ptr<ObjectStore> store_;
   std::array<bench::Histogram, bench::kWakeClassCount> latencies_;
+  bench::Histogram total_latency_;
   std::map<std::string, VariantTotals> variants_;
   Usage layer_usage_;
   uint64_t get_count_ = 0;
@@ -205,13 +210,19 @@ void LoadStoredDatabase(const std::filesystem::path& bucket_directory, std::stri
 
 void RunExperiments(TestDatabase& database, const StorageOptions& storage, size_t write_count) {
   const auto dataset = LoadDataset(database);
+  // As in a node's import, the first write verifies the indexes on expressions.
+  {
+    TestSession session(database, {.write_statement_timeout = 1h});
+    RunOperation(session, dataset->BuildOperation(bench::OperationKind::kPointUpdate, 0), "COMMIT");
+  }
+  WAKEDB_CHECK(database.FlushTail());
   if (write_count > 0) WriteHistory(database, *dataset, write_count);
   PrintLayout(database, storage);
   const SharedBytes manifest = ShareBytes(SerializeValue(*database.GetPages().GetBase()));
   WAKEDB_CHECK(database.GetBucket()->PutObject(kManifestKey, manifest, {}, {kNoDeadline}));
   fmt::print(
-      "| Options | W1 | W2 | W3 | W4 | W5 before its commit | Layer GETs | All GETs | Layer MB | "
-      "All MB | Working set KB | Tree pack KB |\n");
+      "| Options | W1 | W2 | W3 | W4 | W5 before its commit | p99 | Layer GETs | All GETs | "
+      "Layer MB | All MB | Working set KB | Tree pack KB |\n");
   for (std::string line; std::getline(std::cin, line);) {
     WakeExperiment(database, *dataset, ParseConfiguration(line, storage)).PrintRow(line);
   }

@@ -1,0 +1,57 @@
+# Predicting rows from an index's dividers, and counting rounds
+
+## Problem
+
+The slowest 1% of a wake storm are page loads. The node reported 6.1 rounds for a `uuid` wake against a minimum of 3.4, 22 against 11 for its page load, and 6 against 3 for a `shop` list.
+
+## Method
+
+`wake_experiments` and `cold_sql_experiments` on 2 GB in virtual time, on the profile `s3`, with a temporary trace of each prefetch and each wait, labelled with the page's B-tree and level from `dbstat`.
+CPU time is free there. A page load is a tenth of the mix, so the storm's p99 is about the page load's p90. That quantile varies by about 8 ms between runs of 450 page loads.
+
+## Most of the excess was the counter
+
+`rounds` counted every wait. A list of 20 rows waits for the first, then for each later one that is slower than all before it: 3.6 times on average, within one parallel round.
+A wait now counts only if its request was made after the last counted wait had ended. The count is that of the requests in series on the query's critical path. It still exceeds the depth of the
+dependencies where chains of two or more requests overlap, and it is lower where a chain completes behind one slow request.
+
+The traces of the page loads show these real rounds:
+
+| Schema | Dependent leaves and the first round | Further rounds | Their cause |
+|---|---|---|---|
+| `shop` | 9 | 0 | |
+| `chat` | 14 | 0 | |
+| `uuid` | 11 | 2 | Each list waits for the lowest interior level of `tasks`, whose outlines would take 2.2 MB |
+
+So only a design that breaks a dependency between leaves could help `shop` and `chat`.
+
+## Design
+
+A lookup through a secondary index reads the index's leaf to learn a rowid. But each divider of an index ends with a rowid too. If the index is in about the order of insertion (a ULID, a version 7 UUID,
+a creation time, or the key of a parent row whose children are inserted with it), the two dividers around the missing leaf bound its rowids. A pass requests the table's leaves for that range with the index's leaf.
+They are adjacent in their layer, so they take the one GET that the row would have taken a round later.
+
+- **The guest only reports** that a column of the unknown row is needed, and names the missing child. A covering index, or a row behind a filter on unknown values, predicts nothing.
+- **The host descends the table** through exact pages and outlines. It reads no leaf, so it decodes none of the pages that the query will not use.
+- **Two adjacent pairs of dividers must be close,** within a quarter of the page size in rowids. With one pair, random indexes of tables with a few thousand rows often passed.
+- **A range takes at most 64 KiB of pages.** With 128 KiB, no schema or application changed by more than the noise, and a fetch of that size is decoded whole in advance.
+- **Outlines keep the rowids** of such pages, in a section that earlier releases skip. That adds 83 KB to the pack of `chat`. Outlines that an earlier release wrote lack them until their pages change or are compacted.
+- **Predicted pages are not findings of the pass.** A warm connection therefore still treats the statement as a lookup and skips the clone.
+
+## Result
+
+900 wakes with `--mix 2,0,3,5,0`, with the limit set to 0 and to 64 KiB. Cells are p50 / p90 in ms.
+
+| Schema | Page load before | After | Join before | After | GETs of a page load | Its KB |
+|---|---|---|---|---|---|---|
+| `chat` | 461 / 535 | 388 / 456 | 246 / 286 | 202 / 236 | 149, 151 | 2,065, 2,950 |
+| `shop` | 256 / 316 | 237 / 292 | 193 / 231 | 170 / 234 | 27, 27 | 199, 203 |
+
+The join of `shop` takes 82 GETs instead of 73, because its `LIMIT` guesses twice the orders that it needs. `helpdesk`, `metering` and `documents` changed by less than the noise, and `uuid` has no such index.
+Of 31 first queries of three applications, the three that join `line_items` to orders gained 19 to 29 ms. One of them takes 113 GETs instead of 99.
+
+## Two smaller changes
+
+- **A level may be exact in part.** The rowids pushed the lowest interior level of `messages` 20 KB over the limit for exact pages, and all of it became outlines: a list took 38 GETs and 920 KB instead of 28 and 230.
+  The rows of `chat` above have that defect on both sides. The best level that does not fit now fills the remaining bytes, from its highest keys down.
+- **The tree pack holds the first leaf of each FTS5 index,** which lists its segments. The two searches of `wiki` went from 218 and 178 ms to 176 and 149.
