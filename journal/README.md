@@ -13,6 +13,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [When a database sleeps](sleep-policy.md)
 - [Membership and failure detection](membership.md)
 - [Reads on a store that is slower than the lease](slow-store.md)
+- [A node that writes heartbeats but cannot serve](resignation.md)
 - [Takeover: scanning, sealing and detecting lost segments](takeover.md)
 - [A takeover at the cost of a wake](takeover-cost.md)
 - [Rolling restart under load](rolling-restart.md)

@@ -5,5 +5,5 @@
   A replica that had no read for 15 s also answered 503 to a bound of 3 s. One with continuous reads served them.
   If the store refuses all its PUTs, another node takes over and both succeed.
 - **Cause (from reading):** The log renews the lease, but takeovers depend on heartbeats and peer probes, which still succeed.
-- **Fix:** None. The node could stop its heartbeats when its lease expires. But if the fault affects the log PUTs of every node, that marks all of them as stopped while none can seal a stream. It was not attempted.
-- **Test:** `open/core-78-*`.
+- **Fix:** The node compares its path with those of its peers, and [resigns](../resignation.md).
+- **Test:** `tests/regressions/failover/owner-without-log-resigns.slow.js`.

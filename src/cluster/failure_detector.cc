@@ -54,6 +54,8 @@ Member* FailureDetector::RecordHeartbeat(const Heartbeat& heartbeat) {
     member.first_read_time.reset();
   }
   member.state = std::max(member.state, heartbeat.state);
+  member.resignation_sequence =
+      std::max(member.resignation_sequence, heartbeat.resignation_sequence);
   return &member;
 }
 
@@ -65,12 +67,13 @@ void FailureDetector::RecordLocalWrite(const Heartbeat& heartbeat) {
   RecordHeartbeat(heartbeat);
 }
 
-void FailureDetector::RecordAnswer(Member& member) const {
+void FailureDetector::RecordAnswer(Member& member, Duration round_trip) const {
   // A member that was paused or starved of CPU has had no chance to write.
   if (IsSilent(member) && GetTime() - member.advance_time < kMaxStarvationTime) {
     member.first_read_time.reset();
   }
   member.answer_silence = 0s;
+  member.round_trip = round_trip;
   member.needs_answer = false;
 }
 
@@ -161,7 +164,7 @@ bool FailureDetector::NeedsProbes(const Member& member) const {
   if (member.node == local_node_ || member.HasEnded()) return false;
   const uint64_t pair_hash = ComputeChecksum(member.node->id, ComputeChecksum(local_node_->id));
   return !member.is_verified || member.needs_answer || IsSilent(member) || member.is_clock_ahead ||
-         member.node->region == local_node_->region ||
+         member.HasResigned() || member.node->region == local_node_->region ||
          pair_hash / kRemoteProberCount <= UINT64_MAX / members_.size() ||
          // Its report must not count against another node after it was withdrawn.
          !member.heartbeat.reachability.silent_nodes.empty() ||
@@ -189,7 +192,7 @@ bool FailureDetector::IsUnresponsive(const Member& member) const {
 }
 
 bool FailureDetector::IsReplaceable(const Member& member) const {
-  if (!member.has_stopped) return false;
+  if (!member.has_stopped) return member.HasResigned() || (!member.HasEnded() && IsDown(member));
   return std::ranges::any_of(members_, [&](const auto& entry) {
     const Member& peer = entry.second;
     if (peer.node->region != member.node->region || peer.has_stopped || !peer.is_verified ||
@@ -209,7 +212,7 @@ bool FailureDetector::IsInLocalWriteOutage(const Member& member) const {
          GetLocalWriteAge() > options_.failure_timeout && !IsReplaceable(member);
 }
 
-ReachabilityReport FailureDetector::GetReachability() const {
+ReachabilityReport FailureDetector::GetReachability(FormatLevel level) const {
   ReachabilityReport report;
   for (const auto& [id, member] : members_) {
     if (member.probe_silence < options_.failure_timeout / 2) ++report.prober_count;
@@ -220,6 +223,8 @@ ReachabilityReport FailureDetector::GetReachability() const {
       report.refusing_nodes.push_back(member.node->incarnation);
     } else if (member.answer_silence >= options_.failure_timeout) {
       report.silent_nodes.push_back(member.node->incarnation);
+    } else if (member.round_trip > options_.heartbeat_interval && level >= FormatLevel::kV4) {
+      report.slow_nodes.push_back(member.node->incarnation);
     }
   }
   // When a partition heals, probes arrive before answers do. An isolated node must not gain rank
@@ -231,12 +236,24 @@ ReachabilityReport FailureDetector::GetReachability() const {
   return report;
 }
 
+std::vector<const Heartbeat*> FailureDetector::ListRegionalHeartbeats() const {
+  std::vector<const Heartbeat*> heartbeats;
+  for (const auto& [id, member] : members_) {
+    if (member.node->region == local_node_->region && member.state == NodeState::kActive &&
+        member.is_verified && GetTime() - member.advance_time < options_.failure_timeout) {
+      heartbeats.push_back(&member.heartbeat);
+    }
+  }
+  return heartbeats;
+}
+
 std::vector<NodeStatus> FailureDetector::ListNodes() const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(members_.size());
   for (const auto& [id, member] : members_) {
     const bool is_up = member.is_verified && !IsDown(member);
-    nodes.push_back({member.node, is_up ? member.state : NodeState::kDown, member.is_clock_ahead});
+    nodes.push_back({member.node, is_up ? member.state : NodeState::kDown, member.is_clock_ahead,
+                     member.HasResigned()});
   }
   return nodes;
 }

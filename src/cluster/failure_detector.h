@@ -14,6 +14,8 @@ struct Member {
   TimePoint advance_time;
   // The announced state, which can be ahead of the stored one.
   NodeState state = NodeState::kActive;
+  // Likewise.
+  uint64_t resignation_sequence = 0;
   NodeLoad load;
   // Its own setting, once a message has carried it.
   Duration failure_timeout{};
@@ -42,9 +44,12 @@ struct Member {
   // pause of this process is not attributed to the member.
   Duration answer_silence{};
   Duration probe_silence = 1h;
+  // Of its last answer.
+  Duration round_trip{};
   // The heartbeat's sequence when the port began to refuse connections.
   std::optional<uint64_t> refusal_sequence;
 
+  bool HasResigned() const { return resignation_sequence % 2 == 1; }
   bool HasEnded() const { return has_stopped || state == NodeState::kDown; }
 };
 
@@ -59,7 +64,7 @@ class FailureDetector {
   // Returns the member, or null if `heartbeat` is of an older incarnation.
   Member* RecordHeartbeat(const Heartbeat& heartbeat);
   void RecordLocalWrite(const Heartbeat& heartbeat);
-  void RecordAnswer(Member& member) const;
+  void RecordAnswer(Member& member, Duration round_trip) const;
   // Records a store read. Returns true if it is the one that shows that the heartbeat has stopped.
   bool RecordRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time);
   // Advances the silence counters by one tick and erases nodes that ended long ago.
@@ -77,7 +82,9 @@ class FailureDetector {
   bool IsReplaceable(const Member& member) const;
   // Whether its heartbeat has stopped while no node of its region, including this one, writes any.
   bool IsInLocalWriteOutage(const Member& member) const;
-  ReachabilityReport GetReachability() const;
+  ReachabilityReport GetReachability(FormatLevel level) const;
+  // Those of this node's region that are active and still advance, whether or not they answer.
+  std::vector<const Heartbeat*> ListRegionalHeartbeats() const;
   std::vector<NodeStatus> ListNodes() const;
   // Of the other nodes that have answered and not ended.
   std::optional<WallTime> ComputeMedianClockOrigin() const;

@@ -21,8 +21,11 @@ struct ReachabilityReport {
   std::vector<UniqueId> refusing_nodes;
   // The number of nodes whose probes reach it.
   uint32_t prober_count = 0;
+  // Incarnations in its region whose last answer took over a heartbeat interval.
+  std::vector<UniqueId> slow_nodes;
 
   WAKEDB_FIELDS(silent_nodes, refusing_nodes, prober_count)
+  WAKEDB_FIELDS_V4(slow_nodes)
 };
 
 struct Heartbeat {
@@ -38,8 +41,11 @@ struct Heartbeat {
   NodeState state = NodeState::kActive;
   std::vector<StreamId> stream_ids;
   ReachabilityReport reachability;
+  // Counts the resignations and the returns, so it is odd while the node has resigned.
+  uint64_t resignation_sequence = 0;
 
   WAKEDB_FIELDS(node, generation, sequence, wall_time, state, stream_ids, reachability)
+  WAKEDB_FIELDS_V4(resignation_sequence)
 };
 
 // Rewrites this node's heartbeat periodically and after each change. Every write is a CAS, so one

@@ -15,7 +15,11 @@ struct NodeStatus {
   NodeRef node;
   NodeState state = NodeState::kActive;
   bool is_clock_ahead = false;
+  // It has found that its peers can serve what it cannot (docs/operations.md#resignation).
+  bool has_resigned = false;
 
+  // Whether background work may be assigned to it.
+  bool IsServing() const { return state == NodeState::kActive && !has_resigned; }
   bool operator==(const NodeStatus&) const = default;
 };
 
@@ -91,18 +95,28 @@ class Membership {
                                    TimePoint deadline) = 0;
 
   // Takeover policy: whether the node's heartbeat has stopped, or a heartbeat read during this call
-  // no longer names `stream_id`, or its region agrees that it is unreachable. False if unknown.
-  // A stop does not count during a write outage of the bucket of this node's own region.
-  // Makes no request while the view shows the node alive with that stream.
+  // no longer names `stream_id` or shows a resignation, or its region agrees that it is
+  // unreachable. False if unknown. A stop does not count during a write outage of the bucket of
+  // this node's own region. Makes no request while the view shows the node alive with that stream.
   virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
                                  StreamId stream_id, TimePoint deadline) = 0;
 
   // Whether the store has shown that the node's heartbeat stopped, and no newer one is known. Such
   // a node may still answer its peers. This node learns it of itself from them.
   virtual bool HasHeartbeatStopped(std::string_view node_id) = 0;
-  // Whether its heartbeat has stopped while that of an active node of its region advances, so that
-  // the other node can take over. False during an outage of the region's bucket.
+  // Whether the other nodes of its region take its databases over: it has resigned, they agree that
+  // it is unreachable, or its heartbeat has stopped while that of one of them advances. False
+  // during an outage of the region's bucket.
   virtual bool IsReplaceable(std::string_view node_id) = 0;
+  // Whether it has answered no probe of this node for the failure timeout.
+  virtual bool IsUnreachable(std::string_view node_id) = 0;
+
+  // Whether this node is one of the few whose absence leaves its region without a broken or slow
+  // link.
+  virtual bool HasFaultyLinks() = 0;
+  // A node that has resigned is in no placement, and its streams are abandoned. It needs format
+  // level 4. Calls must not overlap.
+  virtual void SetResigned(bool has_resigned) = 0;
 
   // `handler` is called once for each live stream of the suspect. `get_next_slot` informs the
   // handlers of the other nodes.

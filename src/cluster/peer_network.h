@@ -24,7 +24,8 @@ enum class PeerMethod : uint8_t {
   kRelocateDatabase,
   kRefreshBinding,
   kRunFleetAction,  // Format level 4.
-  kMaxValue = kRunFleetAction,
+  kProbeStore,      // Format level 4.
+  kMaxValue = kProbeStore,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

@@ -11,8 +11,9 @@ void PlacementTable::SetNodes(const std::vector<NodeStatus>& nodes) {
   for (WorkerCopy& copy : copies_) {
     const std::lock_guard lock(copy.mutex);
     copy.nodes_by_region.clear();
-    for (const auto& [node, state, is_clock_ahead] : nodes) {
-      if (state != NodeState::kActive || is_clock_ahead) continue;
+    for (const NodeStatus& status : nodes) {
+      if (!status.IsServing() || status.is_clock_ahead) continue;
+      const NodeRef& node = status.node;
       copy.nodes_by_region[node->region].emplace_back(std::make_shared<NodeRef>(node), node.get());
     }
   }

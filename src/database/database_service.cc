@@ -6,6 +6,7 @@
 #include "database/balancing/load_balancer.h"
 #include "database/clock_monitor.h"
 #include "database/collection/collector.h"
+#include "database/failover/resignation_monitor.h"
 #include "database/jobs/job_reconciler.h"
 #include "database/memory_controller.h"
 #include "database/purge/cache_sweeper.h"
@@ -72,6 +73,7 @@ class NodeDatabaseService final : public DatabaseService {
         std::bind_front(&StreamManager::GetNextSlot, &streams_));
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
     SpawnFiberOnAnyWorker([this] { RunEvictions(); });
+    StartResignationMonitor(node_, primaries_);
     memory_controller_.StartFibers();
     StartGarbageCollection(node_, catalog_, control_, purges_, request_relocation);
     SpawnFiberOnAnyWorker(

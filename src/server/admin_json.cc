@@ -451,7 +451,8 @@ std::string FormatNodeListing(std::span<const NodeStatus> nodes) {
                        {"region", status.node->region},
                        {"url", status.node->url},
                        {"peer_address", status.node->peer_address.ToString()},
-                       {"state", kStateNames[std::to_underlying(status.state)]}});
+                       {"state", kStateNames[std::to_underlying(status.state)]},
+                       {"has_resigned", status.has_resigned}});
   }
   return FormatJson({{"nodes", std::move(entries)}});
 }

@@ -188,7 +188,8 @@ Status ApiRouter::ServeMonitoringRequest(HttpExchange& exchange) {
   if (path == "/readyz") {
     if (is_draining_) return MakeError(ErrorCode::kUnavailable, "the node is draining");
     if (!context_.databases.IsReady()) {
-      return MakeError(ErrorCode::kUnavailable, "the node has no live log stream or heartbeat");
+      return MakeError(ErrorCode::kUnavailable,
+                       "the node has no live log stream or heartbeat, or other nodes replace it");
     }
   }
   SendJsonResponse(exchange, 200, R"({"status":"ok"})");

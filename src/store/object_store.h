@@ -120,6 +120,8 @@ struct ObjectListing {
   bool is_truncated = false;
 };
 
+class StoreMonitor;
+
 // One bucket, or a prefix of one, with read-after-write consistency. Calls suspend the fiber and
 // may come from any worker. Error messages name the key.
 class ObjectStore {
@@ -153,6 +155,8 @@ class ObjectStore {
   // Whether so many requests wait for the link or the bucket that no wake should start. Refusing a
   // wake before its first request wastes nothing. Never suspends.
   virtual bool IsOverloaded() { return false; }
+  // Null unless it is a scheduled store.
+  virtual StoreMonitor* GetMonitor() { return nullptr; }
   // Whether a request of the caller's worker would be sent at once. If not, the backend opens
   // another connection. Never suspends.
   virtual bool ProbeForIdleConnection(StorePriority /*priority*/) { return true; }

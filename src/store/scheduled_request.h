@@ -139,6 +139,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   // Sends one attempt, its hedges and its probes.
   Result<T> RunHedgedAttempts(const AttemptPermit& permit) {
     const TimePoint start_time = GetTime();
+    first_attempt_time_ = std::min(first_attempt_time_, start_time);
     HedgeDelays hedge_delays = PlanHedges(permit);
     Duration min_delay{};
     for (Duration& delay : hedge_delays)
@@ -316,7 +317,11 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         has_timed_out ? latency : latency - std::min(latency, progress.connection_wait);
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome,
                                           store_latency, size_bytes, scheduling_delay_});
-    if (IsDecided(outcome)) plan_.monitor->RecordAnswer(store_latency, size_bytes);
+    if (outcome != StoreOutcome::kCancelled) {
+      plan_.monitor->RecordAttempt({plan_.operation, plan_.key, IsDecided(outcome), size_bytes,
+                                    store_latency, start_time + latency - first_attempt_time_,
+                                    !IsDecided(outcome) && !IsTransient(result.error())});
+    }
     if (transfer.size_bytes > 0) {
       plan_.hedge_policy->RecordSample(
           plan_.size_bytes,
@@ -377,6 +382,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
                                   ? plan_.monitor->GetBaseTimeout() +
                                         ScaleDuration(1s, *plan_.size_bytes / kMinBytesPerSecond)
                                   : kUnknownSizeTimeout;
+  TimePoint first_attempt_time_ = kNoDeadline;
   // Attempts and read-backs whose completion has not been consumed.
   size_t pending_count_ = 0;
   bool has_undecided_attempt_ = false;

@@ -100,6 +100,8 @@ class ScheduledStore final : public ObjectStore,
     return read_limiter_.IsOverloaded() || write_limiter_.IsOverloaded();
   }
 
+  StoreMonitor* GetMonitor() override { return &monitor_; }
+
  private:
   HedgeSchedule SelectHedgeSchedule(std::optional<ByteRange> range,
                                     const StoreContext& context) const {

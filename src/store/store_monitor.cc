@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/sync.h"
+
 namespace wakedb {
 namespace {
 
@@ -11,18 +13,93 @@ constexpr int kLatencySmoothing = 8;
 // The latency of larger requests depends on the bandwidth.
 constexpr uint64_t kMaxSampledBytes = 256 * kKiB;
 
+constexpr Duration kSlowRequestAge = 500ms;
+constexpr int kMinImpairedScore = 2;
+constexpr int kMaxScore = 8;
+// Exceeds the timeout of an attempt.
+constexpr Duration kImpairmentRetention = 6s;
+
+constexpr std::string_view kProbePrefix = "cluster/probes/";
+// Several packets, also with jumbo frames.
+constexpr size_t kProbeBytes = 16 * kKiB;
+constexpr size_t kProbeCount = 3;
+
+// The first component after the partition prefix.
+std::string_view GetObjectKind(std::string_view key) {
+  if (key.find('/') == 1) key.remove_prefix(2);
+  return key.substr(0, key.find('/'));
+}
+
 }  // namespace
 
-void StoreMonitor::RecordAnswer(Duration latency, uint64_t size_bytes) {
-  const Duration mean = mean_latency_;
-  if (size_bytes <= kMaxSampledBytes &&
-      kTimeoutLatencyRatio * std::max(latency, mean) > kMinBaseTimeout) {
-    mean_latency_ = mean + (latency - mean) / kLatencySmoothing;
+void StoreMonitor::RecordAttempt(const MonitoredAttempt& attempt) {
+  const bool is_small = attempt.size_bytes <= kMaxSampledBytes;
+  if (attempt.is_answered && is_small) RecordLatency(attempt.latency);
+  if (attempt.key.starts_with(kProbePrefix)) {
+    if (!attempt.is_answered) ++failed_probe_attempt_count_;
+    return;
   }
+  const bool is_late = attempt.request_age > kSlowRequestAge;
+  if (attempt.is_final_error || (is_late && (is_small || !attempt.is_answered))) {
+    AddToScore(attempt, 1);
+  } else if (attempt.is_answered && has_impairments_) {
+    AddToScore(attempt, -1);
+  }
+}
+
+void StoreMonitor::RecordLatency(Duration latency) {
+  const Duration mean = mean_latency_;
+  if (kTimeoutLatencyRatio * std::max(latency, mean) > kMinBaseTimeout)
+    mean_latency_ = mean + (latency - mean) / kLatencySmoothing;
+}
+
+void StoreMonitor::AddToScore(const MonitoredAttempt& attempt, int amount) {
+  const std::pair name(std::string(GetObjectKind(attempt.key)), IsWrite(attempt.operation));
+  const std::lock_guard lock(mutex_);
+  Impairment& impairment = impairments_[name];
+  impairment = {std::min(impairment.score + amount, kMaxScore), GetTime()};
+  if (impairment.score <= 0) impairments_.erase(name);
+  has_impairments_ = !impairments_.empty();
 }
 
 Duration StoreMonitor::GetBaseTimeout() const {
   return std::max(kMinBaseTimeout, kTimeoutLatencyRatio * mean_latency_.load());
+}
+
+std::vector<std::string> StoreMonitor::ListImpairedKinds() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(impairments_, [](const auto& entry) {
+    return GetTime() - entry.second.update_time > kImpairmentRetention;
+  });
+  has_impairments_ = !impairments_.empty();
+  std::vector<std::string> kinds;
+  for (const auto& [name, impairment] : impairments_) {
+    if (impairment.score >= kMinImpairedScore) kinds.push_back(name.first);
+  }
+  return kinds;
+}
+
+Result<Duration> ProbeStorePath(ObjectStore& store, std::string_view kind, std::string_view region,
+                                Duration timeout) {
+  const auto count_failures = [monitor = store.GetMonitor()] {
+    return monitor != nullptr ? monitor->GetFailedProbeAttemptCount() : 0;
+  };
+  const uint64_t initial_failure_count = count_failures();
+  const TimePoint start_time = GetTime();
+  const StoreContext context{start_time + timeout, StorePriority::kCommit};
+  const SharedBytes bytes = ShareBytes(std::string(kProbeBytes, '\0'));
+  RETURN_IF_ERROR(RunConcurrently(kProbeCount, kProbeCount, [&](size_t index) -> Status {
+    const std::string key = fmt::format("{}{}/{}/{}", kProbePrefix, kind, region, index);
+    RETURN_IF_ERROR(store.PutObject(key, bytes, {}, context));
+    RETURN_IF_ERROR(store.GetObject(key, std::nullopt, context));
+    return {};
+  }));
+  // Their retries often pass a path that refuses most requests.
+  if (const uint64_t count = count_failures() - initial_failure_count; count >= kProbeCount) {
+    return MakeError(ErrorCode::kUnavailable, "{} attempts to access {}{}/ failed", count,
+                     kProbePrefix, kind);
+  }
+  return GetTime() - start_time;
 }
 
 }  // namespace wakedb

@@ -1,25 +1,64 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
 
 #include "store/object_store.h"
 
 namespace wakedb {
 
+struct MonitoredAttempt {
+  StoreOperation operation;
+  std::string_view key;
+  bool is_answered = false;
+  uint64_t size_bytes = 0;
+  // Without the wait for a connection.
+  Duration latency{};
+  // Since the first attempt of its request.
+  Duration request_age{};
+  // Whether it has failed with an error that no retry follows.
+  bool is_final_error = false;
+};
+
 // What the attempts of one node show of its path to one bucket. While the bucket answers at its
 // usual speed, recording an attempt writes no shared memory. Thread-safe.
 class StoreMonitor {
  public:
-  // For an attempt that the store has answered.
-  void RecordAnswer(Duration latency, uint64_t size_bytes);
+  void RecordAttempt(const MonitoredAttempt& attempt);
 
   // The part of a first attempt's timeout that does not depend on its size. It follows the latency,
   // so that a uniformly slow store does not make every first attempt time out.
   Duration GetBaseTimeout() const;
 
+  // Returns the kinds of object, such as "log", for which most recent reads or most recent writes
+  // were slow or failed. The cause may be the bucket, the path or this node's load.
+  std::vector<std::string> ListImpairedKinds();
+  uint64_t GetFailedProbeAttemptCount() const { return failed_probe_attempt_count_; }
+
  private:
+  struct Impairment {
+    // Bad attempts minus good ones.
+    int score = 0;
+    TimePoint update_time;
+  };
+
+  void RecordLatency(Duration latency);
+  void AddToScore(const MonitoredAttempt& attempt, int amount);
+
   // Of small requests. Concurrent updates may lose a sample.
   std::atomic<Duration> mean_latency_{};
+  std::atomic<uint64_t> failed_probe_attempt_count_ = 0;
+  std::atomic<bool> has_impairments_ = false;
+  std::mutex mutex_;
+  // By kind, and whether it is for writes.
+  std::map<std::pair<std::string, bool>, Impairment> impairments_;
 };
+
+// Writes and reads a few objects whose keys have `kind`, and returns the time that this took. It
+// fails after `timeout`, or if they needed as many retries. The nodes of `region` share the
+// objects.
+Result<Duration> ProbeStorePath(ObjectStore& store, std::string_view kind, std::string_view region,
+                                Duration timeout);
 
 }  // namespace wakedb

@@ -28,11 +28,9 @@ void ReportFailure(std::string_view path, const Status& status) {
 
 bool IsAssignedToNode(const NodeContext& node, std::string_view key_prefix) {
   std::vector<std::string> node_ids;
-  for (const auto& [peer, state, is_clock_ahead] : node.membership.ListNodes()) {
-    if (state == NodeState::kActive &&
-        &node.stores.GetStore(peer->region) == &node.GetLocalStore()) {
-      node_ids.push_back(peer->id);
-    }
+  for (const NodeStatus& peer : node.membership.ListNodes()) {
+    if (peer.IsServing() && &node.stores.GetStore(peer.node->region) == &node.GetLocalStore())
+      node_ids.push_back(peer.node->id);
   }
   return !node_ids.empty() && *SelectPlacement(node_ids, key_prefix) == node.GetLocalNode().id;
 }

@@ -52,7 +52,7 @@ class JobReconciler {
   std::vector<ObjectInfo> SelectAssignedObjects(std::vector<ObjectInfo> objects) const {
     std::vector<std::string> node_ids;
     for (const NodeStatus& peer : node_.membership.ListNodes()) {
-      if (peer.state == NodeState::kActive) node_ids.push_back(peer.node->id);
+      if (peer.IsServing()) node_ids.push_back(peer.node->id);
     }
     std::erase_if(objects, [&](const ObjectInfo& object) {
       return node_ids.empty() || *SelectPlacement(node_ids, object.key) != node_.GetLocalNode().id;

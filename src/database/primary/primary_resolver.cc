@@ -30,6 +30,20 @@ prometheus::Counter& RegisterCachedWakeCounter(const std::string& outcome) {
                          "Wakes that started on a cached manifest.", {{"outcome", outcome}});
 }
 
+// Fails while the other nodes of its region should own the databases in place of this one.
+Status CheckMayClaim(const NodeContext& node) {
+  const std::string& node_id = node.GetLocalNode().id;
+  if (!node.membership.IsReplaceable(node_id)) return node.clock.CheckLead();
+  return MakeError(ErrorCode::kUnavailable, "node {} has resigned or is considered down", node_id);
+}
+
+// An owner learns of a move from a request or at its next flush. If no request reaches it, only a
+// seal can end its epoch.
+bool BlocksMove(const NodeContext& node, const Manifest& manifest) {
+  return manifest.owner->region != manifest.primary_region &&
+         node.membership.IsUnreachable(manifest.owner->node_id);
+}
+
 }  // namespace
 
 Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimePoint deadline) {
@@ -49,7 +63,7 @@ Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
 Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name,
                                 const Manifest& manifest, TimePoint deadline) {
   const std::optional<Owner>& owner = manifest.owner;
-  if (!owner ||
+  if (!owner || BlocksMove(node, manifest) ||
       node.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id, deadline))
     return PlacePrimary(node, manifest.primary_region, name);
   return FindOwnerNode(node, *owner, deadline);
@@ -259,7 +273,8 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   // whose outcome was unknown. The log has no record of that epoch. A database's own stream has
   // stopped with its primary, and is taken over.
   const bool has_other_owner = owner && owner->stream_id != streams_.GetLiveStreamId();
-  if (has_other_owner && !takeovers_.MayTakeOver(*owner, deadline)) {
+  if (has_other_owner && !BlocksMove(node_, manifest) &&
+      !takeovers_.MayTakeOver(*owner, deadline)) {
     ASSIGN_OR_RETURN(NodeRef remote, FindOwnerNode(node_, *owner, deadline));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
@@ -275,10 +290,9 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
-  if (const Status clock_status = node_.clock.CheckLead(); !clock_status && !has_own_claim) {
+  if (const Status allowed = CheckMayClaim(node_); !allowed && !has_own_claim) {
     NodeRef remote = node_.membership.GetPlacement(manifest.primary_region, name);
-    if (!remote || remote->id == node_.GetLocalNode().id)
-      return std::unexpected(clock_status.error());
+    if (!remote || remote->id == node_.GetLocalNode().id) return std::unexpected(allowed.error());
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
   // Only the wake of a sleeping database needs admission.

@@ -77,6 +77,26 @@ export const ENVIRONMENT_FAULTS: Record<string, Fault> = {
 
 /** Environment faults that run only if `--faults` names them. */
 export const OPTIONAL_FAULTS: Record<string, Fault> = {
+  // No lease arrives in time, so each read needs a store request of its own.
+  "slow-store": ({ cluster }) =>
+    cluster.network.delayTraffic(
+      (sender) => sender === STORE_NAME,
+      1000,
+      () => sleep(8000),
+    ),
+  // The node still writes heartbeats, and must resign.
+  "slow-store-path": (driver, target) =>
+    driver.cluster.network.delayTraffic(
+      (sender, receiver) => sender === STORE_NAME && receiver === target.node.name,
+      1000,
+      () => driver.waitForTakeover(target),
+    ),
+  // One end must resign.
+  "broken-link": (driver) =>
+    driver.blockTraffic(
+      (...names) => names.includes("us-node1") && names.includes("us-node2"),
+      () => sleep(8000),
+    ),
   // Shorter than idle_transaction_timeout, so a transaction outlives the failure of its request.
   "reset-peers": async ({ cluster: { network, nodes }, random }, { node: owner }) => {
     for (let count = 0; count < 8; count++) {

@@ -61,6 +61,28 @@ export class Network {
     return this.blockTraffic(filter, action);
   }
 
+  /** Delays each byte of the matching traffic by `delayMs` while `action` runs. */
+  async delayTraffic(filter: TrafficFilter, delayMs: number, action: () => Promise<unknown>) {
+    const queues = new Map<Flow, { dueTime: number; chunk: Buffer }[]>();
+    const forwardChunks = (now: number) => {
+      for (const flow of this.flows) {
+        if (!flow.matchesFilter(filter)) continue;
+        const queue = queues.get(flow) ?? [];
+        queues.set(flow, queue);
+        for (let chunk; (chunk = flow.input.read() as Buffer | null); )
+          queue.push({ dueTime: performance.now() + delayMs, chunk });
+        while (queue[0] && queue[0].dueTime <= now) flow.output.write(queue.shift()?.chunk ?? "");
+        if (queue.length === 0 && flow.input.readableEnded) flow.output.end();
+      }
+    };
+    await this.blockTraffic(filter, async () => {
+      const timer = setInterval(() => forwardChunks(performance.now()), 10);
+      await action();
+      clearInterval(timer);
+      forwardChunks(Infinity);
+    });
+  }
+
   private addFlow(input: Socket, output: Socket, matchesFilter: Flow["matchesFilter"]): void {
     const flow = { input, output, matchesFilter, isBlocked: true };
     this.flows.add(flow);

@@ -33,6 +33,7 @@ class FaultInjector {
         {"pause", &FaultInjector::PauseNode, true},
         {"link_partition", &FaultInjector::BlockLinks},
         {"store_partition", &FaultInjector::BlockStoreAccess},
+        {"impaired_store_path", &FaultInjector::ImpairStorePath},
         {"false_suspicion", &FaultInjector::SuspectAllNodes},
         {"unnoticed_takeover", &FaultInjector::TakeOverUnnoticed},
         {"racing_takeover", &FaultInjector::TakeOverWithSlowLog},
@@ -175,6 +176,18 @@ class FaultInjector {
   void BlockStoreAccess(const std::string& node_id) {
     NodeFaults& faults = targets_.node_faults[node_id];
     SetUntilFaultEnd(DrawOneIn(2) ? faults.drops_store_requests : faults.drops_store_replies);
+  }
+
+  // Long enough for the node to resign.
+  void ImpairStorePath(const std::string& node_id) {
+    NodeFaults& faults = targets_.node_faults[node_id];
+    faults.impaired_key_part = DrawKeyPart();
+    faults.refuses_store_writes = DrawOneIn(2);
+    faults.store_delay = DrawValue<Duration>({0s, 700ms, 1500ms});
+    SleepFor(4s);
+    WaitForFaultEnd();
+    faults.refuses_store_writes = false;
+    faults.store_delay = 0s;
   }
 
   void SuspectAllNodes(const std::string& node_id) {

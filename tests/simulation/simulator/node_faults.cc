@@ -40,6 +40,11 @@ class FaultyStore final : public ObjectStore {
                         const StoreContext& context, const std::string& key,
                         const auto&... arguments) {
     ReportAccess(key);
+    if (key.contains(faults_.impaired_key_part)) {
+      if (faults_.refuses_store_writes && IsWrite(operation))
+        return MakeStoreError(ErrorCode::kOverloaded, operation, key, "refused on the path");
+      if (faults_.store_delay > 0s) SleepFor(faults_.store_delay);
+    }
     if (!faults_.drops_store_requests) {
       Result<T> result = (*backend_.*method)(key, arguments..., context);
       ReportAccess(key);
@@ -82,6 +87,12 @@ class FaultyMembership final : public Membership {
     return backend_->HasHeartbeatStopped(node_id);
   }
   bool IsReplaceable(std::string_view node_id) override { return backend_->IsReplaceable(node_id); }
+  bool IsUnreachable(std::string_view node_id) override { return backend_->IsUnreachable(node_id); }
+  bool HasFaultyLinks() override { return backend_->HasFaultyLinks(); }
+  void SetResigned(bool has_resigned) override {
+    faults_.resignation_count += has_resigned;
+    backend_->SetResigned(has_resigned);
+  }
   bool IsSuspect(std::string_view node_id) override { return backend_->IsSuspect(node_id); }
   bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
     return backend_->WaitWhileSuspect(node_id, deadline);

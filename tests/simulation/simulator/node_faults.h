@@ -9,11 +9,16 @@ namespace wakedb {
 struct NodeFaults {
   bool drops_store_requests = false;
   bool drops_store_replies = false;
+  // For the requests whose key has `impaired_key_part`.
+  Duration store_delay{};
+  bool refuses_store_writes = false;
+  std::string impaired_key_part;
   // The node places every database on itself and considers every other node's stream abandoned.
   bool suspects_all_nodes = false;
   // Other nodes seem to have capacity for any database, so an overloaded node hands off all of
   // them.
   bool underestimates_peer_load = false;
+  mutable size_t resignation_count = 0;
   // If set, runs in the node's process before each store request and after each reply.
   std::function<void(const std::string& key)> observe_store_access;
 };

@@ -138,6 +138,8 @@ void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& 
   if (DrawOneIn(3)) tasks.SpawnTask([&] { RunMoves(workload, schedule); });
   workload.event_counts["fault"] = InjectFaults(targets, schedule);
   tasks.JoinAll();
+  for (const auto& [node_id, faults] : targets.node_faults)
+    workload.event_counts["resignation"] += faults.resignation_count;
   for (const auto* names : {&workload.permanent_names, &workload.transient_names}) {
     for (const std::string& name : *names)
       tasks.SpawnTask([&workload, name] { CheckFinalState(workload, name); });

@@ -1,5 +1,6 @@
-// F10, O7: the store refuses the log PUTs of one node, but accepts its heartbeats. The node loses its
-// lease, and no other node takes over, so writes fail. The control refuses all its PUTs.
+// The store refuses the log PUTs of one node, but accepts its heartbeats. Another node must take its database over.
+// CONTROL=1 refuses all its PUTs.
+// Bug id: core-78.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { startProbe } from "../support/stress_common.js";

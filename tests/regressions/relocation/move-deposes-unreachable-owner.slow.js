@@ -1,5 +1,6 @@
 // A database must be able to leave a region whose node no peer reaches, although that node still writes heartbeats.
 // CONTROL=1 kills the node instead.
+// Bug id: K34.
 import { startTcpProxy } from "../support/core_cluster.js";
 import { IS_CONTROL, findFreePort, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
