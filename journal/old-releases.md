@@ -42,7 +42,7 @@ The fixture scripts also pass with the clocks 400 days later. With clocks before
 | Stored data, too large: imported with stale indexes | `delete-skips-unbuilt-index`, `delete-survives-unbuilt-index`, `failed-rebuild-keeps-valid-indexes`, `foreign-key-check-starts-rebuild`, `index-rebuild-lets-writes-proceed`, `indexed-join-finishes`, `large-json-index-accepts-inserts`, `rebuild-survives-cancelled-writes`, `replica-cursor-requests-rebuild`, `replica-requests-rebuild`, `restart-after-rebuild-commits-once` |
 | Mixed cluster with stale indexes: imported, with a 0.3.0 primary | `open/sql-122`, `cold-replica-survives-isolated-primary`, `forwarded-read-survives-isolated-primary`, `isolated-replica-finishes-slow-read`, `replica-of-old-primary-serves-indexed-reads`, `replica-scans-beyond-cache`, `slow-forwarded-read-finishes` |
 | Mixed cluster or rollback: against 0.3.0 | `bounds-hold-across-releases`, `cursor-has-token-after-rollback`, `export-with-math-index-is-intact`, `glob-index-agrees-with-scan`, `level-rise-keeps-temporary-index`, `like-index-survives-rollback`, `outdated-node-is-not-ready`, `outdated-node-refuses-revoked-token`, `previous-release-copies-no-purged-rows`, `purge-erases-log-in-mixed-cluster`, `purge-spares-stream-of-starting-node`, `stopped-region-lets-level-rise` |
-| Level 1 only held a relocation back: a proxy refuses its first PUT | `purge/damaged-manifest-reaches-primary-region`, `memory/stalled-bucket-blocks-no-other-flush`, the region mode of `open/core-80` |
+| Level 1 only held a relocation back: a proxy refuses its first PUT | `purge/damaged-manifest-reaches-primary-region`, `memory/stalled-bucket-blocks-no-other-flush`, the region mode of `memory/stalled-flushes-block-no-healthy-flush` |
 | A held level: now level 3 | `purge/erases-relocation-copy-at-held-level`, `restore/deletion-is-restorable-at-every-level` |
 | Level 1 had no usage: that case runs at the newest level | `failover/usage-counters-never-fall` |
 | Only a running 0.2.0 node: deleted | `open/ops-70-purge-skips-previous-release-stream` |

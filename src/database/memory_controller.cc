@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "database/takeover/takeover.h"
 #include "runtime/disk.h"
 #include "runtime/fiber_context.h"
 #include "runtime/time_slicer.h"
@@ -24,13 +23,6 @@ constexpr size_t kMaxConcurrentEvictions = 256;
 // A database that holds this fraction of memory_limit, and at least the minimum, is a large holder.
 constexpr size_t kLargeHolderDivisor = 128;
 constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
-// The early flushes to local or to remote buckets total about this fraction of memory_limit, and at
-// most the maximum. Their buffers are several times as large, and stay during an outage of the
-// store.
-constexpr size_t kEarlyFlushDivisor = 64;
-constexpr size_t kMaxEarlyFlushBytes = 64 * kMiB;
-// Up to this fraction of memory_limit, the log tails of replicas are not the cause of pressure.
-constexpr size_t kReplicaTailDivisor = 16;
 // Pooled memories of the sandbox that each adjustment frees.
 constexpr size_t kRoutineUnmapCount = 4;
 constexpr size_t kUrgentUnmapCount = 256;
@@ -43,23 +35,17 @@ constexpr size_t kMaxWarmingReadCount = 512;
 // Leaves a margin for pooled memories.
 size_t GetMaxSqlConnectionCount() { return GetMaxLinearMemoryCount() * 23 / 24; }
 
-// Returns each copy with the size of its log tail, largest first. It omits tails that are smaller
-// than the rest of their copy.
+// Returns each copy with the size of its log tail, largest first, if that has `min_bytes`.
 template <typename Copy>
-auto ListLargeTails(std::vector<std::shared_ptr<Copy>> copies) {
+auto ListLargeTails(std::vector<std::shared_ptr<Copy>> copies, size_t min_bytes) {
   using Entry = std::pair<size_t, std::shared_ptr<Copy>>;
   std::vector<Entry> tails;
   for (auto& copy : copies) {
     const size_t tail_bytes = copy->GetPages().GetTailBytes();
-    if (tail_bytes >= DatabaseCopy::kIdleBytes) tails.emplace_back(tail_bytes, std::move(copy));
+    if (tail_bytes > 0 && tail_bytes >= min_bytes) tails.emplace_back(tail_bytes, std::move(copy));
   }
   std::ranges::stable_sort(tails, std::greater(), &Entry::first);
   return tails;
-}
-
-// The buffers of a flush are a multiple of this. A tail of small deltas changes many pages.
-size_t EstimateFlushBytes(PageStore& pages) {
-  return std::max<size_t>(pages.GetTailBytes(), pages.GetChangedPageBytes());
 }
 
 }  // namespace
@@ -86,7 +72,11 @@ void MemoryController::StartFibers() {
     const size_t max_count = node_.options.max_open_databases;
     const size_t target_count = max_count - (max_count + 9) / 10;
     for (;; WaitForNextAdjustment()) {
-      if (limit_bytes > 0) AdjustMemoryUse();
+      if (limit_bytes > 0) {
+        AdjustMemoryUse();
+        // The pools refuse records from three quarters of the limit, at any resident size.
+        if (budget_.GetPoolTotals().record_bytes > limit_bytes / 2) FlushLargestTails();
+      }
       LimitConnectionCount();
       if (budget_.IsAbove(MemoryBudget::kCacheGrowth)) {
         TrimLinearMemoryPool(kUrgentUnmapCount, /*min_age=*/0);
@@ -102,7 +92,14 @@ void MemoryController::StartFibers() {
 void MemoryController::SampleResidentBytes() {
   static auto& reserved =
       RegisterGauge("wakedb_memory_reserved_bytes", "Memory reserved by large requests.");
+  static auto& records =
+      RegisterGauge("wakedb_memory_log_reserved_bytes",
+                    "Memory reserved by log tails and by other nodes' log records.");
+  static auto& transfers =
+      RegisterGauge("wakedb_memory_transfer_reserved_bytes", "Memory reserved by transfers.");
   budget_.SampleResidentBytes();
+  records.Set(budget_.GetPoolTotals().record_bytes);
+  transfers.Set(budget_.GetPoolTotals().transfer_bytes);
   reserved.Set(budget_.GetReservedBytes());
 }
 
@@ -163,7 +160,7 @@ void MemoryController::AdjustMemoryUse() {
   if (excess_bytes > 0) excess_bytes = CloseIdleConnections(excess_bytes);
   if (excess_bytes > 0 && cache_capacity_bytes_ == min_cache_bytes) {
     SleepIdleCopies(excess_bytes / DatabaseCopy::kIdleBytes + 1, /*includes_replicas=*/true);
-    FlushLargestTails(excess_bytes);
+    FlushLargestTails();
     CloseLargestReplicas();
   }
   if (refused_bytes > 0) {
@@ -231,43 +228,35 @@ size_t MemoryController::CloseIdleConnections(size_t size_bytes) {
   return size_bytes;
 }
 
-void MemoryController::FlushLargestTails(size_t size_bytes) {
-  const size_t max_bytes = std::min(
-      {size_bytes, node_.options.memory_limit_bytes / kEarlyFlushDivisor, kMaxEarlyFlushBytes});
-  const auto tails = ListLargeTails(primaries_.ListPrimaries());
-  size_t unflushed_bytes = 0;
-  size_t local_flush_bytes = 0;
-  size_t remote_flush_bytes = 0;
-  // An outage of another region's bucket must not stop the flushes to the local one.
-  const auto get_flush_bytes = [&](const Primary& primary) -> size_t& {
-    return primary.HasRemoteHome() ? remote_flush_bytes : local_flush_bytes;
-  };
+void MemoryController::FlushLargestTails() {
+  const auto tails =
+      ListLargeTails(primaries_.ListPrimaries(), node_.options.storage.min_reserved_tail_bytes);
+  const size_t share_bytes = node_.storage.GetTransferLimits().primary_tails.GetShareBytes();
+  size_t remaining_bytes = 0;
   for (const auto& [tail_bytes, primary] : tails) {
-    size_t& flush_bytes = get_flush_bytes(*primary);
-    if (!primary->IsFlushing()) {
-      unflushed_bytes += tail_bytes;
-    } else if (tail_bytes < node_.options.flush_tail_bytes && flush_bytes < max_bytes) {
-      // One database that flushes constantly must not keep the others from flushing.
-      flush_bytes += EstimateFlushBytes(primary->GetPages());
-    }
+    if (!primary->IsFlushing() || primary->GetPages().HasFailedFlush())
+      remaining_bytes += tail_bytes;
   }
+  TimeSlicer slicer;
   for (const auto& [tail_bytes, primary] : tails) {
-    if (unflushed_bytes <= node_.options.memory_limit_bytes / kPrimaryTailDivisor) return;
-    size_t& flush_bytes = get_flush_bytes(*primary);
-    if (flush_bytes >= max_bytes || !primary->TryStartFlush()) continue;
-    flush_bytes += EstimateFlushBytes(primary->GetPages());
-    unflushed_bytes -= std::min(unflushed_bytes, tail_bytes);
+    slicer.YieldIfDue();
+    PageStore& pages = primary->GetPages();
+    if (primary->IsFlushing() || (remaining_bytes <= share_bytes && !pages.ShouldFlushForMemory()))
+      continue;
+    if (primary->TryStartFlush() && !pages.HasFailedFlush())
+      remaining_bytes -= std::min(remaining_bytes, tail_bytes);
   }
 }
 
 void MemoryController::CloseLargestReplicas() {
   if (!budget_.IsResidentAbove(MemoryBudget::kOptionalTransfer)) return;
-  const auto tails = ListLargeTails(replicas_.ListReplicas());
+  const auto tails =
+      ListLargeTails(replicas_.ListReplicas(), node_.options.storage.min_reserved_tail_bytes);
   size_t total_bytes = 0;
   for (const auto& [tail_bytes, replica] : tails) total_bytes += tail_bytes;
   size_t resident_bytes = budget_.GetResidentBytes();
   for (const auto& [tail_bytes, replica] : tails) {
-    if (total_bytes <= node_.options.memory_limit_bytes / kReplicaTailDivisor ||
+    if (total_bytes <= node_.storage.GetTransferLimits().replica_tails.GetShareBytes() ||
         resident_bytes <= budget_.GetThresholdBytes(MemoryBudget::kReclaim))
       return;
     replica->CloseForMemory();

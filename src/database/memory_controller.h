@@ -32,8 +32,9 @@ class MemoryController {
   size_t ReclaimFromLargeHolders(size_t size_bytes, bool evicts_sessions);
   // Closes the connections of idle databases until about `size_bytes` are free. Returns the rest.
   size_t CloseIdleConnections(size_t size_bytes);
-  // Starts flushes that free about `size_bytes`.
-  void FlushLargestTails(size_t size_bytes);
+  // Starts flushes until the tails that remain are within their pool's share, and those that pay
+  // by themselves.
+  void FlushLargestTails();
   // Only its primary can flush the log tail of a replica, so this closes even those in use.
   void CloseLargestReplicas();
   // Least recently used first.

@@ -14,10 +14,19 @@ constexpr size_t kMaxRecordBytesPerRead = 16 * kMiB;
 
 Result<FollowedRecords> StreamFollower::ReadRecords(DatabaseId database_id, Epoch epoch,
                                                     SlotNumber start_slot, Lsn applied_lsn,
-                                                    TimePoint min_sweep_time, TimePoint deadline) {
+                                                    TimePoint min_sweep_time, TimePoint deadline,
+                                                    const BufferReserver& reserve_buffers) {
   ASSIGN_OR_RETURN(const auto found, FindChunks(database_id, epoch, start_slot, applied_lsn,
                                                 min_sweep_time, deadline));
   const auto& [run, sweep_time] = found;
+  PoolReservation reservation;
+  if (reserve_buffers) {
+    uint64_t stored_bytes = 0;
+    for (const ChunkRun::Chunk& chunk : run.chunks) stored_bytes += chunk.GetStoredSize();
+    const TimePoint start_time = GetTime();
+    ASSIGN_OR_RETURN(reservation, reserve_buffers(std::min(stored_bytes, kMaxRecordBytesPerRead)));
+    deadline += GetTime() - start_time;
+  }
   const StoreContext context{.deadline = deadline, .is_bulk = true};
   auto records = run.ReadRecords(objects_, context, kMaxRecordBytesPerRead);
   if (records.HasError(ErrorCode::kCorrupt)) {
@@ -30,7 +39,8 @@ Result<FollowedRecords> StreamFollower::ReadRecords(DatabaseId database_id, Epoc
   }
   RETURN_IF_ERROR(records);
   const bool is_complete = applied_lsn + records->size() == run.GetLastLsn();
-  return FollowedRecords{*std::move(records), is_complete ? sweep_time : TimePoint::min()};
+  return FollowedRecords{*std::move(records), is_complete ? sweep_time : TimePoint::min(),
+                         std::move(reservation)};
 }
 
 Result<std::pair<ChunkRun, TimePoint>> StreamFollower::FindChunks(

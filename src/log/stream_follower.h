@@ -15,7 +15,12 @@ struct FollowedRecords {
   std::vector<RecordRef> records;
   // When the sweep began, or TimePoint::min() if `records` is only the start of the run.
   TimePoint complete_as_of;
+  // Keep it as long as `records`.
+  PoolReservation reservation;
 };
+
+// Waits for the memory to read and decode chunks of `stored_bytes`.
+using BufferReserver = std::function<Result<PoolReservation>(uint64_t stored_bytes)>;
 
 // F4: reads a live stream by GET for the replicas that are cut off from its writer. All databases
 // of the stream share one follower and its sweeps. Thread-safe. `store` must outlive it.
@@ -32,8 +37,8 @@ class StreamFollower {
   // The copy is therefore fresh as of `complete_as_of` only if a manifest GET sent after this call
   // returns shows the same epoch and owner, and a snapshot LSN that the copy has reached.
   Result<FollowedRecords> ReadRecords(DatabaseId database_id, Epoch epoch, SlotNumber start_slot,
-                                      Lsn applied_lsn, TimePoint min_sweep_time,
-                                      TimePoint deadline);
+                                      Lsn applied_lsn, TimePoint min_sweep_time, TimePoint deadline,
+                                      const BufferReserver& reserve_buffers = nullptr);
 
  private:
   // Returns the chunks and the time of their sweep.

@@ -44,26 +44,14 @@ size_t MemoryBudget::GetResidentBytes() const {
   return resident_bytes_;
 }
 
-bool MemoryBudget::TryStartTransfer(size_t size_bytes, TransferPriority priority) {
-  const std::lock_guard lock(reservation_mutex_);
-  const Threshold threshold = priority < TransferPriority::kNormal ? kOptionalTransfer : kWake;
-  if (limit_bytes_ != 0 && priority != TransferPriority::kRequired &&
-      GetUsedBytes() + transfer_bytes_ + size_bytes > GetThresholdBytes(threshold)) {
-    if (priority != TransferPriority::kOptional && priority != TransferPriority::kReclaiming)
-      refused_bytes_ = std::max(refused_bytes_, size_bytes);
-    return false;
-  }
-  transfer_bytes_ += size_bytes;
-  return true;
-}
-
 size_t MemoryBudget::TakeRefusedBytes() {
   const std::lock_guard lock(reservation_mutex_);
   return std::exchange(refused_bytes_, 0);
 }
 
 bool MemoryBudget::HasOtherHolders(size_t held_bytes) const {
-  return GetRuntime().GetLedger()->GetTotal(Resource::kMemory) - held_bytes + transfer_bytes_ >
+  return GetRuntime().GetLedger()->GetTotal(Resource::kMemory) - held_bytes +
+             pool_totals_->transfer_bytes >
          limit_bytes_ / kIdleNodeDivisor;
 }
 
@@ -98,7 +86,12 @@ Status MemoryReservation::ReserveBytes(size_t size_bytes) {
   // Keeps two workers from taking the same free bytes.
   const std::lock_guard lock(budget_->reservation_mutex_);
   budget_->RecordContention(size_bytes, previous_bytes);
-  if (Status status = charge_.GrowTo(size_bytes - exempt_bytes_ + step_bytes); !status) {
+  Status status = charge_.GrowTo(size_bytes - exempt_bytes_ + step_bytes);
+  if (status && !budget_->FitsInLimit(charge_.GetAmount() - previous_bytes)) {
+    charge_.SetAmount(previous_bytes);
+    status = MemoryBudget::RefuseRequest(MemoryBudget::kQuery, /*database_name=*/{});
+  }
+  if (!status) {
     if (budget_->CanNeverFit(size_bytes, previous_bytes)) {
       budget_->is_fully_reclaimed_ = false;
       return MakeError(ErrorCode::kLimitExceeded,
@@ -113,6 +106,7 @@ Status MemoryReservation::ReserveBytes(size_t size_bytes) {
   }
   reserved_bytes_ += charge_.GetAmount() - previous_bytes;
   budget_->reserved_bytes_ += charge_.GetAmount() - previous_bytes;
+  budget_->UpdatePeak();
   return {};
 }
 

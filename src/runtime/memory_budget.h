@@ -12,22 +12,13 @@
 
 namespace wakedb {
 
-enum class TransferPriority : uint8_t {
-  // Nothing waits for it, so it does not displace the cache.
-  kOptional,
-  // Another transfer of its kind runs. It has the threshold of kOptional.
-  kAdditional,
-  kNormal,
-  // It frees memory. It has the threshold of kNormal, but does not displace the cache.
-  kReclaiming,
-  // It is admitted at any usage.
-  kRequired,
-};
-
-// Decides whether one process has memory for more work (journal/admission-control.md). Its usage is
-// the last sample of the resident set size plus all reservations. A reservation still counts after
-// its memory has become resident, so a burst between two samples cannot pass the limit.
-// Thread-safe; never suspends.
+// Decides whether one process has memory for more work (journal/admission-control.md). It is the
+// root of all reservations, which together never exceed the limit: those of requests, and those of
+// the MemoryPools of log tails and transfers. The cache gets the remainder.
+//
+// Its usage is the last sample of the resident set size plus the reservations of requests. Those
+// still count after their memory has become resident, so a burst between two samples cannot pass
+// the limit. Thread-safe; never suspends.
 class MemoryBudget {
  public:
   // Percentages of the limit. The cheapest work is refused last. ResourceLedger refuses large
@@ -38,6 +29,13 @@ class MemoryBudget {
     kOptionalTransfer = 78,
     kWake = 90,
     kQuery = 95,
+    // Only for a MemoryPoolPolicy.
+    kAnyUsage = 100,
+  };
+
+  struct PoolTotals {
+    std::atomic<size_t> record_bytes = 0;
+    std::atomic<size_t> transfer_bytes = 0;
   };
 
   // A `limit_bytes` of 0, the initial value, admits everything. CheckHeadroom() requires at
@@ -71,10 +69,12 @@ class MemoryBudget {
   // minimum headroom.
   Status CheckHeadroom(std::string_view database_name = {}) const;
 
-  // Admits a transfer whose buffers take up to `size_bytes`, if they fit beside the usage and the
-  // buffers of all admitted transfers. For other work those count only once they are resident.
-  bool TryStartTransfer(size_t size_bytes, TransferPriority priority);
-  void FinishTransfer(size_t size_bytes) { transfer_bytes_ -= size_bytes; }
+  const PoolTotals& GetPoolTotals() const { return *pool_totals_; }
+  // Of requests and pools.
+  size_t SumReservedBytes() const {
+    return reserved_bytes_ + pool_totals_->record_bytes + pool_totals_->transfer_bytes;
+  }
+  size_t GetPeakReservedBytes() const { return peak_reserved_bytes_; }
 
   // Returns the size of the largest request that failed since the previous call and that a smaller
   // cache could help, or 0.
@@ -86,9 +86,15 @@ class MemoryBudget {
   void SetFullyReclaimed(bool is_fully_reclaimed) { is_fully_reclaimed_ = is_fully_reclaimed; }
 
  private:
+  friend class MemoryPool;
   friend class MemoryReservation;
 
   static Status RefuseRequest(Threshold threshold, std::string_view database_name);
+  // Both need `reservation_mutex_`.
+  bool FitsInLimit(size_t added_bytes) const {
+    return limit_bytes_ == 0 || SumReservedBytes() + added_bytes <= limit_bytes_;
+  }
+  void UpdatePeak() { peak_reserved_bytes_ = std::max(GetPeakReservedBytes(), SumReservedBytes()); }
   // These take a request that holds `held_bytes` and needs `size_bytes`, and `reservation_mutex_`.
   bool HasOtherHolders(size_t held_bytes) const;
   void RecordContention(size_t size_bytes, size_t held_bytes);
@@ -101,7 +107,8 @@ class MemoryBudget {
   mutable std::atomic<size_t> resident_bytes_ = 0;
   mutable std::atomic<TimePoint> sample_expiry_time_ = kNoDeadline;
   std::atomic<size_t> reserved_bytes_ = 0;
-  std::atomic<size_t> transfer_bytes_ = 0;
+  const std::shared_ptr<PoolTotals> pool_totals_ = std::make_shared<PoolTotals>();
+  std::atomic<size_t> peak_reserved_bytes_ = 0;
   size_t refused_bytes_ ABSL_GUARDED_BY(reservation_mutex_) = 0;
   // Until then, the resident set may still hold the memory of concurrent large requests.
   TimePoint contention_end_time_;

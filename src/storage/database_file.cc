@@ -134,10 +134,10 @@ class FileReader {
   PageNumber page_count_ = 0;
 };
 
-Result<TransferPermit> AdmitTransfer(TransferLimiter& limiter, uint64_t size_bytes,
+Result<TransferPermit> AdmitTransfer(MemoryPool& pool, uint64_t size_bytes,
                                      MemoryReservation& reservation) {
   ASSIGN_OR_RETURN(TransferPermit permit,
-                   AcquireTransferPermit(limiter, size_bytes, GetTime() + kPermitTimeout));
+                   AcquireTransferPermit(pool, size_bytes, GetTime() + kPermitTimeout));
   if (!permit) RETURN_IF_ERROR(reservation.GrowTo(kSmallTransferCopyCount * size_bytes));
   return permit;
 }

@@ -1,5 +1,7 @@
 #include "storage/layered_page_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/metrics.h"
 #include "runtime/read_mostly_mutex.h"
 #include "storage/cache/cached_database.h"
@@ -8,12 +10,36 @@
 #include "storage/pack/pack_writer.h"
 #include "storage/restore_history.h"
 #include "storage/spilling_write_set.h"
+#include "storage/tail_reservation.h"
 
 namespace wakedb {
 namespace {
 
 // The indexes that name the previous trees of changed pages are nearly always in memory.
 constexpr Duration kTreeLookupTimeout = 1s;
+// Bytes of changed pages per byte of a tail. A flush reads and encodes every changed page, so a
+// tail of small deltas needs far more memory than it frees.
+constexpr uint64_t kMaxFlushAmplification = 2;
+
+// The pools of one kind of upload, and how many of one database's have failed in sequence.
+struct UploadPools {
+  // `record_bytes` are uploaded beside the pages.
+  Result<TransferPermit> ReserveBuffers(uint64_t page_bytes, uint64_t record_bytes,
+                                        TimePoint deadline) const {
+    const bool is_small = page_bytes < kPageBatchBytes;
+    MemoryPool& first_pool = is_small ? small_pool : large_pool;
+    return ReserveTransferBuffers(failure_count > 0 ? retry_pool : first_pool,
+                                  is_small ? EstimateCopyBufferBytes(page_bytes + record_bytes)
+                                           : EstimateStreamBufferBytes(page_bytes),
+                                  deadline, failure_count);
+  }
+  void RecordOutcome(bool is_success) { failure_count = is_success ? 0 : failure_count + 1; }
+
+  MemoryPool& small_pool;
+  MemoryPool& large_pool;
+  MemoryPool& retry_pool;
+  std::atomic<uint32_t> failure_count = 0;
+};
 
 // A database on the local disk needs its tree pack only after it has lost that disk.
 constexpr uint64_t kVersionsPerLocalPackCheck = 16;
@@ -66,6 +92,21 @@ class LayeredPageStore final : public PageStore {
   }
   SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
   TailSize GetTailSize() override { return GetHistory()->GetState().tail_size; }
+  bool TryReserveTail(size_t added_bytes, TailAdmission admission) override {
+    const std::lock_guard lock(update_mutex_);
+    return tail_reservation_.TryReserveBytes(tail_bytes_, added_bytes, admission);
+  }
+  bool ShouldFlushForMemory() override {
+    if (!GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer))
+      return false;
+    const uint64_t tail_bytes = GetTailBytes();
+    if (tail_bytes == 0 || tail_bytes < resources_.options.min_reserved_tail_bytes) return false;
+    const HistorySnapshotRef visible = LoadSnapshot(visible_);
+    const PageSet pages =
+        visible->GetHistory()->ListChangedPages(visible->GetGeneration(), visible->GetCommit().lsn);
+    return pages.cardinality() * visible->GetPageSize() <= kMaxFlushAmplification * tail_bytes;
+  }
+  bool HasFailedFlush() const override { return flush_pools_.failure_count > 0; }
   Usage GetStoreUsage() const override { return fetch_queue_->GetReader().GetUsage(); }
 
   std::optional<std::vector<RecordRef>> GetRecordsAfter(Lsn lsn, size_t max_bytes) override {
@@ -75,15 +116,6 @@ class LayeredPageStore final : public PageStore {
   }
 
   std::vector<PageNumber> ListWorkingSet() override { return GetHistory()->ListWorkingSet(); }
-
-  std::vector<PageNumber> ListTailPages() override {
-    const HistorySnapshotRef visible = LoadSnapshot(visible_);
-    const PageSet pages =
-        visible->GetHistory()->ListChangedPages(visible->GetGeneration(), visible->GetCommit().lsn);
-    std::vector<PageNumber> page_numbers(pages.cardinality());
-    pages.toUint32Array(page_numbers.data());
-    return page_numbers;
-  }
 
   std::unique_ptr<WriteSet> CreateWriteSet() override {
     return std::make_unique<SpillingWriteSet>(LoadSnapshot(head_), resources_.options);
@@ -126,9 +158,10 @@ class LayeredPageStore final : public PageStore {
     };
     Compaction replacement;
     EncodedHistoryEntry entry = EncodeHistoryEntry(*layers.GetSnapshot(), {});
-    ASSIGN_OR_RETURN(replacement.outputs,
-                     UploadPages(snapshot, pages, StreamChanges(layers, read_pages, context), epoch,
-                                 context, &entry, /*has_parts=*/true));
+    ASSIGN_OR_RETURN(
+        replacement.outputs,
+        UploadPages(snapshot, pages, StreamChanges(layers, read_pages, context), epoch, context,
+                    /*monitored_permit=*/nullptr, &entry, /*has_parts=*/true));
     checksum_task.JoinAll();
     RETURN_IF_ERROR(unchanged_checksum);
     snapshot.commit.database_checksum ^= *unchanged_checksum;
@@ -145,6 +178,7 @@ class LayeredPageStore final : public PageStore {
 
   Status AppendCommit(PageCommit commit) override {
     const std::lock_guard lock(update_mutex_);
+    tail_reservation_.RecordAppend(GetRecordBytes(*commit.record));
     RETURN_IF_ERROR(head_->GetHistory()->AppendCommit(std::move(commit)));
     RefreshSnapshots(head_->GetHistory());
     return {};
@@ -169,14 +203,11 @@ class LayeredPageStore final : public PageStore {
     snapshot.commit = visible->GetCommit();
     const PageSet pages =
         visible->GetHistory()->ListChangedPages(visible->GetGeneration(), snapshot.commit.lsn);
-    ASSIGN_OR_RETURN(
-        const TransferPermit permit,
-        AcquireTransferPermit(resources_.transfer_limits->flushes,
-                              pages.cardinality() * snapshot.page_size, context.deadline));
-    const uint64_t size_bytes = pages.cardinality() * snapshot.page_size + GetTailBytes();
-    ASSIGN_OR_RETURN(const auto small_permit,
-                     resources_.transfer_limits->small_flushes.AcquirePermit(
-                         permit ? 0 : size_bytes, context.deadline));
+    ASSIGN_OR_RETURN(const TransferPermit permit,
+                     flush_pools_.ReserveBuffers(pages.cardinality() * snapshot.page_size,
+                                                 GetTailBytes(), context.deadline));
+    bool is_uploaded = false;
+    const absl::Cleanup record_outcome = [&] { flush_pools_.RecordOutcome(is_uploaded); };
     const auto read_pages = [&](std::span<const PageNumber> page_numbers) {
       return visible->ReadPages(page_numbers, CachePolicy::kBypass, context);
     };
@@ -189,13 +220,15 @@ class LayeredPageStore final : public PageStore {
     TaskGroup part_upload;
     if (has_parts) {
       part_upload.SpawnTask([&] {
+        const StallMonitor monitor(&permit);
         parts_status = UploadHistoryParts(
             store_,
             {snapshot.GetStorageId(database_id_), epoch, GenerateRandom(), snapshot.commit.lsn},
             *records, part_bytes,
             {.deadline = context.deadline,
              .priority = context.priority,
-             .tenant = database_id_.low},
+             .tenant = database_id_.low,
+             .stop_token = monitor.GetStopToken()},
             entry.link);
       });
     }
@@ -203,9 +236,10 @@ class LayeredPageStore final : public PageStore {
         extension.outputs,
         UploadPages(snapshot, pages,
                     StreamChanges(visible->GetGeneration().GetLayers(), read_pages, context), epoch,
-                    context, &entry, has_parts));
+                    context, &permit, &entry, has_parts));
     part_upload.JoinAll();
     RETURN_IF_ERROR(parts_status);
+    is_uploaded = true;
     AppendHistoryLink(entry.link, snapshot);
     ApplyCompaction(extension, snapshot);
     return snapshot;
@@ -220,6 +254,7 @@ class LayeredPageStore final : public PageStore {
     const LayerSet layers(fetch_queue_, std::move(base));
     const std::shared_ptr<PageHistory>& history = previous_head->GetHistory();
     RefreshSnapshots(history->AdvanceBase(layers) ? history : CreateHistory(layers));
+    tail_reservation_.ShrinkToTail(tail_bytes_);
     fetch_queue_->DropPrefetches();
   }
 
@@ -253,15 +288,14 @@ class LayeredPageStore final : public PageStore {
       compaction.inputs = FindSupersededLayers(base, page_sets, pages);
     });
     ASSIGN_OR_RETURN(const TransferPermit permit,
-                     AcquireTransferPermit(resources_.transfer_limits->compactions,
-                                           pages.cardinality() * base.page_size, context.deadline));
-    ASSIGN_OR_RETURN(const auto small_permit,
-                     resources_.transfer_limits->small_compactions.AcquirePermit(
-                         permit ? 0 : pages.cardinality() * base.page_size, context.deadline));
+                     compaction_pools_.ReserveBuffers(pages.cardinality() * base.page_size,
+                                                      /*record_bytes=*/0, context.deadline));
     const auto stream_pages = [&](auto output_sets, const PageBatchConsumer& consumer) {
       return layers.StreamPages(output_sets, context, consumer);
     };
-    ASSIGN_OR_RETURN(compaction.outputs, UploadPages(base, pages, stream_pages, epoch, context));
+    auto outputs = UploadPages(base, pages, stream_pages, epoch, context, &permit);
+    compaction_pools_.RecordOutcome(outputs.has_value());
+    ASSIGN_OR_RETURN(compaction.outputs, std::move(outputs));
     for (const LayerInfo& output : compaction.outputs) byte_count.Increment(output.size_bytes);
     return compaction;
   }
@@ -305,6 +339,7 @@ class LayeredPageStore final : public PageStore {
   // Needs `update_mutex_`.
   void RefreshSnapshots(const std::shared_ptr<PageHistory>& history) {
     const PageHistory::State state = history->GetState();
+    tail_bytes_ = state.tail_size.total_bytes;
     if (!head_ || &head_->GetGeneration() != state.generation.get()) {
       needs_compaction_ = ShouldCompact(state.generation->GetBase());
       if (CachedDatabase* const disk = fetch_queue_->GetReader().GetDisk())
@@ -331,6 +366,7 @@ class LayeredPageStore final : public PageStore {
   Result<std::vector<LayerInfo>> UploadPages(const StoredSnapshot& snapshot, const PageSet& pages,
                                              const PageSource& stream_pages, Epoch epoch,
                                              const ReadContext& context,
+                                             const TransferPermit* monitored_permit,
                                              EncodedHistoryEntry* entry = nullptr,
                                              bool has_parts = false) {
     LayerWriter writer(store_, *resources_.transfer_limits, resources_.options,
@@ -341,6 +377,7 @@ class LayeredPageStore final : public PageStore {
                         .database_page_count = snapshot.commit.page_count,
                         .deadline = context.deadline,
                         .priority = context.priority,
+                        .monitored_permit = monitored_permit,
                         .cache = &fetch_queue_->GetReader().GetCache(),
                         .disk = fetch_queue_->GetReader().GetDisk(),
                         .trailer = entry ? std::move(entry->bytes) : std::string()});
@@ -370,8 +407,15 @@ class LayeredPageStore final : public PageStore {
   // Computed once for each base, because maintenance polls it for every awake database.
   std::atomic<bool> needs_compaction_ = false;
 
-  // Serializes state changes. Readers never wait for it.
+  TransferLimits& limits_ = *resources_.transfer_limits;
+  UploadPools flush_pools_{limits_.small_flushes, limits_.flushes, limits_.retried_flushes};
+  UploadPools compaction_pools_{limits_.small_compactions, limits_.compactions,
+                                limits_.retried_compactions};
+
+  // Serializes state changes, and guards the next two members. Readers never wait for it.
   std::mutex update_mutex_;
+  size_t tail_bytes_ = 0;
+  TailReservation tail_reservation_{limits_, resources_.options.min_reserved_tail_bytes};
   // Writing the two snapshots needs both mutexes, and reading them needs either.
   std::mutex snapshot_mutex_;
   HistorySnapshotRef head_;

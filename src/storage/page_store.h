@@ -32,6 +32,16 @@ struct TailSize {
   uint64_t image_bytes = 0;
 };
 
+// Whose records a log tail reserves memory for.
+enum class TailAdmission : uint8_t {
+  kReplica,
+  // An empty tail needs no memory below a threshold.
+  kCommit,
+  kTakeover,
+  // A takeover that could not flush. Only the sum of the node's reservations limits it.
+  kRequired,
+};
+
 // Replaces `inputs` by `outputs` without changing any page. Either list may be empty.
 struct Compaction {
   std::vector<LayerId> inputs;
@@ -57,6 +67,13 @@ class PageStore {
 
   virtual TailSize GetTailSize() = 0;
   uint64_t GetTailBytes() { return GetTailSize().total_bytes; }
+  // Reserves memory for records of `added_bytes` that the caller appends next. A new base releases
+  // that of the records which it covers.
+  virtual bool TryReserveTail(size_t added_bytes, TailAdmission admission) = 0;
+  // Whether the node is short of memory, and a flush would free at least half of what it uploads.
+  virtual bool ShouldFlushForMemory() = 0;
+  // Whether the last UploadTail() has failed.
+  virtual bool HasFailedFlush() const = 0;
   // The GETs of layers so far.
   virtual Usage GetStoreUsage() const = 0;
   // Returns the visible records after `lsn`, stopping once they exceed `max_bytes`, or nothing if
@@ -67,9 +84,6 @@ class PageStore {
   // order. Pages that only prefetches, FindCachedPage(), flushes or compactions read are not
   // included.
   virtual std::vector<PageNumber> ListWorkingSet() = 0;
-  // Returns the pages that differ between the base and the visible snapshot, in ascending order.
-  virtual std::vector<PageNumber> ListTailPages() = 0;
-  uint64_t GetChangedPageBytes() { return ListTailPages().size() * GetBase()->page_size; }
 
   // Starts a transaction on the head snapshot. The caller allows one at a time.
   virtual std::unique_ptr<WriteSet> CreateWriteSet() = 0;

@@ -32,6 +32,8 @@ struct StorageOptions {
   // is short of memory. Above the second size it always spills.
   size_t max_write_set_memory_bytes = 8 * kMiB;
   size_t max_resident_write_set_bytes = 128 * kMiB;
+  // A smaller log tail needs no reservation, and is not flushed or closed to free memory.
+  size_t min_reserved_tail_bytes = 256 * kKiB;
   // A bulk commit, or a flush of large values, is divided into parallel PUTs of at least this
   // uncompressed size (journal/large-values.md).
   size_t upload_part_bytes = 4 * kMiB;
@@ -86,7 +88,6 @@ class StorageEngine {
   virtual MemoryCache& GetCache() = 0;
   virtual ManifestCache& GetManifestCache() = 0;
 
-  // For ImportDatabaseFile() and ExportDatabaseFile().
   virtual TransferLimits& GetTransferLimits() = 0;
 };
 

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <list>
-#include <memory>
-
 #include "base/bytes.h"
-#include "runtime/sync.h"
+#include "runtime/memory_pool.h"
 #include "store/object_store.h"
 
 namespace wakedb {
@@ -18,102 +15,66 @@ size_t ComputeTransferBufferBytes(size_t memory_limit_bytes);
 // The same for the limit of this process.
 size_t GetTransferBufferBytes();
 
-class TransferLimiter;
+using TransferPermit = PoolReservation;
 
-struct PermitReleaser {
-  void operator()(TransferLimiter* limiter) const;
-  size_t memory_bytes = 0;
-};
-using TransferPermit = std::unique_ptr<TransferLimiter, PermitReleaser>;
-
-// Admits the transfers of one kind while their number is below a maximum and the memory budget has
-// room for their buffers (journal/bugs/known-05-transfer-buffers.md). Thread-safe.
-class TransferLimiter {
- public:
-  // `first_priority` applies while no other transfer of this kind runs.
-  explicit TransferLimiter(size_t max_count,
-                           TransferPriority first_priority = TransferPriority::kNormal)
-      : semaphore_(max_count), first_priority_(first_priority) {}
-
-  // Returns null if `deadline` passes first.
-  TransferPermit AcquirePermit(size_t memory_bytes, TimePoint deadline);
-
- private:
-  friend PermitReleaser;
-
-  bool TryStartTransfer(size_t memory_bytes);
-
-  Semaphore semaphore_;
-  const TransferPriority first_priority_;
-  std::mutex mutex_;
-  size_t running_count_ = 0;
-};
-
-// Admits transfers of less than one batch in arrival order, since hundreds of databases can start
-// one at the same time. Under memory pressure, their buffers take at most the memory limit divided
-// by `limit_divisor`, but one transfer always runs. While the node has memory for a wake, stalled
-// transfers do not count towards that share. Under memory pressure, that applies to only two shares
-// of those that no later transfer has overtaken. Thread-safe.
-class SmallTransferLimiter {
- public:
-  struct Transfer {
-    size_t memory_bytes;
-    TimePoint start_time;
-  };
-  struct Releaser {
-    void operator()(SmallTransferLimiter* limiter) const;
-    std::list<Transfer>::iterator transfer;
-  };
-  using Permit = std::unique_ptr<SmallTransferLimiter, Releaser>;
-
-  // `excess_priority` applies to a transfer that exceeds the share.
-  explicit SmallTransferLimiter(size_t limit_divisor,
-                                TransferPriority excess_priority = TransferPriority::kOptional)
-      : limit_divisor_(limit_divisor), excess_priority_(excess_priority) {}
-
-  // Fails with kOverloaded at `deadline`. A `size_bytes` of 0 gets a null permit at once.
-  Result<Permit> AcquirePermit(uint64_t size_bytes, TimePoint deadline);
-
- private:
-  // These need `mutex_`.
-  bool TryStartTransfer(size_t memory_bytes);
-  size_t GetChargedBytes(size_t requested_bytes) const;
-
-  const size_t limit_divisor_;
-  const TransferPriority excess_priority_;
-  // The oldest waiter holds it.
-  Semaphore queue_head_{1};
-  std::mutex mutex_;
-  ConditionVariable released_;
-  std::list<Transfer> running_transfers_;
-  // The latest start of a transfer that has ended without stalling.
-  TimePoint last_progress_time_ = TimePoint::min();
-};
-
-// Limits the transfers that a node runs at once. Each kind has its own permits, so a slow client
-// cannot delay a flush.
+// The pools of a node's log tails and transfers (docs/limits.md). Each kind has its own, so a slow
+// client cannot delay a flush. A holder waits only for pools that are listed after its own.
 struct TransferLimits {
-  // These two free the memory of a log tail or a write set.
-  TransferLimiter flushes{8, TransferPriority::kRequired};
-  TransferLimiter bulk_commits{4, TransferPriority::kRequired};
-  TransferLimiter compactions{2};
-  TransferLimiter imports{4};
-  TransferLimiter exports{4};
+  using enum MemoryBudget::Threshold;
+  using enum MemoryPoolPolicy::Kind;
+
+  MemoryPool imports{{.max_count = 4}};
+  MemoryPool exports{{.max_count = 4}};
   // These two hold the log records of a history entry.
-  TransferLimiter forks{4};
-  TransferLimiter restores{4};
-  TransferLimiter tree_packs{4};
+  MemoryPool forks{{.max_count = 4}};
+  MemoryPool restores{{.max_count = 4}};
+  MemoryPool tree_packs{{.max_count = 4}};
+  MemoryPool working_set_packs{
+      {.share_divisor = 128, .share_threshold = kAnyUsage, .displaces_cache = false}};
+  // The log records that replicas read from the store.
+  MemoryPool replica_reads{{.share_divisor = 32, .displaces_cache = false}};
+  // The same for takeovers, until they have stored them. An outage of another region's bucket must
+  // not delay the local ones. On a slow link, the count makes them finish in sequence.
+  MemoryPool local_takeovers{{.share_divisor = 128, .share_threshold = kAnyUsage, .max_count = 32}};
+  MemoryPool remote_takeovers{{.share_threshold = kAnyUsage, .max_count = 8}};
+
+  MemoryPool primary_tails{{.kind = kRecords, .share_divisor = 8, .displaces_cache = false}};
+  MemoryPool replica_tails{{.kind = kRecords, .share_divisor = 16, .displaces_cache = false}};
+
+  // These free the memory of a write set or a log tail, so one of each runs at any usage.
+  MemoryPool bulk_commits{{.share_threshold = kAnyUsage, .max_count = 4}};
+  MemoryPool flushes{{.share_threshold = kAnyUsage, .max_count = 8}};
+  MemoryPool small_flushes{{.share_divisor = 32,
+                            .share_threshold = kAnyUsage,
+                            .excess_threshold = kWake,
+                            .displaces_cache = false}};
+  // A database whose last upload failed does not delay the first attempts of others.
+  MemoryPool retried_flushes{{.share_divisor = 64,
+                              .share_threshold = kAnyUsage,
+                              .excess_threshold = kReclaim,
+                              .displaces_cache = false}};
+
+  MemoryPool compactions{{.max_count = 2}};
+  MemoryPool small_compactions{
+      {.share_divisor = 128, .share_threshold = kAnyUsage, .displaces_cache = false}};
+  MemoryPool retried_compactions{{.excess_threshold = kReclaim, .max_count = 2}};
   // Finished layers whose PUT runs while their writer builds the next one.
-  TransferLimiter background_uploads{16, TransferPriority::kOptional};
-  SmallTransferLimiter small_flushes{32, TransferPriority::kReclaiming};
-  SmallTransferLimiter small_compactions{128};
-  SmallTransferLimiter working_set_packs{128};
+  MemoryPool background_uploads{
+      {.share_threshold = kOptionalTransfer, .max_count = 16, .displaces_cache = false}};
   // Without a bound, a busy node would start every working set pack and finish none.
   Semaphore pack_encodings{16};
 };
 
-// A transfer smaller than one batch needs no permit, and gets a null one.
-Result<TransferPermit> AcquireTransferPermit(TransferLimiter& limiter, uint64_t size_bytes,
+// Returns the size of the buffers that move `size_bytes` of pages in batches.
+size_t EstimateStreamBufferBytes(uint64_t size_bytes);
+// The same for data that is in memory as a whole: its source, its compressed form, and the object.
+inline size_t EstimateCopyBufferBytes(uint64_t size_bytes) { return 3 * size_bytes; }
+
+// Like MemoryPool::ReserveBytes(), but fails with kOverloaded at `deadline`.
+Result<TransferPermit> ReserveTransferBuffers(MemoryPool& pool, size_t buffer_bytes,
+                                              TimePoint deadline, uint32_t failure_count = 0);
+// Reserves the buffers for `size_bytes` of pages. Less than one batch gets an empty permit.
+Result<TransferPermit> AcquireTransferPermit(MemoryPool& pool, uint64_t size_bytes,
                                              TimePoint deadline);
 
 // Returns the context of one PUT or GET of a transfer. It fails early if the store makes no

@@ -70,6 +70,7 @@ struct StoreContext {
   // wait for a connection.
   RequestProgress* progress = nullptr;
   // With it, the scheduled store makes a request to its backend fail early, on the same worker.
+  // The scheduled store itself obeys a caller's token only after an attempt has failed.
   std::stop_token stop_token;
 };
 

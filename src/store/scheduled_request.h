@@ -45,7 +45,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     const TimePoint start_time = GetTime();
     Result<T> result = RetryUntilDecided();
     // An attempt that a probe has superseded could otherwise write until its doubled timeout.
-    bool cancels_attempts = result && has_sent_probe_;
+    bool cancels_attempts = result ? has_sent_probe_ : IsAbandoned();
     if constexpr (std::is_same_v<T, StoredObject>)
       cancels_attempts |= result && result->bytes.size() >= plan_.min_cancelled_bytes;
     if (cancels_attempts) {
@@ -108,7 +108,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         delay = kMaxRetryDelay;
       }
       const TimePoint retry_time = GetTime() + AddJitter(delay);
-      if (retry_time >= plan_.context.deadline) return result;
+      if (retry_time >= plan_.context.deadline || IsAbandoned()) return result;
       SleepUntil(retry_time);
     }
   }
@@ -160,7 +160,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       std::optional<Completion> completion =
           WaitForCompletion(std::min({get_hedge_time(), probe_time, deadline}));
       if (!completion) {
-        if (GetTime() >= deadline) return MakeTimeoutError();
+        if (GetTime() >= deadline || IsAbandoned()) return MakeTimeoutError();
         if (GetTime() >= probe_time) {
           probe_time = GetTime() + kProbeInterval;
           if (!error || IsTransient(*error)) TryStartProbe(permit);
@@ -346,7 +346,11 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   std::optional<Completion> WaitForCompletion(TimePoint deadline) {
     std::unique_lock lock(mutex_);
-    if (!completed_.WaitUntil(lock, deadline, [&] { return !completions_.empty(); })) return {};
+    const auto has_completion = [&] { return !completions_.empty(); };
+    if (!completed_.WaitUntil(
+            lock, deadline, has_completion,
+            has_undecided_attempt_ ? plan_.context.stop_token : std::stop_token()))
+      return {};
     Completion completion = std::move(completions_.front());
     completions_.erase(completions_.begin());
     --pending_count_;
@@ -363,6 +367,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   bool ContinuesWhileProgressing() const {
     return plan_.context.upload_deadline > plan_.context.deadline;
+  }
+
+  bool IsAbandoned() const {
+    return has_undecided_attempt_ && plan_.context.stop_token.stop_requested();
   }
 
   bool IsCommit() const { return plan_.context.priority == StorePriority::kCommit; }

@@ -97,12 +97,24 @@ TEST(TailMemory, PressureStartsFewFlushesWhileTheyStall) {
     cluster.GetBucket("us").SetInterceptor(
         [&](const InterceptedRequest& request, RequestBehavior& behavior) {
           if (!IsPut(request, "layers/")) return;
-          layer_prefixes.emplace(request.key.substr(0, request.key.rfind('/')));
+          layer_prefixes.emplace(std::string_view(request.key)
+                                     .substr(0, request.key.rfind('/'))
+                                     .substr(request.key.find("layers/")));
           behavior.first_byte_delay = 10s;
         });
     cluster.GetProcess("us-0").SetResidentBytes(75 * kMiB);
-    SleepFor(8s);
+    const MemoryBudget& budget = *cluster.CallService(
+        "us-0", [](DatabaseService&) { return &GetRuntime().GetMemoryBudget(); });
+    while (layer_prefixes.empty()) SleepFor(10ms);
+    SleepFor(1s);
     EXPECT_EQ(layer_prefixes.size(), 2);
+    const size_t bytes_per_flush = budget.GetPoolTotals().transfer_bytes / 2;
+    size_t max_bytes = 0;
+    for (const TimePoint end_time = GetTime() + 1min; GetTime() < end_time; SleepFor(10ms))
+      max_bytes = std::max<size_t>(max_bytes, budget.GetPoolTotals().transfer_bytes);
+    // Two first attempts and one retry. A flush that stalls passes its buffers to another database.
+    EXPECT_LE(max_bytes, 3 * bytes_per_flush + kKiB);
+    EXPECT_EQ(layer_prefixes.size(), 18);
     cluster.GetBucket("us").SetInterceptor(nullptr);
   });
 }

@@ -1,16 +1,7 @@
 import { registerScripts } from "./support/runner.js";
 
 // Whether these open bugs show depends on timing or on the machine.
-const intermittentBugIds = [
-  "core-74",
-  "core-80",
-  "core-110",
-  "core-111",
-  "core-112",
-  "core-114",
-  "ops-112",
-  "sql-122",
-];
+const intermittentBugIds = ["core-74", "ops-112", "sql-122"];
 
 // Those above one minute, longest first. The list only orders them.
 const longestScripts = [
@@ -21,12 +12,10 @@ const longestScripts = [
   "open/sql-122-replica-fetch-delays-primary-answer.js",
   "relocation/finishes-on-slow-link.slow.js",
   "overload/replica-warming-ends-with-request.slow.js",
-  "open/core-111-inherited-delta-tails-exceed-memory-limit.js",
+  "memory/inherited-delta-tails-fit-limit.slow.js",
   "memory/transfers-release-memory.slow.js",
   "overload/one-database-spares-others.slow.js",
-  "open/core-80-stalled-flushes-block-healthy-flushes.js",
   "memory/returning-columns-are-bounded.slow.js",
-  "open/core-112-stalled-local-flushes-block-early-flushes.js",
   "upgrade/replica-of-old-primary-serves-indexed-reads.slow.js",
   "streams/steady-reader-gets-whole-result.slow.js",
   "streams/forwarded-cursor-reports-its-commit.slow.js",

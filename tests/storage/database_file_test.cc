@@ -71,16 +71,17 @@ SIMULATED_TEST(DatabaseFileTest, EnforcesTheSizeLimit) {
 SIMULATED_TEST(DatabaseFileTest, LargeImportNeedsAPermitButNoBackgroundUpload) {
   const std::string file = MakeLegacyFile() + GenerateRandomBytes(3 * kPageBatchBytes);
   InstrumentedStore store;
-  TransferLimits limits{.imports = TransferLimiter(1), .background_uploads = TransferLimiter(0)};
-  TransferPermit permit = limits.imports.AcquirePermit(/*memory_bytes=*/0, GetTime());
+  TransferLimits limits{.imports = MemoryPool({.max_count = 1}),
+                        .background_uploads = MemoryPool({.max_count = 0})};
+  TransferPermit permit = limits.imports.ReserveBytes(/*size_bytes=*/0, GetTime());
   const auto import_file = [&] {
     return ImportDatabaseFile(store, GenerateUniqueId(), MakeByteSource(file), kGiB,
                               {.base_layer_bytes = 9 * kMiB}, &limits);
   };
   EXPECT_ERROR(import_file(), ErrorCode::kOverloaded);
-  permit.reset();
+  permit = {};
   EXPECT_TRUE(GetValueOrAbort(ExportToString(store, GetValueOrAbort(import_file()))) == file);
-  EXPECT_TRUE(limits.imports.AcquirePermit(/*memory_bytes=*/0, GetTime()));
+  EXPECT_TRUE(limits.imports.ReserveBytes(/*size_bytes=*/0, GetTime()));
 }
 
 }  // namespace

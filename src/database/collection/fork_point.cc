@@ -47,8 +47,7 @@ std::unexpected<Error> MakeDamagedCommitError(const Error& damage, const CommitT
 
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, WallTime flush_start_time,
-                                StoreContext context, TransferLimiter& limiter,
-                                TimePoint permit_deadline) {
+                                StoreContext context, MemoryPool& pool, TimePoint permit_deadline) {
   RETURN_IF_ERROR(ValidateTarget(manifest, source, flush_start_time));
   ObjectStore& store = node.stores.GetStore(manifest.home_region);
   const auto is_after_target = [&](Lsn lsn, WallTime commit_time) {
@@ -72,7 +71,7 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
       if (size_bytes <= kMaxBytesWithoutPermit) return records;
     }
     ASSIGN_OR_RETURN(permit,
-                     AcquireTransferPermit(limiter, /*size_bytes=*/UINT64_MAX, permit_deadline));
+                     AcquireTransferPermit(pool, /*size_bytes=*/UINT64_MAX, permit_deadline));
     const TimePoint start_time = GetTime();
     auto records = ReadHistoryRecords(store, *cursor.link, context, is_after_target);
     context.deadline += GetTime() - start_time;

@@ -100,10 +100,8 @@ bool CommitPipeline::TryAcquireWriteLock(Lsn head_lsn) {
 
 bool CommitPipeline::FitsInTail(const PageCommit& commit) const {
   const TailSize tail = pages_.GetTailSize();
-  const uint64_t exempt_bytes = GetRuntime().GetMemoryBudget().IsAbove(MemoryBudget::kWake)
-                                    ? 0
-                                    : std::min<uint64_t>(tail.image_bytes + commit.image_bytes,
-                                                         options_.max_tail_image_bytes);
+  const uint64_t exempt_bytes =
+      std::min<uint64_t>(tail.image_bytes + commit.image_bytes, options_.max_tail_image_bytes);
   return tail.total_bytes == 0 ||
          tail.total_bytes + commit.record->payload.size() <= options_.max_tail_bytes + exempt_bytes;
 }

@@ -4,6 +4,8 @@
 
 #include "base/metrics.h"
 #include "database/common/retry.h"
+#include "runtime/refusal.h"
+#include "storage/generation.h"
 
 namespace wakedb {
 namespace {
@@ -397,7 +399,27 @@ Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration 
   }
   ASSIGN_OR_RETURN(PageCommit commit,
                    GetPages().EncodeCommit(write_set, snapshots_.GetEpoch(), context));
-  return pipeline_.AppendPageCommit(std::move(commit), GetNode().clock, GetTime() + timeout);
+  const TimePoint deadline = GetTime() + timeout;
+  RETURN_IF_ERROR(ReserveTail(GetRecordBytes(*commit.record), deadline));
+  return pipeline_.AppendPageCommit(std::move(commit), GetNode().clock, deadline);
+}
+
+// The flush needs no lock that the caller holds, and its buffers come from another pool.
+Status Primary::ReserveTail(size_t added_bytes, TimePoint deadline) {
+  static RefusalReporter reporter("memory");
+  for (Backoff backoff(20ms); !GetPages().TryReserveTail(added_bytes, TailAdmission::kCommit);) {
+    RETURN_IF_ERROR(WaitForState(State::kActive, deadline));
+    RETURN_IF_ERROR(pipeline_.CheckAcceptsCommits());
+    // Unlike TryStartFlush(), also while a release waits for the caller.
+    if (pipeline_.GetConfirmedLsn() > GetPages().GetBase()->commit.lsn)
+      SpawnSnapshotTask(is_flushing_, "flush", &SnapshotWriter::FlushTail);
+    if (backoff.WaitBeforeRetry(deadline)) continue;
+    return reporter.RefuseRequest(
+        GetName(), fmt::format("the node has no memory for {} more bytes in a log tail of {} bytes "
+                               "(memory_limit), and no flush has freed it in time",
+                               added_bytes, GetPages().GetTailBytes()));
+  }
+  return {};
 }
 
 void Primary::AddObserver(std::weak_ptr<PrimaryObserver> observer) {

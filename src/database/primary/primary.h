@@ -164,6 +164,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Bounds the layers of a database that is never awake for long. It makes one attempt per epoch,
   // so a compaction that fails cannot keep the database awake. Returns whether that attempt runs.
   bool StartOverdueCompaction();
+  // Flushes the log tail while the node has no memory for `added_bytes` more.
+  Status ReserveTail(size_t added_bytes, TimePoint deadline);
   void SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view operation,
                          Status (SnapshotWriter::*function)());
   // Returns whether the release was confirmed.

@@ -55,12 +55,6 @@ std::shared_ptr<Primary> PrimaryManager::FindPrimary(const std::string& name) {
   return nullptr;
 }
 
-uint64_t PrimaryManager::SumTailBytes() {
-  uint64_t total_bytes = 0;
-  for (const auto& primary : ListPrimaries()) total_bytes += primary->GetPages().GetTailBytes();
-  return total_bytes;
-}
-
 void PrimaryManager::RunMaintenance(bool trims_memory) {
   static auto& primary_count =
       RegisterGauge("wakedb_primaries", "Awake databases that this node owns.");

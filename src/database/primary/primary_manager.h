@@ -20,7 +20,6 @@ class PrimaryManager {
   std::shared_ptr<Primary> FindPrimary(const std::string& name);
   size_t GetPrimaryCount() const { return primaries_.GetSize(); }
   std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
-  uint64_t SumTailBytes();
 
   void AddPrimary(const std::shared_ptr<Primary>& primary) {
     GetOwnershipFlag(primary->GetId()) = true;

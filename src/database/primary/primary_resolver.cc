@@ -311,9 +311,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
 
   if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
   ASSIGN_OR_RETURN(RecoveredPages recovered,
-                   takeovers_.RecoverPages(
-                       manifest, has_other_owner, wake->packs,
-                       [&] { return primaries_.SumTailBytes(); }, deadline));
+                   takeovers_.RecoverPages(manifest, has_other_owner, wake->packs, deadline));
   if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - *read_time));
   ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(GetTime() + kResolutionTimeout));
   auto primary = std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages),
@@ -327,8 +325,8 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
               tail_permit = std::move(recovered.tail_permit)]() mutable {
     Result<std::optional<LayerId>> inherited_tail;
     if (previous)
-      inherited_tail = takeovers_.StoreInheritedTail(*previous, primary->GetPages(), deadline);
-    tail_permit.reset();
+      inherited_tail = takeovers_.StoreInheritedTail(*previous, primary->GetPages(),
+                                                     std::move(tail_permit), deadline);
     const TimePoint start_time = std::max(GetTime(), lease_expiry_time);
     SleepUntil(start_time);  // T4
     // On such a store, the claim of an old manifest would replace a lost one (C7).

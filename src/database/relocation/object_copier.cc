@@ -22,7 +22,7 @@ StoreContext MakeStepContext(StorePriority priority = StorePriority::kBackground
 }  // namespace
 
 ObjectCopier::ObjectCopier(const NodeContext& node, const Manifest& manifest,
-                           const Relocation& relocation, TransferLimiter& large_copies)
+                           const Relocation& relocation, MemoryPool& large_copies)
     : node_(node),
       source_(node.stores.GetStore(manifest.home_region)),
       target_(node.stores.GetStore(relocation.target_region)),

@@ -12,7 +12,7 @@ class ObjectCopier {
  public:
   // `large_copies` bounds the node's memory for copies. It and `node` must outlive the copier.
   ObjectCopier(const NodeContext& node, const Manifest& manifest, const Relocation& relocation,
-               TransferLimiter& large_copies);
+               MemoryPool& large_copies);
 
   // Copies every retained snapshot up to that of `manifest`, and verifies the copies. A
   // snapshot that a later manifest does not retain can be incomplete. Returns the bytes copied.
@@ -34,7 +34,7 @@ class ObjectCopier {
   ObjectStore& source_;
   ObjectStore& target_;
   const StorageId storage_id_;
-  TransferLimiter& large_copies_;
+  MemoryPool& large_copies_;
   std::optional<StoredSnapshot> oldest_;
   std::optional<uint64_t> copied_version_;
   // Both have the names in the target.

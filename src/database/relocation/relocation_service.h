@@ -61,7 +61,7 @@ class RelocationService {
   Catalog& catalog_;
   PrimaryManager& primaries_;
   PrimaryResolver& resolver_;
-  TransferLimiter large_copies_{4};
+  MemoryPool large_copies_{{.max_count = 4}};
 
   std::mutex mutex_;
   // Each is queued or running.

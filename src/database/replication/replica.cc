@@ -46,16 +46,10 @@ void Replica::InstallBase(StoredSnapshot base) {
 }
 
 Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
-  // Records can arrive faster than MemoryController reacts, and than closed replicas are freed.
-  if (!records.empty() && GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kWake)) {
-    size_t tail_bytes = GetPages().GetTailBytes();
-    for (const RecordRef& record : records) {
-      if (record->commit.lsn > applied_lsn_) tail_bytes += record->payload.size();
-    }
-    if (tail_bytes >= kIdleBytes) {
-      CloseForMemory();
-      return {};
-    }
+  const size_t added_bytes = SumMissingRecordBytes(records, applied_lsn_);
+  if (added_bytes > 0 && !GetPages().TryReserveTail(added_bytes, TailAdmission::kReplica)) {
+    CloseForMemory();
+    return {};
   }
   const PageNumber page_count = GetPages().GetVisibleSnapshot()->GetCommit().page_count;
   RETURN_IF_ERROR(ApplyMissingRecords(GetPages(), records));

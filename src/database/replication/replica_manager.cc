@@ -13,6 +13,7 @@ constexpr Duration kMinRefreshInterval = 50ms;
 constexpr Duration kMaxRefreshInterval = 5s;
 // The successor of a replica that was closed for memory receives the whole log tail again.
 constexpr Duration kRestartDelay = 10s;
+constexpr uint64_t kMinReservedReadBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -132,7 +133,16 @@ Status ReplicaManager::SweepStream(const std::string& name, Feed& feed) {
   const Epoch epoch = feed.manifest.epoch;
   const Owner owner = *feed.manifest.owner;
   const std::optional<TimePoint> previous_sweep_time = std::exchange(feed.pending_sweep_time, {});
+  const auto reserve_buffers = [&](uint64_t size_bytes) -> Result<TransferPermit> {
+    if (size_bytes < kMinReservedReadBytes) return TransferPermit();
+    return ReserveTransferBuffers(node_.storage.GetTransferLimits().replica_reads,
+                                  EstimateCopyBufferBytes(size_bytes),
+                                  GetTime() + node_.options.request_timeout);
+  };
   if (replica.GetAppliedLsn() < feed.manifest.GetLastLsn()) {
+    ASSIGN_OR_RETURN(
+        const TransferPermit permit,
+        reserve_buffers(feed.manifest.inherited_tail ? node_.options.flush_tail_bytes : 0));
     ASSIGN_OR_RETURN(const std::vector<RecordRef> records,
                      ReadManifestTail(node_.stores.GetStore(feed.manifest.home_region),
                                       feed.manifest, {GetTime() + node_.options.request_timeout}));
@@ -141,10 +151,12 @@ Status ReplicaManager::SweepStream(const std::string& name, Feed& feed) {
   }
   const TimePoint now = GetTime();
   ASSIGN_OR_RETURN(
-      const FollowedRecords swept,
+      FollowedRecords swept,
       feed.follower->ReadRecords(replica.GetId(), epoch, owner.start_slot, replica.GetAppliedLsn(),
-                                 now - kMinRefreshInterval, now + node_.options.request_timeout));
-  RETURN_IF_ERROR(replica.ApplyRecords(swept.records));
+                                 now - kMinRefreshInterval, now + node_.options.request_timeout,
+                                 reserve_buffers));
+  RETURN_IF_ERROR(replica.ApplyRecords(std::exchange(swept.records, {})));
+  swept.reservation = {};
   if (replica.GetAppliedLsn() < feed.manifest.snapshot.commit.lsn) {
     // Records were trimmed. Skipping to the snapshot does not add the later ones that the sweep
     // saw.

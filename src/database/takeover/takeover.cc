@@ -5,22 +5,21 @@
 
 #include "database/common/database_copy.h"
 #include "database/takeover/inherited_tail.h"
+#include "runtime/backoff.h"
+#include "storage/generation.h"
 
 namespace wakedb {
 namespace {
 
-constexpr uint64_t kMinLargeTailBytes = 1 * kMiB;
-// Bytes of changed pages per byte of a tail.
-constexpr uint64_t kMaxFlushAmplification = 2;
 constexpr Duration kOptionalFlushTimeout = 10s;
 constexpr Duration kClosedStreamRetention = 2min;
-constexpr size_t kMaxCachedTailPageCount = 1024;
 // Also the least time between two scans of the stream of a node that is suspected repeatedly.
 constexpr Duration kScanRetention = 30s;
 // The seals wait this long for a running scan to find the end of the stream, and vice versa.
 constexpr Duration kMaxScanWait = 400ms;
 // The upload of a tail overlaps T4, so only a stalled one is hedged.
 constexpr Duration kUploadHedgeInterval = 150ms;
+constexpr Duration kUploadRetryDelay = 1s;
 // From a suspicion or the start of sealing until the busy databases of a node have been claimed.
 constexpr Duration kBurstDuration = 3s;
 
@@ -41,29 +40,23 @@ const ScannedStream* WaitForScan(Future<Result<ScannedStream>>& scan, TimePoint 
   return result != nullptr && *result ? &**result : nullptr;
 }
 
-// The upload of a layer bypasses the cache, so the first transactions would fetch its pages again.
-Status CacheTailPages(PageStore& pages, ReadContext& context) {
-  const SnapshotRef snapshot = pages.GetVisibleSnapshot();
-  std::vector<PageNumber> page_numbers = pages.ListTailPages();
-  if (page_numbers.size() > kMaxCachedTailPageCount) return {};
-  RETURN_IF_ERROR(snapshot->FetchPages(page_numbers, context));
-  for (const PageNumber page_number : page_numbers)
-    RETURN_IF_ERROR(snapshot->ReadPage(page_number, context));
+// Writes the records after the base of `pages` as a layer, and installs it.
+Status FlushTail(const Manifest& manifest, PageStore& pages, TimePoint deadline) {
+  ReadContext context{std::min(deadline, GetTime() + kOptionalFlushTimeout)};
+  ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages.UploadTail(manifest.epoch + 1, context));
+  pages.InstallBase(std::move(snapshot));
   return {};
 }
 
-// A flush reads and encodes every changed page, so a tail of small deltas needs far more memory
-// than it frees. That pays only if the log tails together are larger than those buffers.
-bool ShouldFlushForMemory(PageStore& pages, const std::function<uint64_t()>& get_total_tail_bytes) {
-  const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
-  const uint64_t tail_bytes = pages.GetTailBytes();
-  if (tail_bytes < kMinLargeTailBytes || !budget.IsResidentAbove(MemoryBudget::kOptionalTransfer))
-    return false;
-  return pages.GetChangedPageBytes() <= kMaxFlushAmplification * tail_bytes ||
-         get_total_tail_bytes() + tail_bytes > budget.GetLimitBytes() / kPrimaryTailDivisor;
-}
-
 }  // namespace
+
+size_t SumMissingRecordBytes(const std::vector<RecordRef>& records, Lsn head_lsn) {
+  size_t size_bytes = 0;
+  for (const RecordRef& record : records) {
+    if (record->commit.lsn > head_lsn) size_bytes += GetRecordBytes(*record);
+  }
+  return size_bytes;
+}
 
 Status ApplyMissingRecords(PageStore& pages, const std::vector<RecordRef>& records) {
   Lsn head_lsn = pages.GetHeadSnapshot()->GetCommit().lsn;
@@ -182,9 +175,10 @@ Result<std::shared_ptr<const ClosedStream>> TakeoverCoordinator::CloseOwnerStrea
   return sealed.stream;
 }
 
-Result<RecoveredPages> TakeoverCoordinator::RecoverPages(
-    const Manifest& manifest, bool has_failed_owner, std::shared_ptr<WakePacks> packs,
-    const std::function<uint64_t()>& get_total_tail_bytes, TimePoint deadline) {
+Result<RecoveredPages> TakeoverCoordinator::RecoverPages(const Manifest& manifest,
+                                                         bool has_failed_owner,
+                                                         std::shared_ptr<WakePacks> packs,
+                                                         TimePoint deadline) {
   // The packs of hundreds of databases would delay the seals that they all wait for.
   const std::shared_ptr<Sealing> sealing =
       has_failed_owner ? StartSealing(*manifest.owner) : nullptr;
@@ -192,62 +186,95 @@ Result<RecoveredPages> TakeoverCoordinator::RecoverPages(
   RecoveredPages recovered{OpenManifestPages(node_, manifest, std::move(packs))};
   if (!manifest.owner) return recovered;
 
-  PageStore& pages = *recovered.pages;
-  ASSIGN_OR_RETURN(
-      std::vector<RecordRef> records,
-      ReadManifestTail(node_.stores.GetStore(manifest.home_region), manifest, {deadline}));
-  RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
+  SealedStream sealed{.lease_expiry_time = TimePoint::min()};
   if (sealing) {
-    ASSIGN_OR_RETURN(const SealedStream sealed,
-                     WaitUntilSealed(*sealing, *manifest.owner, deadline));
-    recovered.lease_expiry_time = sealed.lease_expiry_time;
-    const Lsn head_lsn = pages.GetHeadSnapshot()->GetCommit().lsn;
-    if (sealed.stream->GetStoredSize(manifest.database_id, manifest.epoch, head_lsn) >=
-        kMinLargeTailBytes) {
-      const ObjectStore* const local_store = &node_.stores.GetStore(node_.GetLocalNode().region);
-      const bool is_local = &node_.stores.GetStore(manifest.home_region) == local_store &&
-                            &node_.stores.GetStore(manifest.owner->region) == local_store;
-      Semaphore* const permits = is_local ? &local_tail_permits_ : &remote_tail_permits_;
-      permits->AcquirePermit();
-      recovered.tail_permit = {this, [permits](void*) { permits->ReleasePermit(); }};
-    }
-    ASSIGN_OR_RETURN(records, sealed.stream->CollectCommittedRecords(
-                                  manifest.database_id, manifest.epoch, manifest.owner->start_slot,
-                                  head_lsn, deadline));
-    RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
+    ASSIGN_OR_RETURN(sealed, WaitUntilSealed(*sealing, *manifest.owner, deadline));
   }
-  if (ShouldFlushForMemory(pages, get_total_tail_bytes)) {
-    // An inherited tail stays in memory. It needs no layer, so it is the fallback after a failure.
-    std::ignore = FlushTail(manifest, pages, /*caches_pages=*/false,
-                            std::min(deadline, GetTime() + kOptionalFlushTimeout));
-  }
+  recovered.lease_expiry_time = sealed.lease_expiry_time;
+  RETURN_IF_ERROR(LoadTail(manifest, sealed.stream.get(), recovered, deadline));
   return recovered;
+}
+
+Status TakeoverCoordinator::LoadTail(const Manifest& manifest, const ClosedStream* stream,
+                                     RecoveredPages& recovered, TimePoint deadline) {
+  ObjectStore& home_store = node_.stores.GetStore(manifest.home_region);
+  TransferLimits& limits = node_.storage.GetTransferLimits();
+  const bool is_local = &home_store == &node_.GetLocalStore() &&
+                        &node_.stores.GetStore(manifest.owner->region) == &home_store;
+  MemoryPool& pool = is_local ? limits.local_takeovers : limits.remote_takeovers;
+  const Lsn base_lsn = manifest.snapshot.commit.lsn;
+  const Lsn inherited_lsn = manifest.GetLastLsn();
+  const auto read_records = [&](size_t size_bytes) -> Result<std::vector<RecordRef>> {
+    recovered.tail_permit = {};
+    if (size_bytes >= node_.options.storage.min_reserved_tail_bytes) {
+      ASSIGN_OR_RETURN(recovered.tail_permit,
+                       ReserveTransferBuffers(pool, EstimateCopyBufferBytes(size_bytes), deadline));
+    }
+    ASSIGN_OR_RETURN(auto records, ReadManifestTail(home_store, manifest, {deadline}));
+    if (stream == nullptr) return records;
+    ASSIGN_OR_RETURN(auto later_records, stream->CollectCommittedRecords(
+                                             manifest.database_id, manifest.epoch,
+                                             manifest.owner->start_slot, inherited_lsn, deadline));
+    std::ranges::move(later_records, std::back_inserter(records));
+    return records;
+  };
+
+  // The log has only compressed sizes, and the manifest has none.
+  const size_t estimated_bytes =
+      (stream ? stream->GetStoredSize(manifest.database_id, manifest.epoch, inherited_lsn) : 0) +
+      (manifest.inherited_tail ? node_.options.flush_tail_bytes : 0);
+  ASSIGN_OR_RETURN(std::vector<RecordRef> records, read_records(estimated_bytes));
+  const size_t tail_bytes = SumMissingRecordBytes(records, base_lsn);
+  PageStore& pages = *recovered.pages;
+  const bool is_reserved = pages.TryReserveTail(tail_bytes, TailAdmission::kTakeover);
+  if (!is_reserved && tail_bytes > recovered.tail_permit.GetBytes()) {
+    // No reservation covers the records, so they must not stay in memory while their flush waits.
+    records = {};
+    ASSIGN_OR_RETURN(records, read_records(tail_bytes));
+  }
+  RETURN_IF_ERROR(ApplyMissingRecords(pages, records));
+  if (is_reserved && !pages.ShouldFlushForMemory()) return {};
+
+  const Status flushed = FlushTail(manifest, pages, deadline);
+  // An inherited tail needs no layer, so it is the fallback while the node can answer any query.
+  if (flushed || is_reserved ||
+      (!GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kQuery) &&
+       pages.TryReserveTail(0, TailAdmission::kRequired)))
+    return {};
+  return MakeError(ErrorCode::kOverloaded,
+                   "the node has no memory for a recovered log tail of {} bytes (memory_limit), "
+                   "and its flush failed: {}",
+                   tail_bytes, flushed.error().message);
 }
 
 Result<std::optional<LayerId>> TakeoverCoordinator::StoreInheritedTail(const Manifest& manifest,
                                                                        PageStore& pages,
+                                                                       TransferPermit permit,
                                                                        TimePoint deadline) {
   const std::vector<RecordRef> records =
       pages.GetRecordsAfter(pages.GetBase()->commit.lsn, SIZE_MAX).value();
   if (records.empty()) return std::nullopt;
-  return UploadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, records,
-                             {.deadline = deadline,
-                              .min_hedge_interval = kUploadHedgeInterval,
-                              .retries_refused_hedge = true});
-}
-
-Status TakeoverCoordinator::FlushTail(const Manifest& manifest, PageStore& pages, bool caches_pages,
-                                      TimePoint deadline) {
-  if (!upload_permits_.AcquirePermit(deadline)) {
-    return MakeError(ErrorCode::kUnavailable, "timed out behind the other databases of node {}",
-                     manifest.owner->node_id);
+  const auto upload_records = [&]() -> std::optional<Result<LayerId>> {
+    const StallMonitor monitor(&permit);
+    Result<LayerId> id =
+        UploadInheritedTail(node_.stores.GetStore(manifest.home_region), manifest, records,
+                            {.deadline = deadline,
+                             .min_hedge_interval = kUploadHedgeInterval,
+                             .retries_refused_hedge = true,
+                             .stop_token = monitor.GetStopToken()});
+    if (!id && monitor.GetStopToken().stop_requested()) return std::nullopt;
+    return id;
+  };
+  for (uint32_t failure_count = 1;; ++failure_count) {
+    if (std::optional<Result<LayerId>> id = upload_records()) return *std::move(id);
+    permit = {};
+    if (!Backoff(kUploadRetryDelay, kUploadRetryDelay).WaitBeforeRetry(deadline))
+      return MakeError(ErrorCode::kUnavailable, "timed out uploading an inherited tail");
+    ASSIGN_OR_RETURN(permit,
+                     ReserveTransferBuffers(node_.storage.GetTransferLimits().retried_flushes,
+                                            EstimateCopyBufferBytes(pages.GetTailBytes()), deadline,
+                                            failure_count));
   }
-  const absl::Cleanup release_permit = [&] { upload_permits_.ReleasePermit(); };
-  ReadContext context{deadline};
-  if (caches_pages) RETURN_IF_ERROR(CacheTailPages(pages, context));
-  ASSIGN_OR_RETURN(StoredSnapshot snapshot, pages.UploadTail(manifest.epoch + 1, context));
-  pages.InstallBase(std::move(snapshot));
-  return {};
 }
 
 void TakeoverCoordinator::EvictUnusedStreams() {

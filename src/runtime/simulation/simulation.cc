@@ -180,6 +180,11 @@ class Simulator final : public Simulation {
       scheduler_.Stop();
     });
     scheduler_.RunUntilStopped();
+    for (Process& process : processes_) {
+      const MemoryBudget& budget = process.GetMemoryBudget();
+      WAKEDB_CHECK(budget.GetLimitBytes() == 0 ||
+                   budget.GetPeakReservedBytes() <= budget.GetLimitBytes());
+    }
   }
 
   SimulatedProcess& StartProcess(const std::string& host, Task main_task) override {

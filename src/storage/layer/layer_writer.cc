@@ -65,7 +65,7 @@ void LayerWriter::EndLayer() {
   if (layers_.size() == 1) bytes += parameters_.trailer;
 
   // Without a free permit the writer waits for its own PUT, and so holds only one layer.
-  TransferPermit permit = limits_.background_uploads.AcquirePermit(bytes.size(), GetTime());
+  TransferPermit permit = limits_.background_uploads.ReserveBytes(bytes.size(), GetTime());
   if (!permit) {
     UploadLayer(id, ShareBytes(std::move(bytes)));
     return;
@@ -73,7 +73,7 @@ void LayerWriter::EndLayer() {
   uploads_.SpawnTask(
       [this, id, object = ShareBytes(std::move(bytes)), permit = std::move(permit)]() mutable {
         UploadLayer(id, std::move(object));
-        permit.reset();
+        permit = {};
       });
 }
 
@@ -81,9 +81,11 @@ void LayerWriter::UploadLayer(const LayerId& id, SharedBytes bytes) {
   static auto& layer_count = RegisterCounter("wakedb_layer_writes_total", "Layers uploaded.");
   static auto& byte_count =
       RegisterCounter("wakedb_layer_written_bytes_total", "Bytes of layers uploaded.");
+  const StallMonitor monitor(parameters_.monitored_permit);
+  StoreContext context = MakeUploadContext(MakeStoreContext(kNoDeadline));
+  context.stop_token = monitor.GetStopToken();
   // The name is new (G4), so the PUT needs no condition.
-  const Result<std::string> etag = store_.PutObject(
-      MakeLayerKey(id), bytes, {}, MakeUploadContext(MakeStoreContext(kNoDeadline)));
+  const Result<std::string> etag = store_.PutObject(MakeLayerKey(id), bytes, {}, context);
   if (etag) {
     layer_count.Increment();
     byte_count.Increment(bytes->size());

@@ -23,6 +23,8 @@ class LayerWriter {
     bool is_whole_database = false;
     TimePoint deadline = kNoDeadline;
     StorePriority priority = StorePriority::kBackground;
+    // If set, a PUT that keeps failing ends once others need this memory.
+    const TransferPermit* monitored_permit = nullptr;
     // If set, caches the index of each new layer.
     const LayerCache* cache = nullptr;
     // If set, is offered each new layer.

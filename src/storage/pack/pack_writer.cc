@@ -147,10 +147,10 @@ Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
   if (!limits.pack_encodings.AcquirePermit(GetTime() + stage_timeout)) return SkipWorkingSetPack();
   absl::Cleanup end_encoding = [&] { limits.pack_encodings.ReleasePermit(); };
   const size_t max_page_bytes = packs.GetMaxPageBytes(kWorkingSetPack);
-  ASSIGN_OR_RETURN(const auto permit,
-                   limits.working_set_packs.AcquirePermit(
-                       std::min(max_page_bytes, page_numbers.size() * snapshot.GetPageSize()),
-                       context.deadline));
+  const size_t buffer_bytes = EstimateCopyBufferBytes(
+      std::min(max_page_bytes, page_numbers.size() * snapshot.GetPageSize()));
+  ASSIGN_OR_RETURN(const auto permit, ReserveTransferBuffers(limits.working_set_packs, buffer_bytes,
+                                                             context.deadline));
   PackBuilder builder(*layers.GetSnapshot(), max_page_bytes);
   if (!AddCachedPages(snapshot, page_numbers, layer_indexes, GetTime() + stage_timeout, builder))
     return SkipWorkingSetPack();

@@ -1,5 +1,5 @@
-// L14, M6: the early flushes of three moved databases, whose former bucket refuses PUTs, use the whole budget of
-// FlushLargestTails. No tail of the healthy bucket is flushed, and the node refuses requests. CONTROL=1 has no outage.
+// L14, M6: the early flushes of three moved databases stall, because their former bucket refuses PUTs. The tails of
+// the healthy bucket must still be flushed. CONTROL=1 has no outage.
 // Bug id: core-91.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";

@@ -67,6 +67,8 @@ class FaultInjector {
     const auto mean_interval = DrawValue<Duration>({300ms, 1s, 2s});
     TaskGroup faults;
     if (DrawOneIn(2)) faults.SpawnTask([&] { VaryCpuLoad(); });
+    if (targets_.options.database.memory_limit_bytes > 0 && DrawOneIn(2))
+      faults.SpawnTask([&] { VaryResidentBytes(); });
     while (schedule_.WaitForNextEvent(mean_interval)) {
       faults.SpawnTask([&] { RunFault(DrawElement(kinds)); });
     }
@@ -261,6 +263,18 @@ class FaultInjector {
         targets_.node_faults[node_id].underestimates_peer_load = DrawOneIn(2);
       }
     } while (schedule_.WaitForNextEvent(1500ms));
+  }
+
+  // Each percentage is above one more threshold of MemoryBudget.
+  void VaryResidentBytes() {
+    const auto set_resident_bytes = [&](std::initializer_list<size_t> percentages) {
+      for (const std::string& node_id : cluster_.ListNodeIds()) {
+        cluster_.GetProcess(node_id).SetResidentBytes(targets_.options.database.memory_limit_bytes /
+                                                      100 * DrawValue(percentages));
+      }
+    };
+    while (schedule_.WaitForNextEvent(1500ms)) set_resident_bytes({0, 75, 80, 80, 91, 91, 96});
+    set_resident_bytes({0});
   }
 
   void SlowCpu(const std::string& node_id) {

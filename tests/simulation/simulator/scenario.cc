@@ -77,6 +77,8 @@ void VaryDatabase(DatabaseOptions& database) {
   VarySetting(database.max_replicas, {1}, 10);
   VarySetting(database.max_waiting_queries, {1, 4}, 10);
   VarySetting(database.max_bound_sessions, {1}, 10);
+  VarySetting(database.memory_limit_bytes, {64 * kMiB, kGiB});
+  VarySetting(database.storage.min_reserved_tail_bytes, {0, 0, 2 * kKiB});
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // L14: after a pause, the replicas of 300 databases each read a commit of 3 MB from the store at the same time,
-// which takes their node beyond memory_limit. CONTROL=1 omits the pause.
+// which must not take their node beyond memory_limit. CONTROL=1 omits the pause.
+// Bug id: core-114.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { readMemoryMib, startProbe } from "../support/stress_common.js";

@@ -1,6 +1,7 @@
-// X5, M6: the layer PUTs of STALLED_COUNT databases fail while the node is under memory pressure. The
-// limiter treats that as an outage of the whole store, and starts no flush of another database.
-// MODE=region uses an outage of the bucket of another region instead. The control refuses nothing.
+// X5, M6: the layer PUTs of STALLED_COUNT databases fail while the node is under memory pressure. The flushes of
+// other databases must still run. MODE=region uses an outage of the bucket of another region instead.
+// The control refuses nothing.
+// Bug id: core-80.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { ManualCluster, refuseRelocations } from "../support/ops_cluster.js";
 import { countBy, readMemoryMib } from "../support/stress_common.js";

@@ -1,26 +1,20 @@
-// L14: sessions hold a node at 80% of memory_limit, and log tails just below 1/8 of it take it over 90%. A flush
-// would free them cheaply, but none starts, so writes and wakes are refused. CONTROL=1 writes small values.
+// L14: sessions hold a node at 80% of memory_limit, and log tails just below 1/8 of it would take it over 90%.
+// They change few pages, so they must be flushed before a write or wake is refused. CONTROL=1 writes small values.
+// Bug id: core-110.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { readMemoryMib, readMetric, startProbe } from "../support/stress_common.js";
 
 const RESIDENT_MIB = Number(process.env.RESIDENT ?? 410);
-// The runner's timeout of 900 s would be a harness error.
-setTimeout(() => reportVerdict(false, "not reproduced within 300 s"), 300000);
 const cluster = await ManualCluster.start({ settings: { memory_limit: "512MiB" } });
 const node = await cluster.addNode("us-1", "us");
 const sessionNames = Array.from({ length: 200 }, (_, index) => `session-${index}`);
 const names = Array.from({ length: 20 }, (_, index) => `tenant-${index}`);
-try {
-  for (const name of [...sessionNames, ...names, "sleeping"])
-    await cluster.requireAdmin(node, "PUT", `/databases/${name}`, {});
-  for (const name of names) {
-    await cluster.requireSql(node, name, "CREATE TABLE t(id INTEGER PRIMARY KEY, x)");
-    startProbe(node, name, "SELECT count(*) FROM t", 200);
-  }
-} catch (error) {
-  // On a loaded machine, a request of the setup can be refused or time out.
-  reportVerdict(false, `not reproduced, because the setup failed: ${error.message}`);
+for (const name of [...sessionNames, ...names, "sleeping"])
+  await cluster.requireAdmin(node, "PUT", `/databases/${name}`, {});
+for (const name of names) {
+  await cluster.requireSql(node, name, "CREATE TABLE t(id INTEGER PRIMARY KEY, x)");
+  startProbe(node, name, "SELECT count(*) FROM t", 200);
 }
 for (let index = 0; index < 3000 && readMemoryMib(node.process.pid) < RESIDENT_MIB; index++) {
   await cluster.runSql(
