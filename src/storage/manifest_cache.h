@@ -8,6 +8,8 @@
 
 namespace wakedb {
 
+class DiskCache;
+
 // The last manifest without an owner that this node has stored for each database name. An entry is
 // only a hint: it may be arbitrarily old, or belong to a deleted database of that name, so a wake
 // verifies it (C7). Any entry may be lost at any time. Thread-safe.
@@ -17,12 +19,15 @@ class ManifestCache {
 
   // May suspend.
   virtual std::optional<VersionedManifest> FindManifest(const std::string& name) = 0;
-  // Neither suspends.
+  // These never suspend.
   virtual void StoreManifest(const std::string& name, const VersionedManifest& stored) = 0;
   virtual void DropManifest(const std::string& name) = 0;
+  virtual void DropFromMemory(const std::string& name) = 0;
 };
 
-// Evicts the oldest entries beyond `capacity_bytes`.
-std::unique_ptr<ManifestCache> CreateMemoryManifestCache(size_t capacity_bytes);
+// Memory holds the newest entries, up to `capacity_bytes`. A database's file in `disk`, which may
+// be null, also has its entry.
+std::unique_ptr<ManifestCache> CreateManifestCache(size_t capacity_bytes,
+                                                   std::shared_ptr<DiskCache> disk);
 
 }  // namespace wakedb

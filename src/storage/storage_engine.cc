@@ -18,7 +18,8 @@ class LayeredStorageEngine final : public StorageEngine {
                    std::make_shared<TransferLimits>()},
         disk_cache_(options.cache_directory ? std::make_shared<DiskCache>(options) : nullptr),
         pack_recycler_(std::make_shared<PackRecycler>(options.wake_pack_growth_bytes)),
-        manifests_(CreateMemoryManifestCache(options.memory_cache_bytes / kManifestCacheDivisor)) {}
+        manifests_(
+            CreateManifestCache(options.memory_cache_bytes / kManifestCacheDivisor, disk_cache_)) {}
 
   std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) override {
     auto disk = disk_cache_ ? disk_cache_->FindDatabase(database_name) : nullptr;

@@ -29,11 +29,29 @@ TEST(DiskCache, AScanAfterARestartOverlapsItsReadsAndFetchesOnlyTheManifest) {
           << request.key;
     });
     ASSERT_OK(cluster.ExecuteSql("us-0", {"SELECT 1"}));
+    SleepFor(1s);  // For the claim.
     cluster.GetDisk("us-0").latency = 1ms;
     const TimePoint start_time = GetTime();
     EXPECT_EQ(cluster.ExecuteSql("us-0", {kSumLengths})->GetInteger(), 12'000'000);
     // It has 375 blocks.
     EXPECT_LT(GetTime() - start_time, 100ms);
+  });
+}
+
+TEST(DiskCache, AFirstWriteAfterARestartWaitsForOneRequest) {
+  RunWithCluster({.nodes_per_region = 1, .has_disk_cache = true}, [](TestCluster& cluster) {
+    CreateLocalDatabase(cluster);
+    cluster.KillNode("us-0");
+    cluster.StartNode("us-0");
+    SleepFor(1s);
+    cluster.GetBucket("us").SetProfile("local");
+    cluster.GetBucket("us").SetInterceptor(
+        [](const InterceptedRequest&, RequestBehavior& behavior) {
+          behavior.first_byte_delay = 100ms;
+        });
+    const TimePoint start_time = GetTime();
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    EXPECT_LT(GetTime() - start_time, 150ms);
   });
 }
 

@@ -464,6 +464,7 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
   }
   if (request.operation == ControlOperation::kDropCache) {
     if (request.notice) revocations_.RecordNotice(name, *request.notice);
+    node_.storage.GetManifestCache().DropFromMemory(name);
     if (const auto replica = replicas_.FindReplica(name)) replica->Close();
     node_.storage.DropCachedData(request.database_id);
     router_.InvalidateRoute(name);

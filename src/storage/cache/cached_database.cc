@@ -262,7 +262,8 @@ void CachedDatabase::KeepPack(PackKind kind, SharedBytes bytes) {
 }
 
 void CachedDatabase::KeepManifest(std::string bytes) {
-  if (const std::lock_guard lock(mutex_); store_ != nullptr) file_.SetManifest(std::move(bytes));
+  if (const std::lock_guard lock(mutex_); !summary_.name.empty())
+    file_.SetManifest(std::move(bytes));
   RecordActivity();
 }
 

@@ -143,6 +143,13 @@ std::shared_ptr<CachedDatabase> DiskCache::FindDatabase(const std::string& name)
   return FindStoredDatabase(name);
 }
 
+std::shared_ptr<CachedDatabase> DiskCache::FindKnownDatabase(DatabaseId database_id) {
+  if (auto database = FindDatabase(database_id)) return database;
+  const std::lock_guard lock(mutex_);
+  const CacheCatalog::Entry* const entry = catalog_.FindEntry(database_id);
+  return entry == nullptr ? nullptr : entry->database.lock();
+}
+
 std::shared_ptr<CachedDatabase> DiskCache::OpenDatabase(
     DatabaseId database_id, std::string name, DatabaseCachePolicy policy, ObjectStore& store,
     std::shared_ptr<const StoredSnapshot> snapshot) {

@@ -23,6 +23,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   // These return null if the database has no file, and start to load its header. Never suspend.
   std::shared_ptr<CachedDatabase> FindDatabase(DatabaseId database_id);
   std::shared_ptr<CachedDatabase> FindDatabase(const std::string& name);
+  // Also finds a database that is open and may yet get a file.
+  std::shared_ptr<CachedDatabase> FindKnownDatabase(DatabaseId database_id);
   // See CachedDatabase::BeginVisit(). With kAlways, the layers are copied even if the caller drops
   // the result. With kNever it returns null, and removes the file. Never suspends.
   std::shared_ptr<CachedDatabase> OpenDatabase(DatabaseId database_id, std::string name,
