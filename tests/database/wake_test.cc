@@ -106,6 +106,20 @@ TEST(CachedManifest, OutdatedEntryGivesNoResultAndNoError) {
   }
 }
 
+TEST(CachedManifest, OutdatedEntryIsFollowedByOneClaim) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    ASSERT_OK(MoveDatabase(cluster, "us"));
+    const Epoch epoch = ReadStoredManifest(cluster).manifest.epoch;
+    DelayRequests(cluster);
+    // The GET that has refuted the entry proves the read fresh.
+    EXPECT_LT(MeasureLatency(cluster, {kCountItems}), 2 * kGetLatency);
+    SleepFor(1s);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    EXPECT_EQ(ReadStoredManifest(cluster).manifest.epoch, epoch + 1);
+  });
+}
+
 TEST(CachedManifest, EntryOfAReplacedDatabaseIsNeverShown) {
   for (const std::string& sql : {kCountItems, kInsertMarker}) {
     RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {

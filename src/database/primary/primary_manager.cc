@@ -48,6 +48,13 @@ void ReleaseInactivePrimaries(Primaries primaries, Duration timeout_per_primary)
 
 }  // namespace
 
+void PrimaryManager::AddPrimary(const std::shared_ptr<Primary>& primary) {
+  GetOwnershipFlag(primary->GetId()) = true;
+  // It removes a closed primary. C4 would take the epoch of an unlisted one for an abandoned claim.
+  WAKEDB_CHECK(!FindPrimary(primary->GetName()));
+  WAKEDB_CHECK(primaries_.InsertEntry(primary->GetName(), primary) == primary);
+}
+
 std::shared_ptr<Primary> PrimaryManager::FindPrimary(const std::string& name) {
   std::shared_ptr<Primary> primary = primaries_.FindEntry(name);
   if (!primary || primary->GetState() != Primary::State::kClosed) return primary;

@@ -21,10 +21,8 @@ class PrimaryManager {
   size_t GetPrimaryCount() const { return primaries_.GetSize(); }
   std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
 
-  void AddPrimary(const std::shared_ptr<Primary>& primary) {
-    GetOwnershipFlag(primary->GetId()) = true;
-    primaries_.InsertEntry(primary->GetName(), primary);
-  }
+  // Any earlier primary of that name must be closed.
+  void AddPrimary(const std::shared_ptr<Primary>& primary);
 
   // G6: ends the writes of a deleted database's records to the live stream. Returns that stream's
   // id if its group never held such a record.
