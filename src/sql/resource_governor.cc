@@ -20,6 +20,9 @@ constexpr size_t kMaxSmallProgramBytes = 128 * kKiB;
 // After this time, allocated memory is part of a sample of the resident set.
 constexpr Duration kResidentDelay = 50ms;
 
+// A statement that waits for one page for this part of its timeout has met a stalled store.
+constexpr int kStallTimeoutDivisor = 10;
+
 constexpr uint32_t kChecksPerVirtualTimeSlice = 100;
 
 SqlError ReportLimit(const char* limit, std::string_view code, std::string message) {
@@ -173,6 +176,18 @@ void ResourceGovernor::EnforceDeadline(bool is_stalled) {
   const bool is_overdue = is_stalled || GetTime() - timeout_ > context_->read_context.deadline;
   if (is_overdue && !CheckDeadline())
     RecordFatalError({ErrorCode::kLimitExceeded, TakeLimitError()->message});
+}
+
+int ResourceGovernor::RecordReadError(Error error, Duration wait_time) {
+  const bool is_stalled = wait_time >= timeout_ / kStallTimeoutDivisor;
+  if (error.code != ErrorCode::kTimeout || is_stalled || CheckDeadline())
+    return RecordFatalError(std::move(error));
+  const ReadContext& reads = context_->read_context;
+  return RecordFatalError(
+      {ErrorCode::kLimitExceeded,
+       fmt::format("{}, and its request waited {:.1f} s for pages in {} rounds; read fewer pages, "
+                   "or give the node more memory_limit or a cache_dir",
+                   TakeLimitError()->message, ToSeconds(reads.wait_time), reads.round_count)});
 }
 
 int ResourceGovernor::RecordFatalError(Error error) {

@@ -61,6 +61,9 @@ class ResourceGovernor {
   // Records a fatal error if SQLite does not react to the deadline. `is_stalled` means that it is
   // in one long operation.
   void EnforceDeadline(bool is_stalled);
+  // Like RecordFatalError(), for a read of a page that failed after waiting for `wait_time`. A
+  // timeout stays retryable only if the store, and not the statement's size, has caused it.
+  int RecordReadError(Error error, Duration wait_time);
 
   bool HasLimitError() const { return limit_error_.has_value(); }
   // Returns and clears the description of the limit that was last exceeded.

@@ -211,7 +211,10 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   }
   guest_->may_grow_page_cache = hit_count_until_growth_ == 0;
   if (context_->miss) return SQLITE_IOERR_READ;
-  if (!page) return governor_.RecordFatalError(page.error());
+  if (!page) {
+    return governor_.RecordReadError(page.error(),
+                                     context_->read_context.wait_time - initial_wait_time);
+  }
   std::copy_n(page->get() + offset % page_size, buffer.size(), buffer.data());
   if (offset == 0 && buffer.size() == page_size) {
     std::copy_n(&buffer[kChangeCounterOffset], file_version_.size(), file_version_.data());

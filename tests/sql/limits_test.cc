@@ -35,6 +35,23 @@ SQL_TEST(LimitsTest, TimesOutAndYields) {
   EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0));
 }
 
+SQL_TEST(LimitsTest, OnlyAStalledStoreMakesATimeoutRetryable) {
+  TestDatabase database({}, 4096, MakePageGranularOptions(4096));
+  TestSession(database).RunScript("CREATE TABLE t(a);" + kEndlessRows +
+                                  "INSERT INTO t SELECT zeroblob(3000) FROM c LIMIT 200");
+  const auto scan_table = [&] {
+    database.DropCache();
+    return TestSession(database, {.read_statement_timeout = 5s + 50ms, .runahead = false})
+        .TryProgram(MakeProgram({"SELECT sum(length(a)) FROM t"}));
+  };
+  EXPECT_ERROR(scan_table(), ErrorCode::kLimitExceeded, "exceeds the timeout of 5.05 s");
+  database.draw_read_latency = [end_time = GetTime() + 4s] {
+    return GetTime() < end_time ? 100ms : 2000ms;
+  };
+  EXPECT_ERROR(scan_table(), ErrorCode::kTimeout, "timed out");
+  SleepFor(10s);
+}
+
 // SQLite reads the statistics of an R*Tree in a nested statement, when it connects the table.
 SQL_TEST(LimitsTest, TimeoutWhileConnectingAnRtreeLosesNoInsert) {
   TestDatabase database;

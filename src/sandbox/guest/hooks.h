@@ -62,6 +62,10 @@ int AdoptFunctionRevision(void);
 
 // Generates a program that returns "ok", or why the index is invalid.
 void CodeIndexComparison(struct Parse* parser, const char* index_name);
+// For integrity_check, which may report `max_error_count` errors. Returns a register that is true
+// only if its lookups in the indexes of `table` would find none.
+int CodeIndexPrecheck(struct Parse* parser, int schema_index, struct Table* table,
+                      int max_error_count);
 // Precedes the computation of a row's entry in a scan, which then needs no more memory than the
 // row's insertion did. The JSON functions would retain four documents.
 void CodeFunctionCacheReset(struct Parse* parser, const struct Index* index);

@@ -1,15 +1,15 @@
 // Checks that an index is in order, and has the same checksum as the entries that its table yields.
-// Unlike integrity_check, this reads both B-trees in order, and evaluates only what the index
-// needs. Unlike a sort, it needs memory for only two entries.
+// Unlike the lookups of integrity_check, this reads both B-trees in order, and evaluates only what
+// the index needs. Unlike a sort, it needs memory for only two entries.
 
 #include "guest.h"
 
-static void CodeResult(Parse* parser, const char* message) {
-  const int result = ++parser->nMem;
-  sqlite3VdbeLoadString(parser->pVdbe, result, message);
-  sqlite3VdbeAddOp2(parser->pVdbe, OP_ResultRow, result, 1);
-  sqlite3VdbeAddOp0(parser->pVdbe, OP_Halt);
-}
+enum {
+  // Of PRAGMA integrity_check.
+  kRemainingErrorsRegister = 1,
+  // A smaller database fits any cache, and the lookups describe a malformed entry more precisely.
+  kMinPrecheckPageCount = 2048,
+};
 
 // A query takes a value's type from the index, so 5 and 5.0 differ unless `ignores_numeric_type`.
 static uint64_t HashValue(uint64_t hash, sqlite3_value* value, bool ignores_numeric_type) {
@@ -63,6 +63,11 @@ static bool IsRealKey(const Index* index, int key_index) {
   return sqlite3TableColumnAffinity(index->pTable, index->aiColumn[key_index]) == SQLITE_AFF_REAL;
 }
 
+static bool IsNotNullKey(const Index* index, int key_index) {
+  const int column_index = index->aiColumn[key_index];
+  return column_index >= 0 && index->pTable->aCol[column_index].notNull != 0;
+}
+
 static bool IsAmbiguousDefaultKey(const Index* index, int key_index) {
   const int column_index = index->aiColumn[key_index];
   return column_index >= 0 &&
@@ -77,18 +82,24 @@ static bool IgnoresNumericType(const Index* index, int key_index) {
   return HasAmbiguousNumericType(index, key_index);
 }
 
+// Which entries have the same hash.
+typedef enum { kEqualInQueries, kEqualInLookups } Equality;
+
 // `entry` is the first register of an entry of `index`, and `checksum` that of the aggregate.
-static void CodeChecksumStep(Parse* parser, Index* index, int entry, int checksum) {
+static void CodeChecksumStep(Parse* parser, Index* index, Equality equality, int entry,
+                             int checksum) {
   Vdbe* const machine = parser->pVdbe;
   const int copy = parser->nMem + 1;
   parser->nMem += index->nColumn;
   char* const ignores_numeric_type = sqlite3DbMallocZero(database, index->nColumn);
   if (ignores_numeric_type == NULL) return;
   for (int column = 0; column < index->nColumn; ++column) {
-    ignores_numeric_type[column] = (char)IgnoresNumericType(index, column);
+    ignores_numeric_type[column] =
+        (char)(equality == kEqualInLookups || IgnoresNumericType(index, column));
     sqlite3VdbeAddOp2(machine, OP_SCopy, entry + column, copy + column);
     // The conversion would hide an entry whose default is not rounded.
-    if (IsRealKey(index, column) && !IsAmbiguousDefaultKey(index, column))
+    if (equality == kEqualInQueries && IsRealKey(index, column) &&
+        !IsAmbiguousDefaultKey(index, column))
       sqlite3VdbeAddOp1(machine, OP_RealAffinity, copy + column);
   }
   sqlite3VdbeAddOp4(machine, OP_Blob, index->nColumn, ++parser->nMem, 0, ignores_numeric_type,
@@ -108,22 +119,39 @@ void CodeFunctionCacheReset(Parse* parser, const Index* index) {
     sqlite3VdbeAddFunctionCall(parser, 0, 0, ++parser->nMem, 0, &kFunction, 0);
 }
 
-static void CodeTableScan(Parse* parser, Index* index, int checksum) {
+// Adds each row to the checksums of `index_count` indexes from `first_index` on, which are in
+// consecutive registers from `first_checksum` on.
+static void CodeTableScan(Parse* parser, Index* first_index, int index_count, Equality equality,
+                          int first_checksum) {
   Vdbe* const machine = parser->pVdbe;
   const int cursor = parser->nTab++;
-  sqlite3OpenTable(parser, cursor, 0, index->pTable, OP_OpenRead);
+  sqlite3OpenTable(parser, cursor, 0, first_index->pTable, OP_OpenRead);
   const int loop = sqlite3VdbeAddOp1(machine, OP_Rewind, cursor);
-  CodeFunctionCacheReset(parser, index);
-  int excluded_label = 0;
-  const int entry = sqlite3GenerateIndexKey(parser, index, cursor, 0, 0, &excluded_label, NULL, 0);
-  CodeChecksumStep(parser, index, entry, checksum);
-  sqlite3ResolvePartIdxLabel(parser, excluded_label);
+  Index* index = first_index;
+  for (int offset = 0; offset < index_count; ++offset, index = index->pNext) {
+    if (IsStoredTable(index)) continue;
+    CodeFunctionCacheReset(parser, index);
+    int excluded_label = 0;
+    const int entry =
+        sqlite3GenerateIndexKey(parser, index, cursor, 0, 0, &excluded_label, NULL, 0);
+    CodeChecksumStep(parser, index, equality, entry, first_checksum + offset);
+    sqlite3ResolvePartIdxLabel(parser, excluded_label);
+  }
   sqlite3VdbeAddOp2(machine, OP_Next, cursor, loop + 1);
   sqlite3VdbeJumpHere(machine, loop);
+  sqlite3VdbeAddOp1(machine, OP_Close, cursor);
 }
 
-// Ends the program unless each entry is greater than the previous one.
-static void CodeIndexScan(Parse* parser, Index* index, int checksum) {
+// Stores `message` in the register `target`, unless that has an earlier one.
+static void CodeFirstMessage(Vdbe* machine, int target, const char* message) {
+  sqlite3VdbeAddOp2(machine, OP_NotNull, target, sqlite3VdbeCurrentAddr(machine) + 2);
+  sqlite3VdbeLoadString(machine, target, message);
+}
+
+// Records a defect unless each entry is greater than the previous one. It continues after one, and
+// so does a speculative pass that lacks a page.
+static void CodeIndexScan(Parse* parser, Index* index, Equality equality, int checksum,
+                          int defect) {
   Vdbe* const machine = parser->pVdbe;
   const int cursor = parser->nTab++;
   const int column_count = IsStoredTable(index) ? index->nKeyCol : index->nColumn;
@@ -135,7 +163,14 @@ static void CodeIndexScan(Parse* parser, Index* index, int checksum) {
   const int loop = 1 + sqlite3VdbeAddOp2(machine, OP_Rewind, cursor, end_label);
   for (int column = 0; column < column_count; ++column)
     sqlite3VdbeAddOp3(machine, OP_Column, cursor, column, entry + column);
-  if (!IsStoredTable(index)) CodeChecksumStep(parser, index, entry, checksum);
+  if (!IsStoredTable(index)) CodeChecksumStep(parser, index, equality, entry, checksum);
+  if (equality == kEqualInLookups && HasRowid(index->pTable)) {
+    const int rowid = ++parser->nMem;
+    sqlite3VdbeAddOp2(machine, OP_IdxRowid, cursor, rowid);
+    const int comparison = sqlite3VdbeAddOp3(machine, OP_Eq, rowid, 0, entry + column_count - 1);
+    CodeFirstMessage(machine, defect, "an entry does not end with its rowid");
+    sqlite3VdbeJumpHere(machine, comparison);
+  }
   sqlite3VdbeAddOp2(machine, OP_Next, cursor, sqlite3VdbeCurrentAddr(machine) + 2);
   sqlite3VdbeGoto(machine, end_label);
 
@@ -144,32 +179,77 @@ static void CodeIndexScan(Parse* parser, Index* index, int checksum) {
   sqlite3VdbeAddOp4Int(machine, OP_IdxLE, cursor, unordered_label, entry, column_count);
   // The keys are equal.
   if (IsUniqueIndex(index)) {
-    for (int column = 0; column < index->nKeyCol; ++column)
-      sqlite3VdbeAddOp2(machine, OP_IsNull, entry + column, loop);
-    CodeResult(parser, "it is unique, but has duplicate keys");
-  } else {
-    sqlite3VdbeGoto(machine, loop);
+    for (int column = 0; column < index->nKeyCol; ++column) {
+      if (equality == kEqualInQueries || !IsNotNullKey(index, column))
+        sqlite3VdbeAddOp2(machine, OP_IsNull, entry + column, loop);
+    }
+    CodeFirstMessage(machine, defect, "it is unique, but has duplicate keys");
   }
+  sqlite3VdbeGoto(machine, loop);
   sqlite3VdbeResolveLabel(machine, unordered_label);
-  CodeResult(parser, "its entries are not in order");
+  CodeFirstMessage(machine, defect, "its entries are not in order");
+  sqlite3VdbeGoto(machine, loop);
+  sqlite3VdbeResolveLabel(machine, end_label);
+  sqlite3VdbeAddOp1(machine, OP_Close, cursor);
+}
+
+// Compares `index_count` indexes from `first_index` on with their table. `defect` is a register
+// that is NULL before, and that describes the first defect afterwards.
+static void CodeComparison(Parse* parser, Index* first_index, int index_count, Equality equality,
+                           int defect) {
+  Vdbe* const machine = parser->pVdbe;
+  const int stored = parser->nMem + 1;
+  const int expected = stored + index_count;
+  parser->nMem += 2 * index_count;
+  const int last_checksum = parser->nMem;
+  sqlite3VdbeAddOp3(machine, OP_Null, 0, stored, last_checksum);
+  bool needs_table_scan = false;
+  Index* index = first_index;
+  for (int offset = 0; offset < index_count; ++offset, index = index->pNext) {
+    // The rows of a stored table are its entries, so only their order can be wrong.
+    needs_table_scan |= !IsStoredTable(index);
+    // An integrity check verifies that order itself.
+    if (equality == kEqualInQueries || !IsStoredTable(index))
+      CodeIndexScan(parser, index, equality, stored + offset, defect);
+  }
+  if (!needs_table_scan) return;
+  const int end_label = sqlite3VdbeMakeLabel(parser);
+  sqlite3VdbeAddOp2(machine, OP_NotNull, defect, end_label);
+  CodeTableScan(parser, first_index, index_count, equality, expected);
+  for (int checksum = stored; checksum <= last_checksum; ++checksum)
+    sqlite3VdbeAddOp4(machine, OP_AggFinal, checksum, 0, 0, (const char*)&kChecksumFunction,
+                      P4_FUNCDEF);
+  for (int offset = 0; offset < index_count; ++offset) {
+    const int comparison = sqlite3VdbeAddOp3(machine, OP_Eq, stored + offset, 0, expected + offset);
+    CodeFirstMessage(machine, defect, "its entries do not match the rows");
+    sqlite3VdbeJumpHere(machine, comparison);
+  }
   sqlite3VdbeResolveLabel(machine, end_label);
 }
 
-static void CodeComparison(Parse* parser, Index* index) {
+int CodeIndexPrecheck(Parse* parser, int schema_index, Table* table, int max_error_count) {
   Vdbe* const machine = parser->pVdbe;
-  const int stored = ++parser->nMem;
-  const int expected = ++parser->nMem;
-  sqlite3VdbeAddOp3(machine, OP_Null, 0, stored, expected);
-  CodeIndexScan(parser, index, stored);
-  // The rows are its entries, so only their order can be wrong.
-  if (IsStoredTable(index)) return;
-  CodeTableScan(parser, index, expected);
-  for (int checksum = stored; checksum <= expected; ++checksum)
-    sqlite3VdbeAddOp4(machine, OP_AggFinal, checksum, 0, 0, (const char*)&kChecksumFunction,
-                      P4_FUNCDEF);
-  const int comparison = sqlite3VdbeAddOp3(machine, OP_Eq, stored, 0, expected);
-  CodeResult(parser, "its entries do not match the rows");
-  sqlite3VdbeJumpHere(machine, comparison);
+  const int has_passed = ++parser->nMem;
+  sqlite3VdbeAddOp2(machine, OP_Integer, 0, has_passed);
+  int index_count = 0;
+  for (const Index* index = table->pIndex; index != NULL; index = index->pNext) ++index_count;
+  if (schema_index != 0 || index_count == 0) return has_passed;
+
+  const int end_label = sqlite3VdbeMakeLabel(parser);
+  const int limit = ++parser->nMem;
+  const int value = ++parser->nMem;
+  // The scan of a damaged B-tree would replace the errors so far with SQLITE_CORRUPT.
+  sqlite3VdbeAddOp2(machine, OP_Integer, max_error_count - 1, limit);
+  sqlite3VdbeAddOp3(machine, OP_Ne, limit, end_label, kRemainingErrorsRegister);
+  sqlite3VdbeAddOp2(machine, OP_Integer, kMinPrecheckPageCount, limit);
+  sqlite3VdbeAddOp2(machine, OP_Pagecount, 0, value);
+  sqlite3VdbeAddOp3(machine, OP_Lt, limit, end_label, value);
+  sqlite3VdbeAddOp2(machine, OP_Null, 0, value);
+  CodeComparison(parser, table->pIndex, index_count, kEqualInLookups, value);
+  sqlite3VdbeAddOp2(machine, OP_NotNull, value, end_label);
+  sqlite3VdbeAddOp2(machine, OP_Integer, 1, has_passed);
+  sqlite3VdbeResolveLabel(machine, end_label);
+  return has_passed;
 }
 
 void CodeIndexComparison(Parse* parser, const char* index_name) {
@@ -190,7 +270,12 @@ void CodeIndexComparison(Parse* parser, const char* index_name) {
   const bool awaits_rebuild = (dependencies & tolerated_dependencies) != 0 &&
                               shared_state.rebuild_failures == 0 && IsStaleIndex(index) &&
                               !IsRebuilding();
+  Vdbe* const machine = parser->pVdbe;
+  const int result = ++parser->nMem;
+  sqlite3VdbeAddOp2(machine, OP_Null, 0, result);
   if (!awaits_rebuild && (index->bHasExpr || index->pPartIdxWhere != NULL || dependencies != 0))
-    CodeComparison(parser, index);
-  CodeResult(parser, "ok");
+    CodeComparison(parser, index, 1, kEqualInQueries, result);
+  CodeFirstMessage(machine, result, "ok");
+  sqlite3VdbeAddOp2(machine, OP_ResultRow, result, 1);
+  sqlite3VdbeAddOp0(machine, OP_Halt);
 }
