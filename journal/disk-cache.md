@@ -1,51 +1,90 @@
-# Disk cache
+# The disk cache
 
-A block that leaves the memory cache costs another GET. The disk cache keeps encoded blocks in a ring buffer in one temporary file. Blocks already carry a checksum
-bound to their layer and position, so damage or an overwrite turns into a GET. Writes run in the background and are dropped when 64 are pending. A miss reads only an index in memory.
+[The manual](../docs/disk-cache.md) has the resulting rules. Figures here are single runs on a virtual machine whose other cores were compiling, with ext4 on a virtual disk.
+`fio` read 8 KiB from that disk in 57 µs at the median and 135 µs at p99. [Performance](../docs/performance.md) has the figures from a quiet machine.
 
-| Wake storm as in [wake-pack.md](wake-pack.md) | Mean rounds | Store GETs per wake | MB per wake |
-|---|---|---|---|
-| Off | 3.67 | 32.4 | 3.5 |
-| 1 GiB | 3.63 | 32.5 | 3.6 |
+## The problem
 
-As expected, a cold wake neither gains nor loses a round. In `disk_cache_test.cc`, a read after the loss of the
-memory cache takes no GET instead of one.
+Every page miss was a GET of 27 ms and 117 µs of CPU, and a wake took 3 to 22 of them in sequence. Most wakes are repeats, yet a returning database was hardly faster than a new one.
 
-## Gain and cost
+The first disk cache was a ring of blocks in one temporary file, and off by default:
 
-One run each, with the file on ext4. It fitted in the kernel's page cache, so a real disk read is not in these figures.
+| The ring | Reads: p50 / p99 ms | GETs/s | CPU per wake | Rounds per wake |
+|---|---|---|---|---|
+| Off | 15.4 / 82 | 4,556 | 8.6 ms | 3.67 |
+| On | 0.4 / 46 | 2,827 | 10.1 ms | 3.63 |
 
-| Disk cache | Reads: p50 / p99 ms | Mean wait for pages | GETs/s | Node cores | Wake storm at 130/s: CPU per wake | W1 p50 / p99 |
-|---|---|---|---|---|---|---|
-| Off | 15.4 / 82 | 17.7 ms | 4,556 | 1.33 | 8.6 ms | 68 / 121 |
-| On | 0.4 / 46 | 5.4 ms | 2,827 | 1.14 | 10.1 ms | 67 / 112 |
+The reads were `reads --databases 50 --keys 1000 --key-skew 0.5 --rate 5000` on 50 MB databases with 32 MiB of memory cache, and the file fitted in the kernel's page cache.
+The ring forgot everything at a restart, had one index entry for each block, held no packs, never copied a layer, and could erase one database only by discarding the whole file.
 
-The reads are `reads --databases 50 --keys 1000 --key-skew 0.5 --rate 5000` on 50 MB databases, with a memory cache of 32 MiB and a disk cache of 2 GiB.
-Why so many GETs remain was not investigated; the disk cache does not hold wake packs. CPU per wake varies by about as much between other runs, so the cost is approximate.
+## Layout: one append-only file for each database
 
-It stays off by default: the peak's working sets fit in memory, and the default `data_dir` may be a memory file system, where it would exceed the memory limit.
+| Option | Verdict |
+|---|---|
+| One large file | It needs an allocator and a durable index, and a purge must overwrite. |
+| A file for each layer | A wake would open 10 to 20 files, and 10 TB would be 1.4 million of them. |
+| A sparse file for each database, with each layer at a fixed offset and a bitmap of sectors | The first design. Blocks are aligned to 256 bytes, so each GET had to be widened to whole sectors. A wake's 30 blocks would be 30 scattered direct writes, each with its own extent allocation. Dropped before it was built. |
+| A file for each database that is only appended to, with a table of extents in its header | Chosen. A wake's blocks are one write, and a copied layer is one extent. Dropping a layer punches a hole, and a purge is an unlink. |
 
-## A full disk
+Nothing is synchronized to the medium. Offsets are never reused within a file, and each block's checksum is seeded with its layer and position. So any mixture of old and new sectors reads as a miss.
+A hole is punched one maintenance round after its extent was freed. Otherwise a running read would see zeros, report damage, and drop the copy that had just replaced its extent.
 
-Reads were correct on a full disk, but the cache kept its space, and large transactions spill to the same disk. A failed write now deletes the file and sets the
-capacity to half of the offset that failed, until the node restarts. This is tested in the simulation. A read from a stalled disk has no timeout.
+## Reading in the query's fiber
 
-## The design of its replacement
+The prototype let the fetch queue read the disk, and collapsed to a p99 of 60 s. A read of 100 µs ends before runahead's first pass starts, so it counted as a serial miss, and read-ahead then fetched whole B-trees.
 
-**Not built or measured yet.** The ring forgets everything at a restart, has one index entry per block, and cannot erase one database. A returning database should answer from terabytes of NVMe.
-`returning-fleet` is the benchmark for that. These choices come from reading the read path.
+A hit is now read inside `ReadPage()`, even when the caller only probes with an expired deadline. To runahead it is no miss at all: no clone, no fiber, no read-ahead.
+A scan would then be serial, so a statement that has *waited* 3 ms for the disk runs a pass, and again whenever its wait has grown by a quarter.
+A count of reads was the first idea. Time also covers a disk that is slow but within its timeout, where 60 serial reads of 20 ms would take four times as long as the store.
+
+Each database has at most 16 reads on the disk. A limit for the whole node was rejected, because a starved worker would hold its permits. Without any limit, a scan's 48 MiB would make other reads time out, and the disk would count as stalled.
+
+## What is worth keeping
+
+Everything is ranked by reads per byte, with a half-life of a day, so that the morning's databases outlast the night's. The rank is kept as a logarithm plus the date. It then does not change with time, and one ordered set gives the next victim.
 
 | Question | Choice | Rejected |
 |---|---|---|
-| Layout | One sparse file per database. Each layer has a range in it, and a header lists the ranges with a bitmap of their 4 KiB sectors. A wake opens one file, and a purge unlinks one. | A file per layer: a wake would open 10 to 20, and 12,000 awake databases would need a cache of descriptors. One large file: it needs an allocator, and a purge must overwrite. |
-| Alignment | A GET is widened to whole sectors, since blocks are aligned only to 256 bytes. | Read-modify-write of shared sectors. |
-| Index in memory | One entry per database. A file's header is loaded while the manifest is in flight, and a start scans the directory in the background. | An entry per layer: about 1.4 million on 10 TB. |
-| A hit | Read in the query's fiber, also by a probe with an expired deadline, so that it never counts as a serial miss. After some tens of hits in one statement, a runahead pass requests the rest through the fetch queue. No read-ahead for blocks on disk. | Passes that start after `kStartDelay`: a read of 100 µs ends first, the miss score grows, and read-ahead fetches whole trees. |
-| A slow disk | A read has about the time of one GET. While one is overdue, all go to the store. | Waiting, as today's 1 s does. |
-| Copying a layer | Once its misses have cost as many GETs as the copy would, and it outranks what it would evict. Misses are counted in a sketch in memory, from a database's second visit on, so a deploy starts no copy. | Ghost entries on disk: they rank lowest, so a full cache evicts them before they can qualify. |
-| Eviction | Whole databases, by decayed hits per byte. Fetched blocks have no value until they are hit. | By layer: it needs every header in memory. |
-| Wake packs | A database that is wholly on disk fetches and rewrites none. Others keep a copy, which is dropped when the manifest lists an unknown layer. | |
-| Forks | Each fills its own file and counts in full. Only with `cache_policy = always` does one read the layers in its source's file, which lets a benchmark start with 25,000 databases on disk. | A cache keyed by layer: forks of one file would make it look perfect. |
-| Purges | `kPurgeCache` waits for the unlink. A node that starts or rejoins [looks for a job](purge-jobs.md#for-persistent-caches-and-backups) of each database on its disk. | |
+| When to copy a layer | Once its misses have cost as many GETs as the copy. Earlier periods count for the database as a whole, and the current one for each layer. | A sketch of misses by layer: 33,000 databases with 100 layers each would drown it in collisions. Ghost entries on disk: they rank lowest, so a full cache evicts them before they qualify. |
+| A deploy | Misses count from 2 s after a database's first use. A first visit ranks below any hit of the last 20 days, and is kept only if the write budget is idle when it starts. | Deciding for each block: under a storm every database would get a file with a few of its blocks. |
+| Scans | Not kept and not counted. | Counted, one scan would weigh as much as 20 wakes. |
+| Eviction | Whole databases. A copy needs twice the victim's rank, and the victim's hits become misses, so it can return. | By layer: it needs every header in memory. Sampling victims: most entries are small and dense, so a sample often has no large one. |
+| Wake packs | A local database fetches none, writes no working set pack, and checks its tree pack every 16 versions. Others keep a copy until another node changes the database. | Never updating them: the wake after a lost disk would find a tree pack of any age. |
+| Forks | Each fills its own file and counts in full. Only with `cache_policy = always` does one read its source's file, which lets a benchmark start with 25,000 databases on disk. | A cache keyed by layer: forks of one file would make it look perfect. |
 
-One risk is known: on ext4, submitting a direct read can block on the file's extent tree, and so stall a worker on a stalled disk. Opening the file on a pool thread should load that tree first.
+## Purges
+
+A node that was down must learn of a purge. Two GETs for each cached database would be 200,000 at each start. Instead the node lists the jobs, whose ids are the purged databases', and intersects them with its files.
+That is 17 LISTs plus one for each 1,000 jobs that the cluster has ever run. Below format level 4 a purge has no job, and a node of 0.3.0 would not erase a disk, so the cache starts at that level.
+
+## Measurements
+
+`wake-storm --cached --rate 208` on 4 cores, `shop` at 200 MB, at 5dd08ae0, which is before the [wake in one round trip](one-round-wake.md):
+
+| | p50 / p99 ms | CPU ms per wake and sleep | Disk reads | GET bytes |
+|---|---|---|---|---|
+| Descriptors refused at their limit | 48 / 472 (2 GB) | 7.9 | 17 | 1.8 MB |
+| The oldest descriptor is closed | 41 / 170 | 5.2 | 24 | 19 KB |
+
+The first version kept a file open until its database had been idle for a round, and refused beyond 1/64 of the descriptor limit. With a limit of 20,000 that was 312 files, and 7 operations of each wake failed.
+What remained at 170 ms was the first write's three requests.
+
+`returning-fleet --databases 300 --rate 6 --warmup-seconds 180 --seconds 90 --seed 7`, with databases of 88 MB in the store, at the same commit. The defaults need 88 GB of disk.
+
+| Disk, % of stored bytes | GETs per session | First answer, p50 / p99 ms | Later answers | Evictions per session |
+|---|---|---|---|---|
+| 0 | 64 | 58 / 284 | 18 / 240 | |
+| 19 | 17.5 | 33 / 293 | 1.6 / 181 | 0.11 |
+| 38 | 15.7 | 33 / 254 | 1.5 / 178 | 0 |
+
+At this low rate, 6.5 GETs of each session are the node's heartbeats and lease renewals. The p99 hardly moves: a sixth of the sessions are of rarely used databases, and the slowest 1% are first visits, which no policy can have on disk.
+
+`cases/session.mjs`, a 40 MB database in use: a page took 400 ms, and 1,500 ms from another region. It now takes 18 and 19 ms.
+
+A start with 100,000 files, whose inodes were in the kernel's cache: the node served after 1.0 s, had read every header after 9.6 s, and used 77 MB more memory. 10 TB of whole databases are about 15,000 files.
+The first version waited for the whole scan. A database that woke before its end would have had no cache until its next sleep, so the listing alone now opens the cache, and each header is loaded on demand.
+
+## Not done
+
+- LZ4 on the disk, which would save 8 µs for each page and cost a third more space.
+- A pinned fork's source is found by its database id, so not after a relocation of the source.

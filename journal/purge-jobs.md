@@ -76,8 +76,5 @@ A kind is one more alternative of `Job::task` and one `JobStep`. The store and t
 
 Jobs are never deleted, so they are the record of what was purged. `PurgeTask::locations` has every storage id that names a layer of the database or of a cancelled fork, once the first pass has ended.
 
-- A node that starts with a disk calls `ReadJob()` for each database id on it, before it serves that data, and erases those that have a job. For a cache that is keyed by storage id, `purged/<storage id>` in the layer's bucket says the same,
-  also for purges without a job. Pinned layers of such an id are still read by forks until the id is retired.
-- A running node gets `kPurgeCache` in the last step. A node that is down then is listed in `absent_node_ids`, and the job does not wait. A node that was only cut off must make the same check when it rejoins.
-- Today's disk cache is an unnamed file that ends with its process, so `kPurgeCache` discards the file if it has held a block of that database. A fork's cache can still hold blocks of its purged source until the ring overwrites them.
+- A running node gets `kPurgeCache` in the last step. A node that is down then is listed in `absent_node_ids`, and the job does not wait. It [finds the job](disk-cache.md#purges) when it returns.
 - A backup bucket is one more place for the pass to visit, by the database's id.

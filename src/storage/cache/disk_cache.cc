@@ -19,7 +19,7 @@ constexpr Duration kWriteErrorPause = 10s;
 // What the file system writes beside a header, about.
 constexpr size_t kHeaderOverheadBytes = 16 * kKiB;
 
-// The shares of memory_cache_bytes that bound its memory. A database's entry takes about 300 bytes.
+// The shares of memory_cache_bytes that bound its memory. A database's entry takes under 1 KB.
 constexpr size_t kMemoryPerDatabaseBytes = 32 * kKiB;
 constexpr size_t kMinDatabaseCount = 4096;
 constexpr size_t kPendingWriteDivisor = 16;
