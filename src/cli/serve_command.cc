@@ -78,7 +78,7 @@ Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) 
     ASSIGN_OR_RETURN(storage.cache_directory, OpenRealCacheDirectory(config.cache_directory));
   }
   if (!buckets.credentials_path.empty()) SpawnFiber([&] { RenewCredentialsPeriodically(buckets); });
-  ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets));
+  ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets, storage.cache_store));
   ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(options, std::move(stores)));
   WaitForTerminationSignal();
   node->DrainNode();

@@ -249,8 +249,9 @@ Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
     ASSIGN_OR_RETURN(S3Credentials credentials, ReadCredentialsFile(buckets));
     file_credentials = std::make_shared<RenewableCredentials>(std::move(credentials));
   }
-  const auto resolve_bucket = [&](const std::string& url) -> Result<S3StoreOptions> {
-    ASSIGN_OR_RETURN(S3StoreOptions bucket, ParseS3Url(url));
+  const auto resolve_bucket = [&](const std::string& url,
+                                  bool is_cache = false) -> Result<S3StoreOptions> {
+    ASSIGN_OR_RETURN(S3StoreOptions bucket, ParseS3Url(url, /*allows_directory_bucket=*/is_cache));
     if (bucket.endpoint.empty()) bucket.endpoint = config.store_endpoint;
     ApplyAwsEnvironment(bucket, get_variable);
     bucket.renewable_credentials = file_credentials;
@@ -268,6 +269,10 @@ Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
   ASSIGN_OR_RETURN(const auto urls, SplitRegionEntries("region_store", config.region_store_urls));
   for (const auto& [region, url] : urls) {
     ASSIGN_OR_RETURN(buckets.buckets_by_region[region], resolve_bucket(url));
+  }
+  if (!config.cache_store_url.empty()) {
+    ASSIGN_OR_RETURN(buckets.cache_bucket,
+                     resolve_bucket(config.cache_store_url, /*is_cache=*/true));
   }
   return buckets;
 }

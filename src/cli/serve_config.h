@@ -32,6 +32,7 @@ struct ServeConfig {
 
   std::string store_url;
   std::string store_endpoint;
+  std::string cache_store_url;
   // "REGION=VALUE" entries.
   std::vector<std::string> region_store_urls;
   std::vector<std::string> simulated_round_trips_ms;
@@ -45,6 +46,7 @@ struct ServeConfig {
 struct BucketConfig {
   S3StoreOptions default_bucket;
   std::map<std::string, S3StoreOptions> buckets_by_region;
+  std::optional<S3StoreOptions> cache_bucket;
   // AWS_SHARED_CREDENTIALS_FILE, unless the environment holds the credentials themselves.
   std::string credentials_path;
   std::string credentials_profile = "default";

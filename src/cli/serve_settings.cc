@@ -32,6 +32,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("data_dir", config.data_directory, "Directory for temporary files. Empty selects the system's."),
     BindSetting("cache_dir", config.cache_directory, "Directory of the persistent disk cache, best on a local SSD. Empty disables the cache."),
     BindSetting("cache_bytes", storage.cache_bytes, "Size of the disk cache, which also leaves a part of its disk free. 0 disables the cache.", kAllowZero),
+    BindSetting("cache_store", config.cache_store_url, "s3://BUCKET/PREFIX of a low-latency bucket for disposable copies of layers, such as an S3 Express directory bucket. Empty disables it."),
+    BindSetting("cache_store_expiry", storage.cache_store_expiry, "A database that is unused for this long is removed from cache_store."),
     BindSetting("threads", config.thread_count, "Worker threads. 0 selects one per available core.", kAllowZero),
     BindSetting("memory_limit", database.memory_limit_bytes, "Resident memory of the process. 0 selects 80% of the machine's or cgroup's memory.", kAllowZero),
     BindSetting("log_format", config.logging.format, "text or json."),
@@ -176,6 +178,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("tree_pack_bytes", storage.tree_pack_bytes, "Size of the wake pack of interior B-tree pages, without layer indexes. Its last third is only for outlines. 0 disables it.", kAllowZero),
     BindSetting("page_outlines", storage.page_outlines, "Keep lossy copies of interior pages in the tree pack, so that runahead fetches a page and its child together."),
     BindSetting("cache_write_bytes_per_second", storage.cache_write_bytes_per_second, "Limit on the writes to cache_dir."),
+    BindSetting("read_peer_disks", storage.read_peer_disks, "Read what cache_dir lacks from the disks of the region's other nodes."),
+    BindSetting("replicate_disk_cache", storage.replicate_disk_cache, "Offer the databases in cache_dir to their first two nodes."),
     BindSetting("read_ahead", storage.read_ahead, "Prefetch more of a B-tree after serial misses, all of it after many scattered ones, and a table's rows with the leaf of an index in insertion order."),
     BindSetting("merge_adjacent_blocks", storage.merge_adjacent_blocks, "Read nearby blocks of a layer, and the rest of an overflow chain, with one GET."),
   });

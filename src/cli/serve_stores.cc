@@ -36,9 +36,9 @@ Duration GetBucketRoundTrip(const ServeConfig& config, const BucketConfig& bucke
   return shortest.value_or(Duration::zero());
 }
 
-Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig& buckets) {
+Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig& buckets,
+                                  const std::shared_ptr<ConnectionBudget>& connection_budget) {
   std::map<std::string, std::shared_ptr<ObjectStore>> stores_by_location;
-  const auto connection_budget = std::make_shared<ConnectionBudget>(config.store_max_connections);
   const auto open_store =
       [&](const S3StoreOptions& bucket) -> Result<std::shared_ptr<ObjectStore>> {
     ASSIGN_OR_RETURN(const std::string location, GetBucketLocation(bucket));
@@ -98,8 +98,14 @@ Status CheckTable(const RegionalStores& stores, TimePoint deadline) {
 
 }  // namespace
 
-Result<RegionalStores> OpenCheckedStores(const ServeConfig& config, const BucketConfig& buckets) {
-  ASSIGN_OR_RETURN(RegionalStores stores, OpenStores(config, buckets));
+Result<RegionalStores> OpenCheckedStores(const ServeConfig& config, const BucketConfig& buckets,
+                                         std::shared_ptr<ObjectStore>& cache_store) {
+  const auto connection_budget = std::make_shared<ConnectionBudget>(config.store_max_connections);
+  if (buckets.cache_bucket) {
+    ASSIGN_OR_RETURN(auto backend, CreateS3Store(*buckets.cache_bucket, connection_budget));
+    cache_store = CreateScheduledStore(std::move(backend), config.scheduler);
+  }
+  ASSIGN_OR_RETURN(RegionalStores stores, OpenStores(config, buckets, connection_budget));
   stores.registry = std::make_shared<RegionRegistry>(stores, config.node.region);
   const TimePoint deadline = GetTime() + kRemoteCheckTimeout;
   std::vector<std::function<Status()>> checks = {

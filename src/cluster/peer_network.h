@@ -25,7 +25,8 @@ enum class PeerMethod : uint8_t {
   kRefreshBinding,
   kRunFleetAction,  // Format level 4.
   kProbeStore,      // Format level 4.
-  kMaxValue = kProbeStore,
+  kAccessCache,     // Format level 4.
+  kMaxValue = kAccessCache,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

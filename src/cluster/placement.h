@@ -8,6 +8,11 @@
 
 namespace wakedb {
 
+// `database_hash` is the checksum of the database's name.
+inline uint64_t ComputePlacementScore(std::string_view node_id, uint64_t database_hash) {
+  return ComputeChecksum(node_id, database_hash);
+}
+
 // Rendezvous hashing: returns an iterator to the node that serves `database_name`, or the end if
 // `nodes` is empty. `get_node_id` maps an element to its id. Every process and release computes the
 // same result, and adding or removing a node moves only that node's databases.
@@ -18,7 +23,7 @@ auto SelectPlacement(const Nodes& nodes, std::string_view database_name,
   auto selected = nodes.begin();
   uint64_t max_score = 0;
   for (auto node = nodes.begin(); node != nodes.end(); ++node) {
-    const uint64_t score = ComputeChecksum(std::invoke(get_node_id, *node), database_hash);
+    const uint64_t score = ComputePlacementScore(std::invoke(get_node_id, *node), database_hash);
     if (score > max_score) {
       max_score = score;
       selected = node;

@@ -32,6 +32,7 @@ class NodeDatabaseService final : public DatabaseService {
   Status StartService(TimePoint deadline) {
     RETURN_IF_ERROR(node_.clock.SynchronizeWithStore({deadline}));
     RETURN_IF_ERROR(streams_.OpenStream(deadline));
+    caches_.StartService();
     SpawnFiberOnAnyWorker([this] { RunClockMonitor(node_, primaries_); });
     const auto request_relocation =
         std::bind_front(&RelocationService::ResumeRelocation, &relocations_);
@@ -75,7 +76,13 @@ class NodeDatabaseService final : public DatabaseService {
     SpawnFiberOnAnyWorker([this] { RunEvictions(); });
     StartResignationMonitor(node_, primaries_);
     memory_controller_.StartFibers();
-    StartGarbageCollection(node_, catalog_, control_, purges_, request_relocation);
+    StartGarbageCollection(
+        node_, catalog_, control_, purges_,
+        [this, request_relocation](const std::string& name, const Manifest& manifest) {
+          request_relocation(name, manifest);
+          if (manifest.cache_policy == DatabaseCachePolicy::kAlways)
+            caches_.ApplyPolicy(name, manifest);
+        });
     SpawnFiberOnAnyWorker(
         [this] {
           RunJobReconciler(node_, std::bind_front(&NodeDatabaseService::RunJobStep, this));
@@ -145,6 +152,7 @@ class NodeDatabaseService final : public DatabaseService {
   const std::unique_ptr<StorageEngine> storage_;
   const NodeContext node_;
   Catalog catalog_{node_};
+  CacheService caches_{node_, catalog_};
   RevocationTracker revocations_{node_, catalog_};
   StreamManager streams_{node_};
   TakeoverCoordinator takeovers_{node_};
@@ -155,7 +163,8 @@ class NodeDatabaseService final : public DatabaseService {
   PrimaryExecutor primary_executor_{node_};
   MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};
   QueryRouter router_{node_, catalog_, primaries_, resolver_, replicas_, primary_executor_};
-  OwnerControl control_{node_, catalog_, primaries_, resolver_, replicas_, router_, revocations_};
+  OwnerControl control_{node_,     catalog_, primaries_,   resolver_,
+                        replicas_, router_,  revocations_, caches_};
   RestoreService restores_{node_, catalog_, resolver_};
   RelocationService relocations_{node_, catalog_, primaries_, resolver_};
   PurgeService purges_{node_, catalog_, control_};
@@ -165,8 +174,9 @@ class NodeDatabaseService final : public DatabaseService {
                             },
                             [this](const std::string& name) { return OpenSession(name); }}};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
-  const std::unique_ptr<Administration> administration_ = CreateClusterAdministration(
-      {node_, catalog_, control_, relocations_, usage_sampler_, restores_, purges_, fleet_jobs_});
+  const std::unique_ptr<Administration> administration_ =
+      CreateClusterAdministration({node_, catalog_, control_, relocations_, usage_sampler_,
+                                   restores_, purges_, fleet_jobs_, caches_});
 };
 
 }  // namespace

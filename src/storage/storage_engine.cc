@@ -21,20 +21,30 @@ class LayeredStorageEngine final : public StorageEngine {
         manifests_(
             CreateManifestCache(options.memory_cache_bytes / kManifestCacheDivisor, disk_cache_)) {}
 
+  void SetBlockSourceFactory(BlockSourceFactory create_source) override {
+    create_source_ = std::move(create_source);
+  }
+
   std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) override {
     auto disk = disk_cache_ ? disk_cache_->FindDatabase(database_name) : nullptr;
+    auto source = create_source_ ? create_source_(database_name) : nullptr;
     return std::make_shared<WakePacks>(std::move(database_name), resources_.cache, pack_recycler_,
-                                       resources_.options, std::move(disk));
+                                       resources_.options, std::move(disk), std::move(source));
   }
 
   std::shared_ptr<PageStore> OpenPageStore(ObjectStore& store, DatabaseId database_id,
                                            StoredSnapshot base, std::shared_ptr<WakePacks> packs,
                                            DatabaseCachePolicy policy) override {
     std::shared_ptr<CachedDatabase> disk;
-    if (packs && disk_cache_) {
-      disk = disk_cache_->OpenDatabase(database_id, packs->GetDatabaseName(), policy, store,
-                                       std::make_shared<const StoredSnapshot>(base));
-      packs->AttachDisk(disk);
+    if (packs && (disk_cache_ || packs->GetSource())) {
+      const auto snapshot = std::make_shared<const StoredSnapshot>(base);
+      const std::shared_ptr<BlockSource>& source = packs->GetSource();
+      if (disk_cache_) {
+        disk = disk_cache_->OpenDatabase(database_id, packs->GetDatabaseName(), policy, store,
+                                         snapshot, source);
+        packs->AttachDisk(disk);
+      }
+      if (source) source->BeginVisit({database_id, policy, snapshot, disk && disk->IsLocal()});
     }
     if (packs) packs->StartFetches(store);
     return CreateLayeredPageStore(resources_, store, database_id, std::move(base), std::move(packs),
@@ -55,6 +65,7 @@ class LayeredStorageEngine final : public StorageEngine {
   const std::shared_ptr<DiskCache> disk_cache_;
   const std::shared_ptr<PackRecycler> pack_recycler_;
   const std::unique_ptr<ManifestCache> manifests_;
+  BlockSourceFactory create_source_;
 };
 
 }  // namespace

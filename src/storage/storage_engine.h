@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "storage/database_cache_policy.h"
+#include "storage/cache/block_source.h"
 #include "storage/memory_cache.h"
 #include "storage/page_delta.h"
 #include "storage/page_store.h"
@@ -65,6 +65,15 @@ struct StorageOptions {
   // The disk cache also stays below the free space of its file system.
   uint64_t cache_bytes = 16 * kGiB;
   uint64_t cache_write_bytes_per_second = 128 * kMiB;
+  // journal/peer-cache.md has the measurements of both switches.
+  bool read_peer_disks = true;
+  bool replicate_disk_cache = true;
+  // A low-latency bucket for disposable copies of layers. It shortens a miss from about 27 to 4 ms,
+  // and survives the loss of a node. Off because it needs a bucket of its own, and disks are faster
+  // and cheaper. Set it where nodes have no local SSD (journal/cache-store.md).
+  std::shared_ptr<ObjectStore> cache_store;
+  // A database that is unused for this long is removed from it.
+  Duration cache_store_expiry = 48h;
 };
 
 // One node's caches, shared by its open databases. It outlives them. Thread-safe.
@@ -72,6 +81,8 @@ class StorageEngine {
  public:
   virtual ~StorageEngine() = default;
 
+  // Call it at most once, before CreateWakePacks().
+  virtual void SetBlockSourceFactory(BlockSourceFactory create_source) = 0;
   virtual std::shared_ptr<WakePacks> CreateWakePacks(std::string database_name) = 0;
 
   // `store` is the database's home bucket. It starts to fetch `packs` from there unless the caller

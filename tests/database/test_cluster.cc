@@ -51,6 +51,7 @@ TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
     const bool is_shared = options_.shares_bucket && !buckets_.empty();
     buckets_[region] = is_shared ? buckets_.at(options_.regions.front()) : CreateMemoryStore();
     buckets_[region]->SetTimestampRounding(options_.timestamp_rounding);
+    if (options_.has_cache_store) cache_stores_[region] = CreateMemoryStore("express");
   }
   for (const std::string& region : options_.regions) {
     for (size_t index = 0; index < options_.nodes_per_region; ++index)
@@ -132,6 +133,9 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
   }
   DatabaseOptions database = options_.database;
   if (options_.has_disk_cache) database.storage.cache_directory = disks_.at(node_id);
+  if (options_.has_cache_store)
+    database.storage.cache_store =
+        CreateScheduledStore(cache_stores_.at(info.region), options_.store_scheduler);
   ASSIGN_OR_RETURN(node.service, StartDatabaseService(node.stores, *node.peers, *node.membership,
                                                       database, deadline));
   if (options_.start_frontend) {

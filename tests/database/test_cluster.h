@@ -35,6 +35,7 @@ struct TestClusterOptions {
   // Whether the requests of a Client carry the true time (F7).
   bool sends_request_time = false;
   bool has_disk_cache = false;
+  bool has_cache_store = false;
   // A query takes no simulated time.
   DatabaseOptions database{.balancing = {.min_forwarded_percent = 0}};
   MembershipOptions membership;
@@ -101,6 +102,7 @@ class TestCluster {
   SimulatedProcess& GetProcess(const std::string& node_id) { return *nodes_.at(node_id)->process; }
   Simulation& GetSimulation() { return simulation_; }
   MemoryStore& GetBucket(const std::string& region) { return *buckets_.at(region); }
+  MemoryStore& GetCacheStore(const std::string& region) { return *cache_stores_.at(region); }
   // It survives the node's restarts.
   SimulatedCacheDirectory& GetDisk(const std::string& node_id) { return *disks_.at(node_id); }
   void SetRegionsPartitioned(const std::string& first, const std::string& second,
@@ -169,6 +171,7 @@ class TestCluster {
   Simulation& simulation_;
   const TestClusterOptions options_;
   std::map<std::string, std::shared_ptr<MemoryStore>> buckets_;
+  std::map<std::string, std::shared_ptr<MemoryStore>> cache_stores_;
   std::map<std::string, std::shared_ptr<SimulatedCacheDirectory>> disks_;
   // Each node lives on the stack of its process's main fiber.
   std::map<std::string, Node*> nodes_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "database/api/administration.h"
+#include "database/caching/cache_service.h"
 #include "database/jobs/fleet_service.h"
 #include "database/purge/purge_service.h"
 #include "database/relocation/relocation_service.h"
@@ -25,6 +26,7 @@ struct AdministrationContext {
   RestoreService& restores;
   PurgeService& purges;
   FleetService& fleet_jobs;
+  CacheService& caches;
   RequestConditions conditions;
 
   DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) const;

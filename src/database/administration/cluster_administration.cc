@@ -105,7 +105,9 @@ class ClusterAdministration final : public Administration {
       if (read_count == kMaxStatusReadCount) return status;
       if (!manifest.owner) {
         // During a wake or relocation, a database with queries has no owner in its manifest.
-        if (!context_.control.WaitForPendingClaim(name, manifest)) return status;
+        if (context_.control.WaitForPendingClaim(name, manifest)) continue;
+        status.cached_bytes = context_.caches.CountCachedBytes(name, manifest);
+        return status;
       } else if (manifest.epoch == unanswered_epoch) {
         return status;
       } else if (std::optional<OwnerStatus> owner = context_.control.InspectOwner(name, manifest)) {
@@ -115,6 +117,7 @@ class ClusterAdministration final : public Administration {
         status.replicas = std::move(owner->replicas);
         status.usage = owner->usage.value_or(status.usage);
         status.has_current_token = true;
+        status.cached_bytes = context_.caches.CountCachedBytes(name, manifest);
         return status;
       } else {
         // The owner may have just released the database.
@@ -159,6 +162,13 @@ class ClusterAdministration final : public Administration {
                      UpdateSettings(name, std::bind_front(ApplySettings, settings)));
     context_.catalog.PublishLocation(name, released.manifest.GetLocation());
     context_.relocations.RequestRelocation(name, released.manifest);
+    if (settings.cache_policy == DatabaseCachePolicy::kNever) {
+      RETURN_IF_ERROR(context_.control.DropCaches(name, released.manifest.database_id,
+                                                  /*includes_disks=*/true, MakeDeadline()));
+    } else if (settings.cache_policy ||
+               released.manifest.cache_policy == DatabaseCachePolicy::kAlways) {
+      context_.caches.ApplyPolicy(name, released.manifest);
+    }
     return context_.DescribeManifest(name, released.manifest);
   }
 

@@ -180,6 +180,8 @@ Result<DatabaseStatus> DatabaseCreator::RegisterDatabase(const DatabaseRecord& r
     DiscardCreation(record, manifest.home_region);
   RETURN_IF_ERROR(stored);
   context_.catalog.PublishLocation(record.name, manifest.GetLocation());
+  if (manifest.cache_policy == DatabaseCachePolicy::kAlways)
+    context_.caches.ApplyPolicy(record.name, manifest);
   return context_.DescribeManifest(record.name, stored->manifest);
 }
 

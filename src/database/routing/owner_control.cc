@@ -5,17 +5,17 @@
 #include <set>
 
 #include "cluster/heartbeat_reader.h"
+#include "database/caching/cache_service.h"
 #include "database/common/retry.h"
 #include "database/revocation_clock.h"
 #include "log/record_erasure.h"
 #include "log/stream_objects.h"
-#include "storage/cache/disk_cache.h"
 #include "storage/manifest_cache.h"
 
 namespace wakedb {
 namespace {
 
-constexpr Duration kDiskErasureTimeout = 5s;
+constexpr Duration kCacheErasureTimeout = 5s;
 constexpr Duration kInspectTimeout = 3s;
 constexpr Duration kUsageStoreTimeout = kInspectTimeout / 2;
 // How long a node may refuse or drop connections before a notice skips it.
@@ -458,8 +458,8 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     if (replica && replica->GetId() == request.database_id) replica->Close();
     node_.storage.GetManifestCache().DropManifest(name);
     node_.storage.DropCachedData(request.database_id);
-    if (DiskCache* const disk = node_.storage.GetDiskCache())
-      RETURN_IF_ERROR(disk->PurgeDatabase(request.database_id, GetTime() + kDiskErasureTimeout));
+    RETURN_IF_ERROR(caches_.EraseDatabase(request.database_id, /*is_purge=*/true,
+                                          GetTime() + kCacheErasureTimeout));
     return std::string();
   }
   if (request.operation == ControlOperation::kDropCache) {
@@ -469,13 +469,15 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     node_.storage.DropCachedData(request.database_id);
     router_.InvalidateRoute(name);
     catalog_.InvalidateLocation(name);
-    if (request.includes_disks) node_.storage.GetManifestCache().DropManifest(name);
-    DiskCache* const disk = node_.storage.GetDiskCache();
-    if (disk && request.includes_disks)
-      RETURN_IF_ERROR(disk->EraseDatabase(request.database_id, GetTime() + kDiskErasureTimeout));
-    // A deletion does not wait for a disk.
-    if (disk && request.notice && request.notice->deleted_database_id)
-      std::ignore = disk->EraseDatabase(request.database_id, TimePoint::min());
+    if (request.includes_disks) {
+      node_.storage.GetManifestCache().DropManifest(name);
+      RETURN_IF_ERROR(caches_.EraseDatabase(request.database_id, /*is_purge=*/false,
+                                            GetTime() + kCacheErasureTimeout));
+    } else if (request.notice && request.notice->deleted_database_id) {
+      // A deletion does not wait for a cache.
+      std::ignore =
+          caches_.EraseDatabase(request.database_id, /*is_purge=*/false, TimePoint::min());
+    }
   } else {
     RETURN_IF_ERROR(ControlPrimary(request, stop_token));
   }

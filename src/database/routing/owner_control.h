@@ -6,6 +6,8 @@
 
 namespace wakedb {
 
+class CacheService;
+
 // The values travel between nodes (PeerMethod::kControlDatabase).
 enum class ControlOperation : uint8_t {
   kInspect,
@@ -40,14 +42,15 @@ class OwnerControl {
  public:
   OwnerControl(const NodeContext& node, Catalog& catalog, PrimaryManager& primaries,
                PrimaryResolver& resolver, ReplicaManager& replicas, QueryRouter& router,
-               RevocationTracker& revocations)
+               RevocationTracker& revocations, CacheService& caches)
       : node_(node),
         catalog_(catalog),
         primaries_(primaries),
         resolver_(resolver),
         replicas_(replicas),
         router_(router),
-        revocations_(revocations) {}
+        revocations_(revocations),
+        caches_(caches) {}
 
   // Returns a manifest whose snapshot has every write acknowledged before the call. Like the next
   // two functions, it has the database taken over if its owner has failed.
@@ -130,6 +133,7 @@ class OwnerControl {
   ReplicaManager& replicas_;
   QueryRouter& router_;
   RevocationTracker& revocations_;
+  CacheService& caches_;
 };
 
 }  // namespace wakedb

@@ -12,20 +12,10 @@ namespace {
 constexpr Duration kLoadTimeout = 50ms;
 // After this long behind its database's other reads, a read is faster from the store.
 constexpr Duration kMaxReadQueueTime = 200ms;
-// A deploy visits each database once. Its misses predict no others, so they start no copy.
-constexpr Duration kFirstVisitDuration = 2s;
 // Ranks a first visit below any hit of the last weeks, and the first visits by their age.
 constexpr double kFirstVisitHitCount = 0x1p-20;
-// One miss is no evidence of another.
-constexpr double kMinCopyMissCount = 2;
-// A database is local if the disk lacks at most one in this many of its bytes.
-constexpr uint64_t kLocalMissingDivisor = 10;
 // A smaller change of rank is not worth writing the header.
 constexpr CacheRank kMinSavedRankChange = 0.5;
-
-uint64_t CountCopyRequests(const LayerInfo& layer) {
-  return (layer.size_bytes + DatabaseCacheFile::kChunkBytes - 1) / DatabaseCacheFile::kChunkBytes;
-}
 
 bool IsPack(const CachedObjectInfo& info) { return info.storage_id == StorageId(); }
 
@@ -56,7 +46,8 @@ bool CachedDatabase::IsLocal() const {
 }
 
 bool CachedDatabase::IsReturning() const {
-  return summary_.is_pinned || GetWallTime() - summary_.first_use_time >= kFirstVisitDuration;
+  return summary_.is_pinned || is_offered_ ||
+         GetWallTime() - summary_.first_use_time >= kFirstVisitDuration;
 }
 
 void CachedDatabase::RecordActivity() {
@@ -64,7 +55,8 @@ void CachedDatabase::RecordActivity() {
 }
 
 void CachedDatabase::BeginVisit(std::string name, DatabaseCachePolicy policy, ObjectStore& store,
-                                std::shared_ptr<const StoredSnapshot> snapshot) {
+                                std::shared_ptr<const StoredSnapshot> snapshot,
+                                std::shared_ptr<BlockSource> block_source) {
   const bool is_pinned = policy == DatabaseCachePolicy::kAlways;
   std::vector<std::shared_ptr<CachedDatabase>> sources;
   absl::flat_hash_set<StorageId> storage_ids = {database_id_};
@@ -86,6 +78,7 @@ void CachedDatabase::BeginVisit(std::string name, DatabaseCachePolicy policy, Ob
         cache_->GetWriteBudget().HasSpareCapacity() && !GetRuntime().HasWakeBacklog();
     store_ = &store;
     sources_.swap(sources);
+    block_source_.swap(block_source);
     is_outdated = snapshot->lineage.version > summary_.snapshot_version;
   }
   AdvanceSnapshot(snapshot);
@@ -134,16 +127,31 @@ bool CachedDatabase::LoadHeader(TimePoint deadline) {
   return true;
 }
 
-std::shared_ptr<CachedDatabase> CachedDatabase::FindHolder(const LayerInfo& layer,
-                                                           uint64_t fingerprint) {
+std::shared_ptr<CachedDatabase> CachedDatabase::FindHolder(const CachedObjectInfo& layer) {
   const std::lock_guard lock(mutex_);
   for (const std::shared_ptr<CachedDatabase>& source : sources_) {
-    if (source->GetId() == layer.id.database_id &&
-        source->file_.ContainsRange(fingerprint, {0, layer.size_bytes})) {
+    if (source->GetId() == layer.storage_id &&
+        source->file_.ContainsRange(layer.fingerprint, {0, layer.size_bytes})) {
       return source;
     }
   }
   return shared_from_this();
+}
+
+std::shared_ptr<CachedDatabase> CachedDatabase::LoadHolder(const CachedObjectInfo& layer) {
+  // This also keeps the header in memory for the peer's next request.
+  RecordActivity();
+  if (!WaitUntilLoaded()) return nullptr;
+  std::unique_lock lock(mutex_);
+  if (summary_.is_pinned && layer.storage_id != database_id_ &&
+      std::ranges::count(sources_, layer.storage_id, &CachedDatabase::GetId) == 0) {
+    lock.unlock();
+    std::shared_ptr<CachedDatabase> source = cache_->FindDatabase(layer.storage_id);
+    lock.lock();
+    if (source && std::ranges::count(sources_, source) == 0) sources_.push_back(std::move(source));
+  }
+  lock.unlock();
+  return WaitUntilAllLoaded() ? FindHolder(layer) : nullptr;
 }
 
 bool CachedDatabase::WaitUntilAllLoaded() {
@@ -158,19 +166,11 @@ CachedDatabase::Inventory CachedDatabase::ListLayers(
     std::shared_ptr<const StoredSnapshot> snapshot) {
   Inventory inventory{std::move(snapshot)};
   for (const LayerInfo& layer : inventory.snapshot->layers) {
-    const uint64_t fingerprint = ComputeLayerFingerprint(layer.id);
-    inventory.layers.emplace_back(
-        &layer, fingerprint, FindHolder(layer, fingerprint)->file_.CountStoredBytes(fingerprint));
+    const CachedObjectInfo info = DescribeLayer(layer);
+    inventory.layers.emplace_back(&layer, info.fingerprint,
+                                  FindHolder(info)->file_.CountStoredBytes(info.fingerprint));
   }
   return inventory;
-}
-
-uint64_t CachedDatabase::CountCachedBytes(const StoredSnapshot& snapshot) {
-  WaitUntilAllLoaded();
-  uint64_t size_bytes = 0;
-  for (const LayerState& layer : ListLayers({shared_from_this(), &snapshot}).layers)
-    size_bytes += layer.stored_bytes;
-  return size_bytes;
 }
 
 void CachedDatabase::UpdateLocality(const Inventory& inventory) {
@@ -181,8 +181,7 @@ void CachedDatabase::UpdateLocality(const Inventory& inventory) {
     stored_bytes += layer.stored_bytes;
   }
   const std::lock_guard lock(mutex_);
-  is_local_ = store_ != nullptr && stored_bytes > 0 &&
-              stored_bytes >= total_bytes - total_bytes / kLocalMissingDivisor;
+  is_local_ = store_ != nullptr && IsNearlyComplete(stored_bytes, total_bytes);
 }
 
 bool CachedDatabase::ReadObject(uint64_t fingerprint, ByteRange range,
@@ -205,13 +204,70 @@ bool CachedDatabase::ReadObject(uint64_t fingerprint, ByteRange range,
 bool CachedDatabase::ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range,
                                absl::FunctionRef<bool(std::string)> accept_bytes) {
   if (!WaitUntilAllLoaded()) return false;
-  const std::shared_ptr<CachedDatabase> holder = FindHolder(layer, fingerprint);
-  if (!holder->file_.ContainsRange(fingerprint, range) ||
-      !read_permits_.AcquirePermit(GetTime() + kMaxReadQueueTime)) {
-    return false;
-  }
+  const auto holder = FindHolder({fingerprint, layer.size_bytes, layer.id.database_id});
+  return holder->file_.ContainsRange(fingerprint, range) &&
+         ReadFromHolder(*holder, fingerprint, range, accept_bytes);
+}
+
+bool CachedDatabase::ReadFromHolder(CachedDatabase& holder, uint64_t fingerprint, ByteRange range,
+                                    absl::FunctionRef<bool(std::string)> accept_bytes) {
+  if (!read_permits_.AcquirePermit(GetTime() + kMaxReadQueueTime)) return false;
   const absl::Cleanup release_permit = [&] { read_permits_.ReleasePermit(); };
-  return holder->ReadObject(fingerprint, range, accept_bytes);
+  return holder.ReadObject(fingerprint, range, accept_bytes);
+}
+
+std::optional<std::vector<CachedDatabase::StoredLayer>> CachedDatabase::ListStoredLayers() {
+  RecordActivity();
+  if (!WaitUntilLoaded() || cache_->GetDirectory().IsStalled()) return std::nullopt;
+  std::vector<StoredLayer> layers;
+  for (const auto& [info, is_complete] : file_.ListObjects()) {
+    if (!IsPack(info)) layers.emplace_back(info.fingerprint, is_complete);
+  }
+  return layers;
+}
+
+std::vector<uint64_t> CachedDatabase::CountStoredBytes(std::span<const CachedObjectInfo> layers) {
+  std::vector<uint64_t> sizes(layers.size());
+  for (size_t index = 0; index < layers.size(); ++index) {
+    const std::shared_ptr<CachedDatabase> holder = LoadHolder(layers[index]);
+    if (!holder) break;
+    sizes[index] = holder->file_.CountStoredBytes(layers[index].fingerprint);
+  }
+  return sizes;
+}
+
+Result<std::string> CachedDatabase::ReadForPeer(const CachedObjectInfo& layer, ByteRange range) {
+  const std::shared_ptr<CachedDatabase> holder = LoadHolder(layer);
+  std::string bytes;
+  const auto keep_bytes = [&](std::string stored) {
+    bytes = std::move(stored);
+    return true;
+  };
+  if (holder && (!holder->file_.ContainsRange(layer.fingerprint, range) ||
+                 ReadFromHolder(*holder, layer.fingerprint, range, keep_bytes))) {
+    return bytes;
+  }
+  return MakeError(ErrorCode::kUnavailable, "cache_dir has failed or is slow");
+}
+
+void CachedDatabase::DropDamagedLayer(const CachedObjectInfo& layer) {
+  const std::shared_ptr<CachedDatabase> holder = LoadHolder(layer);
+  if (!holder) return;
+  ReportCacheError(database_id_, {ErrorCode::kCorrupt, "a peer found a checksum mismatch"});
+  holder->file_.EraseObjects(
+      [&](const auto& info) { return info.fingerprint == layer.fingerprint; });
+  holder->is_local_ = is_local_ = false;
+  holder->RecordActivity();
+}
+
+void CachedDatabase::AcceptOffer(double hit_count) {
+  {
+    const std::lock_guard lock(mutex_);
+    const WallTime now = GetWallTime();
+    summary_.hits.AddValue(std::max(hit_count - summary_.hits.GetValue(now), 0.0), now);
+    is_offered_ = store_ != nullptr;
+  }
+  RecordActivity();
 }
 
 bool CachedDatabase::ReadPack(PackKind kind, absl::FunctionRef<bool(std::string)> accept_bytes) {
@@ -322,19 +378,19 @@ std::optional<CachedDatabase::LayerCopy> CachedDatabase::SelectCopy() {
   const WallTime now = GetWallTime();
   const double miss_count = summary_.misses.GetValue(now);
   std::optional<CacheRank> database_rank;
-  if (std::ceil(miss_count) >= std::max(request_count, kMinCopyMissCount))
+  if (IsCopyJustified(miss_count, request_count))
     database_rank = summary_.misses.GetRank(missing_bytes);
-  if (summary_.is_pinned || is_local_)
+  if (summary_.is_pinned || is_local_ || is_offered_)
     database_rank = std::max(database_rank, std::optional(summary_.GetRank(missing_bytes)));
   const LayerState* best_layer = nullptr;
-  LayerCopy best{.store = store_};
+  LayerCopy best{.store = store_, .block_source = block_source_};
   // Among equals, the newest layer.
   for (const LayerState& layer : inventory.layers) {
     if (copying_layers_.contains(layer.fingerprint)) continue;
     const auto entry = miss_counts_.find(layer.fingerprint);
     const double own_count = entry == miss_counts_.end() ? 0 : entry->second;
     std::optional<CacheRank> rank = database_rank;
-    if (own_count >= std::max<double>(CountCopyRequests(*layer.info), kMinCopyMissCount)) {
+    if (IsCopyJustified(own_count, CountCopyRequests(*layer.info))) {
       DecayedCount count;
       count.AddValue(own_count, now);
       rank = std::max(rank, std::optional(count.GetRank(layer.info->size_bytes)));
@@ -376,7 +432,7 @@ Status CachedDatabase::EvictFile(TimePoint deadline) {
   const std::lock_guard lock(mutex_);
   const WallTime now = GetWallTime();
   summary_.misses.AddValue(std::exchange(summary_.hits, {}).GetValue(now), now);
-  is_local_ = false;
+  is_local_ = is_offered_ = false;
   has_failed_copy_ = true;
   return {};
 }
@@ -387,7 +443,8 @@ Status CachedDatabase::EraseDatabase(TimePoint deadline) {
     store_ = nullptr;
     snapshot_.reset();
     sources_.clear();
-    is_local_ = false;
+    block_source_.reset();
+    is_local_ = is_offered_ = false;
     new_hit_count_ = 0;
     miss_counts_.clear();
     saved_summary_ = summary_ = {.database_id = database_id_, .used_bytes = summary_.used_bytes};

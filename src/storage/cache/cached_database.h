@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "storage/cache/block_source.h"
 #include "storage/cache/database_cache_file.h"
-#include "storage/database_cache_policy.h"
 #include "storage/pack/pack_format.h"
 
 namespace wakedb {
@@ -23,6 +23,12 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
     CacheRank rank = 0;
     // The misses that it would have saved.
     double saved_miss_count = 0;
+    // If set, it is tried before `store`.
+    std::shared_ptr<BlockSource> block_source;
+  };
+  struct StoredLayer {
+    uint64_t fingerprint = 0;
+    bool is_complete = false;
   };
 
   CachedDatabase(std::shared_ptr<DiskCache> cache, CacheSummary summary, bool has_file);
@@ -33,14 +39,13 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   // only cost time.
   bool IsLocal() const;
 
-  // Starts an awake period or a fill. `store` has the layers.
+  // Starts an awake period or a fill. `store` has the layers, and `block_source` may be null.
   void BeginVisit(std::string name, DatabaseCachePolicy policy, ObjectStore& store,
-                  std::shared_ptr<const StoredSnapshot> snapshot);
+                  std::shared_ptr<const StoredSnapshot> snapshot,
+                  std::shared_ptr<BlockSource> block_source);
   // The layers that `snapshot` no longer lists are dropped.
   void AdvanceSnapshot(std::shared_ptr<const StoredSnapshot> snapshot);
 
-  // The bytes of the layers of `snapshot` that are on the disk. Suspends.
-  uint64_t CountCachedBytes(const StoredSnapshot& snapshot);
   bool ContainsPack(PackKind kind) { return file_.FindObject(kind).has_value(); }
 
   // Calls `accept_bytes` if the disk has the range, and returns whether that succeeded. It must
@@ -50,6 +55,19 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   bool ReadPack(PackKind kind, absl::FunctionRef<bool(std::string)> accept_bytes);
   // The last value of KeepManifest(), or nothing. Suspends.
   std::string ReadManifest();
+
+  // These serve a peer, need no BeginVisit(), and suspend.
+  // Ascending by fingerprint. Returns nothing if the disk does not answer.
+  std::optional<std::vector<StoredLayer>> ListStoredLayers();
+  // Parallel to `layers`.
+  std::vector<uint64_t> CountStoredBytes(std::span<const CachedObjectInfo> layers);
+  // The peer verifies the bytes. Returns none if the disk lacks a part of `range`.
+  Result<std::string> ReadForPeer(const CachedObjectInfo& layer, ByteRange range);
+  void DropDamagedLayer(const CachedObjectInfo& layer);
+
+  // Raises its hits to those that a peer has offered it with. After a BeginVisit(), its layers are
+  // then copied if that rank allows it.
+  void AcceptOffer(double hit_count);
 
   // These keep the bytes if the write budget and the database's rank allow it.
   // For a range that a query has had to fetch. It counts as a miss.
@@ -95,7 +113,11 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   Status EraseDatabase(TimePoint deadline);
 
   // Returns the source of a pinned fork, if that has the whole layer, and otherwise this object.
-  std::shared_ptr<CachedDatabase> FindHolder(const LayerInfo& layer, uint64_t fingerprint);
+  std::shared_ptr<CachedDatabase> FindHolder(const CachedObjectInfo& layer);
+  // The same without a BeginVisit(). Suspends, and returns null if the disk does not answer.
+  std::shared_ptr<CachedDatabase> LoadHolder(const CachedObjectInfo& layer);
+  bool ReadFromHolder(CachedDatabase& holder, uint64_t fingerprint, ByteRange range,
+                      absl::FunctionRef<bool(std::string)> accept_bytes);
   bool ReadObject(uint64_t fingerprint, ByteRange range,
                   absl::FunctionRef<bool(std::string)> accept_bytes);
   Inventory ListLayers(std::shared_ptr<const StoredSnapshot> snapshot);
@@ -122,6 +144,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   // Both are null before BeginVisit().
   ObjectStore* store_ ABSL_GUARDED_BY(mutex_) = nullptr;
   std::shared_ptr<const StoredSnapshot> snapshot_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<BlockSource> block_source_ ABSL_GUARDED_BY(mutex_);
+  bool is_offered_ ABSL_GUARDED_BY(mutex_) = false;
   // Of a pinned fork.
   std::vector<std::shared_ptr<CachedDatabase>> sources_ ABSL_GUARDED_BY(mutex_);
   bool keeps_first_visit_ ABSL_GUARDED_BY(mutex_) = false;

@@ -105,6 +105,14 @@ uint64_t DatabaseCacheFile::CountStoredBytes(uint64_t fingerprint) {
   return object ? object->CountStoredBytes() : 0;
 }
 
+std::vector<std::pair<CachedObjectInfo, bool>> DatabaseCacheFile::ListObjects() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::pair<CachedObjectInfo, bool>> objects;
+  for (const ExtentMap::Object& object : extents_.GetObjects())
+    objects.emplace_back(object.info, object.CountStoredBytes() == object.info.size_bytes);
+  return objects;
+}
+
 void DatabaseCacheFile::DescribeContent(CacheSummary& summary) {
   const std::lock_guard lock(mutex_);
   if (!is_loaded_) return;

@@ -8,6 +8,7 @@
 #include "base/envelope.h"
 #include "runtime/sync.h"
 #include "storage/cache/cache_summary.h"
+#include "storage/cache/copy_policy.h"
 #include "storage/cache/extent_map.h"
 #include "storage/cache/write_budget.h"
 
@@ -41,7 +42,7 @@ class DatabaseCacheFile {
   };
   using ChunkSource = std::function<Result<std::string>(ByteRange)>;
 
-  static constexpr uint64_t kChunkBytes = 4 * kMiB;
+  static constexpr uint64_t kChunkBytes = kCopyChunkBytes;
 
   // If the file `exists`, it is empty until LoadHeader() has succeeded.
   DatabaseCacheFile(CacheDirectory& directory, DatabaseId database_id, bool exists)
@@ -57,6 +58,8 @@ class DatabaseCacheFile {
   bool ContainsRange(uint64_t fingerprint, ByteRange range);
   std::optional<CachedObjectInfo> FindObject(uint64_t fingerprint);
   uint64_t CountStoredBytes(uint64_t fingerprint);
+  // Ascending by fingerprint, with whether the file has all of it.
+  std::vector<std::pair<CachedObjectInfo, bool>> ListObjects();
   // Sets `used_bytes` and `storage_ids`.
   void DescribeContent(CacheSummary& summary);
   std::string GetManifest();

@@ -152,7 +152,7 @@ std::shared_ptr<CachedDatabase> DiskCache::FindKnownDatabase(DatabaseId database
 
 std::shared_ptr<CachedDatabase> DiskCache::OpenDatabase(
     DatabaseId database_id, std::string name, DatabaseCachePolicy policy, ObjectStore& store,
-    std::shared_ptr<const StoredSnapshot> snapshot) {
+    std::shared_ptr<const StoredSnapshot> snapshot, std::shared_ptr<BlockSource> block_source) {
   if (!is_started_) return nullptr;
   if (policy == DatabaseCachePolicy::kNever) {
     std::ignore = EraseDatabase(database_id, TimePoint::min());
@@ -161,7 +161,8 @@ std::shared_ptr<CachedDatabase> DiskCache::OpenDatabase(
   std::unique_lock lock(mutex_);
   std::shared_ptr<CachedDatabase> database = GetDatabase(database_id);
   lock.unlock();
-  database->BeginVisit(std::move(name), policy, store, std::move(snapshot));
+  database->BeginVisit(std::move(name), policy, store, std::move(snapshot),
+                       std::move(block_source));
   return database;
 }
 
@@ -176,6 +177,26 @@ std::vector<CacheSummary> DiskCache::ListDatabases() {
   // The order of a hash table differs between runs of a simulation.
   std::ranges::sort(summaries, {}, &CacheSummary::database_id);
   return summaries;
+}
+
+std::optional<CacheSummary> DiskCache::FindSummary(DatabaseId database_id) {
+  const std::lock_guard lock(mutex_);
+  const CacheCatalog::Entry* const entry = catalog_.FindEntry(database_id);
+  if (entry == nullptr || entry->summary.used_bytes == 0) return std::nullopt;
+  return entry->summary;
+}
+
+bool DiskCache::HasSpaceForCopy(uint64_t size_bytes, CacheRank rank, DatabaseId requester_id) {
+  const std::lock_guard lock(mutex_);
+  const int64_t available_bytes = capacity_bytes_ - reserved_bytes_;
+  return std::cmp_less(size_bytes, available_bytes) &&
+         catalog_.SelectVictims(available_bytes - static_cast<int64_t>(size_bytes),
+                                rank - kCopyRankMargin, requester_id);
+}
+
+size_t DiskCache::CountQueuedCopies() {
+  const std::lock_guard lock(mutex_);
+  return copy_candidates_.size();
 }
 
 void DiskCache::PublishSummary(CachedDatabase& database) {
@@ -360,10 +381,19 @@ bool DiskCache::CopyLayer(CachedDatabase& database, const CachedDatabase::LayerC
   const auto download_chunk = [&](ByteRange range) {
     SleepUntil(write_budget_.ChargeWrite(range.size));
     while (GetRuntime().HasWakeBacklog()) SleepFor(kMaintenanceInterval);
-    Result<std::string> bytes = DownloadLayerRange(*copy.store, database.GetId(), layer.id, range,
-                                                   {.deadline = GetTime() + kCopyRequestTimeout,
-                                                    .priority = StorePriority::kBackground,
-                                                    .tenant = database.GetId().low});
+    Result<std::string> bytes;
+    // Like the store's bytes, they are verified when they are read.
+    const auto keep_bytes = [&](std::string fetched) {
+      bytes = std::move(fetched);
+      return true;
+    };
+    if (copy.block_source && copy.block_source->ReadLayer(layer, DescribeLayer(layer).fingerprint,
+                                                          range, SourceReadKind::kBulk, keep_bytes))
+      return bytes;
+    bytes = DownloadLayerRange(*copy.store, database.GetId(), layer.id, range,
+                               {.deadline = GetTime() + kCopyRequestTimeout,
+                                .priority = StorePriority::kBackground,
+                                .tenant = database.GetId().low});
     has_source_failed = !bytes;
     return bytes;
   };

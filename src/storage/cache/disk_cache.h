@@ -29,9 +29,15 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   // the result. With kNever it returns null, and removes the file. Never suspends.
   std::shared_ptr<CachedDatabase> OpenDatabase(DatabaseId database_id, std::string name,
                                                DatabaseCachePolicy policy, ObjectStore& store,
-                                               std::shared_ptr<const StoredSnapshot> snapshot);
+                                               std::shared_ptr<const StoredSnapshot> snapshot,
+                                               std::shared_ptr<BlockSource> block_source = nullptr);
   // The databases that have a file.
   std::vector<CacheSummary> ListDatabases();
+  // Returns nothing if the database has no file.
+  std::optional<CacheSummary> FindSummary(DatabaseId database_id);
+  // Whether a copy of this size and rank would be admitted now.
+  bool HasSpaceForCopy(uint64_t size_bytes, CacheRank rank, DatabaseId requester_id);
+  size_t CountQueuedCopies();
 
   // Fails if the file is still there at `deadline`. The removal then continues.
   Status EraseDatabase(DatabaseId database_id, TimePoint deadline);

@@ -39,6 +39,13 @@ CacheRetention SelectRetention(const LayerHandle& layer, bool is_point_read) {
                                                                        : CacheRetention::kNormal;
 }
 
+// A scan is limited by bandwidth and rarely repeats, so a cache would save it little.
+SourceReadKind ClassifyFetch(const Fetch& fetch) {
+  const bool is_bulk = fetch.policy != CachePolicy::kFill || fetch.is_part_of_scan ||
+                       fetch.store_context.priority >= StorePriority::kFlush;
+  return is_bulk ? SourceReadKind::kBulk : SourceReadKind::kMiss;
+}
+
 }  // namespace
 
 LayerReader::LayerReader(ObjectStore& store, DatabaseId database_id,
@@ -48,9 +55,12 @@ LayerReader::LayerReader(ObjectStore& store, DatabaseId database_id,
       database_id_(database_id),
       cache_(std::move(cache), database_id),
       packs_(std::move(packs)),
-      disk_(std::move(disk)) {}
+      disk_(std::move(disk)),
+      source_(packs_ ? packs_->GetSource().get() : nullptr) {}
 
-bool LayerReader::IsLocal() const { return disk_ && disk_->IsLocal(); }
+bool LayerReader::IsLocal() const {
+  return (disk_ && disk_->IsLocal()) || (source_ && source_->IsNear());
+}
 
 LayerIndexRef LayerReader::FindIndex(const LayerInfo& layer, uint64_t fingerprint,
                                      uint32_t page_size) const {
@@ -71,31 +81,57 @@ LayerIndexRef LayerReader::CacheIndex(LayerIndex decoded) const {
   return index;
 }
 
+LayerIndexRef LayerReader::DecodeIndex(const LayerHandle& layer, const std::string& bytes) const {
+  Result<LayerIndex> decoded = LayerIndex::DecodeIndex(*layer.info, layer.page_size, bytes);
+  if (!decoded) return nullptr;
+  decoded->SetEncodedBytes(bytes);
+  return CacheIndex(*std::move(decoded));
+}
+
 LayerIndexRef LayerReader::ReadLocalIndex(const LayerHandle& layer) const {
   LayerIndexRef index;
-  const auto decode_index = [&](std::string bytes) {
-    Result<LayerIndex> decoded = LayerIndex::DecodeIndex(*layer.info, layer.page_size, bytes);
-    if (!decoded) return false;
-    decoded->SetEncodedBytes(std::move(bytes));
-    index = CacheIndex(*std::move(decoded));
-    return true;
-  };
-  if (disk_) disk_->ReadLayer(*layer.info, layer.fingerprint, layer.GetIndexRange(), decode_index);
+  ReadInline(layer, layer.GetIndexRange(), [&](const SharedBytes& bytes) {
+    return (index = DecodeIndex(layer, *bytes)) != nullptr;
+  });
   return index;
 }
 
 SharedBytes LayerReader::ReadLocalBlock(const LayerHandle& layer, uint32_t block_number) const {
   SharedBytes block;
-  const auto accept_block = [&](std::string bytes) {
-    if (!HasValidChecksum(layer.fingerprint, block_number, bytes)) return false;
-    block = ShareBytes(std::move(bytes));
+  const auto accept_block = [&](const SharedBytes& bytes) {
+    if (!HasValidChecksum(layer.fingerprint, block_number, *bytes)) return false;
+    block = bytes;
     cache_.InsertBlock(layer.fingerprint, block_number, block,
                        SelectRetention(layer, /*is_point_read=*/true));
     return true;
   };
-  disk_->ReadLayer(*layer.info, layer.fingerprint,
-                   layer.index->GetByteRange(block_number, block_number + 1), accept_block);
+  ReadInline(layer, layer.index->GetByteRange(block_number, block_number + 1), accept_block);
   return block;
+}
+
+bool LayerReader::ReadInline(const LayerHandle& layer, ByteRange range,
+                             SharedAcceptor accept_bytes) const {
+  return ReadFromDisk(layer, range, accept_bytes) ||
+         ReadFromSource(layer, range, SourceReadKind::kInline, accept_bytes);
+}
+
+bool LayerReader::ReadFromDisk(const LayerHandle& layer, ByteRange range,
+                               SharedAcceptor accept_bytes) const {
+  return disk_ && disk_->ReadLayer(*layer.info, layer.fingerprint, range, [&](std::string bytes) {
+    return accept_bytes(ShareBytes(std::move(bytes)));
+  });
+}
+
+bool LayerReader::ReadFromSource(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
+                                 SharedAcceptor accept_bytes) const {
+  const auto accept_and_keep = [&](std::string fetched) {
+    SharedBytes bytes = ShareBytes(std::move(fetched));
+    if (!accept_bytes(bytes)) return false;
+    KeepOnDisk(layer, range, kind, std::move(bytes));
+    return true;
+  };
+  return source_ &&
+         source_->ReadLayer(*layer.info, layer.fingerprint, range, kind, accept_and_keep);
 }
 
 Fetch::Outcome LayerReader::ExecuteFetch(const Fetch& fetch) {
@@ -121,40 +157,43 @@ Fetch::Outcome LayerReader::ReadIndex(const Fetch& fetch) {
     LayerIndexRef index = FindIndex(*layer.info, layer.fingerprint, layer.page_size);
     if (index) return {.index = std::move(index), .is_from_pack = true};
   }
+  LayerIndexRef copied_index;
+  const auto accept_index = [&](const SharedBytes& bytes) {
+    return (copied_index = DecodeIndex(layer, *bytes)) != nullptr;
+  };
+  if (ReadFromSource(layer, fetch.range, ClassifyFetch(fetch), accept_index))
+    return {.index = std::move(copied_index)};
   Result<std::string> bytes = ReadFromStore(fetch);
   if (!bytes) return {.status = std::unexpected(bytes.error())};
   Result<LayerIndex> index = LayerIndex::DecodeIndex(*layer.info, layer.page_size, *bytes);
   if (!index) return {.status = std::unexpected(index.error())};
-  KeepOnDisk(fetch, ShareBytes(*bytes));
+  KeepOnDisk(fetch.layer, fetch.range, ClassifyFetch(fetch), ShareBytes(*bytes));
   index->SetEncodedBytes(*std::move(bytes));
   return {.index = CacheIndex(*std::move(index))};
 }
 
 Fetch::Outcome LayerReader::ReadBlocks(const Fetch& fetch) {
   Fetch::Outcome outcome;
-  const auto accept_blocks = [&](std::string bytes) {
-    outcome = SplitIntoBlocks(fetch, ShareBytes(std::move(bytes)));
+  const auto accept_blocks = [&](const SharedBytes& bytes) {
+    outcome = SplitIntoBlocks(fetch, bytes);
     return outcome.status.has_value();
   };
-  if (disk_ &&
-      disk_->ReadLayer(*fetch.layer.info, fetch.layer.fingerprint, fetch.range, accept_blocks))
+  if (ReadFromDisk(fetch.layer, fetch.range, accept_blocks) ||
+      ReadFromSource(fetch.layer, fetch.range, ClassifyFetch(fetch), accept_blocks)) {
     return outcome;
+  }
   Result<std::string> fetched = ReadFromStore(fetch);
   if (!fetched) return {.status = std::unexpected(std::move(fetched).error())};
   SharedBytes bytes = ShareBytes(*std::move(fetched));
   outcome = SplitIntoBlocks(fetch, bytes);
-  if (outcome.status) KeepOnDisk(fetch, std::move(bytes));
+  if (outcome.status) KeepOnDisk(fetch.layer, fetch.range, ClassifyFetch(fetch), std::move(bytes));
   return outcome;
 }
 
-// A scan is limited by bandwidth and rarely repeats, so the disk would save it little.
-void LayerReader::KeepOnDisk(const Fetch& fetch, SharedBytes bytes) const {
-  if (!disk_ || fetch.policy != CachePolicy::kFill || fetch.is_part_of_scan ||
-      fetch.store_context.priority >= StorePriority::kFlush) {
-    return;
-  }
-  disk_->KeepFetchedRange(*fetch.layer.info, fetch.layer.fingerprint, fetch.range.offset,
-                          std::move(bytes));
+void LayerReader::KeepOnDisk(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
+                             SharedBytes bytes) const {
+  if (disk_ && kind != SourceReadKind::kBulk)
+    disk_->KeepFetchedRange(*layer.info, layer.fingerprint, range.offset, std::move(bytes));
 }
 
 Result<std::string> LayerReader::ReadFromStore(const Fetch& fetch) {

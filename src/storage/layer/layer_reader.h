@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/cache/block_source.h"
 #include "storage/layer/fetch.h"
 #include "storage/layer/layer_cache.h"
 #include "storage/usage.h"
@@ -9,8 +10,8 @@ namespace wakedb {
 class CachedDatabase;
 class WakePacks;
 
-// Executes the fetches of one database: reads from the disk cache or the store, verifies, and fills
-// the caches. Thread-safe.
+// Executes the fetches of one database: reads from the disk cache, its BlockSource or the store,
+// verifies, and fills the caches. Thread-safe.
 class LayerReader {
  public:
   // `packs` and `disk` may be null.
@@ -21,7 +22,7 @@ class LayerReader {
   const LayerCache& GetCache() const { return cache_; }
   WakePacks* GetPacks() const { return packs_.get(); }
   CachedDatabase* GetDisk() const { return disk_.get(); }
-  // See CachedDatabase::IsLocal().
+  // See CachedDatabase::IsLocal() and BlockSource::IsNear().
   bool IsLocal() const;
   Usage GetUsage() const {
     return {.store_request_count = read_count_, .store_read_bytes = read_bytes_};
@@ -30,7 +31,8 @@ class LayerReader {
   // Tries the cache, the manifest and the tree pack, and otherwise returns null. Never suspends.
   LayerIndexRef FindIndex(const LayerInfo& layer, uint64_t fingerprint, uint32_t page_size) const;
 
-  // These read from the disk cache in the caller's fiber, and return null if it lacks the bytes.
+  // These read from this node's or a peer's disk in the caller's fiber, and return null after a
+  // miss.
   LayerIndexRef ReadLocalIndex(const LayerHandle& layer) const;
   SharedBytes ReadLocalBlock(const LayerHandle& layer, uint32_t block_number) const;
 
@@ -39,10 +41,19 @@ class LayerReader {
   void PredecodePages(const Fetch& fetch) const;
 
  private:
+  using SharedAcceptor = absl::FunctionRef<bool(const SharedBytes&)>;
+
   LayerIndexRef CacheIndex(LayerIndex decoded) const;
   Fetch::Outcome ReadIndex(const Fetch& fetch);
   Fetch::Outcome ReadBlocks(const Fetch& fetch);
-  void KeepOnDisk(const Fetch& fetch, SharedBytes bytes) const;
+  // These return whether `accept_bytes` has succeeded.
+  bool ReadInline(const LayerHandle& layer, ByteRange range, SharedAcceptor accept_bytes) const;
+  bool ReadFromSource(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
+                      SharedAcceptor accept_bytes) const;
+  bool ReadFromDisk(const LayerHandle& layer, ByteRange range, SharedAcceptor accept_bytes) const;
+  void KeepOnDisk(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
+                  SharedBytes bytes) const;
+  LayerIndexRef DecodeIndex(const LayerHandle& layer, const std::string& bytes) const;
   Result<std::string> ReadFromStore(const Fetch& fetch);
 
   ObjectStore& store_;
@@ -50,6 +61,8 @@ class LayerReader {
   const LayerCache cache_;
   const std::shared_ptr<WakePacks> packs_;
   const std::shared_ptr<CachedDatabase> disk_;
+  // That of `packs_`, or null.
+  BlockSource* const source_;
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<uint64_t> read_bytes_ = 0;
 };

@@ -27,12 +27,13 @@ void CountPackEvent(PackKind kind, const std::string& event) {
 
 WakePacks::WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
                      std::shared_ptr<PackRecycler> recycler, const StorageOptions& options,
-                     std::shared_ptr<CachedDatabase> disk)
+                     std::shared_ptr<CachedDatabase> disk, std::shared_ptr<BlockSource> source)
     : database_name_(std::move(database_name)),
       cache_(std::move(cache)),
       recycler_(std::move(recycler)),
       max_page_bytes_{options.working_set_pack_bytes, options.tree_pack_bytes},
       allows_outlines_(options.page_outlines),
+      source_(std::move(source)),
       disk_(std::move(disk)) {}
 
 WakePacks::~WakePacks() {
@@ -104,7 +105,7 @@ void WakePacks::AttachDisk(std::shared_ptr<CachedDatabase> disk) {
 void WakePacks::StartFetches(ObjectStore& store) {
   store_ = &store;
   const std::lock_guard lock(mutex_);
-  if (disk_ && disk_->IsLocal()) return;
+  if ((disk_ && disk_->IsLocal()) || (source_ && source_->IsNear())) return;
   for (const PackKind kind : kPackKinds) {
     if (GetMaxPageBytes(kind) != 0 && std::exchange(fetched_stores_[kind], &store) != &store)
       StartFetch(kind);
@@ -115,9 +116,18 @@ void WakePacks::StartFetch(PackKind kind) {
   ++pending_count_;
   SpawnFiber([this, self = shared_from_this(), kind] {
     // Without the pack, reads use the layers.
-    std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
+    if (!SkipFetch(kind)) std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
     FinishFetch();
   });
+}
+
+bool WakePacks::SkipFetch(PackKind kind) {
+  if (!source_) return false;
+  source_->WaitForLookup();
+  const std::lock_guard lock(mutex_);
+  if (!source_->IsNear()) return false;
+  fetched_stores_[kind] = nullptr;
+  return true;
 }
 
 void WakePacks::FinishFetch() {

@@ -20,13 +20,14 @@ class CachedDatabase;
 // their data in the memory cache, which may evict it. Thread-safe.
 class WakePacks : public std::enable_shared_from_this<WakePacks> {
  public:
-  // `disk` is the last database of this name in the disk cache, or null.
+  // `disk` is the last database of this name in the disk cache. It and `source` may be null.
   WakePacks(std::string database_name, std::shared_ptr<MemoryCache> cache,
             std::shared_ptr<PackRecycler> recycler, const StorageOptions& options,
-            std::shared_ptr<CachedDatabase> disk);
+            std::shared_ptr<CachedDatabase> disk, std::shared_ptr<BlockSource> source);
   ~WakePacks();
 
   const std::string& GetDatabaseName() const { return database_name_; }
+  const std::shared_ptr<BlockSource>& GetSource() const { return source_; }
   // 0 if that kind of pack is disabled.
   size_t GetMaxPageBytes(PackKind kind) const { return max_page_bytes_[kind]; }
   bool AllowsOutlines() const { return allows_outlines_; }
@@ -35,7 +36,7 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // `disk`, which may be null, and makes StartFetches() fetch those that the guess has cost.
   void AttachDisk(std::shared_ptr<CachedDatabase> disk);
   // Fetches the packs in the background, unless the previous call named the same store or the
-  // database is on the local disk. Never suspends.
+  // database is on the local disk or a peer's. Never suspends.
   void StartFetches(ObjectStore& store);
   size_t GetPendingFetchCount() const { return pending_count_; }
   // Returns false if at most `pending_count` fetches are pending. Otherwise `handle_arrival` is
@@ -94,6 +95,8 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   void StartFetch(PackKind kind);
   void EraseData(Slot& slot);
 
+  // Whether a peer has the database. The next StartFetches() then decides again.
+  bool SkipFetch(PackKind kind);
   void FinishFetch();
   // Returns false if the pack is damaged.
   bool LoadPack(PackKind kind, std::string bytes, bool is_from_disk = false);
@@ -103,6 +106,7 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   const std::shared_ptr<PackRecycler> recycler_;
   const std::array<size_t, kPackKinds.size()> max_page_bytes_;
   const bool allows_outlines_;
+  const std::shared_ptr<BlockSource> source_;
   std::atomic<ObjectStore*> store_ = nullptr;
 
   std::mutex mutex_;

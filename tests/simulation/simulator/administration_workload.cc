@@ -33,7 +33,27 @@ Status CheckOutcome(Workload& workload, const std::string& operation, const Sent
 }
 
 DatabaseSettings DrawSettings(const Workload& workload) {
-  return {DrawElement(workload.options.regions)};
+  DatabaseSettings settings{DrawElement(workload.options.regions)};
+  using enum DatabaseCachePolicy;
+  if (DrawOneIn(2)) settings.cache_policy = DrawValue({kAuto, kAlways, kAlways, kNever});
+  return settings;
+}
+
+void CheckCacheStoresArePurged(Workload& workload, DatabaseId database_id) {
+  for (const std::string& region : workload.options.regions) {
+    const auto store =
+        CreateScheduledStore({std::shared_ptr<void>(), &workload.cluster.GetCacheStore(region)});
+    const auto has_copy = [&] {
+      return std::ranges::any_of(
+          store->ListObjects("", "", SIZE_MAX, {kNoDeadline}).value().objects,
+          [&](const ObjectInfo& object) { return object.key.contains(database_id.ToString()); });
+    };
+    for (const TimePoint deadline = GetTime() + kJobTimeout; has_copy() && GetTime() < deadline;)
+      SleepFor(1s);
+    if (!has_copy()) continue;
+    workload.checker.ReportViolation(fmt::format("the cache_store of {} has purged database {}",
+                                                 region, database_id.ToString()));
+  }
 }
 
 // G4: garbage collection may take long to delete a layer that is neither owned nor pinned.
@@ -243,6 +263,7 @@ void CheckPurgeJobs(Workload& workload) {
     const JobId id = *JobId::ParseHex(object.key.substr(object.key.find('/') + 1));
     const Job job = ReadJob(stores, id, {kNoDeadline})->job;
     ++workload.event_counts["finished_purge_job"];
+    if (workload.options.has_cache_store) CheckCacheStoresArePurged(workload, id);
     for (const std::string& node_id : workload.cluster.ListNodeIds()) {
       const auto has_file = [&] {
         return workload.cluster.GetDisk(node_id).CopyImage().contains(id.ToString());

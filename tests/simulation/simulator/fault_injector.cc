@@ -44,6 +44,8 @@ class FaultInjector {
         {"full_disk", &FaultInjector::FillDisk},
         {"failing_cache_disk", &FaultInjector::FailCacheDisk},
         {"changed_cache_files", &FaultInjector::ChangeCacheFiles},
+        {"failing_cache_store", &FaultInjector::FailCacheStore},
+        {"changed_cache_objects", &FaultInjector::ChangeCacheObjects},
         {"store_outage", &FaultInjector::StopBucket},
         {"slow_store", &FaultInjector::SlowBuckets},
         {"slow_requests", &FaultInjector::DelayRequests},
@@ -313,6 +315,41 @@ class FaultInjector {
     const auto current_image = disk.CopyImage();
     std::erase_if(image, [&](const auto& file) { return !current_image.contains(file.first); });
     disk.RestoreImage(image);
+  }
+
+  void FailCacheStore(const std::string& /*node_id*/) {
+    if (!targets_.options.has_cache_store) return;
+    MemoryStore& bucket = cluster_.GetCacheStore(DrawElement(targets_.options.regions));
+    bucket.SetOutage(DrawOneIn(3));
+    bucket.SetInterceptor([max_delay = DrawValue<Duration>({30ms, 3s})](
+                              const InterceptedRequest& request, RequestBehavior& behavior) {
+      behavior.first_byte_delay += DrawDuration(max_delay);
+      if (IsWrite(request.operation) && DrawOneIn(3)) behavior.fault = StoreFault::kLateWrite;
+      behavior.late_write_delay = DrawDuration(10s);
+    });
+    WaitForFaultEnd();
+    bucket.SetOutage(false);
+    bucket.SetInterceptor(nullptr);
+  }
+
+  // Deletes objects, or replaces them with old, damaged, truncated or another object's bytes.
+  void ChangeCacheObjects(const std::string& /*node_id*/) {
+    if (!targets_.options.has_cache_store) return;
+    MemoryStore& bucket = cluster_.GetCacheStore(DrawElement(targets_.options.regions));
+    const auto listing = bucket.ListObjects("", "", 100, {GetTime() + 1s});
+    if (!listing) return;
+    std::ignore = RunConcurrently(listing->objects.size(), 100, [&](size_t index) -> Status {
+      const std::string& key = listing->objects[index].key;
+      if (DrawOneIn(4)) return bucket.DeleteObject(key, {GetTime() + 1s});
+      const std::string source_key = DrawOneIn(4) ? DrawElement(listing->objects).key : key;
+      ASSIGN_OR_RETURN(StoredObject object, bucket.GetObject(source_key, {}, {GetTime() + 1s}));
+      std::string& bytes = object.bytes;
+      if (DrawOneIn(3) && !bytes.empty()) bytes[GenerateRandom() % bytes.size()] ^= 1;
+      if (DrawOneIn(4)) bytes.resize(bytes.size() / 2);
+      if (DrawOneIn(2)) WaitForFaultEnd();
+      RETURN_IF_ERROR(bucket.PutObject(key, ShareBytes(bytes), {}, {GetTime() + 1s}));
+      return {};
+    });
   }
 
   void StopBucket(const std::string& /*node_id*/) {

@@ -36,6 +36,7 @@ void VaryStorage(StorageOptions& storage) {
   VarySetting(storage.base_layer_bytes, {16 * kKiB, 64 * kKiB});
   VarySetting(storage.merge_adjacent_blocks, {false}, 4);
   VarySetting(storage.read_ahead, {false}, 4);
+  VarySetting(storage.replicate_disk_cache, {false}, 4);
   VarySetting(storage.cache_bytes, {32 * kKiB, 256 * kKiB});
   VarySetting(storage.cache_write_bytes_per_second, {64 * kKiB}, 4);
   VarySetting(storage.wake_pack_growth_bytes, {1 * kKiB}, 4);
@@ -110,6 +111,8 @@ TestClusterOptions DrawClusterOptions() {
   options.region_round_trip = DrawValue<Duration>({2ms, 30ms, 150ms});
   options.shares_bucket = DrawOneIn(3);
   options.has_disk_cache = !DrawOneIn(3);
+  options.has_cache_store = DrawOneIn(4);
+  options.database.storage.cache_store_expiry = 4min;
   VarySetting(options.membership, {{250ms, 750ms}, {1s, 3s}});
   VarySetting(options.store_scheduler.hedge_requests, {false});
   VarySetting(options.store_scheduler.max_concurrency, {32});

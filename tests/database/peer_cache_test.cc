@@ -1,0 +1,258 @@
+#include "tests/database/cache_test_support.h"
+
+namespace wakedb {
+namespace {
+
+using enum DatabaseCachePolicy;
+
+// Without a working set pack, each checked row needs its block.
+TestClusterOptions MakeOptions(bool replicates) {
+  TestClusterOptions options{.has_disk_cache = true};
+  options.database.storage.working_set_pack_bytes = 0;
+  options.database.storage.replicate_disk_cache = replicates;
+  return options;
+}
+
+void RestartWithEmptyDisk(TestCluster& cluster, const std::string& node_id) {
+  cluster.StopNode(node_id, 5s);
+  cluster.GetDisk(node_id).RestoreImage({});
+  cluster.StartNode(node_id);
+  SleepFor(1s);
+}
+
+// Leaves the database only on the disk of the last node in rendezvous order, as after a join.
+void MoveFileToLastNode(TestCluster& cluster, const std::vector<std::string>& node_ids) {
+  cluster.StopNode(node_ids.back(), 5s);
+  cluster.GetDisk(node_ids.back()).RestoreImage(cluster.GetDisk(node_ids[0]).CopyImage());
+  cluster.StartNode(node_ids.back());
+  RestartWithEmptyDisk(cluster, node_ids[0]);
+}
+
+TEST(PeerCache, ANewNodeReadsAndCopiesFromThePeerThatHasTheData) {
+  for (const bool reads_peers : {true, false}) {
+    TestClusterOptions options = MakeOptions(/*replicates=*/false);
+    options.database.storage.read_peer_disks = reads_peers;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      CachedItems items(cluster);
+      const std::vector<std::string> node_ids = items.RankNodes();
+      MoveFileToLastNode(cluster, node_ids);
+      items.CheckRows(node_ids[0]);
+      EXPECT_EQ(items.layer_get_count == 0, reads_peers);
+      EXPECT_EQ(items.pack_get_count == 0, reads_peers);
+      if (!reads_peers) return;
+      SleepFor(3s);
+      ASSERT_OK(cluster.ExecuteSql(node_ids[0],
+                                   {"SELECT value FROM items WHERE id IN (50, 1550, 2550)"}));
+      SleepFor(3s);
+      EXPECT_TRUE(items.IsOnDisk(node_ids[0]));
+      EXPECT_EQ(items.layer_get_count, 0);
+    });
+  }
+}
+
+TEST(PeerCache, AFaultyPeerCostsOnlyABoundedWait) {
+  using Fault = std::function<void(TestCluster&, const std::string&)>;
+  const Fault faults[] = {
+      [](TestCluster& cluster, const auto& id) { cluster.KillNode(id); },
+      [](TestCluster& cluster, const auto& id) { cluster.GetProcess(id).SetPaused(true); },
+      [](TestCluster& cluster, const auto& id) { cluster.GetDisk(id).SetStalled(true); },
+      [](TestCluster& cluster, const auto& id) { cluster.GetDisk(id).latency = 40ms; },
+      [](TestCluster& cluster, const auto& id) { cluster.GetDisk(id).is_broken = true; },
+      [](TestCluster& cluster, const auto& id) { cluster.GetDisk(id).DamageSectors(8); },
+      [](TestCluster& cluster, const auto& id) { cluster.GetDisk(id).RestoreImage({}); }};
+  for (const Fault& inject_fault : faults) {
+    for (const bool is_awake : {false, true}) {
+      SCOPED_TRACE(fmt::format("fault={} is_awake={}", &inject_fault - faults, is_awake));
+      RunWithCluster(MakeOptions(/*replicates=*/false), [&](TestCluster& cluster) {
+        CachedItems items(cluster);
+        const std::vector<std::string> node_ids = items.RankNodes();
+        MoveFileToLastNode(cluster, node_ids);
+        if (is_awake) {
+          ASSERT_OK(cluster.ExecuteSql(node_ids[0], {"SELECT max(id) FROM items"}));
+        }
+        inject_fault(cluster, node_ids.back());
+        const TimePoint start_time = GetTime();
+        items.CheckRows(node_ids[0]);
+        EXPECT_GT(items.layer_get_count, 0);
+        // 30 serial reads of the slow disk would take 1.2 s.
+        EXPECT_LT(GetTime() - start_time, 500ms);
+      });
+    }
+  }
+}
+
+TEST(PeerCache, APeerDropsALayerThatItsReaderFoundDamaged) {
+  RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    MoveFileToLastNode(cluster, node_ids);
+    SimulatedCacheDirectory& disk = cluster.GetDisk(node_ids.back());
+    SimulatedCacheDirectory::Image image = disk.CopyImage();
+    for (auto& [offset, sector] : image.begin()->second) {
+      if (offset > 0) sector[0] ^= 1;
+    }
+    disk.RestoreImage(image);
+    items.CheckRows(node_ids[0]);
+    SleepFor(2s);
+    EXPECT_LT(disk.GetAllocatedBytes(), CachedItems::kMinBytes);
+  });
+}
+
+TEST(PeerCache, AnOldCopyServesOnlyTheLayersThatAreStillListed) {
+  RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    MoveFileToLastNode(cluster, node_ids);
+    ASSERT_OK(cluster.ExecuteSql(node_ids[0], {"UPDATE items SET value = 7 WHERE id = 50"}));
+    items.Sleep(node_ids[0]);
+    RestartWithEmptyDisk(cluster, node_ids[0]);
+    EXPECT_EQ(
+        cluster.ExecuteSql(node_ids[0], {"SELECT value FROM items WHERE id = 50"})->GetInteger(),
+        7);
+    items.CheckRows(node_ids[0]);
+    EXPECT_EQ(items.layer_get_count, 0);
+  });
+}
+
+TEST(PeerCache, ARollingRestartAndALostDiskCauseNoMiss) {
+  for (const bool replicates : {true, false}) {
+    RunWithCluster(MakeOptions(replicates), [&](TestCluster& cluster) {
+      CachedItems items(cluster);
+      const std::vector<std::string> node_ids = items.RankNodes();
+      SleepFor(10s);
+      EXPECT_EQ(items.IsOnDisk(node_ids[1]), replicates);
+      size_t get_count = items.layer_get_count;
+      for (const std::string& node_id : node_ids) {
+        const std::string other_id = cluster.GetOtherNodeId(node_id);
+        cluster.StopNode(node_id, 5s);
+        items.CheckRows(other_id);
+        items.Sleep(other_id);
+        SleepFor(10s);
+        cluster.StartNode(node_id);
+        SleepFor(1s);
+        get_count += items.layer_get_count;
+      }
+      EXPECT_EQ(get_count == 0, replicates);
+      EXPECT_FALSE(items.IsOnDisk(node_ids[2]));
+      if (!replicates) return;
+      RestartWithEmptyDisk(cluster, node_ids[0]);
+      SleepFor(10s);
+      EXPECT_TRUE(items.IsOnDisk(node_ids[0]));
+      EXPECT_EQ(items.layer_get_count, 0);
+    });
+  }
+}
+
+TEST(PeerCache, ASecondCopyDoesNotDisplaceAFirstCopyOfEqualValue) {
+  TestClusterOptions options = MakeOptions(/*replicates=*/true);
+  options.nodes_per_region = 2;
+  options.database.storage.cache_bytes = 9 * kMiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    std::string name = "fork";
+    while (items.RankNodes(name) == items.RankNodes()) name += "x";
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, name,
+                                         ForkSource{"db"}, DatabaseSettings()));
+    for (int round = 0; round < 20; ++round) {
+      for (const std::string& database : {std::string("db"), name}) {
+        const std::string sql = fmt::format(
+            "SELECT value FROM items WHERE id IN ({0}, {0} + 700, {0} + 1400)", 70 * round);
+        ASSERT_OK(TestCluster::Client(cluster, "us-0", database).ExecuteSql({sql}));
+        items.Sleep("us-0", CacheDrop::kMemory, database);
+      }
+    }
+    for (const std::string& database : {std::string("db"), name}) {
+      const auto status =
+          cluster.CallAdministration("us-0", &Administration::InspectDatabase, database);
+      EXPECT_EQ(status->cached_bytes, status->layer_bytes) << database;
+      // No copy was evicted and made again.
+      EXPECT_LT(cluster.GetDisk(items.RankNodes(database)[0]).written_bytes,
+                3 * CachedItems::kMinBytes);
+    }
+  });
+}
+
+TEST(PeerCache, OtherRegionsAreNotAsked) {
+  TestClusterOptions options = MakeOptions(/*replicates=*/true);
+  options.regions = {"us", "eu"};
+  options.nodes_per_region = 1;
+  options.region_round_trip = 2ms;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    SleepFor(10s);
+    EXPECT_EQ(cluster.GetDisk("eu-0").GetAllocatedBytes(), 0);
+    cluster.StopNode("eu-0", 5s);
+    cluster.GetDisk("eu-0").RestoreImage(cluster.GetDisk("us-0").CopyImage());
+    cluster.StartNode("eu-0");
+    RestartWithEmptyDisk(cluster, "us-0");
+    items.CheckRows("us-0");
+    EXPECT_GT(items.layer_get_count, 0);
+  });
+}
+
+TEST(CachePolicy, AlwaysFillsASleepingDatabaseAndNeverErasesIt) {
+  TestClusterOptions options = MakeOptions(/*replicates=*/true);
+  options.database.collection.pass_interval = 20s;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    items.Sleep("us-0", CacheDrop::kAll);
+    SleepFor(10s);
+    EXPECT_EQ(cluster.InspectDatabase("us-0").cached_bytes, 0);
+    const Epoch epoch = cluster.InspectDatabase("us-0").epoch;
+
+    items.SetPolicy(node_ids[2], kAlways);
+    SleepFor(2s);
+    const DatabaseStatus status = cluster.InspectDatabase(node_ids[2]);
+    EXPECT_GT(status.layer_bytes, CachedItems::kMinBytes);
+    EXPECT_EQ(status.cached_bytes, status.layer_bytes);
+    EXPECT_EQ(status.epoch, epoch);
+
+    // Garbage collection repeats the fill.
+    items.Sleep("us-0", CacheDrop::kAll);
+    SleepFor(2min);
+    EXPECT_TRUE(items.IsOnDisk(node_ids[0]) && items.IsOnDisk(node_ids[1]));
+
+    cluster.KillNode(node_ids[1]);
+    SleepFor(5s);
+    items.SetPolicy(node_ids[2], kNever);
+    EXPECT_EQ(cluster.GetDisk(node_ids[0]).GetAllocatedBytes(), 0);
+    cluster.StartNode(node_ids[1]);
+    items.CheckRows(node_ids[0]);
+    SleepFor(10s);
+    for (const std::string& node_id : node_ids)
+      EXPECT_EQ(cluster.GetDisk(node_id).GetAllocatedBytes(), 0);
+  });
+}
+
+TEST(CachePolicy, APinnedForkSharesItsSourcesFileAlsoWithAPeer) {
+  RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    std::string name = "fork";
+    while (items.RankNodes(name) != node_ids) name += "x";
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, name,
+                                         ForkSource{"db"},
+                                         DatabaseSettings{.cache_policy = kAlways}));
+    SleepFor(2s);
+    const auto status = cluster.CallAdministration("us-0", &Administration::InspectDatabase, name);
+    EXPECT_EQ(status->cached_bytes, status->layer_bytes);
+    EXPECT_LT(cluster.GetDisk(node_ids[0]).GetAllocatedBytes(), 2 * CachedItems::kMinBytes);
+    MoveFileToLastNode(cluster, node_ids);
+    items.CheckRows(node_ids[0], name);
+    EXPECT_EQ(items.layer_get_count + items.pack_get_count, 0);
+  });
+}
+
+TEST(CachePolicy, NeedsFormatLevel4) {
+  RunWithCluster({.get_format_level = [](const std::string&) { return FormatLevel::kV3; }},
+                 [](TestCluster& cluster) {
+                   EXPECT_ERROR(cluster.CallAdministration(
+                                    "us-0", &Administration::CreateDatabase, std::string("db"),
+                                    DatabaseSettings{.cache_policy = kNever}),
+                                ErrorCode::kUnavailable, "format level 4");
+                 });
+}
+
+}  // namespace
+}  // namespace wakedb
