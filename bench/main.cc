@@ -14,13 +14,21 @@ namespace wakedb::bench {
 namespace {
 
 constexpr std::pair<const char*, Scenario (*)(CLI::App&)> kScenarios[] = {
-    {"wake-storm", ConfigureWakeStorm},   {"reads", ConfigureReads},
-    {"roofline", ConfigureRoofline},      {"interfaces", ConfigureInterfaces},
-    {"commits", ConfigureCommits},        {"replicas", ConfigureReplicas},
-    {"failover", ConfigureFailover},      {"noisy-neighbor", ConfigureNoisyNeighbor},
-    {"idle-memory", ConfigureIdleMemory}, {"skew", ConfigureSkew},
-    {"misses", ConfigureMisses},          {"regions", ConfigureRegions},
-    {"overload", ConfigureOverload},      {"returning-fleet", ConfigureReturningFleet},
+    {"wake-storm", ConfigureWakeStorm},
+    {"reads", ConfigureReads},
+    {"roofline", ConfigureRoofline},
+    {"interfaces", ConfigureInterfaces},
+    {"commits", ConfigureCommits},
+    {"replicas", ConfigureReplicas},
+    {"failover", ConfigureFailover},
+    {"noisy-neighbor", ConfigureNoisyNeighbor},
+    {"idle-memory", ConfigureIdleMemory},
+    {"skew", ConfigureSkew},
+    {"misses", ConfigureMisses},
+    {"regions", ConfigureRegions},
+    {"overload", ConfigureOverload},
+    {"returning-fleet", ConfigureReturningFleet},
+    {"transactions", ConfigureTransactions},
 };
 
 constexpr std::pair<const char*, ClusterCommand (*)(CLI::App&)> kClusterCommands[] = {

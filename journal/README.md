@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Group commit: batch interval, window and acknowledgement order](group-commit.md)
 - [Page deltas in log records](page-deltas.md)
 - [Page misses without the write lock](optimistic-writes.md)
+- [Interactive transactions](interactive-transactions.md)
 - [Ownership: execute first, prove afterwards](ownership.md)
 - [When a database sleeps](sleep-policy.md)
 - [Membership and failure detection](membership.md)

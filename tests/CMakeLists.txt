@@ -14,6 +14,16 @@ function(add_wakedb_test name)
     PROPERTIES TIMEOUT 900 ENVIRONMENT RC_PARAMS=seed=1)
 endfunction()
 
+# Generates `output` from src/`file`, with its only occurrence of `original` replaced. In an
+# executable, the linker prefers that object to the library's.
+function(plant_bug output file original replacement)
+  set(input ${PROJECT_SOURCE_DIR}/src/${file})
+  set(script ${PROJECT_SOURCE_DIR}/tests/plant_bug.cmake)
+  add_custom_command(OUTPUT ${output} DEPENDS ${input} ${script} VERBATIM
+    COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${output} "-DORIGINAL=${original}"
+      "-DREPLACEMENT=${replacement}" -P ${script})
+endfunction()
+
 if(NOT WAKEDB_SANITIZE)
   file(GLOB models CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/specs/*.pml)
   foreach(model ${models})

@@ -17,6 +17,7 @@ Scenario ConfigureSkew(CLI::App& command);
 Scenario ConfigureRoofline(CLI::App& command);
 Scenario ConfigureInterfaces(CLI::App& command);
 Scenario ConfigureCommits(CLI::App& command);
+Scenario ConfigureTransactions(CLI::App& command);
 Scenario ConfigureOverload(CLI::App& command);
 Scenario ConfigureNoisyNeighbor(CLI::App& command);
 Scenario ConfigureIdleMemory(CLI::App& command);

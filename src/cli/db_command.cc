@@ -24,6 +24,7 @@ struct DbOptions {
   std::string region;
   std::string max_size;
   std::optional<std::string> cache_policy;
+  std::optional<std::string> transaction_mode;
   std::string source_name;
   // Optional, so that an empty value is an error and not a fork of the current state.
   std::optional<std::string> commit_token;
@@ -55,6 +56,7 @@ Result<Json> MakeSettings(const DbOptions& options) {
     settings["max_size_bytes"] = size;
   }
   if (options.cache_policy) settings["cache_policy"] = *options.cache_policy;
+  if (options.transaction_mode) settings["transaction_mode"] = *options.transaction_mode;
   return settings;
 }
 
@@ -182,7 +184,8 @@ Result<Json> MoveDatabase(NodeClient& client, const DbOptions& options) {
 Result<Json> UpdateDatabase(NodeClient& client, const DbOptions& options) {
   ASSIGN_OR_RETURN(const Json settings, MakeSettings(options));
   if (settings.empty())
-    return MakeError(ErrorCode::kInvalidArgument, "give --max-size or --cache-policy");
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "give --max-size, --cache-policy or --transaction-mode");
   return client.SendJson("PATCH", options.MakeTarget(), settings);
 }
 
@@ -427,6 +430,8 @@ void AddDbCommand(CLI::App& app) {
     command->add_option("--max-size", options->max_size, "Size limit, such as 10GiB.");
     AddOptionalText(*command, "--cache-policy", options->cache_policy,
                     "Whether disks cache it: auto, always or never.");
+    AddOptionalText(*command, "--transaction-mode", options->transaction_mode,
+                    "How interactive transactions run: locking or concurrent.");
   }
   for (CLI::App* command : {fork, undelete, restore}) {
     CLI::Option* const token = AddOptionalText(*command, "--token", options->commit_token,

@@ -171,6 +171,8 @@ void AddJobCommand(CLI::App& app) {
   AddFieldOption(*patch, "--move-to", options->settings, "primary_region", "New primary region.");
   AddFieldOption(*patch, "--cache-policy", options->settings, "cache_policy",
                  "Whether disks cache them: auto, always or never.");
+  AddFieldOption(*patch, "--transaction-mode", options->settings, "transaction_mode",
+                 "How interactive transactions run: locking or concurrent.");
   patch
       ->add_option_function<uint64_t>(
           "--max-size", [options](uint64_t size) { options->settings["max_size_bytes"] = size; },

@@ -222,6 +222,8 @@ Status ImportDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(settings.max_size_bytes,
                    request.FindIntegerParameter("max_size_bytes", UINT64_MAX));
   ASSIGN_OR_RETURN(settings.cache_policy, ParseCachePolicy(request.FindParameter("cache_policy")));
+  ASSIGN_OR_RETURN(settings.transaction_mode,
+                   ParseTransactionMode(request.FindParameter("transaction_mode")));
   const ByteSource file = [&](std::span<char> buffer) {
     return request.exchange.ReadBodyChunk(buffer);
   };
@@ -285,7 +287,7 @@ struct Route {
   // "*" stands for the database name or job id.
   std::string_view pattern;
   Status (*handler)(const AdminRequest&);
-  std::array<std::string_view, 3> parameter_names;
+  std::array<std::string_view, 4> parameter_names;
 };
 
 constexpr Route kRoutes[] = {
@@ -305,7 +307,7 @@ constexpr Route kRoutes[] = {
     {"POST",
      "databases/*/import",
      ImportDatabase,
-     {"primary_region", "max_size_bytes", "cache_policy"}},
+     {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode"}},
     {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
     {"GET", "jobs", ListJobs, {"cursor", "limit"}},

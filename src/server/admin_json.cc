@@ -21,6 +21,10 @@ constexpr std::string_view kCachePolicyNames[] = {"auto", "always", "never"};
 static_assert(std::size(kCachePolicyNames) ==
               std::to_underlying(DatabaseCachePolicy::kMaxValue) + 1);
 
+constexpr std::string_view kTransactionModeNames[] = {"locking", "concurrent"};
+static_assert(std::size(kTransactionModeNames) ==
+              std::to_underlying(TransactionMode::kMaxValue) + 1);
+
 template <typename Enum>
 Result<Enum> ParseEnumName(std::string_view field_name, std::span<const std::string_view> names,
                            std::string_view text) {
@@ -74,6 +78,9 @@ Result<DatabaseSettings> ReadSettings(const Json& object) {
   std::optional<std::string> cache_policy;
   RETURN_IF_ERROR(ReadField(object, "cache_policy", cache_policy));
   ASSIGN_OR_RETURN(settings.cache_policy, ParseCachePolicy(cache_policy));
+  std::optional<std::string> transaction_mode;
+  RETURN_IF_ERROR(ReadField(object, "transaction_mode", transaction_mode));
+  ASSIGN_OR_RETURN(settings.transaction_mode, ParseTransactionMode(transaction_mode));
   if (settings.primary_region) RETURN_IF_ERROR(ValidateName("region", *settings.primary_region));
   return settings;
 }
@@ -185,6 +192,7 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
       {"layer_count", status.layer_count},
       {"layer_bytes", status.layer_bytes},
       {"cache_policy", kCachePolicyNames[std::to_underlying(status.cache_policy)]},
+      {"transaction_mode", kTransactionModeNames[std::to_underlying(status.transaction_mode)]},
       {"cached_bytes", status.cached_bytes},
       {"tokens_revoked_at", ConvertToJson(status.revocation_time)},
       {"log_tail_bytes", status.log_tail_bytes},
@@ -276,10 +284,17 @@ Result<std::optional<DatabaseCachePolicy>> ParseCachePolicy(
   return policy;
 }
 
+Result<std::optional<TransactionMode>> ParseTransactionMode(
+    const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  return ParseEnumName<TransactionMode>("transaction_mode", kTransactionModeNames, *text);
+}
+
 Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
   Json object;
-  RETURN_IF_ERROR(
-      ParseBody(body, {"primary_region", "max_size_bytes", "cache_policy", "fork_from"}, object));
+  RETURN_IF_ERROR(ParseBody(
+      body, {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode", "fork_from"},
+      object));
   CreateDatabaseRequest request;
   ASSIGN_OR_RETURN(request.settings, ReadSettings(object));
   if (const Json& source = object["fork_from"]; !source.is_null()) {
@@ -290,7 +305,8 @@ Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
 
 Result<DatabaseSettings> ParseUpdateBody(std::string_view body) {
   Json object;
-  RETURN_IF_ERROR(ParseBody(body, {"primary_region", "max_size_bytes", "cache_policy"}, object));
+  RETURN_IF_ERROR(ParseBody(
+      body, {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode"}, object));
   return ReadSettings(object);
 }
 
@@ -352,8 +368,9 @@ Result<FleetJobRequest> ParseJobBody(std::string_view body) {
     RETURN_IF_ERROR(ReadFieldOrDefault(migration, "name", request.migration.name));
     RETURN_IF_ERROR(ReadFieldOrDefault(migration, "sql", request.migration.sql));
   } else if (request.kind == FleetJobKind::kPatch) {
-    RETURN_IF_ERROR(CheckFieldNames(settings, "settings",
-                                    {"primary_region", "max_size_bytes", "cache_policy"}));
+    RETURN_IF_ERROR(
+        CheckFieldNames(settings, "settings",
+                        {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode"}));
     ASSIGN_OR_RETURN(request.settings, ReadSettings(settings));
   }
   return request;

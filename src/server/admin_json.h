@@ -15,6 +15,7 @@ struct CreateDatabaseRequest {
 
 // An empty body stands for {}. An unknown or mistyped field is an error that names it.
 Result<std::optional<DatabaseCachePolicy>> ParseCachePolicy(const std::optional<std::string>& text);
+Result<std::optional<TransactionMode>> ParseTransactionMode(const std::optional<std::string>& text);
 Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body);
 Result<DatabaseSettings> ParseUpdateBody(std::string_view body);
 // Returns the value of "drop_cache".

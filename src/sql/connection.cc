@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "runtime/runtime.h"
+#include "sql/input_source.h"
 #include "sql/statement_runner.h"
 
 namespace wakedb {
@@ -78,6 +79,11 @@ class SqliteConnection final : public Connection {
     return {};
   }
 
+  void EnterConflictState() override {
+    // An oversized instance has been closed. The next program repeats any error.
+    if (state_ || CreateInstance()) state_->transaction.RecordConflict();
+  }
+
   bool IsInTransaction() const override {
     return state_ && (state_->IsInTransaction() || state_->transaction.IsAborted());
   }
@@ -129,6 +135,15 @@ class SqliteConnection final : public Connection {
     return {};
   }
 
+  void AttachInputs(InputSource* inputs) {
+    const InputSource::Scope scope = inputs ? inputs->StartProgram() : InputSource::Scope();
+    const RowidScope input_scope = scope.chooses_all_rowids ? kAllTables : kAutoincrementTables;
+    state_->guest.rowid_scope = inputs ? input_scope : kNoTables;
+    // Another connection may continue from the same seed, so the next program needs a new one.
+    if (std::exchange(state_->has_shared_seed, scope.seeds_random) || scope.seeds_random)
+      state_->host.GetInstance().CallGuest(kGuestSeedRandom);
+  }
+
   template <typename Function>
   Status TransferPragmas(Function transfer) {
     const SqlStatus status = state_->authorizer.RunTrusted(transfer);
@@ -141,8 +156,9 @@ class SqliteConnection final : public Connection {
   }
 
   // Drivers guard steps with "not is_autocommit". In an aborted transaction those are skipped,
-  // except for the one that ends it.
+  // except for the one that ends it, and the one that reports a conflict.
   bool IsAutocommitForCondition(const Step& step) const {
+    if (state_->transaction.HasUnreportedConflict()) return false;
     if (!state_->transaction.IsAborted()) return !state_->IsInTransaction();
     return !IsCommitOrRollback(step.sql);
   }
@@ -153,6 +169,8 @@ class SqliteConnection final : public Connection {
     absl::InlinedVector<StepOutcome, 32> outcomes(program.steps.size(), StepOutcome::kSkipped);
     StatementRunner runner(*state_, program, {outcomes.data(), outcomes.size()}, context);
     TimePoint start_time = state_->governor.StartTimeSlice();
+    // It calls the guest, so the program's timeout must have started.
+    AttachInputs(context.inputs);
     for (size_t index = 0; index < program.steps.size(); ++index) {
       ASSIGN_OR_RETURN(const bool is_enabled,
                        EvaluateCondition(program.steps[index].condition, {outcomes.data(), index},

@@ -10,6 +10,7 @@
 
 namespace wakedb {
 
+class InputSource;
 class PrefetchList;
 
 // A program yields after running for this long.
@@ -121,6 +122,8 @@ struct ExecutionContext {
   const ByteSink* result_sink = nullptr;
   // Makes every write a step error.
   bool is_read_only = false;
+  // If null, the program uses the node's clock and SQLite's own rowids.
+  InputSource* inputs = nullptr;
   // For a stateless read without `result_sink`: lets the program end at an early page miss, once
   // that page's request has started. It then sets `miss` and leaves no results.
   bool may_stop_at_miss = false;
@@ -139,6 +142,10 @@ class Connection {
   // discarded. The same holds after the sandbox has stopped SQLite, for a fault, a stack overflow
   // or an operation that outlasts the timeout. Earlier steps may have committed.
   virtual Status ExecuteProgram(const Program& program, ExecutionContext& context) = 0;
+
+  // Outside a transaction, after a program: continues as in an aborted one, whose statements fail
+  // with SQLITE_BUSY_SNAPSHOT.
+  virtual void EnterConflictState() = 0;
 
   // Also true for a transaction that SQLite has rolled back and the client has not ended yet.
   virtual bool IsInTransaction() const = 0;

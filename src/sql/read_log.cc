@@ -34,11 +34,17 @@ SqlResult<uint64_t> ComputeResultChecksum(Instance& instance, const Step& step) 
 
 }  // namespace
 
-void ReadLog::AddQuery(const Step& step, uint64_t result_checksum, uint32_t stale_dependencies) {
-  size_bytes_ += sizeof(Entry) + step.sql.size();
-  for (const Value& value : step.positional_arguments) size_bytes_ += GetValueBytes(value);
+size_t ComputeStepBytes(const Step& step) {
+  size_t size_bytes =
+      sizeof(step) + step.sql.size() + step.condition.size() * sizeof(ConditionTerm);
+  for (const Value& value : step.positional_arguments) size_bytes += GetValueBytes(value);
   for (const auto& [name, value] : step.named_arguments)
-    size_bytes_ += sizeof(std::string) + name.size() + GetValueBytes(value);
+    size_bytes += sizeof(std::string) + name.size() + GetValueBytes(value);
+  return size_bytes;
+}
+
+void ReadLog::AddQuery(const Step& step, uint64_t result_checksum, uint32_t stale_dependencies) {
+  size_bytes_ += ComputeStepBytes(step);
   if (size_bytes_ > kMaxLogBytes) MarkIncomplete();
   if (!is_complete_) return;
   entries_.push_back({{step.kind, step.sql, step.positional_arguments, step.named_arguments},

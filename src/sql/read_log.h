@@ -5,6 +5,9 @@
 
 namespace wakedb {
 
+// The memory that a copy of `step` holds, about.
+size_t ComputeStepBytes(const Step& step);
+
 // The queries of a transaction that has not written yet. If all of them give the same results on a
 // newer snapshot, the transaction is serializable there, and can write although its own snapshot is
 // outdated (journal/bugs/user-04-deferred-transaction-retries-starve.md).

@@ -32,6 +32,7 @@ class ResourceGovernor {
   void StartProgram(ExecutionContext& context);
   void FinishProgram(bool is_in_transaction);
   bool IsRunningProgram() const { return context_ != nullptr; }
+  InputSource* GetInputs() const { return context_ != nullptr ? context_->inputs : nullptr; }
   // Covers the heap, the buffers and the results. Returns false after a refusal.
   bool ReserveMemory(size_t added_result_bytes = 0);
   // Fails with kOverloaded if the node has no memory for another query, because the exempt bytes of

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/runtime.h"
+#include "sql/input_source.h"
 #include "sql/scratch_file.h"
 
 namespace wakedb {
@@ -28,11 +29,16 @@ uint64_t SqliteHost::HandleRequest(const HostRequest& request) {
 }
 
 uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
+  InputSource* const inputs = governor_.GetInputs();
   switch (request.call) {
     case kHostGetUnixMilliseconds:
-      return GetWallTime().time_since_epoch() / 1ms;
+      return inputs ? inputs->GetUnixMilliseconds() : GetWallTime().time_since_epoch() / 1ms;
     case kHostGenerateRandom:
-      return GenerateRandom();
+      return inputs ? inputs->GenerateSeedWord() : GenerateRandom();
+    case kHostChooseRowid:
+      if (inputs == nullptr) return request.fourth;
+      return inputs->ChooseRowid({request.first, static_cast<int64_t>(request.fourth),
+                                  request.second != 0, request.third != 0});
     case kHostAuthorize:
       return AuthorizeAction(request);
     case kHostCheckProgress:

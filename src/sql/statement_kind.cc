@@ -65,7 +65,7 @@ StatementKind ClassifyWith(Tokenizer& tokenizer) {
 
 StatementKind ClassifyBegin(Tokenizer& tokenizer) {
   Token token = tokenizer.ReadToken();
-  if (token == "IMMEDIATE" || token == "EXCLUSIVE") return kBeginWrite;
+  if (token == "IMMEDIATE" || token == "EXCLUSIVE" || token == "CONCURRENT") return kBeginWrite;
   if (token == "READONLY") return kBeginReadOnly;
   if (token == "DEFERRED") token = tokenizer.ReadToken();
   // SQLite parses READONLY as a transaction name, which it ignores.
@@ -170,10 +170,13 @@ bool IsCommitOrRollback(std::string_view sql) {
   return token.EndsStatement() || (IsValidName(token) && tokenizer.ReadToken().EndsStatement());
 }
 
-bool IsLibsqlBeginReadOnly(std::string_view sql) {
+const char* FindBeginSubstitute(std::string_view sql) {
   Tokenizer tokenizer(sql);
-  if (tokenizer.ReadFirstToken() != "BEGIN" || tokenizer.ReadToken() != "READONLY") return false;
-  return EndsAfterTransactionKeyword(tokenizer);
+  if (tokenizer.ReadFirstToken() != "BEGIN") return nullptr;
+  const Token mode = tokenizer.ReadToken();
+  if (!EndsAfterTransactionKeyword(tokenizer)) return nullptr;
+  if (mode == "CONCURRENT") return "BEGIN IMMEDIATE";
+  return mode == "READONLY" ? "BEGIN" : nullptr;
 }
 
 std::string_view SkipStatement(std::string_view sql) {

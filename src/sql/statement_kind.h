@@ -59,7 +59,8 @@ bool IsValidName(Token token);
 // Like kEndTransaction, but also true with a valid transaction name.
 bool IsCommitOrRollback(std::string_view sql);
 
-// Whether the first statement is libSQL's BEGIN READONLY [TRANSACTION], which SQLite cannot parse.
-bool IsLibsqlBeginReadOnly(std::string_view sql);
+// If the first statement is BEGIN READONLY or CONCURRENT [TRANSACTION], which SQLite cannot parse,
+// returns what to compile instead. Otherwise returns null.
+const char* FindBeginSubstitute(std::string_view sql);
 
 }  // namespace wakedb

@@ -342,8 +342,8 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
     if (auto* cached = connection_.statements.FindStatement(step.sql)) return cached;
   }
   const char* tail = nullptr;
-  if (kind == StatementKind::kBeginReadOnly && IsLibsqlBeginReadOnly(GetRemainingSql())) {
-    ASSIGN_OR_RETURN(owner.compiled, CompileStatement(instance_, "BEGIN"));
+  if (const char* const begin = IsBegin(kind) ? FindBeginSubstitute(GetRemainingSql()) : nullptr) {
+    ASSIGN_OR_RETURN(owner.compiled, CompileStatement(instance_, begin));
     tail = SkipStatement(GetRemainingSql()).data();
   } else {
     size_t offset = sql_offset_;

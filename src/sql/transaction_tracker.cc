@@ -52,6 +52,7 @@ bool HaveSameSavepoint(const ControlStatement& statement, std::string_view savep
 
 SqlResult<TransactionTracker::Action> TransactionTracker::InterceptStatement(std::string_view sql) {
   const ControlStatement statement = ParseControlStatement(sql);
+  has_unreported_conflict_ = false;
   if (statement.kind == Kind::kRollback || state_ == State::kCommitFailed) {
     state_ = State::kNormal;
     return statement.kind == Kind::kRollback ? Action::kSkip : Action::kExecute;
@@ -63,11 +64,11 @@ SqlResult<TransactionTracker::Action> TransactionTracker::InterceptStatement(std
   }
   if (statement.kind == Kind::kCommit || (is_outermost && statement.kind == Kind::kRelease)) {
     state_ = State::kCommitFailed;
-    return MakeSqlError("SQLITE_ABORT", "cannot commit: the transaction was rolled back by {}",
+    return MakeSqlError(error_code_, "cannot commit: the transaction was rolled back by {}",
                         cause_);
   }
   if (is_outermost) savepoint_sql_.clear();
-  return MakeSqlError("SQLITE_ABORT",
+  return MakeSqlError(error_code_,
                       "the transaction was rolled back by {}; no statement runs until ROLLBACK",
                       cause_);
 }
@@ -87,9 +88,18 @@ void TransactionTracker::RecordTransactionEnd(std::string_view sql, const SqlSta
   if (kind == Kind::kCommit || kind == Kind::kRollback || (status && kind == Kind::kRelease))
     return;
   state_ = State::kAborted;
+  error_code_ = "SQLITE_ABORT";
   cause_ = status ? "an earlier statement"
                   : fmt::format("an earlier error ({}: {})", status.error().code,
                                 status.error().message.substr(0, kMaxCauseBytes));
+}
+
+void TransactionTracker::RecordConflict() {
+  state_ = State::kAborted;
+  error_code_ = "SQLITE_BUSY_SNAPSHOT";
+  cause_ = "a conflict (a later commit has changed its results, so repeat it)";
+  has_unreported_conflict_ = true;
+  savepoint_sql_.clear();
 }
 
 void TransactionTracker::ClearFailedCommit() {

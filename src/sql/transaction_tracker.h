@@ -14,6 +14,9 @@ class TransactionTracker {
   // Whether the next statement must pass through InterceptStatement().
   bool InterceptsStatements() const { return state_ != State::kNormal; }
 
+  // Whether no statement has followed RecordConflict().
+  bool HasUnreportedConflict() const { return has_unreported_conflict_; }
+
   enum class Action : uint8_t {
     kExecute,
     kSkip,
@@ -28,6 +31,9 @@ class TransactionTracker {
   // Call it when SQLite's transaction ends. `sql` is empty if the statement was only compiled.
   void RecordTransactionEnd(std::string_view sql, const SqlStatus& status);
 
+  // Aborts a concurrent transaction, which SQLite no longer has.
+  void RecordConflict();
+
   // Stops accepting the ROLLBACK that can follow the failed COMMIT of an aborted transaction.
   void ClearFailedCommit();
 
@@ -39,6 +45,9 @@ class TransactionTracker {
   State state_ = State::kNormal;
   // The error that aborted the transaction.
   std::string cause_;
+  // The code of its statements' errors.
+  const char* error_code_ = nullptr;
+  bool has_unreported_conflict_ = false;
   // The SAVEPOINT statement that began the transaction. Empty if BEGIN did, or if a nested
   // savepoint has reused the name.
   std::string savepoint_sql_;

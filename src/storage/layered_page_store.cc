@@ -121,6 +121,11 @@ class LayeredPageStore final : public PageStore {
     return std::make_unique<SpillingWriteSet>(LoadSnapshot(head_), resources_.options);
   }
 
+  std::unique_ptr<WriteSet> CreatePrivateWriteSet(SnapshotRef base) override {
+    return std::make_unique<SpillingWriteSet>(
+        std::static_pointer_cast<const HistorySnapshot>(std::move(base)), resources_.options);
+  }
+
   Result<PageCommit> EncodeCommit(WriteSet& write_set, Epoch epoch, ReadContext& context) override {
     return static_cast<SpillingWriteSet&>(write_set).EncodeCommit(
         database_id_, epoch, resources_.options.page_encoding, context);

@@ -10,6 +10,7 @@
 #include "runtime/runtime.h"
 #include "storage/database_cache_policy.h"
 #include "storage/stored_snapshot.h"
+#include "storage/transaction_mode.h"
 #include "storage/usage.h"
 #include "store/object_store.h"
 
@@ -90,8 +91,9 @@ struct Manifest {
   // The first commits of the owner's epoch, which its claim has stored (C8). They follow the
   // snapshot, so a manifest never has both kinds of tail.
   std::vector<LogRecord> inline_tail;
-  // A setting.
+  // Settings.
   DatabaseCachePolicy cache_policy = DatabaseCachePolicy::kAuto;
+  TransactionMode transaction_mode = TransactionMode::kLocking;
 
   // Whether this manifest is the authority on its name.
   bool IsLive() const { return !is_tombstone && !relocation; }
@@ -125,7 +127,7 @@ struct Manifest {
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
   WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint, inherited_tail)
-  WAKEDB_FIELDS_V4(is_first_deletion, cache_policy, inline_tail)
+  WAKEDB_FIELDS_V4(is_first_deletion, cache_policy, inline_tail, transaction_mode)
 };
 
 struct VersionedManifest {

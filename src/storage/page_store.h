@@ -87,6 +87,8 @@ class PageStore {
 
   // Starts a transaction on the head snapshot. The caller allows one at a time.
   virtual std::unique_ptr<WriteSet> CreateWriteSet() = 0;
+  // For changes that are never committed. `base` is a snapshot of this page store.
+  virtual std::unique_ptr<WriteSet> CreatePrivateWriteSet(SnapshotRef base) = 0;
   // Encodes a write set that is not bulk as the record after its base. Changes no state.
   virtual Result<PageCommit> EncodeCommit(WriteSet& write_set, Epoch epoch,
                                           ReadContext& context) = 0;

@@ -11,14 +11,11 @@ function(add_history_test name target)
   set_tests_properties(history.${name} PROPERTIES TIMEOUT 900 PROCESSORS 4 COST 100)
 endfunction()
 
-# Builds wakedb_with_<name> from a copy of src/<FILE> with one substitution. The linker prefers that
-# object to the library's. The test passes if FAULT leads to a violation of the guarantee VIOLATES.
+# Builds wakedb_with_<name> with one substitution in src/<FILE>. The test passes if FAULT leads to a
+# violation of the guarantee VIOLATES.
 function(add_planted_bug name)
-  cmake_parse_arguments(PARSE_ARGV 1 bug "" "FILE;ORIGINAL;REPLACEMENT;FAULT;VIOLATES" "")
-  set(input ${PROJECT_SOURCE_DIR}/src/${bug_FILE})
-  add_custom_command(OUTPUT ${name}.cc DEPENDS ${input} plant_bug.cmake VERBATIM
-    COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${name}.cc "-DORIGINAL=${bug_ORIGINAL}"
-      "-DREPLACEMENT=${bug_REPLACEMENT}" -P ${CMAKE_CURRENT_SOURCE_DIR}/plant_bug.cmake)
+  cmake_parse_arguments(PARSE_ARGV 1 bug "" "FILE;ORIGINAL;REPLACEMENT;FAULT;VIOLATES" "FLAGS")
+  plant_bug(${name}.cc ${bug_FILE} "${bug_ORIGINAL}" "${bug_REPLACEMENT}")
   set(target wakedb_with_${name})
   add_executable(${target} ${name}.cc ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
   target_compile_definitions(${target} PRIVATE WAKEDB_VERSION="${name}")
@@ -26,11 +23,11 @@ function(add_planted_bug name)
   target_link_options(${target} PRIVATE LINKER:--strip-debug)
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   add_history_test(detects_${name} ${target} --expect-violation=${bug_VIOLATES}
-    --faults=${bug_FAULT} --duration-s=20 -- --admin-interval-ms=0)
+    --faults=${bug_FAULT} --duration-s=20 ${bug_FLAGS} -- --admin-interval-ms=0)
 endfunction()
 
 if(WAKEDB_SANITIZE)
-  add_history_test(sanitized wakedb --settings=short --duration-s=60
+  add_history_test(sanitized wakedb --settings=short --transactions --duration-s=60
     --faults=kill,terminate,isolate,partition-regions,store-faulty)
   # SIGABRT counts as a crash even in a node that was told to terminate.
   set(options halt_on_error=1:abort_on_error=1)
@@ -50,6 +47,8 @@ add_history_test(lifecycle wakedb --lifecycle --sessions --faults=kill,terminate
 add_history_test(drivers wakedb --drivers --irregular --lifecycle
   --faults=reset-peers,kill,terminate --duration-s=40 -- --think-time-ms=40)
 add_history_test(partial_failures wakedb --faults=slow-store,slow-store-path,broken-link)
+add_history_test(transactions wakedb --transactions --faults=kill,isolate,partition-regions
+  --duration-s=30 -- --think-time-ms=30)
 add_history_test(hostile_databases wakedb --hostile-database-count=4 --faults= --duration-s=20)
 
 add_planted_bug(early_acknowledgement FAULT isolate VIOLATES durability
@@ -68,3 +67,6 @@ add_planted_bug(ignored_token FAULT partition-regions VIOLATES min-token
   FILE database/replication/replica.cc
   ORIGINAL "freshness.min_token->lsn <= applied_lsn_"
   REPLACEMENT "true")
+add_planted_bug(no_replay_check FAULT kill VIOLATES serializability FLAGS --transactions
+  FILE database/primary/transaction_upgrade.cc
+  ORIGINAL "!is_equivalent" REPLACEMENT "false && is_equivalent")

@@ -8,6 +8,7 @@ export type Guarantee =
   | "prefix"
   | "atomicity"
   | "snapshot"
+  | "serializability"
   | "linearizability"
   | "bounded-staleness"
   | "min-token"
@@ -164,7 +165,32 @@ export interface Stall {
   interval: [start: number, end: number];
 }
 
-export type HistoryEvent = Operation | Exchange | Assertion | Recovery | FinalLog | Stall;
+/** A statement on a table of cells. `sum` and `count` cover the keys from `key` to `lastKey`. */
+export type CellStep =
+  | { kind: "read"; key: number; lastKey: number; count: number; sum: number }
+  | { kind: "put"; key: number; value: number }
+  | { kind: "delete"; key: number };
+
+/** An interactive transaction on those cells, with the steps that were answered. */
+export interface CellTransaction {
+  type: "transaction";
+  database: string;
+  id: number;
+  begin: string;
+  steps: CellStep[];
+  /** A transaction without a write counts as rolled back. */
+  outcome: "committed" | "rolled back" | "conflict" | "unknown";
+}
+
+/** The ids of the database's committed `CellTransaction`s, in commit order. */
+export interface CommitOrder {
+  type: "commit-order";
+  database: string;
+  ids: number[];
+}
+
+export type HistoryEvent =
+  Operation | Exchange | Assertion | Recovery | FinalLog | Stall | CellTransaction | CommitOrder;
 
 export function isOperation(event: HistoryEvent): event is Operation {
   return "start" in event;

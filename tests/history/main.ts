@@ -33,6 +33,7 @@ const { values: flags, positionals: workloadFlags } = parseArgs({
     "store-profile": { type: "string", default: "express" },
     sessions: { type: "boolean", default: false },
     drivers: { type: "boolean", default: false },
+    transactions: { type: "boolean", default: false },
     irregular: { type: "boolean", default: false },
     lifecycle: { type: "boolean", default: false },
     faults: { type: "string" },
@@ -128,6 +129,7 @@ const workload = spawnChild([
   ...(hasFaults ? [] : ["--admin-interval-ms=0"]),
   ...(flags.sessions ? ["--sessions"] : []),
   ...(flags.drivers ? ["--drivers", `--shell-binary=${flags.binary}`] : []),
+  ...(flags.transactions ? ["--transactions"] : []),
   ...(flags.irregular ? ["--irregular"] : []),
   ...(hostileDatabases.length > 0 ? ["--traps"] : []),
   ...(flags.lifecycle ? [`--private-key-file=${join(directory, "jwt-private.pem")}`] : []),
@@ -177,7 +179,9 @@ await Promise.all(servers.map((server) => server.stop("SIGKILL")));
 const expectedViolation = flags["expect-violation"];
 const features = hasFaults ? Object.keys(REQUIRED_COUNTERS) : ["sql", "replicas"];
 features.push(
-  ...(["sessions", "drivers", "irregular", "lifecycle"] as const).filter((name) => flags[name]),
+  ...(["sessions", "drivers", "transactions", "irregular", "lifecycle"] as const).filter(
+    (name) => flags[name],
+  ),
 );
 const { violations, counters, isPassed } = await checkHistoryFile(
   historyPath,

@@ -84,6 +84,20 @@ TEST_F(AdminTest, StoresCachePolicy) {
   });
 }
 
+TEST_F(AdminTest, StoresTransactionMode) {
+  RunWithNodes([&] {
+    const auto get_mode = [&](std::string_view method, const std::string& path,
+                              std::string_view body = "") {
+      return GetBodyField(SendAdmin(method, "databases/" + path, body), "/transaction_mode");
+    };
+    EXPECT_EQ(get_mode("GET", "shop"), "locking");
+    EXPECT_EQ(get_mode("PATCH", "shop", R"({"transaction_mode":"concurrent"})"), "concurrent");
+    EXPECT_EQ(get_mode("PUT", "fork", R"({"fork_from":{"database":"shop"}})"), "concurrent");
+    EXPECT_TRUE(IsHttpError(SendAdmin("PATCH", "databases/shop", R"({"transaction_mode":"on"})"),
+                            400, "locking, concurrent"));
+  });
+}
+
 TEST_F(AdminTest, ErrorsNameTheInvalidInput) {
   RunWithNodes([&] {
     const std::pair<std::string_view, std::string_view> cases[] = {

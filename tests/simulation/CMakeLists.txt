@@ -4,11 +4,27 @@ add_library(wakedb_simulator STATIC ${sources} ../database/test_cluster.cc
   ../server/websocket_client.cc)
 target_link_libraries(wakedb_simulator PUBLIC wakedb_server wakedb_test_support GTest::gtest)
 
-add_executable(simulate simulator/main.cc)
+add_library(simulator_main OBJECT simulator/main.cc)
+target_link_libraries(simulator_main PUBLIC wakedb_simulator CLI11::CLI11)
+add_executable(simulate)
 if(NOT WAKEDB_SANITIZE)
   target_link_libraries(simulate PRIVATE mimalloc)
 endif()
-target_link_libraries(simulate PRIVATE wakedb_simulator CLI11::CLI11)
+target_link_libraries(simulate PRIVATE simulator_main)
+
+# Builds the simulation with one substitution in src/database/`file`. The test passes if a seed of
+# the transaction workload then reports `violation`.
+function(add_transaction_bug name violation file original replacement)
+  plant_bug(${name}.cc database/${file} "${original}" "${replacement}")
+  set(target simulate_with_${name})
+  add_executable(${target} ${name}.cc)
+  target_link_libraries(${target} PRIVATE simulator_main)
+  target_link_options(${target} PRIVATE LINKER:--strip-debug)
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  add_test(NAME simulation.detects_${name}
+    COMMAND ${target} --first-seed 3 --seed-step 8 --seed-count 200 --max-failures 5)
+  set_tests_properties(simulation.detects_${name} PROPERTIES PASS_REGULAR_EXPRESSION ${violation})
+endfunction()
 
 add_wakedb_test(simulation wakedb_simulator)
 add_test(NAME simulation.Seeds COMMAND simulate --seed-count 300 --jobs 2)
@@ -17,6 +33,17 @@ add_test(NAME simulation.SeedsReplayInAnotherProcess COMMAND bash -ec
   "first=$($0 $@); second=$($0 $@); diff <(echo \"$first\") <(echo \"$second\")"
   $<TARGET_FILE:simulate> --seed-count 30 --print-summaries)
 if(NOT WAKEDB_SANITIZE)
+  add_transaction_bug(no_shadow_comparison "unconfirmed read|wrong token" transaction/shadow_transaction.cc
+    "is_equivalent != true || replayed_state_ != call.state) {"
+    "!is_equivalent || (results = call.results).empty()) {")
+  add_transaction_bug(any_early_rowid "reveals a value" transaction/shadow_transaction.cc
+    "recorded.run_start <= rowid && " "true && ")
+  add_transaction_bug(unchecked_later_request "unconfirmed read" primary/result_validator.cc
+    "transaction->GetBaseLsn()" "primary_.GetPipeline().GetConfirmedLsn()")
+  add_transaction_bug(concurrent_on_head "unconfirmed read" primary/transaction_driver.cc
+    "return snapshot" "return primary_.GetPages().GetHeadSnapshot()")
+  add_transaction_bug(no_replay_comparison "not serializable" primary/transaction_upgrade.cc
+    "!is_equivalent" "false && is_equivalent")
   # The seed that found core-19.
   add_test(NAME simulation.ReadAfterUndeletion COMMAND simulate --first-seed 82038332)
   # The seeds that found core-51 and core-52.

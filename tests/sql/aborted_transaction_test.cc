@@ -77,7 +77,7 @@ SQL_TEST(AbortedTransactionTest, StatementsBehindAFailedBeginDoNotAutocommit) {
   TestSession session(database);
   session.RunScript(kSchema);
   const auto results = session.RunProgram(MakeProgram(
-      {"BEGIN CONCURRENT", "INSERT INTO t VALUES (1)", "ROLLBACK", "INSERT INTO t VALUES (2)"}));
+      {"BEGIN UNKNOWN", "INSERT INTO t VALUES (1)", "ROLLBACK", "INSERT INTO t VALUES (2)"}));
   EXPECT_STEP_ERROR(results[1], "SQLITE_ABORT", "BEGIN");
   EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2));
 }
@@ -106,7 +106,7 @@ SQL_TEST(AbortedTransactionTest, AFailedBeginEndsAtANamedCommitOrRollback) {
     TestDatabase database;
     TestSession session(database);
     session.RunScript(kSchema);
-    session.RunProgram(MakeProgram({"BEGIN CONCURRENT", "ROLLBACK TRANSACTION x TO a",
+    session.RunProgram(MakeProgram({"BEGIN UNKNOWN", "ROLLBACK TRANSACTION x TO a",
                                     "INSERT INTO t VALUES (1)", end, "INSERT INTO t VALUES (2)"}));
     EXPECT_EQ(session.QueryValue("SELECT sum(a) FROM t"), Value(2)) << end;
   }
@@ -119,7 +119,7 @@ SQL_TEST(AbortedTransactionTest, AFailedBeginDoesNotEndAtACommitWithAnInvalidNam
     session.RunScript(kSchema);
     const std::string commit = "COMMIT TRANSACTION " + name;
     session.RunProgram(
-        {{{.sql = "BEGIN CONCURRENT"}, {.sql = commit}, {.sql = "INSERT INTO t VALUES (1)"}}});
+        {{{.sql = "BEGIN UNKNOWN"}, {.sql = commit}, {.sql = "INSERT INTO t VALUES (1)"}}});
     EXPECT_EQ(session.QueryValue("SELECT count(*) FROM t"), Value(0)) << name;
   }
 }
@@ -130,7 +130,7 @@ SQL_TEST(AbortedTransactionTest, ACommitThatCannotRunEndsNoRefusals) {
                           {.sql = "COMMIT", .positional_arguments = {Value(1)}}};
   for (const Step& commit : commits) {
     for (const Program& prefix :
-         {MakeProgram({"BEGIN CONCURRENT"}), MakeProgram({"BEGIN", kAbortingSql})}) {
+         {MakeProgram({"BEGIN UNKNOWN"}), MakeProgram({"BEGIN", kAbortingSql})}) {
       Program program = prefix;
       SCOPED_TRACE(program.steps.back().sql + ", " + commit.sql);
       TestDatabase database;

@@ -112,7 +112,8 @@ Result<std::vector<StepResult>> TestSession::TryProgram(const Program& program) 
   ReadContext read_context{.priority = priority};
   std::string results;
   ExecutionContext context{
-      database, read_context, state, results, result_sink ? &result_sink : nullptr, is_read_only};
+      database,     read_context, state, results, result_sink ? &result_sink : nullptr,
+      is_read_only, inputs};
   RETURN_IF_ERROR(connection->ExecuteProgram(program, context));
   if (result_sink) RETURN_IF_ERROR(result_sink(std::exchange(results, {})));
   return CollectResults(results);

@@ -91,6 +91,7 @@ struct TestSession {
   bool is_read_only = false;
   StorePriority priority = StorePriority::kQuery;
   ByteSink result_sink;
+  InputSource* inputs = nullptr;
 };
 
 // The speculative passes of this process.

@@ -3,6 +3,7 @@ import * as libsql from "@libsql/client/http";
 import { addRequestTime, formatFreshnessHint, type Freshness } from "./freshness.js";
 import { addOutcomeCheck, addRetries, type Fetch } from "./retry.js";
 import { addSessionTracking, Session } from "./session.js";
+import { runWithConflictRetries, type TransactionBody } from "./transaction.js";
 
 export interface Config extends Pick<
   libsql.Config,
@@ -21,6 +22,8 @@ export interface Client extends libsql.Client {
   readonly session: Session;
   /** Returns a view with another freshness. It shares this client's session and closed state. */
   withFreshness(freshness: Freshness): Client;
+  /** Runs `body` in a transaction and commits. After a conflict it runs `body` again. */
+  runTransaction<T>(body: TransactionBody<T>, mode?: libsql.TransactionMode): Promise<T>;
 }
 
 class SessionClient implements Client {
@@ -32,13 +35,15 @@ class SessionClient implements Client {
     private readonly retryingClient: libsql.Client,
     // Never retries: a refusal rolls the transaction back, so a repeated statement is outside it.
     private readonly transactionClient: libsql.Client,
+    private readonly retryTimeoutMs: number,
     freshness: Freshness,
   ) {
     this.hint = formatFreshnessHint(freshness);
   }
 
   withFreshness(freshness: Freshness): Client {
-    return new SessionClient(this.session, this.retryingClient, this.transactionClient, freshness);
+    const { session, retryingClient, transactionClient, retryTimeoutMs } = this;
+    return new SessionClient(session, retryingClient, transactionClient, retryTimeoutMs, freshness);
   }
 
   async execute(statement: libsql.InStatement, args?: libsql.InArgs) {
@@ -61,6 +66,10 @@ class SessionClient implements Client {
 
   transaction(mode: libsql.TransactionMode = "write") {
     return this.transactionClient.transaction(mode);
+  }
+
+  runTransaction<T>(body: TransactionBody<T>, mode?: libsql.TransactionMode) {
+    return runWithConflictRetries(() => this.transaction(mode), body, this.retryTimeoutMs);
   }
 
   sync() {
@@ -123,5 +132,5 @@ export function createClient(config: Config): Client {
     const sendTransactionRequest = addSessionTracking(sendRequest, session, isFirstOfStream(body));
     return sendTransactionRequest(new Request(request, { body }));
   });
-  return new SessionClient(session, retryingClient, transactionClient, freshness);
+  return new SessionClient(session, retryingClient, transactionClient, retryTimeoutMs, freshness);
 }

@@ -99,3 +99,23 @@ test("a transaction keeps its snapshot while its session commits elsewhere", asy
   await transaction.commit();
   assert.equal(await selectValue(client, SELECT_COUNT), 1);
 });
+
+test("runTransaction repeats a conflict, and nothing else", async (context) => {
+  const { nodes, connect } = await startRegions(context);
+  await sendAdminRequest(nodes[0], "PATCH", "databases/app", { transaction_mode: "concurrent" });
+  let attemptCount = 0;
+  const insertAfterCount = async (transaction) => {
+    const count = await selectValue(transaction, SELECT_COUNT);
+    if (++attemptCount % 2 === 1) await connect(0).execute(INSERT);
+    await transaction.execute(INSERT);
+    return count;
+  };
+  assert.equal(await connect(1).runTransaction(insertAfterCount), 1);
+  assert.equal(attemptCount, 2);
+  await assert.rejects(connect(0, { retryTimeoutMs: 0 }).runTransaction(insertAfterCount), {
+    code: "SQLITE_BUSY_SNAPSHOT",
+  });
+  const insertTwice = (transaction) => transaction.batch([INSERT, "INSERT INTO items VALUES (1)"]);
+  await assert.rejects(connect(0).runTransaction(insertTwice), { code: "SQLITE_CONSTRAINT" });
+  assert.equal(await selectValue(connect(0), SELECT_COUNT), 3);
+});

@@ -26,6 +26,7 @@ void ApplySettings(const DatabaseSettings& settings, Manifest& manifest) {
   manifest.primary_region = settings.primary_region.value_or(manifest.primary_region);
   manifest.max_size_bytes = settings.max_size_bytes.value_or(manifest.max_size_bytes);
   manifest.cache_policy = settings.cache_policy.value_or(manifest.cache_policy);
+  manifest.transaction_mode = settings.transaction_mode.value_or(manifest.transaction_mode);
 }
 
 DatabaseStatus AdministrationContext::DescribeManifest(const std::string& name,
@@ -43,6 +44,7 @@ DatabaseStatus AdministrationContext::DescribeManifest(const std::string& name,
                         .max_size_bytes = manifest.max_size_bytes,
                         .layer_count = snapshot.layers.size(),
                         .cache_policy = manifest.cache_policy,
+                        .transaction_mode = manifest.transaction_mode,
                         .revocation_time = manifest.revocation_time};
   status.usage = manifest.usage;
   status.has_current_token = !manifest.owner;
@@ -75,6 +77,8 @@ Status AdministrationContext::CheckDatabaseId(const std::string& name,
 Status AdministrationContext::ValidateSettings(const DatabaseSettings& settings) const {
   if (settings.cache_policy.value_or(DatabaseCachePolicy::kAuto) != DatabaseCachePolicy::kAuto)
     RETURN_IF_ERROR(node.RequireUpgradedCluster("cache_policy", FormatLevel::kV4));
+  if (settings.transaction_mode == TransactionMode::kConcurrent)
+    RETURN_IF_ERROR(node.RequireUpgradedCluster("transaction_mode", FormatLevel::kV4));
   if (!settings.primary_region) return {};
   const std::string& region = *settings.primary_region;
   RETURN_IF_ERROR(ValidatePrimaryRegion(node, region));

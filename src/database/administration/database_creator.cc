@@ -114,7 +114,9 @@ Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Mani
                                                    const ForkSource& source, const Manifest& parent,
                                                    WallTime flush_start_time) {
   manifest.home_region = parent.home_region;
-  ApplySettings({parent.primary_region, parent.max_size_bytes, parent.cache_policy}, manifest);
+  ApplySettings(
+      {parent.primary_region, parent.max_size_bytes, parent.cache_policy, parent.transaction_mode},
+      manifest);
   ApplySettings(settings, manifest);
 
   ObjectStore& store = context_.node.stores.GetStore(manifest.home_region);

@@ -67,6 +67,7 @@ struct DatabaseStatus {
   uint64_t layer_count = 0;
   uint64_t layer_bytes = 0;
   DatabaseCachePolicy cache_policy = DatabaseCachePolicy::kAuto;
+  TransactionMode transaction_mode = TransactionMode::kLocking;
   // The bytes of its layers in the disk cache of its node, or 0 if that was not asked.
   uint64_t cached_bytes = 0;
   uint64_t log_tail_bytes = 0;

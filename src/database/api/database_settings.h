@@ -5,6 +5,7 @@
 
 #include "base/serialization.h"
 #include "storage/database_cache_policy.h"
+#include "storage/transaction_mode.h"
 
 namespace wakedb {
 
@@ -14,10 +15,11 @@ struct DatabaseSettings {
   std::optional<std::string> primary_region;
   std::optional<uint64_t> max_size_bytes;
   std::optional<DatabaseCachePolicy> cache_policy;
+  std::optional<TransactionMode> transaction_mode;
 
   bool operator==(const DatabaseSettings&) const = default;
   WAKEDB_FIELDS(primary_region, max_size_bytes)
-  WAKEDB_FIELDS_V4(cache_policy)
+  WAKEDB_FIELDS_V4(cache_policy, transaction_mode)
 };
 
 }  // namespace wakedb

@@ -37,6 +37,7 @@ class alignas(64) DatabaseCopy {
     return usage_meter_.SumCounters() + pages_->GetStoreUsage();
   }
 
+  TransactionMode GetTransactionMode() const { return transaction_mode_; }
   WallTime GetRevocationTime() const { return revocation_time_; }
   // R2. The argument is QueryRequest::token_issue_time.
   Status CheckTokenIsNotRevoked(std::optional<WallTime> issue_time) const {
@@ -67,6 +68,7 @@ class alignas(64) DatabaseCopy {
         name_(std::move(name)),
         id_(manifest.database_id),
         revocation_time_(manifest.revocation_time),
+        transaction_mode_(manifest.transaction_mode),
         has_remote_home_(&node.stores.GetStore(manifest.home_region) != &node.GetLocalStore()),
         pages_(std::move(pages)),
         connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql) {
@@ -83,6 +85,7 @@ class alignas(64) DatabaseCopy {
   const std::string name_;
   const DatabaseId id_;
   const WallTime revocation_time_;
+  const TransactionMode transaction_mode_;
   const bool has_remote_home_;
   const std::shared_ptr<PageStore> pages_;
   UsageMeter usage_meter_;

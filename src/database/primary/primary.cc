@@ -386,8 +386,8 @@ Result<std::shared_ptr<WriteTransaction>> Primary::BeginWrite(const std::stop_to
 
 std::shared_ptr<WriteTransaction> Primary::CreateTransaction(bool is_locked) {
   return std::make_shared<WriteTransaction>(
-      std::shared_ptr<CommitPipeline>(shared_from_this(), &pipeline_), GetPages().CreateWriteSet(),
-      is_locked);
+      std::shared_ptr<CommitPipeline>(shared_from_this(), &pipeline_), rowid_allocator_,
+      GetPages().CreateWriteSet(), is_locked);
 }
 
 Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration max_wait_time) {

@@ -12,6 +12,7 @@
 #include "database/primary/unlock_policy.h"
 #include "database/primary/write_queue.h"
 #include "database/primary/write_transaction.h"
+#include "database/transaction/starvation_detector.h"
 
 namespace wakedb {
 
@@ -129,6 +130,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   WriteQueue& GetWriteQueue() { return *write_queue_; }
   UnlockPolicy& GetUnlockPolicy() { return unlock_policy_; }
   CommitPipeline& GetPipeline() { return pipeline_; }
+  RowidAllocator& GetRowidAllocator() { return rowid_allocator_; }
+  StarvationDetector& GetStarvationDetector() { return starvation_detector_; }
 
   // Puts every commit appended before the call into the manifest's snapshot.
   Status FlushTail();
@@ -183,6 +186,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
   UnlockPolicy unlock_policy_;
+  RowidAllocator rowid_allocator_;
+  StarvationDetector starvation_detector_;
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;
   std::atomic<bool> has_overdue_attempt_ = false;

@@ -1,6 +1,6 @@
 #include "database/primary/primary_execution.h"
 
-#include "database/primary/program_scheduler.h"
+#include "database/primary/transaction_driver.h"
 
 namespace wakedb {
 namespace {
@@ -14,7 +14,8 @@ class PrimaryExecution {
         query_(query),
         validator_(node.options, binding, query, wait_budget_),
         host_(node, index_rebuilder, binding, query, read_context_, wait_budget_, validator_),
-        scheduler_(node.options, binding, query, read_context_, wait_budget_, validator_, host_) {}
+        scheduler_(node.options, binding, query, read_context_, wait_budget_, validator_, host_),
+        driver_(binding, query, validator_, host_, scheduler_) {}
 
   Result<QueryAnswer> RunProgram() {
     RETURN_IF_ERROR(validator_.CheckToken());
@@ -36,17 +37,22 @@ class PrimaryExecution {
       if (!initial_read_bytes_) initial_read_bytes_ = GetStoreReadBytes();
       scheduler_.HandlePageMiss();
     };
-    Status executed = scheduler_.ExecuteProgram(context);
+    Status executed = driver_.ExecuteProgram(context);
     if (!executed && host_.HasStoppedForIndexRebuild()) executed = RestartAfterRebuild(context);
     RecordUsage(context, executed);
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
     if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(validator_.ConfirmOwnership());
+    // A statement can exceed a limit, or stop SQLite, because of what it has read.
+    if (executed.HasError(ErrorCode::kLimitExceeded) || executed.HasError(ErrorCode::kInternal)) {
+      if (validator_.HasSeenUnconfirmedState())
+        RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
+    }
     RETURN_IF_ERROR(executed);
+    driver_.CheckOnConfirmedState(context, has_streamed_);
     RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
 
     answer.response.token = validator_.GetToken();
-    answer.response.is_in_transaction =
-        binding_.connection && binding_.connection->IsInTransaction();
+    answer.response.is_in_transaction = binding_.IsInTransaction();
     answer.response.timing = {
         .page_wait_time = read_context_.wait_time,
         .commit_wait_time = validator_.GetCommitWaitTime(),
@@ -63,7 +69,7 @@ class PrimaryExecution {
  private:
   Status StreamEvents(std::string_view events) {
     primary_.RecordUse(GetTime());
-    if (!has_streamed_) host_.PinCursorSnapshot();
+    if (!has_streamed_ && !binding_.concurrent) host_.PinCursorSnapshot();
     RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
     if (!std::exchange(has_streamed_, true))
       RETURN_IF_ERROR(query_.result_sink->write_head({.token = validator_.GetToken()}));
@@ -104,6 +110,7 @@ class PrimaryExecution {
   ResultValidator validator_;
   PrimaryTransactionHost host_;
   ProgramScheduler scheduler_;
+  TransactionDriver driver_;
   // As of the program's first wait for the store.
   std::optional<uint64_t> initial_read_bytes_;
   bool has_streamed_ = false;

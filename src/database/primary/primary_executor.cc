@@ -71,7 +71,7 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
                                                      query.envelope.is_stateless_read);
   binding.primary->RecordUse(query.arrival_time);
   Result<QueryAnswer> answer = ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
-  if (answer && binding.connection) {
+  if (answer && binding.HasState()) {
     binding.expiry_time =
         GetTime() + (answer->response.is_in_transaction ? node_.options.idle_transaction_timeout
                                                         : node_.options.idle_session_timeout);
@@ -117,7 +117,7 @@ size_t PrimaryExecutor::EvictBindings(std::string_view database_name, size_t siz
   std::unique_lock lock(mutex_);
   for (const auto& [id, binding] : bindings_) {
     if (binding.primary->GetName() == database_name)
-      sizes.emplace_back(binding.connection->GetMemoryBytes(), id);
+      sizes.emplace_back(binding.GetMemoryBytes(), id);
   }
   std::ranges::sort(sizes, std::greater());
   size_t released_bytes = 0;

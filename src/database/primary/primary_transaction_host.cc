@@ -12,7 +12,8 @@ void PrimaryTransactionHost::UpdateSnapshotFreshTime() {
 }
 
 void PrimaryTransactionHost::PinCursorSnapshot() {
-  if (!cursor_snapshot_ && binding_.pinned_snapshot.expired() && binding_.write_set.expired())
+  if (!cursor_snapshot_ && binding_.pinned_snapshot.expired() &&
+      binding_.write_transaction.expired())
     BeginRead(/*may_write=*/false);
 }
 
@@ -68,10 +69,22 @@ Result<std::shared_ptr<WriteSet>> PrimaryTransactionHost::BeginWrite() {
                    optimistic_ ? optimistic_->BeginWrite(stop_token, deadline)
                                : primary_.BeginWrite(stop_token, deadline));
   wait_budget_.FinishWait(deadline);
-  std::shared_ptr<WriteSet> write_set(transaction, &transaction->GetWriteSet());
-  binding_.write_set = write_set;
-  validator_.RecordWriteBase(write_set->GetBase()->GetCommit().lsn);
-  return write_set;
+  binding_.write_transaction = transaction;
+  validator_.RecordWriteBase(transaction->GetBaseLsn());
+  return std::shared_ptr<WriteSet>(transaction, &transaction->GetWriteSet());
+}
+
+RowidChoice PrimaryTransactionHost::AllocateRowid(const RowidRequest& request) {
+  const auto transaction = binding_.write_transaction.lock();
+  return transaction ? transaction->GetRowids().AllocateRowid(request)
+                     : RowidChoice{request.default_rowid};
+}
+
+int64_t PrimaryTransactionHost::AdoptRowid(const RowidRequest& request,
+                                           const RowidChoice& recorded) {
+  const auto transaction = binding_.write_transaction.lock();
+  return transaction ? transaction->GetRowids().AdoptRowid(request, recorded)
+                     : request.default_rowid;
 }
 
 bool PrimaryTransactionHost::RetainWriteLock() {
@@ -97,6 +110,7 @@ Status PrimaryTransactionHost::CommitWrite(WriteSet& write_set) {
     return committed;
   }
   validator_.RecordCommit(lsn);
+  binding_.write_transaction.lock()->GetRowids().RecordCommit();
   // A deferred transaction that moved to the head has set it again since BeginWrite().
   cursor_snapshot_.reset();
   wait_budget_.SetRemainingTime(node_.options.request_timeout);
@@ -118,7 +132,8 @@ Status PrimaryTransactionHost::FinishTimeSlice(Duration /*virtual_cpu_time*/) {
                      primary_.GetName());
   }
   if (optimistic_ && !optimistic_->FinishTimeSlice()) return MakeConflictError();
-  return binding_.write_set.expired() ? Status() : primary_.GetPipeline().CheckAcceptsCommits();
+  return binding_.write_transaction.expired() ? Status()
+                                              : primary_.GetPipeline().CheckAcceptsCommits();
 }
 
 Status PrimaryTransactionHost::HandleStaleIndex(StaleIndexUse use) {

@@ -8,7 +8,7 @@ namespace wakedb {
 
 // Gives one program on a primary its snapshots and the write lock, and appends its commits. It
 // reports each to `validator`, and keeps those of an open transaction in `binding`.
-class PrimaryTransactionHost final : public TransactionHost {
+class PrimaryTransactionHost final : public TransactionHost, public RowidSource {
  public:
   PrimaryTransactionHost(const NodeContext& node, IndexRebuilder& index_rebuilder,
                          SessionBinding& binding, const ActiveQuery& query,
@@ -43,6 +43,10 @@ class PrimaryTransactionHost final : public TransactionHost {
   FormatLevel GetFormatLevel() const override { return node_.GetFormatLevel(); }
   Status HandleStaleIndex(StaleIndexUse use) override;
   void ReportRebuildFailure(std::string_view index_name, std::string_view error_code) override;
+
+  bool ChoosesAllRowids() const override { return primary_.GetRowidAllocator().TracksAllTables(); }
+  RowidChoice AllocateRowid(const RowidRequest& request) override;
+  int64_t AdoptRowid(const RowidRequest& request, const RowidChoice& recorded);
 
  private:
   const NodeContext& node_;

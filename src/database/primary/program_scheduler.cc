@@ -10,7 +10,10 @@ constexpr Duration kMaxTakeoverReadWait = 1s;
 
 }  // namespace
 
-Status ProgramScheduler::ExecuteProgram(ExecutionContext& context) {
+Status ProgramScheduler::ExecuteProgram(ExecutionContext& context, const Program& program,
+                                        TransactionUpgrade* upgrade) {
+  program_ = &program;
+  upgrade_ = upgrade;
   return is_repeatable_ ? ExecuteOptimistically(context) : ExecuteInOrder(context);
 }
 
@@ -30,7 +33,7 @@ void ProgramScheduler::HandlePageMiss() {
     read_context_.is_commit_unlikely = optimistic_->IsConflictLikely();
     if (optimistic_->IsUnlocked()) return;
   }
-  if (binding_.write_set.expired() || !primary_.GetWriteQueue().HasWaiters()) return;
+  if (binding_.write_transaction.expired() || !primary_.GetWriteQueue().HasWaiters()) return;
   primary_.GetUnlockPolicy().RecordBlockingMiss();
   read_context_.blocking_miss_count = primary_.GetUnlockPolicy().GetBlockingMissCount();
 }
@@ -64,7 +67,7 @@ Status ProgramScheduler::ExecuteInOrder(ExecutionContext& context) {
         GetProgramKind(), context, query_.request.stop_token,
         [this](ExecutionContext& metered) { return ExecuteOnConnection(metered); });
   };
-  if (!IsUnboundWrite() || !HoldsWriteLockThroughout(query_.request.program)) return execute();
+  if (!IsUnboundWrite() || (!upgrade_ && !HoldsWriteLockThroughout(*program_))) return execute();
   has_started_unlocked_ = optimistic_ && optimistic_->TryStartUnlocked();
   if (has_started_unlocked_) return execute();
   const TimePoint deadline = wait_budget_.GetDeadline();
@@ -90,10 +93,11 @@ Status ProgramScheduler::ExecuteOnConnection(ExecutionContext& context) {
   const absl::Cleanup release_permit = [&] {
     if (permits != nullptr) permits->ReleasePermit();
   };
-  ConnectionPool& pool = primary_.GetConnections().SelectPool(query_.request.is_read_only);
+  ConnectionPool& pool =
+      primary_.GetConnections().SelectPool(query_.request.is_read_only && !upgrade_);
   std::unique_ptr<Connection>& connection = binding_.connection;
   if (!connection && query_.envelope.is_stateless_read) {
-    ASSIGN_OR_RETURN(const auto outcome, pool.TryWarmRead(query_.request.program, context));
+    ASSIGN_OR_RETURN(const auto outcome, pool.TryWarmRead(*program_, context));
     if (outcome == ConnectionPool::ReadOutcome::kFinished) return {};
   }
   if (!connection) {
@@ -101,10 +105,11 @@ Status ProgramScheduler::ExecuteOnConnection(ExecutionContext& context) {
                                      ? pool.AcquireSpareConnection()
                                      : pool.AcquireConnection(!query_.envelope.is_stateless_read));
   }
-  Status status = connection->ExecuteProgram(query_.request.program, context);
+  Status status = upgrade_ ? upgrade_->ReplayLog(*connection, context, host_) : Status();
+  if (status) status = connection->ExecuteProgram(*program_, context);
   // A transaction that stays open needs the lock, because the client sees its results.
   if (status && optimistic_ && !optimistic_->RetainWriteLock() && connection->IsBoundToSession()) {
-    status = connection->ExecuteProgram({.steps = {{.sql = "ROLLBACK"}}}, context);
+    status = RollBackTransaction(*connection, context);
     if (connection->IsBoundToSession()) status = MakeConflictError();
   }
   if (!status) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "database/primary/primary_transaction_host.h"
+#include "database/primary/transaction_upgrade.h"
 
 namespace wakedb {
 
@@ -20,8 +20,10 @@ class ProgramScheduler {
         host_(host),
         is_repeatable_(IsUnboundWrite() && options.prefetch_queued_writes) {}
 
-  // Leaves the connection in the binding if the session still needs it.
-  Status ExecuteProgram(ExecutionContext& context);
+  // Runs `upgrade`, unless it is null, and `program` on one connection. Leaves that in the binding
+  // if the session still needs it.
+  Status ExecuteProgram(ExecutionContext& context, const Program& program,
+                        TransactionUpgrade* upgrade = nullptr);
   // Every execution after the first starts here. No result may have been streamed.
   Status RestartProgram(ExecutionContext& context);
   void HandlePageMiss();
@@ -40,6 +42,9 @@ class ProgramScheduler {
   WaitBudget& wait_budget_;
   const ResultValidator& validator_;
   PrimaryTransactionHost& host_;
+  // The arguments of ExecuteProgram().
+  const Program* program_ = nullptr;
+  TransactionUpgrade* upgrade_ = nullptr;
   // Evaluated before the program has a connection.
   const bool is_repeatable_;
   // Set during the first execution of a repeatable program.

@@ -29,7 +29,13 @@ Status ResultValidator::CheckToken() {
 void ResultValidator::StartProgram() {
   // Proven first, so that the read stays valid if the database is released while it runs.
   is_fresh_ = query_.envelope.is_stateless_read && primary_.HasProof(query_.GetTimes());
-  observed_lsn_ = binding_.GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
+  if (const auto transaction = binding_.write_transaction.lock()) {
+    observed_lsn_ = transaction->GetBaseLsn();
+  } else if (binding_.concurrent) {
+    observed_lsn_ = binding_.concurrent->GetLsn();
+  } else {
+    observed_lsn_ = binding_.GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
+  }
 }
 
 void ResultValidator::RecordWriteBase(Lsn lsn) {

@@ -25,6 +25,11 @@ class ResultValidator {
   void RecordRead(Lsn lsn) { observed_lsn_ = std::max(observed_lsn_, lsn); }
   void RecordWriteBase(Lsn lsn);
   void RecordCommit(Lsn lsn);
+  // All results of the open transaction are those of the confirmed state `lsn` (A7, A8).
+  void RecordConfirmedResults(Lsn lsn) { observed_lsn_ = write_base_lsn_ = lsn; }
+  bool HasSeenUnconfirmedState() const {
+    return std::max(observed_lsn_, write_base_lsn_) > primary_.GetPipeline().GetConfirmedLsn();
+  }
 
   // Returns whether the program's freshness is proven. Never suspends.
   bool TryProveFreshness();

@@ -4,7 +4,8 @@
 #include <optional>
 
 #include "database/primary/primary.h"
-#include "sql/connection.h"
+#include "database/transaction/concurrent_transaction.h"
+#include "database/transaction/shadow_transaction.h"
 
 namespace wakedb {
 
@@ -19,9 +20,23 @@ struct SessionBinding {
   // No commit after `pinned_snapshot` was acknowledged before this time.
   TimePoint snapshot_fresh_time;
   // Expired unless the connection holds the write lock.
-  std::weak_ptr<WriteSet> write_set;
+  std::weak_ptr<WriteTransaction> write_transaction;
+  // Null unless the open transaction may have to be checked against the confirmed state.
+  std::unique_ptr<ShadowTransaction> shadow;
+  // While it is not null, `connection` is.
+  std::unique_ptr<ConcurrentTransaction> concurrent;
   TimePoint expiry_time;
   ResourceCharge session_charge{Resource::kSessions};
+
+  bool HasState() const { return connection || concurrent; }
+  bool IsInTransaction() const {
+    return concurrent || (connection && connection->IsInTransaction());
+  }
+  // Requires HasState().
+  size_t GetMemoryBytes() const {
+    if (concurrent) return concurrent->GetMemoryBytes();
+    return connection->GetMemoryBytes() + (shadow ? shadow->GetMemoryBytes() : 0);
+  }
 
   std::optional<Lsn> GetPinnedLsn() const {
     const SnapshotRef pinned = pinned_snapshot.lock();

@@ -217,6 +217,7 @@ void SnapshotWriter::AdoptManifestLocked(VersionedManifest current) {
   if (current.manifest.primary_region != stored_.manifest.primary_region ||
       current.manifest.max_size_bytes != stored_.manifest.max_size_bytes ||
       current.manifest.cache_policy != stored_.manifest.cache_policy ||
+      current.manifest.transaction_mode != stored_.manifest.transaction_mode ||
       current.manifest.revocation_time != stored_.manifest.revocation_time) {
     has_changed_settings_ = true;
   }

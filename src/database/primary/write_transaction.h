@@ -1,19 +1,26 @@
 #pragma once
 
 #include "database/primary/commit_pipeline.h"
+#include "database/transaction/rowid_allocator.h"
 
 namespace wakedb {
 
 // A write set, and the write lock if it is held. Destroying it releases both.
 class WriteTransaction {
  public:
-  WriteTransaction(std::shared_ptr<CommitPipeline> pipeline, std::unique_ptr<WriteSet> write_set,
-                   bool is_locked)
-      : pipeline_(std::move(pipeline)), write_set_(std::move(write_set)), is_locked_(is_locked) {}
+  // `pipeline` keeps `rowid_allocator` alive.
+  WriteTransaction(std::shared_ptr<CommitPipeline> pipeline, RowidAllocator& rowid_allocator,
+                   std::unique_ptr<WriteSet> write_set, bool is_locked)
+      : pipeline_(std::move(pipeline)),
+        write_set_(std::move(write_set)),
+        rowids_(rowid_allocator, GetBaseLsn(), /*reserves=*/false),
+        is_locked_(is_locked) {}
   WriteTransaction(const WriteTransaction&) = delete;
   ~WriteTransaction() { ReleaseLock(); }
 
   WriteSet& GetWriteSet() { return *write_set_; }
+  RowidAllocator::Transaction& GetRowids() { return rowids_; }
+  Lsn GetBaseLsn() const { return write_set_->GetBase()->GetCommit().lsn; }
   bool IsLocked() const { return is_locked_; }
 
   void ReleaseLock() {
@@ -26,10 +33,9 @@ class WriteTransaction {
   }
 
  private:
-  Lsn GetBaseLsn() const { return write_set_->GetBase()->GetCommit().lsn; }
-
   const std::shared_ptr<CommitPipeline> pipeline_;
   const std::unique_ptr<WriteSet> write_set_;
+  RowidAllocator::Transaction rowids_;
   bool is_locked_;
 };
 

@@ -39,6 +39,7 @@ enum GuestCall : uint32_t {
   // (statement) -> whether it writes only temporary tables, and may read the main database
   kGuestIsTemporaryWriteFromMain,
   kGuestSetPageLimit,  // (max page count); that of kGuestConfigure still applies
+  kGuestSeedRandom,    // (); replaces the state of SQLite's generator through kHostGenerateRandom
 };
 
 // Calls of the guest.
@@ -61,8 +62,14 @@ enum HostCall : uint32_t {
   // (interior page of an index, index of its missing child, root page of the table); only in
   // speculation
   kHostPredictRows,
+  // (root page, whether the table has AUTOINCREMENT, whether the previous result is in use,
+  // SQLite's own choice) -> rowid
+  kHostChooseRowid,
   kHostCallCount,
 };
+
+// The tables of the main file for which SQLite calls kHostChooseRowid.
+enum RowidScope : uint32_t { kNoTables, kAutoincrementTables, kAllTables };
 
 enum : uint32_t {
   kMainFile = 0,
@@ -155,6 +162,8 @@ struct SharedState {
   // Whether a function that writes, such as optimize(), fails also for a temporary table and in a
   // write transaction. The host sets it before a statement.
   uint32_t rejects_writes;
+  // A RowidScope. The host sets it before a program.
+  uint32_t rowid_scope;
 
   // As of the last call.
   uint32_t is_in_transaction;

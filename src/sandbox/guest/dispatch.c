@@ -104,11 +104,15 @@ static void SetPageLimit(Pgno max_page_count) {
   sqlite3BtreeMaxPageCount(tree, MAX(MIN(max_page_count, configured_page_limit), page_count));
 }
 
-static int ConfigureInstance(int page_size, Pgno max_page_count) {
+static void SeedRandom(void) {
   // The first call discards the generator's state, and the second seeds it.
   char random_byte;
   sqlite3_randomness(0, NULL);
   sqlite3_randomness(1, &random_byte);
+}
+
+static int ConfigureInstance(int page_size, Pgno max_page_count) {
+  SeedRandom();
   Btree* const tree = database->aDb[0].pBt;
   const int code = sqlite3BtreeSetPageSize(tree, page_size, 0, 0);
   sqlite3BtreeSetCacheSize(tree, -kPageCacheKiB);
@@ -188,6 +192,9 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
       return ConfigureInstance((int)first, second);
     case kGuestSetPageLimit:
       SetPageLimit(first);
+      return 0;
+    case kGuestSeedRandom:
+      SeedRandom();
       return 0;
     case kGuestSetLimit:
       return sqlite3_limit(database, (int)first, value);

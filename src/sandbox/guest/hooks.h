@@ -19,6 +19,7 @@ struct Parse;
 struct SrcList;
 struct Table;
 struct Vdbe;
+struct VdbeCursor;
 struct VdbeOp;
 struct sqlite3_value;  // NOLINT(readability-identifier-naming)
 
@@ -114,6 +115,10 @@ void CodeReplacedRowExemption(struct Parse* parser, int cursor, int rowid_regist
 // or which is 0 if it is unchanged. `old_row` is the rowid register of an UPDATE, or 0.
 void CodeUniquenessRecheck(struct Parse* parser, struct Table* table, int first_cursor,
                            const int* record_registers, int old_row);
+
+// Lets the host replace SQLite's choice `rowid` for a new row of the table at `cursor`. `sequence`
+// is null without AUTOINCREMENT. Moves the cursor, and returns a SQLite result code.
+int ChooseRowid(struct VdbeCursor* cursor, struct sqlite3_value* sequence, long long* rowid);
 
 // Applies the affinities of the columns of `table` to the registers from `row` on.
 void CodeRowAffinity(struct Parse* parser, const struct Table* table, int row);

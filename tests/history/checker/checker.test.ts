@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import {
+  type CellStep,
+  type CellTransaction,
   CONNECTION_FAILED,
   EMPTY_RESULT,
   extendHash,
@@ -266,6 +268,51 @@ testHistory(
   ["progress"],
   [createRead(30, [], { database: "other" })],
 );
+
+const readCells = (count: number, sum: number): CellStep => ({
+  kind: "read",
+  key: 0,
+  lastKey: 1,
+  count,
+  sum,
+});
+const putCell = (key: number, value: number): CellStep => ({ kind: "put", key, value });
+
+/** Transaction 1 reads both cells as absent, and writes 1 to cell 0. */
+function testTransaction(
+  name: string,
+  expected: Guarantee[],
+  steps: CellStep[],
+  outcome: CellTransaction["outcome"],
+  ids: number[],
+) {
+  const fields = { type: "transaction", database, begin: "BEGIN" } as const;
+  testHistory(name, expected, [
+    { ...fields, id: 1, steps: [readCells(0, 0), putCell(0, 1)], outcome: "committed" },
+    { ...fields, id: 2, steps, outcome },
+    { type: "commit-order", database, ids },
+  ]);
+}
+
+testTransaction("serial transactions", [], [readCells(1, 1), putCell(1, 2)], "unknown", [1, 2]);
+testTransaction("a conflict", [], [readCells(0, 0), putCell(0, 2)], "conflict", [1]);
+for (const [name, steps] of Object.entries({
+  "a lost update": [readCells(0, 0), putCell(0, 2)],
+  "write skew": [readCells(0, 0), putCell(1, 2)],
+  "a phantom": [readCells(0, 0), readCells(1, 1), putCell(1, 2)],
+})) {
+  testTransaction(name, ["serializability"], steps, "committed", [1, 2]);
+}
+testTransaction("a read of a lost commit", ["prefix"], [readCells(1, 3)], "rolled back", [1]);
+testTransaction(
+  "a read of two states",
+  ["prefix"],
+  [readCells(0, 0), readCells(1, 1)],
+  "rolled back",
+  [1],
+);
+testTransaction("a conflict that commits", ["no-effect"], [putCell(1, 2)], "conflict", [1, 2]);
+testTransaction("a lost transaction", ["durability"], [putCell(1, 2)], "committed", [1]);
 
 void test("requires reads that a replica served", () => {
   const isMissing = (servedBy: string) => {

@@ -12,6 +12,7 @@ import {
   type Write,
 } from "../history.js";
 import { classifyError } from "./errors.js";
+import { checkTransactions } from "./serializability.js";
 import {
   getResponseTimeMs,
   listStalls,
@@ -28,7 +29,11 @@ export interface Violation {
   events: HistoryEvent[];
 }
 
-type ReportViolation = (guarantee: Guarantee, message: string, ...events: HistoryEvent[]) => void;
+export type ReportViolation = (
+  guarantee: Guarantee,
+  message: string,
+  ...events: HistoryEvent[]
+) => void;
 
 export function checkHistory(events: HistoryEvent[], retention: Retention): Violation[] {
   const violations: Violation[] = [];
@@ -70,6 +75,7 @@ export function checkHistory(events: HistoryEvent[], retention: Retention): Viol
       runCheck(observations, reportViolation);
     }
   }
+  checkTransactions(events, reportViolation);
   return violations;
 }
 

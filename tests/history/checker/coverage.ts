@@ -47,6 +47,12 @@ const OPTIONAL_COUNTERS: Record<string, string[]> = {
     "assertion a large websocket result is complete",
     "assertion a stream keeps its state",
   ],
+  transactions: [
+    "transaction BEGIN committed",
+    "transaction BEGIN IMMEDIATE committed",
+    "transaction BEGIN CONCURRENT committed",
+    "transaction BEGIN CONCURRENT conflict",
+  ],
   lifecycle: ["assertion a purge is final"],
 };
 
@@ -72,11 +78,15 @@ function listCounters(operation: Operation): string[] {
   return [`replica ${source} ${operation.minToken ? "token" : "staleness"} ${hintCarrier}`];
 }
 
+function getEventName(event: HistoryEvent): string {
+  if (event.type === "transaction") return `transaction ${event.begin} ${event.outcome}`;
+  return event.type === "assertion" ? `assertion ${event.name}` : event.type;
+}
+
 export function countCoverage(events: HistoryEvent[]): Map<string, number> {
   const counters = new Map<string, number>();
   for (const event of events) {
-    const eventName = event.type === "assertion" ? `assertion ${event.name}` : event.type;
-    for (const name of isOperation(event) ? listCounters(event) : [eventName]) {
+    for (const name of isOperation(event) ? listCounters(event) : [getEventName(event)]) {
       counters.set(name, (counters.get(name) ?? 0) + 1);
     }
   }

@@ -4,6 +4,7 @@ import { isFaultError } from "../checker/errors.js";
 import { DRIVER_NAMES, type Freshness } from "../history.js";
 import { Random, waitUntil } from "../support.js";
 import { AdminClient } from "./admin-client.js";
+import { CELL_SCHEMA_STATEMENTS, recordCommitOrder, runCellTransaction } from "./cell-client.js";
 import { runDriverTransaction } from "./driver-client.js";
 import { Application } from "./drivers/application.js";
 import { runShellTransaction } from "./drivers/shell.js";
@@ -34,6 +35,8 @@ export interface WorkloadOptions {
   useSessionClients: boolean;
   /** Adds applications that keep a connection of each driver. */
   useDrivers: boolean;
+  /** Adds interactive transactions of both modes on contended rows. */
+  useTransactions: boolean;
   /** Adds scripts of `wakedb shell`. */
   shellBinary?: string;
   /** Adds slow links, abandoned requests, stream state and, with `privateKey`, restricted tokens. */
@@ -80,6 +83,7 @@ export class Workload {
   async createDatabases(): Promise<void> {
     this.regions = await this.admin.listRegions();
     const statements = this.options.useDrivers ? [RTREE_SCHEMA_STATEMENT] : [];
+    if (this.options.useTransactions) statements.push(...CELL_SCHEMA_STATEMENTS);
     for (const [index, database] of this.options.databases.entries()) {
       const region = this.regions[index % this.regions.length] ?? "";
       if (
@@ -110,6 +114,11 @@ export class Workload {
     await Promise.all(
       databases.map(async (database) => {
         await Promise.all(endpoints.map((endpoint) => this.recordRecovery(endpoint, database)));
+        if (this.options.useTransactions) {
+          await this.retryAction(() =>
+            recordCommitOrder(this.random.drawElement(endpoints), database, this.recorder),
+          );
+        }
         await this.retryAction(async () => {
           const writeIds = await this.admin.exportDatabase(database);
           if (writeIds) this.recorder.recordEvent({ type: "final", database, writeIds });
@@ -188,6 +197,10 @@ export class Workload {
       );
       startLoops(3, thinkTimeMs, () => this.runLoadBalancedStream(database));
     }
+    for (const endpoint of options.useTransactions ? endpoints : [])
+      startLoops(3, 4 * thinkTimeMs, () =>
+        runCellTransaction(endpoint, database, recorder, random),
+      );
     // After the faults, each action must succeed, also on a connection that has lived through them.
     const runActions = async (
       name: string,

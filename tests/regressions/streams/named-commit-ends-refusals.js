@@ -8,7 +8,7 @@ const node = await cluster.addNode("a", "us");
 await cluster.requireAdmin(node, "PUT", "/databases/db", {});
 const commit = `COMMIT TRANSACTION ${IS_CONTROL ? "" : "x"}`;
 const { status, errors } = await cluster.runSql(node, "db", [
-  "BEGIN CONCURRENT",
+  "BEGIN UNKNOWN",
   commit,
   "SELECT 1",
 ]);

@@ -9,7 +9,7 @@ await cluster.requireAdmin(node, "PUT", "/databases/db", {});
 await cluster.requireSql(node, "db", "CREATE TABLE t(a)");
 const commit = IS_CONTROL ? [] : ["COMMIT; SELECT 1"];
 await cluster.runSql(node, "db", [
-  "BEGIN CONCURRENT",
+  "BEGIN UNKNOWN",
   ...commit,
   "INSERT INTO t VALUES (1)",
   "ROLLBACK",

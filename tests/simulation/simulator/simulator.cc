@@ -9,6 +9,7 @@
 #include "tests/simulation/simulator/random_choice.h"
 #include "tests/simulation/simulator/restore_workload.h"
 #include "tests/simulation/simulator/schema.h"
+#include "tests/simulation/simulator/transaction_workload.h"
 
 namespace wakedb {
 namespace {
@@ -119,9 +120,26 @@ void CheckFinalState(Workload& workload, const std::string& name) {
     RequireProgress(workload, RunRelocationCheck, name);
 }
 
-void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& schedule) {
+// `operation` is a method of `transactions`.
+bool RequireTransactionProgress(Workload& workload, TransactionWorkload& transactions,
+                                Status (TransactionWorkload::*operation)(const std::string&)) {
+  const auto run = [&](Workload&, const std::string& node_id, const std::string&) {
+    return (transactions.*operation)(node_id);
+  };
+  return RequireProgress(workload, run, TransactionWorkload::kName);
+}
+
+// `transactions` may be null.
+void RunPhases(Workload& workload, TransactionWorkload* transactions, const FaultTargets& targets,
+               const Schedule& schedule) {
   RestoreWorkload restores(workload, kRestoredName);
   TaskGroup tasks;
+  if (transactions != nullptr) {
+    tasks.SpawnTask([&] {
+      RunClients(workload, schedule, DrawValue<Duration>({15ms, 40ms}),
+                 std::bind_front(&TransactionWorkload::RunRandomTransaction, transactions));
+    });
+  }
   if (DrawOneIn(3)) {
     tasks.SpawnTask([&] {
       RunClients(workload, schedule, 200ms,
@@ -148,10 +166,12 @@ void RunPhases(Workload& workload, const FaultTargets& targets, const Schedule& 
     return restores.RunFinalRead(node_id);
   };
   RequireProgress(workload, read_restored, kRestoredName);
+  if (transactions != nullptr)
+    RequireTransactionProgress(workload, *transactions, &TransactionWorkload::CheckFinalState);
   CheckPurgeJobs(workload);
 }
 
-SeedOutcome RunScenario(Simulation& simulation, bool uses_drivers, ClientDefect client_defect) {
+SeedOutcome RunScenario(Simulation& simulation, uint64_t seed, ClientDefect client_defect) {
   std::map<std::string, NodeFaults> node_faults;
   TestClusterOptions options = DrawClusterOptions();
   options.wrap_store = [&](const std::string& node_id, std::shared_ptr<ObjectStore> store) {
@@ -160,7 +180,7 @@ SeedOutcome RunScenario(Simulation& simulation, bool uses_drivers, ClientDefect 
   options.wrap_membership = [&](const NodeRef& node, std::unique_ptr<Membership> membership) {
     return CreateFaultyMembership(node, std::move(membership), node_faults[node->id]);
   };
-  if (uses_drivers) AddHranaFrontend(options);
+  if (seed % kDriverSeedStep == 1) AddHranaFrontend(options);
   TestCluster cluster(simulation, options);
 
   Workload workload{cluster,
@@ -173,12 +193,17 @@ SeedOutcome RunScenario(Simulation& simulation, bool uses_drivers, ClientDefect 
   for (const std::string& name : workload.permanent_names)
     RequireProgress(workload, RunImport, name);
   RequireProgress(workload, RunImport, kRestoredName);
+  TransactionWorkload transactions(workload);
+  const bool runs_transactions =
+      seed % kTransactionSeedStep == 3 &&
+      RequireTransactionProgress(workload, transactions, &TransactionWorkload::CreateDatabase);
 
   const Schedule schedule = DrawSchedule();
   workload.end_time = schedule.end_time;
   Future<bool> finished;
   SpawnFiber([&] {
-    RunPhases(workload, {simulation, cluster, options, node_faults, workload.checker}, schedule);
+    RunPhases(workload, runs_transactions ? &transactions : nullptr,
+              {simulation, cluster, options, node_faults, workload.checker}, schedule);
     finished.SetValue(true);
   });
   if (finished.WaitForValue(schedule.end_time + kCompletionTimeout) == nullptr) {
@@ -196,7 +221,7 @@ SeedOutcome SimulateSeed(uint64_t seed, bool prints_log, ClientDefect client_def
     spdlog::set_default_logger(
         std::make_shared<spdlog::logger>("simulation", std::make_shared<SimulatedTimeSink>()));
     spdlog::default_logger()->set_level(prints_log ? spdlog::level::debug : spdlog::level::off);
-    outcome = RunScenario(simulation, seed % kDriverSeedStep == 1, client_defect);
+    outcome = RunScenario(simulation, seed, client_defect);
   });
   spdlog::set_default_logger(previous_logger);
   return outcome;

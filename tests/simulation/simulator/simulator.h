@@ -17,6 +17,9 @@ struct SeedOutcome {
 // The seeds 1, 1 + kDriverSeedStep, ... have models of drivers on HTTP instead of direct sessions.
 inline constexpr uint64_t kDriverSeedStep = 4;
 
+// The seeds 3, 3 + kTransactionSeedStep, ... also run a TransactionWorkload.
+inline constexpr uint64_t kTransactionSeedStep = 8;
+
 // Runs a cluster under the settings, workload and faults that `seed` selects. It leaks what the
 // cluster's fibers own. `prints_log` prints the nodes' and clients' log with simulated times.
 SeedOutcome SimulateSeed(uint64_t seed, bool prints_log = false,

@@ -4,7 +4,7 @@ string(FIND "${source}" "${ORIGINAL}" first_offset)
 string(FIND "${source}" "${ORIGINAL}" last_offset REVERSE)
 if(first_offset EQUAL -1 OR NOT first_offset EQUAL last_offset)
   message(FATAL_ERROR "Expected exactly one '${ORIGINAL}' in ${INPUT}. "
-    "Update its add_planted_bug call in tests/history/CMakeLists.txt.")
+    "Update the planted bug in tests/history or tests/simulation.")
 endif()
 string(REPLACE "${ORIGINAL}" "${REPLACEMENT}" source "${source}")
 file(WRITE ${OUTPUT} "${source}")

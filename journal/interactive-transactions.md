@@ -1,0 +1,52 @@
+# Interactive transactions
+
+## The problem
+
+ORMs send a transaction one statement at a time. A database completed 18 such transactions a second with any number of clients, and 1.8 from 120 ms away.
+Rule A4 held the first response until the previous commit was durable, and the transaction held the write lock meanwhile. The targets were 500 a second
+in the default mode (T1), and 1,500 near and 300 far in a mode without the lock (T2).
+
+## The default mode: which responses must wait
+
+| Option | Verdict |
+|---|---|
+| Compare the pages that a statement read with those of the unconfirmed commits | Not built. Every commit changes page 1, and inserts share the last leaf. |
+| Track the rows and key ranges that statements read and commits change | Not built. It needs a hook in every cursor operation, and one missed hook leaks a lost value. It would also hold `SELECT price` after an update of `stock` in that row. |
+| **Execute again on the confirmed state, and compare the results** | Built. It is right by construction: the client gets the bytes of an execution that saw only durable data. |
+
+The second execution costs about 0.3 ms of CPU per transaction, under the lock. Decisions within it:
+
+- **One LSN.** The shadow repeats the whole transaction whenever the confirmed LSN has advanced. Keeping its first snapshot would save those repetitions, but needs special cases for tokens and
+  staleness bounds. The model fails without either half (`NO_A7_ALL_RESULTS`, `NO_A7_NEWEST_STATE`).
+- **Statistics.** `rows_read` differs between states without any other difference, so it is not compared. The client gets the shadow's results instead, and the session's counters must be equal.
+- **Times and random values** are recorded at the host's boundary. SQLite's generator is seeded again for each recorded request, and once more afterwards: two pooled connections would otherwise
+  continue the same sequence and generate equal UUIDs. Safety never depends on the recording. A wrong input can only cause a difference.
+- **Rowids.** The head's next rowid is above the confirmed state's. The shadow accepts it if the primary allocated all rowids in between, which it tracks as runs per table.
+  An explicit rowid starts a new run, and so is a dependency. Writers report rowids only after the epoch's first interactive transaction, or with `AUTOINCREMENT`, so other bulk inserts make no extra call.
+
+## The concurrent mode
+
+It uses the same recording. The one new operation is the *upgrade*: take the lock, repeat the requests, compare, and run the next request as in a locking transaction. `COMMIT` is only its most common cause.
+A schema change, a record over 1 MiB and starvation use it too, so none of them needs an error or a code path of its own.
+
+- **Recording requests, not statements.** Recording inside `StatementRunner` would handle any script, but could not move a transaction to another node. Requests that are not of the usual shape take the lock instead.
+- **Reservations.** The first design had one high-water mark per table. It would have shown one transaction's uncommitted explicit rowid to the next. With runs, a reservation is the first unallocated rowid from
+  SQLite's own choice on, and depends on no distant value. A table without open reservations gets exactly SQLite's rowids.
+- **Starvation.** A retry arrives on a new stream, so nothing identifies it. A count of conflicts per statement would lock at once on any hot key, and drop the whole database to 18 a second. Resetting it on each success would
+  let near clients starve far ones that send the same SQL. So losses are counted per class of duration, and only an equally slow success resets them.
+
+## Measurements
+
+`SIZE=10MB bench/run transactions --seconds 3`, one node on 4 cores, profile `s3`, on a machine that was also compiling. Single runs. Each cell is transactions per second and p50 in ms.
+
+| Clients | 1 | 10 | 100 | 500 |
+|---|---|---|---|---|
+| Locking | 22; 39 | 186; 51 | 836; 117 | 797; 612 |
+| Concurrent | 20; 43 | 196; 50 | 1,531; 60 | 5,540; 83 |
+
+The locking mode is bounded by five round trips and nine executions under the lock, 1.2 ms here. The concurrent mode is bounded by clients divided by the commit latency until the write queue saturates.
+
+## What failed
+
+- The first build passed every simulated test and failed nearly all real transactions with a statement timeout. It seeded the generator before the request's timeout had started, and only real timer ticks enforce that.
+- Five tests used `BEGIN CONCURRENT` as their example of a `BEGIN` that does not parse. They now use `BEGIN UNKNOWN`.

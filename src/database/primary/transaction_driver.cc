@@ -1,0 +1,114 @@
+#include "database/primary/transaction_driver.h"
+
+#include "base/metrics.h"
+
+namespace wakedb {
+namespace {
+
+using enum ConcurrentTransaction::Outcome;
+
+prometheus::Counter& RegisterCheckCounter(const std::string& outcome) {
+  return RegisterCounter("wakedb_confirmed_state_checks_total",
+                         "Responses in open transactions that ran on unconfirmed commits, and were "
+                         "compared with the confirmed state.",
+                         {{"outcome", outcome}});
+}
+
+}  // namespace
+
+Status TransactionDriver::ExecuteProgram(ExecutionContext& context) {
+  const Program& program = query_.request.program;
+  if (query_.envelope.is_stateless_read) return scheduler_.ExecuteProgram(context, program);
+  context.inputs = &inputs_;
+  if (!binding_.HasState() && !query_.request.is_read_only) {
+    StartTransaction(ClassifyOpeningProgram(program));
+  } else if (binding_.shadow && OutlineProgram(program, /*skips_begin=*/false).IsPlain()) {
+    is_recording_ = true;
+    inputs_.EnableRecording();
+  }
+  if (!binding_.concurrent) return scheduler_.ExecuteProgram(context, program);
+
+  ASSIGN_OR_RETURN(const auto outcome, ExecuteConcurrently(context));
+  if (outcome == kNeedsUpgrade) return ExecuteAfterUpgrade(context);
+  if (outcome == kEnded || query_.request.closes_session)
+    std::exchange(binding_.concurrent, nullptr)->ReleaseConnection();
+  return {};
+}
+
+void TransactionDriver::StartTransaction(BeginKind kind) {
+  if (kind == BeginKind::kNone) return;
+  RowidAllocator& allocator = primary_.GetRowidAllocator();
+  allocator.StartTrackingAllTables();
+  if (!IsConcurrent(kind, primary_.GetTransactionMode())) return StartShadow();
+  binding_.concurrent = std::make_unique<ConcurrentTransaction>(
+      primary_, host_.GetFormatLevel(),
+      std::make_unique<RowidAllocator::Transaction>(
+          allocator, primary_.GetPipeline().GetConfirmedLsn(), /*reserves=*/true),
+      query_.envelope.session.portable);
+}
+
+void TransactionDriver::StartShadow() {
+  binding_.shadow = std::make_unique<ShadowTransaction>(primary_, query_.envelope.session.portable);
+  is_recording_ = true;
+  inputs_.EnableRecording();
+}
+
+Result<ConcurrentTransaction::Outcome> TransactionDriver::ExecuteConcurrently(
+    ExecutionContext& context) {
+  if (primary_.GetStarvationDetector().NeedsWriteLock(query_.request.program)) {
+    binding_.concurrent->ReleaseConnection();
+    return kNeedsUpgrade;
+  }
+  const auto check_progress = [&] { return host_.FinishTimeSlice({}); };
+  const auto fetch_snapshot = [&] {
+    SnapshotRef snapshot = primary_.GetPages().GetVisibleSnapshot();
+    validator_.RecordConfirmedResults(snapshot->GetCommit().lsn);
+    return snapshot;
+  };
+  return binding_.concurrent->ExecuteQuery(query_,
+                                           {context.read_context, context.state, context.results,
+                                            query_.request.stop_token, check_progress},
+                                           fetch_snapshot, context.result_sink);
+}
+
+Status TransactionDriver::ExecuteAfterUpgrade(ExecutionContext& context) {
+  if (binding_.concurrent->GetLog().programs.empty()) {
+    binding_.concurrent.reset();
+    StartShadow();
+    return scheduler_.ExecuteProgram(context, MakeBeginImmediate(query_.request.program));
+  }
+  // Its reservations last until the upgrade has used them.
+  const std::unique_ptr<ConcurrentTransaction> concurrent = std::move(binding_.concurrent);
+  TransactionUpgrade upgrade(concurrent->GetLog(), concurrent->GetAge());
+  Status status = scheduler_.ExecuteProgram(context, query_.request.program, &upgrade);
+  upgrade.RecordOutcome(primary_.GetStarvationDetector());
+  return status;
+}
+
+void TransactionDriver::CheckOnConfirmedState(ExecutionContext& context, bool has_streamed) {
+  static auto& independent_count = RegisterCheckCounter("independent");
+  static auto& held_count = RegisterCheckCounter("held");
+  ShadowTransaction* const shadow = binding_.shadow.get();
+  if (shadow == nullptr) return;
+  const bool is_unconfirmed = validator_.HasSeenUnconfirmedState();
+  // A transaction that has not written yet can still move to a newer, unconfirmed state.
+  if (!is_recording_ || has_streamed || validator_.HasCommitted() || !binding_.IsInTransaction() ||
+      (!is_unconfirmed && !binding_.write_transaction.expired()) ||
+      !shadow->TryAddProgram(query_.request.program, std::move(inputs_.GetRecording()),
+                             query_.request.is_read_only, context.results)) {
+    return std::exchange(binding_.shadow, nullptr)->ReleaseConnection();
+  }
+  if (!is_unconfirmed) return shadow->ReleaseConnection();
+  const auto check_progress = [&]() -> Status {
+    if (validator_.HasSeenUnconfirmedState()) return host_.FinishTimeSlice({});
+    return MakeError(ErrorCode::kUnavailable, "the log has confirmed the transaction's snapshot");
+  };
+  const std::optional<Lsn> lsn =
+      shadow->TryReproduceResults({context.read_context, context.state, context.results,
+                                   query_.request.stop_token, check_progress},
+                                  host_.GetFormatLevel());
+  (lsn ? independent_count : held_count).Increment();
+  if (lsn) validator_.RecordConfirmedResults(*lsn);
+}
+
+}  // namespace wakedb

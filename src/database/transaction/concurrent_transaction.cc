@@ -1,0 +1,104 @@
+#include "database/transaction/concurrent_transaction.h"
+
+#include "database/transaction/live_inputs.h"
+
+namespace wakedb {
+
+using enum ConcurrentTransaction::Outcome;
+
+Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::ExecuteQuery(
+    const ActiveQuery& query, const PrivateTransaction::Call& call,
+    absl::FunctionRef<SnapshotRef()> fetch_snapshot, const ByteSink* result_sink) {
+  Result<Outcome> outcome = TryExecuteQuery(query, call, fetch_snapshot, result_sink);
+  if (outcome != kOpen) ReleaseConnection();
+  if (outcome == kNeedsUpgrade) {
+    call.state = query.envelope.session.portable;
+    call.results.clear();
+  }
+  return outcome;
+}
+
+Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
+    const ActiveQuery& query, const PrivateTransaction::Call& call,
+    absl::FunctionRef<SnapshotRef()> fetch_snapshot, const ByteSink* result_sink) {
+  const Program& program = query.request.program;
+  const ProgramOutline outline = OutlineProgram(program, GetLog().programs.empty());
+  const bool writes = has_written_ || outline.writes;
+  if (!outline.is_regular || (outline.may_commit && writes) ||
+      (outline.IsPlain() && !recorder_.HasCapacity(program)))
+    return kNeedsUpgrade;
+  if (NeedsNewerSnapshot(query, outline)) {
+    SnapshotRef snapshot = fetch_snapshot();
+    if (!snapshot) return kNeedsUpgrade;
+    ASSIGN_OR_RETURN(const bool has_moved, TryMoveToSnapshot(std::move(snapshot), call));
+    if (!has_moved) return kNeedsUpgrade;
+    fresh_time_ = query.arrival_time;
+  }
+
+  LiveInputs inputs(*rowids_);
+  inputs.EnableRecording();
+  ResultChecksum checksum;
+  bool has_streamed = false;
+  const ByteSink sink = [&](std::string_view events) {
+    has_streamed = true;
+    checksum.AddEvents(events);
+    return (*result_sink)(events);
+  };
+  const bool is_read_only = query.request.is_read_only;
+  const Status executed = execution_->ExecuteProgram(program, call, inputs,
+                                                     result_sink ? &sink : nullptr, is_read_only);
+  if (!executed && !has_streamed && execution_->NeedsWriteLock()) return kNeedsUpgrade;
+  RETURN_IF_ERROR(executed);
+  const Connection& connection = *execution_->GetConnection();
+  // After the failed COMMIT of an aborted transaction, the session needs a connection of its own.
+  if (!connection.IsInTransaction())
+    return connection.IsBoundToSession() && !has_streamed ? kNeedsUpgrade : kEnded;
+  if (!recorder_.HasCapacity(program, inputs.GetRecording())) {
+    if (!has_streamed) return kNeedsUpgrade;
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "a cursor of a concurrent transaction has exceeded the limit of {} bytes for "
+                     "its record: use BEGIN EXCLUSIVE",
+                     TransactionLog::kMaxBytes);
+  }
+  checksum.AddEvents(call.results);
+  recorder_.AddProgram(
+      {program, std::move(inputs.GetRecording()), checksum.GetValue(), is_read_only, has_streamed});
+  has_used_snapshot_ |= outline.uses_snapshot;
+  has_written_ = writes;
+  return kOpen;
+}
+
+bool ConcurrentTransaction::NeedsNewerSnapshot(const ActiveQuery& query,
+                                               const ProgramOutline& outline) const {
+  if (!execution_) return true;
+  if (!outline.uses_snapshot) return false;
+  const std::optional<CommitToken>& token = query.request.freshness.min_token;
+  if (!has_used_snapshot_ || (token && token->lsn > GetLsn())) return true;
+  // A bound of 0 is the default, and accepts the snapshot.
+  const Duration header_bound = query.envelope.freshness.GetMaxSnapshotAge();
+  const Duration bound =
+      std::min(outline.min_bound, header_bound > 0s ? header_bound : Duration::max());
+  return bound != Duration::max() && !query.IsWithinBound(fresh_time_, bound);
+}
+
+Result<bool> ConcurrentTransaction::TryMoveToSnapshot(SnapshotRef snapshot,
+                                                      const PrivateTransaction::Call& call) {
+  if (execution_ && GetLsn() == snapshot->GetCommit().lsn) return true;
+  ReleaseConnection();
+  execution_.emplace(copy_, std::move(snapshot), format_level_);
+  PortableState state = GetLog().initial_state;
+  std::string results;
+  const auto choose_rowid = [&](const RowidRequest& request, const RowidChoice& recorded) {
+    return request.is_retry ? request.default_rowid : recorded.rowid;
+  };
+  Result<bool> is_equivalent = execution_->ReplayPrograms(
+      GetLog().programs, {call.read_context, state, results, call.stop_token, call.check_progress},
+      choose_rowid);
+  return execution_->NeedsWriteLock() ? false : is_equivalent;
+}
+
+void ConcurrentTransaction::ReleaseConnection() {
+  if (execution_) execution_->ReleaseConnection();
+}
+
+}  // namespace wakedb

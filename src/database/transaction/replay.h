@@ -1,0 +1,23 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "database/transaction/transaction_log.h"
+
+namespace wakedb {
+
+// Returns the rowid for `request`. `recorded` is that of the first execution, or SQLite's own if
+// that execution did not allocate one there.
+using RowidPolicy =
+    absl::FunctionRef<int64_t(const RowidRequest& request, const RowidChoice& recorded)>;
+
+// Runs `program` with the inputs of `recorded`, and returns whether it has the recorded results.
+// They replace `context.results`. It uses the host and the session's state of `context`.
+Result<bool> ReplayProgram(const Program& program, const RecordedProgram& recorded,
+                           Connection& connection, const ExecutionContext& context,
+                           RowidPolicy choose_rowid);
+
+// Ends the transaction of `connection`, if it has one. `context` has its session's state.
+Status RollBackTransaction(Connection& connection, const ExecutionContext& context);
+
+}  // namespace wakedb

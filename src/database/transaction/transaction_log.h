@@ -1,0 +1,90 @@
+#pragma once
+
+#include <vector>
+
+#include "database/transaction/rowid_source.h"
+#include "runtime/resource_ledger.h"
+#include "sql/connection.h"
+
+namespace wakedb {
+
+// The answers of an InputSource to one execution of a program.
+struct RecordedInputs {
+  // `count` equal answers.
+  struct Time {
+    int64_t unix_milliseconds = 0;
+    uint32_t count = 0;
+
+    WAKEDB_FIELDS(unix_milliseconds, count)
+  };
+
+  // `count` consecutive rowids of one table, from `first.rowid` on.
+  struct Rowids {
+    uint32_t root_page = 0;
+    RowidChoice first;
+    uint32_t count = 0;
+
+    WAKEDB_FIELDS(root_page, first.rowid, first.run_start, first.reservation_id, count)
+  };
+
+  size_t GetSizeBytes() const {
+    return seed_words.size() * sizeof(uint64_t) + times.size() * sizeof(Time) +
+           rowids.size() * sizeof(Rowids);
+  }
+
+  std::vector<uint64_t> seed_words;
+  std::vector<Time> times;
+  std::vector<Rowids> rowids;
+
+  WAKEDB_FIELDS(seed_words, times, rowids)
+};
+
+struct RecordedProgram {
+  Program program;
+  RecordedInputs inputs;
+  uint64_t result_checksum = 0;
+  bool is_read_only = false;
+  // If so, no size limit applied to its results.
+  bool is_streamed = false;
+
+  WAKEDB_FIELDS(program, inputs, result_checksum, is_read_only, is_streamed)
+};
+
+// What repeating an open transaction needs. Its first program has the BEGIN.
+struct TransactionLog {
+  static constexpr size_t kMaxBytes = 1 * kMiB;
+
+  PortableState initial_state;
+  std::vector<RecordedProgram> programs;
+
+  WAKEDB_FIELDS(initial_state, programs)
+};
+
+// Builds a TransactionLog, and charges its memory to the database.
+class TransactionRecorder {
+ public:
+  explicit TransactionRecorder(PortableState initial_state) : log_{std::move(initial_state)} {}
+
+  const TransactionLog& GetLog() const { return log_; }
+  // Whether the log would stay within TransactionLog::kMaxBytes.
+  bool HasCapacity(const Program& program, const RecordedInputs& inputs = {}) const;
+  // Requires HasCapacity().
+  void AddProgram(RecordedProgram recorded);
+
+ private:
+  TransactionLog log_;
+  ResourceCharge charge_{Resource::kMemory};
+};
+
+// Covers everything in a program's results but `rows_read`, `rows_written` and the durations.
+class ResultChecksum {
+ public:
+  // `events` is a whole number of events.
+  void AddEvents(std::string_view events);
+  uint64_t GetValue() const { return value_; }
+
+ private:
+  uint64_t value_ = 0;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+namespace wakedb {
+
+struct RowidRequest {
+  // Identifies a table of the main database.
+  uint32_t root_page = 0;
+  // SQLite's own choice. It and all higher rowids are unused.
+  int64_t default_rowid = 0;
+  bool is_autoincrement = false;
+  // The table has a row with the previous answer, so this one must be at least `default_rowid`.
+  bool is_retry = false;
+};
+
+// Supplies what a program's results depend on besides its snapshot and its session's state. The
+// guest is not trusted, so it may make any calls. No call suspends.
+class InputSource {
+ public:
+  struct Scope {
+    // Otherwise SQLite's generator continues from an earlier program.
+    bool seeds_random = false;
+    // Otherwise ChooseRowid() is called only for tables with AUTOINCREMENT.
+    bool chooses_all_rowids = false;
+  };
+
+  // Precedes each execution of the program.
+  virtual Scope StartProgram() = 0;
+  virtual int64_t GetUnixMilliseconds() = 0;
+  virtual uint64_t GenerateSeedWord() = 0;
+  virtual int64_t ChooseRowid(const RowidRequest& request) = 0;
+
+ protected:
+  ~InputSource() = default;
+};
+
+}  // namespace wakedb

@@ -1,0 +1,328 @@
+#include "tests/database/test_cluster.h"
+
+namespace wakedb {
+namespace {
+
+using Client = TestCluster::Client;
+
+const std::string kInsertReturning = "INSERT INTO items(value) VALUES (0) RETURNING id";
+const std::string kReadFirst = "SELECT value FROM items WHERE id = 1";
+const std::string kReadSecond = "SELECT value FROM items WHERE id = 2";
+constexpr Duration kLogDelay = 400ms;
+
+// The items 1 and 2 have the value 0.
+void RunWithItems(const std::function<void(TestCluster&)>& test, TestClusterOptions options = {}) {
+  options.nodes_per_region = 1;
+  RunWithCluster(options, [&](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"INSERT INTO items VALUES (1, 0), (2, 0)"}));
+    test(cluster);
+  });
+}
+
+int64_t QueryInteger(Client& client, const std::vector<std::string>& statements,
+                     const Freshness& freshness = {}) {
+  const Result<QueryResult> result = client.ExecuteSql(statements, freshness);
+  EXPECT_OK(result);
+  return result ? result->GetInteger() : -1;
+}
+
+int64_t QueryInteger(TestCluster& cluster, const std::string& sql) {
+  Client client(cluster, "us-0", "db");
+  return QueryInteger(client, {sql});
+}
+
+std::string GetErrorCode(Client& client, const std::string& sql) {
+  const Result<QueryResult> result = client.SendRequest({MakeProgram({sql})});
+  return result ? result->steps.at(0).error_code : result.error().message;
+}
+
+void SetConcurrentMode(TestCluster& cluster) {
+  ASSERT_OK(cluster.CallAdministration(
+      "us-0", &Administration::UpdateDatabase, "db",
+      DatabaseSettings{.transaction_mode = TransactionMode::kConcurrent}));
+}
+
+// Starts commits that stay unconfirmed for kLogDelay.
+class SlowCommits {
+ public:
+  explicit SlowCommits(TestCluster& cluster) : cluster_(cluster) {
+    // Only then do writers report their rowids.
+    EXPECT_OK(cluster.ExecuteSql("us-0", {"BEGIN IMMEDIATE"}));
+    EXPECT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 0"}));
+    cluster.GetBucket("us").SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+      if (IsPut(request, "log/")) SleepFor(kLogDelay);
+    });
+  }
+
+  void StartCommit(const std::string& sql) {
+    tasks_.SpawnTask([this, sql] { EXPECT_OK(cluster_.ExecuteSql("us-0", {sql})); });
+    SleepFor(1ms);
+  }
+
+ private:
+  TestCluster& cluster_;
+  TaskGroup tasks_;
+};
+
+TEST(LockingTransaction, HoldsOnlyAResponseThatDependsOnAnUnconfirmedCommit) {
+  struct Case {
+    std::string unconfirmed_sql;
+    std::string sql;
+    bool is_held;
+  };
+  const std::string update_first = "UPDATE items SET value = 1 WHERE id = 1";
+  const Case cases[] = {
+      {update_first, kReadSecond, false},
+      {update_first, "UPDATE items SET value = value + 1 WHERE id = 1", false},
+      {update_first, "SELECT random(), unixepoch('subsec')", false},
+      {kInsertReturning, kInsertReturning, false},
+      {update_first, kReadFirst, true},
+      {update_first, "UPDATE items SET value = 2 WHERE value = 1", true},
+      {update_first, "SELECT abs(-9223372036854775807 - value) FROM items", true},
+      {update_first, "PRAGMA data_version", true},
+      {kInsertReturning, kCountItems, true},
+      {kInsertReturning, "INSERT INTO items VALUES (3, 0)", true},
+      {"INSERT INTO items VALUES (3, 0)", kInsertReturning, true},
+      {"INSERT INTO items VALUES (900, 0), (NULL, 0)", kInsertReturning, true},
+      {"DELETE FROM items WHERE id = 2", kInsertReturning, true},
+      {"CREATE TABLE other(value)", "SELECT * FROM other", true},
+  };
+  for (const auto& [unconfirmed_sql, sql, is_held] : cases) {
+    for (const char* begin : {"BEGIN", "BEGIN IMMEDIATE"}) {
+      SCOPED_TRACE(fmt::format("{} after {} and {}", sql, unconfirmed_sql, begin));
+      RunWithItems([&](TestCluster& cluster) {
+        SlowCommits commits(cluster);
+        Client client(cluster, "us-0", "db");
+        const Lsn confirmed_lsn = client.ExecuteSql({kCountItems}).value().response.token.lsn;
+        commits.StartCommit(unconfirmed_sql);
+        const TimePoint start_time = GetTime();
+        ASSERT_OK(client.ExecuteSql({begin, "SELECT 1 FROM items WHERE id = 1"}));
+        ASSERT_OK_AND_ASSIGN(const QueryResult result, client.SendRequest({MakeProgram({sql})}));
+        EXPECT_EQ(GetTime() - start_time > kLogDelay / 2, is_held);
+        EXPECT_EQ(result.response.token.lsn, confirmed_lsn + is_held);
+        ASSERT_OK(client.ExecuteSql({"COMMIT"}));
+        EXPECT_GT(GetTime() - start_time, kLogDelay / 2);
+      });
+    }
+  }
+}
+
+TEST(LockingTransaction, AllResultsHoldAtOneConfirmedState) {
+  RunWithItems([](TestCluster& cluster) {
+    SlowCommits commits(cluster);
+    commits.StartCommit("UPDATE items SET value = 1");
+    SleepFor(kLogDelay / 2);
+    commits.StartCommit("UPDATE items SET value = 0 WHERE id = 1");
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK_AND_ASSIGN(const QueryResult first,
+                         client.ExecuteSql({"BEGIN IMMEDIATE", kReadFirst}));
+    const Lsn initial_lsn = first.response.token.lsn;
+    while (QueryInteger(cluster, kReadSecond) == 0) SleepFor(5ms);
+    // The confirmed state has this statement's result too, but no longer that of the first.
+    ASSERT_OK_AND_ASSIGN(const QueryResult second, client.ExecuteSql({kReadSecond}));
+    EXPECT_EQ(second.response.token.lsn, initial_lsn + 2);
+  });
+}
+
+TEST(LockingTransaction, StatisticsAreThoseOfTheConfirmedState) {
+  RunWithItems([](TestCluster& cluster) {
+    SlowCommits commits(cluster);
+    commits.StartCommit("INSERT INTO items(value) SELECT 0 FROM items, items");
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK_AND_ASSIGN(const QueryResult result,
+                         client.ExecuteSql({"BEGIN IMMEDIATE", "SELECT 1 FROM items WHERE value"}));
+    EXPECT_EQ(result.steps.back().summary.rows_read, 2);
+  });
+}
+
+TEST(LockingTransaction, ShadowLeavesNoPragmaInThePool) {
+  RunWithItems([](TestCluster& cluster) {
+    SlowCommits commits(cluster);
+    commits.StartCommit(kInsertItem);
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"PRAGMA foreign_keys = OFF"}));
+    ASSERT_OK(client.ExecuteSql({"BEGIN IMMEDIATE", kReadFirst}));
+    ASSERT_OK(client.ExecuteSql({"COMMIT"}));
+    std::list<Client> others;
+    for (int index = 0; index < 4; ++index) {
+      EXPECT_EQ(QueryInteger(others.emplace_back(cluster, "us-0", "db"),
+                             {"BEGIN", "PRAGMA foreign_keys"}),
+                1);
+    }
+  });
+}
+
+TEST(ConcurrentTransaction, OpenTransactionsBlockNobodyAndKeepTheirRowids) {
+  for (const std::string suffix : {"", "AUTOINCREMENT"}) {
+    RunWithItems([&](TestCluster& cluster) {
+      ASSERT_OK(
+          cluster.ExecuteSql("us-0", {"CREATE TABLE t(id INTEGER PRIMARY KEY " + suffix + ", v)"}));
+      const std::string insert = "INSERT INTO t(v) VALUES (random()) RETURNING id";
+      Client first(cluster, "us-0", "db");
+      Client second(cluster, "us-0", "db");
+      EXPECT_EQ(QueryInteger(first, {"BEGIN CONCURRENT", insert}), 1);
+      const int64_t value = QueryInteger(first, {"SELECT v FROM t WHERE id = 1"});
+      EXPECT_EQ(QueryInteger(second, {"BEGIN CONCURRENT TRANSACTION", insert}), 2);
+      EXPECT_EQ(QueryInteger(cluster, insert), 3);
+      EXPECT_EQ(QueryInteger(first, {insert}), 4);
+      ASSERT_OK(second.ExecuteSql({"COMMIT"}));
+      EXPECT_EQ(QueryInteger(first, {"COMMIT", "SELECT last_insert_rowid()"}), 4);
+      EXPECT_EQ(QueryInteger(cluster, "SELECT sum(id) FROM t"), 10);
+      EXPECT_EQ(QueryInteger(cluster, "SELECT v FROM t WHERE id = 1"), value);
+
+      // Without an open transaction, the rowids are SQLite's.
+      EXPECT_EQ(QueryInteger(first, {"BEGIN CONCURRENT", insert}), 5);
+      ASSERT_OK(first.ExecuteSql({"ROLLBACK", "DELETE FROM t"}));
+      EXPECT_EQ(QueryInteger(first, {"BEGIN CONCURRENT", insert}), suffix.empty() ? 1 : 5);
+    });
+  }
+}
+
+TEST(ConcurrentTransaction, ChangedResultIsAConflictThatCommitsNothing) {
+  const std::pair<std::string, std::string> cases[] = {
+      {kReadFirst, "UPDATE items SET value = 5 WHERE id = 1"},
+      {kCountItems, kInsertItem},
+      {"UPDATE items SET value = 9 WHERE id = 1", "DELETE FROM items WHERE id = 1"},
+      {"INSERT INTO items VALUES (7, 0)", "INSERT INTO items VALUES (7, 0)"},
+      {kInsertReturning, "INSERT INTO items VALUES (3, 0)"},
+      {"SELECT * FROM items", "ALTER TABLE items ADD COLUMN other"},
+  };
+  for (const auto& [sql, other_sql] : cases) {
+    for (const std::string last_sql : {"COMMIT", "CREATE TABLE other(value)"}) {
+      SCOPED_TRACE(fmt::format("{} before {}", sql, last_sql));
+      RunWithItems([&](TestCluster& cluster) {
+        SetConcurrentMode(cluster);
+        Client client(cluster, "us-0", "db");
+        ASSERT_OK(client.ExecuteSql({"BEGIN IMMEDIATE", sql}));
+        ASSERT_OK(client.ExecuteSql({"UPDATE items SET value = 1 WHERE id = 2"}));
+        ASSERT_OK(cluster.ExecuteSql("us-0", {other_sql}));
+        EXPECT_EQ(GetErrorCode(client, last_sql), "SQLITE_BUSY_SNAPSHOT");
+        if (last_sql != "COMMIT") {
+          EXPECT_EQ(GetErrorCode(client, kInsertItem), "SQLITE_BUSY_SNAPSHOT");
+        }
+        ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+        EXPECT_EQ(GetErrorCode(client, "ROLLBACK"), "");
+        EXPECT_EQ(QueryInteger(client, {kReadSecond}), 0);
+      });
+    }
+  }
+}
+
+TEST(ConcurrentTransaction, GuardedStepReportsTheConflict) {
+  RunWithItems([](TestCluster& cluster) {
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kCountItems}));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    using enum ConditionTerm::Kind;
+    const Step step{.sql = "CREATE TABLE other(value)", .condition = {{kIsAutocommit}, {kNot}}};
+    ASSERT_OK_AND_ASSIGN(const QueryResult result, client.SendRequest({{{step, step}}}));
+    ASSERT_EQ(result.steps.size(), 1);
+    EXPECT_EQ(result.steps[0].error_code, "SQLITE_BUSY_SNAPSHOT");
+  });
+}
+
+TEST(ConcurrentTransaction, WithoutAWriteItKeepsItsSnapshotUnlessAReadNeedsANewerOne) {
+  RunWithItems([](TestCluster& cluster) {
+    SetConcurrentMode(cluster);
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN"}));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 1"}));
+    EXPECT_EQ(QueryInteger(client, {kReadFirst}), 1);
+    ASSERT_OK_AND_ASSIGN(const QueryResult update,
+                         cluster.ExecuteSql("us-0", {"UPDATE items SET value = 2 WHERE id = 2"}));
+    EXPECT_EQ(QueryInteger(client, {kReadSecond}, {.min_token = update.response.token}), 2);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    SleepFor(20ms);
+    EXPECT_EQ(QueryInteger(client, {"/*+ max_staleness_ms=10 */" + kCountItems}), 3);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 3"}));
+    EXPECT_EQ(QueryInteger(client, {kReadFirst}), 1);
+    ASSERT_OK(client.ExecuteSql({"COMMIT"}));
+  });
+}
+
+TEST(ConcurrentTransaction, TakesTheLockForWhatItCannotRecord) {
+  const std::string large_sql = fmt::format("SELECT '{}'", std::string(kMiB, 'x'));
+  // The trigger makes the rowids of two tables alternate.
+  const std::string many_rowids_sql =
+      "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 20000) "
+      "INSERT INTO parents SELECT i FROM n";
+  for (const std::string& sql : {large_sql, many_rowids_sql, std::string("DROP TABLE parents")}) {
+    for (const bool is_first : {false, true}) {
+      RunWithItems([&](TestCluster& cluster) {
+        ASSERT_OK(cluster.ExecuteSql("us-0",
+                                     {"CREATE TABLE parents(value)", "CREATE TABLE children(value)",
+                                      "CREATE TRIGGER copy AFTER INSERT ON parents BEGIN "
+                                      "INSERT INTO children VALUES (new.value); END"}));
+        Client client(cluster, "us-0", "db");
+        if (is_first) {
+          ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kInsertItem, sql}));
+        } else {
+          ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kInsertItem}));
+          ASSERT_OK(client.ExecuteSql({sql}));
+        }
+        TaskGroup tasks;
+        tasks.SpawnTask([&] { EXPECT_EQ(QueryInteger(cluster, kInsertReturning), 4); });
+        SleepFor(1s);
+        EXPECT_EQ(QueryInteger(client, {kCountItems, "COMMIT", kCountItems}), 3);
+      });
+    }
+  }
+}
+
+TEST(ConcurrentTransaction, StreamedResultsAreValidated) {
+  for (const bool has_conflict : {false, true}) {
+    RunWithItems([&](TestCluster& cluster) {
+      Client client(cluster, "us-0", "db");
+      size_t chunk_count = 0;
+      const ResultSink sink{[&](std::string_view) {
+        ++chunk_count;
+        return Status();
+      }};
+      ASSERT_OK(client.ExecuteQuery(
+          {MakeProgram(
+              {"BEGIN CONCURRENT", "SELECT value, zeroblob(100000) FROM items", kInsertItem})},
+          &sink));
+      EXPECT_EQ(chunk_count, 2);
+      ASSERT_OK(cluster.ExecuteSql("us-0", {has_conflict ? "UPDATE items SET value = 1 WHERE id = 1"
+                                                         : "PRAGMA user_version = 1"}));
+      EXPECT_EQ(GetErrorCode(client, "COMMIT"), has_conflict ? "SQLITE_BUSY_SNAPSHOT" : "");
+    });
+  }
+}
+
+TEST(ConcurrentTransaction, SlowTransactionDoesNotStarve) {
+  for (const bool has_concurrent_rival : {false, true}) {
+    RunWithItems([&](TestCluster& cluster) {
+      const auto try_increment = [&](Duration delay) {
+        Client client(cluster, "us-0", "db");
+        const int64_t value = QueryInteger(client, {"BEGIN CONCURRENT", kReadFirst});
+        SleepFor(delay);
+        return client
+            .ExecuteSql(
+                {fmt::format("UPDATE items SET value = {} WHERE id = 1", value + 1), "COMMIT"})
+            .has_value();
+      };
+      int64_t increment_count = 1;
+      bool is_finished = false;
+      TaskGroup tasks;
+      tasks.SpawnTask([&] {
+        while (!is_finished) {
+          increment_count +=
+              has_concurrent_rival
+                  ? try_increment(0ms)
+                  : cluster.ExecuteSql("us-0", {"UPDATE items SET value = value + 1"}).has_value();
+        }
+      });
+      int attempt_count = 1;
+      while (!try_increment(500ms) && attempt_count < 10) ++attempt_count;
+      is_finished = true;
+      tasks.JoinAll();
+      EXPECT_EQ(attempt_count, 4);
+      EXPECT_EQ(QueryInteger(cluster, kReadFirst), increment_count);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace wakedb
