@@ -34,6 +34,8 @@ class HranaFrontend final : public TestFrontend {
 }  // namespace
 
 void AddHranaFrontend(TestClusterOptions& options) {
+  // No driver sends its time, which the guarantees require after a pause that both clocks miss.
+  options.sends_request_time = false;
   HranaOptions hrana{.idle_transaction_timeout = options.database.idle_transaction_timeout};
   if (DrawOneIn(2)) hrana.stream_idle_timeout = 500ms;
   // One database can use half of them, which is one per application on HTTP.
