@@ -117,6 +117,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Page faults and the allocator](allocator.md)
 - [Admission control](admission-control.md)
 - [Charging resources to databases](resource-ledger.md)
+- [Large peer messages](large-peer-messages.md)
 - [One memory budget for requests, log tails and transfers](memory-budget.md)
 - [Isolating a tenant that uses much CPU](tenant-isolation.md)
 

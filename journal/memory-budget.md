@@ -55,7 +55,8 @@ A read, a wake of a sleeping database and a commit to a tail below 256 KiB touch
 - Tails below 256 KiB, the index of a tail's changes, and flushed records that an old snapshot keeps are only part of the resident set.
 - A transfer's reservation is an estimate, and is capped at a quarter of the limit.
 - A flush that stalls in a GET keeps its buffers until that GET times out.
-- Above 90%, takeovers that must flush run one at a time on a small node.
+- Takeovers under pressure are slower, because fewer log chunks stay in memory and those above 90% must flush, one at a time on a small node.
+  The 24 takeovers of core-90, at 83%, took 6.2 s instead of 3.8 s in two concurrent runs, and 6.6 to 6.8 s in three others. A larger share of `local_takeovers` should recover that, and was not tried.
 - Above 78%, a node writes more and smaller layers: about 200 for the 620 writes of core-110.
 
 ## Tests

@@ -1,5 +1,6 @@
 #include "cluster/peer_connection.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
@@ -8,6 +9,8 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kMaxQueuedSize = 4 * kMiB;
+constexpr size_t kMaxWholePayloadSize = 1 * kMiB;
+constexpr size_t kPartSize = 128 * kKiB;
 constexpr size_t kMaxRetainedBufferSize = 256 * kKiB;
 constexpr size_t kReadSize = 64 * kKiB;
 constexpr int kPingsPerTimeout = 6;
@@ -46,11 +49,40 @@ Error PeerConnection::ServeFrames(const FrameHandler& handle_frame,
 
 Status PeerConnection::SendFrame(const Frame& frame, TimePoint deadline,
                                  const std::stop_token& stop_token) {
+  if (frame.payload.size() > kMaxWholePayloadSize && peer_.GetFormatLevel() >= FormatLevel::kV4)
+    return SendFrameInParts(frame, deadline, stop_token);
+  return SendWholeFrame(frame, deadline, stop_token);
+}
+
+Status PeerConnection::SendFrameInParts(Frame frame, TimePoint deadline,
+                                        const std::stop_token& stop_token) {
+  RETURN_IF_ERROR(ValidatePayloadSize(frame.payload.size(), kMaxSplitPayloadSize));
+  if (!part_sender_.AcquirePermit(deadline, stop_token)) {
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+    return MakeError(ErrorCode::kUnavailable, "send queue to node {} is full", peer_.id);
+  }
+  const absl::Cleanup release_permit = [&] { part_sender_.ReleasePermit(); };
+  Frame part{FrameType::kPart, frame.stream_number, {}, std::to_underlying(frame.type)};
+  Status status;
+  for (; status && frame.payload.size() > kPartSize; frame.payload.remove_prefix(kPartSize)) {
+    part.payload = frame.payload.substr(0, kPartSize);
+    status = SendWholeFrame(part, deadline, stop_token);
+  }
+  if (status) status = SendWholeFrame(frame, deadline, stop_token);
+  if (!status) SendControlFrame({FrameType::kPart, frame.stream_number});
+  return status;
+}
+
+Status PeerConnection::SendWholeFrame(const Frame& frame, TimePoint deadline,
+                                      const std::stop_token& stop_token) {
   RETURN_IF_ERROR(ValidatePayloadSize(frame.payload.size()));
   std::unique_lock lock(mutex_);
-  const bool was_full = output_.size() >= kMaxQueuedSize;
-  if (!output_taken_.WaitUntil(lock, deadline,
-                               [&] { return closing_ || output_.size() < kMaxQueuedSize; })) {
+  // The queue holds one part at a time, so another frame waits for at most two.
+  const auto is_full = [&] {
+    return output_.size() >= kMaxQueuedSize || (frame.type == FrameType::kPart && has_queued_part_);
+  };
+  const bool was_full = is_full();
+  if (!output_taken_.WaitUntil(lock, deadline, [&] { return closing_ || !is_full(); })) {
     return MakeError(ErrorCode::kUnavailable, "send queue to node {} is full", peer_.id);
   }
   if (closing_) return MakeError(ErrorCode::kUnavailable, "connection to node {} ended", peer_.id);
@@ -112,6 +144,7 @@ void PeerConnection::EnqueueFrame(const Frame& frame) {
     --deferred_pong_count_;
   }
   if (frame.type == FrameType::kPing) ++ping_count_;
+  has_queued_part_ |= frame.type == FrameType::kPart;
   has_queued_pong_ |= frame.type == FrameType::kPong;
   output_queued_.NotifyOne();
   if (is_monitor_idle_ && !is_liveness_frame) monitor_wakeup_.NotifyOne();
@@ -135,6 +168,18 @@ void PeerConnection::AbortConnection(Status cause) {
   monitor_wakeup_.NotifyAll();
 }
 
+Status PeerConnection::DispatchFrame(Frame frame, const FrameHandler& handle_frame) {
+  if (frame.type == FrameType::kPart) return assembler_.AddPart(frame);
+  if (!assembler_.IsLastPart(frame)) return handle_frame(frame);
+  const Result<std::string> payload = assembler_.TakePayload(frame);
+  if (!payload) {
+    SendControlFrame({FrameType::kError, frame.stream_number, SerializeValue(payload.error())});
+    return {};
+  }
+  frame.payload = *payload;
+  return handle_frame(frame);
+}
+
 Status PeerConnection::ReadFrames(const FrameHandler& handle_frame) {
   std::array<char, kReadSize> buffer;
   std::string input;
@@ -149,7 +194,7 @@ Status PeerConnection::ReadFrames(const FrameHandler& handle_frame) {
       if (!frame) break;
       if (frame->type == FrameType::kPing) SendControlFrame({FrameType::kPong});
       if (frame->type == FrameType::kPong) HandlePong();
-      if (frame->type > FrameType::kPong) RETURN_IF_ERROR(handle_frame(*frame));
+      if (frame->type > FrameType::kPong) RETURN_IF_ERROR(DispatchFrame(*frame, handle_frame));
     }
     has_partial_frame_ = !remaining.empty();
     if (!has_partial_frame_) {
@@ -171,7 +216,7 @@ Status PeerConnection::WriteFrames() {
       output_queued_.WaitUntil(lock, kNoDeadline, [&] { return closing_ || !output_.empty(); });
       if (output_.empty()) return {};
       batch.swap(output_);
-      has_queued_pong_ = false;
+      has_queued_pong_ = has_queued_part_ = false;
       output_taken_.NotifyAll();
     }
     RETURN_IF_ERROR(socket_->WriteBytes(batch, kNoDeadline));
@@ -184,7 +229,7 @@ Status PeerConnection::WriteFrames() {
 Status PeerConnection::MonitorLiveness(const std::function<bool()>& is_in_use) {
   std::unique_lock lock(mutex_);
   const auto needs_ping = [&] {
-    return unanswered_ping_count_ > 0 || has_partial_frame_ || is_in_use();
+    return unanswered_ping_count_ > 0 || has_partial_frame_ || has_queued_part_ || is_in_use();
   };
   while (!end_cause_) {
     is_monitor_idle_ = !needs_ping();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/peer_frame.h"
+#include "cluster/frame_assembler.h"
 #include "cluster/peer_handshake.h"
 #include "runtime/sync.h"
 
@@ -20,7 +20,7 @@ class PeerConnection {
   Error ServeFrames(const FrameHandler& handle_frame, const std::function<bool()>& is_in_use);
 
   // Suspends while the send queue is full, and then fails if `stop_token` is stopped. After an
-  // error the frame was not queued.
+  // error the frame is never handled. A large one is sent in parts, which other frames pass.
   Status SendFrame(const Frame& frame, TimePoint deadline, const std::stop_token& stop_token = {});
   // Never suspends. For small frames whose number is bounded by other traffic.
   void SendControlFrame(const Frame& frame);
@@ -37,6 +37,9 @@ class PeerConnection {
   uint64_t GetReceivedByteCount() const { return received_byte_count_; }
 
  private:
+  Status SendFrameInParts(Frame frame, TimePoint deadline, const std::stop_token& stop_token);
+  Status SendWholeFrame(const Frame& frame, TimePoint deadline, const std::stop_token& stop_token);
+  Status DispatchFrame(Frame frame, const FrameHandler& handle_frame);
   Status ReadFrames(const FrameHandler& handle_frame);
   Status WriteFrames();
   Status MonitorLiveness(const std::function<bool()>& is_in_use);
@@ -48,11 +51,15 @@ class PeerConnection {
   const NodeInfo peer_;
   const Duration ping_interval_;
   const Duration silence_timeout_;
-  // Only the socket's worker uses these four.
+  // Only the socket's worker uses these five.
+  FrameAssembler assembler_;
   uint64_t received_byte_count_ = 0;
   int unanswered_ping_count_ = 0;
   bool has_partial_frame_ = false;
   TimePoint pause_end_time_ = GetRuntime().DetectLastPauseEnd();
+
+  // Held while a frame is sent in parts.
+  Semaphore part_sender_{1};
 
   std::mutex mutex_;
   ConditionVariable output_queued_;
@@ -67,6 +74,7 @@ class PeerConnection {
   // One more than `ping_count_` after the last pause, so one of that many pongs was queued later.
   uint64_t required_pong_count_ = 0;
   bool has_queued_pong_ = false;
+  bool has_queued_part_ = false;
   bool is_monitor_idle_ = false;
   bool closing_ = false;
   std::optional<Error> end_cause_;

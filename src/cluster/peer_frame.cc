@@ -13,10 +13,10 @@ uint64_t ComputeFrameChecksum(std::string_view frame_start, std::string_view pay
 
 }  // namespace
 
-Status ValidatePayloadSize(size_t payload_size) {
-  if (payload_size <= kMaxFramePayloadSize) return {};
+Status ValidatePayloadSize(size_t payload_size, size_t max_size) {
+  if (payload_size <= max_size) return {};
   return MakeError(ErrorCode::kLimitExceeded, "peer message of {} bytes exceeds the limit of {}",
-                   payload_size, kMaxFramePayloadSize);
+                   payload_size, max_size);
 }
 
 void AppendFrame(std::string& output, const Frame& frame) {

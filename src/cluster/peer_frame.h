@@ -19,9 +19,14 @@ enum class FrameType : uint8_t {
   kCredit,   // The number of bytes that the receiver of messages has consumed.
   kCancel,   // The caller is gone.
   kDrain,    // The caller must send no further request, and close after the last response.
+  // Format level 4. More of the payload of this stream's next frame of the type in `method`.
+  kPart,
 };
 
 inline constexpr size_t kMaxFramePayloadSize = 64 * kMiB;
+// Of a frame with its parts. It fits the largest request body and the stored SQL that it expands
+// to.
+inline constexpr size_t kMaxSplitPayloadSize = 160 * kMiB;
 
 struct Frame {
   FrameType type = FrameType::kPing;
@@ -33,8 +38,8 @@ struct Frame {
   bool operator==(const Frame&) const = default;
 };
 
-// Fails with kLimitExceeded if `payload_size` exceeds kMaxFramePayloadSize.
-Status ValidatePayloadSize(size_t payload_size);
+// Fails with kLimitExceeded if `payload_size` exceeds `max_size`.
+Status ValidatePayloadSize(size_t payload_size, size_t max_size = kMaxFramePayloadSize);
 
 void AppendFrame(std::string& output, const Frame& frame);
 

@@ -119,9 +119,9 @@ class PeerNetwork {
 
   // Returns the handler's response or error. A transport failure or timeout is kUnavailable if the
   // handler did not and will not run, and otherwise kOutcomeUnknown. Never sends a request twice.
-  // A request, response, chunk or channel message has at most 64 MiB. An error from `chunk_sink`
-  // cancels the call and is returned, as kOutcomeUnknown if it was retryable. A call to a peer that
-  // is known to be unreachable fails without suspending.
+  // A message has at most 64 MiB, or 160 MiB as a request to a node of format level 4. An error
+  // from `chunk_sink` cancels the call and is returned, as kOutcomeUnknown if it was retryable. A
+  // call to a peer that is known to be unreachable fails without suspending.
   virtual Result<std::string> CallPeer(const NodeInfo& node, PeerMethod method,
                                        std::string_view request, TimePoint deadline,
                                        const ByteSink* chunk_sink,

@@ -23,7 +23,7 @@ class PeerNetworkTest : public testing::Test {
   void RunTest(const std::function<void(Simulation&)>& test, uint64_t seed = 1) {
     RunSimulation(seed, [&](Simulation& simulation) {
       StartServer(simulation);
-      client_ = StartPeerNetwork({.id = "client"}, client_options_).value();
+      client_ = StartPeerNetwork(client_node_, client_options_).value();
       test(simulation);
     });
   }
@@ -54,6 +54,7 @@ class PeerNetworkTest : public testing::Test {
     return client_->OpenChannel(server_node_, kNoDeadline).value();
   }
 
+  NodeInfo client_node_{.id = "client"};
   NodeInfo server_node_{.id = "server", .region = "far", .peer_address = {"server", 7000}};
   PeerNetworkOptions server_options_{.cluster_secret = "secret"};
   PeerNetworkOptions client_options_ = server_options_;
@@ -93,6 +94,97 @@ TEST_F(PeerNetworkTest, ReturnsResponsesAndErrors) {
     server_->SetCallHandler(kMethod,
                             [](auto, const auto&) { return MakeError(ErrorCode::kFenced, "x"); });
     EXPECT_ERROR(CallServer(), ErrorCode::kFenced, "x");
+  });
+}
+
+class SplitFrameTest : public PeerNetworkTest {
+ protected:
+  SplitFrameTest() {
+    client_node_.incarnation = server_node_.incarnation = MakeIncarnation({}, FormatLevel::kV4);
+  }
+
+  static std::string GeneratePayload(size_t size) {
+    std::string payload;
+    while (payload.size() < size) payload += std::to_string(GenerateRandom());
+    payload.resize(size);
+    return payload;
+  }
+};
+
+TEST_F(SplitFrameTest, RequestMayExceedAFrame) {
+  RunTest([&](Simulation&) {
+    server_->SetCallHandler(kMethod, [](std::string_view request, const auto&) {
+      return std::to_string(request.size());
+    });
+    EXPECT_EQ(CallServer(std::string(65 * kMiB, 'x')).value(), std::to_string(65 * kMiB));
+    EXPECT_ERROR(CallServer(std::string(160 * kMiB + 1, 'x')), ErrorCode::kLimitExceeded);
+  });
+}
+
+TEST_F(SplitFrameTest, ConcurrentCallsOfRandomSizesKeepTheirPayloadsIfOthersTimeOut) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    RunTest(
+        [&](Simulation& simulation) {
+          simulation.SetLinkBandwidth("main", "server", 20 * kMiB);
+          EXPECT_OK(RunConcurrently(24, 4, [&](size_t index) {
+            const std::string request =
+                GeneratePayload(GenerateRandom() % 24 * 128 * kKiB + GenerateRandom() % 3);
+            const bool may_time_out = index % 3 == 0;
+            const auto response = CallServer(request, may_time_out ? AddJitter(100ms) : 1min);
+            EXPECT_TRUE(response ? *response == request : may_time_out);
+            return Status();
+          }));
+        },
+        seed);
+  }
+}
+
+TEST_F(SplitFrameTest, SmallCallsPassALargeRequestAndItsResponse) {
+  RunTest([&](Simulation& simulation) {
+    simulation.SetLinkBandwidth("main", "server", 4 * kMiB);
+    simulation.SetLinkBandwidth("server", "main", 4 * kMiB);
+    const std::string request = GeneratePayload(20 * kMiB);
+    bool is_finished = false;
+    TaskGroup large_call;
+    large_call.SpawnTask([&] {
+      EXPECT_TRUE(CallServer(request) == request);
+      is_finished = true;
+    });
+    // Either transfer takes 5 s.
+    for (; !is_finished; SleepFor(100ms)) EXPECT_OK(CallServer("small", 500ms));
+  });
+}
+
+TEST_F(SplitFrameTest, RequestThatEndsEarlyOrLacksMemoryNeverRuns) {
+  RunTest([&](Simulation& simulation) {
+    simulation.SetLinkBandwidth("main", "server", 4 * kMiB);
+    EXPECT_ERROR(CallServer(std::string(20 * kMiB, 'x'), 1s), ErrorCode::kUnavailable);
+    MemoryBudget* budget = nullptr;
+    server_->SetCallHandler(PeerMethod::kMembership, [&](auto, const auto&) {
+      budget = &GetRuntime().GetMemoryBudget();
+      return std::string();
+    });
+    ASSERT_OK(client_->CallPeer(server_node_, PeerMethod::kMembership, "", kNoDeadline, nullptr));
+    EXPECT_EQ(budget->SumReservedBytes(), 0);
+    server_->SetCallHandler(PeerMethod::kMembership, [](auto, const auto&) {
+      GetRuntime().GetMemoryBudget().SetLimit(16 * kMiB);
+      return std::string();
+    });
+    ASSERT_OK(client_->CallPeer(server_node_, PeerMethod::kMembership, "", kNoDeadline, nullptr));
+    EXPECT_ERROR(CallServer(std::string(20 * kMiB, 'x')), ErrorCode::kOverloaded, "memory_limit");
+    EXPECT_EQ(execution_count_, 0);
+    EXPECT_OK(CallServer(std::string(2 * kMiB, 'x')));
+  });
+}
+
+TEST_F(SplitFrameTest, SenderOfPartsNoticesASilentPeer) {
+  RunTest([&](Simulation& simulation) {
+    ASSERT_OK(CallServer());
+    SleepFor(5s);
+    simulation.SetLinkBlocked("main", "server", true);
+    const TimePoint start_time = GetTime();
+    EXPECT_ERROR(CallServer(std::string(20 * kMiB, 'x')), ErrorCode::kUnavailable);
+    EXPECT_LT(GetTime() - start_time, 3s);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "database/replication/send_window.h"
 
+#include "database/replication/record_fragments.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -55,8 +56,8 @@ TEST(SendWindow, TakesNoRoundTripFromAnUpdateWithoutRecords) {
 }
 
 // Also F3: the probe replies must exclude the subscription that is behind.
-TEST(SendWindow, DatabaseThatOutrunsTheLinkFallsBehindAlone) {
-  RunSimulation(1, [](Simulation& simulation) {
+void OutrunLink(size_t commit_bytes, Duration commit_interval) {
+  RunSimulation(1, [&](Simulation& simulation) {
     TestCluster cluster(simulation, {.regions = {"us", "eu"}, .nodes_per_region = 1});
     simulation.SetLinkBandwidth("us-0", "eu-0", 512 * kKiB);
     const auto execute_on_hot = [&](const std::string& node_id, const std::string& sql) {
@@ -74,9 +75,10 @@ TEST(SendWindow, DatabaseThatOutrunsTheLinkFallsBehindAlone) {
     group.SpawnTask([&] {
       // About three times the link's bandwidth.
       while (GetTime() < end_time) {
-        const QueryResult write =
-            execute_on_hot("us-0", "REPLACE INTO items VALUES (1, randomblob(80000))");
+        const QueryResult write = execute_on_hot(
+            "us-0", fmt::format("REPLACE INTO items VALUES (1, randomblob({}))", commit_bytes));
         acknowledged_lsns[GetTime()] = write.response.token.lsn;
+        SleepFor(commit_interval);
       }
     });
     group.SpawnTask([&] {
@@ -94,6 +96,65 @@ TEST(SendWindow, DatabaseThatOutrunsTheLinkFallsBehindAlone) {
     }
     // No read waited or was forwarded.
     EXPECT_LT(ToMilliseconds(max_latency), 1);
+  });
+}
+
+TEST(SendWindow, DatabaseThatOutrunsTheLinkFallsBehindAlone) { OutrunLink(80000, 0s); }
+
+TEST(SendWindow, LargeCommitsDelayNoOtherDatabase) { OutrunLink(3 * kMiB, 2s); }
+
+// On the slower link, flushes overtake records that are partly sent.
+TEST(SendWindow, ReplicaReceivesLargeCommitsAtEveryFormatLevel) {
+  for (const FormatLevel level : {FormatLevel::kV3, FormatLevel::kV4}) {
+    for (const uint64_t bytes_per_second : {2 * kMiB, 200 * kMiB}) {
+      RunSimulation(1, [&](Simulation& simulation) {
+        TestCluster cluster(simulation,
+                            {.regions = {"us", "eu"},
+                             .nodes_per_region = 1,
+                             .get_format_level = [&](const std::string&) { return level; }});
+        simulation.SetLinkBandwidth("us-0", "eu-0", bytes_per_second);
+        ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+        ASSERT_EQ(cluster.CountOnReplica({500ms}), 0);
+        for (size_t index = 0; index < 24; ++index) {
+          ASSERT_OK(cluster.ExecuteSql(
+              "us-0", {fmt::format("INSERT INTO items(value) VALUES (randomblob({}))",
+                                   index % 3 == 0 ? 100 : GenerateRandom() % (3 * kMiB))}));
+        }
+        SleepFor(500ms);
+        EXPECT_EQ(cluster.CountOnReplica({500ms}), 24);
+        const std::string sql = "SELECT sum(unicode(hex(substr(value, -1))) * id) FROM items";
+        EXPECT_EQ(cluster.ExecuteSql("eu-0", {sql}, {500ms}).value().GetInteger(),
+                  cluster.ExecuteSql("us-0", {sql}).value().GetInteger());
+      });
+    }
+  }
+}
+
+TEST(RecordAssembler, RestoresARecordAndRefusesAFragmentThatDoesNotContinueIt) {
+  RunSimulation(1, [](Simulation&) {
+    for (int round = 0; round < 200; ++round) {
+      LogRecord record{.commit = {.lsn = 7}};
+      for (size_t size = kFragmentBytes + 1 + GenerateRandom() % 4 * kFragmentBytes / 2;
+           record.payload.size() < size;)
+        record.payload += std::to_string(GenerateRandom());
+      RecordAssembler assembler;
+      // An abandoned record.
+      ASSERT_OK(assembler.AddFragment(EncodeFragment(1, record, 0)));
+      Result<RecordRef> assembled;
+      for (size_t offset = 0; offset < record.payload.size(); offset += kFragmentBytes) {
+        const FragmentMessage fragment = EncodeFragment(1, record, offset);
+        FragmentMessage damaged = fragment;
+        const uint64_t change = 1 + GenerateRandom() % 100;
+        if (round % 3 == 0) damaged.offset += change;
+        if (round % 3 == 1) damaged.payload_bytes = offset == 0 ? UINT64_MAX / change : change;
+        if (round % 3 == 2) damaged.part.resize(damaged.part.size() / (1 + change));
+        EXPECT_ERROR(assembler.AddFragment(damaged), ErrorCode::kCorrupt);
+        assembled = assembler.AddFragment(fragment);
+        ASSERT_OK(assembled);
+        EXPECT_EQ(*assembled != nullptr, offset + kFragmentBytes >= record.payload.size());
+      }
+      EXPECT_TRUE(**assembled == record);
+    }
   });
 }
 

@@ -1,6 +1,7 @@
 #include "tests/fuzz/targets.h"
 
 #include "cluster/peer_frame.h"
+#include "database/replication/record_fragments.h"
 #include "server/hrana/baton.h"
 #include "server/hrana/request_decoder.h"
 #include "server/hrana/stream_url.h"
@@ -62,12 +63,26 @@ void ParseFrameBytes() {
   CheckStep(parsed == frame, "ParseFrame");
 }
 
+void AssembleRecord() {
+  static const LogRecord record{.payload = std::string(kFragmentBytes + 1, 'x')};
+  RecordAssembler assembler;
+  Result<RecordRef> assembled;
+  for (const size_t offset : {size_t{0}, kFragmentBytes}) {
+    const auto fragment = DeserializeValue<FragmentMessage>(
+        InterceptPayload("fragment", SerializeValue(EncodeFragment(1, record, offset))),
+        "fragment");
+    if (fragment) assembled = assembler.AddFragment(*fragment);
+  }
+  CheckStep(assembled && *assembled && **assembled == record, "AddFragment");
+}
+
 // Needs no node, so it runs far more inputs per second than the other targets.
 void RunTextTarget() {
   DecodeHranaJson(kSamplePipeline);
   DecodeHranaJson(kSampleCursor);
   for (const std::string& message : MakeSampleMessages()) DecodeHranaJson(message);
   ParseFrameBytes();
+  if (!HasReplacedPayload()) AssembleRecord();
   if (!HasReplacedPayload()) VerifyTokens();
 }
 
@@ -76,7 +91,8 @@ void RunTextTarget() {
 const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
   static const std::map<std::string, FuzzTarget> targets = {
       {"text",
-       {RunTextTarget, {"json", "key", "claims", "jwt", "baton", "stream URL", "frame bytes"}}},
+       {RunTextTarget,
+        {"json", "key", "claims", "jwt", "baton", "stream URL", "frame bytes", "fragment"}}},
       {"layer", {RunLayerTarget, {"page", "WKLY", "block"}}},
       {"cache", {RunCacheTarget, {"WKDC"}}},
       {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},

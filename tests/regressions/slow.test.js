@@ -1,7 +1,7 @@
 import { registerScripts } from "./support/runner.js";
 
 // Whether these open bugs show depends on timing or on the machine.
-const intermittentBugIds = ["core-74", "ops-112", "sql-122"];
+const intermittentBugIds = ["ops-112", "sql-122"];
 
 // Those above one minute, longest first. The list only orders them.
 const longestScripts = [

@@ -69,6 +69,27 @@ struct UpdateMessage {
   WAKEDB_FIELDS(id, changes)
 };
 
+// Format level 4. A part of the subscription's next record, which is too large for an update.
+struct FragmentMessage {
+  SubscriptionId id = 0;
+  // Of the part in the record's payload, and the size of that payload.
+  uint64_t offset = 0;
+  uint64_t payload_bytes = 0;
+  // A zstd frame of the LogRecord, with only that part as its payload.
+  std::string part;
+
+  WAKEDB_FIELDS(id, offset, payload_bytes, part)
+};
+
+// Precedes a probe if fragments have arrived since the previous one.
+struct FragmentReportMessage {
+  SubscriptionId id = 0;
+  // Since the subscription's start.
+  uint64_t fragment_count = 0;
+
+  WAKEDB_FIELDS(id, fragment_count)
+};
+
 // A replica's usage since its last report. It is never sent again.
 struct UsageMessage {
   SubscriptionId id = 0;
@@ -77,7 +98,9 @@ struct UsageMessage {
   WAKEDB_FIELDS(id, usage)
 };
 
-using SubscriberMessage = std::variant<SubscribeMessage, EndMessage, ProbeMessage, UsageMessage>;
-using PublisherMessage = std::variant<UpdateMessage, EndMessage, ProbeReplyMessage>;
+using SubscriberMessage =
+    std::variant<SubscribeMessage, EndMessage, ProbeMessage, UsageMessage, FragmentReportMessage>;
+using PublisherMessage =
+    std::variant<UpdateMessage, EndMessage, ProbeReplyMessage, FragmentMessage>;
 
 }  // namespace wakedb

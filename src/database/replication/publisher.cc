@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "database/replication/messages.h"
 #include "database/replication/probe_history.h"
+#include "database/replication/record_fragments.h"
 #include "database/replication/send_window.h"
 #include "database/replication/update_encoder.h"
 #include "storage/generation.h"
@@ -42,6 +43,7 @@ class Subscription final : public PrimaryObserver {
       : id_(request.id),
         primary_(std::move(primary)),
         queue_(std::move(queue)),
+        sends_fragments_(peer.GetFormatLevel() >= FormatLevel::kV4),
         sent_lsn_(request.applied_lsn),
         // A report waits for the next probe.
         window_(2 * node.options.replica_probe_interval),
@@ -71,12 +73,15 @@ class Subscription final : public PrimaryObserver {
     const std::lock_guard lock(mutex_);
     lag_seconds.Observe(ToSeconds(window_.GetLag(GetTime())));
     status_.applied_token.lsn = applied_lsn;
-    window_.RecordReport(applied_lsn, GetTime(), min_round_trip);
+    window_.RecordReport(applied_lsn, GetTime(), min_round_trip, reported_fragment_count_);
     NotifyChange();
   }
 
+  // It takes effect with the probe that follows.
+  void RecordFragmentReport(uint64_t fragment_count) { reported_fragment_count_ = fragment_count; }
+
   // Returns nothing if the replica has everything or the window is full.
-  std::optional<UpdateMessage> TakeNextUpdate() {
+  std::optional<PublisherMessage> TakeNextUpdate() {
     // The state of a takeover counts only once its claim is confirmed (T5).
     if (!sent_base_ && !primary_->HoldsClaim()) return std::nullopt;
     ExtendBacklog();
@@ -86,11 +91,13 @@ class Subscription final : public PrimaryObserver {
     const bool sends_base =
         next_base_ != sent_base_ && next_base_->commit.lsn <= backlog_start_lsn_;
     if (max_bytes == 0 || (backlog_.empty() && !sends_base)) return std::nullopt;
+    if (!sends_base && NeedsFragments(*backlog_.front())) return TakeNextFragment();
 
     // A base travels alone. The first report then measures the round trip without queueing.
     std::vector<RecordRef> records;
     for (const size_t start_bytes = backlog_bytes_;
-         !sends_base && !backlog_.empty() && start_bytes - backlog_bytes_ < max_bytes;
+         !sends_base && !backlog_.empty() && start_bytes - backlog_bytes_ < max_bytes &&
+         !NeedsFragments(*backlog_.front());
          backlog_.pop_front()) {
       backlog_bytes_ -= GetRecordBytes(*backlog_.front());
       records.push_back(std::move(backlog_.front()));
@@ -100,13 +107,33 @@ class Subscription final : public PrimaryObserver {
     if (sends_base) sent_base_ = next_base_;
     sent_lsn_ = backlog_start_lsn_ += records.size();
     lock.lock();
-    window_.RecordSend(sent_lsn_, update.changes.size(), GetTime());
+    window_.RecordSend(sent_lsn_, update.changes.size(), GetTime(), fragment_count_);
     return update;
   }
 
   bool HasSentUpdate() const { return sent_base_ != nullptr; }
 
  private:
+  bool NeedsFragments(const LogRecord& record) const {
+    return sends_fragments_ && record.payload.size() > kMaxWholeRecordBytes;
+  }
+
+  // The window then applies within a record, so the channel's other messages need not wait for it.
+  FragmentMessage TakeNextFragment() {
+    const LogRecord& record = *backlog_.front();
+    FragmentMessage fragment = EncodeFragment(id_, record, fragment_offset_);
+    fragment_offset_ += kFragmentBytes;
+    if (fragment_offset_ >= record.payload.size()) {
+      fragment_offset_ = 0;
+      backlog_bytes_ -= GetRecordBytes(record);
+      backlog_.pop_front();
+      sent_lsn_ = ++backlog_start_lsn_;
+    }
+    const std::lock_guard lock(mutex_);
+    window_.RecordSend(sent_lsn_, fragment.part.size(), GetTime(), ++fragment_count_);
+    return fragment;
+  }
+
   // Takes the new records before a flush removes them from the primary.
   void ExtendBacklog() {
     static auto& skip_count = RegisterCounter(
@@ -123,7 +150,7 @@ class Subscription final : public PrimaryObserver {
     if (reachable_lsn < base->commit.lsn) {
       if (sent_base_) skip_count.Increment();
       backlog_.clear();
-      backlog_bytes_ = 0;
+      backlog_bytes_ = fragment_offset_ = 0;
       backlog_start_lsn_ = base->commit.lsn;
       next_base_ = base;
     }
@@ -141,6 +168,7 @@ class Subscription final : public PrimaryObserver {
   const SubscriptionId id_;
   const std::shared_ptr<Primary> primary_;
   const std::shared_ptr<SendQueue> queue_;
+  const bool sends_fragments_;
   // Constant after construction.
   std::shared_ptr<UpdateEncoder> encoder_ = std::make_shared<UpdateEncoder>();
   // Used by the sender alone.
@@ -152,6 +180,11 @@ class Subscription final : public PrimaryObserver {
   std::deque<RecordRef> backlog_;
   Lsn backlog_start_lsn_ = sent_lsn_;
   size_t backlog_bytes_ = 0;
+  // The payload bytes of the first record of `backlog_` that have been sent.
+  size_t fragment_offset_ = 0;
+  uint64_t fragment_count_ = 0;
+  // Used by the receiver alone.
+  uint64_t reported_fragment_count_ = 0;
 
   std::mutex mutex_;
   SendWindow window_;
@@ -214,6 +247,12 @@ class Publisher {
   Status HandleMessage(const UsageMessage& message) {
     if (const auto subscription = FindSubscription(message.id))
       subscription->GetPrimary().AddReplicaUsage(message.usage);
+    return {};
+  }
+
+  Status HandleMessage(const FragmentReportMessage& message) {
+    if (const auto subscription = FindSubscription(message.id))
+      subscription->RecordFragmentReport(message.fragment_count);
     return {};
   }
 
@@ -282,7 +321,7 @@ class Publisher {
   Status SendChange(SubscriptionId id) {
     const std::shared_ptr<Subscription> subscription = FindSubscription(id);
     if (!subscription) return {};
-    if (std::optional<UpdateMessage> update = subscription->TakeNextUpdate()) {
+    if (std::optional<PublisherMessage> update = subscription->TakeNextUpdate()) {
       subscription->NotifyChange();
       return SendMessage(*std::move(update));
     }

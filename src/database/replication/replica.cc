@@ -45,12 +45,15 @@ void Replica::InstallBase(StoredSnapshot base) {
   NotifyProgress();
 }
 
+bool Replica::ReserveRecordBytes(size_t size_bytes) {
+  if (GetPages().TryReserveTail(size_bytes, TailAdmission::kReplica)) return true;
+  CloseForMemory();
+  return false;
+}
+
 Status Replica::ApplyRecords(const std::vector<RecordRef>& records) {
   const size_t added_bytes = SumMissingRecordBytes(records, applied_lsn_);
-  if (added_bytes > 0 && !GetPages().TryReserveTail(added_bytes, TailAdmission::kReplica)) {
-    CloseForMemory();
-    return {};
-  }
+  if (added_bytes > 0 && !ReserveRecordBytes(added_bytes)) return {};
   const PageNumber page_count = GetPages().GetVisibleSnapshot()->GetCommit().page_count;
   RETURN_IF_ERROR(ApplyMissingRecords(GetPages(), records));
   const SnapshotRef snapshot = GetPages().GetVisibleSnapshot();

@@ -24,6 +24,8 @@ class Replica final : public DatabaseCopy {
   // Skips the records that it already has. If the node lacks memory for the others, it applies none
   // and closes the replica.
   Status ApplyRecords(const std::vector<RecordRef>& records);
+  // Reserves memory for the next records, or closes the replica and returns false.
+  bool ReserveRecordBytes(size_t size_bytes);
   // Records that the applied state is fresh as of `time`. F7: if the owner's lease proves that, and
   // not the store, the proof ends at `lease_expiry`.
   void MarkFresh(TimePoint time, WallTime lease_expiry = WallTime::max());

@@ -10,17 +10,21 @@ constexpr size_t kMaxLimitBytes = 16 * kMiB;
 
 }  // namespace
 
-void SendWindow::RecordSend(Lsn last_lsn, size_t size, TimePoint now) {
-  unreported_.push_back({last_lsn, size, now, std::exchange(last_sent_lsn_, last_lsn) != last_lsn});
+void SendWindow::RecordSend(Lsn last_lsn, size_t size, TimePoint now, uint64_t fragment_count) {
+  const std::pair position(last_lsn, fragment_count);
+  unreported_.push_back(
+      {last_lsn, fragment_count, size, now, std::exchange(last_position_, position) != position});
   unreported_bytes_ += size;
 }
 
-void SendWindow::RecordReport(Lsn applied_lsn, TimePoint now, Duration& min_round_trip) {
+void SendWindow::RecordReport(Lsn applied_lsn, TimePoint now, Duration& min_round_trip,
+                              uint64_t fragment_count) {
   const size_t previous_bytes = unreported_bytes_;
   Duration round_trip{};
-  for (; !unreported_.empty() && unreported_.front().last_lsn <= applied_lsn;
+  for (; !unreported_.empty() && unreported_.front().last_lsn <= applied_lsn &&
+         unreported_.front().fragment_count <= fragment_count;
        unreported_.pop_front()) {
-    if (unreported_.front().has_new_lsn) round_trip = now - unreported_.front().send_time;
+    if (unreported_.front().has_records) round_trip = now - unreported_.front().send_time;
     unreported_bytes_ -= unreported_.front().size;
   }
   if (round_trip == Duration::zero()) return;

@@ -18,27 +18,31 @@ class SendWindow {
   explicit SendWindow(Duration tolerated_delay) : tolerated_delay_(tolerated_delay) {}
 
   size_t GetFreeBytes() const { return limit_bytes_ - std::min(limit_bytes_, unreported_bytes_); }
-  void RecordSend(Lsn last_lsn, size_t size, TimePoint now);
+  // `fragment_count` includes the fragments of all records so far.
+  void RecordSend(Lsn last_lsn, size_t size, TimePoint now, uint64_t fragment_count = 0);
   // `min_round_trip` is shared by the windows of one connection, because a busy subscription
   // alone never measures the link without its own queue.
-  void RecordReport(Lsn applied_lsn, TimePoint now, Duration& min_round_trip);
+  void RecordReport(Lsn applied_lsn, TimePoint now, Duration& min_round_trip,
+                    uint64_t fragment_count = 0);
   // The age of the oldest unreported update.
   Duration GetLag(TimePoint now) const;
 
  private:
   struct SentUpdate {
     Lsn last_lsn = 0;
+    uint64_t fragment_count = 0;
     size_t size = 0;
     TimePoint send_time;
     // False for an update with only a new base. The report of its predecessor covers it too, sooner
     // than one round trip.
-    bool has_new_lsn = true;
+    bool has_records = true;
   };
 
   const Duration tolerated_delay_;
   std::deque<SentUpdate> unreported_;
   size_t unreported_bytes_ = 0;
-  std::optional<Lsn> last_sent_lsn_;
+  // The LSN and the fragment count of the last send.
+  std::optional<std::pair<Lsn, uint64_t>> last_position_;
   // It starts small and doubles with each round trip until the first delayed report.
   size_t limit_bytes_ = 128 * kKiB;
   // When the current run of delayed reports began, if there is one.

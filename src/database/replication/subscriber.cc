@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/compression.h"
-#include "database/replication/messages.h"
+#include "database/replication/record_fragments.h"
 
 namespace wakedb {
 namespace {
@@ -20,7 +20,20 @@ constexpr Duration kMinProbeGap = 1ms;
 constexpr Duration kProbeGapPerSubscription = 2us;
 constexpr Duration kUsageReportInterval = 1s;
 
-Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
+Status ApplyConfirmedRecords(Replica& replica, const std::vector<RecordRef>& records) {
+  if (!records.empty()) replica.MarkConfirmed(records.back()->commit.lsn);
+  return replica.ApplyRecords(records);
+}
+
+Status ApplyUpdate(Replica& replica, RecordAssembler& assembler, const FragmentMessage& fragment) {
+  if (fragment.offset == 0 &&
+      !replica.ReserveRecordBytes(std::min(fragment.payload_bytes, kMaxUpdateBytes)))
+    return {};
+  ASSIGN_OR_RETURN(RecordRef record, assembler.AddFragment(fragment));
+  return record ? ApplyConfirmedRecords(replica, {std::move(record)}) : Status();
+}
+
+Status ApplyUpdate(Replica& replica, RecordAssembler& assembler, const UpdateMessage& update) {
   ASSIGN_OR_RETURN(const std::string changes, DecompressBytes(update.changes, kMaxUpdateBytes));
   ByteReader reader(changes);
   bool has_base = false;
@@ -34,9 +47,9 @@ Status ApplyUpdate(Replica& replica, const UpdateMessage& update) {
     records.push_back(std::move(record));
   }
   if (reader.HasFailed()) return MakeError(ErrorCode::kCorrupt, "replication update is malformed");
+  if (base && assembler.DropRecordUpTo(base->commit.lsn)) replica.ReserveRecordBytes(0);
   if (base) replica.InstallBase(*std::move(base));
-  if (!records.empty()) replica.MarkConfirmed(records.back()->commit.lsn);
-  return replica.ApplyRecords(records);
+  return ApplyConfirmedRecords(replica, records);
 }
 
 }  // namespace
@@ -49,6 +62,9 @@ class Subscriber::Link {
     Future<Status> outcome;
     bool has_update = false;
     bool has_unreported_update = false;
+    RecordAssembler assembler;
+    uint64_t fragment_count = 0;
+    uint64_t reported_fragment_count = 0;
     TimePoint usage_report_time = GetTime();
   };
 
@@ -162,6 +178,9 @@ class Subscriber::Link {
         EndSubscription(id, {});
       } else if (std::exchange(subscription->has_unreported_update, false)) {
         probe.applied_lsns.emplace_back(id, subscription->replica->GetAppliedLsn());
+        const uint64_t count = subscription->fragment_count;
+        if (std::exchange(subscription->reported_fragment_count, count) != count)
+          messages.emplace_back(FragmentReportMessage{id, count});
       }
     }
     messages.emplace_back(std::move(probe));
@@ -177,12 +196,15 @@ class Subscriber::Link {
     }
   }
 
-  void HandleMessage(const UpdateMessage& update) {
+  // For an UpdateMessage or a FragmentMessage.
+  template <typename Update>
+  void HandleMessage(const Update& update) {
     const auto entry = subscriptions_.find(update.id);
     if (entry == subscriptions_.end() || entry->second->replica->IsClosed()) return;
     Subscription& subscription = *entry->second;
     Replica& replica = *subscription.replica;
-    const Status applied = ApplyUpdate(replica, update);
+    subscription.fragment_count += std::is_same_v<Update, FragmentMessage>;
+    const Status applied = ApplyUpdate(replica, subscription.assembler, update);
     subscription.has_update = subscription.has_unreported_update = applied.has_value();
     replica.SetSubscribed(applied.has_value());
     if (applied) return;

@@ -1,5 +1,6 @@
-// A request within all documented limits (56 MiB of expanded SQL, a 9 MiB argument) gets 413 from a node that forwards it.
-// CONTROL=1 sends it to the primary.
+// A request within all documented limits (56 MiB of expanded SQL, a 9 MiB argument) must succeed through a node that
+// forwards it. CONTROL=1 sends it to the primary.
+// Bug id: ops-134.
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 

@@ -1,6 +1,6 @@
-// X9: a commit is one message on the channel that all databases of two nodes share. While one database with large
-// commits outruns the link, the replica of an unwritten database cannot prove its bound.
-// CONTROL=1 writes as many bytes in commits of 100 KB.
+// X9: all databases of two nodes share one channel. While one database with large commits outruns the link, the
+// replica of an unwritten database must still prove its bound. CONTROL=1 writes as many bytes in commits of 100 KB.
+// Bug id: core-74.
 import net from "node:net";
 import { findFreePort, IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
