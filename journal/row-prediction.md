@@ -35,7 +35,8 @@ They are adjacent in their layer, so they take the one GET that the row would ha
 - **The host descends the table** through exact pages and outlines. It reads no leaf, so it decodes none of the pages that the query will not use.
 - **Two adjacent pairs of dividers must be close,** within a quarter of the page size in rowids. With one pair, random indexes of tables with a few thousand rows often passed.
 - **A range takes at most 64 KiB of pages.** With 128 KiB, no schema or application changed by more than the noise, and a fetch of that size is decoded whole in advance.
-- **Outlines keep the rowids** of such pages, in a section that earlier releases skip. That adds 83 KB to the pack of `chat`. Outlines that an earlier release wrote lack them until their pages change or are compacted.
+- **Only the pages in two layers are requested,** the two with most of them. See [below](#after-writes-and-at-20-gb).
+- **Outlines keep the rowids** of such pages, in a section that earlier releases skip. That adds 44 KB to the pack of `chat`. Outlines that an earlier release wrote lack them until their pages change or are compacted.
 - **Predicted pages are not findings of the pass.** A warm connection therefore still treats the statement as a lookup and skips the clone.
 
 ## Result
@@ -54,4 +55,49 @@ Of 31 first queries of three applications, the three that join `line_items` to o
 
 - **A level may be exact in part.** The rowids pushed the lowest interior level of `messages` 20 KB over the limit for exact pages, and all of it became outlines: a list took 38 GETs and 920 KB instead of 28 and 230.
   The rows of `chat` above have that defect on both sides. The best level that does not fit now fills the remaining bytes, from its highest keys down.
-- **The tree pack holds the first leaf of each FTS5 index,** which lists its segments. The two searches of `wiki` went from 218 and 178 ms to 176 and 149.
+  With that, the page load takes 384 / 449 ms, 126 GETs and 1,739 KB, against 456 / 533, 125 and 1,110 before all changes.
+- **The tree pack holds the first leaf of each FTS5 index,** which lists its segments. Two searches of `wiki` went from means of 218 and 178 ms (12 samples) to 176 and 149 (30 samples).
+
+## After writes, and at 20 GB
+
+Updates scatter adjacent leaves over the layers of later flushes, so a predicted range can take a GET for each page. `chat` after `--history-writes 100000`, 700 wakes:
+
+| Layers for one range | Page load | Its GETs | GETs of the join |
+|---|---|---|---|
+| 1 | 400 / 473 | 137 | 104 |
+| **2** | 389 / 453 | 155 | 121 |
+| 3 | 389 / 455 | 164 | 129 |
+| Any | 384 / 449 | 168 | 132 |
+
+The same history leaves the page load of `shop` at 243 / 296 and that of `uuid` at 471 / 536. The range of `uuid` takes 287 GETs instead of 66, because flushed layers are not in key order.
+
+No file of 20 GB was run. A file of 2 GB with a tenth of the bytes per page (`--layer-index-bytes 33000`, `--tree-pack-bytes 170000`) stands for one. It lacks about 25 ms of the pack's transfer, and the deeper trees.
+
+| Schema | Page load | Its GETs | Its MB |
+|---|---|---|---|
+| `shop` | 264 / 315 | 45 | 2.0 |
+| `chat` | 439 / 510 | 133 | 6.3 |
+| `uuid` | 552 / 629 | 170 | 5.3 |
+
+Each large index with random keys then costs a round for its lowest interior level, and blocks have 64 KiB.
+
+## The two further rounds of `uuid`
+
+**Outlines of every level gained nothing.** With the limits raised, the tree pack had 3,443 KB instead of 1,765. The page load took 461 / 537 ms against 458 / 525, and a lookup 141 instead of 103.
+So the two rounds are worth about 40 ms together, and the transfer costs as much. They are cheap because each row's two requests overlap with those of the other rows.
+
+These were estimated and not built. Each gains at most about 50 ms on one schema, as one more hedge does on all.
+
+| Design | Objection |
+|---|---|
+| Fetch those outlines only when a pass finds searches with unknown keys in the tree | They arrive after the first list has requested the pages, and need a third object for each fork. |
+| Store each leaf's first key in its layer's index, about 9 bits per leaf, and find the block from the key | It adds 410 KB to each wake, and needs key order in the layers, which ends at about 3 GB. |
+| Store an interior page with its leaves, across layers | Imports and compactions become external sorts, and the map from pages to blocks does not fit at 20 GB. |
+| Store the path to each row with the entry of a secondary index | It would work at any size. But building it joins each index with its table, and every split makes it stale. |
+| Let a real lookup skip the outlined pages, which are 34 of a list's 74 GETs | A wrong outline could then change an answer, and it saves no round. |
+| Fetch a large tree pack as two ranges | About 9 ms for `uuid`, and an empty range for most databases. |
+
+## On real processes
+
+`wake-storm --rate 208 --count 4000` on 4 cores at `2b66679b`, without a disk cache, reported 10.3 rounds for the page load of `chat` and 13.9 for that of `uuid`, and 3.1 and 4.2 for all their wakes.
+The machine was overloaded by other work and the node dropped most hedges, so the latencies of those runs say nothing about this change.

@@ -23,7 +23,10 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   bool MayShareTree(PageNumber first_page, PageNumber second_page) const override {
     return generation_->GetLayers().MayShareTree(first_page, second_page);
   }
-  bool AllowsReadAhead() const override { return generation_->GetLayers().AllowsReadAhead(); }
+  std::vector<PageNumber> SelectReadAheadPages(
+      std::span<const PageNumber> page_numbers) const override {
+    return generation_->GetLayers().SelectReadAheadPages(page_numbers);
+  }
   bool SubscribeToWakePacks(const std::function<void()>& handle_arrival) const override;
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;

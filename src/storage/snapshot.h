@@ -92,8 +92,11 @@ class Snapshot {
   virtual std::optional<PageOutline> FindPageOutline(PageNumber) const { return std::nullopt; }
   // A hint too: false if the two pages were in different B-trees when they were stored.
   virtual bool MayShareTree(PageNumber, PageNumber) const { return true; }
-  // Whether a reader may prefetch pages of which it will probably need only some.
-  virtual bool AllowsReadAhead() const { return false; }
+  // Of nearby pages of which a reader will need only some, returns those that are worth a prefetch
+  // because a few requests fetch them. Never suspends.
+  virtual std::vector<PageNumber> SelectReadAheadPages(std::span<const PageNumber>) const {
+    return {};
+  }
   // Returns whether the tree pack is in flight, which will add cached pages and outlines. If so,
   // the function is called when the next pack has arrived, on any worker. It must not suspend.
   virtual bool SubscribeToWakePacks(const std::function<void()>& /*handle_arrival*/) const {

@@ -78,6 +78,19 @@ SQL_TEST(RowPredictionTest, ClusteredIndexAndItsTableTakeOneRound) {
   }
 }
 
+SQL_TEST(RowPredictionTest, LeavesInManyLayersTakeFewRequests) {
+  TestDatabase database(GetTestFile(), kPageSize);
+  // The 7 leaves for one leaf of the index end up in 7 layers.
+  for (int remainder = 0; remainder < 7; ++remainder) {
+    TestSession(database).RunScript(fmt::format(
+        "UPDATE messages SET body = printf('%40d', 0) WHERE rowid % 77 = {} * 11", remainder));
+    ASSERT_OK(database.FlushTail());
+  }
+  database.StoreWakePacks();
+  // The index, the predicted layers and the row.
+  EXPECT_LE(MeasureLookups(database, kClusteredLookups[2]).get_count, 4 * kLookupCount);
+}
+
 SQL_TEST(RowPredictionTest, NeedsReadAhead) {
   TestDatabase database(GetTestFile(), kPageSize, {.read_ahead = false});
   database.StoreWakePacks();

@@ -262,44 +262,50 @@ class SpeculativeHost final : public GuestHost {
 
   // Most predicted pages are never read, so they are not decoded and do not count as findings.
   void PredictRows(PageNumber index_page, uint32_t child_index, PageNumber table_root) {
-    if (options_.counts_cached_pages || !connection_.snapshot.AllowsReadAhead() ||
-        predicted_pages_.size() * page_size_ >= kMaxPredictedBytesPerPass ||
+    if (options_.counts_cached_pages ||
+        predicted_page_count_ * page_size_ >= kMaxPredictedBytesPerPass ||
         history_.predicted_children.contains({index_page, child_index})) {
       return;
     }
     const std::optional<RowidRange> rowids = PredictRowidsOfChild(index_page, child_index);
     if (!rowids) return;
     AddCost(kCostPerPrediction);
-    const auto request_page = [&](PageNumber parent, PageNumber page_number) {
-      if (page_number != 0 && page_number <= page_count_ &&
-          predicted_pages_.insert(page_number).second &&
-          connection_.snapshot.MayShareTree(parent, page_number)) {
-        new_pages_.push_back(page_number);
-      }
-    };
     std::vector<PageRef> images;
     const auto find_page = [&](PageNumber page_number) -> std::optional<BtreePage> {
       PageRef& image = images.emplace_back(FindImage(page_number));
-      if (!image) request_page(table_root, page_number);
+      if (!image) RequestPredictedPages(table_root, {page_number});
       if (!image) image = FindOutlineImage(page_number);
       if (!image) return std::nullopt;
       return BtreePage::ParseImage(page_number, {image.get(), GetUsableSize()});
     };
     const size_t max_leaf_count = kMaxPredictedBytesPerLeaf / page_size_;
+    std::vector<PageNumber> leaves;
     for (const auto [parent, leaf] :
          ListTableLeaves(table_root, *rowids, max_leaf_count, page_size_, find_page)) {
       if (leaf < kEstimatedPageOffset) {
-        request_page(parent, leaf);
+        leaves.push_back(leaf);
       } else {
-        for (const PageNumber page_number : ExpandEstimate(parent, leaf - kEstimatedPageOffset))
-          request_page(parent, page_number);
+        std::ranges::copy(ExpandEstimate(parent, leaf - kEstimatedPageOffset),
+                          std::back_inserter(leaves));
       }
     }
+    RequestPredictedPages(table_root, std::move(leaves));
     // An interior page of the table may arrive before the leaf of the index.
     if (std::ranges::count(images, nullptr) > 0) return;
     if (history_.predicted_children.size() >= kMaxPredictedChildCount)
       history_.predicted_children.clear();
     history_.predicted_children.insert({index_page, child_index});
+  }
+
+  void RequestPredictedPages(PageNumber table_root, std::vector<PageNumber> page_numbers) {
+    std::ranges::sort(page_numbers);
+    page_numbers.erase(std::ranges::unique(page_numbers).begin(), page_numbers.end());
+    std::erase_if(page_numbers, [&](PageNumber page_number) {
+      return !connection_.snapshot.MayShareTree(table_root, page_number);
+    });
+    page_numbers = connection_.snapshot.SelectReadAheadPages(page_numbers);
+    predicted_page_count_ += page_numbers.size();
+    std::ranges::copy(page_numbers, std::back_inserter(new_pages_));
   }
 
   void RequirePage(PageNumber page_number) {
@@ -384,11 +390,11 @@ class SpeculativeHost final : public GuestHost {
   MemoryReservation reservation_;
   absl::flat_hash_set<PageNumber> missing_pages_;
   absl::flat_hash_set<PageNumber> skipped_pages_;
-  absl::flat_hash_set<PageNumber> predicted_pages_;
   // The scratch files whose real contents differ from what the guest expects.
   absl::flat_hash_set<uint32_t> changed_files_;
   size_t cached_page_count_ = 0;
   size_t guess_count_ = 0;
+  size_t predicted_page_count_ = 0;
   PassCost idle_cost_ = 0;
   // Since the last call of `handle_new_pages_`.
   std::vector<PageNumber> new_pages_;

@@ -103,6 +103,13 @@ bool LayerSet::MayShareTree(PageNumber first_page, PageNumber second_page) const
          first->GetTree() == second->GetTree();
 }
 
+std::vector<PageNumber> LayerSet::SelectReadAheadPages(
+    std::span<const PageNumber> page_numbers) const {
+  if (!state_->queue->AllowsReadAhead()) return {};
+  PageLocator locator(*state_);
+  return SelectPagesOfFewLayers(locator, page_numbers);
+}
+
 Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& context) const {
   WakePacks* const packs = GetPacks();
   if (packs) packs->BeginRead(page_number);

@@ -26,7 +26,7 @@ class LayerSet {
   PageRef FindCachedPage(PageNumber page_number) const;
   bool MayShareTree(PageNumber first_page, PageNumber second_page) const;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const;
-  bool AllowsReadAhead() const { return state_->queue->AllowsReadAhead(); }
+  std::vector<PageNumber> SelectReadAheadPages(std::span<const PageNumber> page_numbers) const;
   void DropPrefetches() const { state_->queue->DropPrefetches(); }
   uint64_t GetPrefetchDropCount() const { return state_->queue->GetDropCount(); }
 

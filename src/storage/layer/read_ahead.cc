@@ -1,6 +1,7 @@
 #include "storage/layer/read_ahead.h"
 
 #include <algorithm>
+#include <map>
 
 namespace wakedb {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 // together, and 25 cover a tree of 300 MB.
 constexpr uint64_t kWindowBytesPerStep = 64 * kKiB;
 constexpr uint64_t kMaxStepCount = 22;
+constexpr size_t kMaxReadAheadLayerCount = 2;
 
 // Visits the blocks of one tree through all layers, in one direction.
 class TreeCursor {
@@ -73,6 +75,22 @@ std::vector<BlockRequest> SelectReadAheadBlocks(PageLocator& locator, const Bloc
     }
   }
   return requests;
+}
+
+std::vector<PageNumber> SelectPagesOfFewLayers(PageLocator& locator,
+                                               std::span<const PageNumber> page_numbers) {
+  std::map<size_t, std::vector<PageNumber>> pages_by_layer;
+  for (const PageNumber page_number : page_numbers) {
+    if (const std::optional<BlockRequest> request = locator.FindPage(page_number))
+      pages_by_layer[locator.GetLayerIndex(*request->layer)].push_back(page_number);
+  }
+  std::vector<PageNumber> selected_pages;
+  for (size_t count = 0; count < kMaxReadAheadLayerCount && !pages_by_layer.empty(); ++count) {
+    const auto largest = std::ranges::max_element(
+        pages_by_layer, {}, [](const auto& entry) { return entry.second.size(); });
+    std::ranges::copy(pages_by_layer.extract(largest).mapped(), std::back_inserter(selected_pages));
+  }
+  return selected_pages;
 }
 
 }  // namespace wakedb

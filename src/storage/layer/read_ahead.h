@@ -9,4 +9,9 @@ namespace wakedb {
 std::vector<BlockRequest> SelectReadAheadBlocks(PageLocator& locator, const BlockRequest& miss,
                                                 uint32_t serial_miss_count);
 
+// Returns the pages that are in the few layers with most of them. Updates scatter the adjacent
+// leaves of a table over layers, and each layer takes a request.
+std::vector<PageNumber> SelectPagesOfFewLayers(PageLocator& locator,
+                                               std::span<const PageNumber> page_numbers);
+
 }  // namespace wakedb
