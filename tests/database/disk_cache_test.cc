@@ -89,6 +89,25 @@ TEST(DiskCache, APurgeADeletionAndDropCacheRemoveTheFile) {
   }
 }
 
+TEST(DiskCache, AHeaderThatLoadsDuringAnErasureDoesNotRestoreTheFile) {
+  for (Duration delay = 0ms; delay < 4ms; delay += 500us) {
+    RunWithCluster({.nodes_per_region = 1, .store_profile = "local", .has_disk_cache = true},
+                   [&](TestCluster& cluster) {
+                     CreateLocalDatabase(cluster);
+                     cluster.GetDisk("us-0").latency = 1ms;
+                     TaskGroup tasks;
+                     // The status reads the header.
+                     tasks.SpawnTask([&] { cluster.InspectDatabase("us-0"); });
+                     SleepFor(delay);
+                     EXPECT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase,
+                                                          std::string("db"), CacheDrop::kAll));
+                     SleepFor(2s);
+                     EXPECT_EQ(cluster.GetDisk("us-0").GetAllocatedBytes(), 0)
+                         << ToMilliseconds(delay);
+                   });
+  }
+}
+
 TEST(DiskCache, ANodeThatMissedAPurgeRemovesTheFileWhenItReturns) {
   for (const bool is_killed : {true, false}) {
     RunWithCluster({.has_disk_cache = true}, [&](TestCluster& cluster) {

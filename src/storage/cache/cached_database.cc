@@ -115,7 +115,7 @@ bool CachedDatabase::LoadHeader(TimePoint deadline) {
   if (!stored) return false;
   const std::lock_guard lock(mutex_);
   if (summary_.snapshot_version > stored->snapshot_version) file_.EraseObjects(IsPack);
-  if (!saved_summary_.name.empty()) return true;
+  if (is_erased_ || !saved_summary_.name.empty()) return true;
   saved_summary_ = *std::move(stored);
   if (store_ == nullptr) {
     summary_ = saved_summary_;
@@ -440,6 +440,7 @@ Status CachedDatabase::EvictFile(TimePoint deadline) {
 Status CachedDatabase::EraseDatabase(TimePoint deadline) {
   {
     const std::lock_guard lock(mutex_);
+    is_erased_ = true;
     store_ = nullptr;
     snapshot_.reset();
     sources_.clear();

@@ -145,6 +145,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   ObjectStore* store_ ABSL_GUARDED_BY(mutex_) = nullptr;
   std::shared_ptr<const StoredSnapshot> snapshot_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<BlockSource> block_source_ ABSL_GUARDED_BY(mutex_);
+  // A header that was still loading then describes a removed file.
+  bool is_erased_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_offered_ ABSL_GUARDED_BY(mutex_) = false;
   // Of a pinned fork.
   std::vector<std::shared_ptr<CachedDatabase>> sources_ ABSL_GUARDED_BY(mutex_);
