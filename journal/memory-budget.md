@@ -68,3 +68,6 @@ A read, a wake of a sleeping database and a commit to a tail below 256 KiB touch
 | `TailMemory.PressureStartsFewFlushesWhileTheyStall` | It required that only two databases ever start while their PUTs stall, which is core-112. It now requires two at first, the buffers of at most three at any time, and a turn for every database. |
 | Three `TransferLimitsTest` cases on stalled small transfers | They tested the deleted guesses. `MemoryPools.FailingUploadsDelayNoFlushOfAnotherDatabase` requires no delay at any usage, and the test above bounds an outage at the same three shares. |
 | The scripts of core-110 to core-112 | They no longer pass if their setup fails or takes 300 s. That of core-111 also requires every takeover to finish. |
+
+A test of `MemoryPools` fails without each of these: the commit's own flush, the takeover's fallback, the pool of retries, and the displacement of a holder with more failures.
+The first three were removed in one build. The test of the last passed without it at first, and now repeats its fault five times.

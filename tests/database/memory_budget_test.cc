@@ -155,13 +155,18 @@ TEST(MemoryPools, FlushThatFailedOnceOvertakesThoseThatKeepFailing) {
     tenants.FailLayerPuts(kFailingCount, DropRequest);
     SetResidentPercent(cluster, "us-0", 80);
     SleepFor(5min);
-    ASSERT_OK(tenants.WriteBytes(kFailingCount, 500 * kKiB));
-    tenants.FailLayerPuts(kFailingCount + 1, DropRequest);
-    SleepFor(1s);
-    tenants.FailLayerPuts(kFailingCount, DropRequest);
-    const TimePoint start_time = GetTime();
-    EXPECT_OK(tenants.SleepDatabase(kFailingCount));
-    EXPECT_LT(GetTime() - start_time, 5s);
+    // The rounds meet the holder of the retries' pool at different times of its 64 s.
+    for (int round = 0; round < 5; ++round, SleepFor(17s)) {
+      ASSERT_OK(tenants.WriteBytes(kFailingCount, 100));
+      tenants.FailLayerPuts(kFailingCount + 1, DropRequest);
+      ASSERT_OK(tenants.WriteBytes(kFailingCount, 500 * kKiB));
+      // Its first flush has returned its buffers by then.
+      SleepFor(2500ms);
+      tenants.FailLayerPuts(kFailingCount, DropRequest);
+      const TimePoint start_time = GetTime();
+      EXPECT_OK(tenants.SleepDatabase(kFailingCount));
+      EXPECT_LT(GetTime() - start_time, 5s) << "round " << round;
+    }
   });
 }
 
