@@ -58,6 +58,9 @@ Of 31 first queries of three applications, the three that join `line_items` to o
   With that, the page load takes 384 / 449 ms, 126 GETs and 1,739 KB, against 456 / 533, 125 and 1,110 before all changes.
 - **The tree pack holds the first leaf of each FTS5 index,** which lists its segments. Two searches of `wiki` went from means of 218 and 178 ms (12 samples) to 176 and 149 (30 samples).
 
+**The held-out applications** were run once, at 200 MB, after the last change. Their 30 first queries took a mean of 116 ms and 35.3 GETs, against 117 and 35.5 before. Only one full-text search
+changed by more than the noise, from 182 to 152 ms. So the prediction gained them nothing and cost them nothing.
+
 ## After writes, and at 20 GB
 
 Updates scatter adjacent leaves over the layers of later flushes, so a predicted range can take a GET for each page. `chat` after `--history-writes 100000`, 700 wakes:
