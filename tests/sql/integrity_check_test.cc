@@ -78,8 +78,10 @@ SQL_TEST(IntegrityCheckTest, ReadsInOrderIfTheIndexesExceedTheCache) {
     TestSession session(database);
     const int64_t page_count = std::get<int64_t>(session.QueryValue("PRAGMA page_count"));
     database.draw_read_latency = [] { return 10ms; };
+    const TimePoint start_time = GetTime();
     EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value(std::string("ok")));
     EXPECT_LT(database.get_count, page_count / 4) << suffix;
+    printf("DBG %s gets %zu %.2f s\n", suffix, database.get_count, ToSeconds(GetTime() - start_time));
   }
 }
 

@@ -393,6 +393,9 @@ Op* InterceptInstruction(Vdbe* machine, Op* instruction) {
       if (HasUnknownRegister(machine, p1, 1)) return InterceptOperator(machine, instruction);
       return CountLimitRows(machine, instruction) ? GetTarget(machine, instruction) : NULL;
     case OP_IfPos:
+      // An integrity check would end after 100 unknown rows, which it reports as errors.
+      if (instruction[-1].opcode == OP_ResultRow && next->opcode == OP_Halt)
+        return GetTarget(machine, instruction);
       return InterceptOperator(machine, instruction) ?: CountOffsetRows(machine, instruction);
     case OP_ResultRow:
       if (machine == running_statement) return next;
