@@ -1,5 +1,7 @@
 #include "sql/runahead/runahead.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -21,10 +23,11 @@ constexpr int kArrivalDelayFactor = 16;
 // otherwise take a quarter of a busy node's CPU (journal/instance-size.md).
 constexpr uint64_t kSteadyStateProgramCount = 8;
 constexpr Duration kSteadyStateArrivalDelay = 15ms;
-// A statement reads the disk cache serially until that has cost about ten clones. Each further pass
-// follows when its wait has grown by a quarter, so that passes which find nothing stay rare.
+// A statement reads the disk cache serially until that has cost about ten clones. While passes find
+// few pages, each follows when the wait has grown by a quarter, so that they stay rare.
 constexpr Duration kDiskWaitPerPass = 3ms;
 constexpr int kDiskWaitGrowthDivisor = 4;
+constexpr size_t kMinDiskPassPageCount = 32;
 // More misses than a lookup has always start a pass.
 constexpr size_t kMaxSkippedMissCount = 2;
 // After this many serial misses, a second pass assumes that filters reject their rows. After more,
@@ -82,12 +85,18 @@ class Runahead::PassScheduler {
     return RunPass(page_number, connection, context);
   }
 
-  void RunDiskPass(PageNumber page_number, const PassConnection& connection, Duration wait_time,
-                   ReadContext& context) {
+  // Returns the number of new pages that it found.
+  size_t RunDiskPass(PageNumber page_number, const PassConnection& connection, Duration wait_time,
+                     ReadContext& context) {
     budget_ += wait_time / kWaitPerCostUnit;
     has_page_arrived_ = false;
+    const size_t page_count = history_.requested_pages.size();
     if (budget_ > 0) RunSinglePass(page_number, connection, context);
+    return history_.requested_pages.size() - page_count;
   }
+
+  // If the cache evicts the page after this read, a later pass can request it again.
+  void RecordRead(PageNumber page_number) { history_.requested_pages.erase(page_number); }
 
   bool HasRequestedPage(PageNumber page_number) const {
     return history_.requested_pages.contains(page_number);
@@ -310,23 +319,39 @@ bool Runahead::PrefetchAfterMiss(PageNumber page_number, const PageOutline* outl
                      context);
 }
 
+void Runahead::PrepareScheduler(PageNumber page_number, const Snapshot& snapshot,
+                                bool is_unrequested_miss, ReadContext& context) {
+  const bool is_prefetch_evicted = scheduler_ && !scheduler_->HasLostPrefetches(snapshot) &&
+                                   is_unrequested_miss && scheduler_->HasRequestedPage(page_number);
+  AdjustWindowLimit(is_prefetch_evicted);
+  // No pass requests a page twice before its read, so the passes must start again.
+  if (is_prefetch_evicted) snapshot.DropPrefetches();
+  if (scheduler_ && scheduler_->HasLostPrefetches(snapshot)) {
+    scheduler_.reset();
+    context.tree_demand.reset();
+  }
+  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, snapshot);
+}
+
 void Runahead::HandleDiskRead(PageNumber page_number, const PassConnection& connection,
                               Duration wait_time, ReadContext& context) {
   context.wait_time += wait_time;
   statement_.disk_wait_time += wait_time;
   const Duration interval =
-      std::max(kDiskWaitPerPass, statement_.pass_disk_wait_time / kDiskWaitGrowthDivisor);
-  if (statement_.disk_wait_time < statement_.pass_disk_wait_time + interval ||
-      !governor_.CheckResidentMemory(false)) {
-    return;
-  }
-  statement_.pass_disk_wait_time = statement_.disk_wait_time;
-  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, connection.snapshot);
-  scheduler_->RunDiskPass(page_number, connection, interval, context);
+      std::max(kDiskWaitPerPass, statement_.serial_disk_wait_time / kDiskWaitGrowthDivisor);
+  if (statement_.disk_wait_time < interval || !governor_.CheckResidentMemory(false)) return;
+  statement_.serial_disk_wait_time += std::exchange(statement_.disk_wait_time, {});
+  PrepareScheduler(page_number, connection.snapshot, /*is_unrequested_miss=*/true, context);
+  context.is_cache_thrashing = statement_.max_window_page_count.has_value();
+  if (scheduler_->RunDiskPass(page_number, connection, interval, context) >= kMinDiskPassPageCount)
+    statement_.serial_disk_wait_time = {};
 }
 
 Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snapshot,
                                    WriteSet* write_set, ReadContext& context) {
+  const absl::Cleanup record_read = [&] {
+    if (scheduler_) scheduler_->RecordRead(page_number);
+  };
   const PassConnection connection{host_, governor_, statements_, snapshot, write_set};
   ++statement_.read_count;
   // With an expired deadline a hit needs no second lookup, and a miss starts its request.
@@ -354,17 +379,7 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   RETURN_IF_ERROR(governor_.CheckResidentMemory(statement_.miss_count <= kMaxSkippedMissCount));
   if (skips_pass || !ShouldSpeculate(page_number, snapshot))
     return snapshot.ReadPage(page_number, context);
-  const bool is_prefetch_evicted = scheduler_ && !scheduler_->HasLostPrefetches(snapshot) &&
-                                   probe_context.has_unrequested_miss &&
-                                   scheduler_->HasRequestedPage(page_number);
-  AdjustWindowLimit(is_prefetch_evicted);
-  // No pass requests a page twice, so the passes must start again.
-  if (is_prefetch_evicted) snapshot.DropPrefetches();
-  if (scheduler_ && scheduler_->HasLostPrefetches(snapshot)) {
-    scheduler_.reset();
-    context.tree_demand.reset();
-  }
-  if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, snapshot);
+  PrepareScheduler(page_number, snapshot, probe_context.has_unrequested_miss, context);
   return scheduler_->HandleMiss(page_number, connection, context);
 }
 

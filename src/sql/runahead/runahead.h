@@ -45,15 +45,19 @@ class Runahead {
     size_t miss_score = 0;
     // `read_count` at the last eviction of a requested page, or the last growth of the limit below.
     size_t window_read_count = 0;
-    // The wait for the disk cache so far, and as of the last pass that it started.
+    // The wait for the disk cache since the last pass that it started, and between that pass and
+    // the last one that found many pages.
     Duration disk_wait_time{};
-    Duration pass_disk_wait_time{};
+    Duration serial_disk_wait_time{};
     // Limits the window of a statement whose prefetches exceed the cache.
     std::optional<size_t> max_window_page_count;
   };
 
   void HandleDiskRead(PageNumber page_number, const PassConnection& connection, Duration wait_time,
                       ReadContext& context);
+  // Precedes the passes of a miss. It starts them anew if the cache has evicted their pages.
+  void PrepareScheduler(PageNumber page_number, const Snapshot& snapshot, bool is_unrequested_miss,
+                        ReadContext& context);
   void AdjustWindowLimit(bool is_prefetch_evicted);
   bool ShouldSpeculate(PageNumber page_number, const Snapshot& snapshot) const;
 
