@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Interactive transactions](interactive-transactions.md)
 - [Ownership: execute first, prove afterwards](ownership.md)
 - [When a database sleeps](sleep-policy.md)
+- [The cost of a sleep](sleep-cost.md)
 - [Membership and failure detection](membership.md)
 - [Reads on a store that is slower than the lease](slow-store.md)
 - [A node that writes heartbeats but cannot serve](resignation.md)
@@ -37,6 +38,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [When a pass follows an arrival](pass-pacing.md)
 - [The fetch queue, and the cost of a miss](fetch-queue.md)
 - [Large statements on a cold database](large-cold-statements.md)
+- [Statements that visit a whole database](whole-database-statements.md)
 - [Disk cache](disk-cache.md)
 
 ## Storage

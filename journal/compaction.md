@@ -120,3 +120,17 @@ Searching the stored form made decoding cheaper and each lookup slower: it scans
   instead of 64 / 117, but a wake of the mix 60/15/10/5/10 takes 26.7 GETs instead of 19.0. The exact pages now fill 98% of their budget, so a slightly longer history makes this trade by itself.
 - **Merging all sparse layers before a sleep.** The reimported row bounds its gain at 4 / 8 ms, and it would save about 1 ms of CPU time. It rewrites up to 421 MB here, which is 3% of this history's
   flushes, but a database with short bursts would pay that at every sleep. Not built.
+
+## Databases that are never awake for long
+
+Compaction started 2 s after a wake, so each shorter period added a layer for good: 2,500 writes with a requested sleep after each left 2,501 layers.
+
+A compaction is now *overdue* at twice the limits: 16 layers in a tier, or twice the space. An idle, early or requested sleep then waits for one attempt, while the database still serves queries.
+400 such periods leave at most 16 layers. Drains, hand-offs, revocations and changes of settings do not wait, and a failed attempt does not keep the database awake.
+
+These alternatives were not built:
+
+- **Merging in the release's flush** saves a PUT, but adds reads to the time in which writes wait, and bounds only the smallest tier.
+- **Waiting for every due compaction** would delay ordinary sleeps after heavy writes. With the factor of 2, a database that compacts while awake rarely waits.
+- **A limited wait** would abandon a large compaction at every sleep. Instead the request fails after 30 s, and the compaction continues.
+- **Compacting after the release** needs a new rule, because a release raises the floor above the epoch's layers (G4).
