@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMaxRetainedBytes = 8 * kMiB;
 // Clearing takes time in proportion to the retained size.
+constexpr size_t kMaxSizeDifferenceBytes = 256 * kKiB;
+// Shrinking interrupts every other thread, and the next pass of the program grows it again.
 constexpr size_t kMaxRetainedGrowthBytes = 1 * kMiB;
 // On a saturated thread, the fibers of many clones have yielded at a time.
 constexpr size_t kMaxRetainedBytesPerThread = 32 * kMiB;
@@ -30,7 +32,7 @@ Result<LinearMemory> MemoryClone::AcquireMemory(size_t size_bytes) {
            std::min(memory.GetUsedBytes(), size_bytes);
   };
   const auto closest = std::ranges::min_element(retained_memories, {}, get_size_difference);
-  if (closest == retained_memories.end() || get_size_difference(*closest) > kMaxRetainedGrowthBytes)
+  if (closest == retained_memories.end() || get_size_difference(*closest) > kMaxSizeDifferenceBytes)
     return LinearMemory::CreateMemory();
   LinearMemory memory = std::move(*closest);
   retained_memories.erase(closest);

@@ -12,6 +12,8 @@ enum {
   // That of malloc().
   kPageAlignment = 16,
   kInitialGrowthLimitBytes = 192 << 10,
+  // The host clears each byte of a clone's memory, which costs more than reading a page again.
+  kCloneGrowthLimitBytes = 32 << 10,
   // A connection that has used more pages in write transactions loses its whole cache.
   kMaxTrackedPageCount = 128,
   // SQLite may read past the end of a corrupt page, and relies on its own cache's trailer for that.
@@ -49,7 +51,7 @@ typedef struct {
   // Whether it was fetched again since its insertion or the last pass of the clock hand.
   uint32_t is_referenced : 1;
   uint32_t is_in_slab : 1;
-  // Whether this clone has copied the page from its slab in the original.
+  // Whether this clone has copied the page from its slab in the original, or has replaced it.
   uint32_t is_loaded : 1;
 } PageEntry;
 
@@ -273,7 +275,7 @@ static CachedPage* CreatePage(PageCache* cache, Pgno page_number, bool is_requir
       CanEvict(cache) && !AdmitGrowth(cache, page_number) ? EvictPage(cache) : (PageEntry){};
   if (cache == main_cache && entry.page_number != 0)
     evicted_pages[entry.page_number % kEvictionHistoryCount] = entry.page_number;
-  if (entry.address == 0 || IsAbsentFromClone(entry)) entry = AllocatePage(cache);
+  if (entry.address == 0) entry = AllocatePage(cache);
   CachedPage* const page = GetPage(entry);
   if (page == NULL) return NULL;
   *page = (CachedPage){.base = {(char*)page + cache->image_offset, page + 1},
@@ -283,6 +285,7 @@ static CachedPage* CreatePage(PageCache* cache, Pgno page_number, bool is_requir
   entry.page_number = page_number;
   entry.is_pinned = true;
   entry.is_referenced = false;
+  entry.is_loaded = is_clone;
   InsertEntry(cache, entry);
   return page;
 }
@@ -394,7 +397,9 @@ static int InitializeModule(void*) { return SQLITE_OK; }
 
 void EnterClone(void) {
   is_clone = true;
-  for (size_t index = 0; main_cache != NULL && index < main_cache->entry_count; ++index) {
+  if (main_cache == NULL) return;
+  main_cache->growth_limit = kCloneGrowthLimitBytes / main_cache->page_size;
+  for (size_t index = 0; index < main_cache->entry_count; ++index) {
     PageEntry* const entry = &main_cache->entries[index];
     if (entry->is_pinned) LoadPageIfAbsent(main_cache, entry);
   }
