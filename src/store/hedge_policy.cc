@@ -27,6 +27,15 @@ constexpr size_t kSamplesPerUpdate = 16;
 constexpr double kBudgetMargin = 1.2;
 // The budget accumulates over at most this many requests.
 constexpr double kBudgetWindow = 256;
+// A round of one GET has one more immediate hedge for each earlier round, within these bounds.
+constexpr size_t kMinImmediateCount = 2;
+constexpr size_t kMaxImmediateCount = 8;
+// The count at which a further attempt gains the same time in rounds of every width.
+constexpr double kRoundWidthExponent = -0.4;
+// One hedge gains 0.17 on a store where it shares half its variance with the first attempt. It
+// gains less if their latencies are nearly equal, or consist mostly of waits for a worker.
+constexpr double kMinRepeatedGain = 0.08;
+constexpr double kGainSmoothingFactor = 1.0 / 256;
 
 // Class 0 is the unknown size, class 1 is below 128 KiB, and each further class doubles.
 size_t GetSizeClassIndex(std::optional<uint64_t> size_bytes) {
@@ -58,16 +67,19 @@ std::array<std::vector<double>, kHedgeScheduleCount> BuildSchedules(
     add_hedge(kEarly, quantile);
     add_hedge(kDeferred, std::lerp(kMinDeferredQuantile, 1.0, quantile));
     const bool follows_immediate_hedge = quantile > 0 && early_quantiles.front() == 0;
-    for (const HedgeSchedule schedule : {kNarrowRound, kCostly}) {
-      add_hedge(schedule,
-                follows_immediate_hedge ? std::max(quantile, kMinStragglerQuantile) : quantile);
-    }
-    if (quantile == 0) add_hedge(kNarrowRound, 0);
+    add_hedge(kCostly,
+              follows_immediate_hedge ? std::max(quantile, kMinStragglerQuantile) : quantile);
   }
   return schedules;
 }
 
 }  // namespace
+
+size_t CountRepeatedHedges(size_t request_count, size_t previous_round_count) {
+  if (request_count == 0) return 0;
+  const size_t count = std::min(kMinImmediateCount + previous_round_count, kMaxImmediateCount);
+  return std::max(1L, std::lround(count * std::pow(request_count, kRoundWidthExponent))) - 1;
+}
 
 HedgePolicy::HedgePolicy(const std::vector<double>& early_quantiles,
                          std::vector<double> late_quantiles, uint64_t max_size_bytes)
@@ -89,12 +101,18 @@ HedgePolicy::HedgePolicy(const std::vector<double>& early_quantiles,
   budget_ = max_budget_ = kBudgetWindow * std::ranges::max(budget_per_request_);
 }
 
-HedgeDelays HedgePolicy::PlanHedges(std::optional<uint64_t> size_bytes, HedgeSchedule schedule) {
+HedgeDelays HedgePolicy::PlanHedges(std::optional<uint64_t> size_bytes, HedgeSchedule schedule,
+                                    size_t repeat_count) {
   const SizeClass* size_class = FindSizeClass(size_bytes);
   if (size_class == nullptr) return {};
   const std::lock_guard lock(mutex_);
-  budget_ = std::min(budget_ + budget_per_request_[std::to_underlying(schedule)], max_budget_);
-  return size_class->hedge_delays[std::to_underlying(schedule)];
+  HedgeDelays delays = size_class->hedge_delays[std::to_underlying(schedule)];
+  if (delays.empty() || delays.front() > Duration() || immediate_gain_ < kMinRepeatedGain)
+    repeat_count = 0;
+  delays.insert(delays.begin(), repeat_count, Duration());
+  budget_ = std::min(budget_ + budget_per_request_[std::to_underlying(schedule)] + repeat_count,
+                     max_budget_);
+  return delays;
 }
 
 Duration HedgePolicy::GetMaxTransferTime(uint64_t body_bytes) const {
@@ -135,6 +153,11 @@ void HedgePolicy::RecordSample(std::optional<uint64_t> size_bytes, Sample sample
   }
   lock.lock();
   size_class->hedge_delays = std::move(delays);
+}
+
+void HedgePolicy::RecordImmediateGain(double gain) {
+  const std::lock_guard lock(mutex_);
+  immediate_gain_ = std::lerp(immediate_gain_, gain, kGainSmoothingFactor);
 }
 
 HedgePolicy::SizeClass* HedgePolicy::FindSizeClass(std::optional<uint64_t> size_bytes) {

@@ -14,15 +14,19 @@ namespace wakedb {
 
 enum class HedgeSchedule : uint8_t {
   kEarly,
-  kDeferred,     // As many hedges as kEarly, but only for the slowest 25% of the requests.
-  kNarrowRound,  // Twice the immediate hedges of kEarly, and its others only for stragglers.
-  kCostly,       // The immediate hedges of kEarly, and its others only for stragglers.
+  kDeferred,  // As many hedges as kEarly, but only for the slowest 25% of the requests.
+  kCostly,    // The immediate hedges of kEarly, and its others only for stragglers.
   kLate,
   kCongested,  // At most one hedge, for the slowest tenth of the requests.
 };
-inline constexpr size_t kHedgeScheduleCount = 6;
+inline constexpr size_t kHedgeScheduleCount = 5;
 
-using HedgeDelays = boost::container::small_vector<Duration, 3>;
+using HedgeDelays = boost::container::small_vector<Duration, 8>;
+
+// How often to repeat the immediate hedge of each of the `request_count` parallel GETs of a round.
+// The count is highest in narrow rounds, which gain most per attempt, and in late rounds, which
+// only the slowest wakes have (journal/hedges-by-round.md). A `request_count` of 0 means no round.
+size_t CountRepeatedHedges(size_t request_count, size_t previous_round_count);
 
 // Decides when requests of one operation are hedged, from the recent latency of attempts of
 // similar size. A `size_bytes` of nullopt means unknown. Thread-safe.
@@ -44,7 +48,9 @@ class HedgePolicy {
               uint64_t max_size_bytes);
 
   // Adds one request's share to the budget, and returns the ages at which to hedge that request.
-  HedgeDelays PlanHedges(std::optional<uint64_t> size_bytes, HedgeSchedule schedule);
+  // An immediate hedge is repeated `repeat_count` times, unless recent ones have gained little.
+  HedgeDelays PlanHedges(std::optional<uint64_t> size_bytes, HedgeSchedule schedule,
+                         size_t repeat_count = 0);
   // A transfer that takes longer than this from its first byte is unusually slow.
   Duration GetMaxTransferTime(uint64_t body_bytes) const;
   // Charges one hedge if the budget covers it and `acquire_permit` then succeeds. The budget stops
@@ -52,6 +58,9 @@ class HedgePolicy {
   bool TryChargeHedge(const std::function<bool()>& acquire_permit);
   // Attempts that lost to a hedge are recorded too, or the quantiles would drift down.
   void RecordSample(std::optional<uint64_t> size_bytes, Sample sample);
+  // `gain` is the share of a first attempt's latency that the immediate hedges of its request
+  // saved.
+  void RecordImmediateGain(double gain);
 
  private:
   struct SizeClass {
@@ -75,6 +84,8 @@ class HedgePolicy {
   std::mutex mutex_;
   std::vector<SizeClass> size_classes_;
   double budget_ = 0;
+  // A moving average.
+  double immediate_gain_ = 0;
 };
 
 }  // namespace wakedb

@@ -56,8 +56,10 @@ struct StoreContext {
   // Whether the caller waits for many requests at once. Early hedges of them all shorten its wait
   // least per CPU time, so these and large ones stop while the workers are saturated.
   bool is_in_wide_round = false;
-  // Whether the caller waits for very few requests, so that each hedge shortens its wait most.
-  bool is_in_narrow_round = false;
+  // If the caller waits for a round of parallel requests: their number, and the length of the chain
+  // of rounds before it. Both decide how often it is hedged.
+  uint16_t round_request_count = 0;
+  uint8_t previous_round_count = 0;
   // A read of a database that has been awake for a while. It is hedged later and less often.
   bool is_steady_state = false;
   // One of many requests that a timer or a suspicion starts. It waits behind others for a

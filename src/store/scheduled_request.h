@@ -27,6 +27,8 @@ struct StoreRequestPlan {
   // Null if the operation must not be hedged.
   HedgePolicy* hedge_policy = nullptr;
   HedgeSchedule hedge_schedule = HedgeSchedule::kEarly;
+  // Applies while nothing is congested.
+  size_t repeated_hedge_count = 0;
   // For a GET: a result of this size cancels the other attempts.
   size_t min_cancelled_bytes = SIZE_MAX;
   AttemptLimiter* limiter = nullptr;
@@ -119,10 +121,11 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       return !IsCommit() &&
              plan_.limiter->WasRecentlyCongested(permit.partition_index, includes_workers);
     };
-    const auto plan_hedges = [&](HedgeSchedule schedule) {
-      return plan_.hedge_policy->PlanHedges(plan_.size_bytes, schedule);
+    const auto plan_hedges = [&](HedgeSchedule schedule, size_t repeat_count = 0) {
+      return plan_.hedge_policy->PlanHedges(plan_.size_bytes, schedule, repeat_count);
     };
-    if (!is_congested(/*includes_workers=*/true)) return plan_hedges(plan_.hedge_schedule);
+    if (!is_congested(/*includes_workers=*/true))
+      return plan_hedges(plan_.hedge_schedule, plan_.repeated_hedge_count);
     if (is_congested(/*includes_workers=*/false)) {
       HedgeDelays delays = plan_hedges(HedgeSchedule::kCongested);
       // Duplicates of large bodies are what fills a link, so only their stalls are hedged.
@@ -132,8 +135,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     // Only the workers are saturated.
     if (plan_.context.is_in_wide_round || IsLargeGet())
       return plan_hedges(HedgeSchedule::kCongested);
-    return plan_hedges(plan_.hedge_schedule == HedgeSchedule::kNarrowRound ? HedgeSchedule::kCostly
-                                                                           : plan_.hedge_schedule);
+    return plan_hedges(plan_.hedge_schedule);
   }
 
   // Sends one attempt, its hedges and its probes.
@@ -144,6 +146,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     Duration min_delay{};
     for (Duration& delay : hedge_delays)
       delay = std::max(delay, min_delay += plan_.context.min_hedge_interval);
+    has_immediate_hedge_ = !hedge_delays.empty() && hedge_delays.front() == Duration();
     size_t hedge_index = 0;
     TimePoint min_hedge_time = start_time;
     std::optional<Error> error;
@@ -333,6 +336,12 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     } else if (plan_.hedge_policy && (IsDecided(outcome) || (is_cancelled && !has_sent_probe_))) {
       plan_.hedge_policy->RecordSample(plan_.size_bytes, {store_latency, is_cancelled});
     }
+    if (result) answer_time_ = std::min(answer_time_, start_time + latency);
+    if (result && kind == AttemptKind::kFirst && has_immediate_hedge_ && !IsLargeGet() &&
+        answer_time_ > start_time) {
+      plan_.hedge_policy->RecordImmediateGain(1 - ToSeconds(answer_time_ - start_time) /
+                                                      ToSeconds(latency));
+    }
     metrics_.attempts[std::to_underlying(outcome)]->Increment();
     metrics_.bytes->Increment(size_bytes);
     return {.result = std::move(result), .is_discarded = transfer.is_discarded};
@@ -395,6 +404,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   size_t pending_count_ = 0;
   bool has_undecided_attempt_ = false;
   bool has_sent_probe_ = false;
+  bool has_immediate_hedge_ = false;
+  // When the first successful attempt finished.
+  TimePoint answer_time_ = kNoDeadline;
   Duration scheduling_delay_{};
   // Of the latest attempt that was no hedge.
   RequestProgress first_progress_;

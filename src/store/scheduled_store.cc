@@ -9,6 +9,8 @@ namespace {
 // Above these sizes the transfer takes longer than the first byte, so a hedge gains little.
 constexpr uint64_t kMaxHedgedGetBytes = 4 * kMiB;
 constexpr uint64_t kMaxHedgedPutBytes = 2 * kMiB;
+// Receiving this many bytes takes as much CPU time as the rest of an attempt.
+constexpr uint64_t kMaxRepeatedGetBytes = 64 * kKiB;
 constexpr uint64_t kMinLargeGetBytes = 256 * kKiB;
 // With their duplicates, large GETs at this rate fill the 1.6 Gbit/s that a cloud VM has per core,
 // and take a seventh of its time. Above it, their hedges are deferred (journal/wake-cost.md).
@@ -50,6 +52,10 @@ class ScheduledStore final : public ObjectStore,
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
     const HedgeSchedule hedge_schedule = SelectHedgeSchedule(range, context);
+    const size_t repeated_hedge_count =
+        range && range->size <= kMaxRepeatedGetBytes
+            ? CountRepeatedHedges(context.round_request_count, context.previous_round_count)
+            : 0;
     Result<StoredObject> object =
         ExecutePlan<StoredObject>({.operation = StoreOperation::kGet,
                                    .key = key,
@@ -58,6 +64,7 @@ class ScheduledStore final : public ObjectStore,
                                    .send_attempt = BindBackend(&ObjectStore::GetObject, range),
                                    .hedge_policy = &get_hedge_policy_,
                                    .hedge_schedule = hedge_schedule,
+                                   .repeated_hedge_count = repeated_hedge_count,
                                    .min_cancelled_bytes = min_cancelled_get_bytes_});
     if (object && IsLargeGet(range) && hedge_schedule != HedgeSchedule::kLate &&
         context.priority < StorePriority::kFlush)
@@ -114,8 +121,7 @@ class ScheduledStore final : public ObjectStore,
       return large_get_meter_.WasEmptySince(now - kLargeGetHistory) ? HedgeSchedule::kEarly
                                                                     : HedgeSchedule::kCostly;
     }
-    if (context.is_in_narrow_round) return HedgeSchedule::kNarrowRound;
-    return context.is_in_wide_round ? HedgeSchedule::kCostly : HedgeSchedule::kEarly;
+    return context.round_request_count > 0 ? HedgeSchedule::kCostly : HedgeSchedule::kEarly;
   }
 
   // Copies `arguments`, because an attempt can outlive the call.

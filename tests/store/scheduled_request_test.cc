@@ -167,20 +167,42 @@ TEST(HedgingTest, LargeGetsAreHedgedEarlyOnlyIfEnabled) {
   }
 }
 
-TEST(HedgingTest, NarrowRoundsSendMoreAttemptsThanWideOnes) {
-  for (const bool is_narrow : {false, true}) {
-    RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
-      ASSERT_OK(PutText(store, "key", "value"));
-      bucket.SetProfile("s3");
-      for (uint64_t offset = 0; offset < 2000; ++offset) {
-        ASSERT_OK(store.GetObject("key", ByteRange{offset, 1},
-                                  {.deadline = GetTime() + 60s,
-                                   .is_in_wide_round = !is_narrow,
-                                   .is_in_narrow_round = is_narrow}));
-      }
-      EXPECT_NEAR(bucket.GetStatistics().get_count, is_narrow ? 6000 : 4000, 150);
-    });
+// The attempts per GET once the scheduler has measured the store.
+double MeasureAttemptsPerGet(std::string_view profile, StoreContext context,
+                             uint64_t size_bytes = 1) {
+  constexpr uint64_t kGetCount = 1000;
+  double attempt_count = 0;
+  RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
+    ASSERT_OK(PutText(store, "key", std::string(2 * kGetCount + size_bytes, 'x')));
+    bucket.SetProfile(profile);
+    for (uint64_t offset = 0; offset < 2 * kGetCount; ++offset) {
+      if (offset == kGetCount) attempt_count -= bucket.GetStatistics().get_count;
+      context.deadline = GetTime() + 60s;
+      ASSERT_OK(store.GetObject("key", ByteRange{offset, size_bytes}, context));
+    }
+    attempt_count += bucket.GetStatistics().get_count;
+  });
+  return attempt_count / kGetCount;
+}
+
+TEST(HedgingTest, NarrowAndLateRoundsSendMoreAttempts) {
+  const std::tuple<uint16_t, uint8_t, double> cases[] = {{1, 0, 3},   {20, 0, 2}, {1, 3, 6},
+                                                         {1, 200, 9}, {20, 6, 3}, {500, 200, 2}};
+  for (const auto& [request_count, previous_count, expected_count] : cases) {
+    EXPECT_NEAR(MeasureAttemptsPerGet("s3", {.round_request_count = request_count,
+                                             .previous_round_count = previous_count}),
+                expected_count, 0.075)
+        << request_count << " requests after " << int{previous_count} << " rounds";
   }
+}
+
+TEST(HedgingTest, ImmediateHedgeIsRepeatedOnlyWhereItPays) {
+  StoreContext context{.round_request_count = 1, .previous_round_count = 6};
+  EXPECT_NEAR(MeasureAttemptsPerGet("s3-correlated", context), 2.1, 0.075);
+  EXPECT_NEAR(MeasureAttemptsPerGet("s3", context, 65 * kKiB), 2, 0.075);
+  EXPECT_LT(MeasureAttemptsPerGet("express", context), 1.5);
+  context.is_steady_state = true;
+  EXPECT_NEAR(MeasureAttemptsPerGet("s3", context), 1.1, 0.075);
 }
 
 TEST(HedgingTest, LargeGetsAreHedgedEarlyOnlyAtALowByteRate) {

@@ -43,7 +43,6 @@ constexpr size_t kMaxChainBytes = 8 * kMiB;
 // A longer list is a scan, which often reads no overflow page.
 constexpr size_t kMaxLookupRequestCount = 1024;
 
-constexpr size_t kNarrowRoundRequestCount = 4;
 constexpr size_t kWideRoundRequestCount = 16;
 // More requests than this are a burst, which is limited by its worker's CPU. It postpones its
 // hedges by its CPU time (journal/wake-storm.md).
@@ -363,7 +362,8 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   context.is_steady_state = fetch->is_part_of_scan || now - creation_time_ > kWakeDuration;
   const size_t pending_count = lane.running_count + lane.queue.size();
   context.is_in_wide_round = pending_count > kWideRoundRequestCount;
-  context.is_in_narrow_round = pending_count <= kNarrowRoundRequestCount;
+  context.round_request_count = std::clamp<size_t>(pending_count, 1, UINT16_MAX);
+  context.previous_round_count = std::min(round_count_, UINT8_MAX);
   if (pending_count > kBurstRequestCount) {
     context.min_hedge_interval =
         std::min<Duration>(pending_count * kCpuTimePerRequest, kMaxHedgePostponement);
@@ -390,6 +390,7 @@ void FetchQueue::RunFetch(const FetchRef& fetch) {
     const std::lock_guard lock(mutex_);
     if (fetch->policy == CachePolicy::kFill) UnregisterFetch(*fetch, replacements);
     Lane& lane = GetLane(fetch->policy);
+    round_count_ = std::max(round_count_, fetch->store_context.previous_round_count + 1);
     --lane.running_count;
     lane.running_bytes -= fetch->range.size;
     StartQueuedFetches(lane);

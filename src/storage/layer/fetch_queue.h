@@ -104,6 +104,8 @@ class FetchQueue : public std::enable_shared_from_this<FetchQueue> {
   absl::flat_hash_map<FetchKey, FetchRef> fetches_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<PageNumber> prefetching_pages_ ABSL_GUARDED_BY(mutex_);
   std::array<Lane, 2> lanes_ ABSL_GUARDED_BY(mutex_);
+  // The longest chain of completed fetches in which each started after the previous one ended.
+  int round_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace wakedb
