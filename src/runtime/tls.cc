@@ -20,7 +20,10 @@ using ContextPointer = OpenSslPointer<SSL_CTX, &SSL_CTX_free>;
 constexpr size_t kReadSize = 64 * kKiB;
 // A fast sender must not keep the worker from its other fibers.
 constexpr size_t kMaxBytesPerYield = 256 * kKiB;
-constexpr size_t kWriteSize = 64 * kKiB;
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kWriteSize = 4 * kRecordSize;
+// The headers and tags of that many records.
+constexpr size_t kMaxWriteOverheadBytes = 128;
 
 #ifdef WAKEDB_OPENSSL_MODULES
 // The bundled OpenSSL would look for its configuration and trusted authorities in the directory
@@ -132,21 +135,26 @@ class TlsSocket final : public Socket {
   }
 
   Status WriteBuffers(std::span<const std::string_view> buffers, TimePoint deadline) override {
-    if (buffers.size() == 1 || (buffers.size() == 2 && buffers[1].empty())) {
-      if (buffers[0].size() <= kWriteSize) return SendPlaintext(buffers[0], deadline);
-    }
-    std::string plaintext;  // Small buffers share one record.
+    size_t remaining_bytes = 0;
+    for (const std::string_view bytes : buffers) remaining_bytes += bytes.size();
+    std::string shared_record;
     for (std::string_view bytes : buffers) {
       while (!bytes.empty()) {
-        const std::string_view prefix = bytes.substr(0, kWriteSize - plaintext.size());
-        plaintext += prefix;
-        bytes.remove_prefix(prefix.size());
-        if (plaintext.size() < kWriteSize) break;
-        RETURN_IF_ERROR(SendPlaintext(plaintext, deadline));
-        plaintext.clear();
+        std::string_view record = bytes.substr(0, kRecordSize - shared_record.size());
+        bytes.remove_prefix(record.size());
+        remaining_bytes -= record.size();
+        const bool is_complete =
+            remaining_bytes == 0 || shared_record.size() + record.size() == kRecordSize;
+        // Only a record that spans buffers is copied.
+        if (!is_complete || !shared_record.empty()) record = shared_record.append(record);
+        if (!is_complete) continue;
+        RETURN_IF_ERROR(EncryptRecord(record, remaining_bytes));
+        shared_record.clear();
+        if (remaining_bytes == 0 || unsent_ciphertext_.size() >= kWriteSize)
+          RETURN_IF_ERROR(SendCiphertext(deadline));
       }
     }
-    return SendPlaintext(plaintext, deadline);
+    return {};
   }
 
   void Close() override {
@@ -214,13 +222,13 @@ class TlsSocket final : public Socket {
     return MakeError(ErrorCode::kUnavailable, "TLS {} failed: {}", operation, reason);
   }
 
-  Status SendPlaintext(std::string_view plaintext, TimePoint deadline) {
-    if (plaintext.empty()) return {};
+  // `following_bytes` of the same write come after `plaintext`.
+  Status EncryptRecord(std::string_view plaintext, size_t following_bytes) {
+    unsent_ciphertext_.reserve(std::min(plaintext.size() + following_bytes, kWriteSize) +
+                               kMaxWriteOverheadBytes);
     ClearOpenSslErrors();
-    if (SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) <= 0) {
-      return MakeTlsError("write");
-    }
-    return SendCiphertext(deadline);
+    if (SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) > 0) return {};
+    return MakeTlsError("write");
   }
 
   Status SendCiphertext(TimePoint deadline) {

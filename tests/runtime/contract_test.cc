@@ -23,7 +23,10 @@ void ExpectFullDuplexEcho(SocketPair& sockets) {
   while (expected.size() < 16 * kMiB) AppendFixed(expected, GenerateRandom());
   std::vector<std::string_view> buffers = {""};
   for (size_t offset = 0; offset < expected.size(); offset += buffers.back().size()) {
-    buffers.push_back(std::string_view(expected).substr(offset, 100'003));
+    // Several buffers can share a TLS record, and one can span several.
+    constexpr size_t kSizes[] = {0, 1, 700, 16'383, 16'384, 100'003};
+    const size_t size_bytes = kSizes[GenerateRandom() % std::size(kSizes)];
+    buffers.push_back(std::string_view(expected).substr(offset, size_bytes));
   }
   TaskGroup group;
   group.SpawnTask([&] { EchoBytes(*sockets.server); });
