@@ -53,6 +53,7 @@ Each entry records one design decision: the problem, the options that were tried
 ## The object store
 
 - [Hedging store requests](hedging.md)
+- [Hedges by the width and depth of a round](hedges-by-round.md)
 - [The CPU time of a GET, and preallocated memory](get-path.md)
 - [Store connections and the cost of a GET](store-connections.md)
 - [Congestion control on the link to the store](store-congestion.md)

@@ -180,4 +180,4 @@ step costs PUTs, which are capped and 12.5 times the price of GETs.
 Untried: hedging a PUT with a GET alone (it needs a change to rule A2), and hedging wide prefetch rounds
 less than single reads.
 
-[wake-cost.md](wake-cost.md) has the later policy, by the width of a round and by the first byte of a pack.
+[wake-cost.md](wake-cost.md) has the later policy for packs, and [hedges-by-round.md](hedges-by-round.md) that for rounds.

@@ -57,3 +57,18 @@ In a `uuid` storm with sleeps, at 20 ms per wake, SQLite took 5.6% of the CPU ti
 | Maintenance prefetches the next primary, and reads no tail size without unflushed commits | 1.5%, 1.8% | 0.8%, 0.9% |
 
 CPU time per wake and sleep went from 26.6 and 25.4 ms to 26.4 and 25.1, which is within the noise. The full pool can now hold 1.3 GiB instead of 1, until memory pressure frees it.
+
+## Clearing less
+
+A clone cleared three times the size of its original. It put each new page into fresh memory although an evicted page's slab was free, a rule from before everything was cleared.
+And a thread's retained memory grew to its largest clone, up to 1 MiB more. Means per pass over 500 wakes of `uuid` in `wake_experiments`, whose originals have 315 KB:
+
+| Change | Cleared, KB | Share of a real storm's samples: clones; `madvise` without page faults |
+|---|---|---|
+| None | 876 | 2.6%; 0.4% |
+| Reuse evicted pages, and retain at most 256 KiB beyond the original | 449 | 1.4%; **1.6%** |
+| **Reuse them, grow the clone's page cache to 32 KiB instead of 192, and prefer a new memory to one that differs by 256 KiB** | 407, measured with 192 KiB | |
+
+The second row gained nothing: clones outgrew that limit, and each shrinking interrupted the other threads. The passes' own cost did not rise with the smaller cache (80,260 and 80,147 units per wake).
+
+Keeping one memory per program, to clear it only once, was not built. The copy would then go to cold memory, which by our estimate costs as much as the clearing.
