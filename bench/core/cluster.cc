@@ -195,6 +195,20 @@ Status Cluster::SleepDatabase(std::string_view database) {
   return {};
 }
 
+Status Cluster::CacheDatabase(std::string_view database) {
+  constexpr Duration kFillTimeout = 10min;
+  RETURN_IF_ERROR(CallAdmin("PATCH", database, R"({"cache_policy":"always"})"));
+  RETURN_IF_ERROR(FetchRows(database, "SELECT count(*) FROM sqlite_schema"));
+  RETURN_IF_ERROR(
+      CallAdmin("POST", fmt::format("{}/sleep", database), R"({"drop_cache":"memory"})"));
+  for (const TimePoint deadline = GetTime() + kFillTimeout; GetTime() < deadline; SleepFor(100ms)) {
+    ASSIGN_OR_RETURN(const Json status, CallAdmin("GET", database));
+    if (status.value("cached_bytes", Json()) == status.value("layer_bytes", Json())) return {};
+  }
+  return MakeError(ErrorCode::kTimeout, "database {} is not on a disk: raise cache_bytes",
+                   database);
+}
+
 Status Cluster::DeleteDatabase(std::string_view database) {
   RETURN_IF_ERROR(CallAdmin("DELETE", database));
   return {};
@@ -243,6 +257,18 @@ Result<StoreCounters> Cluster::FetchStoreCounters(const StoreCounters& start) {
     }
   }
   return counters;
+}
+
+DiskCounters Cluster::ReadDiskCounters(const DiskCounters& start) const {
+  const auto read_counter = [&](std::string_view name) {
+    return SumNodeMetric(fmt::format("wakedb_disk_cache_{}_total", name));
+  };
+  return {.hit_count = read_counter("hits") - start.hit_count,
+          .miss_count = read_counter("misses") - start.miss_count,
+          .read_bytes = read_counter("read_bytes") - start.read_bytes,
+          .written_bytes = read_counter("written_bytes") - start.written_bytes,
+          .eviction_count = read_counter("evictions") - start.eviction_count,
+          .error_count = read_counter("errors") - start.error_count};
 }
 
 double Cluster::ReadNodeCpuSeconds() const {

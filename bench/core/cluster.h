@@ -35,6 +35,16 @@ struct StoreCounters {
   double ComputeDollars() const { return ((put_count + list_count) * 5 + get_count * 0.4) / 1e6; }
 };
 
+// Of the nodes' disk caches.
+struct DiskCounters {
+  double hit_count = 0;
+  double miss_count = 0;
+  double read_bytes = 0;
+  double written_bytes = 0;
+  double eviction_count = 0;
+  double error_count = 0;
+};
+
 // The system under test, reached through its public API. Callable from any worker.
 class Cluster {
  public:
@@ -66,6 +76,9 @@ class Cluster {
   Status ForkDatabase(std::string_view database, std::string_view source);
   // Also drops the database's cached data on all nodes.
   Status SleepDatabase(std::string_view database);
+  // Leaves the database asleep, with all its layers on its node's disk and nothing in memory. A
+  // fork shares the copy of a source that was cached first.
+  Status CacheDatabase(std::string_view database);
   Status DeleteDatabase(std::string_view database);
   // Changes the primary region, and waits until the data has followed.
   Status MoveDatabase(std::string_view database, const std::string& region, TimePoint deadline);
@@ -75,6 +88,8 @@ class Cluster {
   Status SetStoreProfile(std::string_view profile);
   // Returns the sum over all stores, less `start`.
   Result<StoreCounters> FetchStoreCounters(const StoreCounters& start = {});
+  // Returns the sum over the nodes whose processes are known, less `start`.
+  DiskCounters ReadDiskCounters(const DiskCounters& start = {}) const;
   // Returns the CPU time of all nodes, or NaN if their processes are not known.
   double ReadNodeCpuSeconds() const;
   // A node that lacks the metric, or whose process is not known, counts as 0.

@@ -96,6 +96,16 @@ void Report::AddStoreCounters(const std::string& name, const StoreCounters& coun
                              {"dollars", counters.ComputeDollars() / divisor}};
 }
 
+void Report::AddDiskCounters(const std::string& name, const DiskCounters& counters,
+                             double divisor) {
+  sections["disk"][name] = {{"hits", counters.hit_count / divisor},
+                            {"misses", counters.miss_count / divisor},
+                            {"read_bytes", counters.read_bytes / divisor},
+                            {"written_bytes", counters.written_bytes / divisor},
+                            {"evictions", counters.eviction_count / divisor},
+                            {"errors", counters.error_count / divisor}};
+}
+
 std::string Report::FormatTables() const {
   std::string text;
   for (const auto& [title, section] : sections.items())

@@ -22,6 +22,8 @@ struct Report {
   void AddReadBack(const std::string& name, const Result<size_t>& verified_count);
   // Adds a row of `counters` divided by `divisor` to the table "store".
   void AddStoreCounters(const std::string& name, const StoreCounters& counters, double divisor);
+  // The same for the table "disk".
+  void AddDiskCounters(const std::string& name, const DiskCounters& counters, double divisor);
 
   std::string FormatTables() const;
   // Prints the tables and writes `json_file` unless it is empty. Fails if there is a violation.

@@ -15,6 +15,7 @@ constexpr Duration kWindowDuration = 5s;
 
 struct ColdStormOptions : SuiteOptions {
   bool use_migrations = false;
+  bool is_cached = false;
   double rate = 417;
   size_t count = 25000;
   double spike_factor = 1;
@@ -45,7 +46,10 @@ class ColdStorm {
     RETURN_IF_ERROR(cluster_.SetStoreProfile(run_options_.profile));
     ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
     const double start_cpu_seconds = cluster_.ReadNodeCpuSeconds();
+    const DiskCounters start_disk_counters = cluster_.ReadDiskCounters();
     const Duration duration = SendWakes();
+    report_.AddDiskCounters("per_wake", cluster_.ReadDiskCounters(start_disk_counters),
+                            wakes_.size());
     const double cpu_seconds = cluster_.ReadNodeCpuSeconds() - start_cpu_seconds;
     ASSIGN_OR_RETURN(const StoreCounters counters, cluster_.FetchStoreCounters(start_counters));
     RETURN_IF_ERROR(cluster_.SetStoreProfile("local"));
@@ -100,6 +104,9 @@ class ColdStorm {
   Status CreateForks() {
     wakes_.resize(options_.count + static_cast<size_t>(GetSpikeRate() * options_.spike_seconds));
     const std::string prefix = fmt::format("bench-{:012x}-", GenerateRandom() >> 16);
+    for (const auto& [source, variants] : operations_) {
+      if (options_.is_cached) RETURN_IF_ERROR(cluster_.CacheDatabase(source));
+    }
     spdlog::info("forking count={} prefix={}", wakes_.size(), prefix);
     return RunOnAllWorkers(wakes_.size(), [&](size_t index) -> Status {
       const auto& [source, variants] =
@@ -107,7 +114,8 @@ class ColdStorm {
       wakes_[index] = {&variants[DrawInteger(~run_options_.seed, index, std::ssize(variants))],
                        prefix + std::to_string(index)};
       RETURN_IF_ERROR(cluster_.ForkDatabase(wakes_[index].database, source));
-      return cluster_.SleepDatabase(wakes_[index].database);
+      return options_.is_cached ? cluster_.CacheDatabase(wakes_[index].database)
+                                : cluster_.SleepDatabase(wakes_[index].database);
     });
   }
 
@@ -202,6 +210,8 @@ ClusterCommand ConfigureStorm(CLI::App& command, const ColdStormOptions& default
   options->AddOptions(command);
   AddNumberOption(command, "--rate", options->rate, 0.01, "Wakes per second");
   AddNumberOption(command, "--count", options->count, 1, "Databases to wake, without the spike");
+  command.add_flag("--cached", options->is_cached,
+                   "Start with each database on its node's disk. The forks share one copy");
   AddNumberOption(command, "--spike-factor", options->spike_factor, 1,
                   "Multiple of --rate during a spike that starts after a third of the run");
   AddNumberOption(command, "--spike-seconds", options->spike_seconds, 0, "Duration of the spike");

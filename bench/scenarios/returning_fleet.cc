@@ -85,7 +85,9 @@ class ReturningFleet {
     ASSIGN_OR_RETURN(const StoreCounters warm_counters, cluster_.FetchStoreCounters());
     ASSIGN_OR_RETURN(warmup_store_, cluster_.FetchStoreCounters(start_counters));
     const double start_cpu_seconds = cluster_.ReadNodeCpuSeconds();
+    const DiskCounters warm_disk_counters = cluster_.ReadDiskCounters();
     SleepUntil(start_time + ToDuration(options_.warmup_seconds + options_.seconds));
+    disk_ = cluster_.ReadDiskCounters(warm_disk_counters);
     cpu_seconds_ = cluster_.ReadNodeCpuSeconds() - start_cpu_seconds;
     ASSIGN_OR_RETURN(store_, cluster_.FetchStoreCounters(warm_counters));
     cache_capacity_bytes_ = cluster_.SumNodeMetric("wakedb_disk_cache_capacity_bytes");
@@ -148,6 +150,7 @@ class ReturningFleet {
     report.AddStoreCounters("warmup_total", warmup_store_, 1);
     report.AddStoreCounters("per_second", store_, options_.seconds);
     report.AddStoreCounters("per_session", store_, session_count);
+    report.AddDiskCounters("per_session", disk_, session_count);
     report.sections["workload"] = {
         {"busiest_fifth_share", ComputeBusiestFifthShare(sessions_, options_.database_count)},
         {"sessions_that_woke", wake_count / session_count},
@@ -184,6 +187,7 @@ class ReturningFleet {
   const Fleet* fleet_ = nullptr;
   StoreCounters warmup_store_;
   StoreCounters store_;
+  DiskCounters disk_;
   double cpu_seconds_ = 0;
   double cache_capacity_bytes_ = 0;
   double cache_used_bytes_ = 0;

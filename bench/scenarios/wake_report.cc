@@ -106,7 +106,7 @@ Status ReportWakeStorm(const WakeStormResult& result, ScenarioContext& context) 
   }
   report.AddStoreCounters("per_second", result.store, result.seconds);
   report.AddStoreCounters("per_wake", result.store, result.wakes.size());
-  CheckWakesWereCold(result, report);
+  if (!result.is_cached) CheckWakesWereCold(result, report);
   ReportTimeline(result, report);
   report.sections["headline"] = headline;
   return {};

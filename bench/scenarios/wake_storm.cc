@@ -1,4 +1,4 @@
-// W1 to W7: each database of a sleeping fleet is woken once, with nothing cached.
+// W1 to W7: each database of a sleeping fleet is woken once, with nothing in memory.
 
 #include <spdlog/spdlog.h>
 
@@ -21,6 +21,7 @@ struct WakeStormOptions {
   std::vector<double> class_weights = {30, 30, 20, 10, 10};
   double window_seconds = 5;
   bool use_fresh_forks = false;
+  bool is_cached = false;
   // 0 means `count`.
   size_t previous_period_count = 0;
   double history_seconds = 0;
@@ -49,6 +50,13 @@ class WakeStorm {
     }
     ASSIGN_OR_RETURN(const std::string source, WriteHistory());
     RETURN_IF_ERROR(CreateSleepingFleet(source));
+    result_.is_cached = options_.is_cached;
+    if (options_.is_cached) {
+      RETURN_IF_ERROR(cluster_.CacheDatabase(source));
+      RETURN_IF_ERROR(RunOnAllWorkers(fleet_->GetSize(), [&](size_t index) {
+        return cluster_.CacheDatabase(fleet_->GetName(index));
+      }));
+    }
     RETURN_IF_ERROR(AddBackgroundLoad("reads", OperationKind::kPrimaryKeyLookup,
                                       options_.background_read_rate));
     RETURN_IF_ERROR(
@@ -104,10 +112,13 @@ class WakeStorm {
                                                const std::function<Status()>& run_phase) {
     ASSIGN_OR_RETURN(const StoreCounters start_counters, cluster_.FetchStoreCounters());
     const double start_cpu_seconds = cluster_.ReadNodeCpuSeconds();
+    const DiskCounters start_disk_counters = cluster_.ReadDiskCounters();
     RETURN_IF_ERROR(run_phase());
     const double cpu_seconds = cluster_.ReadNodeCpuSeconds() - start_cpu_seconds;
     ASSIGN_OR_RETURN(const StoreCounters counters, cluster_.FetchStoreCounters(start_counters));
     context_.report.AddStoreCounters(name, counters, fleet_->GetSize());
+    context_.report.AddDiskCounters(name, cluster_.ReadDiskCounters(start_disk_counters),
+                                    fleet_->GetSize());
     context_.report.sections["node_cpu_ms"][name] = 1000 * cpu_seconds / fleet_->GetSize();
     return counters;
   }
@@ -258,6 +269,8 @@ Scenario ConfigureWakeStorm(CLI::App& command) {
                   "Interval of the timeline");
   command.add_flag("--fresh-forks", options->use_fresh_forks,
                    "Give the databases no previous awake period, so W2 reads new keys too");
+  command.add_flag("--cached", options->is_cached,
+                   "Start with each database on its node's disk. The forks share one copy");
   AddNumberOption(command, "--previous-periods", options->previous_period_count, 0,
                   "Run only this many previous awake periods, and wake forks of those databases, "
                   "which shortens the set-up. 0 runs one for each database");
