@@ -13,6 +13,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Ownership: execute first, prove afterwards](ownership.md)
 - [When a database sleeps](sleep-policy.md)
 - [The cost of a sleep](sleep-cost.md)
+- [A wake in one round trip](one-round-wake.md)
 - [Membership and failure detection](membership.md)
 - [Reads on a store that is slower than the lease](slow-store.md)
 - [A node that writes heartbeats but cannot serve](resignation.md)

@@ -104,7 +104,8 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
 
   add_settings("Databases", {
     BindSetting("default_page_size", database.default_page_size, "Page size of a database that is created empty."),
-    BindSetting("ownership_timeout", database.ownership_timeout, "If longer than idle_timeout, an idle primary closes its connections and sleeps only after this time, or when memory is needed. That saves wakes and PUTs, but a crash or drain affects more databases.", kAllowZero),
+    BindSetting("ownership_timeout", database.ownership_timeout, "If longer than idle_timeout, a node stays the owner of a sleeping database until this long after its last request. The next wake then reads and writes no manifest, but needs a takeover if the node has failed.", kAllowZero),
+    BindSetting("max_retained_claims", database.max_retained_claims, "Sleeping databases that the node still owns. The oldest claims are released first.", kAllowZero),
     BindSetting("wake_from_cached_manifest", database.wake_from_cached_manifest, "Start a wake's query and claim on the manifest that this node stored last, while the current one is read."),
     BindSetting("max_inline_tail_bytes", database.max_inline_tail_bytes, "Size of the first commits that a wake stores with its claim, which saves them one PUT.", kAllowZero),
     BindSetting("flush_tail_bytes", database.flush_tail_bytes, "Size at which a log tail is flushed."),

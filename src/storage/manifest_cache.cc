@@ -86,7 +86,7 @@ class TieredManifestCache final : public ManifestCache {
   const size_t capacity_bytes_;
   const std::shared_ptr<DiskCache> disk_;
   std::mutex mutex_;
-  // Oldest first. A wake drops its entry, so this is also the order of use.
+  // Oldest first. Each sleep stores an entry, so this is also the order of use.
   std::list<Entry> entries_;
   absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> positions_;
   size_t size_bytes_ = 0;

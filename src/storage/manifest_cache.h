@@ -10,9 +10,9 @@ namespace wakedb {
 
 class DiskCache;
 
-// The last manifest without an owner that this node has stored for each database name. An entry is
-// only a hint: it may be arbitrarily old, or belong to a deleted database of that name, so a wake
-// verifies it (C7). Any entry may be lost at any time. Thread-safe.
+// The manifest with which each database name last went to sleep on this node. An entry is only a
+// hint: it may be arbitrarily old, or belong to a deleted database of that name, so a wake verifies
+// it (C7, C9). Any entry may be lost at any time. Thread-safe.
 class ManifestCache {
  public:
   virtual ~ManifestCache() = default;

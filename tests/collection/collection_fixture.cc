@@ -19,6 +19,7 @@ TestClusterOptions MakeShortPeriodOptions() {
                                  .stream_pass_interval = 5s};
   options.database.flush_interval = 1s;
   options.database.idle_timeout = 8s;
+  options.database.ownership_timeout = 9s;
   options.database.storage.max_write_set_memory_bytes = 64 * kKiB;
   return options;
 }

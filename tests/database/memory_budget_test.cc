@@ -39,6 +39,8 @@ class Tenants {
   void FailLayerPuts(size_t count, const MemoryStore::Interceptor& fault) {
     cluster_.GetBucket("us").SetInterceptor(
         [this, count, fault](const InterceptedRequest& request, RequestBehavior& behavior) {
+          // The profile's rare stalls of 2 s would look like waits behind the failing uploads.
+          if (behavior.first_byte_delay >= 2s) behavior.first_byte_delay -= 2s;
           if (std::ranges::any_of(std::span(ids_).first(count), [&](DatabaseId id) {
                 return IsPut(request, "layers/" + id.ToString());
               }))

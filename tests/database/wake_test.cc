@@ -1,4 +1,4 @@
-// Wakes from a cached manifest (C7), and claims that store commits (C8, C4).
+// Wakes from a cached manifest (C7), claims that store commits (C8, C4), and retained claims (C9).
 
 #include "storage/manifest.h"
 #include "tests/database/test_cluster.h"
@@ -321,6 +321,153 @@ TEST(UnknownClaim, ThatLandsAfterItsTimeoutIsKeptByTheNextWake) {
     SleepFor(15s);
     ASSERT_EQ(ReadStoredManifest(cluster).manifest.inline_tail.size(), 1);
     EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertItem, kCountItems}).value().GetInteger(), 2);
+  });
+}
+
+// Leaves one item, and the claim on the node that it returns.
+std::string CreateRetainedDatabase(TestCluster& cluster) {
+  const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+  EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+  SleepFor(35s);
+  const Manifest manifest = ReadStoredManifest(cluster).manifest;
+  EXPECT_TRUE(manifest.owner && manifest.inline_tail.empty());
+  EXPECT_EQ(manifest.snapshot.commit.lsn, 2);
+  return owner;
+}
+
+TEST(RetainedClaim, SavesEveryManifestRequestUntilItsTimeout) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateRetainedDatabase(cluster);
+    const VersionedManifest retained = ReadStoredManifest(cluster);
+    size_t request_count = 0;
+    cluster.GetBucket("us").SetInterceptor([&](const InterceptedRequest& request, auto&) {
+      request_count +=
+          request.key.contains("manifests/") && request.priority != StorePriority::kBackground;
+    });
+    for (int index = 0; index < 3; ++index, SleepFor(40s)) {
+      ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql("us-0", {kCountItems}));
+      EXPECT_EQ(result.GetInteger(), 1);
+    }
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    EXPECT_EQ(request_count, 0);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+    SleepFor(10min + 5s);
+    const Manifest released = ReadStoredManifest(cluster).manifest;
+    EXPECT_FALSE(released.owner);
+    EXPECT_EQ(released.epoch, retained.manifest.epoch);
+    EXPECT_EQ(released.usage.wake_count, 5);
+    EXPECT_EQ(released.usage.request_count, 6);
+    EXPECT_EQ(CountItems(cluster), 2);
+  });
+}
+
+TEST(RetainedClaim, ResumesFromTheStoreIfItsManifestWasEvicted) {
+  TestClusterOptions options = MakeOptions();
+  options.database.storage.memory_cache_bytes = 4 * kKiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateRetainedDatabase(cluster);
+    const VersionedManifest retained = ReadStoredManifest(cluster);
+    EXPECT_EQ(CountItems(cluster), 1);
+    SleepFor(1s);
+    EXPECT_EQ(ReadStoredManifest(cluster).etag, retained.etag);
+  });
+}
+
+TEST(RetainedClaim, EndsBeforeAnAdministrativeRequestReturns) {
+  const std::vector<std::function<void(TestCluster&)>> requests = {
+      [](TestCluster& cluster) { EXPECT_OK(SleepDatabase(cluster)); },
+      [](TestCluster& cluster) {
+        const DatabaseStatus status = cluster.InspectDatabase("eu-0");
+        EXPECT_TRUE(!status.owner_node_id && status.has_current_token);
+      },
+      [](TestCluster& cluster) {
+        const WallTime issue_time = GetWallTime();
+        ASSERT_OK(cluster.CallAdministration("eu-0", &Administration::RevokeTokens, "db"));
+        EXPECT_FALSE(ReadStoredManifest(cluster).manifest.owner);
+        EXPECT_ERROR(TestCluster::Client(cluster, "us-0", "db")
+                         .SendRequest({.program = MakeProgram({kCountItems}),
+                                       .token_issue_time = issue_time}),
+                     ErrorCode::kUnauthenticated);
+        EXPECT_OK(SleepDatabase(cluster));
+      },
+      [](TestCluster& cluster) {
+        ASSERT_OK(MoveDatabase(cluster, "eu"));
+        EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertItem}).value().response.node_id, "eu-0");
+        EXPECT_OK(SleepDatabase(cluster));
+      },
+      [](TestCluster& cluster) {
+        ASSERT_OK(cluster.DeleteDatabase("eu-0", "db", /*purges=*/false));
+        EXPECT_ERROR(cluster.ExecuteSql("us-0", {kCountItems}), ErrorCode::kNotFound);
+      },
+      [](TestCluster& cluster) { cluster.StopNode("us-0", 10s); }};
+  for (const auto& send_request : requests) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      CreateRetainedDatabase(cluster);
+      send_request(cluster);
+      EXPECT_FALSE(ReadStoredManifest(cluster).manifest.owner);
+    });
+  }
+}
+
+TEST(RetainedClaim, EndsWithThePurgeOfADamagedManifest) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateRetainedDatabase(cluster);
+    ASSERT_OK(cluster.GetBucket("us").PutObject(MakeManifestKey("db"), ShareBytes("damaged"), {},
+                                                {kNoDeadline}));
+    ASSERT_OK(cluster.DeleteDatabase("eu-0", "db", /*purges=*/true));
+    EXPECT_ERROR(cluster.ExecuteSql("us-0", {"SELECT 1"}), ErrorCode::kNotFound);
+  });
+}
+
+TEST(RetainedClaim, OfAPausedNodeGivesNoStaleRead) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    const std::string owner = CreateRetainedDatabase(cluster);
+    cluster.GetProcess(owner).SetPaused(true);
+    SleepFor(8s);
+    ASSERT_OK(cluster.ExecuteSql(cluster.GetOtherNodeId(owner), {kInsertItem}));
+    cluster.GetProcess(owner).SetPaused(false);
+    EXPECT_EQ(CountItems(cluster, owner), 2);
+  });
+}
+
+TEST(RetainedClaim, KeepsTheCommitsOfEachAwakePeriodThroughACrash) {
+  RunWithCluster({}, [](TestCluster& cluster) {
+    const std::string owner = CreateRetainedDatabase(cluster);
+    ASSERT_OK(cluster.ExecuteSql(owner, {kInsertItem}));
+    SleepFor(35s);
+    ASSERT_OK(cluster.ExecuteSql(owner, {kInsertItem}));
+    EXPECT_EQ(ReadStoredManifest(cluster).manifest.epoch, 1);
+    cluster.KillNode(owner);
+    EXPECT_EQ(CountItems(cluster, cluster.GetOtherNodeId(owner)), 3);
+  });
+}
+
+TEST(RetainedClaim, OldestAreReleasedAtTheLimit) {
+  TestClusterOptions options = MakeOptions();
+  options.database.max_retained_claims = 16;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    for (int index = 100; index < 120; ++index, SleepFor(1s)) {
+      const std::string name = std::to_string(index);
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, name,
+                                           DatabaseSettings{}));
+      ASSERT_OK(TestCluster::Client(cluster, "us-0", name).ExecuteSql({"SELECT 1"}));
+    }
+    SleepFor(35s);
+    ASSERT_OK_AND_ASSIGN(
+        const DatabaseListing listing,
+        cluster.CallAdministration("us-0", &Administration::ListDatabases, "", size_t{100}));
+    for (const DatabaseStatus& status : listing.databases)
+      EXPECT_EQ(status.owner_node_id.has_value(), status.name >= "105") << status.name;
+  });
+}
+
+TEST(RetainedClaim, ServesReadsFromAnotherRegion) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateRetainedDatabase(cluster);
+    EXPECT_EQ(cluster.CountOnReplica({500ms}), 1);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    SleepFor(501ms);
+    EXPECT_EQ(cluster.CountOnReplica({500ms}), 2);
   });
 }
 

@@ -46,11 +46,10 @@ struct DatabaseOptions {
 
   // A primary or replica without requests for this long sleeps.
   Duration idle_timeout = 30s;
-  // If longer, an idle primary only closes its connections, and stays the owner for this long or
-  // until memory is needed. Its next request then needs no wake and no PUT. Off because it
-  // multiplies the databases that a crash or drain affects, and a cache that has evicted their
-  // pages removes the latency gain. Turn it on if the cache holds them (journal/sleep-policy.md).
-  Duration ownership_timeout = 0s;
+  // If longer, a primary that sleeps keeps its claim until this long after its last request (C9),
+  // so its next wake needs no request for the manifest (journal/one-round-wake.md).
+  Duration ownership_timeout = 10min;
+  size_t max_retained_claims = 20000;
   // A wake starts its query and its claim on the manifest that this node stored last (C7).
   bool wake_from_cached_manifest = true;
   // A claim stores up to this much of its epoch's first commits (C8). 0 sends them all to the log.

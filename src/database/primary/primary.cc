@@ -34,14 +34,16 @@ size_t GetMaxInlineBytes(const NodeContext& node, const Manifest& manifest) {
 
 Primary::Primary(const NodeContext& node, std::string name, const VersionedManifest& manifest,
                  std::shared_ptr<PageStore> pages, std::shared_ptr<StreamWriter> stream,
-                 std::optional<TimePoint> read_time)
+                 RetainedClaims& retained_claims, std::optional<TimePoint> read_time,
+                 const RetainedClaim* resumed)
     : DatabaseCopy(node, std::move(name), manifest.manifest, std::move(pages)),
       stream_(std::move(stream)),
+      retained_claims_(retained_claims),
       is_takeover_(manifest.manifest.owner.has_value()),
       initial_nonce_(manifest.manifest.nonce),
       fresh_as_of_(is_takeover_ ? TimePoint::min() : read_time.value_or(TimePoint::min())),
       pipeline_(GetPages(), *stream_, node.options, GetMaxInlineBytes(node, manifest.manifest)),
-      snapshots_(node, *this, manifest, *stream_, pipeline_),
+      snapshots_(node, *this, manifest, *stream_, pipeline_, resumed),
       is_verified_(read_time.has_value()) {}
 
 void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail,
@@ -62,6 +64,14 @@ void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tai
     AdvanceState(State::kClosed);
     return;
   }
+  Activate();
+}
+
+void Primary::ResumeOwnership(const RetainedClaims::ClaimRef& claim) {
+  retained_claims_.RemoveClaim(claim) ? Activate() : AdvanceState(State::kClosed);
+}
+
+void Primary::Activate() {
   const Lsn claimed_lsn = pipeline_.GetAppendedLsn();
   is_verified_ = true;
   pipeline_.AcceptCommits(stream_->CreateAppender([weak_self = weak_from_this()](Lsn lsn) {
@@ -113,7 +123,7 @@ void Primary::StartRelease(ReleaseMode mode) {
         const bool is_released = self->RunRelease();
         // First, so that the next wake does not wait for the packs.
         self->AdvanceState(State::kClosed);
-        if (is_released && self->release_mode_ == ReleaseMode::kSleep) {
+        if (is_released && self->release_mode_ <= ReleaseMode::kSleep) {
           const Status updated = self->snapshots_.UpdateWakePacks();
           if (!updated) ReportFailure("pack_update", self->GetName(), updated.error());
         }
@@ -152,13 +162,14 @@ bool Primary::RunRelease() {
   }
   if (!pipeline_.WaitForConfirmation(pipeline_.RejectCommits(), kNoDeadline)) return false;
   const auto end_lease = [&] { AdvanceState(State::kReleasing); };
+  if (TryRetainClaim(end_lease)) return true;
   // Until the tail is uploaded, this primary is the only way to reach it.
   for (Backoff backoff(5s); state_ == State::kQuiescing;) {
     const ReleaseMode mode = release_mode_;
     const DeletionMode deletion_mode = mode == ReleaseMode::kDeleteRestorably
                                            ? DeletionMode::kRestorable
                                            : DeletionMode::kPermanent;
-    const Status released = mode == ReleaseMode::kSleep
+    const Status released = mode <= ReleaseMode::kSleep
                                 ? snapshots_.ReleaseEpoch(end_lease)
                                 : snapshots_.WriteTombstone(deletion_mode, end_lease);
     if (released) return true;
@@ -166,6 +177,16 @@ bool Primary::RunRelease() {
     backoff.WaitBeforeRetry();
   }
   return false;
+}
+
+bool Primary::TryRetainClaim(const std::function<void()>& end_lease) {
+  // A database with a remote home is about to be relocated, which needs a release.
+  if (release_mode_ != ReleaseMode::kRetainClaim || HasRemoteHome() ||
+      snapshots_.HasChangedSettings() || !retained_claims_.AcceptsClaim(GetName()))
+    return false;
+  Result<RetainedClaim> claim = snapshots_.SuspendEpoch(end_lease);
+  if (claim) retained_claims_.AddClaim(*std::move(claim));
+  return claim.has_value();
 }
 
 void Primary::RunMaintenance() {
@@ -185,12 +206,7 @@ void Primary::RunMaintenance() {
                       &SnapshotWriter::CheckpointUsage);
   }
   if (snapshots_.HasChangedSettings()) StartRelease(ReleaseMode::kSleep);
-  if (!IsIdle()) return;
-  if (GetTime() - GetLastUseTime() >= GetNode().options.ownership_timeout) {
-    TryStartSleep();
-  } else {
-    GetConnections().CloseConnections();
-  }
+  if (IsIdle()) TryStartSleep();
 }
 
 bool Primary::TryStartSleep() {
@@ -203,7 +219,7 @@ bool Primary::TryStartSleep() {
     state_ = State::kQuiescing;
     changed_.NotifyAll();
   }
-  StartRelease(ReleaseMode::kSleep);
+  StartRelease(ReleaseMode::kRetainClaim);
   return true;
 }
 

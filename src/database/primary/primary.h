@@ -27,7 +27,8 @@ class PrimaryObserver {
   ~PrimaryObserver() = default;
 };
 
-// This node's ownership of one database for one epoch, from claim to release. Thread-safe.
+// This node's ownership of one database, from a wake to the next sleep, within one epoch.
+// Thread-safe.
 class Primary final : public DatabaseCopy, public std::enable_shared_from_this<Primary> {
  public:
   // The state only advances.
@@ -40,18 +41,23 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   };
 
   // Each overrides those before it.
-  enum class ReleaseMode : uint8_t { kSleep, kDeleteRestorably, kDeletePermanently };
+  enum class ReleaseMode : uint8_t { kRetainClaim, kSleep, kDeleteRestorably, kDeletePermanently };
 
   // `pages` holds every commit of the epochs up to that of `manifest`. `read_time` is when the GET
-  // of `manifest` was sent, or nothing if it comes from the manifest cache (C7).
+  // of `manifest` was sent, or nothing if it comes from the manifest cache (C7). With
+  // `resumed`, which `manifest` must show, ResumeOwnership() takes the place of the claim.
   Primary(const NodeContext& node, std::string name, const VersionedManifest& manifest,
           std::shared_ptr<PageStore> pages, std::shared_ptr<StreamWriter> stream,
-          std::optional<TimePoint> read_time);
+          RetainedClaims& retained_claims, std::optional<TimePoint> read_time,
+          const RetainedClaim* resumed = nullptr);
 
   // Advances to kActive, or to kClosed if the claim is not confirmed. `inherited_tail` must hold
   // the commits that follow the base of the pages. An error in it fails the claim. The claim is
   // sent once something waits for it, or at `latest_time`, with the commits until then (C8).
   void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail, TimePoint latest_time);
+
+  // C9: advances to kActive, or to kClosed if another caller has removed `claim`. Never suspends.
+  void ResumeOwnership(const RetainedClaims::ClaimRef& claim);
 
   // C7: reports the nonce of the live manifest that a GET sent at `read_time` has found, if any.
   // After a mismatch the primary closes, unless its claim has been sent with commits and decides.
@@ -61,6 +67,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   Status WaitForVerification(TimePoint deadline);
 
   // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
+  // With kRetainClaim the epoch continues, if the node has room for its claim (C9).
   void StartRelease(ReleaseMode mode);
   // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls
   // back no transaction. It gives up earlier if no activity ends, or nothing commits, during one
@@ -85,7 +92,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   StreamId GetStreamId() const { return stream_->GetId(); }
   State GetState() const { return state_; }
   bool IsClosedForDeletion() const {
-    return release_mode_ != ReleaseMode::kSleep && state_ == State::kClosed;
+    return release_mode_ > ReleaseMode::kSleep && state_ == State::kClosed;
   }
   TimePoint GetWakeTime() const { return wake_time_; }
   Status WaitForState(State state, TimePoint deadline);
@@ -160,6 +167,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
 
  private:
   void AdvanceState(State state);
+  // Opens the pipeline to the log, once this node is the owner.
+  void Activate();
   std::shared_ptr<WriteTransaction> CreateTransaction(bool is_locked);
   void HandleConfirmation(Lsn lsn);
   void NotifyObservers();
@@ -173,8 +182,10 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
                          Status (SnapshotWriter::*function)());
   // Returns whether the release was confirmed.
   bool RunRelease();
+  bool TryRetainClaim(const std::function<void()>& end_lease);
 
   const std::shared_ptr<StreamWriter> stream_;
+  RetainedClaims& retained_claims_;
   const bool is_takeover_;
   const UniqueId initial_nonce_;
   std::atomic<TimePoint> fresh_as_of_;
@@ -199,7 +210,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   Future<std::monostate> release_completion_;
   std::atomic<bool> is_release_started_ = false;
   // Written under `mutex_`.
-  std::atomic<ReleaseMode> release_mode_ = ReleaseMode::kSleep;
+  std::atomic<ReleaseMode> release_mode_ = ReleaseMode::kRetainClaim;
 
   std::mutex mutex_;
   ConditionVariable changed_;

@@ -89,6 +89,7 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
     largest_tail_bytes = std::max(largest_tail_bytes, tail_bytes);
     slicer.YieldIfDue();
   }
+  retained_claims_.RunMaintenance();
   primary_count.Set(primaries_.GetSize());
   total_tail.Set(total_tail_bytes);
   largest_tail.Set(largest_tail_bytes);
@@ -106,6 +107,7 @@ Result<std::optional<StreamId>> PrimaryManager::PrepareLogErasure(DatabaseId dat
 void PrimaryManager::DrainPrimaries(TimePoint deadline) {
   const auto primaries = primaries_.ListEntries();
   ReleasePrimaries(primaries, deadline, Duration::max());
+  retained_claims_.ReleaseAllClaims(deadline);
   for (const auto& primary : primaries) primary->WaitForWakePacks(deadline);
 }
 

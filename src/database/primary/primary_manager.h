@@ -21,6 +21,8 @@ class PrimaryManager {
   size_t GetPrimaryCount() const { return primaries_.GetSize(); }
   std::vector<std::shared_ptr<Primary>> ListPrimaries() { return primaries_.ListEntries(); }
 
+  RetainedClaims& GetRetainedClaims() { return retained_claims_; }
+
   // Any earlier primary of that name must be closed.
   void AddPrimary(const std::shared_ptr<Primary>& primary);
 
@@ -34,7 +36,7 @@ class PrimaryManager {
   // From now on, wakes go to other nodes.
   void MarkDraining() { is_draining_ = true; }
   bool IsDraining() const { return is_draining_; }
-  // Releases every primary and waits for its wake packs.
+  // Releases every primary and retained claim, and waits for the wake packs.
   void DrainPrimaries(TimePoint deadline);
 
  private:
@@ -48,6 +50,7 @@ class PrimaryManager {
   const NodeContext& node_;
   StreamManager& streams_;
   NameTable<Primary> primaries_;
+  RetainedClaims retained_claims_{node_, streams_};
   std::vector<std::atomic<bool>> ownership_flags_ = std::vector<std::atomic<bool>>(256 * kKiB);
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> is_rotating_ = false;

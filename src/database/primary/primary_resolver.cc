@@ -107,8 +107,12 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
   if (auto primary = primaries_.FindPrimary(name)) return PrimaryLocation{std::move(primary)};
   // The local bucket has a hint, or else the database, which may have been relocated to it.
   catalog_.InvalidateLocation(name);
+  const RetainedClaims::ClaimRef claim = FindResumableClaim(name);
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester, arrival_time));
   wake->expects_commit = expects_commit;
+  if (const auto stored =
+          claim ? primaries_.GetRetainedClaims().FindManifest(*claim) : std::nullopt)
+    return ResumeEpoch(claim, *stored, wake);
   const std::optional<VersionedManifest> cached = TakeCachedManifest(name);
   auto outcome = cached && requester != Requester::kAdministration
                      ? WakeFromCachedManifest(name, requester, *cached, wake, resolution)
@@ -122,9 +126,13 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
   const std::optional<VersionedManifest>& stored = *found;
   if (!stored)
     return PrimaryLocation{.remote_node = hinted_node, .manifest_rounds = rounds, .is_hint = true};
-  if (stored->manifest.owner) wake->admission.reset();
+  const bool is_retained = claim && claim->IsShownBy(stored->manifest);
+  if (!is_retained) primaries_.GetRetainedClaims().RemoveClaim(claim);
+  if (stored->manifest.owner && !is_retained) wake->admission.reset();
 
-  Result<PrimaryLocation> location = LocatePrimary(name, *stored, wake, read_time, deadline);
+  Result<PrimaryLocation> location = is_retained
+                                         ? ResumeEpoch(claim, *stored, wake)
+                                         : LocatePrimary(name, *stored, wake, read_time, deadline);
   if (location) location->manifest_rounds = rounds;
   if (location && location->local_primary && wake_handler_) wake_handler_(name, stored->manifest);
   if (location.HasError(ErrorCode::kCorrupt)) {
@@ -259,6 +267,47 @@ Status PrimaryResolver::WaitForAdmission(WakePreparation& wake) {
   return admission;
 }
 
+Status PrimaryResolver::AdmitWake(const std::string& name,
+                                  const std::shared_ptr<WakePreparation>& wake) {
+  if (!wake->admission && wake->needs_admission) RETURN_IF_ERROR(RequestAdmission(name, wake));
+  if (wake->admission) RETURN_IF_ERROR(WaitForAdmission(*wake));
+  return admission_.WaitForPrimaryCapacity(name, wake->arrival_time,
+                                           [&] { return primaries_.GetPrimaryCount(); });
+}
+
+RetainedClaims::ClaimRef PrimaryResolver::FindResumableClaim(const std::string& name) {
+  RetainedClaims& claims = primaries_.GetRetainedClaims();
+  RetainedClaims::ClaimRef claim = claims.FindClaim(name);
+  if (!claim || (claim->stream_id == streams_.GetLiveStreamId() && !primaries_.IsDraining() &&
+                 CheckMayClaim(node_) && !wake_assignments_.MaySelectOtherNode(name)))
+    return claim;
+  // After an error, the manifest may show an abandoned claim.
+  std::ignore = claims.ReleaseClaim(name, GetTime() + node_.options.request_timeout);
+  return nullptr;
+}
+
+Result<PrimaryLocation> PrimaryResolver::ResumeEpoch(const RetainedClaims::ClaimRef& claim,
+                                                     const VersionedManifest& stored,
+                                                     const std::shared_ptr<WakePreparation>& wake) {
+  static auto& resumed_count = RegisterCachedWakeCounter("resumed");
+  const std::string& name = claim->name;
+  RETURN_IF_ERROR(AdmitWake(name, wake));
+  const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
+  ASSIGN_OR_RETURN(auto stream, streams_.WaitForStream(GetTime()));
+  if (stream->GetId() != claim->stream_id)
+    return MakeError(ErrorCode::kFenced, "the log stream of database {} has ended", name);
+  if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
+  auto primary = std::make_shared<Primary>(
+      node_, name, stored, OpenManifestPages(node_, stored.manifest, wake->packs),
+      std::move(stream), primaries_.GetRetainedClaims(), std::nullopt, claim.get());
+  // In this order, so that C6 finds either the claim or the primary.
+  primaries_.AddPrimary(primary);
+  primary->ResumeOwnership(claim);
+  RETURN_IF_ERROR(primary->WaitForVerification(GetTime()));
+  resumed_count.Increment();
+  return PrimaryLocation{.local_primary = std::move(primary)};
+}
+
 Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
                                                        const VersionedManifest& stored,
                                                        const std::shared_ptr<WakePreparation>& wake,
@@ -270,8 +319,8 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   const std::optional<Owner>& owner = manifest.owner;
 
   // C4: a manifest that names this node's live stream, without a primary here, stems from a claim
-  // whose outcome was unknown. The log has no record of that epoch. A database's own stream has
-  // stopped with its primary, and is taken over.
+  // whose outcome was unknown, or that was retained and forgotten. The manifest has every commit. A
+  // database's own stream has stopped with its primary, and is taken over.
   const bool has_other_owner = owner && owner->stream_id != streams_.GetLiveStreamId();
   if (has_other_owner && !BlocksMove(node_, manifest) &&
       !takeovers_.MayTakeOver(*owner, deadline)) {
@@ -296,26 +345,20 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
   // Only the wake of a sleeping database needs admission.
-  if (!wake->admission && !owner && wake->needs_admission)
-    RETURN_IF_ERROR(RequestAdmission(name, wake));
-  if (wake->admission) RETURN_IF_ERROR(WaitForAdmission(*wake));
+  if (!owner) RETURN_IF_ERROR(AdmitWake(name, wake));
   // Until here the work stays in the class of its query, so that refused wakes delay no admitted
   // one.
   const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
-  if (owner) {
-    deadline = GetTime() + kTakeoverTimeout;
-  } else {
-    RETURN_IF_ERROR(admission_.WaitForPrimaryCapacity(
-        name, wake->arrival_time, [&] { return primaries_.GetPrimaryCount(); }));
-  }
+  if (owner) deadline = GetTime() + kTakeoverTimeout;
 
   if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);
   ASSIGN_OR_RETURN(RecoveredPages recovered,
                    takeovers_.RecoverPages(manifest, has_other_owner, wake->packs, deadline));
   if (has_other_owner) takeover_seconds.Observe(ToSeconds(GetTime() - *read_time));
   ASSIGN_OR_RETURN(auto stream, streams_.AcquirePrimaryStream(GetTime() + kResolutionTimeout));
-  auto primary = std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages),
-                                           std::move(stream), read_time);
+  auto primary =
+      std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages), std::move(stream),
+                                primaries_.GetRetainedClaims(), read_time);
   primaries_.AddPrimary(primary);
   const TimePoint claim_time =
       wake->expects_commit && !owner ? GetTime() + kMaxClaimDelay : TimePoint::min();

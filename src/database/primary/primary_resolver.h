@@ -118,6 +118,14 @@ class PrimaryResolver {
   // Sets `wake->admission`, unless the store stays overloaded.
   Status RequestAdmission(const std::string& name, const std::shared_ptr<WakePreparation>& wake);
   Status WaitForAdmission(WakePreparation& wake);
+  // Waits until the node has capacity for another awake database.
+  Status AdmitWake(const std::string& name, const std::shared_ptr<WakePreparation>& wake);
+  // Returns the name's retained claim. If another node should wake it, releases the claim instead.
+  RetainedClaims::ClaimRef FindResumableClaim(const std::string& name);
+  // C9. `stored` shows `claim`.
+  Result<PrimaryLocation> ResumeEpoch(const RetainedClaims::ClaimRef& claim,
+                                      const VersionedManifest& stored,
+                                      const std::shared_ptr<WakePreparation>& wake);
   // A cached manifest has no `read_time`.
   Result<PrimaryLocation> LocatePrimary(const std::string& name, const VersionedManifest& stored,
                                         const std::shared_ptr<WakePreparation>& wake,

@@ -24,15 +24,16 @@ void SetBulkCommitTime(WallTime time, StoredSnapshot& snapshot) {
 
 SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& database,
                                VersionedManifest manifest, StreamWriter& stream,
-                               CommitPipeline& pipeline)
+                               CommitPipeline& pipeline, const RetainedClaim* resumed)
     : node_(node),
       database_(database),
       store_(node.stores.GetStore(manifest.manifest.home_region)),
       stream_(stream),
       pipeline_(pipeline),
-      epoch_(manifest.manifest.epoch + 1),
+      epoch_(resumed != nullptr ? resumed->epoch : manifest.manifest.epoch + 1),
       has_changed_settings_(manifest.manifest.primary_region != node.GetLocalNode().region),
-      other_usage_(manifest.manifest.usage),
+      usage_checkpoint_time_(resumed != nullptr ? resumed->usage_checkpoint_time : kNoDeadline),
+      other_usage_(resumed != nullptr ? resumed->usage : manifest.manifest.usage),
       stored_(std::move(manifest)) {}
 
 Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail,
@@ -187,15 +188,25 @@ Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& end_lease) {
   ASSIGN_OR_RETURN(const StoredSnapshot snapshot, database_.GetPages().UploadTail(epoch_, context));
   end_lease();
   RETURN_IF_ERROR(UpdateManifestLocked([&](Manifest& manifest) {
-    manifest.owner.reset();
     manifest.snapshot = snapshot;
-    manifest.snapshot.lineage.floor = {epoch_ + 1, 0};
+    RemoveOwner(manifest);
   }));
-  if (node_.options.wake_from_cached_manifest)
-    node_.storage.GetManifestCache().StoreManifest(database_.GetName(), stored_);
+  node_.storage.GetManifestCache().StoreManifest(database_.GetName(), stored_);
   // The wake packs are built from the base.
   database_.GetPages().InstallBase(stored_.manifest.snapshot);
   return {};
+}
+
+Result<RetainedClaim> SnapshotWriter::SuspendEpoch(const std::function<void()>& end_lease) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(FlushTailLocked());
+  if (has_changed_settings_) return MakeEpochEndedError();
+  end_lease();
+  is_suspended_ = true;
+  node_.storage.GetManifestCache().StoreManifest(database_.GetName(), stored_);
+  return RetainedClaim{database_.GetName(),   database_.GetId(),      epoch_,
+                       stream_.GetId(),       stored_.manifest.nonce, GetTotalUsage(),
+                       usage_checkpoint_time_};
 }
 
 Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease) {
@@ -226,8 +237,8 @@ void SnapshotWriter::AdoptManifestLocked(VersionedManifest current) {
 
 bool SnapshotWriter::IsOwnerLocked() const {
   const Manifest& manifest = stored_.manifest;
-  return manifest.database_id == database_.GetId() && manifest.epoch == epoch_ && manifest.owner &&
-         manifest.owner->stream_id == stream_.GetId();
+  return !is_suspended_ && manifest.database_id == database_.GetId() && manifest.epoch == epoch_ &&
+         manifest.owner && manifest.owner->stream_id == stream_.GetId();
 }
 
 std::unexpected<Error> SnapshotWriter::MakeEpochEndedError() const {

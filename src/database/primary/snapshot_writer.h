@@ -8,6 +8,7 @@
 
 #include "database/common/database_copy.h"
 #include "database/primary/commit_pipeline.h"
+#include "database/primary/retained_claims.h"
 
 namespace wakedb {
 
@@ -15,9 +16,9 @@ namespace wakedb {
 // Thread-safe. kFenced means that the epoch has ended.
 class SnapshotWriter {
  public:
-  // `manifest` is the revision that ClaimEpoch() replaces.
+  // `manifest` is the revision that ClaimEpoch() replaces, or one that shows the `resumed` claim.
   SnapshotWriter(const NodeContext& node, const DatabaseCopy& database, VersionedManifest manifest,
-                 StreamWriter& stream, CommitPipeline& pipeline);
+                 StreamWriter& stream, CommitPipeline& pipeline, const RetainedClaim* resumed);
 
   Epoch GetEpoch() const { return epoch_; }
   UniqueId GetClaimNonce() const { return claim_nonce_; }
@@ -51,12 +52,16 @@ class SnapshotWriter {
   // the compare-and-swap is first sent (C3). If it has not run, the epoch continues.
   Status ReleaseEpoch(const std::function<void()>& end_lease);
   Status WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease);
+  // C9: the same, but flushes instead, and leaves the epoch to the result. This object then changes
+  // the manifest no more. Fails if the settings have changed.
+  Result<RetainedClaim> SuspendEpoch(const std::function<void()>& end_lease);
 
  private:
   // C4, for a claim with an inline tail whose first attempt has an unknown outcome.
   Result<VersionedManifest> ResolveClaim(const VersionedManifest& claim, TimePoint deadline);
   void AdoptManifestLocked(VersionedManifest current);
-  // C2: whether the last manifest seen shows this database, epoch and stream.
+  // C2: whether the last manifest seen shows this database, epoch and stream, and this object
+  // has not suspended that epoch.
   bool IsOwnerLocked() const;
   std::unexpected<Error> MakeEpochEndedError() const;
   Status FlushTailLocked();
@@ -77,7 +82,7 @@ class SnapshotWriter {
   std::atomic<bool> has_changed_settings_ = false;
   std::atomic<bool> is_compacting_ = false;
 
-  std::atomic<TimePoint> usage_checkpoint_time_ = kNoDeadline;
+  std::atomic<TimePoint> usage_checkpoint_time_;
   std::mutex usage_mutex_;
   // Of earlier epochs and of replicas.
   Usage other_usage_ ABSL_GUARDED_BY(usage_mutex_);
@@ -85,6 +90,7 @@ class SnapshotWriter {
   FiberMutex mutex_;
   VersionedManifest stored_;
   Lsn last_bulk_lsn_ = 0;
+  bool is_suspended_ = false;
 };
 
 }  // namespace wakedb

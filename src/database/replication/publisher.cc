@@ -227,6 +227,14 @@ class Publisher {
 
   Status HandleMessage(const SubscribeMessage& request) {
     const std::shared_ptr<Primary> primary = primaries_.FindPrimary(request.database_name);
+    // The replica of a sleeping database needs a manifest without an owner (F2).
+    if (RetainedClaims& claims = primaries_.GetRetainedClaims();
+        !primary && claims.FindClaim(request.database_name)) {
+      SpawnFiber([&claims, name = request.database_name,
+                  deadline = GetTime() + node_.options.request_timeout] {
+        std::ignore = claims.ReleaseClaim(name, deadline);
+      });
+    }
     if (!primary || primary->GetId() != request.database_id ||
         primary->GetRevocationTime() > request.revocation_time ||
         primary->GetPages().GetBase()->lineage.storage_id != request.storage_id)

@@ -313,6 +313,9 @@ Status OwnerControl::FenceUnknownOwner(const std::string& name, TimePoint deadli
 }
 
 Status OwnerControl::StopOwnerStream(const std::string& name, TimePoint deadline) {
+  // First, because a wake removes the claim only after it has added its primary.
+  RetainedClaims& claims = primaries_.GetRetainedClaims();
+  claims.RemoveClaim(claims.FindClaim(name));
   const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
   if (!primary) return {};
   const StreamId stream_id = primary->GetStreamId();
@@ -423,6 +426,9 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
   ASSIGN_OR_RETURN(const auto request, DeserializeValue<Request>(message, "control request"));
   const std::string& name = request.database_name;
   if (request.operation == ControlOperation::kInspect) {
+    // The caller then reads the manifest of a sleeping database, with its usage.
+    RETURN_IF_ERROR(
+        primaries_.GetRetainedClaims().ReleaseClaim(name, GetTime() + kUsageStoreTimeout));
     const std::shared_ptr<Primary> primary = primaries_.FindPrimary(name);
     if (!primary || primary->GetId() != request.database_id) {
       return MakeError(ErrorCode::kFenced, "this node does not own database {}", name);
@@ -486,6 +492,10 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
 
 Status OwnerControl::ControlPrimary(const Request& request, const std::stop_token& stop_token) {
   const TimePoint deadline = GetTime() + node_.options.request_timeout;
+  // C9. The caller continues with the manifest, which then has no owner.
+  ASSIGN_OR_RETURN(const bool was_retained,
+                   primaries_.GetRetainedClaims().ReleaseClaim(request.database_name, deadline));
+  if (was_retained && request.operation != ControlOperation::kReplaceInheritedLayers) return {};
   ASSIGN_OR_RETURN(const PrimaryLocation location,
                    resolver_.ResolvePrimary(request.database_name,
                                             PrimaryResolver::Requester::kAdministration, deadline));

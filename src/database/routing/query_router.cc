@@ -385,7 +385,7 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
     Result<QueryAnswer> answer = primary_executor_.ExecuteQuery(location->local_primary, query);
     if (answer) {
       answer->response.timing.wake_time = wake_time;
-      ++answer->response.timing.store_request_count;
+      answer->response.timing.store_request_count += location->manifest_rounds.store_count > 0;
     } else {
       location->local_primary->AddUnreportedGet();
     }

@@ -107,6 +107,7 @@ int main(int argc, char** argv) {
   }
   TestClusterOptions options{.nodes_per_region = 1};
   options.database.idle_timeout = std::chrono::seconds(std::strtoul(argv[1], nullptr, 10));
+  options.database.ownership_timeout = 0s;
   options.database.max_open_databases = std::strtoul(argv[2], nullptr, 10);
   RunWithCluster(options, [](TestCluster& cluster) { SleepExperiment(cluster).RunAndPrint(); });
 }

@@ -62,6 +62,8 @@ void VaryDatabase(DatabaseOptions& database) {
   VarySetting(database.prefetch_queued_writes, {false}, 4);
   VarySetting(database.default_page_size, {512, 1024});
   VarySetting(database.idle_timeout, {10ms, 300ms, 2s});
+  VarySetting(database.ownership_timeout, {0s, 500ms, 3s});
+  VarySetting(database.max_retained_claims, {1}, 6);
   VarySetting(database.wake_from_cached_manifest, {false}, 6);
   VarySetting(database.max_inline_tail_bytes, {0, 512}, 4);
   VarySetting(database.flush_tail_bytes, {1, 2 * kKiB});
