@@ -35,6 +35,18 @@ A schema change, a record over 1 MiB and starvation use it too, so none of them 
 - **Starvation.** A retry arrives on a new stream, so nothing identifies it. A count of conflicts per statement would lock at once on any hot key, and drop the whole database to 18 a second. Resetting it on each success would
   let near clients starve far ones that send the same SQL. So losses are counted per class of duration, and only an equally slow success resets them.
 
+## On a replica
+
+The same class runs a transaction on a replica's snapshot. When it cannot continue, the replica returns the record to the session's node, which sends it to the primary with the request. That is an ordinary
+write request, so it survives a takeover. The primary continues without the lock unless the request needs an upgrade.
+
+| Rowids for a replica | Verdict |
+|---|---|
+| A call of the primary per insert | Not built: two more round trips in the benchmark's transaction. |
+| **Blocks, requested ahead of use** | Built. A block has twice the recent demand and is used for 2 s, so up to half of the rowids are gaps. |
+
+A replica's transaction waits for missing pages, for up to 2 s each, where a read would be forwarded: each forwarded statement costs the same round trip as a miss.
+
 ## Measurements
 
 `SIZE=10MB bench/run transactions --seconds 3`, one node on 4 cores, profile `s3`, on a machine that was also compiling. Single runs. Each cell is transactions per second and p50 in ms.
@@ -43,10 +55,20 @@ A schema change, a record over 1 MiB and starvation use it too, so none of them 
 |---|---|---|---|---|
 | Locking | 22; 39 | 186; 51 | 836; 117 | 797; 612 |
 | Concurrent | 20; 43 | 196; 50 | 1,531; 60 | 5,540; 83 |
+| Concurrent, 120 ms away | 3.6; 274 | 33; 288 | 322; 304 | 1,427; 341 |
+| The same with a bound of 1 s | 5.7; 170 | | 485; 201 | |
 
 The locking mode is bounded by five round trips and nine executions under the lock, 1.2 ms here. The concurrent mode is bounded by clients divided by the commit latency until the write queue saturates.
+
+With real ORMs, one Node.js process is the limit. Its 100 clients get 219 a second with Drizzle (locking) and 140 from 120 ms away (concurrent). With Prisma 7.11 they get 108 locking, 171 concurrent and 141 from there,
+at 1.0 to 1.2 busy cores in the client. No transaction failed. Prisma's adapter runs one transaction at a time per `PrismaClient`, so each of those clients had its own.
 
 ## What failed
 
 - The first build passed every simulated test and failed nearly all real transactions with a statement timeout. It seeded the generator before the request's timeout had started, and only real timer ticks enforce that.
 - Five tests used `BEGIN CONCURRENT` as their example of a `BEGIN` that does not parse. They now use `BEGIN UNKNOWN`.
+- The simulation found that a replica's shared block could start after one open transaction's explicit rowid, and then gave that value to others (2 of 300 seeds). A block now serves a transaction whose own
+  choice is higher only if a confirmed commit has a rowid of its run.
+- A review found that a replica's transaction counted its snapshot as fresh at the request's arrival, although a bound had admitted an older one. A later statement with a lower bound then read stale data.
+  The simulation had used one bound per transaction, and now draws one per request.
+- The limit on a wait for a page lowered the statement's deadline, so it was reported as the statement's timeout (15 of 300 seeds).

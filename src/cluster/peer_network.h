@@ -26,7 +26,8 @@ enum class PeerMethod : uint8_t {
   kRunFleetAction,  // Format level 4.
   kProbeStore,      // Format level 4.
   kAccessCache,     // Format level 4.
-  kMaxValue = kAccessCache,
+  kReserveRowids,   // Format level 4.
+  kMaxValue = kReserveRowids,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

@@ -53,6 +53,10 @@ class NodeDatabaseService final : public DatabaseService {
                                [this](std::string_view message, const ByteSink&) {
                                  return router_.HandleBindingRefresh(message);
                                });
+    node_.peers.SetCallHandler(PeerMethod::kReserveRowids,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return HandleRowidReservation(primaries_, message);
+                               });
     node_.peers.SetCallHandler(PeerMethod::kSampleUsage,
                                [this](std::string_view message, const auto&...) {
                                  return usage_sampler_.HandlePeerRequest(message);
@@ -141,7 +145,7 @@ class NodeDatabaseService final : public DatabaseService {
     for (uint64_t round = 1;; ++round) {
       SleepFor(kMaintenanceInterval);
       const bool trims_memory = round % kMaintenanceRoundsPerTrim == 0;
-      primary_executor_.ExpireBindings();
+      router_.ExpireBindings();
       primaries_.RunMaintenance(trims_memory);
       relocations_.RunMaintenance();
       takeovers_.EvictUnusedStreams();

@@ -207,7 +207,7 @@ size_t MemoryController::ReclaimFromLargeHolders(size_t size_bytes, bool evicts_
     if (copy) size_bytes -= std::min(size_bytes, copy->GetConnections().CloseConnections());
     if (size_bytes == 0) break;
     if (!evicts_sessions) continue;
-    const size_t released_bytes = executor_.EvictBindings(
+    const size_t released_bytes = executor_.GetBindings().EvictBindings(
         holder.database_name, std::min(size_bytes, holder.amount - large_bytes));
     if (released_bytes == 0) continue;
     spdlog::warn("sessions_evicted database={:?} held_bytes={} released_bytes={}",

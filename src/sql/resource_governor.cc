@@ -160,7 +160,7 @@ void ResourceGovernor::YieldIfDue() {
 
 void ResourceGovernor::StartTimeout(Duration timeout) {
   timeout_ = timeout;
-  context_->read_context.deadline = GetTime() + timeout;
+  context_->read_context.deadline = initial_deadline_ = GetTime() + timeout;
 }
 
 bool ResourceGovernor::CheckDeadline() {
@@ -180,7 +180,8 @@ void ResourceGovernor::EnforceDeadline(bool is_stalled) {
 
 int ResourceGovernor::RecordReadError(Error error, Duration wait_time) {
   const bool is_stalled = wait_time >= timeout_ / kStallTimeoutDivisor;
-  if (error.code != ErrorCode::kTimeout || is_stalled || CheckDeadline())
+  const bool is_limited_by_host = context_->read_context.deadline < initial_deadline_;
+  if (error.code != ErrorCode::kTimeout || is_stalled || is_limited_by_host || CheckDeadline())
     return RecordFatalError(std::move(error));
   const ReadContext& reads = context_->read_context;
   return RecordFatalError(

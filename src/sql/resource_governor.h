@@ -105,6 +105,8 @@ class ResourceGovernor {
   uint64_t database_bytes_ = 0;
   size_t scratch_buffer_bytes_ = 0;
   Duration timeout_{};
+  // As StartTimeout() has set it. The host can lower the deadline for a wait.
+  TimePoint initial_deadline_;
   TimePoint slice_start_;
   TimePoint last_check_time_;
   // Consecutive calls of YieldIfDue() that read the same time.

@@ -25,7 +25,7 @@ struct ModelTransaction {
 TEST(RowidAllocator, EveryReservedRowidCommitsAndNoneIsUsedTwice) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     RunSimulation(seed, [](Simulation&) {
-      RowidAllocator allocator;
+      RowidAllocator allocator(/*initial_lsn=*/0);
       // By LSN.
       std::vector<int64_t> sequences = {0};
       std::set<int64_t> committed_rowids;
@@ -64,11 +64,28 @@ TEST(RowidAllocator, EveryReservedRowidCommitsAndNoneIsUsedTwice) {
 
 TEST(RowidAllocator, LowerRowidNeedsItsReservationWithAutoincrement) {
   RunSimulation(1, [](Simulation&) {
-    RowidAllocator allocator;
+    RowidAllocator allocator(/*initial_lsn=*/0);
     RowidAllocator::Transaction writer(allocator, /*base_lsn=*/0, /*reserves=*/false);
     const RowidChoice expired{.rowid = 5, .reservation_id = 1};
     EXPECT_EQ(writer.AdoptRowid({kRootPage, 10, /*is_autoincrement=*/true}, expired), 10);
     EXPECT_EQ(writer.AdoptRowid({kRootPage, 11, /*is_autoincrement=*/false}, expired), 5);
+  });
+}
+
+TEST(RowidAllocator, BlockBindsOtherWritersUntilItExpires) {
+  RunSimulation(1, [](Simulation&) {
+    RowidAllocator allocator(/*initial_lsn=*/7);
+    const auto allocate_rowid = [&](int64_t default_rowid) {
+      RowidAllocator::Transaction writer(allocator, /*base_lsn=*/7, /*reserves=*/false);
+      return writer.AllocateRowid({kRootPage, default_rowid}).rowid;
+    };
+    EXPECT_EQ(allocator.ReserveBlock(kRootPage, 10, 5, /*lsn=*/6).count, 0);
+    EXPECT_EQ(allocator.ReserveBlock(kRootPage, 10, 5, /*lsn=*/7).first.rowid, 10);
+    EXPECT_EQ(allocator.ReserveBlock(kRootPage, 8, 5, /*lsn=*/7).count, 2);
+    EXPECT_EQ(allocate_rowid(8), 15);
+    SleepFor(1min);
+    allocator.ExpireBlocks();
+    EXPECT_EQ(allocate_rowid(8), 8);
   });
 }
 

@@ -324,5 +324,126 @@ TEST(ConcurrentTransaction, SlowTransactionDoesNotStarve) {
   }
 }
 
+constexpr Duration kRoundTrip = 200ms;
+
+// The database is concurrent, and "eu-0" has a replica with rowids for `items`.
+void RunWithReplica(const std::function<void(TestCluster&)>& test) {
+  const auto warm_and_run = [&](TestCluster& cluster) {
+    SetConcurrentMode(cluster);
+    for (int index = 0; index < 5; ++index) {
+      Client client(cluster, "eu-0", "db");
+      ASSERT_OK(client.ExecuteSql({"BEGIN IMMEDIATE", kInsertItem}));
+      ASSERT_OK(client.ExecuteSql({"DELETE FROM items WHERE id > 2", "COMMIT"}));
+      SleepFor(500ms);
+    }
+    test(cluster);
+  };
+  RunWithItems(warm_and_run, {.regions = {"us", "eu"}, .region_round_trip = kRoundTrip});
+}
+
+TEST(ReplicaTransaction, OnlyTheProofAndTheCommitCrossRegions) {
+  RunWithReplica([](TestCluster& cluster) {
+    for (const Duration bound : {0s, 5s}) {
+      Client client(cluster, "eu-0", "db");
+      const TimePoint start_time = GetTime();
+      ASSERT_OK_AND_ASSIGN(const QueryResult read,
+                           client.ExecuteSql({"BEGIN IMMEDIATE", kReadFirst}, {bound}));
+      EXPECT_TRUE(read.response.is_replica);
+      const int64_t rowid = QueryInteger(client, {kInsertReturning}, {bound});
+      ASSERT_OK(client.ExecuteSql({"UPDATE items SET value = 5 WHERE id = 2"}, {bound}));
+      EXPECT_EQ((GetTime() - start_time) / kRoundTrip, bound > 0s ? 0 : 1);
+      EXPECT_GT(QueryInteger(cluster, kInsertReturning), rowid);
+      const TimePoint commit_time = GetTime();
+      ASSERT_OK(client.ExecuteSql({"COMMIT"}));
+      EXPECT_EQ((GetTime() - commit_time) / kRoundTrip, 1);
+      EXPECT_EQ(QueryInteger(cluster, fmt::format("{} WHERE id = {}", kCountItems, rowid)), 1);
+    }
+  });
+}
+
+TEST(ReplicaTransaction, ReadsTheLatestCommitAndConflictsWithALaterOne) {
+  RunWithReplica([](TestCluster& cluster) {
+    const std::string increment = "UPDATE items SET value = value + 1 WHERE id = 1";
+    Client client(cluster, "eu-0", "db");
+    ASSERT_OK(cluster.ExecuteSql("us-0", {increment}));
+    EXPECT_EQ(QueryInteger(client, {"BEGIN", kInsertItem, kReadFirst}), 1);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {increment}));
+    EXPECT_EQ(GetErrorCode(client, "COMMIT"), "SQLITE_BUSY_SNAPSHOT");
+    EXPECT_EQ(QueryInteger(client, {"ROLLBACK", kCountItems}), 2);
+  });
+}
+
+TEST(ReplicaTransaction, StricterStatementDoesNotUseAStaleSnapshot) {
+  for (const Duration bound : {0ms, 10ms}) {
+    RunWithReplica([&](TestCluster& cluster) {
+      ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 1 WHERE id = 2"}));
+      SleepFor(20ms);
+      Client client(cluster, "eu-0", "db");
+      EXPECT_EQ(QueryInteger(client, {"BEGIN", kReadFirst}, {1min}), 0);
+      EXPECT_EQ(QueryInteger(client, {kReadSecond}, {bound}), 1);
+    });
+  }
+}
+
+TEST(ReplicaTransaction, RowidRevealsNoExplicitRowidOfAnOpenTransaction) {
+  RunWithReplica([](TestCluster& cluster) {
+    Client first(cluster, "eu-0", "db");
+    ASSERT_OK(first.ExecuteSql({"BEGIN"}));
+    SleepFor(3s);  // The replica's blocks expire.
+    EXPECT_EQ(QueryInteger(first, {"INSERT INTO items VALUES (700, 0)", kInsertReturning}), 701);
+    Client second(cluster, "eu-0", "db");
+    EXPECT_EQ(
+        QueryInteger(second, {"BEGIN", "INSERT INTO items VALUES (900, 0)", kInsertReturning}),
+        901);
+  });
+}
+
+TEST(ReplicaTransaction, ContinuesOnTheNextPrimaryWhenItsReplicaIsDropped) {
+  RunWithReplica([](TestCluster& cluster) {
+    Client client(cluster, "eu-0", "db");
+    const int64_t rowid = QueryInteger(client, {"BEGIN", kInsertReturning});
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kAll));
+    ASSERT_OK_AND_ASSIGN(const QueryResult read, client.ExecuteSql({"SELECT max(id) FROM items"}));
+    EXPECT_FALSE(read.response.is_replica);
+    EXPECT_EQ(read.GetInteger(), rowid);
+    // It still holds no lock.
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 1"}));
+    EXPECT_EQ(QueryInteger(client, {"COMMIT", kCountItems}), 3);
+  });
+}
+
+TEST(ReplicaTransaction, EndsWithTheConcurrentMode) {
+  RunWithReplica([](TestCluster& cluster) {
+    ASSERT_OK(cluster.CallAdministration(
+        "us-0", &Administration::UpdateDatabase, "db",
+        DatabaseSettings{.transaction_mode = TransactionMode::kLocking}));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    SleepFor(2s);
+    ASSERT_OK_AND_ASSIGN(const QueryResult read,
+                         cluster.ExecuteSql("eu-0", {"BEGIN IMMEDIATE", kReadFirst}));
+    EXPECT_FALSE(read.response.is_replica);
+  });
+}
+
+TEST(ReplicaTransaction, DoesNotStarveBehindLocalWriters) {
+  RunWithReplica([](TestCluster& cluster) {
+    bool is_finished = false;
+    TaskGroup tasks;
+    tasks.SpawnTask([&] {
+      while (!is_finished)
+        ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = value + 1"}));
+    });
+    int attempt_count = 0;
+    for (; !is_finished && attempt_count < 10; ++attempt_count) {
+      Client client(cluster, "eu-0", "db");
+      is_finished =
+          client.ExecuteSql({"BEGIN", kReadFirst}) && client.ExecuteSql({kInsertItem, "COMMIT"});
+    }
+    EXPECT_TRUE(std::exchange(is_finished, true));
+    EXPECT_GT(attempt_count, 3);
+  });
+}
+
 }  // namespace
 }  // namespace wakedb

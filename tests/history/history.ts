@@ -178,6 +178,8 @@ export interface CellTransaction {
   id: number;
   begin: string;
   steps: CellStep[];
+  /** Whether a replica answered its first request. */
+  isOnReplica?: boolean;
   /** A transaction without a write counts as rolled back. */
   outcome: "committed" | "rolled back" | "conflict" | "unknown";
 }

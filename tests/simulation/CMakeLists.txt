@@ -41,7 +41,7 @@ if(NOT WAKEDB_SANITIZE)
   add_transaction_bug(unchecked_later_request "unconfirmed read" primary/result_validator.cc
     "transaction->GetBaseLsn()" "primary_.GetPipeline().GetConfirmedLsn()")
   add_transaction_bug(concurrent_on_head "unconfirmed read" primary/transaction_driver.cc
-    "return snapshot" "return primary_.GetPages().GetHeadSnapshot()")
+    "std::move(snapshot)" "primary_.GetPages().GetHeadSnapshot()")
   add_transaction_bug(no_replay_comparison "not serializable" primary/transaction_upgrade.cc
     "!is_equivalent" "false && is_equivalent")
   # The seed that found core-19.

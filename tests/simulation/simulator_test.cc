@@ -25,7 +25,7 @@ TEST(Simulator, SeedsProduceEveryKindOfEvent) {
                                           "revoked_read",   "restore_in_place",
                                           "relocation",     "finished_purge_job",
                                           "resignation",    "committed_transaction",
-                                          "conflict"};
+                                          "conflict",       "replica_transaction"};
   for (uint64_t seed = 1; seed <= 300 && !missing_events.empty(); ++seed) {
     for (const auto& [event, count] : SimulateSeed(seed).event_counts) {
       if (count > 0) missing_events.erase(event);

@@ -49,8 +49,13 @@ struct QueryEnvelope {
   bool is_stateless_read = false;
   bool streams_results = false;
   RouteFlags route;
+  // The program probably opens a concurrent transaction, and its primary is in another region.
+  bool prefers_replica_transaction = false;
+  // If not empty, the program continues the transaction of a QueryTransfer.
+  std::string transaction_log;
 
   WAKEDB_FIELDS(database_name, freshness, session, is_stateless_read, streams_results, route)
+  WAKEDB_FIELDS_V4(prefers_replica_transaction, transaction_log)
 };
 
 // A query on the node that currently handles it.
@@ -65,7 +70,9 @@ struct ActiveQuery {
   // The router adds them to the outcome.
   mutable RoundCounts routing_rounds;
 
-  bool IsIdempotent() const { return envelope.is_stateless_read || request.is_read_only; }
+  bool IsIdempotent() const {
+    return envelope.is_stateless_read || (request.is_read_only && envelope.transaction_log.empty());
+  }
   bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
 
   RequestTimes GetTimes() const { return {envelope.freshness.send_time, arrival_time}; }
@@ -100,13 +107,19 @@ struct ActiveQuery {
   }
 };
 
+// The transactions that distant nodes should open on their replicas.
+enum class ReplicaTransactions : uint8_t { kNone, kExplicit, kAll, kMaxValue = kAll };
+
 struct QueryAnswer {
   QueryResponse response;
   SessionState session;
   // The database's reads overload the answering node, so the session's node should replicate it.
   bool is_hot = false;
+  // Set by a primary when it opens or upgrades a transaction.
+  std::optional<ReplicaTransactions> replica_transactions;
 
   WAKEDB_FIELDS(response, session, is_hot)
+  WAKEDB_FIELDS_V4(replica_transactions)
 };
 
 // The query was not executed. The node that holds the session sends it to `node`.
@@ -121,6 +134,14 @@ struct QueryRedirect {
   WAKEDB_FIELDS_V2(routing_rounds)
 };
 
-using QueryOutcome = std::variant<QueryAnswer, QueryRedirect>;
+// The query was not executed, and a replica has ended the session's binding. The node that holds
+// the session sends the query to the primary, with this log. Format level 4.
+struct QueryTransfer {
+  std::string transaction_log;
+
+  WAKEDB_FIELDS(transaction_log)
+};
+
+using QueryOutcome = std::variant<QueryAnswer, QueryRedirect, QueryTransfer>;
 
 }  // namespace wakedb

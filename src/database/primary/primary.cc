@@ -192,6 +192,7 @@ bool Primary::TryRetainClaim(const std::function<void()>& end_lease) {
 void Primary::RunMaintenance() {
   if (stream_->IsStopped()) AdvanceState(State::kClosed);
   if (state_ != State::kActive) return;
+  rowid_allocator_.ExpireBlocks();
   FlushIfDue();
   if (GetTime() - wake_time_ >= kCompactionDelay && !is_compacting_ && !IsIdle() &&
       GetPages().NeedsCompaction()) {

@@ -197,7 +197,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
   UnlockPolicy unlock_policy_;
-  RowidAllocator rowid_allocator_;
+  RowidAllocator rowid_allocator_{pipeline_.GetConfirmedLsn()};
   StarvationDetector starvation_detector_;
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;

@@ -51,6 +51,7 @@ class PrimaryExecution {
     driver_.CheckOnConfirmedState(context, has_streamed_);
     RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
 
+    answer.replica_transactions = driver_.SelectReplicaTransactions();
     answer.response.token = validator_.GetToken();
     answer.response.is_in_transaction = binding_.IsInTransaction();
     answer.response.timing = {

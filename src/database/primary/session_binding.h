@@ -28,6 +28,8 @@ struct SessionBinding {
   TimePoint expiry_time;
   ResourceCharge session_charge{Resource::kSessions};
 
+  const std::string& GetDatabaseName() const { return primary->GetName(); }
+  bool IsClosed() const { return primary->GetState() == Primary::State::kClosed; }
   bool HasState() const { return connection || concurrent; }
   bool IsInTransaction() const {
     return concurrent || (connection && connection->IsInTransaction());

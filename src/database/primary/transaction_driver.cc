@@ -20,7 +20,11 @@ Status TransactionDriver::ExecuteProgram(ExecutionContext& context) {
   const Program& program = query_.request.program;
   if (query_.envelope.is_stateless_read) return scheduler_.ExecuteProgram(context, program);
   context.inputs = &inputs_;
-  if (!binding_.HasState() && !query_.request.is_read_only) {
+  if (const std::string& log = query_.envelope.transaction_log;
+      !log.empty() && !binding_.HasState()) {
+    StartConcurrentTransaction();
+    RETURN_IF_ERROR(binding_.concurrent->RestoreLog(log));
+  } else if (!binding_.HasState() && !query_.request.is_read_only) {
     StartTransaction(ClassifyOpeningProgram(program));
   } else if (binding_.shadow && OutlineProgram(program, /*skips_begin=*/false).IsPlain()) {
     is_recording_ = true;
@@ -37,9 +41,13 @@ Status TransactionDriver::ExecuteProgram(ExecutionContext& context) {
 
 void TransactionDriver::StartTransaction(BeginKind kind) {
   if (kind == BeginKind::kNone) return;
+  has_opened_or_upgraded_ = true;
+  IsConcurrent(kind, primary_.GetTransactionMode()) ? StartConcurrentTransaction() : StartShadow();
+}
+
+void TransactionDriver::StartConcurrentTransaction() {
   RowidAllocator& allocator = primary_.GetRowidAllocator();
   allocator.StartTrackingAllTables();
-  if (!IsConcurrent(kind, primary_.GetTransactionMode())) return StartShadow();
   binding_.concurrent = std::make_unique<ConcurrentTransaction>(
       primary_, host_.GetFormatLevel(),
       std::make_unique<RowidAllocator::Transaction>(
@@ -48,6 +56,7 @@ void TransactionDriver::StartTransaction(BeginKind kind) {
 }
 
 void TransactionDriver::StartShadow() {
+  primary_.GetRowidAllocator().StartTrackingAllTables();
   binding_.shadow = std::make_unique<ShadowTransaction>(primary_, query_.envelope.session.portable);
   is_recording_ = true;
   inputs_.EnableRecording();
@@ -63,7 +72,7 @@ Result<ConcurrentTransaction::Outcome> TransactionDriver::ExecuteConcurrently(
   const auto fetch_snapshot = [&] {
     SnapshotRef snapshot = primary_.GetPages().GetVisibleSnapshot();
     validator_.RecordConfirmedResults(snapshot->GetCommit().lsn);
-    return snapshot;
+    return ConcurrentTransaction::FreshSnapshot{std::move(snapshot), query_.arrival_time, true};
   };
   return binding_.concurrent->ExecuteQuery(query_,
                                            {context.read_context, context.state, context.results,
@@ -72,6 +81,7 @@ Result<ConcurrentTransaction::Outcome> TransactionDriver::ExecuteConcurrently(
 }
 
 Status TransactionDriver::ExecuteAfterUpgrade(ExecutionContext& context) {
+  has_opened_or_upgraded_ = true;
   if (binding_.concurrent->GetLog().programs.empty()) {
     binding_.concurrent.reset();
     StartShadow();
@@ -83,6 +93,14 @@ Status TransactionDriver::ExecuteAfterUpgrade(ExecutionContext& context) {
   Status status = scheduler_.ExecuteProgram(context, query_.request.program, &upgrade);
   upgrade.RecordOutcome(primary_.GetStarvationDetector());
   return status;
+}
+
+std::optional<ReplicaTransactions> TransactionDriver::SelectReplicaTransactions() const {
+  using enum ReplicaTransactions;
+  if (!has_opened_or_upgraded_) return std::nullopt;
+  // Only here can a starving transaction take the lock in time.
+  if (primary_.GetStarvationDetector().HasStarvingProgram()) return kNone;
+  return primary_.GetTransactionMode() == TransactionMode::kConcurrent ? kAll : kExplicit;
 }
 
 void TransactionDriver::CheckOnConfirmedState(ExecutionContext& context, bool has_streamed) {

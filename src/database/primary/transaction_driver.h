@@ -23,8 +23,12 @@ class TransactionDriver {
   // ran on, the validator no longer waits for those.
   void CheckOnConfirmedState(ExecutionContext& context, bool has_streamed);
 
+  // For QueryAnswer::replica_transactions.
+  std::optional<ReplicaTransactions> SelectReplicaTransactions() const;
+
  private:
   void StartTransaction(BeginKind kind);
+  void StartConcurrentTransaction();
   void StartShadow();
   Result<ConcurrentTransaction::Outcome> ExecuteConcurrently(ExecutionContext& context);
   Status ExecuteAfterUpgrade(ExecutionContext& context);
@@ -38,6 +42,7 @@ class TransactionDriver {
   LiveInputs inputs_{host_};
   // Whether the binding's shadow can repeat the program.
   bool is_recording_ = false;
+  bool has_opened_or_upgraded_ = false;
 };
 
 }  // namespace wakedb

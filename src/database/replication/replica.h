@@ -6,6 +6,7 @@
 
 #include "database/common/database_copy.h"
 #include "database/common/query_route.h"
+#include "database/replication/rowid_pool.h"
 #include "runtime/sync.h"
 
 namespace wakedb {
@@ -31,6 +32,9 @@ class Replica final : public DatabaseCopy {
   void MarkFresh(TimePoint time, WallTime lease_expiry = WallTime::max());
   // Whether the owner is pushing commits, which makes a short wait for them worthwhile.
   void SetSubscribed(bool is_subscribed) { is_subscribed_ = is_subscribed; }
+  bool IsSubscribed() const { return is_subscribed_; }
+  TimePoint GetFreshTime() const { return fresh_as_of_; }
+  RowidPool& GetRowidPool() { return *rowid_pool_; }
   // Whether to forward a read that the replica could finish. Without a subscription the primary may
   // be asleep or unreachable, so only one read a minute tries it.
   bool AdmitOptionalForward() {
@@ -48,7 +52,9 @@ class Replica final : public DatabaseCopy {
   // F4: the applied state can be ahead of the owner's. A linearizable read may see only commits
   // that the owner has confirmed, or a later read of another copy could miss them.
   void MarkConfirmed(Lsn lsn) { confirmed_lsn_ = std::max(confirmed_lsn_.load(), lsn); }
-  Lsn GetConfirmedLsn() const { return confirmed_lsn_; }
+  bool IsAheadOfOwner(const ActiveQuery& query, const Snapshot& snapshot) const {
+    return query.IsLinearizable() && snapshot.GetCommit().lsn > confirmed_lsn_;
+  }
 
   // F5, F6: whether the applied state satisfies the query, after a wait that is no longer than
   // forwarding it would take.
@@ -89,6 +95,8 @@ class Replica final : public DatabaseCopy {
   }
   void NotifyProgress();
 
+  const std::shared_ptr<RowidPool> rowid_pool_ =
+      std::make_shared<RowidPool>(GetNode(), GetName(), GetId());
   std::atomic<Lsn> applied_lsn_;
   std::atomic<Lsn> confirmed_lsn_ = applied_lsn_.load();
   std::atomic<TimePoint> fresh_as_of_ = TimePoint::min();

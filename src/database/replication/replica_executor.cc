@@ -144,7 +144,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     return std::nullopt;
   }
   const auto snapshot = std::make_shared<CachedSnapshot>(replica->GetPages().GetVisibleSnapshot());
-  if (query.IsLinearizable() && snapshot->GetCommit().lsn > replica->GetConfirmedLsn()) {
+  if (replica->IsAheadOfOwner(query, *snapshot)) {
     static auto& ahead_count = RegisterForwardCounter("ahead");
     ahead_count.Increment();
     return std::nullopt;

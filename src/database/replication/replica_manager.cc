@@ -83,10 +83,11 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   const NodeInfo& local_node = node_.GetLocalNode();
   const bool is_redundant = feed.is_hot ? manifest.owner && manifest.owner->node_id == local_node.id
                                         : manifest.primary_region == local_node.region;
-  // R3 and M6: a replica's revocation time and bucket are constant, so the next read starts a new
-  // replica.
+  // R3 and M6: a replica's revocation time, bucket and transaction mode are constant, so the next
+  // read starts a new replica.
   const bool is_outdated =
       feed.replica && (feed.manifest.GetStorageId() != manifest.GetStorageId() ||
+                       feed.replica->GetTransactionMode() != manifest.transaction_mode ||
                        feed.replica->GetRevocationTime() != manifest.revocation_time);
   if (is_redundant || is_outdated) {
     return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);
@@ -117,7 +118,10 @@ Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
     // Once cut off, it keeps following the store while the connection is attempted.
     if (owner_node && (!feed.follower || subscriber_.IsConnected(*owner_node))) {
       feed.follower.reset();
-      if (subscriber_.FollowOwner(*owner_node, feed.replica)) return RefreshManifest(name, feed);
+      feed.replica->GetRowidPool().SetOwner(*owner_node);
+      const Status followed = subscriber_.FollowOwner(*owner_node, feed.replica);
+      feed.replica->GetRowidPool().SetOwner(nullptr);
+      if (followed) return RefreshManifest(name, feed);
     }
   }
   if (!feed.follower) {

@@ -80,11 +80,42 @@ void AddRoutingRounds(const ActiveQuery& query, QueryTiming& timing) {
 Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const QueryRequest& request,
                                             const ResultSink* result_sink) {
   const TimePoint start_time = GetTime();
+  envelope.prefers_replica_transaction = PrefersReplicaTransaction(envelope, request);
   Result<QueryAnswer> answer = RouteWithRetries(envelope, request, result_sink, start_time);
+  envelope.transaction_log = {};
+  if (answer && answer->replica_transactions)
+    RecordReplicaTransactions(envelope.database_name, *answer);
   const Duration threshold = node_.options.slow_query_threshold;
   if (const Duration duration = GetTime() - start_time; duration >= threshold && threshold > 0s)
     LogSlowQuery(slow_query_limiter_, envelope.database_name, request.program, duration, answer);
   return answer;
+}
+
+bool QueryRouter::PrefersReplicaTransaction(const QueryEnvelope& envelope,
+                                            const QueryRequest& request) {
+  using enum ReplicaTransactions;
+  if (envelope.is_stateless_read || envelope.session.binding || request.is_read_only) return false;
+  const BeginKind kind = ClassifyOpeningProgram(request.program);
+  if (kind == BeginKind::kNone || node_.GetFormatLevel() < FormatLevel::kV4) return false;
+  const NodeRef primary = FindPrimaryHint(envelope.database_name);
+  if (!primary || primary->region == node_.GetLocalNode().region) return false;
+  const auto hint = transaction_hints_.FindHint(envelope.database_name).value_or(kExplicit);
+  return hint != kNone && IsConcurrent(kind, hint == kAll ? TransactionMode::kConcurrent
+                                                          : TransactionMode::kLocking);
+}
+
+void QueryRouter::RecordReplicaTransactions(const std::string& name, const QueryAnswer& answer) {
+  if (answer.response.region == node_.GetLocalNode().region) return;
+  if (answer.replica_transactions == ReplicaTransactions::kExplicit) {
+    transaction_hints_.EraseHint(name);
+  } else if (transaction_hints_.FindHint(name) != answer.replica_transactions) {
+    transaction_hints_.StoreHint(name, *answer.replica_transactions);
+  }
+}
+
+void QueryRouter::ExpireBindings() {
+  primary_executor_.GetBindings().ExpireBindings();
+  replica_transactions_.GetBindings().ExpireBindings();
 }
 
 std::optional<ResultSink> QueryRouter::MakeTrackingSink(const ResultSink* sink,
@@ -139,6 +170,14 @@ Result<QueryAnswer> QueryRouter::FollowRedirects(QueryEnvelope& envelope,
   const std::optional<BindingHandle>& binding = envelope.session.binding;
   ASSIGN_OR_RETURN(QueryOutcome outcome,
                    binding ? SendQuery(binding->node, query) : DispatchQuery(query));
+  if (auto* const transfer = std::get_if<QueryTransfer>(&outcome); transfer && binding) {
+    envelope.session.binding.reset();
+    envelope.transaction_log = std::move(transfer->transaction_log);
+    // Without its log, the program would run outside its transaction.
+    if (envelope.transaction_log.empty())
+      return MakeError(ErrorCode::kStreamExpired, "the replica has lost the stream's transaction");
+    ASSIGN_OR_RETURN(outcome, DispatchQuery(query));
+  }
   for (int redirect_count = 0; redirect_count < kMaxRedirectCount; ++redirect_count) {
     const auto* const redirect = std::get_if<QueryRedirect>(&outcome);
     if (redirect == nullptr) break;
@@ -261,12 +300,13 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   ASSIGN_OR_RETURN(QueryOutcome outcome, DispatchAdmittedQuery(query));
   if (auto* const redirect = std::get_if<QueryRedirect>(&outcome)) {
     redirect->routing_rounds = query.routing_rounds;
-  } else {
-    auto& answer = std::get<QueryAnswer>(outcome);
-    AddRoutingRounds(query, answer.response.timing);
-    if (std::optional<BindingHandle>& binding = answer.session.binding; binding && next_binding_id)
-      primary_executor_.RenameBinding(std::exchange(binding->id, *next_binding_id),
-                                      *next_binding_id);
+  } else if (auto* const answer = std::get_if<QueryAnswer>(&outcome)) {
+    AddRoutingRounds(query, answer->response.timing);
+    if (auto& binding = answer->session.binding; binding && next_binding_id) {
+      const UniqueId id = std::exchange(binding->id, *next_binding_id);
+      primary_executor_.GetBindings().RenameBinding(id, binding->id);
+      replica_transactions_.GetBindings().RenameBinding(id, binding->id);
+    }
   }
   if (auto* const answer = std::get_if<QueryAnswer>(&outcome);
       answer && envelope.is_stateless_read) {
@@ -278,7 +318,9 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
 
 Result<std::string> QueryRouter::HandleBindingRefresh(std::string_view message) {
   ASSIGN_OR_RETURN(const auto binding_id, DeserializeValue<UniqueId>(message, "binding id"));
-  primary_executor_.RefreshBinding(binding_id);
+  const TimePoint expiry_time = GetTime() + node_.options.idle_transaction_timeout;
+  primary_executor_.GetBindings().ExtendBinding(binding_id, expiry_time);
+  replica_transactions_.GetBindings().ExtendBinding(binding_id, expiry_time);
   return std::string();
 }
 
@@ -318,7 +360,11 @@ Result<QueryOutcome> QueryRouter::DispatchQuery(const ActiveQuery& query) {
 Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query) {
   const QueryEnvelope& envelope = query.envelope;
   const std::string& name = envelope.database_name;
-  if (envelope.session.binding) return MakeLocalOutcome(primary_executor_.ExecuteBoundQuery(query));
+  if (envelope.session.binding) {
+    auto outcome = replica_transactions_.TryContinueTransaction(query);
+    return outcome ? AddLocalOrigin(*std::move(outcome))
+                   : MakeLocalOutcome(primary_executor_.ExecuteBoundQuery(query));
+  }
   if (auto primary = primaries_.FindPrimary(name)) {
     std::shared_ptr<void> permit;
     if (primary->GetState() == Primary::State::kClaiming) {
@@ -331,10 +377,15 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
   // A linearizable read needs a round trip to the owner in any case, so it is executed there unless
   // that overloads the owner.
   const bool may_use_replica =
-      envelope.is_stateless_read && envelope.freshness.max_staleness != Duration::zero();
+      envelope.prefers_replica_transaction ||
+      (envelope.is_stateless_read && envelope.freshness.max_staleness != Duration::zero());
   const bool is_spread =
       envelope.is_stateless_read && read_spreader_.AdmitRead(name, query.arrival_time);
-  if (const auto replica = may_use_replica || is_spread ? replicas_.FindReplica(name) : nullptr) {
+  const auto replica = may_use_replica || is_spread ? replicas_.FindReplica(name) : nullptr;
+  if (replica && envelope.prefers_replica_transaction) {
+    if (auto outcome = replica_transactions_.TryOpenTransaction(replica, query))
+      return AddLocalOrigin(*std::move(outcome));
+  } else if (replica) {
     std::optional<Result<QueryOutcome>> forwarded;
     const auto try_forward = [&](const ResponseTimeout& timeout) {
       forwarded = TryForwardRead(query, timeout);
@@ -410,6 +461,11 @@ Result<QueryOutcome> QueryRouter::MakeLocalOutcome(Result<QueryAnswer> answer) c
   }
   SetLocalOrigin(answer->response);
   return *std::move(answer);
+}
+
+Result<QueryOutcome> QueryRouter::AddLocalOrigin(Result<QueryOutcome> outcome) const {
+  auto* const answer = outcome ? std::get_if<QueryAnswer>(&*outcome) : nullptr;
+  return answer ? MakeLocalOutcome(std::move(*answer)) : std::move(outcome);
 }
 
 void QueryRouter::SetLocalOrigin(QueryResponse& response) const {

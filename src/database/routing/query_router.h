@@ -8,6 +8,7 @@
 #include "database/primary/primary_resolver.h"
 #include "database/replication/replica_executor.h"
 #include "database/replication/replica_manager.h"
+#include "database/replication/replica_transaction_executor.h"
 
 namespace wakedb {
 
@@ -38,6 +39,9 @@ class QueryRouter {
   // The handler of PeerMethod::kRefreshBinding.
   Result<std::string> HandleBindingRefresh(std::string_view message);
 
+  // Rolls back the sessions that have timed out or lost their database. Called periodically.
+  void ExpireBindings();
+
   // Whether this node has a copy of the database or a hint of its primary.
   bool HasRoute(const std::string& name);
   void InvalidateRoute(const std::string& name) { remote_primaries_.EraseHint(name); }
@@ -49,6 +53,8 @@ class QueryRouter {
  private:
   // Returns null if there is no usable hint.
   NodeRef FindPrimaryHint(const std::string& name);
+  bool PrefersReplicaTransaction(const QueryEnvelope& envelope, const QueryRequest& request);
+  void RecordReplicaTransactions(const std::string& name, const QueryAnswer& answer);
   // Wraps `sink`, unless it is null. Every call sets `has_streamed`.
   std::optional<ResultSink> MakeTrackingSink(const ResultSink* sink, bool& has_streamed) const;
   Result<QueryAnswer> RouteWithRetries(QueryEnvelope& envelope, const QueryRequest& request,
@@ -61,6 +67,7 @@ class QueryRouter {
   Result<QueryOutcome> DispatchAdmittedQuery(const ActiveQuery& query);
   Result<QueryOutcome> DispatchByManifest(const ActiveQuery& query, bool may_use_replica);
   Result<QueryOutcome> MakeLocalOutcome(Result<QueryAnswer> answer) const;
+  Result<QueryOutcome> AddLocalOrigin(Result<QueryOutcome> outcome) const;
   // Sends a replica's read to the primary once. Unlike after a redirect, the replica can still
   // execute it: this returns nothing if the attempt has failed or timed out before any result.
   std::optional<Result<QueryOutcome>> TryForwardRead(const ActiveQuery& query,
@@ -73,10 +80,13 @@ class QueryRouter {
   ReplicaManager& replicas_;
   PrimaryExecutor& primary_executor_;
   ReplicaExecutor replica_executor_{node_};
+  ReplicaTransactionExecutor replica_transactions_{node_};
   ReadSpreader read_spreader_{node_, replicas_};
   const AdmissionController admission_{node_};
   // Primaries that placement in this region does not find.
   HintCache<NodeRef> remote_primaries_;
+  // What distant primaries last said, unless that was ReplicaTransactions::kExplicit.
+  HintCache<ReplicaTransactions> transaction_hints_;
   LogRateLimiter slow_query_limiter_;
 };
 

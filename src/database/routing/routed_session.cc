@@ -93,7 +93,7 @@ class RoutedSession final : public Session {
         return result_sink->write_events(events);
       };
       const auto write_head = [&](QueryResponse head) -> Status {
-        RETURN_IF_ERROR(CheckReadAccess(request, head.token));
+        RETURN_IF_ERROR(CheckReadAccess(request, head));
         has_streamed_ = true;
         // The client sees these rows even if the program then fails.
         RecordToken(head.token);
@@ -105,7 +105,7 @@ class RoutedSession final : public Session {
     if (answer.HasError(ErrorCode::kUnauthenticated)) {
       revocations_.StartRefresh(envelope_.database_name);
     } else if (answer) {
-      Status access = CheckReadAccess(request, answer->response.token);
+      Status access = CheckReadAccess(request, answer->response);
       if (!access) answer = std::unexpected(std::move(access).error());
     }
     if (!answer) {
@@ -133,11 +133,11 @@ class RoutedSession final : public Session {
     return std::move(answer->response);
   }
 
-  // R6 for a stateless read of the state `token`. Any other program ends with its epoch.
-  Status CheckReadAccess(const QueryRequest& request, const CommitToken& token) {
-    if (!envelope_.is_stateless_read) return {};
+  // R6 for a stateless read or a replica's transaction. Any other program ends with its epoch.
+  Status CheckReadAccess(const QueryRequest& request, const QueryResponse& response) {
+    if (!envelope_.is_stateless_read && !response.is_replica) return {};
     Status access = revocations_.CheckAccess(envelope_.database_name, request.token_issue_time,
-                                             token.database_id);
+                                             response.token.database_id);
     // The name may have had its next database before the request arrived.
     if (!has_streamed_ && access.HasError(ErrorCode::kNotFound))
       access.error().code = ErrorCode::kUnavailable;

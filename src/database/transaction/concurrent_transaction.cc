@@ -3,12 +3,24 @@
 #include "database/transaction/live_inputs.h"
 
 namespace wakedb {
+namespace {
+
+// The sender's instance has a reference.
+template <typename Log = TransactionLog>
+struct TransferredLog {
+  Log log;
+  Duration age{};
+
+  WAKEDB_FIELDS(log, age)
+};
+
+}  // namespace
 
 using enum ConcurrentTransaction::Outcome;
 
 Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::ExecuteQuery(
     const ActiveQuery& query, const PrivateTransaction::Call& call,
-    absl::FunctionRef<SnapshotRef()> fetch_snapshot, const ByteSink* result_sink) {
+    absl::FunctionRef<FreshSnapshot()> fetch_snapshot, const ByteSink* result_sink) {
   Result<Outcome> outcome = TryExecuteQuery(query, call, fetch_snapshot, result_sink);
   if (outcome != kOpen) ReleaseConnection();
   if (outcome == kNeedsUpgrade) {
@@ -20,7 +32,7 @@ Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::ExecuteQuery(
 
 Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
     const ActiveQuery& query, const PrivateTransaction::Call& call,
-    absl::FunctionRef<SnapshotRef()> fetch_snapshot, const ByteSink* result_sink) {
+    absl::FunctionRef<FreshSnapshot()> fetch_snapshot, const ByteSink* result_sink) {
   const Program& program = query.request.program;
   const ProgramOutline outline = OutlineProgram(program, GetLog().programs.empty());
   const bool writes = has_written_ || outline.writes;
@@ -28,11 +40,12 @@ Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
       (outline.IsPlain() && !recorder_.HasCapacity(program)))
     return kNeedsUpgrade;
   if (NeedsNewerSnapshot(query, outline)) {
-    SnapshotRef snapshot = fetch_snapshot();
+    auto [snapshot, fresh_time, is_linearizable] = fetch_snapshot();
     if (!snapshot) return kNeedsUpgrade;
     ASSIGN_OR_RETURN(const bool has_moved, TryMoveToSnapshot(std::move(snapshot), call));
     if (!has_moved) return kNeedsUpgrade;
-    fresh_time_ = query.arrival_time;
+    fresh_time_ = fresh_time;
+    is_linearizable_ |= is_linearizable;
   }
 
   LiveInputs inputs(*rowids_);
@@ -74,7 +87,8 @@ bool ConcurrentTransaction::NeedsNewerSnapshot(const ActiveQuery& query,
   if (!outline.uses_snapshot) return false;
   const std::optional<CommitToken>& token = query.request.freshness.min_token;
   if (!has_used_snapshot_ || (token && token->lsn > GetLsn())) return true;
-  // A bound of 0 is the default, and accepts the snapshot.
+  // A bound of 0 is the default, and accepts a snapshot that was linearizable once.
+  if (query.IsLinearizable() && !is_linearizable_) return true;
   const Duration header_bound = query.envelope.freshness.GetMaxSnapshotAge();
   const Duration bound =
       std::min(outline.min_bound, header_bound > 0s ? header_bound : Duration::max());
@@ -95,6 +109,32 @@ Result<bool> ConcurrentTransaction::TryMoveToSnapshot(SnapshotRef snapshot,
       GetLog().programs, {call.read_context, state, results, call.stop_token, call.check_progress},
       choose_rowid);
   return execution_->NeedsWriteLock() ? false : is_equivalent;
+}
+
+std::string ConcurrentTransaction::SerializeLog() const {
+  return SerializeValue(TransferredLog<const TransactionLog&>{GetLog(), GetAge()});
+}
+
+Status ConcurrentTransaction::RestoreLog(std::string_view bytes) {
+  ASSIGN_OR_RETURN(auto transferred, DeserializeValue<TransferredLog<>>(bytes, "transaction log"));
+  start_time_ -= std::clamp<Duration>(transferred.age, 0s, 1h);
+  recorder_ = TransactionRecorder(std::move(transferred.log.initial_state));
+  for (RecordedProgram& recorded : transferred.log.programs) {
+    const bool is_first = GetLog().programs.empty();
+    const ProgramOutline outline = OutlineProgram(recorded.program, is_first);
+    has_used_snapshot_ |= outline.uses_snapshot;
+    has_written_ |= outline.writes;
+    if (!outline.is_regular || (outline.may_commit && has_written_) ||
+        (is_first && ClassifyOpeningProgram(recorded.program) == BeginKind::kNone) ||
+        !recorder_.HasCapacity(recorded.program, recorded.inputs)) {
+      return MakeError(ErrorCode::kCorrupt, "program {} of a transaction log cannot be repeated",
+                       GetLog().programs.size());
+    }
+    recorder_.AddProgram(std::move(recorded));
+  }
+  if (GetLog().programs.empty())
+    return MakeError(ErrorCode::kCorrupt, "a transaction log is empty");
+  return {};
 }
 
 void ConcurrentTransaction::ReleaseConnection() {

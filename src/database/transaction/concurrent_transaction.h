@@ -21,6 +21,14 @@ class ConcurrentTransaction {
     kNeedsUpgrade,
   };
 
+  struct FreshSnapshot {
+    SnapshotRef snapshot;
+    // It is fresh as of this time.
+    TimePoint fresh_time;
+    // Whether a linearizable read could have used it.
+    bool is_linearizable = false;
+  };
+
   // Both `copy` and what `rowids` refers to must outlive this object.
   ConcurrentTransaction(DatabaseCopy& copy, FormatLevel format_level,
                         std::unique_ptr<RowidSource> rowids, PortableState initial_state)
@@ -34,9 +42,14 @@ class ConcurrentTransaction {
   // `result_sink` replaces that of the query. Unless the outcome is kOpen, the transaction keeps
   // only its log and its reservations.
   Result<Outcome> ExecuteQuery(const ActiveQuery& query, const PrivateTransaction::Call& call,
-                               absl::FunctionRef<SnapshotRef()> fetch_snapshot,
+                               absl::FunctionRef<FreshSnapshot()> fetch_snapshot,
                                const ByteSink* result_sink);
   void ReleaseConnection();
+
+  // For QueryTransfer.
+  std::string SerializeLog() const;
+  // Continues that transaction. It must precede the first query.
+  Status RestoreLog(std::string_view bytes);
 
   // Of the snapshot that the latest program ran on.
   Lsn GetLsn() const { return execution_->GetLsn(); }
@@ -46,7 +59,7 @@ class ConcurrentTransaction {
 
  private:
   Result<Outcome> TryExecuteQuery(const ActiveQuery& query, const PrivateTransaction::Call& call,
-                                  absl::FunctionRef<SnapshotRef()> fetch_snapshot,
+                                  absl::FunctionRef<FreshSnapshot()> fetch_snapshot,
                                   const ByteSink* result_sink);
   bool NeedsNewerSnapshot(const ActiveQuery& query, const ProgramOutline& outline) const;
   // Returns false if the log has other results on `snapshot`.
@@ -55,11 +68,12 @@ class ConcurrentTransaction {
   DatabaseCopy& copy_;
   const FormatLevel format_level_;
   const std::unique_ptr<RowidSource> rowids_;
-  const TimePoint start_time_ = GetTime();
+  TimePoint start_time_ = GetTime();
   TransactionRecorder recorder_;
   std::optional<PrivateTransaction> execution_;
   // The snapshot is fresh as of this time.
   TimePoint fresh_time_;
+  bool is_linearizable_ = false;
   bool has_used_snapshot_ = false;
   bool has_written_ = false;
 };

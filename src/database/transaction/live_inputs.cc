@@ -31,7 +31,7 @@ int64_t LiveInputs::ChooseRowid(const RowidRequest& request) {
     rowids.pop_back();
   const RowidChoice choice = rowids_.AllocateRowid(request);
   if (!ShouldRecord()) return choice.rowid;
-  const auto continues = [&](const RecordedInputs::Rowids& previous) {
+  const auto continues = [&](const RowidBlock& previous) {
     const RowidChoice& first = previous.first;
     return previous.root_page == request.root_page && first.run_start == choice.run_start &&
            first.reservation_id == choice.reservation_id &&

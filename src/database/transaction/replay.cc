@@ -36,8 +36,7 @@ class ReplayedInputs final : public InputSource {
 
   int64_t ChooseRowid(const RowidRequest& request) override {
     const auto candidates = rowids_.first(std::min(rowids_.size(), kMaxSkippedEntryCount + 1));
-    const auto entry =
-        std::ranges::find(candidates, request.root_page, &RecordedInputs::Rowids::root_page);
+    const auto entry = std::ranges::find(candidates, request.root_page, &RowidBlock::root_page);
     if (request.is_retry || entry == candidates.end())
       return choose_rowid_(request, {request.default_rowid});
     if (entry != candidates.begin()) used_rowid_count_ = 0;
@@ -59,7 +58,7 @@ class ReplayedInputs final : public InputSource {
 
   std::span<const uint64_t> seed_words_;
   std::span<const RecordedInputs::Time> times_;
-  std::span<const RecordedInputs::Rowids> rowids_;
+  std::span<const RowidBlock> rowids_;
   uint32_t used_time_count_ = 0;
   uint32_t used_rowid_count_ = 0;
   const RowidPolicy choose_rowid_;

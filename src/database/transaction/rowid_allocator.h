@@ -5,9 +5,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
+#include <list>
 #include <mutex>
 
 #include "base/identifiers.h"
+#include "base/time.h"
 #include "database/transaction/rowid_source.h"
 
 namespace wakedb {
@@ -34,13 +36,31 @@ class RowidAllocator {
    private:
     friend class RowidAllocator;
 
+    struct TableUse {
+      uint32_t root_page;
+      // SQLite's own choice for its first row, and the rowid of its latest one.
+      int64_t first_rowid;
+      int64_t last_rowid = 0;
+    };
+
+    // Returns null before JoinTable().
+    TableUse* FindUse(uint32_t root_page);
+
     RowidAllocator& allocator_;
     const Lsn base_lsn_;
     const uint64_t reservation_id_;
-    // The root page and the first rowid of each table that it has used.
-    absl::InlinedVector<std::pair<uint32_t, int64_t>, 4> tables_;
+    absl::InlinedVector<TableUse, 4> tables_;
     bool has_committed_ = false;
   };
+
+  // `initial_lsn` is the state on which the primary's first transaction starts.
+  explicit RowidAllocator(Lsn initial_lsn) : initial_lsn_(initial_lsn) {}
+
+  // For the transactions of a replica: reserves at most `count` rowids from `min_rowid` on, which
+  // is SQLite's own choice in the state `lsn`. The block is empty if that is impossible.
+  ReservedBlock ReserveBlock(uint32_t root_page, int64_t min_rowid, uint32_t count, Lsn lsn);
+  // Ends the reservations of old blocks. Called periodically.
+  void ExpireBlocks();
 
   // Until the first interactive transaction, writers report only the tables with AUTOINCREMENT.
   void StartTrackingAllTables() { tracks_all_tables_.store(true, std::memory_order_relaxed); }
@@ -50,13 +70,20 @@ class RowidAllocator {
   struct Run {
     int64_t first;
     int64_t last;
+    // Of the first commit with one of its rowids.
+    Lsn commit_lsn = UINT64_MAX;
   };
 
   struct Table {
+    // Returns null if no run contains `rowid`.
+    Run* FindRun(int64_t rowid);
     // Returns the lowest rowid from `rowid` on that no run contains.
-    int64_t FindFreeRowid(int64_t rowid) const;
-    // Returns the first rowid of the resulting run.
-    int64_t AddRowid(int64_t rowid);
+    int64_t FindFreeRowid(int64_t rowid);
+    // Returns the first rowid of the resulting run. `added` may overlap only one run.
+    int64_t AddRun(Run added);
+    // Allocates at most `count` consecutive rowids from `min_rowid` on, and skips those of earlier
+    // allocations if the table has a reservation.
+    RowidBlock AllocateRowids(int64_t min_rowid, uint32_t count);
     // Returns whether it has erased a rowid above `rowid`.
     bool EraseFrom(int64_t rowid);
 
@@ -79,11 +106,16 @@ class RowidAllocator {
     return table.transaction_count == 1 && table.last_commit_lsn <= transaction.base_lsn_;
   }
 
+  const Lsn initial_lsn_;
   std::atomic<bool> tracks_all_tables_ = false;
   std::mutex mutex_;
   // By root page.
   absl::flat_hash_map<uint32_t, Table> tables_;
   absl::flat_hash_set<uint64_t> reservation_ids_;
+  // Acquired before `mutex_`.
+  std::mutex block_mutex_;
+  // With their expiry times, ascending.
+  std::list<std::pair<TimePoint, Transaction>> blocks_;
 };
 
 }  // namespace wakedb

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/serialization.h"
 #include "sql/input_source.h"
 
 namespace wakedb {
@@ -10,6 +11,23 @@ struct RowidChoice {
   int64_t run_start = rowid;
   // Names the reservation that keeps other transactions from allocating it, or is zero.
   uint64_t reservation_id = 0;
+};
+
+// `count` consecutive rowids of one table, from `first.rowid` on.
+struct RowidBlock {
+  uint32_t root_page = 0;
+  RowidChoice first;
+  uint32_t count = 0;
+
+  WAKEDB_FIELDS(root_page, first.rowid, first.run_start, first.reservation_id, count)
+};
+
+struct ReservedBlock : RowidBlock {
+  // Whether a confirmed commit has a rowid of its run. Otherwise the run may stem from an explicit
+  // rowid of an open transaction, which no other transaction may learn.
+  bool is_public = false;
+
+  WAKEDB_FIELDS(root_page, first.rowid, first.run_start, first.reservation_id, count, is_public)
 };
 
 // Allocates the rowids of one transaction.

@@ -18,23 +18,14 @@ struct RecordedInputs {
     WAKEDB_FIELDS(unix_milliseconds, count)
   };
 
-  // `count` consecutive rowids of one table, from `first.rowid` on.
-  struct Rowids {
-    uint32_t root_page = 0;
-    RowidChoice first;
-    uint32_t count = 0;
-
-    WAKEDB_FIELDS(root_page, first.rowid, first.run_start, first.reservation_id, count)
-  };
-
   size_t GetSizeBytes() const {
     return seed_words.size() * sizeof(uint64_t) + times.size() * sizeof(Time) +
-           rowids.size() * sizeof(Rowids);
+           rowids.size() * sizeof(RowidBlock);
   }
 
   std::vector<uint64_t> seed_words;
   std::vector<Time> times;
-  std::vector<Rowids> rowids;
+  std::vector<RowidBlock> rowids;
 
   WAKEDB_FIELDS(seed_words, times, rowids)
 };

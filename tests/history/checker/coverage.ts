@@ -52,6 +52,7 @@ const OPTIONAL_COUNTERS: Record<string, string[]> = {
     "transaction BEGIN IMMEDIATE committed",
     "transaction BEGIN CONCURRENT committed",
     "transaction BEGIN CONCURRENT conflict",
+    "transaction BEGIN CONCURRENT committed from replica",
   ],
   lifecycle: ["assertion a purge is final"],
 };
@@ -79,7 +80,8 @@ function listCounters(operation: Operation): string[] {
 }
 
 function getEventName(event: HistoryEvent): string {
-  if (event.type === "transaction") return `transaction ${event.begin} ${event.outcome}`;
+  if (event.type === "transaction")
+    return `transaction ${event.begin} ${event.outcome}${event.isOnReplica ? " from replica" : ""}`;
   return event.type === "assertion" ? `assertion ${event.name}` : event.type;
 }
 

@@ -42,12 +42,14 @@ export async function runCellTransaction(
   const steps: CellStep[] = [];
   const stepCount = 2 + random.drawInteger(3);
   let error: RequestError | undefined;
+  let isOnReplica: boolean | undefined;
   while (!error && steps.length < stepCount) {
     const step = drawStep(random, id, random.drawBoolean(steps.length === 0 ? 0.9 : 0.4));
     const statements = [...(steps.length === 0 ? [begin] : []), formatStep(step)];
     const reply = await stream.executeStatements(statements, { isConditional: true });
     const [count = -1, sum = -1] = reply.results.at(-1)?.row ?? [];
     error = findError(reply);
+    isOnReplica ??= reply.servedBy?.includes("role=replica");
     if (!error) steps.push(step.kind === "read" ? { ...step, count, sum } : step);
   }
   let outcome: CellTransaction["outcome"] = "rolled back";
@@ -60,7 +62,7 @@ export async function runCellTransaction(
   }
   await stream.close();
   if (error?.code === "SQLITE_BUSY_SNAPSHOT") outcome = "conflict";
-  recorder.recordEvent({ type: "transaction", database, id, begin, steps, outcome });
+  recorder.recordEvent({ type: "transaction", database, id, begin, steps, isOnReplica, outcome });
   if (!error || isFaultError(error)) return;
   recorder.recordEvent({
     type: "assertion",

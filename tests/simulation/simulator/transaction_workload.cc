@@ -75,6 +75,7 @@ class TransactionWorkload::Client {
 
  private:
   Result<Lsn> SendRequest(const std::vector<std::string>& sql) {
+    if (freshness_.max_staleness > 0ms) freshness_.max_staleness = DrawValue({20ms, 500ms});
     SleepFor(1ns);  // Orders the request strictly after every response so far.
     const SentRequest request{kName, freshness_};
     const Result<QueryResult> result = client_.SendRequest({MakeProgram(sql), freshness_});
