@@ -29,13 +29,13 @@ Status ResultValidator::CheckToken() {
 void ResultValidator::StartProgram() {
   // Proven first, so that the read stays valid if the database is released while it runs.
   is_fresh_ = query_.envelope.is_stateless_read && primary_.HasProof(query_.GetTimes());
-  if (const auto transaction = binding_.write_transaction.lock()) {
-    observed_lsn_ = transaction->GetBaseLsn();
-  } else if (binding_.concurrent) {
-    observed_lsn_ = binding_.concurrent->GetLsn();
-  } else {
-    observed_lsn_ = binding_.GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
-  }
+  observed_lsn_ = GetBindingLsn();
+}
+
+Lsn ResultValidator::GetBindingLsn() const {
+  if (const auto transaction = binding_.write_transaction.lock()) return transaction->GetBaseLsn();
+  if (binding_.concurrent) return binding_.concurrent->GetLsn();
+  return binding_.GetPinnedLsn().value_or(primary_.GetPipeline().GetConfirmedLsn());
 }
 
 void ResultValidator::RecordWriteBase(Lsn lsn) {
@@ -60,7 +60,7 @@ bool ResultValidator::TryProveFreshness() {
 
 Status ResultValidator::WaitUntilResultsAreValid() {
   CommitPipeline& pipeline = primary_.GetPipeline();
-  if (const Lsn lsn = std::max(observed_lsn_, write_base_lsn_); lsn > pipeline.GetConfirmedLsn()) {
+  if (const Lsn lsn = GetSeenLsn(); lsn > pipeline.GetConfirmedLsn()) {
     const TimePoint start_time = GetTime();
     RETURN_IF_ERROR(pipeline.WaitForConfirmation(lsn, start_time + options_.commit_timeout));
     commit_wait_time_ += GetTime() - start_time;

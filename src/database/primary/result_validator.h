@@ -27,8 +27,12 @@ class ResultValidator {
   void RecordCommit(Lsn lsn);
   // All results of the open transaction are those of the confirmed state `lsn` (A7, A8).
   void RecordConfirmedResults(Lsn lsn) { observed_lsn_ = write_base_lsn_ = lsn; }
+  // The newest state that the program's results can depend on.
+  Lsn GetSeenLsn() const { return std::max(observed_lsn_, write_base_lsn_); }
+  // The state that the session's next program counts as seen from its start.
+  Lsn GetBindingLsn() const;
   bool HasSeenUnconfirmedState() const {
-    return std::max(observed_lsn_, write_base_lsn_) > primary_.GetPipeline().GetConfirmedLsn();
+    return GetSeenLsn() > primary_.GetPipeline().GetConfirmedLsn();
   }
 
   // Returns whether the program's freshness is proven. Never suspends.

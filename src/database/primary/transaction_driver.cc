@@ -109,9 +109,12 @@ void TransactionDriver::CheckOnConfirmedState(ExecutionContext& context, bool ha
   ShadowTransaction* const shadow = binding_.shadow.get();
   if (shadow == nullptr) return;
   const bool is_unconfirmed = validator_.HasSeenUnconfirmedState();
+  // The next response must be checked against the same commits. An aborted transaction has released
+  // its state, although the abort itself can depend on them.
+  const bool has_released_state = validator_.GetBindingLsn() < validator_.GetSeenLsn();
   // A transaction that has not written yet can still move to a newer, unconfirmed state.
   if (!is_recording_ || has_streamed || validator_.HasCommitted() || !binding_.IsInTransaction() ||
-      (!is_unconfirmed && !binding_.write_transaction.expired()) ||
+      (is_unconfirmed ? has_released_state : !binding_.write_transaction.expired()) ||
       !shadow->TryAddProgram(query_.request.program, std::move(inputs_.GetRecording()),
                              query_.request.is_read_only, context.results)) {
     return std::exchange(binding_.shadow, nullptr)->ReleaseConnection();
@@ -126,7 +129,8 @@ void TransactionDriver::CheckOnConfirmedState(ExecutionContext& context, bool ha
                                    query_.request.stop_token, check_progress},
                                   host_.GetFormatLevel());
   (lsn ? independent_count : held_count).Increment();
-  if (lsn) validator_.RecordConfirmedResults(*lsn);
+  // A token must not be newer than the state on which the transaction continues.
+  if (lsn) validator_.RecordConfirmedResults(std::min(*lsn, validator_.GetSeenLsn()));
 }
 
 }  // namespace wakedb
