@@ -69,7 +69,7 @@ export class Network {
         if (!flow.matchesFilter(filter)) continue;
         const queue = queues.get(flow) ?? [];
         queues.set(flow, queue);
-        for (let chunk; (chunk = flow.input.read() as Buffer | null); )
+        for (let chunk; (chunk = flow.input.read() as Buffer | null);)
           queue.push({ dueTime: performance.now() + delayMs, chunk });
         while (queue[0] && queue[0].dueTime <= now) flow.output.write(queue.shift()?.chunk ?? "");
         if (queue.length === 0 && flow.input.readableEnded) flow.output.end();
