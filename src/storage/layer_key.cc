@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/metrics.h"
+#include "storage/cached_copy_scope.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -36,7 +37,7 @@ uint64_t ComputeLayerFingerprint(const LayerId& id) {
 std::unexpected<Error> MakeLayerError(const LayerId& id, std::string_view cause) {
   static auto& error_count =
       RegisterCounter("wakedb_layer_errors_total", "Reads that found a layer damaged or missing.");
-  error_count.Increment();
+  if (!CachedCopyScope::IsActive()) error_count.Increment();
   return MakeError(ErrorCode::kCorrupt, "layer {}: {}", MakeLayerKey(id), cause);
 }
 

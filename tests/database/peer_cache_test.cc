@@ -1,3 +1,4 @@
+#include "base/metrics.h"
 #include "tests/database/cache_test_support.h"
 
 namespace wakedb {
@@ -92,7 +93,11 @@ TEST(PeerCache, APeerDropsALayerThatItsReaderFoundDamaged) {
       if (offset > 0) sector[0] ^= 1;
     }
     disk.RestoreImage(image);
+    const auto& layer_errors = RegisterCounter("wakedb_layer_errors_total",
+                                               "Reads that found a layer damaged or missing.");
+    const double initial_error_count = layer_errors.Value();
     items.CheckRows(node_ids[0]);
+    EXPECT_EQ(layer_errors.Value(), initial_error_count);
     SleepFor(2s);
     EXPECT_LT(disk.GetAllocatedBytes(), CachedItems::kMinBytes);
   });

@@ -1,6 +1,7 @@
 #include "tests/fuzz/node_targets.h"
 
 #include "http/client.h"
+#include "runtime/simulation/simulated_cache_directory.h"
 #include "runtime/simulation/simulation.h"
 #include "runtime/sync.h"
 #include "server/node.h"
@@ -44,15 +45,17 @@ std::string FindStringField(const std::string& json, std::string_view name) {
   return json.substr(start, json.find('"', start) - start);
 }
 
-// The only node of its region, with a client.
+// A node with a client. Its region is its id up to the first '-'.
 class TargetNode {
  public:
   TargetNode(Simulation& simulation, const std::shared_ptr<ObjectStore>& store,
-             const std::string& region, const CollectionOptions& collection = {})
-      : address_{region, 8080} {
-    NodeOptions options{.node_id = region, .region = region};
+             const std::string& node_id, const CollectionOptions& collection = {},
+             const StorageOptions& storage = {})
+      : address_{node_id, 8080} {
+    NodeOptions options{.node_id = node_id, .region = node_id.substr(0, node_id.find('-'))};
+    options.database.storage = storage;
     options.http.address = address_;
-    options.peers = {.listen_address = {region, 9080}, .cluster_secret = "secret of the targets"};
+    options.peers = {.listen_address = {node_id, 9080}, .cluster_secret = "secret of the targets"};
     options.authentication.is_insecure_dev = true;
     options.database.collection = collection;
     options.database.stream.window = 4;
@@ -60,7 +63,7 @@ class TargetNode {
     options.database.storage.block_bytes = 2 * kKiB;
     options.database.storage.max_write_set_memory_bytes = 8 * kKiB;
     Future<bool> started;
-    process_ = &simulation.StartProcess(region, [&] {
+    process_ = &simulation.StartProcess(node_id, [&] {
       started.SetValue(
           StartNode(options, {.default_store = CreateScheduledStore(store)}).has_value());
     });
@@ -197,6 +200,29 @@ void RunStorageTarget() {
     const std::string job_id = FindStringField(node.SendAdminRequest("POST", "/a/purge"), "id");
     SleepFor(1500ms);  // The job makes its next pass.
     node.SendRequest("GET", "/admin/v1/jobs/" + job_id, "");
+  });
+}
+
+void RunTiersTarget() {
+  RunSimulation(1, [](Simulation& simulation) {
+    const auto store = CreateMemoryStore("express");
+    const auto cache_store = CreateMemoryStore();
+    const auto start_node = [&](const std::string& node_id) {
+      return TargetNode(simulation, store, node_id, {},
+                        {.cache_directory = std::make_shared<SimulatedCacheDirectory>(),
+                         .cache_store = cache_store});
+    };
+    TargetNode first = start_node("us-1");
+    for (const std::string name : {"a", "b", "c"})
+      first.SendAdminRequest("POST", "/" + name + "/import?cache_policy=always", GetSampleFile());
+    SleepFor(500ms);
+    TargetNode second = start_node("us-2");
+    for (const std::string name : {"a", "b", "c"}) {
+      first.ExecuteSql(name, kRead);
+      first.SendAdminRequest("PATCH", "/" + name, R"({"cache_policy":"auto"})");
+      first.SendAdminRequest("GET", "/" + name);
+    }
+    SleepFor(3s);
   });
 }
 

@@ -10,6 +10,9 @@ void RunClientTarget();
 // Import, commits, bulk commits, sleep, cold reads, restore, compaction, export and collection.
 void RunStorageTarget();
 
+// Reads from a peer's disk, offers of second copies, and the directories in `cache_store`.
+void RunTiersTarget();
+
 // Forwarding, replication by push and through the store, and takeover.
 void RunClusterTarget();
 

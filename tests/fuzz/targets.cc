@@ -95,6 +95,7 @@ const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
         {"json", "key", "claims", "jwt", "baton", "stream URL", "frame bytes", "fragment"}}},
       {"layer", {RunLayerTarget, {"page", "WKLY", "block"}}},
       {"cache", {RunCacheTarget, {"WKDC"}}},
+      {"tiers", {RunTiersTarget, {"peer frame", "WKCS"}}},
       {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},
       {"storage",
        {RunStorageTarget,

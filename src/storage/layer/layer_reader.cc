@@ -1,6 +1,7 @@
 #include "storage/layer/layer_reader.h"
 
 #include "storage/cache/cached_database.h"
+#include "storage/cached_copy_scope.h"
 #include "storage/layer/block_format.h"
 #include "storage/layer/layer_download.h"
 #include "storage/layer_key.h"
@@ -118,6 +119,7 @@ bool LayerReader::ReadInline(const LayerHandle& layer, ByteRange range,
 bool LayerReader::ReadFromDisk(const LayerHandle& layer, ByteRange range,
                                SharedAcceptor accept_bytes) const {
   return disk_ && disk_->ReadLayer(*layer.info, layer.fingerprint, range, [&](std::string bytes) {
+    const CachedCopyScope scope;
     return accept_bytes(ShareBytes(std::move(bytes)));
   });
 }
@@ -126,7 +128,7 @@ bool LayerReader::ReadFromSource(const LayerHandle& layer, ByteRange range, Sour
                                  SharedAcceptor accept_bytes) const {
   const auto accept_and_keep = [&](std::string fetched) {
     SharedBytes bytes = ShareBytes(std::move(fetched));
-    if (!accept_bytes(bytes)) return false;
+    if (const CachedCopyScope scope; !accept_bytes(bytes)) return false;
     KeepOnDisk(layer, range, kind, std::move(bytes));
     return true;
   };
