@@ -82,8 +82,10 @@ Result<Json> CreateDatabase(NodeClient& client, const DbOptions& options) {
   return client.SendJson("PUT", options.MakeTarget(), body);
 }
 
-Result<Json> ListDatabases(NodeClient& client, const DbOptions& /*options*/) {
-  return client.ListAllPages(fmt::format("{}?limit=1000", kDatabasesPath), "databases");
+Result<Json> ListDatabases(NodeClient& client, const DbOptions& options) {
+  const std::string filter =
+      options.region.empty() ? "" : "&region=" + EncodePercent(options.region);
+  return client.ListAllPages(fmt::format("{}?limit=1000{}", kDatabasesPath, filter), "databases");
 }
 
 Result<Json> ListDeletedDatabases(NodeClient& client, const DbOptions& options) {
@@ -383,7 +385,8 @@ void AddDbCommand(CLI::App& app) {
   };
   auto* const create = add_command("create", "Create an empty database.", CreateDatabase,
                                    MakeSummaryFormatter("Created"));
-  add_command("list", "List all databases.", ListDatabases, FormatListing);
+  add_command("list", "List all databases.", ListDatabases, FormatListing)
+      ->add_option("--region", options->region, "List only those with this primary region.");
   auto* const show =
       add_command("show", "Show a database without waking it.", ShowDatabase, FormatStatus);
   auto* const fork = add_command("fork", "Create a copy-on-write copy of a database.",

@@ -47,7 +47,9 @@ Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig&
     ASSIGN_OR_RETURN(store, CreateS3Store(bucket, connection_budget));
     const Duration round_trip = GetBucketRoundTrip(config, buckets, location);
     if (round_trip > Duration::zero()) store = CreateDelayedStore(store, round_trip);
-    return store = CreateScheduledStore(store, config.scheduler);
+    StoreSchedulerOptions options = config.scheduler;
+    options.bucket_name = bucket.bucket;
+    return store = CreateScheduledStore(store, options);
   };
   RegionalStores stores;
   ASSIGN_OR_RETURN(stores.default_store, open_store(buckets.default_bucket));

@@ -79,6 +79,11 @@ class PipelinedWriter final : public StreamWriter,
   }
 
   Status WaitForCapacity(TimePoint deadline) override {
+    // In an outage, a record would only turn its request's refusal into an unknown outcome.
+    const TimePoint stall_time = GetTime() - options_.lease_duration - kMinProbeTimeout;
+    if (const TimePoint proof_time = proof_time_;
+        proof_time != TimePoint::min() && proof_time < stall_time)
+      RETURN_IF_ERROR(WaitForProof(deadline, {.arrival_time = stall_time}));
     std::unique_lock lock(mutex_);
     if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || pipeline_.HasCapacity(); })) {
       lock.unlock();

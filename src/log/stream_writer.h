@@ -92,7 +92,8 @@ class StreamWriter {
   virtual std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed) = 0;
 
   // Backpressure for AppendRecord(): waits while max_unconfirmed_bytes are unconfirmed. Fails with
-  // kOverloaded at `deadline`, or with kFenced.
+  // kOverloaded at `deadline`, or with kFenced. It also waits while the store has answered nothing
+  // for several seconds, and then fails with kUnavailable.
   virtual Status WaitForCapacity(TimePoint deadline) = 0;
 
   // Whether the lease holds now, and had not ended by `send_time` (F7). Lock-free. The writer

@@ -93,7 +93,8 @@ Status SampleUsage(const AdminRequest& request) {
 
 Status ListDatabases(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
-  ASSIGN_OR_RETURN(const DatabaseListing listing, request.administration.ListDatabases(
+  ASSIGN_OR_RETURN(const DatabaseListing listing, request.administration.ListRegionDatabases(
+                                                      request.FindParameter("region").value_or(""),
                                                       request.FindParameter("cursor").value_or(""),
                                                       limit.value_or(kDefaultListLimit)));
   SendJsonResponse(request.exchange, 200, FormatDatabaseListing(listing));
@@ -293,7 +294,7 @@ struct Route {
 constexpr Route kRoutes[] = {
     {"GET", "nodes", ListNodes},
     {"GET", "usage", SampleUsage, {"seconds"}},
-    {"GET", "databases", ListDatabases, {"cursor", "limit"}},
+    {"GET", "databases", ListDatabases, {"region", "cursor", "limit"}},
     {"GET", "databases/*", InspectDatabase},
     {"PUT", "databases/*", CreateDatabase},
     {"PATCH", "databases/*", UpdateDatabase},

@@ -406,8 +406,11 @@ std::string FormatDatabaseListing(const DatabaseListing& listing) {
     database.erase("log_tail_bytes");
     database.erase("replicas");
   }
-  return FormatJson(
-      {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
+  OrderedJson page = {{"databases", std::move(databases)},
+                      {"next_cursor", ConvertToJson(listing.next_cursor)}};
+  if (!listing.unreachable_regions.empty())
+    page["unreachable_regions"] = listing.unreachable_regions;
+  return FormatJson(page);
 }
 
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) {

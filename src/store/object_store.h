@@ -74,7 +74,17 @@ struct StoreContext {
   // With it, the scheduled store makes a request to its backend fail early, on the same worker.
   // The scheduled store itself obeys a caller's token only after an attempt has failed.
   std::stop_token stop_token;
+  // The request fails before `deadline` if the bucket has answered nothing for a few seconds.
+  // IsBucketUnreachable() recognizes that error.
+  bool fails_if_unreachable = false;
 };
+
+inline constexpr std::string_view kUnreachableBucketPrefix = "no response from bucket ";
+
+// The mark is in the message, so that it survives changes of the code and calls between nodes.
+inline bool IsBucketUnreachable(const Error& error) {
+  return error.message.contains(kUnreachableBucketPrefix);
+}
 
 struct ByteRange {
   uint64_t offset = 0;

@@ -22,6 +22,13 @@ constexpr Duration kMinWriteTargetLatency = 80ms;
 // Until the early hedges in flight have been answered. Writes have too few hedges for it to help.
 constexpr Duration kReadGracePeriod = 150ms;
 
+// A bucket is unreachable if a request has waited this long, and nothing is answered during a GET
+// that follows. That GET keeps a single stalled request from looking like an outage.
+constexpr Duration kDoubtDelay = 1s;
+constexpr Duration kReachabilityTimeout = 3s;
+constexpr Duration kReachabilityPollInterval = 100ms;
+constexpr char kReachabilityKey[] = "cluster/reachability-probe";
+
 bool IsLargeGet(std::optional<ByteRange> range) {
   return range && range->size >= kMinLargeGetBytes;
 }
@@ -37,6 +44,7 @@ class ScheduledStore final : public ObjectStore,
  public:
   ScheduledStore(std::shared_ptr<ObjectStore> backend, const StoreSchedulerOptions& options)
       : backend_(std::move(backend)),
+        bucket_name_(options.bucket_name),
         hedge_requests_(options.hedge_requests),
         hedge_large_gets_early_(options.hedge_large_gets_early),
         min_cancelled_get_bytes_(options.min_cancelled_get_bytes),
@@ -143,7 +151,44 @@ class ScheduledStore final : public ObjectStore,
       plan.context.priority = StorePriority::kLongQuery;
     if (!hedge_requests_ || plan.context.priority >= StorePriority::kFlush)
       plan.hedge_policy = nullptr;
+    if (plan.context.fails_if_unreachable) return ExecuteWhileReachable(std::move(plan));
     return std::make_shared<ScheduledRequest<T>>(std::move(plan))->ExecuteRequest();
+  }
+
+  // A write that has started runs to its end, so that its outcome is as well known as possible.
+  template <typename T>
+  Result<T> ExecuteWhileReachable(StoreRequestPlan<T> plan) {
+    const auto make_error = [this, operation = plan.operation, key = plan.key] {
+      return MakeStoreError(ErrorCode::kUnavailable, operation, key,
+                            fmt::format("{}{}", kUnreachableBucketPrefix, bucket_name_));
+    };
+    if (monitor_.IsUnreachable()) return make_error();
+    const bool is_write = IsWrite(plan.operation);
+    const auto request = std::make_shared<ScheduledRequest<T>>(std::move(plan));
+    if (is_write) return request->ExecuteRequest();
+    const auto result = std::make_shared<Future<Result<T>>>();
+    SpawnFiber([request, result] { result->SetValue(request->ExecuteRequest()); });
+    for (Duration timeout = kDoubtDelay;; timeout = kReachabilityPollInterval) {
+      if (Result<T>* const value = result->WaitForValue(GetTime() + timeout))
+        return std::move(*value);
+      if (monitor_.IsUnreachable()) return make_error();
+      StartReachabilityCheck();
+    }
+  }
+
+  // It lasts until the bucket answers, because no other request may be sent to an unreachable one.
+  void StartReachabilityCheck() {
+    if (is_checking_reachability_.exchange(true)) return;
+    monitor_.RecordDoubt();
+    SpawnFiber([this, self = shared_from_this()] {
+      do {
+        const TimePoint deadline = GetTime() + kReachabilityTimeout;
+        std::ignore = GetObject(kReachabilityKey, std::nullopt, {deadline, StorePriority::kCommit});
+        SleepUntil(monitor_.HasAnswered() ? GetTime() + kDoubtDelay : deadline);
+        monitor_.RecordOutage();
+      } while (!monitor_.HasAnswered());
+      is_checking_reachability_ = false;
+    });
   }
 
   Result<std::string> ReadBackEtag(const SharedBytes& expected_bytes, const std::string& key,
@@ -154,6 +199,7 @@ class ScheduledStore final : public ObjectStore,
   }
 
   const std::shared_ptr<ObjectStore> backend_;
+  const std::string bucket_name_;
   const bool hedge_requests_;
   const bool hedge_large_gets_early_;
   const size_t min_cancelled_get_bytes_;
@@ -164,6 +210,7 @@ class ScheduledStore final : public ObjectStore,
   HedgePolicy put_hedge_policy_;
   ByteRateMeter large_get_meter_;
   StoreMonitor monitor_;
+  std::atomic<bool> is_checking_reachability_ = false;
 };
 
 }  // namespace

@@ -8,6 +8,8 @@
 namespace wakedb {
 
 struct StoreSchedulerOptions {
+  // For error messages.
+  std::string bucket_name;
   // Attempts in flight, for reads and for writes. kCommit has an allowance of this size to itself.
   size_t max_concurrency = 2048;
   // Limits the congestion window of reads, whose bodies take memory.

@@ -33,6 +33,7 @@ std::string_view GetObjectKind(std::string_view key) {
 }  // namespace
 
 void StoreMonitor::RecordAttempt(const MonitoredAttempt& attempt) {
+  if (attempt.is_answered && !HasAnswered()) reachability_ = Reachability::kReachable;
   const bool is_small = attempt.size_bytes <= kMaxSampledBytes;
   if (attempt.is_answered && is_small) RecordLatency(attempt.latency);
   if (attempt.key.starts_with(kProbePrefix)) {

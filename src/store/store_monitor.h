@@ -36,24 +36,43 @@ class StoreMonitor {
   std::vector<std::string> ListImpairedKinds();
   uint64_t GetFailedProbeAttemptCount() const { return failed_probe_attempt_count_; }
 
+  // Asks whether the bucket answers at all. Any answered attempt ends the doubt and the outage.
+  void RecordDoubt() { ChangeReachability(Reachability::kReachable, Reachability::kDoubtful); }
+  // Has no effect if the bucket has answered since RecordDoubt().
+  void RecordOutage() { ChangeReachability(Reachability::kDoubtful, Reachability::kUnreachable); }
+  bool HasAnswered() const { return reachability_ == Reachability::kReachable; }
+  bool IsUnreachable() const { return reachability_ == Reachability::kUnreachable; }
+
  private:
+  enum class Reachability : uint8_t { kReachable, kDoubtful, kUnreachable };
+
   struct Impairment {
     // Bad attempts minus good ones.
     int score = 0;
     TimePoint update_time;
   };
 
+  void ChangeReachability(Reachability expected, Reachability next) {
+    reachability_.compare_exchange_strong(expected, next);
+  }
   void RecordLatency(Duration latency);
   void AddToScore(const MonitoredAttempt& attempt, int amount);
 
   // Of small requests. Concurrent updates may lose a sample.
   std::atomic<Duration> mean_latency_{};
   std::atomic<uint64_t> failed_probe_attempt_count_ = 0;
+  std::atomic<Reachability> reachability_ = Reachability::kReachable;
   std::atomic<bool> has_impairments_ = false;
   std::mutex mutex_;
   // By kind, and whether it is for writes.
   std::map<std::pair<std::string, bool>, Impairment> impairments_;
 };
+
+// Whether a request with `fails_if_unreachable` has found an outage that has not ended.
+inline bool IsUnreachable(ObjectStore& store) {
+  const StoreMonitor* const monitor = store.GetMonitor();
+  return monitor != nullptr && monitor->IsUnreachable();
+}
 
 // Writes and reads a few objects whose keys have `kind`, and returns the time that this took. It
 // fails after `timeout`, or if they needed as many retries. The nodes of `region` share the

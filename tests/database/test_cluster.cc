@@ -120,7 +120,9 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
     std::shared_ptr<ObjectStore> store = bucket;
     if (region != info.region) store = CreateDelayedStore(store, options_.region_round_trip);
     if (options_.wrap_store) store = options_.wrap_store(node_id, store);
-    node.stores.stores_by_region[region] = CreateScheduledStore(store, options_.store_scheduler);
+    StoreSchedulerOptions scheduler_options = options_.store_scheduler;
+    scheduler_options.bucket_name = "bucket-" + region;
+    node.stores.stores_by_region[region] = CreateScheduledStore(store, scheduler_options);
   }
   node.stores.default_store = node.stores.stores_by_region.at(options_.regions.front());
   const TimePoint deadline = GetTime() + 30s;

@@ -6,7 +6,6 @@ const intermittentBugIds = ["ops-112", "sql-122"];
 // Those above one minute, longest first. The list only orders them.
 const longestScripts = [
   "memory/flush-of-wide-tail-finishes.slow.js",
-  "purge/catalog-outage-is-retryable.slow.js",
   "store/recovery-follows-end-of-outage.slow.js",
   "failover/large-cluster-refreshes-peer-addresses.slow.js",
   "open/sql-122-replica-fetch-delays-primary-answer.js",

@@ -101,6 +101,9 @@ Result<Json> NodeClient::ListAllPages(const std::string& target, const char* fie
   while (true) {
     ASSIGN_OR_RETURN(Json page, SendJson("GET", target + cursor_parameter));
     for (Json& entry : page.at(field_name)) entries.push_back(std::move(entry));
+    for (const Json& region : page.value("unreachable_regions", Json::array()))
+      fmt::print(stderr, "warning: omitted databases whose data is in unreachable region {}\n",
+                 region.dump());
     if (page.at("next_cursor").is_null()) return entries;
     cursor_parameter = "&cursor=" + EncodePercent(page["next_cursor"].get<std::string>());
   }

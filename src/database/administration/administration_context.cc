@@ -55,7 +55,7 @@ DatabaseStatus AdministrationContext::DescribeManifest(const std::string& name,
 
 Result<VersionedManifest> AdministrationContext::FindManifest(const std::string& name) const {
   RETURN_IF_ERROR(ValidateName("database", name));
-  return catalog.FindManifest(name, {MakeDeadline()});
+  return catalog.FindManifest(name, MakeStepContext());
 }
 
 Result<VersionedManifest> AdministrationContext::FlushDatabase(const std::string& name) const {
@@ -82,7 +82,7 @@ Status AdministrationContext::ValidateSettings(const DatabaseSettings& settings)
   if (!settings.primary_region) return {};
   const std::string& region = *settings.primary_region;
   RETURN_IF_ERROR(ValidatePrimaryRegion(node, region));
-  return node.stores.RegisterRegion(region, {MakeDeadline()});
+  return node.stores.RegisterRegion(region, MakeStepContext());
 }
 
 }  // namespace wakedb

@@ -13,6 +13,10 @@ namespace wakedb {
 
 // The deadline of one step of an administrative request.
 inline TimePoint MakeDeadline() { return GetTime() + 30s; }
+// A client waits, so an outage of a bucket fails the step early.
+inline StoreContext MakeStepContext(TimePoint deadline = MakeDeadline()) {
+  return {.deadline = deadline, .fails_if_unreachable = true};
+}
 
 void ApplySettings(const DatabaseSettings& settings, Manifest& manifest);
 

@@ -4,6 +4,7 @@
 
 #include "database/administration/database_creator.h"
 #include "database/administration/database_deleter.h"
+#include "database/administration/database_listing.h"
 #include "database/collection/collection_context.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/pins.h"
@@ -19,7 +20,6 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kListConcurrency = 128;
 // Enough for a release, a wake, and the relocation that follows it.
 constexpr int kMaxStatusReadCount = 6;
 
@@ -89,7 +89,7 @@ class ClusterAdministration final : public Administration {
           RETURN_IF_ERROR(VerifyDatabaseFile(store, manifest.snapshot,
                                              context_.node.storage.GetTransferLimits()));
           RETURN_IF_ERROR(VerifyStoredSchema(context_.node, manifest));
-          RETURN_IF_ERROR(CheckRequiredPins(store, name, manifest, {MakeDeadline()}));
+          RETURN_IF_ERROR(CheckRequiredPins(store, name, manifest, MakeStepContext()));
           ASSIGN_OR_RETURN(report.damaged_pack_keys, ListDamagedPacks(store, name));
           return includes_history ? VerifyRestoreHistory(store, name, manifest) : Status();
         }));
@@ -126,29 +126,10 @@ class ClusterAdministration final : public Administration {
     }
   }
 
-  Result<DatabaseListing> ListDatabases(const std::string& start_after, size_t max_count) override {
-    if (!start_after.empty()) RETURN_IF_ERROR(ValidateName("cursor", start_after));
-    ASSIGN_OR_RETURN(const auto page,
-                     context_.catalog.ListNames(start_after, max_count, {MakeDeadline()}));
-    DatabaseListing listing{std::vector<DatabaseStatus>(page.names.size())};
-    RETURN_IF_ERROR(
-        RunConcurrently(page.names.size(), kListConcurrency, [&](size_t index) -> Status {
-          const auto stored = context_.FindManifest(page.names[index]);
-          if (stored.HasError(ErrorCode::kNotFound)) {
-            // A restorable database that this listing omits must be in that of the deleted ones.
-            return context_.catalog.FinishPendingChange(page.names[index], {MakeDeadline()});
-          }
-          // One damaged manifest must not hide the other databases. Inspecting it names the damage.
-          listing.databases[index].name = page.names[index];
-          if (stored.HasError(ErrorCode::kCorrupt)) return {};
-          RETURN_IF_ERROR(stored);
-          listing.databases[index] = context_.DescribeManifest(page.names[index], stored->manifest);
-          return {};
-        }));
-    std::erase_if(listing.databases,
-                  [](const DatabaseStatus& status) { return status.name.empty(); });
-    if (page.is_truncated && !page.names.empty()) listing.next_cursor = page.names.back();
-    return listing;
+  Result<DatabaseListing> ListRegionDatabases(const std::string& region,
+                                              const std::string& start_after,
+                                              size_t max_count) override {
+    return wakedb::ListDatabases(context_, region, start_after, max_count);
   }
 
   UsageSample SampleUsage(Duration interval) override {
@@ -210,9 +191,9 @@ class ClusterAdministration final : public Administration {
                                                       size_t max_count) override {
     if (!name.empty()) {
       RETURN_IF_ERROR(ValidateName("database", name));
-      RETURN_IF_ERROR(context_.catalog.FinishPendingChange(name, {MakeDeadline()}));
+      RETURN_IF_ERROR(context_.catalog.FinishPendingChange(name, MakeStepContext()));
     }
-    return ListRestorableDatabases(context_.node, name, start_after, max_count, {MakeDeadline()});
+    return ListRestorableDatabases(context_.node, name, start_after, max_count, MakeStepContext());
   }
 
   Result<std::vector<Job>> PurgeDeletedDatabases(const std::string& name,
@@ -224,21 +205,21 @@ class ClusterAdministration final : public Administration {
   Result<Job> StartJob(const FleetJobRequest& request) override {
     RETURN_IF_ERROR(context_.ValidateSettings(request.settings));
     RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
-    return context_.fleet_jobs.StartJob(request, {MakeDeadline()});
+    return context_.fleet_jobs.StartJob(request, MakeStepContext());
   }
 
   Result<Job> CancelJob(JobId id) override {
-    return context_.fleet_jobs.CancelJob(id, {MakeDeadline()});
+    return context_.fleet_jobs.CancelJob(id, MakeStepContext());
   }
 
   Result<Job> InspectJob(JobId id) override {
-    ASSIGN_OR_RETURN(StoredJob stored, ReadJob(context_.node.stores, id, {MakeDeadline()}));
+    ASSIGN_OR_RETURN(StoredJob stored, ReadJob(context_.node.stores, id, MakeStepContext()));
     return std::move(stored.job);
   }
 
   Result<JobListing> ListJobs(const std::string& start_after, size_t max_count) override {
     if (!start_after.empty()) RETURN_IF_ERROR(ValidateName("cursor", start_after));
-    return ListRunningJobs(context_.node.stores, start_after, max_count, {MakeDeadline()});
+    return ListRunningJobs(context_.node.stores, start_after, max_count, MakeStepContext());
   }
 
  private:
@@ -255,9 +236,10 @@ class ClusterAdministration final : public Administration {
       update(manifest);
       if (manifest.primary_region != former_region &&
           &context_.node.stores.GetStore(former_region) != &home)
-        RETURN_IF_ERROR(MarkFormerRegion(home, manifest.database_id, former_region, {deadline}));
+        RETURN_IF_ERROR(
+            MarkFormerRegion(home, manifest.database_id, former_region, MakeStepContext(deadline)));
       RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
-      return SwapManifest(home, name, stored, {deadline});
+      return SwapManifest(home, name, stored, MakeStepContext(deadline));
     };
     ASSIGN_OR_RETURN(const auto updated,
                      RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings,
@@ -276,22 +258,23 @@ class ClusterAdministration final : public Administration {
     Status status = read_layers(store, manifest);
     if (status.HasError(ErrorCode::kCorrupt)) {
       RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest,
-                                             manifest.snapshot.lineage.version, {MakeDeadline()}));
+                                             manifest.snapshot.lineage.version, MakeStepContext()));
     }
     return status;
   }
 
   Status VerifyRestoreHistory(ObjectStore& store, const std::string& name,
                               const Manifest& manifest) {
-    ASSIGN_OR_RETURN(const WallTime min_time, ReadRetentionStart(context_.node, {MakeDeadline()}));
+    ASSIGN_OR_RETURN(const WallTime min_time, ReadRetentionStart(context_.node, MakeStepContext()));
     HistoryCursor cursor{manifest.snapshot};
     Status status = VerifyHistory(store, min_time, manifest.min_retained_version,
                                   context_.node.storage.GetTransferLimits(), cursor);
     if (!status.HasError(ErrorCode::kCorrupt)) return status;
     const uint64_t version = cursor.link->base_version;
-    if (Status retained = CheckVersionIsRetained(store, name, manifest, version, {MakeDeadline()});
+    if (Status retained = CheckVersionIsRetained(store, name, manifest, version, MakeStepContext());
         !retained) {
-      ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store, name, {MakeDeadline()}));
+      ASSIGN_OR_RETURN(const VersionedManifest stored,
+                       ReadManifest(store, name, MakeStepContext()));
       // The newest entry is verified first, so no retained entry follows an expired one.
       const bool has_expired = !stored.manifest.is_tombstone &&
                                stored.manifest.GetStorageId() == manifest.GetStorageId() &&

@@ -30,7 +30,7 @@ Result<DatabaseStatus> DatabaseCreator::CreateDatabase(const std::string& name,
   ASSIGN_OR_RETURN(const WallTime commit_time, context_.node.clock.GetCommitTime());
   manifest.snapshot = {context_.node.options.default_page_size, {.commit_time = commit_time}};
   ASSIGN_OR_RETURN(const auto record,
-                   context_.catalog.BeginCreation(name, manifest, "", {MakeDeadline()}));
+                   context_.catalog.BeginCreation(name, manifest, "", MakeStepContext()));
   return RegisterDatabase(record, manifest);
 }
 
@@ -65,12 +65,12 @@ Result<DatabaseStatus> DatabaseCreator::ImportDatabase(const std::string& name,
     return MakeNameInUseError(name);
   }
   ASSIGN_OR_RETURN(const auto record,
-                   context_.catalog.BeginCreation(name, manifest, "", {MakeDeadline()}));
+                   context_.catalog.BeginCreation(name, manifest, "", MakeStepContext()));
   absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
   const StorageLocation location{manifest.home_region, manifest.database_id};
   const bool has_marker = context_.node.GetFormatLevel() >= FormatLevel::kV4;
   if (has_marker)
-    RETURN_IF_ERROR(WriteImportMarker(context_.node.stores, name, location, {MakeDeadline()}));
+    RETURN_IF_ERROR(WriteImportMarker(context_.node.stores, name, location, MakeStepContext()));
   const WorkScope scope({WorkClass::kBackground, MakeTenantId(name)});
   bool is_export = false;
   auto snapshot =
@@ -101,10 +101,10 @@ Result<DatabaseStatus> DatabaseCreator::UndeleteDatabase(const UndeleteRequest& 
   const std::string name = request.new_name.value_or(deleted_name);
   RETURN_IF_ERROR(ValidateName("database", deleted_name));
   ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, {}));
-  RETURN_IF_ERROR(context_.catalog.FinishPendingChange(deleted_name, {MakeDeadline()}));
+  RETURN_IF_ERROR(context_.catalog.FinishPendingChange(deleted_name, MakeStepContext()));
   ASSIGN_OR_RETURN(
       const Manifest deleted,
-      FindRestorableManifest(context_.node, deleted_name, request.database_id, {MakeDeadline()}));
+      FindRestorableManifest(context_.node, deleted_name, request.database_id, MakeStepContext()));
   return CreateFork(name, std::move(manifest), {}, request.source, deleted,
                     context_.node.clock.GetCurrentTime());
 }
@@ -121,19 +121,19 @@ Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Mani
 
   ObjectStore& store = context_.node.stores.GetStore(manifest.home_region);
   ASSIGN_OR_RETURN(const ForkPoint point,
-                   FindForkPoint(context_.node, parent, source, flush_start_time, {MakeDeadline()},
+                   FindForkPoint(context_.node, parent, source, flush_start_time, MakeStepContext(),
                                  context_.node.storage.GetTransferLimits().forks, MakeDeadline()));
   const StorageId source_id = parent.GetStorageId();
   const uint64_t version = point.base.lineage.version;
-  ASSIGN_OR_RETURN(
-      const auto record,
-      context_.catalog.BeginCreation(
-          name, manifest, MakePinPath(source_id, version, manifest.database_id), {MakeDeadline()}));
+  ASSIGN_OR_RETURN(const auto record,
+                   context_.catalog.BeginCreation(
+                       name, manifest, MakePinPath(source_id, version, manifest.database_id),
+                       MakeStepContext()));
   absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
   // G4: the pin counts only if the snapshot is still retained after the pin is stored.
-  RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, {MakeDeadline()}));
+  RETURN_IF_ERROR(WritePin(store, record.pin_path, point.base, MakeStepContext()));
   RETURN_IF_ERROR(
-      CheckVersionIsRetained(store, source.database_name, parent, version, {MakeDeadline()}));
+      CheckVersionIsRetained(store, source.database_name, parent, version, MakeStepContext()));
   // Large records may need longer than one request on a slow link.
   const TimePoint deadline =
       point.permit ? GetTime() + context_.node.options.sql.write_statement_timeout : MakeDeadline();
@@ -147,7 +147,7 @@ Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Mani
   // earlier state must not store later pages, which a purge of the source would not erase.
   if (!parent.is_tombstone && !source.token && !source.timestamp)
     context_.node.storage.CreateWakePacks(name)->CopyPacks(store, source.database_name,
-                                                           {MakeDeadline()});
+                                                           MakeStepContext());
   context_.relocations.RequestRelocation(name, manifest);
   return status;
 }
@@ -176,7 +176,7 @@ void DatabaseCreator::DiscardCreation(const DatabaseRecord& record,
 
 Result<DatabaseStatus> DatabaseCreator::RegisterDatabase(const DatabaseRecord& record,
                                                          const Manifest& manifest) {
-  const auto stored = context_.catalog.RegisterDatabase(record, manifest, {MakeDeadline()});
+  const auto stored = context_.catalog.RegisterDatabase(record, manifest, MakeStepContext());
   const bool has_objects = !record.pin_path.empty() || !manifest.snapshot.layers.empty();
   if (has_objects && !stored && !stored.HasError(ErrorCode::kOutcomeUnknown))
     DiscardCreation(record, manifest.home_region);

@@ -17,7 +17,7 @@ Status DatabaseDeleter::DeleteDatabase(const std::string& name) {
   const Result<Manifest> deleted = WriteTombstone(name, DeletionMode::kRestorable);
   // An earlier request may have failed before it archived its tombstone.
   if (deleted.HasError(ErrorCode::kNotFound))
-    RETURN_IF_ERROR(context_.catalog.FinishPendingChange(name, {MakeDeadline()}));
+    RETURN_IF_ERROR(context_.catalog.FinishPendingChange(name, MakeStepContext()));
   RETURN_IF_ERROR(deleted);
   return {};
 }
@@ -48,7 +48,7 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
     const TimePoint deadline = MakeDeadline();
     RETURN_IF_ERROR(RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {
       return WritePurgeHint(context_.node.stores.GetStore(manifest.home_region), name,
-                            manifest.GetStorageId(), {deadline});
+                            manifest.GetStorageId(), MakeStepContext(deadline));
     }));
   }
   RETURN_IF_ERROR(SynchronizeRevocationClock(context_.node, MakeDeadline()));
@@ -57,7 +57,7 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
                                                   context_.conditions.stop_token));
   // A node that this misses sees the tombstone itself.
   const auto hint_removal = context_.catalog.PublishLocation(name, std::nullopt);
-  const StoreContext context{MakeDeadline()};
+  const StoreContext context = MakeStepContext();
   const auto tombstone = RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, [&] {
     return ReadManifest(context_.node.stores.GetStore(manifest.home_region), name, context);
   });
@@ -70,9 +70,9 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
 }
 
 Result<std::vector<Manifest>> DatabaseDeleter::DeleteDamagedDatabase(const std::string& name) {
-  auto manifests =
-      ReplaceDamagedManifest(context_.node, context_.control, name, context_.conditions.database_id,
-                             context_.conditions.stop_token, {GetTime() + kPurgeTimeout});
+  auto manifests = ReplaceDamagedManifest(
+      context_.node, context_.control, name, context_.conditions.database_id,
+      context_.conditions.stop_token, MakeStepContext(GetTime() + kPurgeTimeout));
   if (manifests.HasError(ErrorCode::kPreconditionFailed))
     manifests.error().code = ErrorCode::kUnavailable;
   if (!manifests || manifests->empty()) return manifests;
@@ -85,7 +85,7 @@ Result<std::vector<Manifest>> DatabaseDeleter::DeleteDamagedDatabase(const std::
 // R6 for the name's last database, if that is deleted.
 Status DatabaseDeleter::SendDeletionNotice(const std::string& name) {
   ASSIGN_OR_RETURN(const auto tombstone,
-                   FindTombstone(context_.node.stores, name, {MakeDeadline()}));
+                   FindTombstone(context_.node.stores, name, MakeStepContext()));
   if (!tombstone) return {};
   const DatabaseId database_id = tombstone->database_id;
   context_.control.BroadcastNotice(name, database_id,
@@ -96,7 +96,7 @@ Status DatabaseDeleter::SendDeletionNotice(const std::string& name) {
 // D1. It needs the catalog only if the database was relocated since `manifest` was read.
 Status DatabaseDeleter::ArchiveDeletion(const std::string& name, const Manifest& manifest) {
   ObjectStore& store = context_.node.stores.GetStore(manifest.home_region);
-  const StoreContext context{MakeDeadline()};
+  const StoreContext context = MakeStepContext();
   return RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, [&]() -> Status {
     ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifest(store, name, context));
     if (!stored.manifest.is_restorable) return context_.catalog.FinishPendingChange(name, context);

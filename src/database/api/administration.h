@@ -98,6 +98,9 @@ struct DatabaseListing {
   std::vector<DatabaseStatus> databases;
   // The `start_after` of the next page, if there is one.
   std::optional<std::string> next_cursor;
+  // The page omits names whose data is in the buckets of these regions. One of them belongs to the
+  // listed region only if its data has yet to follow a move.
+  std::vector<std::string> unreachable_regions;
 };
 
 struct DeletedDatabaseStatus {
@@ -156,8 +159,14 @@ class Administration {
 
   // Does not wake the database.
   virtual Result<DatabaseStatus> InspectDatabase(const std::string& name) = 0;
-  virtual Result<DatabaseListing> ListDatabases(const std::string& start_after,
-                                                size_t max_count) = 0;
+  Result<DatabaseListing> ListDatabases(const std::string& start_after, size_t max_count) {
+    return ListRegionDatabases("", start_after, max_count);
+  }
+  // Those whose primary region is `region`, or all if that is empty. Only the first kind of listing
+  // succeeds while another region's bucket is unreachable.
+  virtual Result<DatabaseListing> ListRegionDatabases(const std::string& region,
+                                                      const std::string& start_after,
+                                                      size_t max_count) = 0;
   // Suspends for `interval`.
   virtual UsageSample SampleUsage(Duration interval) = 0;
 

@@ -3,12 +3,13 @@
 #include <stop_token>
 
 #include "runtime/backoff.h"
+#include "store/object_store.h"
 
 namespace wakedb {
 
 // Repeats `attempt`, which must be idempotent, while it fails with a retryable error, a conflict or
 // an unknown outcome. At `deadline`, returns the last error with `timeout_code`. A stopped
-// `stop_token` has the effect of the deadline.
+// `stop_token` and an unreachable bucket have the effect of the deadline.
 template <typename Attempt>
 auto RetryUntilDeadline(TimePoint deadline, ErrorCode timeout_code, Attempt attempt,
                         const std::stop_token& stop_token = {}) {
@@ -20,7 +21,8 @@ auto RetryUntilDeadline(TimePoint deadline, ErrorCode timeout_code, Attempt atte
         code != ErrorCode::kOutcomeUnknown) {
       return result;
     }
-    if (stop_token.stop_requested() || !backoff.WaitBeforeRetry(deadline)) {
+    if (stop_token.stop_requested() || IsBucketUnreachable(result.error()) ||
+        !backoff.WaitBeforeRetry(deadline)) {
       code = timeout_code;
       return result;
     }

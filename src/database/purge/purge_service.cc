@@ -35,7 +35,8 @@ Result<std::vector<Job>> PurgeService::PurgeDatabases(const std::string& name,
                                                       std::optional<DatabaseId> database_id,
                                                       std::span<const Manifest> just_deleted,
                                                       const std::stop_token& stop_token) {
-  const StoreContext context = MakePassContext();
+  StoreContext context = MakePassContext();
+  context.fails_if_unreachable = true;
   // An entry stays until its pass has succeeded, because the next search may not find it again.
   std::map<DatabaseId, PurgeTarget> pending;
   std::map<DatabaseId, std::optional<Job>> purged;

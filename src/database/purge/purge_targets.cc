@@ -93,7 +93,9 @@ class TargetSearch {
     ASSIGN_OR_RETURN(const auto last_tombstone, FindTombstone(stores_, name_, context_));
     if (last_tombstone && last_tombstone->is_restorable) return MakeChangeError(name_);
     if (last_tombstone) AddCandidate(MakePurgeTarget(name_, *last_tombstone), Evidence::kTombstone);
-    if (!IsComplete()) RETURN_IF_ERROR(SearchBuckets());
+    if (!IsComplete())
+      RETURN_IF_ERROR(SearchBuckets(last_tombstone && !MayFollowAnotherDatabase(*last_tombstone) &&
+                                    last_tombstone->database_id != DatabaseId()));
     if (database_id_ && !IsComplete())
       RETURN_IF_ERROR(VisitStores(stores_, std::bind_front(&TargetSearch::FindById, this)));
     if (!database_id_) RETURN_IF_ERROR(FindCancelledImports(last_tombstone));
@@ -123,12 +125,15 @@ class TargetSearch {
   }
 
   // P3: listings are needed only if a database may have replaced the manifest of another.
-  Status SearchBuckets() {
+  // If the name's last database `is_first`, another bucket can add no target, and may be
+  // unreachable.
+  Status SearchBuckets(bool is_first) {
     std::vector<Manifest> tombstones;
     std::vector<ObjectStore*> used_stores;
     bool was_reused = false;
     RETURN_IF_ERROR(VisitStores(stores_, [&](ObjectStore& store) -> Status {
       const auto stored = ReadManifestOrTombstone(store, name_, context_);
+      if (is_first && !stored && IsBucketUnreachable(stored.error())) return {};
       if (!stored.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(stored);
       const bool has_database = stored && stored->manifest.database_id != DatabaseId();
       const bool may_hide_database = !stored || MayFollowAnotherDatabase(stored->manifest);
