@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Reads on a store that is slower than the lease](slow-store.md)
 - [A node that writes heartbeats but cannot serve](resignation.md)
 - [Requests during the outage of one bucket](unreachable-bucket.md)
+- [Failover of a region whose bucket lives](region-failover.md)
 - [Takeover: scanning, sealing and detecting lost segments](takeover.md)
 - [A takeover at the cost of a wake](takeover-cost.md)
 - [Rolling restart under load](rolling-restart.md)

@@ -82,6 +82,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
   add_settings("Cluster", {
     BindSetting("heartbeat_interval", node.membership.heartbeat_interval, "Time between heartbeats in the store."),
     BindSetting("failure_timeout", node.membership.failure_timeout, "A node whose heartbeat is unchanged for this long is down."),
+    BindSetting("region_failover_timeout", node.database.region_failover_timeout, "Once all nodes of another region have been down for this long, this node offers to own its databases. 0 turns that off.", kAllowZero),
     BindSetting("peer_liveness_timeout", node.peers.liveness_timeout, "A peer connection that answers no ping for this long fails."),
     BindSetting("peer_max_calls_per_worker", node.peers.max_calls_per_worker, "Concurrent calls from other nodes, per thread."),
     BindSetting("simulated_rtt_ms", config.simulated_round_trips_ms, "REGION=MS entries: delay to that region's nodes and bucket, for tests."),

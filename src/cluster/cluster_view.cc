@@ -14,7 +14,12 @@ void ReportViewChange(const std::vector<NodeStatus>& previous,
                       const std::vector<NodeStatus>& current) {
   constexpr std::array kStateNames = {"active", "draining", "down"};
   for (const NodeStatus& status : current) {
-    if (std::ranges::find(previous, status) != previous.end()) continue;
+    const auto is_unchanged = [&](const NodeStatus& other) {
+      return other.node == status.node && other.state == status.state &&
+             other.is_clock_ahead == status.is_clock_ahead &&
+             other.has_resigned == status.has_resigned;
+    };
+    if (std::ranges::any_of(previous, is_unchanged)) continue;
     spdlog::info("node_state node={} region={} state={}{}{}", status.node->id, status.node->region,
                  kStateNames[std::to_underlying(status.state)],
                  status.is_clock_ahead ? " clock=ahead" : "",

@@ -253,7 +253,7 @@ std::vector<NodeStatus> FailureDetector::ListNodes() const {
   for (const auto& [id, member] : members_) {
     const bool is_up = member.is_verified && !IsDown(member);
     nodes.push_back({member.node, is_up ? member.state : NodeState::kDown, member.is_clock_ahead,
-                     member.HasResigned()});
+                     member.HasResigned(), member.heartbeat.failover_offers});
   }
   return nodes;
 }

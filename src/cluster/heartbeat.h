@@ -43,9 +43,10 @@ struct Heartbeat {
   ReachabilityReport reachability;
   // Counts the resignations and the returns, so it is odd while the node has resigned.
   uint64_t resignation_sequence = 0;
+  std::vector<FailoverOffer> failover_offers;
 
   WAKEDB_FIELDS(node, generation, sequence, wall_time, state, stream_ids, reachability)
-  WAKEDB_FIELDS_V4(resignation_sequence)
+  WAKEDB_FIELDS_V4(resignation_sequence, failover_offers)
 };
 
 // Rewrites this node's heartbeat periodically and after each change. Every write is a CAS, so one

@@ -16,6 +16,19 @@ std::optional<ListedHeartbeat> ParseListedHeartbeat(const ObjectInfo& object) {
                          object.modified_time};
 }
 
+Result<std::vector<ObjectInfo>> ListAllObjects(ObjectStore& store, const std::string& prefix,
+                                               TimePoint deadline) {
+  std::vector<ObjectInfo> objects;
+  for (bool is_truncated = true; is_truncated;) {
+    const std::string last_key = objects.empty() ? "" : objects.back().key;
+    ASSIGN_OR_RETURN(ObjectListing page,
+                     store.ListObjects(prefix, last_key, kListPageSize, {deadline}));
+    std::ranges::move(page.objects, std::back_inserter(objects));
+    is_truncated = page.is_truncated;
+  }
+  return objects;
+}
+
 }  // namespace
 
 Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, TimePoint deadline) {
@@ -24,16 +37,20 @@ Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, Tim
   return DecodeObject<Heartbeat>(object.bytes, key);
 }
 
+Result<std::vector<std::string>> ListHeartbeatEtags(const RegionalStores& stores,
+                                                    std::string_view region, TimePoint deadline) {
+  ASSIGN_OR_RETURN(const auto objects,
+                   ListAllObjects(stores.GetStore(region), MakeHeartbeatKey(region, ""), deadline));
+  std::vector<std::string> etags;
+  for (const ObjectInfo& object : objects) etags.push_back(object.etag);
+  return etags;
+}
+
 Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, Duration max_age,
-                                                    TimePoint deadline) {
-  std::vector<ObjectInfo> objects;
-  for (bool is_truncated = true; is_truncated;) {
-    const std::string last_key = objects.empty() ? "" : objects.back().key;
-    ASSIGN_OR_RETURN(ObjectListing page, store.ListObjects(std::string(kHeartbeatPrefix), last_key,
-                                                           kListPageSize, {deadline}));
-    std::ranges::move(page.objects, std::back_inserter(objects));
-    is_truncated = page.is_truncated;
-  }
+                                                    TimePoint deadline,
+                                                    std::set<std::string>* regions) {
+  ASSIGN_OR_RETURN(const auto objects,
+                   ListAllObjects(store, std::string(kHeartbeatPrefix), deadline));
   // Ages are differences on the store's clock, so no node's wall clock matters.
   StoreTimestamp newest_time;
   std::map<std::string, const ObjectInfo*> newest_by_region;
@@ -41,6 +58,7 @@ Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, Duration
     newest_time = std::max(newest_time, object.modified_time);
     const std::optional<ListedHeartbeat> listed = ParseListedHeartbeat(object);
     if (!listed) continue;
+    if (regions != nullptr) regions->insert(listed->region);
     const ObjectInfo*& newest = newest_by_region[listed->region];
     if (newest == nullptr || object.modified_time > newest->modified_time) newest = &object;
   }

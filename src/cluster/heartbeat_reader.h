@@ -2,6 +2,8 @@
 
 #include <absl/base/thread_annotations.h>
 
+#include <set>
+
 #include "cluster/heartbeat.h"
 
 namespace wakedb {
@@ -19,8 +21,14 @@ Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, Tim
 
 // Returns the heartbeats in `store` that are at most `max_age` older than its newest, and deletes a
 // few that are past kMaxStoredHeartbeatAge. The newest heartbeat of each region is never deleted.
+// It adds the regions of all heartbeats to `regions`, unless that is null.
 Result<std::vector<ListedHeartbeat>> ListHeartbeats(ObjectStore& store, Duration max_age,
-                                                    TimePoint deadline);
+                                                    TimePoint deadline,
+                                                    std::set<std::string>* regions = nullptr);
+
+// Returns the ETags of the heartbeats of `region`. They change while any of its nodes runs.
+Result<std::vector<std::string>> ListHeartbeatEtags(const RegionalStores& stores,
+                                                    std::string_view region, TimePoint deadline);
 
 // Whether a node of `region` has ever joined. Unlike a node's view, no outage changes the result.
 Result<bool> HasRegionHeartbeat(const RegionalStores& stores, std::string_view region,

@@ -74,6 +74,8 @@ class HeartbeatMembership final : public Membership {
     return view_.GetNodes();
   }
 
+  std::vector<std::string> ListDiscoveredRegions() override { return discovery_.ListRegions(); }
+
   TimePoint GetLastDrainTime() override { return view_.GetLastDrainTime(); }
 
   NodeRef GetPlacement(std::string_view region, std::string_view database_name) override {
@@ -174,6 +176,11 @@ class HeartbeatMembership final : public Membership {
     messenger_.AnnounceToAll();
   }
 
+  void SetFailoverOffers(std::vector<FailoverOffer> offers) override {
+    std::ignore = writer_.PublishChange(
+        [&](Heartbeat& heartbeat) { heartbeat.failover_offers = std::move(offers); }, GetTime());
+  }
+
   void SetSuspectHandler(SuspectHandler handler, NextSlotSource get_next_slot) override {
     const auto lock = view_.Lock();
     view_.GetSuspects().SetHandler(std::move(handler));
@@ -266,10 +273,11 @@ class HeartbeatMembership final : public Membership {
       announcement_count_ = 2;  // The write that was in flight may be the one that they last saw.
     }
     // A verdict needs the report of every node of the region, so none waits for the next probe.
-    // Nor does the end of a resignation, which the nodes that do not probe this one must learn too.
+    // The nodes that do not probe this one must also learn of its return and of its offers.
     if (heartbeat.reachability.refusing_nodes.size() >
             member.heartbeat.reachability.refusing_nodes.size() ||
-        heartbeat.resignation_sequence > member.resignation_sequence) {
+        heartbeat.resignation_sequence > member.resignation_sequence ||
+        heartbeat.failover_offers != member.heartbeat.failover_offers) {
       announcement_count_ = std::max(announcement_count_, 1);
     }
     detector_.RecordLocalWrite(heartbeat);

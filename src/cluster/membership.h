@@ -11,12 +11,24 @@ namespace wakedb {
 
 enum class NodeState : uint8_t { kActive, kDraining, kDown, kMaxValue = kDown };
 
+// A node's offer to own the databases of a region whose heartbeats have all stopped.
+struct FailoverOffer {
+  std::string region;
+  // The latency of the node's probes of that region's bucket.
+  Duration distance{};
+
+  bool operator==(const FailoverOffer&) const = default;
+
+  WAKEDB_FIELDS(region, distance)
+};
+
 struct NodeStatus {
   NodeRef node;
   NodeState state = NodeState::kActive;
   bool is_clock_ahead = false;
   // It has found that its peers can serve what it cannot (docs/operations.md#resignation).
   bool has_resigned = false;
+  std::vector<FailoverOffer> failover_offers;
 
   // Whether background work may be assigned to it.
   bool IsServing() const { return state == NodeState::kActive && !has_resigned; }
@@ -66,6 +78,9 @@ class Membership {
 
   // Sorted by node id.
   virtual std::vector<NodeStatus> ListNodes() = 0;
+
+  // The regions whose heartbeats this node has ever listed, however old they were.
+  virtual std::vector<std::string> ListDiscoveredRegions() = 0;
 
   // When a node of this region was last seen draining: kNoDeadline while one is, and
   // TimePoint::min() if none ever was. Lock-free.
@@ -117,6 +132,8 @@ class Membership {
   // A node that has resigned is in no placement, and its streams are abandoned. It needs format
   // level 4. Calls must not overlap.
   virtual void SetResigned(bool has_resigned) = 0;
+  // ListNodes() shows them on every node once they are stored. It needs format level 4.
+  virtual void SetFailoverOffers(std::vector<FailoverOffer> offers) = 0;
 
   // `handler` is called once for each live stream of the suspect. `get_next_slot` informs the
   // handlers of the other nodes.

@@ -22,6 +22,11 @@ void NodeDiscovery::StartDiscovery(ObjectStore& store, TimePoint deadline) {
   SpawnFiber([this, &store] { RunDiscovery(store); });
 }
 
+std::vector<std::string> NodeDiscovery::ListRegions() {
+  const auto lock = view_.Lock();
+  return {regions_.begin(), regions_.end()};
+}
+
 void NodeDiscovery::RunDiscovery(ObjectStore& store) {
   EtagMap etags;
   Duration interval = options_.failure_timeout;
@@ -35,7 +40,8 @@ void NodeDiscovery::RunDiscovery(ObjectStore& store) {
 }
 
 Status NodeDiscovery::DiscoverNodes(ObjectStore& store, EtagMap& etags, TimePoint deadline) {
-  ASSIGN_OR_RETURN(const auto listing, ListHeartbeats(store, kMaxListedAge, deadline));
+  std::set<std::string> regions;
+  ASSIGN_OR_RETURN(const auto listing, ListHeartbeats(store, kMaxListedAge, deadline, &regions));
   const NodeInfo& local_node = *view_.GetLocalNode();
   EtagMap previous_etags = std::exchange(etags, {});
   for (const ListedHeartbeat& listed : listing) {
@@ -44,6 +50,7 @@ Status NodeDiscovery::DiscoverNodes(ObjectStore& store, EtagMap& etags, TimePoin
   }
   std::vector<const ListedHeartbeat*> unread;
   auto lock = view_.Lock();
+  regions_.merge(regions);
   for (const ListedHeartbeat& listed : listing) {
     const bool has_changed = previous_etags[listed.node_id] != listed.etag;
     etags[listed.node_id] = listed.etag;

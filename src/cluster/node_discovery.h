@@ -15,6 +15,7 @@ class NodeDiscovery {
 
   // Returns once `store` has been listed, or at `deadline`, and keeps listing it in the background.
   void StartDiscovery(ObjectStore& store, TimePoint deadline);
+  std::vector<std::string> ListRegions();
 
  private:
   using EtagMap = std::map<std::string, std::string>;
@@ -27,6 +28,8 @@ class NodeDiscovery {
   ClusterView& view_;
   HeartbeatReader& reader_;
   const MembershipOptions options_;
+  // Needs the view's lock.
+  std::set<std::string> regions_;
 };
 
 }  // namespace wakedb

@@ -6,6 +6,7 @@
 #include "database/balancing/load_balancer.h"
 #include "database/clock_monitor.h"
 #include "database/collection/collector.h"
+#include "database/failover/region_failover.h"
 #include "database/failover/resignation_monitor.h"
 #include "database/jobs/job_reconciler.h"
 #include "database/memory_controller.h"
@@ -36,7 +37,10 @@ class NodeDatabaseService final : public DatabaseService {
     SpawnFiberOnAnyWorker([this] { RunClockMonitor(node_, primaries_); });
     const auto request_relocation =
         std::bind_front(&RelocationService::ResumeRelocation, &relocations_);
-    resolver_.SetWakeHandler(request_relocation);
+    resolver_.SetWakeHandler([=, this](const std::string& name, const Manifest& manifest) {
+      failover_.RecordWake(name, manifest);
+      request_relocation(name, manifest);
+    });
     SpawnFiber([this] { resolver_.ProbeStore(); });
     node_.peers.SetCallHandler(PeerMethod::kRelocateDatabase,
                                [this](std::string_view message, const ByteSink&) {
@@ -78,6 +82,7 @@ class NodeDatabaseService final : public DatabaseService {
         std::bind_front(&StreamManager::GetNextSlot, &streams_));
     SpawnFiberOnAnyWorker([this] { RunMaintenance(); });
     SpawnFiberOnAnyWorker([this] { RunEvictions(); });
+    failover_.StartFibers();
     StartResignationMonitor(node_, primaries_);
     memory_controller_.StartFibers();
     StartGarbageCollection(
@@ -92,7 +97,8 @@ class NodeDatabaseService final : public DatabaseService {
           RunJobReconciler(node_, std::bind_front(&NodeDatabaseService::RunJobStep, this));
         },
         {WorkClass::kBackground});
-    StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader());
+    StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader(),
+                      std::bind_front(&RegionFailover::SetSpareCapacity, &failover_));
     StartDiskCache(node_, streams_);
     return {};
   }
@@ -163,6 +169,7 @@ class NodeDatabaseService final : public DatabaseService {
   WakeAssignments wake_assignments_{node_};
   PrimaryManager primaries_{node_, streams_};
   PrimaryResolver resolver_{node_, catalog_, streams_, takeovers_, wake_assignments_, primaries_};
+  RegionFailover failover_{node_, primaries_};
   ReplicaManager replicas_{node_, catalog_};
   PrimaryExecutor primary_executor_{node_};
   MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};

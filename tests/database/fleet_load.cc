@@ -62,6 +62,7 @@ void FleetLoad::SendRequest(Database& database, bool is_write) {
   if (is_write) {
     ++database.acknowledged_count;
     const std::string& owner_id = result->response.node_id;
+    past_owner_ids_.insert(owner_id);
     owner_change_count_ += std::exchange(database.owner_id, owner_id) != owner_id;
   } else {
     EXPECT_GE(result->GetInteger(), min_count) << database.name;

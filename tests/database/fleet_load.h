@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -21,6 +23,8 @@ class FleetLoad {
   size_t GetFailureCount() const;
   // Of the latest acknowledged write of each database.
   std::vector<std::string> ListOwnerIds() const;
+  // Of all acknowledged writes.
+  const std::set<std::string>& ListPastOwnerIds() const { return past_owner_ids_; }
   // How often a database's writes were acknowledged by another node than before.
   size_t GetOwnerChangeCount() const { return owner_change_count_; }
 
@@ -42,6 +46,7 @@ class FleetLoad {
   std::string entry_prefix_;
   std::vector<Database> databases_;
   std::vector<Request> requests_;
+  std::set<std::string> past_owner_ids_;
   size_t owner_change_count_ = 0;
   bool is_stopped_ = false;
   TaskGroup tasks_;

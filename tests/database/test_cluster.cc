@@ -113,12 +113,14 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
                       {node_id, 7000}};
   PeerNetworkOptions peer_options{info.peer_address, "a cluster secret for the database tests"};
   for (const auto& [region, bucket] : buckets_) {
-    if (region != info.region) {
-      peer_options.simulated_round_trips[region] = options_.region_round_trip;
+    Duration round_trip = options_.region_round_trip;
+    for (const auto& [distant_region, distance] : options_.distant_regions) {
+      if (distant_region == region || distant_region == info.region) round_trip = distance;
     }
+    if (region != info.region) peer_options.simulated_round_trips[region] = round_trip;
     if (options_.shares_bucket && region != options_.regions.front()) continue;
     std::shared_ptr<ObjectStore> store = bucket;
-    if (region != info.region) store = CreateDelayedStore(store, options_.region_round_trip);
+    if (region != info.region) store = CreateDelayedStore(store, round_trip);
     if (options_.wrap_store) store = options_.wrap_store(node_id, store);
     StoreSchedulerOptions scheduler_options = options_.store_scheduler;
     scheduler_options.bucket_name = "bucket-" + region;

@@ -31,6 +31,8 @@ struct TestClusterOptions {
   std::string store_profile = "standard";
   TimestampRounding timestamp_rounding = TimestampRounding::kNone;
   Duration region_round_trip = 100ms;
+  // Replaces it for the links and requests from and to these regions.
+  std::map<std::string, Duration> distant_regions;
   bool shares_bucket = false;
   // Whether the requests of a Client carry the true time (F7).
   bool sends_request_time = false;

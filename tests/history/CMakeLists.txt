@@ -46,7 +46,7 @@ add_history_test(lifecycle wakedb --lifecycle --sessions --faults=kill,terminate
   --duration-s=30 -- --large-table-mib=8)
 add_history_test(drivers wakedb --drivers --irregular --lifecycle
   --faults=reset-peers,kill,terminate --duration-s=40 -- --think-time-ms=40)
-add_history_test(partial_failures wakedb --faults=slow-store,slow-store-path,broken-link)
+add_history_test(partial_failures wakedb --faults=slow-store,slow-store-path,broken-link,region-loss)
 add_history_test(transactions wakedb --transactions --faults=kill,isolate,partition-regions
   --duration-s=30 -- --think-time-ms=30)
 add_history_test(hostile_databases wakedb --hostile-database-count=4 --faults= --duration-s=20)

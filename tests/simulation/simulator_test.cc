@@ -14,18 +14,31 @@ TEST(Simulator, SeedReplaysExactly) {
 
 // The seeds are those of simulation.Seeds. The rarest events occur in about one seed of 30.
 TEST(Simulator, SeedsProduceEveryKindOfEvent) {
-  std::set<std::string> missing_events = {"fault",          "acknowledged_write",
-                                          "refused_write",  "unknown_write",
-                                          "primary_read",   "replica_read",
-                                          "streamed_chunk", "sleep",
-                                          "move",           "fork",
-                                          "restore",        "export",
-                                          "delete",         "undelete",
-                                          "purge",          "revoke",
-                                          "revoked_read",   "restore_in_place",
-                                          "relocation",     "finished_purge_job",
-                                          "resignation",    "committed_transaction",
-                                          "conflict",       "replica_transaction"};
+  std::set<std::string> missing_events = {"fault",
+                                          "acknowledged_write",
+                                          "refused_write",
+                                          "unknown_write",
+                                          "primary_read",
+                                          "replica_read",
+                                          "streamed_chunk",
+                                          "sleep",
+                                          "move",
+                                          "fork",
+                                          "restore",
+                                          "export",
+                                          "delete",
+                                          "undelete",
+                                          "purge",
+                                          "revoke",
+                                          "revoked_read",
+                                          "restore_in_place",
+                                          "relocation",
+                                          "finished_purge_job",
+                                          "resignation",
+                                          "failover_offer",
+                                          "committed_transaction",
+                                          "conflict",
+                                          "replica_transaction"};
   for (uint64_t seed = 1; seed <= 300 && !missing_events.empty(); ++seed) {
     for (const auto& [event, count] : SimulateSeed(seed).event_counts) {
       if (count > 0) missing_events.erase(event);

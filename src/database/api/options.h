@@ -77,6 +77,9 @@ struct DatabaseOptions {
   Duration commit_timeout = 20s;
   // A node whose clock is further ahead of the store's and of its peers' median owns no database.
   Duration max_clock_lead = 2s;
+  // Another region takes over the databases of one whose nodes are all down, once their heartbeats
+  // have stood still for this long in a bucket that accepts writes. Zero turns that off.
+  Duration region_failover_timeout = 8s;
   // Zero turns the slow-query log off.
   Duration slow_query_threshold = 1s;
   // An open transaction without requests for this long is rolled back.

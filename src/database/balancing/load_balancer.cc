@@ -61,7 +61,8 @@ class LoadBalancer {
         replicas_(replicas),
         read_spreader_(read_spreader) {}
 
-  void RunInterval() {
+  // Returns whether the node has spare capacity.
+  bool RunInterval() {
     SleepFor(options_.interval);
     const double percent = MeasureUtilization();
     const size_t primary_count = CollectDatabaseLoads();
@@ -75,6 +76,7 @@ class LoadBalancer {
     if (options_.spread_hot_reads) SpreadHotReads();
     if (options_.balance_placement) BalancePlacement(percent);
     wake_assignments_.EraseExpiredAssignments();
+    return has_capacity && percent < kOverloadPercent;
   }
 
  private:
@@ -218,7 +220,7 @@ class LoadBalancer {
 
 void StartLoadBalancer(const NodeContext& node, PrimaryManager& primaries,
                        WakeAssignments& wake_assignments, ReplicaManager& replicas,
-                       ReadSpreader& read_spreader) {
+                       ReadSpreader& read_spreader, CapacityHandler handle_capacity) {
   node.peers.SetCallHandler(
       PeerMethod::kAssignDatabase,
       [&wake_assignments](std::string_view message, const ByteSink&) -> Result<std::string> {
@@ -228,9 +230,9 @@ void StartLoadBalancer(const NodeContext& node, PrimaryManager& primaries,
                                     std::make_shared<const NodeInfo>(request.assignee));
         return std::string();
       });
-  SpawnFiberOnAnyWorker([&] {
+  SpawnFiberOnAnyWorker([&, handle_capacity = std::move(handle_capacity)] {
     LoadBalancer balancer(node, primaries, wake_assignments, replicas, read_spreader);
-    while (true) balancer.RunInterval();
+    while (true) handle_capacity(balancer.RunInterval());
   });
 }
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "database/common/failover_placement.h"
 #include "runtime/backoff.h"
 #include "storage/manifest_cache.h"
+#include "storage/relocation_record.h"
 #include "store/conditional_write_check.h"
 
 namespace wakedb {
@@ -38,9 +40,10 @@ Status CheckMayClaim(const NodeContext& node) {
 }
 
 // An owner learns of a move from a request or at its next flush. If no request reaches it, only a
-// seal can end its epoch.
-bool BlocksMove(const NodeContext& node, const Manifest& manifest) {
+// seal can end its epoch. While the primary region has no node, the owner may be its substitute.
+bool BlocksMove(const NodeContext& node, const std::string& name, const Manifest& manifest) {
   return manifest.owner->region != manifest.primary_region &&
+         node.membership.GetPlacement(manifest.primary_region, name) &&
          node.membership.IsUnreachable(manifest.owner->node_id);
 }
 
@@ -56,6 +59,7 @@ Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimeP
 Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
                              const std::string& name) {
   if (NodeRef placement = node.membership.GetPlacement(region, name)) return placement;
+  if (NodeRef substitute = SelectFailoverNode(node.membership, region, name)) return substitute;
   return MakeError(ErrorCode::kUnavailable, "primary region {} of database {} has no active node",
                    region, name);
 }
@@ -63,7 +67,7 @@ Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
 Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name,
                                 const Manifest& manifest, TimePoint deadline) {
   const std::optional<Owner>& owner = manifest.owner;
-  if (!owner || BlocksMove(node, manifest) ||
+  if (!owner || BlocksMove(node, name, manifest) ||
       node.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id, deadline))
     return PlacePrimary(node, manifest.primary_region, name);
   return FindOwnerNode(node, *owner, deadline);
@@ -322,7 +326,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   // whose outcome was unknown, or that was retained and forgotten. The manifest has every commit. A
   // database's own stream has stopped with its primary, and is taken over.
   const bool has_other_owner = owner && owner->stream_id != streams_.GetLiveStreamId();
-  if (has_other_owner && !BlocksMove(node_, manifest) &&
+  if (has_other_owner && !BlocksMove(node_, name, manifest) &&
       !takeovers_.MayTakeOver(*owner, deadline)) {
     ASSIGN_OR_RETURN(NodeRef remote, FindOwnerNode(node_, *owner, deadline));
     return PrimaryLocation{.remote_node = std::move(remote)};
@@ -334,21 +338,28 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   // No other node takes over from a live stream, so this one replaces its own claim even if the
   // database has moved since. The new primary then releases it.
   const bool has_own_claim = owner && streams_.IsInLiveGroup(owner->stream_id);
-  if ((manifest.primary_region != node_.GetLocalNode().region && !has_own_claim) ||
-      primaries_.IsDraining()) {
+  const NodeInfo& local_node = node_.GetLocalNode();
+  const bool is_foreign = manifest.primary_region != local_node.region && !has_own_claim;
+  if (is_foreign || primaries_.IsDraining()) {
     ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
-    return PrimaryLocation{.remote_node = std::move(remote)};
+    if (remote->id != local_node.id || primaries_.IsDraining())
+      return PrimaryLocation{.remote_node = std::move(remote)};
   }
   if (const Status allowed = CheckMayClaim(node_); !allowed && !has_own_claim) {
     NodeRef remote = node_.membership.GetPlacement(manifest.primary_region, name);
     if (!remote || remote->id == node_.GetLocalNode().id) return std::unexpected(allowed.error());
     return PrimaryLocation{.remote_node = std::move(remote)};
   }
-  // Only the wake of a sleeping database needs admission.
-  if (!owner) RETURN_IF_ERROR(AdmitWake(name, wake));
+  // A takeover needs no admission, unless it is for another region.
+  if (!owner || is_foreign) RETURN_IF_ERROR(AdmitWake(name, wake));
   // Until here the work stays in the class of its query, so that refused wakes delay no admitted
   // one.
   const WorkScope scope({WorkClass::kWake, MakeTenantId(name)});
+  // A purge must find this region's log (G6).
+  if (ObjectStore& home = node_.stores.GetStore(manifest.home_region);
+      is_foreign && &home != &node_.GetLocalStore()) {
+    RETURN_IF_ERROR(MarkFormerRegion(home, manifest.database_id, local_node.region, {deadline}));
+  }
   if (owner) deadline = GetTime() + kTakeoverTimeout;
 
   if (!wake->packs) wake->packs = node_.storage.CreateWakePacks(name);

@@ -148,7 +148,8 @@ class PrimaryResolver {
 // A missing or damaged heartbeat is kUnavailable: it says nothing about the database.
 Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimePoint deadline);
 
-// Returns the node that should wake the database in `region`, or kUnavailable.
+// Returns the node that should wake a database of `region`, or kUnavailable. It is in another
+// region while that one is dead.
 Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
                              const std::string& name);
 // Returns the live owner, or else the node that would wake the database or take it over.

@@ -81,8 +81,8 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
                    catalog_.FindManifest(name, {read_time + node_.options.request_timeout}));
   Manifest& manifest = stored.manifest;
   const NodeInfo& local_node = node_.GetLocalNode();
-  const bool is_redundant = feed.is_hot ? manifest.owner && manifest.owner->node_id == local_node.id
-                                        : manifest.primary_region == local_node.region;
+  const bool is_redundant = (manifest.owner && manifest.owner->node_id == local_node.id) ||
+                            (!feed.is_hot && manifest.primary_region == local_node.region);
   // R3 and M6: a replica's revocation time, bucket and transaction mode are constant, so the next
   // read starts a new replica.
   const bool is_outdated =

@@ -81,7 +81,7 @@ Result<VersionedManifest> OwnerControl::ReleaseDatabase(const std::string& name,
 
 void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifest& manifest,
                                           TimePoint deadline) {
-  const NodeRef placement = node_.membership.GetPlacement(manifest.primary_region, name);
+  const NodeRef placement = PlacePrimary(node_, manifest.primary_region, name).value_or(nullptr);
   // Without a primary there, kSleep would first wake the database.
   if (placement && SendRequest(*placement, {ControlOperation::kInspect, name, manifest.database_id},
                                GetTime() + kInspectTimeout)) {
@@ -130,7 +130,7 @@ Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, D
 }
 
 bool OwnerControl::WaitForPendingClaim(const std::string& name, const Manifest& manifest) {
-  const NodeRef placement = node_.membership.GetPlacement(manifest.primary_region, name);
+  const NodeRef placement = PlacePrimary(node_, manifest.primary_region, name).value_or(nullptr);
   return placement && !node_.membership.IsSuspect(placement->id) &&
          SendRequest(*placement, {ControlOperation::kWaitForClaim, name, manifest.database_id},
                      GetTime() + kInspectTimeout);

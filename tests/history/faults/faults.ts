@@ -91,6 +91,16 @@ export const OPTIONAL_FAULTS: Record<string, Fault> = {
       1000,
       () => driver.waitForTakeover(target),
     ),
+  // The other region must take over, and hand back while the workload continues.
+  "region-loss": async (driver, target) => {
+    const region = getRegion(target.node.name);
+    const nodes = driver.cluster.nodes.filter(({ name }) => getRegion(name) === region);
+    await Promise.all(nodes.map((node) => node.stop("SIGKILL")));
+    await driver.waitForTakeover(target);
+    await sleep(3000);
+    await Promise.all(nodes.map((node) => node.start()));
+    await sleep(10_000);
+  },
   // One end must resign.
   "broken-link": (driver) =>
     driver.blockTraffic(

@@ -29,6 +29,7 @@ class FaultInjector {
   size_t InjectFaults() {
     static constexpr FaultKind kKinds[] = {
         {"crash", &FaultInjector::CrashNode, true},
+        {"region_loss", &FaultInjector::StopRegion},
         {"drain", &FaultInjector::DrainNode, true},
         {"pause", &FaultInjector::PauseNode, true},
         {"link_partition", &FaultInjector::BlockLinks},
@@ -138,6 +139,24 @@ class FaultInjector {
   void CrashNode(const std::string& node_id) {
     cluster_.KillNode(node_id);
     RestartNode(node_id);
+  }
+
+  // Long enough for another region to take over. Paused nodes return with their claims.
+  void StopRegion(const std::string& node_id) {
+    const bool is_crash = DrawOneIn(2);
+    TaskGroup stops;
+    for (const std::string& id : cluster_.ListNodeIds()) {
+      if (!id.starts_with(node_id.substr(0, node_id.find('-') + 1)) ||
+          !stopped_node_ids_.insert(id).second) {
+        continue;
+      }
+      stops.SpawnTask([this, id, is_crash] {
+        is_crash ? cluster_.KillNode(id) : cluster_.GetProcess(id).SetPaused(true);
+        SleepFor(4s);
+        is_crash ? RestartNode(id) : PauseNode(id);
+        stopped_node_ids_.erase(id);
+      });
+    }
   }
 
   void DrainNode(const std::string& node_id) {

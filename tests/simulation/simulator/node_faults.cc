@@ -93,6 +93,13 @@ class FaultyMembership final : public Membership {
     faults_.resignation_count += has_resigned;
     backend_->SetResigned(has_resigned);
   }
+  std::vector<std::string> ListDiscoveredRegions() override {
+    return backend_->ListDiscoveredRegions();
+  }
+  void SetFailoverOffers(std::vector<FailoverOffer> offers) override {
+    faults_.failover_offer_count += offers.size();
+    backend_->SetFailoverOffers(std::move(offers));
+  }
   bool IsSuspect(std::string_view node_id) override { return backend_->IsSuspect(node_id); }
   bool WaitWhileSuspect(std::string_view node_id, TimePoint deadline) override {
     return backend_->WaitWhileSuspect(node_id, deadline);

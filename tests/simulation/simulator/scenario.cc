@@ -71,6 +71,7 @@ void VaryDatabase(DatabaseOptions& database) {
   VarySetting(database.max_tail_bytes, {1, 4 * kKiB}, 6);
   VarySetting(database.request_timeout, {3s});
   VarySetting(database.commit_timeout, {3s});
+  database.region_failover_timeout = DrawValue<Duration>({100ms, 100ms, 1s, 8s});
   VarySetting(database.idle_transaction_timeout, {300ms});
   VarySetting(database.replica_probe_interval, {100ms, 250ms});
   VarySetting(database.replicate_through_store, {true}, 3);

@@ -156,8 +156,10 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
   if (DrawOneIn(3)) tasks.SpawnTask([&] { RunMoves(workload, schedule); });
   workload.event_counts["fault"] = InjectFaults(targets, schedule);
   tasks.JoinAll();
-  for (const auto& [node_id, faults] : targets.node_faults)
+  for (const auto& [node_id, faults] : targets.node_faults) {
     workload.event_counts["resignation"] += faults.resignation_count;
+    workload.event_counts["failover_offer"] += faults.failover_offer_count;
+  }
   for (const auto* names : {&workload.permanent_names, &workload.transient_names}) {
     for (const std::string& name : *names)
       tasks.SpawnTask([&workload, name] { CheckFinalState(workload, name); });
