@@ -22,7 +22,7 @@ The hard part is the opposite case. If the bucket fails for every node, each see
 - `StoreMonitor` scores each kind of object and direction. An attempt is bad if its request is over 500 ms old, so a request counts while it is still retrying.
 - Every 500 ms a node with a suspicion asks its region to write and read three objects of 16 KiB. It takes the latency within which half of the region finishes, and fails its own probe at four times that, or 500 ms.
   Because half must pass, at most half resign, without any coordination.
-- A peer whose probe has failed is no reference for 10 s. Otherwise a bucket that fails some requests of all nodes would sooner or later make an unlucky node resign.
+- A peer that has failed two probes within 10 s is no reference for 10 s. Otherwise a bucket that fails some requests of all nodes would sooner or later make an unlucky node resign.
 - For peer links, every node computes the same greedy vertex cover of the faulty links in the region's heartbeats. Its members resign if they are a minority.
 - A round that starts late does not count, so a paused or starved node does not blame its paths.
 - The node stops its stream instead of releasing its databases, because a release needs the faulty path.
@@ -35,6 +35,7 @@ Resignation is policy. The models already let any stream be closed at any time, 
    A good round now only subtracts one, and a probe has three requests. That still failed the test of a path that refuses 80%, so a probe also fails if it needs three retries.
 2. **A resignation that took effect with the stored heartbeat.** On the slow path, that write took seconds: requests were still slow until about 7.7 s into the fault. It is now announced to the peers first.
    A return still waits for the store.
+3. **A peer that was disqualified by one failed probe.** An ordinary 2 s stall of the store then delayed another node's resignation by 10 s, in 1 of 24 seeds of the flapping test.
 
 ## Measurements
 

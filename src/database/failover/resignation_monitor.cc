@@ -16,8 +16,9 @@ constexpr Duration kRoundInterval = 500ms;
 constexpr Duration kMinProbeTimeout = 500ms;
 constexpr int kMaxLatencyRatio = 4;
 constexpr Duration kReferenceProbeTimeout = 1s;
-// After a failed probe a node is no reference for this long. A bucket that fails only some requests
-// of all nodes would otherwise make the unluckiest one resign.
+// After two failed probes within this time, a node is no reference for as long. A bucket that fails
+// only some requests of all nodes would otherwise make the unluckiest one resign. One failure can
+// be an ordinary stall, and must not delay the resignation of another node.
 constexpr Duration kDisqualificationTime = 10s;
 
 class ResignationMonitor {
@@ -31,7 +32,10 @@ class ResignationMonitor {
     if (GetTime() < qualification_time_.load())
       return MakeError(ErrorCode::kUnavailable, "a recent probe of the store has failed");
     const Result<Duration> latency = ProbeLocalStore(kind, kReferenceProbeTimeout);
-    if (!latency) qualification_time_ = GetTime() + kDisqualificationTime;
+    if (const TimePoint now = GetTime();
+        !latency && failure_time_.exchange(now) > now - kDisqualificationTime) {
+      qualification_time_ = now + kDisqualificationTime;
+    }
     RETURN_IF_ERROR(latency);
     return SerializeValue(*latency);
   }
@@ -150,6 +154,8 @@ class ResignationMonitor {
   const NodeContext& node_;
   const NodeInfo& local_node_ = node_.GetLocalNode();
   PrimaryManager& primaries_;
+  // Of the probes for other nodes.
+  std::atomic<TimePoint> failure_time_ = TimePoint::min();
   std::atomic<TimePoint> qualification_time_ = TimePoint::min();
 
   // Used by RunRounds() alone.
