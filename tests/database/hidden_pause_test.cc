@@ -32,6 +32,21 @@ TEST(HiddenPause, DeposedPrimaryServesOnlyAReadWithoutATimeFromItsOldState) {
   }
 }
 
+TEST(HiddenPause, DeposedPrimaryDoesNotRejectItsSuccessorsToken) {
+  RunWithCluster({}, [&](TestCluster& cluster) {
+    const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+    cluster.GetProcess(owner_id).SetFrozen(true);
+    SleepFor(5s);
+    ASSERT_OK_AND_ASSIGN(const QueryResult write,
+                         cluster.ExecuteSql(cluster.GetOtherNodeId(owner_id), {kInsertItem}));
+    cluster.GetProcess(owner_id).SetFrozen(false);
+    ASSERT_OK_AND_ASSIGN(
+        const QueryResult read,
+        cluster.ExecuteSql(owner_id, {kCountItems}, {std::nullopt, write.response.token}));
+    EXPECT_EQ(read.GetInteger(), 1);
+  });
+}
+
 TEST(HiddenPause, ReplicaServesOnlyAReadWithoutATimeFromItsOldState) {
   for (const bool has_time : {false, true}) {
     RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1}, [&](TestCluster& cluster) {
