@@ -50,7 +50,8 @@ Result<RestoreReport> RestoreService::RestoreDatabase(const ForkSource& target,
   if (target.token.has_value() == target.timestamp.has_value())
     return MakeError(ErrorCode::kInvalidArgument, "a restore needs either a token or a timestamp");
   ASSIGN_OR_RETURN(const VersionedManifest stored,
-                   catalog_.FindManifest(target.database_name, {retry_deadline}));
+                   catalog_.FindManifest(target.database_name, {.deadline = retry_deadline,
+                                                                .fails_if_unreachable = true}));
   for (Backoff backoff(500ms);;) {
     RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     Result<RestoreReport> report =
@@ -63,7 +64,9 @@ Result<RestoreReport> RestoreService::RestoreDatabase(const ForkSource& target,
 Result<RestoreReport> RestoreService::SendToPrimary(const Request& request, TimePoint deadline,
                                                     const std::stop_token& stop_token) {
   const std::string& name = request.target.database_name;
-  ASSIGN_OR_RETURN(const VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
+  ASSIGN_OR_RETURN(
+      const VersionedManifest stored,
+      catalog_.FindManifest(name, {.deadline = deadline, .fails_if_unreachable = true}));
   ASSIGN_OR_RETURN(const NodeRef first_node,
                    FindPrimaryNode(node_, name, stored.manifest, deadline));
   NodeInfo peer = *first_node;

@@ -147,10 +147,10 @@ TEST(RegionFailover, PurgeErasesTheLogOfTheSubstitute) {
       const StoreContext context{GetTime() + 1min};
       const std::vector<ListedSegment> segments = ListSegments(bucket, context).value();
       for (const ListedSegment& segment : segments) {
-        const auto content =
-            StreamObjects(bucket, segment.stream_id).ReadSlot(segment.slot, context);
-        count +=
-            std::ranges::count(content.value().header.directory, id, &RecordRange::database_id);
+        const SlotContent content =
+            StreamObjects(bucket, segment.stream_id).ReadSlot(segment.slot, context).value();
+        for (size_t index = 0; index < content.header.directory.size(); ++index)
+          count += content.header.directory[index].database_id == id && DecodeChunk(content, index);
       }
       return count;
     };

@@ -55,6 +55,11 @@ TEST_P(UnreachableBucket, RefusesWhatNeedsItAndNamesIt) {
       [&] { return Call(&Administration::ListRegionDatabases, "eu", "", 100).error(); },
       [&] { return Call(&Administration::ListDeletedDatabases, "", "", 100).error(); },
       [&] { return CreateDatabase("eu-c").error(); },
+      [&] { return Call(&Administration::VerifyDatabase, "eu-a", false).error(); },
+      [&] {
+        return Call(&Administration::RestoreDatabase, ForkSource{"eu-a", {}, GetWallTime()})
+            .error();
+      },
       [&] { return Call(&Administration::InspectDatabase, "eu-a").error(); },
       [&] { return Call(&Administration::UpdateDatabase, "eu-a", DatabaseSettings{"ap"}).error(); },
       [&] { return Call(&Administration::DeleteAndPurgeDatabase, "eu-a").error(); },

@@ -24,6 +24,10 @@ constexpr Duration kPurgePreparationTimeout = 1min;
 constexpr size_t kFenceConcurrency = 256;
 constexpr size_t kReleaseConcurrency = 128;
 
+StoreContext MakeLookupContext(TimePoint deadline) {
+  return {.deadline = deadline, .fails_if_unreachable = true};
+}
+
 // Whether a node of an earlier release has refused a request that it cannot decode.
 bool IsUnreadableRequest(const Result<std::string>& reply) {
   return reply.HasError(ErrorCode::kCorrupt) &&
@@ -55,10 +59,11 @@ struct OwnerControl::Request {
 
 Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, TimePoint deadline) {
   return RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&]() -> Result<VersionedManifest> {
-    ASSIGN_OR_RETURN(VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
+    ASSIGN_OR_RETURN(VersionedManifest stored,
+                     catalog_.FindManifest(name, MakeLookupContext(deadline)));
     if (!stored.manifest.owner) return stored;
     RETURN_IF_ERROR(SendToOwner(name, stored.manifest, ControlOperation::kFlush, deadline));
-    return catalog_.FindManifest(name, {deadline});
+    return catalog_.FindManifest(name, MakeLookupContext(deadline));
   });
 }
 
@@ -72,7 +77,8 @@ Result<VersionedManifest> OwnerControl::ReleaseDatabase(const std::string& name,
       deadline, ErrorCode::kOutcomeUnknown, [&]() -> Result<VersionedManifest> {
         const Status sent =
             manifest.owner ? SendToOwner(name, manifest, operation, deadline) : Status();
-        ASSIGN_OR_RETURN(VersionedManifest stored, catalog_.FindManifest(name, {deadline}));
+        ASSIGN_OR_RETURN(VersionedManifest stored,
+                         catalog_.FindManifest(name, MakeLookupContext(deadline)));
         if (!stored.manifest.owner || stored.manifest.epoch != manifest.epoch) return stored;
         RETURN_IF_ERROR(sent);
         return MakeError(ErrorCode::kUnavailable, "database {} has not been released yet", name);
@@ -93,7 +99,7 @@ void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifes
 Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
                                     TimePoint deadline, const std::stop_token& stop_token) {
   const auto delete_database = [&]() -> Status {
-    Result<VersionedManifest> stored = catalog_.FindManifest(name, {deadline});
+    Result<VersionedManifest> stored = catalog_.FindManifest(name, MakeLookupContext(deadline));
     if (stored.HasError(ErrorCode::kNotFound)) return {};
     RETURN_IF_ERROR(stored);
     Manifest& manifest = stored->manifest;
