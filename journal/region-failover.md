@@ -33,7 +33,8 @@ The models needed no change: `ownership.pml` lets any node claim or close a stre
 
 ## Measurements
 
-MEASUREMENTS
+Three regions with two nodes and a store each, 80 ms apart, profile `standard`; both nodes of one region are killed. In one run on a shared machine, a sleeping database answered
+11.5 s after the kill, and an awake one accepted a write after 13.5 s. Its later writes took 53 ms, as long as those of the substitute's own databases.
 
 ## Limits
 

@@ -19,7 +19,7 @@ The hard part is the opposite case. If the bucket fails for every node, each see
 
 ## Rules
 
-- `StoreMonitor` scores each kind of object and direction. An attempt is bad if its request is over 500 ms old, so a request counts while it is still retrying.
+- `StoreMonitor` scores each kind of object and direction. An attempt is bad if it fails, or if its request is over 500 ms old. A second with mostly bad attempts is a suspicion.
 - Every 500 ms a node with a suspicion asks its region to write and read three objects of 16 KiB. It takes the latency within which half of the region finishes, and fails its own probe at four times that, or 500 ms.
   Because half must pass, at most half resign, without any coordination.
 - A peer that has failed two probes within 10 s is no reference for 10 s. Otherwise a bucket that fails some requests of all nodes would sooner or later make an unlucky node resign.
@@ -36,6 +36,7 @@ Resignation is policy. The models already let any stream be closed at any time, 
 2. **A resignation that took effect with the stored heartbeat.** On the slow path, that write took seconds: requests were still slow until about 7.7 s into the fault. It is now announced to the peers first.
    A return still waits for the store.
 3. **A peer that was disqualified by one failed probe.** An ordinary 2 s stall of the store then delayed another node's resignation by 10 s, in 1 of 24 seeds of the flapping test.
+4. **Counting only the failed attempts of requests over 500 ms old.** With 80% refused, the suspicion came so late that 3 of 12 seeds missed 10 s.
 
 ## Measurements
 
@@ -56,5 +57,5 @@ The node had 70 operations a second, so on the slow path they were bad until abo
 ## Limits
 
 - The probes have the prefix `cluster/probes/`, so they miss a fault of one real prefix.
-- A path that refuses under about two thirds of the requests raises no suspicion. Retries hide most of that.
+- A path that refuses under half of the requests raises no suspicion. Retries hide most of that.
 - A region of two nodes cannot tell which end of a slow link is faulty, so neither resigns.

@@ -15,7 +15,8 @@ of a healthy region's database hung that long, and their errors named a key but 
 | A breaker in the store client, which a request opts into | Chosen. |
 
 A read with `fails_if_unreachable` that has waited 1 s starts one GET of a fixed key. If no attempt of any request is answered during its 3 s, the bucket is unreachable
-until the next answer, and that GET is repeated meanwhile. Without the GET, one stalled LIST on an idle bucket would look like an outage.
+until the next answer. Without the GET, one stalled LIST on an idle bucket would look like an outage.
+Later requests share further GETs, and wait 1 s for an answer. The first version refused them at once, and so refused a request that was sent just after the outage had ended.
 A write is refused only before it starts. `RetryUntilDeadline()` does not retry this error. It is marked in its message, because a new error code would not reach nodes of the previous release.
 
 ## Listings and purges
@@ -31,4 +32,13 @@ A stream that has had no answer for the lease plus the timeout of a probe, 6 s, 
 
 ## Measurements
 
-MEASUREMENTS
+Three regions with two nodes and a store each, 80 ms apart, profile `standard`. One store is paused, and requests go to another region. One run on a shared machine.
+
+| Request, 35 s into the outage | Status | Seconds |
+|---|---|---|
+| Listing of the healthy region | 200 | 3.2 with the store killed; 5.3 as the first request of the outage |
+| Creation there; purge there | 201; 200 | 1.4; 4.3 |
+| Move, fork, export of the failed region's database | 504, 503, 503 | 2.0 each |
+| Write to it | 503 | 10.1 |
+| That write, after the store has resumed | 200 | 0.5 |
+| With the catalog's bucket paused: creation, listing | 503 | 4.0 as the first request |

@@ -322,8 +322,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
                                           store_latency, size_bytes, scheduling_delay_});
     if (outcome != StoreOutcome::kCancelled) {
       plan_.monitor->RecordAttempt({plan_.operation, plan_.key, IsDecided(outcome), size_bytes,
-                                    store_latency, start_time + latency - first_attempt_time_,
-                                    !IsDecided(outcome) && !IsTransient(result.error())});
+                                    store_latency, start_time + latency - first_attempt_time_});
     }
     if (transfer.size_bytes > 0) {
       plan_.hedge_policy->RecordSample(

@@ -162,7 +162,7 @@ class ScheduledStore final : public ObjectStore,
       return MakeStoreError(ErrorCode::kUnavailable, operation, key,
                             fmt::format("{}{}", kUnreachableBucketPrefix, bucket_name_));
     };
-    if (monitor_.IsUnreachable()) return make_error();
+    if (monitor_.IsUnreachable() && !WaitForRecovery(plan.context.deadline)) return make_error();
     const bool is_write = IsWrite(plan.operation);
     const auto request = std::make_shared<ScheduledRequest<T>>(std::move(plan));
     if (is_write) return request->ExecuteRequest();
@@ -176,19 +176,35 @@ class ScheduledStore final : public ObjectStore,
     }
   }
 
-  // It lasts until the bucket answers, because no other request may be sent to an unreachable one.
   void StartReachabilityCheck() {
     if (is_checking_reachability_.exchange(true)) return;
     monitor_.RecordDoubt();
     SpawnFiber([this, self = shared_from_this()] {
-      do {
-        const TimePoint deadline = GetTime() + kReachabilityTimeout;
-        std::ignore = GetObject(kReachabilityKey, std::nullopt, {deadline, StorePriority::kCommit});
-        SleepUntil(monitor_.HasAnswered() ? GetTime() + kDoubtDelay : deadline);
-        monitor_.RecordOutage();
-      } while (!monitor_.HasAnswered());
+      const TimePoint deadline = GetTime() + kReachabilityTimeout;
+      SendReachabilityProbe(deadline);
+      SleepUntil(monitor_.HasAnswered() ? GetTime() + kDoubtDelay : deadline);
+      monitor_.RecordOutage();
       is_checking_reachability_ = false;
     });
+  }
+
+  // The outage may have ended unnoticed. Concurrent callers share their probes.
+  bool WaitForRecovery(TimePoint deadline) {
+    deadline = std::min(deadline, GetTime() + kDoubtDelay);
+    for (; monitor_.IsUnreachable() && GetTime() < deadline; SleepFor(kReachabilityPollInterval)) {
+      TimePoint due_time = next_probe_time_;
+      if (GetTime() < due_time ||
+          !next_probe_time_.compare_exchange_strong(due_time, GetTime() + kDoubtDelay / 2)) {
+        continue;
+      }
+      SpawnFiber(
+          [self = shared_from_this()] { self->SendReachabilityProbe(GetTime() + kDoubtDelay); });
+    }
+    return !monitor_.IsUnreachable();
+  }
+
+  void SendReachabilityProbe(TimePoint deadline) {
+    std::ignore = GetObject(kReachabilityKey, std::nullopt, {deadline, StorePriority::kCommit});
   }
 
   Result<std::string> ReadBackEtag(const SharedBytes& expected_bytes, const std::string& key,
@@ -211,6 +227,7 @@ class ScheduledStore final : public ObjectStore,
   ByteRateMeter large_get_meter_;
   StoreMonitor monitor_;
   std::atomic<bool> is_checking_reachability_ = false;
+  std::atomic<TimePoint> next_probe_time_ = TimePoint::min();
 };
 
 }  // namespace

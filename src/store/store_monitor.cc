@@ -15,7 +15,8 @@ constexpr uint64_t kMaxSampledBytes = 256 * kKiB;
 
 constexpr Duration kSlowRequestAge = 500ms;
 constexpr int kMinImpairedScore = 2;
-constexpr int kMaxScore = 8;
+constexpr int kMaxScore = 16;
+constexpr Duration kMinImpairedTime = 1s;
 // Exceeds the timeout of an attempt.
 constexpr Duration kImpairmentRetention = 6s;
 
@@ -40,10 +41,9 @@ void StoreMonitor::RecordAttempt(const MonitoredAttempt& attempt) {
     if (!attempt.is_answered) ++failed_probe_attempt_count_;
     return;
   }
-  const bool is_late = attempt.request_age > kSlowRequestAge;
-  if (attempt.is_final_error || (is_late && (is_small || !attempt.is_answered))) {
+  if (!attempt.is_answered || (is_small && attempt.request_age > kSlowRequestAge)) {
     AddToScore(attempt, 1);
-  } else if (attempt.is_answered && has_impairments_) {
+  } else if (has_impairments_) {
     AddToScore(attempt, -1);
   }
 }
@@ -58,7 +58,8 @@ void StoreMonitor::AddToScore(const MonitoredAttempt& attempt, int amount) {
   const std::pair name(std::string(GetObjectKind(attempt.key)), IsWrite(attempt.operation));
   const std::lock_guard lock(mutex_);
   Impairment& impairment = impairments_[name];
-  impairment = {std::min(impairment.score + amount, kMaxScore), GetTime()};
+  impairment = {std::min(impairment.score + amount, kMaxScore),
+                std::min(impairment.start_time, GetTime() - attempt.request_age), GetTime()};
   if (impairment.score <= 0) impairments_.erase(name);
   has_impairments_ = !impairments_.empty();
 }
@@ -75,7 +76,9 @@ std::vector<std::string> StoreMonitor::ListImpairedKinds() {
   has_impairments_ = !impairments_.empty();
   std::vector<std::string> kinds;
   for (const auto& [name, impairment] : impairments_) {
-    if (impairment.score >= kMinImpairedScore) kinds.push_back(name.first);
+    if (impairment.score >= kMinImpairedScore &&
+        GetTime() - impairment.start_time >= kMinImpairedTime)
+      kinds.push_back(name.first);
   }
   return kinds;
 }

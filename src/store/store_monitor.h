@@ -17,8 +17,6 @@ struct MonitoredAttempt {
   Duration latency{};
   // Since the first attempt of its request.
   Duration request_age{};
-  // Whether it has failed with an error that no retry follows.
-  bool is_final_error = false;
 };
 
 // What the attempts of one node show of its path to one bucket. While the bucket answers at its
@@ -49,6 +47,7 @@ class StoreMonitor {
   struct Impairment {
     // Bad attempts minus good ones.
     int score = 0;
+    TimePoint start_time = kNoDeadline;
     TimePoint update_time;
   };
 

@@ -101,11 +101,12 @@ TEST(Collection, ScanRateIsFixedAndSleepingDatabasesGetNoWrite) {
     EXPECT_EQ(fixture.GetManifest("db").revision, revision);
 
     counts->clear();
-    SleepFor(100s);
+    // The mean is 2% below the limit, which is about the noise of 100 s.
+    SleepFor(400s);
     RecordProperty("get_count", std::to_string((*counts)[StoreOperation::kGet]));
     RecordProperty("list_count", std::to_string((*counts)[StoreOperation::kList]));
     EXPECT_EQ((*counts)[StoreOperation::kPut] + (*counts)[StoreOperation::kDelete], 0);
-    EXPECT_LT((*counts)[StoreOperation::kGet] + (*counts)[StoreOperation::kList], 3 * 100 * 20);
+    EXPECT_LT((*counts)[StoreOperation::kGet] + (*counts)[StoreOperation::kList], 3 * 400 * 20);
 
     const uint64_t list_count = fixture.bucket.GetStatistics().list_count;
     const Manifest source = fixture.GetManifest("db");

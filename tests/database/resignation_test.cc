@@ -120,7 +120,12 @@ class Resignation : public testing::TestWithParam<std::string> {
   static void ExpectReplacement(TestCluster& cluster, FleetLoad& load,
                                 const std::set<std::string>& node_ids) {
     const TimePoint start_time = GetTime();
-    SleepFor(kRecoveryTarget);
+    const auto is_replaced = [&](const std::string& id) { return node_ids.contains(id); };
+    while (GetTime() < start_time + kRecoveryTarget &&
+           std::ranges::any_of(load.ListOwnerIds(), is_replaced))
+      SleepFor(100ms);
+    RecordProperty("recovery_ms", (GetTime() - start_time) / 1ms);
+    SleepUntil(start_time + kRecoveryTarget);
     for (const std::string& node_id : node_ids) {
       EXPECT_FALSE(load.IsReady(node_id));
       EXPECT_EQ(std::ranges::count(load.ListOwnerIds(), node_id), 0);

@@ -20,7 +20,6 @@ class UnreachableBucket : public testing::TestWithParam<bool> {
                      SetOutage(failed_region, true);
                      test();
                      SetOutage(failed_region, false);
-                     SleepFor(10s);
                      EXPECT_OK(Call(&Administration::ListDatabases, "", 100));
                    });
   }

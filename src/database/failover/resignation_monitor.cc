@@ -84,10 +84,11 @@ class ResignationMonitor {
       const auto kinds = monitor ? monitor->ListImpairedKinds() : std::vector<std::string>();
       if (kinds.empty()) return {};
       suspected_kind_ = kinds[++suspicion_count_ % kinds.size()];
+      timeout_ = Duration::max();
     }
     const std::optional<Duration> reference = MeasureReferenceLatency(peers);
     if (!reference) return {};
-    timeout_ = std::max(kMinProbeTimeout, kMaxLatencyRatio * *reference);
+    timeout_ = std::min(timeout_, std::max(kMinProbeTimeout, kMaxLatencyRatio * *reference));
     RETURN_IF_ERROR(ProbeLocalStore(suspected_kind_, timeout_));
     return {};
   }

@@ -11,8 +11,7 @@ Status ResultValidator::CheckToken() {
       (token->lsn > pipeline.GetConfirmedLsn() && token->lsn > pipeline.GetAppendedLsn())) {
     // Only the current owner knows where the log ends. The token may be a successor's, from a pause
     // that this node's clocks have missed, so no lease counts.
-    RETURN_IF_ERROR(
-        primary_.WaitForProof(wait_budget_.GetDeadline(), {WallTime::max(), query_.arrival_time}));
+    RETURN_IF_ERROR(primary_.WaitForProof(query_.deadline, {WallTime::max(), query_.arrival_time}));
     if (is_foreign) return MakeForeignTokenError(*token, primary_.GetName());
     return MakeError(ErrorCode::kInvalidArgument,
                      "commit token {} is beyond the end of the log of database {}",

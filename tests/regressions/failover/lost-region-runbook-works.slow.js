@@ -42,9 +42,9 @@ if (IS_CONTROL) {
 const states = [];
 for (const name of NAMES) {
   await insertItem(name);
-  const { text } = await cluster.requireSql(node, name, "SELECT 'ids ' || group_concat(id) FROM item");
+  const { rows } = await cluster.requireSql(node, name, "SELECT group_concat(id) FROM item");
   const status = await inspectDatabase(name);
-  states.push(`${/ids [\d,]*/.exec(text)} in ${status.primary_region}/${status.data_region}`);
+  states.push(`ids ${rows[0][0][0]} in ${status.primary_region}/${status.data_region}`);
 }
 const region = IS_CONTROL ? "eu" : "us";
 reportVerdict(
