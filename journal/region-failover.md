@@ -19,6 +19,9 @@ All nodes should choose the same one, or requests are redirected between them. A
 The latency to the dead region's *bucket* can be measured at any time, and is what a substitute will pay. Each node publishes its lowest probe latency once, as an *offer* in its heartbeat, and
 `SelectFailoverNode()` takes the region of the lowest offer. That function is the place for a restriction of regions.
 
+At first each node published its offer with its verdict, and a failed probe restarted its count. In 1 of 12 seeds one node was seconds ahead of its peer, and got all the waiting databases.
+Now a failed probe only does not count, and an offer is published unconfirmed halfway. A database whose node has not confirmed yet waits for it.
+
 A node that is overloaded withdraws its offers. That is the whole spill-over mechanism: the manifest names an owner, so a changed choice affects only the next wake.
 Unlike a takeover within a region, one for another region also passes admission control.
 

@@ -16,10 +16,13 @@ struct FailoverOffer {
   std::string region;
   // The latency of the node's probes of that region's bucket.
   Duration distance{};
+  // An offer is published shortly before the verdict, so that the first node to reach that does not
+  // get every waiting database.
+  bool is_confirmed = false;
 
   bool operator==(const FailoverOffer&) const = default;
 
-  WAKEDB_FIELDS(region, distance)
+  WAKEDB_FIELDS(region, distance, is_confirmed)
 };
 
 struct NodeStatus {

@@ -8,20 +8,29 @@ namespace wakedb {
 
 NodeRef SelectFailoverNode(Membership& membership, std::string_view primary_region,
                            std::string_view database_name) {
-  std::vector<NodeRef> candidates;
-  std::pair nearest(Duration::max(), std::string());
+  struct Candidate {
+    NodeRef node;
+    FailoverOffer offer;
+  };
+  std::vector<Candidate> candidates;
   for (const NodeStatus& status : membership.ListNodes()) {
     const auto offer =
         std::ranges::find(status.failover_offers, primary_region, &FailoverOffer::region);
-    if (offer == status.failover_offers.end() || !status.IsServing() || status.is_clock_ahead ||
-        membership.IsSuspect(status.node->id)) {
-      continue;
+    if (offer != status.failover_offers.end() && status.IsServing() && !status.is_clock_ahead &&
+        !membership.IsSuspect(status.node->id)) {
+      candidates.push_back({status.node, *offer});
     }
-    candidates.push_back(status.node);
-    nearest = std::min(nearest, std::pair(offer->distance, status.node->region));
   }
-  std::erase_if(candidates, [&](const NodeRef& node) { return node->region != nearest.second; });
-  return candidates.empty() ? nullptr : *SelectPlacement(candidates, database_name, &NodeInfo::id);
+  if (candidates.empty()) return nullptr;
+  const NodeRef nearest = std::ranges::min(candidates, {}, [](const Candidate& candidate) {
+                            return candidate.offer.distance;
+                          }).node;
+  std::erase_if(candidates,
+                [&](const Candidate& other) { return other.node->region != nearest->region; });
+  const Candidate& selected = *SelectPlacement(
+      candidates, database_name,
+      [](const Candidate& candidate) { return std::string_view(candidate.node->id); });
+  return selected.offer.is_confirmed ? selected.node : nullptr;
 }
 
 }  // namespace wakedb

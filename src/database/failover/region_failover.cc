@@ -57,13 +57,13 @@ void RegionFailover::RefreshRegions() {
       node_.options.region_failover_timeout > 0s && node_.GetFormatLevel() >= FormatLevel::kV4;
   for (auto& [name, region] : regions_) {
     if (live_names.contains(name) || name == node_.GetLocalNode().region) {
-      if (region.distance) spdlog::info("region_returned region={}", name);
-      region.distance.reset();
+      if (region.IsDead()) spdlog::info("region_returned region={}", name);
+      region.offer.reset();
       if (!region.live_time) region.live_time = GetTime();
       continue;
     }
     region.live_time.reset();
-    if (is_enabled && !region.distance && !std::exchange(region.is_observed, true))
+    if (is_enabled && !region.IsDead() && !std::exchange(region.is_observed, true))
       SpawnFiber([this, &name = name, &region = region] { ObserveRegion(name, region); });
   }
 }
@@ -73,23 +73,32 @@ void RegionFailover::ObserveRegion(const std::string& name, Region& region) {
   const Duration interval = node_.options.region_failover_timeout / kObservationCount;
   std::vector<std::string> previous_etags;
   Duration distance = Duration::max();
-  for (int unchanged_count = 0; !region.live_time;) {
+  for (int unchanged_count = 0, failure_count = 0; !region.live_time;) {
     const TimePoint start_time = GetTime();
     const Result<Duration> latency = ProbeStorePath(node_.stores.GetStore(name), "nodes",
                                                     node_.GetLocalNode().region, kProbeTimeout);
     const auto etags = ListHeartbeatEtags(node_.stores, name, GetTime() + kProbeTimeout);
-    const bool is_valid = latency && etags && !etags->empty();
-    unchanged_count = is_valid && *etags == previous_etags ? unchanged_count + 1 : 0;
-    previous_etags = is_valid ? *etags : std::vector<std::string>();
-    distance = std::min(distance, latency.value_or(distance));
+    if (!latency || !etags || etags->empty()) {
+      // A node that cannot reach the bucket must not hold up the others' offers.
+      if (++failure_count > 1) region.offer.reset();
+      SleepUntil(start_time + (etags && etags->empty() ? kRetiredRegionInterval : kProbeTimeout));
+      continue;
+    }
+    failure_count = 0;
+    unchanged_count = std::exchange(previous_etags, *etags) == *etags ? unchanged_count + 1 : 0;
+    distance = std::min(distance, *latency);
+    if (unchanged_count < kObservationCount / 2) {
+      region.offer.reset();
+    } else if (!region.offer) {
+      region.offer = {name, distance};
+    }
     if (unchanged_count == kObservationCount) {
-      spdlog::error("region_lost region={} distance_ms={:.0f}", name, ToMilliseconds(distance));
-      region.distance = distance;
+      region.offer->is_confirmed = true;
+      spdlog::error("region_lost region={} distance_ms={:.0f}", name,
+                    ToMilliseconds(region.offer->distance));
       break;
     }
-    SleepUntil(start_time + (etags && etags->empty() ? kRetiredRegionInterval
-                             : is_valid              ? interval
-                                                     : kProbeTimeout));
+    SleepUntil(start_time + interval);
   }
   region.is_observed = false;
 }
@@ -97,7 +106,7 @@ void RegionFailover::ObserveRegion(const std::string& name, Region& region) {
 void RegionFailover::RefreshOffers() {
   std::vector<FailoverOffer> offers;
   for (const auto& [name, region] : regions_) {
-    if (region.distance && has_spare_capacity_) offers.push_back({name, *region.distance});
+    if (region.offer && has_spare_capacity_) offers.push_back(*region.offer);
   }
   if (offers == offers_) return;
   offers_ = offers;

@@ -26,8 +26,10 @@ class RegionFailover {
     // Since when it has had a node that is not down.
     std::optional<TimePoint> live_time;
     bool is_observed = false;
-    // Set while it is dead.
-    std::optional<Duration> distance;
+    // Confirmed while it is dead.
+    std::optional<FailoverOffer> offer;
+
+    bool IsDead() const { return offer && offer->is_confirmed; }
   };
   struct ForeignDatabase {
     std::string primary_region;

@@ -84,18 +84,39 @@ class ResignationMonitor {
       const auto kinds = monitor ? monitor->ListImpairedKinds() : std::vector<std::string>();
       if (kinds.empty()) return {};
       suspected_kind_ = kinds[++suspicion_count_ % kinds.size()];
-      timeout_ = Duration::max();
+      return StartComparison(peers);
     }
-    const std::optional<Duration> reference = MeasureReferenceLatency(peers);
-    if (!reference) return {};
-    timeout_ = std::min(timeout_, std::max(kMinProbeTimeout, kMaxLatencyRatio * *reference));
+    return RepeatComparison(peers);
+  }
+
+  Status StartComparison(const std::vector<NodeRef>& peers) {
+    const std::optional<Duration> reference = MeasureReferenceLatency(peers, kNoDeadline);
+    if (!reference) {
+      suspected_kind_.clear();
+      return {};
+    }
+    timeout_ = std::max(kMinProbeTimeout, kMaxLatencyRatio * *reference);
     RETURN_IF_ERROR(ProbeLocalStore(suspected_kind_, timeout_));
+    return {};
+  }
+
+  // The timeout is known, so all nodes probe at once.
+  Status RepeatComparison(const std::vector<NodeRef>& peers) {
+    std::optional<Duration> reference;
+    TaskGroup group;
+    group.SpawnTask([&] { reference = MeasureReferenceLatency(peers, GetTime() + timeout_); });
+    const Result<Duration> latency = ProbeLocalStore(suspected_kind_, timeout_);
+    group.JoinAll();
+    if (!reference || 2 * *reference > timeout_) return {};
+    timeout_ = std::clamp(kMaxLatencyRatio * *reference, kMinProbeTimeout, timeout_);
+    RETURN_IF_ERROR(latency);
     return {};
   }
 
   // Returns the latency within which half of the region's nodes finish their probe, if they do. So
   // no more than the other half can resign.
-  std::optional<Duration> MeasureReferenceLatency(const std::vector<NodeRef>& peers) {
+  std::optional<Duration> MeasureReferenceLatency(const std::vector<NodeRef>& peers,
+                                                  TimePoint deadline) {
     struct Answers {
       size_t missing_count = 0;
       size_t pending_count = 0;
@@ -115,7 +136,8 @@ class ResignationMonitor {
         if (--answers->pending_count == 0) answers->reference.SetValue(std::nullopt);
       });
     }
-    return *answers->reference.WaitForValue();
+    const std::optional<Duration>* const reference = answers->reference.WaitForValue(deadline);
+    return reference != nullptr ? *reference : std::nullopt;
   }
 
   Result<Duration> RequestProbe(const NodeInfo& peer, const std::string& kind) const {

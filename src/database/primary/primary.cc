@@ -181,7 +181,7 @@ bool Primary::RunRelease() {
 
 bool Primary::TryRetainClaim(const std::function<void()>& end_lease) {
   // A database with a remote home is about to be relocated, which needs a release.
-  if (release_mode_ != ReleaseMode::kRetainClaim || HasRemoteHome() ||
+  if (release_mode_ != ReleaseMode::kRetainClaim || HasRemoteHome() || snapshots_.IsForeign() ||
       snapshots_.HasChangedSettings() || !retained_claims_.AcceptsClaim(GetName()))
     return false;
   Result<RetainedClaim> claim = snapshots_.SuspendEpoch(end_lease);

@@ -31,8 +31,9 @@ SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& data
       stream_(stream),
       pipeline_(pipeline),
       epoch_(resumed != nullptr ? resumed->epoch : manifest.manifest.epoch + 1),
+      is_foreign_(manifest.manifest.primary_region != node.GetLocalNode().region),
       has_changed_settings_(
-          manifest.manifest.primary_region != node.GetLocalNode().region &&
+          is_foreign_ &&
           node.membership.GetPlacement(manifest.manifest.primary_region, database.GetName())),
       usage_checkpoint_time_(resumed != nullptr ? resumed->usage_checkpoint_time : kNoDeadline),
       other_usage_(resumed != nullptr ? resumed->usage : manifest.manifest.usage),

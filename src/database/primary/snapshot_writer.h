@@ -24,6 +24,8 @@ class SnapshotWriter {
   UniqueId GetClaimNonce() const { return claim_nonce_; }
   // Whether another node has changed the settings since the claim, or they name another region.
   bool HasChangedSettings() const { return has_changed_settings_; }
+  // Whether the database belongs to another region than this node.
+  bool IsForeign() const { return is_foreign_; }
 
   // kPreconditionFailed means that the claim never takes effect. After any other error, a later
   // wake may find and replace it (C4).
@@ -79,6 +81,7 @@ class SnapshotWriter {
   CommitPipeline& pipeline_;
   const Epoch epoch_;
   const UniqueId claim_nonce_ = GenerateUniqueId();
+  const bool is_foreign_;
   std::atomic<bool> has_changed_settings_ = false;
   std::atomic<bool> is_compacting_ = false;
 
