@@ -52,6 +52,17 @@ An operation is bad if it fails or takes over 1 s.
 
 The node had 70 operations a second, so on the slow path they were bad until about 7.7 s and 6.1 s.
 
+In the simulation, over 12 seeds, the time until each database of the faulty node has acknowledged a write elsewhere, which includes up to 1 s until that write is sent:
+
+| Fault | p50, s | max, s |
+|---|---|---|
+| 80 to 100% of the writes refused, or all reads | 6.4 | 7.6 |
+| Writes dropped | 6.8 | 7.5 |
+| 1 s more per request | 6.8 | 7.4 |
+| 3 s more per request | 8.9 | 9.4 |
+| One broken link | 6.1 | 6.2 |
+
+Before the later rounds probed on all nodes at once, the row for 1 s had 7.3 and over 10.
 `tests/database/resignation_test.cc` runs nine faults on one node and on all nodes. With a fault of 8 s in every 33 s, no database moves after the fourth resignation.
 
 ## Limits
