@@ -83,6 +83,7 @@ size_t FleetLoad::GetFailureCount() const {
 
 std::vector<std::string> FleetLoad::ListOwnerIds() const {
   std::vector<std::string> owner_ids;
+  owner_ids.reserve(databases_.size());
   for (const Database& database : databases_) owner_ids.push_back(database.owner_id);
   return owner_ids;
 }

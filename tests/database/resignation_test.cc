@@ -39,7 +39,7 @@ class FaultyPath final : public ForwardingStore {
   const PathFault& fault_;
 };
 
-PathFault RefuseIf(std::function<bool(bool is_write, std::string_view key)> is_refused,
+PathFault RefuseIf(const std::function<bool(bool is_write, std::string_view key)>& is_refused,
                    ErrorCode code = ErrorCode::kOverloaded) {
   return [=](bool is_write, std::string_view key, size_t, TimePoint) -> Status {
     SleepFor(5ms);

@@ -25,7 +25,11 @@ await cluster.stopNode(lostNode, "SIGKILL");
 
 const insertItem = (name) => cluster.runSql(node, name, "INSERT OR IGNORE INTO item VALUES (2)");
 for (const name of ["awake", "sleeping"])
-  await waitUntil(async () => (await insertItem(name)).status === 200, 120000, `${name} fails over`);
+  await waitUntil(
+    async () => (await insertItem(name)).status === 200,
+    120000,
+    `${name} fails over`,
+  );
 
 const inspectDatabase = (name) => cluster.requireAdmin(node, "GET", `/databases/${name}`);
 if (IS_CONTROL) {
