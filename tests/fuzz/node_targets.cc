@@ -108,6 +108,20 @@ class TargetNode {
     SendRequest("POST", "/db/a/v3/cursor", kSampleCursor);
   }
 
+  // Runs a concurrent transaction on this node's replica, which transfers its log at COMMIT.
+  void SendReplicaTransaction() {
+    const std::string opened = SendRequest(
+        "POST", "/db/a/v3/cursor",
+        R"json({"batch":{"steps":[{"stmt":{"sql":"BEGIN CONCURRENT"}},)json"
+        R"json({"stmt":{"sql":"INSERT INTO items(body) VALUES (random() + unixepoch())"}}]}})json");
+    CheckStep(opened.contains("role=replica"), "BEGIN CONCURRENT", opened);
+    const std::string committed = SendRequest(
+        "POST", "/db/a/v3/pipeline",
+        R"({"requests":[{"type":"sequence","sql":"COMMIT"},{"type":"close"}],"baton":")" +
+            FindStringField(opened, "baton") + R"("})");
+    CheckStep(!committed.contains(R"("error")"), "COMMIT", committed);
+  }
+
   void SendSocketBytes(std::string_view bytes, std::string_view expected_substring) {
     const TimePoint deadline = GetTime() + 500ms;
     const auto socket = GetRuntime().GetNetwork().Connect(address_, deadline).value();
@@ -238,6 +252,7 @@ void RunClusterTarget() {
     };
     owner.SendAdminRequest("POST", "/a/import", GetSampleFile());
     for (const std::string_view sql : {kWrite, kWrite, kBulkWrite}) replicate_write(sql);
+    remote.SendReplicaTransaction();
     remote.SendHranaRequests(owner);
     remote.SendAdminRequest("GET", "/a");
 
