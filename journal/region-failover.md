@@ -32,12 +32,13 @@ Unlike a takeover within a region, one for another region also passes admission 
   That costs each wake one more round trip to the dead region's bucket.
 - **Hand back at once.** A region in a crash loop would move every awake database twice per start. It must stay up for `region_failover_timeout` first.
 
-The models needed no change: `ownership.pml` lets any node claim or close a stream at any time.
+`ownership.pml` already lets any node claim or close a stream at any time. `purge_scope.pml` fails if the marker is missing or follows the claim.
 
 ## Measurements
 
 Three regions with two nodes and a store each, 80 ms apart, profile `standard`; both nodes of one region are killed. In one run on a shared machine, a sleeping database answered
 11.5 s after the kill, and an awake one accepted a write after 13.5 s. Its later writes took 53 ms, as long as those of the substitute's own databases.
+With the unconfirmed offers, a second run had 11.3 and 13.4 s. It chose the other, equally distant region, so later writes through the first took 107 ms.
 
 ## Limits
 

@@ -48,9 +48,10 @@ An operation is bad if it fails or takes over 1 s.
 | All PUTs but heartbeats get 503 | 0 of 1,782 | 0 | 0 |
 | 1 s more per request, stored resignation | 186 of 1,773 | 0 | 0 |
 | The same, announced resignation | 80 of 1,755 | 0 | 0 |
+| The same, final rules | 123 of 1,755 | 0 | 0 |
 | Every request gets 403 | 0 of 1,773 | 0 | 0 |
 
-The node had 70 operations a second, so on the slow path they were bad until about 7.7 s and 6.1 s.
+The node had 70 operations a second, so on the slow path they were bad until about 7.7, 6.1 and 6.8 s.
 
 In the simulation, over 12 seeds, the time until each database of the faulty node has acknowledged a write elsewhere, which includes up to 1 s until that write is sent:
 

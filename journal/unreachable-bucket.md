@@ -24,7 +24,7 @@ A write is refused only before it starts. `RetryUntilDeadline()` does not retry 
 A database's primary region is only in its manifest, so a listing of one region cannot be sure about a name in an unreachable bucket. Location hints are not reliable enough to decide it.
 The listing therefore omits those names and reports the bucket's region. A listing without a filter, which older clients send, fails instead.
 
-A purge by name searched every bucket for earlier databases of that name. The tombstone already says whether there was one (R1), so the search now skips an unreachable bucket if there was none.
+A purge by name searched every bucket for earlier databases of that name. The tombstone already says whether there was one (R1), so the search now skips an unreachable bucket if there was none (`purge_scope.pml`).
 
 ## Writes
 
