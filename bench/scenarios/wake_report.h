@@ -17,12 +17,12 @@ struct Wake {
 struct WakeStormResult {
   std::vector<Wake> wakes;
   double seconds = 0;
-  // Whether the databases started on their nodes' disks.
-  bool is_cached = false;
   StoreCounters store;
   // Heartbeats and background load, measured just before the storm.
   double other_gets_per_second = 0;
   double window_seconds = 0;
+  // Whether the databases started on their nodes' disks.
+  bool is_cached = false;
 };
 
 // Adds the storm's figures to the context's report, and a violation if the wakes were not cold.
