@@ -159,7 +159,8 @@ Status Shell::RunLines(std::istream& input) {
 
 Status Shell::BeginMigration() {
   RETURN_IF_ERROR(session_.ExecuteStatement("PRAGMA foreign_keys = OFF"));
-  RETURN_IF_ERROR(session_.ExecuteStatement("BEGIN IMMEDIATE"));
+  // Unlike BEGIN IMMEDIATE, it takes the write lock in every transaction_mode.
+  RETURN_IF_ERROR(session_.ExecuteStatement("BEGIN EXCLUSIVE"));
   is_in_migration_ = true;
   needs_foreign_key_check_ = false;
   return {};
