@@ -31,7 +31,7 @@ void RunCacheTarget() {
           CheckStep(database->ReadManifest() == "manifest", "manifest");
         }
         database->KeepFetchedRange(layer, fingerprint, offset, block);
-        database->KeepPack(kTreePack, block);
+        database->KeepPack(kTreePack, {.layers = {{fingerprint}}}, block);
         database->KeepManifest("manifest");
       });
       SleepFor(3s);

@@ -168,6 +168,29 @@ TEST(DiskCacheTest, KeepsWakePacksUntilAnotherNodeChangesTheDatabase) {
   });
 }
 
+// As when the cached manifest of a reused name is outdated. No purge would find that pack.
+TEST(DiskCacheTest, KeepsNoWakePackOfAnotherDatabase) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    StoredDatabase other;
+    other.pages = other.engine->OpenPageStore(other.store, other.id, *other.pages->GetBase(),
+                                              other.engine->CreateWakePacks(other.name));
+    ASSERT_OK(other.ReadPage(1));
+    ASSERT_OK(other.pages->UpdateWakePacks(other.context));
+    ASSERT_OK_AND_ASSIGN(
+        const StoredObject pack,
+        other.store.GetObject(MakePackKey(kWorkingSetPack, other.name), {}, {kNoDeadline}));
+    ASSERT_OK(database.store.PutObject(MakePackKey(kWorkingSetPack, database.name),
+                                       ShareBytes(pack.bytes), {}, {kNoDeadline}));
+    node.VisitDatabase(database, 32);
+    node.RunInProcess([&] {
+      const auto cached = node.GetCache().FindDatabase(database.id);
+      ASSERT_TRUE(cached->ListStoredLayers());
+      EXPECT_FALSE(cached->ContainsPack(kWorkingSetPack));
+    });
+  });
+}
+
 TEST(DiskCacheTest, KeepsWrittenLayersAndDiscardsCompactedOnes) {
   RunWithNode(kGiB, [](CachingNode& node) {
     StoredDatabase database;

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/log_rate_limiter.h"
-#include "database/jobs/job_store.h"
+#include "database/purge/purged_ids.h"
 #include "storage/cache/cached_database.h"
 #include "storage/cache/copy_policy.h"
 #include "storage/layer/layer_download.h"
@@ -178,8 +178,8 @@ Status CacheStore::SweepPartitions() {
   const StoreContext context{GetTime() + kMaxSweepInterval, StorePriority::kBackground};
   absl::flat_hash_set<UniqueId> purged_ids;
   // Expiry must not depend on the default bucket.
-  Status listed = VisitJobIds(node_.stores, [&](JobId id) { purged_ids.insert(id); },
-                              {GetTime() + 5min, StorePriority::kBackground});
+  Status listed = VisitPurgedIds(node_.stores, [&](UniqueId id) { purged_ids.insert(id); },
+                                 {GetTime() + 5min, StorePriority::kBackground});
   const WallTime min_time =
       node_.clock.GetCurrentTime() -
       std::chrono::ceil<WallTime::duration>(node_.options.storage.cache_store_expiry);

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "database/jobs/job_store.h"
+#include "database/purge/purged_ids.h"
 #include "storage/cache/disk_cache.h"
 
 namespace wakedb {
@@ -16,7 +16,7 @@ constexpr Duration kRetryInterval = 10s;
 constexpr Duration kSweepInterval = 1h;
 constexpr Duration kSweepTimeout = 5min;
 
-// A purge's job has the id of its database, and is stored before any node is told.
+// A purge stores its ids before it tells any node.
 Status RemovePurgedFiles(const NodeContext& node, DiskCache& disk) {
   absl::flat_hash_set<UniqueId> cached_ids;
   for (const CacheSummary& summary : disk.ListDatabases()) {
@@ -26,10 +26,10 @@ Status RemovePurgedFiles(const NodeContext& node, DiskCache& disk) {
   if (cached_ids.empty()) return {};
   const TimePoint deadline = GetTime() + kSweepTimeout;
   std::vector<DatabaseId> purged_ids;
-  const auto visit_id = [&](JobId id) {
+  const auto visit_id = [&](UniqueId id) {
     if (cached_ids.erase(id) > 0) purged_ids.push_back(id);
   };
-  RETURN_IF_ERROR(VisitJobIds(node.stores, visit_id, {deadline, StorePriority::kBackground}));
+  RETURN_IF_ERROR(VisitPurgedIds(node.stores, visit_id, {deadline, StorePriority::kBackground}));
   for (const DatabaseId id : purged_ids) RETURN_IF_ERROR(disk.PurgeDatabase(id, deadline));
   return {};
 }

@@ -8,6 +8,7 @@
 #include "database/common/retry.h"
 #include "database/purge/fork_separation.h"
 #include "database/purge/purge_targets.h"
+#include "database/purge/purged_ids.h"
 #include "storage/deleted_manifest.h"
 #include "storage/relocation_record.h"
 
@@ -126,6 +127,13 @@ Status PurgeService::RunJobStep(StoredJob& stored, WallTime now) {
   if (initial.is_requested) {
     ASSIGN_OR_RETURN(const bool has_shared_layers, SeparateSharedLayers(stored, now));
     if (has_shared_layers) return {};
+    // The caches know a fork's shared layers only by their storage id.
+    for (const StorageLocation& location : initial.locations) {
+      const StorageId id = location.storage_id;
+      if (id == target.database_id) continue;
+      RETURN_IF_ERROR(MarkPurgedStorageId(node_.stores, id, context));
+      RETURN_IF_ERROR(control_.EraseCaches(target.name, id, context.deadline));
+    }
   }
   ASSIGN_OR_RETURN(const std::vector<std::string> absent_node_ids,
                    control_.EraseCaches(target.name, target.database_id, context.deadline));

@@ -50,6 +50,11 @@ struct CacheSummary {
     return hits.GetRank(used_bytes + added_bytes) + (is_pinned ? kPinnedRank : 0);
   }
 
+  void AddStorageId(StorageId id) {
+    if (id != StorageId() && id != database_id && std::ranges::count(storage_ids, id) == 0)
+      storage_ids.push_back(id);
+  }
+
   DatabaseId database_id;
   std::string name;
   // 0 without a file.
@@ -63,7 +68,8 @@ struct CacheSummary {
   // Reads that the file has served, and reads that a complete file would also have served.
   DecayedCount hits;
   DecayedCount misses;
-  // The storage ids of the layers in its file, which for a fork include its sources'.
+  // The other storage ids of each snapshot since its file was created, such as a fork's sources.
+  // Their pages can be in its layers, in its wake packs, and in sectors that no extent names.
   std::vector<StorageId> storage_ids;
 
   WAKEDB_FIELDS(database_id, name, used_bytes, snapshot_version, is_local, is_pinned,

@@ -19,6 +19,10 @@ constexpr CacheRank kMinSavedRankChange = 0.5;
 
 bool IsPack(const CachedObjectInfo& info) { return info.storage_id == StorageId(); }
 
+void AddStorageIds(const StoredSnapshot& snapshot, CacheSummary& summary) {
+  for (const LayerInfo& layer : snapshot.layers) summary.AddStorageId(layer.id.database_id);
+}
+
 }  // namespace
 
 CachedObjectInfo DescribeLayer(const LayerInfo& layer) {
@@ -95,6 +99,7 @@ void CachedDatabase::AdvanceSnapshot(std::shared_ptr<const StoredSnapshot> snaps
     for (size_t index = snapshot->layers.size(); index-- > 0 && !unlisted_layers_.empty();)
       unlisted_layers_.erase(ComputeLayerFingerprint(snapshot->layers[index].id));
     summary_.snapshot_version = snapshot->lineage.version;
+    AddStorageIds(*snapshot, summary_);
     snapshot_.swap(snapshot);
     has_failed_copy_ = false;
   }
@@ -115,6 +120,7 @@ bool CachedDatabase::LoadHeader(TimePoint deadline) {
   if (!stored) return false;
   const std::lock_guard lock(mutex_);
   if (summary_.snapshot_version > stored->snapshot_version) file_.EraseObjects(IsPack);
+  for (const StorageId id : stored->storage_ids) summary_.AddStorageId(id);
   if (is_erased_ || !saved_summary_.name.empty()) return true;
   saved_summary_ = *std::move(stored);
   if (store_ == nullptr) {
@@ -310,8 +316,15 @@ void CachedDatabase::KeepWrittenLayer(const LayerInfo& layer, SharedBytes bytes)
   QueueWrite(info, 0, std::move(bytes));
 }
 
-void CachedDatabase::KeepPack(PackKind kind, SharedBytes bytes) {
+void CachedDatabase::KeepPack(PackKind kind, const PackDirectory& directory, SharedBytes bytes) {
   if (is_local_) return;
+  const auto is_in_pack = [&](const LayerInfo& layer) {
+    return directory.FindLayer(ComputeLayerFingerprint(layer.id)) != nullptr;
+  };
+  // Any other pack can have pages of a database that `storage_ids` does not name.
+  if (const std::lock_guard lock(mutex_);
+      !snapshot_ || std::ranges::none_of(snapshot_->layers, is_in_pack))
+    return;
   const CachedObjectInfo info{kind, bytes->size()};
   file_.EraseObjects([&](const CachedObjectInfo& stored) { return stored.fingerprint == kind; });
   QueueWrite(info, 0, std::move(bytes));
@@ -432,6 +445,8 @@ Status CachedDatabase::EvictFile(TimePoint deadline) {
   const std::lock_guard lock(mutex_);
   const WallTime now = GetWallTime();
   summary_.misses.AddValue(std::exchange(summary_.hits, {}).GetValue(now), now);
+  summary_.storage_ids.clear();
+  if (snapshot_) AddStorageIds(*snapshot_, summary_);
   is_local_ = is_offered_ = false;
   has_failed_copy_ = true;
   return {};

@@ -75,7 +75,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
                         SharedBytes bytes);
   // For a layer that this node has written, and that a later snapshot will list.
   void KeepWrittenLayer(const LayerInfo& layer, SharedBytes bytes);
-  void KeepPack(PackKind kind, SharedBytes bytes);
+  // Only if `directory` lists a layer of the current snapshot.
+  void KeepPack(PackKind kind, const PackDirectory& directory, SharedBytes bytes);
   void KeepManifest(std::string bytes);
 
  private:

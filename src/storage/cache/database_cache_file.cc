@@ -118,12 +118,8 @@ void DatabaseCacheFile::DescribeContent(CacheSummary& summary) {
   if (!is_loaded_) return;
   summary.used_bytes =
       exists_ ? std::max(header_bytes_, kSectorBytes) + extents_.CountAllocatedBytes() : 0;
-  summary.storage_ids.clear();
-  for (const ExtentMap::Object& object : extents_.GetObjects()) {
-    const StorageId id = object.info.storage_id;
-    if (id != StorageId() && id != database_id_ && std::ranges::count(summary.storage_ids, id) == 0)
-      summary.storage_ids.push_back(id);
-  }
+  for (const ExtentMap::Object& object : extents_.GetObjects())
+    summary.AddStorageId(object.info.storage_id);
 }
 
 std::string DatabaseCacheFile::GetManifest() {

@@ -60,7 +60,7 @@ class DatabaseCacheFile {
   uint64_t CountStoredBytes(uint64_t fingerprint);
   // Ascending by fingerprint, with whether the file has all of it.
   std::vector<std::pair<CachedObjectInfo, bool>> ListObjects();
-  // Sets `used_bytes` and `storage_ids`.
+  // Sets `used_bytes`, and adds to `storage_ids`.
   void DescribeContent(CacheSummary& summary);
   std::string GetManifest();
   void SetManifest(std::string manifest);

@@ -97,7 +97,7 @@ void WakePacks::AttachDisk(std::shared_ptr<CachedDatabase> disk) {
     if (slot.is_from_disk) {
       if (!disk_ || disk_ != disk || !disk_->ContainsPack(kind)) fetched_stores_[kind] = nullptr;
     } else if (SharedBytes data = slot.data.lock(); data && disk_) {
-      disk_->KeepPack(kind, std::move(data));
+      disk_->KeepPack(kind, *slot.directory, std::move(data));
     }
   }
 }
@@ -283,7 +283,7 @@ bool WakePacks::LoadPack(PackKind kind, std::string bytes, bool is_from_disk) {
   slot.data_bytes = data->size();
   slot.is_from_disk = is_from_disk;
   std::unique_lock lock(mutex_);
-  if (is_disk_attached_ && !is_from_disk) disk_->KeepPack(kind, data);
+  if (is_disk_attached_ && !is_from_disk) disk_->KeepPack(kind, *slot.directory, data);
   std::swap(slots_[kind], slot);
   EraseData(slot);
   last_use_time_ = GetTime();
