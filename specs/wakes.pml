@@ -169,7 +169,7 @@ proctype RunNode(byte node) {
        has_cached = false; is_cached_current = false; SetManifest(cached, 0, 0, 0, 0)
      }
   :: d_step {
-       phase != CLOSED && !is_verified && !is_lost &&
+       (phase == OPENED || phase == CLAIMING || phase == RESOLVING) && may_inline && !is_lost &&
        (has_current_etag[node] || (NO_C7_NONCE && manifest.owner == UNOWNED));
        is_verified = true; is_fresh_by_f2[node] = read_phase != IDLE
      }

@@ -33,6 +33,11 @@ bool IsLargeGet(std::optional<ByteRange> range) {
   return range && range->size >= kMinLargeGetBytes;
 }
 
+std::vector<double> AddImmediateHedge(std::vector<double> quantiles) {
+  if (!quantiles.empty() && quantiles.front() > 0) quantiles.insert(quantiles.begin(), 0);
+  return quantiles;
+}
+
 bool IsPartOfLongQuery(const StoreContext& context) {
   return current_work_tag.work_class == WorkClass::kBackground &&
          (context.priority == StorePriority::kPrefetch ||
@@ -54,6 +59,8 @@ class ScheduledStore final : public ObjectStore,
         get_hedge_policy_(options.get_hedge_quantiles, options.steady_get_hedge_quantiles,
                           kMaxHedgedGetBytes),
         put_hedge_policy_(options.put_hedge_quantiles, {}, kMaxHedgedPutBytes),
+        awaited_put_hedge_policy_(AddImmediateHedge(options.put_hedge_quantiles), {},
+                                  kMaxHedgedPutBytes),
         large_get_meter_(kMaxEarlyHedgedBytesPerWorkerSecond *
                          GetRuntime().GetSharedWorkerCount()) {}
 
@@ -87,7 +94,8 @@ class ScheduledStore final : public ObjectStore,
                                        BindBackend(&ObjectStore::PutObject, bytes, condition)};
     // The losing attempt of an unconditional PUT could overwrite a later write.
     if (condition.kind != PutCondition::Kind::kNone) {
-      plan.hedge_policy = &put_hedge_policy_;
+      plan.hedge_policy =
+          context.round_request_count > 0 ? &awaited_put_hedge_policy_ : &put_hedge_policy_;
       plan.read_back = std::bind_front(&ScheduledStore::ReadBackEtag, shared_from_this(), bytes);
     }
     return ExecutePlan(std::move(plan));
@@ -224,6 +232,8 @@ class ScheduledStore final : public ObjectStore,
   AttemptLimiter write_limiter_;
   HedgePolicy get_hedge_policy_;
   HedgePolicy put_hedge_policy_;
+  // For a PUT that is a query's round, and that no later PUT repeats (journal/one-round-wake.md).
+  HedgePolicy awaited_put_hedge_policy_;
   ByteRateMeter large_get_meter_;
   StoreMonitor monitor_;
   std::atomic<bool> is_checking_reachability_ = false;

@@ -85,6 +85,20 @@ TEST(CachedManifest, ReadWaitsForOneGetAndWriteForOnePut) {
   }
 }
 
+TEST(PendingClaim, LaterReadIsProvedByAnotherGet) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    cluster.GetBucket("us").SetInterceptor([](const InterceptedRequest& request, RequestBehavior&) {
+      if (IsPut(request, "manifests/") && request.bytes->contains("us-0")) SleepFor(3s);
+    });
+    for (int index = 0; index < 3; ++index, SleepFor(1ms))
+      EXPECT_LT(MeasureLatency(cluster, {kCountItems}), kGetLatency);
+    ASSERT_OK(MoveDatabase(cluster, "eu"));
+    ASSERT_OK(cluster.ExecuteSql("eu-0", {kInsertItem}));
+    EXPECT_EQ(CountItems(cluster), 1);
+  });
+}
+
 TEST(CachedManifest, OutdatedEntryGivesNoResultAndNoError) {
   // Each statement fails or gives another result on the cached state.
   const std::vector<std::pair<std::string, int64_t>> cases = {

@@ -44,17 +44,18 @@ Primary::Primary(const NodeContext& node, std::string name, const VersionedManif
       fresh_as_of_(is_takeover_ ? TimePoint::min() : read_time.value_or(TimePoint::min())),
       pipeline_(GetPages(), *stream_, node.options, GetMaxInlineBytes(node, manifest.manifest)),
       snapshots_(node, *this, manifest, *stream_, pipeline_, resumed),
-      is_verified_(read_time.has_value()) {}
+      is_verified_(read_time.has_value()),
+      is_reading_manifest_(!read_time) {}
 
 void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail,
-                             TimePoint latest_time) {
+                             TimePoint latest_time, bool is_awaited) {
   static auto& inline_commit_count =
       RegisterCounter("wakedb_inline_commits_total", "Commits that a claim has stored.");
   const auto send_claim = [&]() -> Status {
     RETURN_IF_ERROR(inherited_tail);
     ASSIGN_OR_RETURN(std::vector<LogRecord> inline_tail, pipeline_.StartClaim(latest_time));
     const size_t commit_count = inline_tail.size();
-    RETURN_IF_ERROR(snapshots_.ClaimEpoch(*inherited_tail, std::move(inline_tail)));
+    RETURN_IF_ERROR(snapshots_.ClaimEpoch(*inherited_tail, std::move(inline_tail), is_awaited));
     inline_commit_count.Increment(commit_count);
     return {};
   };
@@ -87,14 +88,37 @@ void Primary::Activate() {
 }
 
 void Primary::VerifyCachedManifest(std::optional<UniqueId> nonce, TimePoint read_time) {
-  if (nonce != initial_nonce_ && nonce != snapshots_.GetClaimNonce()) {
-    if (pipeline_.TryCancelClaim()) AdvanceState(State::kClosed);
-    return;
-  }
+  if (!FinishManifestRead(nonce, read_time) && pipeline_.TryCancelClaim())
+    AdvanceState(State::kClosed);
+}
+
+bool Primary::FinishManifestRead(std::optional<UniqueId> nonce, TimePoint read_time) {
+  const bool is_match = nonce == initial_nonce_ || nonce == snapshots_.GetClaimNonce();
   const std::lock_guard lock(mutex_);
-  fresh_as_of_ = read_time;
-  is_verified_ = true;
+  if (is_match) {
+    fresh_as_of_ = read_time;
+    is_verified_ = true;
+  }
+  ++manifest_read_count_;
+  is_reading_manifest_ = false;
+  allows_manifest_reads_ = is_match;
   changed_.NotifyAll();
+  return is_match;
+}
+
+bool Primary::WaitForManifestRead(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  if (state_ != State::kClaiming || !allows_manifest_reads_) return false;
+  if (!std::exchange(is_reading_manifest_, true)) {
+    SpawnFiber([self = shared_from_this()] {
+      const TimePoint read_time = GetTime();
+      const Result<UniqueId> nonce = self->snapshots_.ReadStoredNonce();
+      self->FinishManifestRead(nonce ? std::optional(*nonce) : std::nullopt, read_time);
+    });
+  }
+  return changed_.WaitUntil(lock, deadline, [&, start_count = manifest_read_count_] {
+    return state_ != State::kClaiming || manifest_read_count_ != start_count;
+  });
 }
 
 Status Primary::WaitForVerification(TimePoint deadline) {
@@ -185,8 +209,11 @@ bool Primary::TryRetainClaim(const std::function<void()>& end_lease) {
       snapshots_.HasChangedSettings() || !retained_claims_.AcceptsClaim(GetName()))
     return false;
   Result<RetainedClaim> claim = snapshots_.SuspendEpoch(end_lease);
-  if (claim) retained_claims_.AddClaim(*std::move(claim));
-  return claim.has_value();
+  if (!claim) return false;
+  // Once this primary has closed, a wake may have replaced the claim as an abandoned one.
+  const std::lock_guard lock(mutex_);
+  if (state_ != State::kClosed) retained_claims_.AddClaim(*std::move(claim));
+  return true;
 }
 
 void Primary::RunMaintenance() {

@@ -53,8 +53,10 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
 
   // Advances to kActive, or to kClosed if the claim is not confirmed. `inherited_tail` must hold
   // the commits that follow the base of the pages. An error in it fails the claim. The claim is
-  // sent once something waits for it, or at `latest_time`, with the commits until then (C8).
-  void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail, TimePoint latest_time);
+  // sent once something waits for it, or at `latest_time`, with the commits until then (C8). It is
+  // hedged at once if it `is_awaited`.
+  void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail, TimePoint latest_time,
+                      bool is_awaited);
 
   // C9: advances to kActive, or to kClosed if another caller has removed `claim`. Never suspends.
   void ResumeOwnership(const RetainedClaims::ClaimRef& claim);
@@ -120,6 +122,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   Status WaitForProof(TimePoint deadline,
                       const RequestTimes& request = {.arrival_time = GetTime()});
   WallTime GetLeaseExpiry() const { return stream_->GetLeaseExpiry(); }
+  // While the claim of a wake is pending, another GET may give the proof of F2 sooner. Waits for
+  // the running or a new one, or for the claim. Returns false if no such GET is possible.
+  bool WaitForManifestRead(TimePoint deadline);
   // The manifest GET alone proves the confirmed state fresh as of this time (F2).
   TimePoint GetInitialFreshTime() const { return fresh_as_of_; }
 
@@ -167,6 +172,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
 
  private:
   void AdvanceState(State state);
+  // Returns whether `nonce` is that of the first manifest or of the claim.
+  bool FinishManifestRead(std::optional<UniqueId> nonce, TimePoint read_time);
   // Opens the pipeline to the log, once this node is the owner.
   void Activate();
   std::shared_ptr<WriteTransaction> CreateTransaction(bool is_locked);
@@ -221,6 +228,10 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::atomic<bool> is_verified_;
   size_t activity_count_ = 0;
   bool delays_activities_ = false;
+  // Of the GETs for F2, one of which runs at a time. After a failure or a mismatch none follows.
+  size_t manifest_read_count_ = 0;
+  bool is_reading_manifest_;
+  bool allows_manifest_reads_ = !is_takeover_;
   std::vector<std::weak_ptr<PrimaryObserver>> observers_;
   std::list<std::shared_ptr<void>> claim_resources_;
 };

@@ -75,15 +75,14 @@ Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name
 
 Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
                                                         Requester requester, TimePoint deadline,
-                                                        TimePoint arrival_time,
-                                                        bool expects_commit) {
+                                                        TimePoint arrival_time, WakeIntent intent) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto created = std::make_shared<Resolution>();
     const std::shared_ptr<Resolution> resolution = resolutions_.InsertEntry(name, created);
     if (resolution == created) {
-      SpawnFiber([this, name, requester, arrival_time, expects_commit, created] {
+      SpawnFiber([this, name, requester, arrival_time, intent, created] {
         Result<PrimaryLocation> location =
-            RunResolution(name, requester, arrival_time, expects_commit, *created);
+            RunResolution(name, requester, arrival_time, intent, *created);
         resolutions_.EraseEntry(name, created);
         created->location.SetValue(location);
         created->first_location.SetValue(std::move(location));
@@ -104,7 +103,7 @@ Result<PrimaryLocation> PrimaryResolver::ResolvePrimary(const std::string& name,
 }
 
 Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, Requester requester,
-                                                       TimePoint arrival_time, bool expects_commit,
+                                                       TimePoint arrival_time, WakeIntent intent,
                                                        Resolution& resolution) {
   if (const auto suspension = suspensions_.FindEntry(name))
     suspension->completion.WaitForValue(suspension->end_time);
@@ -113,7 +112,7 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
   catalog_.InvalidateLocation(name);
   const RetainedClaims::ClaimRef claim = FindResumableClaim(name);
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester, arrival_time));
-  wake->expects_commit = expects_commit;
+  wake->intent = intent;
   if (const auto stored =
           claim ? primaries_.GetRetainedClaims().FindManifest(*claim) : std::nullopt)
     return ResumeEpoch(claim, *stored, wake);
@@ -372,9 +371,11 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
                                 primaries_.GetRetainedClaims(), read_time);
   primaries_.AddPrimary(primary);
   const TimePoint claim_time =
-      wake->expects_commit && !owner ? GetTime() + kMaxClaimDelay : TimePoint::min();
+      wake->intent == WakeIntent::kCommit && !owner ? GetTime() + kMaxClaimDelay : TimePoint::min();
+  const bool is_awaited = wake->intent != WakeIntent::kRead && !owner;
   // A wake has no tail, so only a takeover copies the manifest.
-  SpawnFiber([this, primary, deadline, claim_time, lease_expiry_time = recovered.lease_expiry_time,
+  SpawnFiber([this, primary, deadline, claim_time, is_awaited,
+              lease_expiry_time = recovered.lease_expiry_time,
               previous = owner ? std::optional(manifest) : std::nullopt,
               tail_permit = std::move(recovered.tail_permit)]() mutable {
     Result<std::optional<LayerId>> inherited_tail;
@@ -385,7 +386,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     SleepUntil(start_time);  // T4
     // On such a store, the claim of an old manifest would replace a lost one (C7).
     if (!allows_unverified_claims_) std::ignore = primary->WaitForVerification(kNoDeadline);
-    primary->ClaimOwnership(inherited_tail, claim_time);
+    primary->ClaimOwnership(inherited_tail, claim_time, is_awaited);
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });
   return PrimaryLocation{.local_primary = std::move(primary)};

@@ -22,6 +22,13 @@ struct PrimaryLocation {
   bool is_hint = false;
 };
 
+// What the query that starts a wake needs from the claim.
+enum class WakeIntent : uint8_t {
+  kRead,         // Nothing (F2).
+  kTransaction,  // Its confirmation.
+  kCommit,       // Also that it waits for the query's commit, and stores it (C8).
+};
+
 using ManifestHandler = std::function<void(const std::string& name, const Manifest& manifest)>;
 
 // Finds a database's primary from its manifest, and wakes or takes it over. Thread-safe.
@@ -43,11 +50,11 @@ class PrimaryResolver {
 
   // Reads the manifest, and wakes or takes over the database if it belongs in this region and has
   // no live owner. Concurrent calls share one attempt, which outlives them. The wait for admission
-  // counts from the `arrival_time` of the query that starts the attempt. If that `expects_commit`,
-  // the claim waits for it (C8). Only a query can get a primary that is not verified yet (C7).
+  // counts from the `arrival_time` of the query that starts the attempt. Only a query can get a
+  // primary that is not verified yet (C7).
   Result<PrimaryLocation> ResolvePrimary(const std::string& name, Requester requester,
                                          TimePoint deadline, TimePoint arrival_time = GetTime(),
-                                         bool expects_commit = false);
+                                         WakeIntent intent = WakeIntent::kRead);
 
   // Finds out whether a claim may precede the verification of its manifest (C7). It repeats its
   // request until the store answers.
@@ -95,14 +102,14 @@ class PrimaryResolver {
   struct WakePreparation {
     TimePoint arrival_time;
     bool needs_admission = false;
-    bool expects_commit = false;
+    WakeIntent intent = WakeIntent::kRead;
     std::shared_ptr<WakePacks> packs;
     // Null unless admission was requested before the manifest was read.
     std::shared_ptr<Future<Status>> admission;
   };
 
   Result<PrimaryLocation> RunResolution(const std::string& name, Requester requester,
-                                        TimePoint arrival_time, bool expects_commit,
+                                        TimePoint arrival_time, WakeIntent intent,
                                         Resolution& resolution);
   ManifestLookup LookUpManifest(const std::string& name, Requester requester);
   // Removes the name's cached manifest, and returns it if this node could claim it.

@@ -66,10 +66,13 @@ Status ResultValidator::WaitUntilResultsAreValid() {
     RETURN_IF_ERROR(pipeline.WaitForConfirmation(lsn, start_time + options_.commit_timeout));
     commit_wait_time_ += GetTime() - start_time;
   }
-  // The GET that verifies a cached manifest also proves a read fresh (C7, F2).
-  if (query_.envelope.is_stateless_read)
-    RETURN_IF_ERROR(primary_.WaitForVerification(wait_budget_.GetDeadline()));
-  if (!TryProveFreshness()) RETURN_IF_ERROR(WaitForProof());
+  // No proof exists before a cached manifest is verified (C7).
+  if (TryProveFreshness()) return {};
+  const TimePoint deadline = wait_budget_.GetDeadline();
+  while (query_.envelope.is_stateless_read && primary_.WaitForManifestRead(deadline)) {
+    if (TryProveFreshness()) return {};
+  }
+  if (!TryProveFreshness()) RETURN_IF_ERROR(primary_.WaitForProof(deadline, query_.GetTimes()));
   is_fresh_ = true;
   return {};
 }

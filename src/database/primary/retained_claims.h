@@ -49,7 +49,7 @@ class RetainedClaims {
 
   // Whether a database that goes to sleep now should keep its claim.
   bool AcceptsClaim(const std::string& name);
-  // The wake of the database has removed any earlier claim.
+  // Its primary must still be open, and the wake of that has removed any earlier claim.
   void AddClaim(RetainedClaim claim);
   // Null if there is none.
   ClaimRef FindClaim(const std::string& name);

@@ -40,7 +40,7 @@ SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& data
       stored_(std::move(manifest)) {}
 
 Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail,
-                                  std::vector<LogRecord> inline_tail) {
+                                  std::vector<LogRecord> inline_tail, bool is_awaited) {
   const std::lock_guard lock(mutex_);
   const NodeInfo& local_node = node_.GetLocalNode();
   VersionedManifest claim = stored_;
@@ -52,9 +52,10 @@ Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail,
   claim.manifest.inline_tail = std::move(inline_tail);
   UpdateUsage(claim.manifest);
   const TimePoint start_time = GetTime();
+  const StoreContext context{.deadline = start_time + node_.options.request_timeout,
+                             .round_request_count = is_awaited};
   Result<VersionedManifest> current =
-      SwapManifest(store_, database_.GetName(), claim, {start_time + node_.options.request_timeout},
-                   claim_nonce_);
+      SwapManifest(store_, database_.GetName(), claim, context, claim_nonce_);
   if (!current && !current.HasError(ErrorCode::kPreconditionFailed) &&
       !claim.manifest.inline_tail.empty())
     current = ResolveClaim(claim, start_time + node_.options.commit_timeout);
@@ -89,6 +90,13 @@ Result<VersionedManifest> SnapshotWriter::ResolveClaim(const VersionedManifest& 
                      name);
   }
   return MakeError(ErrorCode::kOutcomeUnknown, "the claim of database {} is unconfirmed", name);
+}
+
+Result<UniqueId> SnapshotWriter::ReadStoredNonce() const {
+  ASSIGN_OR_RETURN(
+      const VersionedManifest stored,
+      ReadManifest(store_, database_.GetName(), {GetTime() + node_.options.request_timeout}));
+  return stored.manifest.nonce;
 }
 
 Status SnapshotWriter::FlushTail() {

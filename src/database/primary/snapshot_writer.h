@@ -30,7 +30,10 @@ class SnapshotWriter {
   // kPreconditionFailed means that the claim never takes effect. After any other error, a later
   // wake may find and replace it (C4).
   Status ClaimEpoch(const std::optional<LayerId>& inherited_tail,
-                    std::vector<LogRecord> inline_tail);
+                    std::vector<LogRecord> inline_tail, bool is_awaited);
+
+  // Returns the nonce of the manifest that the store has now. It does not wait for the claim.
+  Result<UniqueId> ReadStoredNonce() const;
 
   // Puts every confirmed commit into the manifest's snapshot.
   Status FlushTail();

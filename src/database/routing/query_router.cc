@@ -70,6 +70,11 @@ void StartBindingRefresh(const NodeContext& node, const NodeInfo& target, Unique
   });
 }
 
+WakeIntent GetWakeIntent(const ActiveQuery& query) {
+  if (query.envelope.is_stateless_read) return WakeIntent::kRead;
+  return CommitsWrite(query.request.program) ? WakeIntent::kCommit : WakeIntent::kTransaction;
+}
+
 void AddRoutingRounds(const ActiveQuery& query, QueryTiming& timing) {
   timing.store_round_count += query.routing_rounds.store_count;
   timing.cross_region_round_count += query.routing_rounds.cross_region_count;
@@ -425,8 +430,7 @@ Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
   const bool is_unrouted = query.envelope.route.may_use_hint;
   Result<PrimaryLocation> location =
       resolver_.ResolvePrimary(name, is_unrouted ? kUnroutedQuery : kQuery, query.deadline,
-                               is_unrouted ? query.arrival_time : start_time,
-                               !query.IsIdempotent() && CommitsWrite(query.request.program));
+                               is_unrouted ? query.arrival_time : start_time, GetWakeIntent(query));
   if (location) query.routing_rounds += location->manifest_rounds;
   if (location && location->local_primary) {
     const WorkScope scope(WorkClass::kWake);

@@ -101,10 +101,19 @@ class WakeExperiment {
       failure_count_ += !is_ok;
       const double latency_ms = ToMilliseconds(GetTime() - time);
       latencies_ms_[kind].push_back(latency_ms);
+      if (choice >= 8) LoadPage(index, time);
       if (scenario_.event != "none" && choice != 2)
         latencies_ms_[time < start_time_ + kWindowDuration ? "first 30 s" : "later"].push_back(
             latency_ms);
     }
+  }
+
+  // Four more serial reads follow the first.
+  void LoadPage(size_t index, TimePoint start_time) {
+    TestCluster::Client client(cluster_, "us-0", std::to_string(index));
+    for (int read_index = 0; read_index < 4; ++read_index)
+      failure_count_ += !client.ExecuteSql({kCountItems});
+    latencies_ms_["page load"].push_back(ToMilliseconds(GetTime() - start_time));
   }
 
   TestCluster& cluster_;
