@@ -235,6 +235,26 @@ TEST(Takeover, PausedOwnerLosesNothingAndServesNothingStale) {
   }
 }
 
+// After the longer idle time, the owner resumes a retained claim (C9).
+TEST(Takeover, PausedOwnerReturnsNoErrorOfItsOutdatedState) {
+  TestClusterOptions options;
+  options.database.sql.fault_functions = true;
+  for (const Duration idle_time : {0s, 40s}) {
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+      const std::string sql = "SELECT iif(count(*) = 0, fault_read(-1), count(*)) FROM items";
+      EXPECT_ERROR(cluster.ExecuteSql(owner, {sql}), ErrorCode::kInternal);
+      SleepFor(idle_time);
+      cluster.GetProcess(owner).SetPaused(true);
+      SleepFor(8s);
+      ASSERT_OK(cluster.ExecuteSql(cluster.GetOtherNodeId(owner), {kInsertItem}));
+      cluster.GetProcess(owner).SetPaused(false);
+      ASSERT_OK_AND_ASSIGN(const QueryResult result, cluster.ExecuteSql(owner, {sql}));
+      EXPECT_EQ(result.GetInteger(), 1);
+    });
+  }
+}
+
 // UnknownClaim.* has the claims that store a commit.
 TEST(Takeover, ClaimThatLandsAfterItsTimeoutIsReplaced) {
   RunWithCluster({.database = {.max_inline_tail_bytes = 0}}, [](TestCluster& cluster) {

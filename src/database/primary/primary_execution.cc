@@ -43,10 +43,8 @@ class PrimaryExecution {
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
     if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(validator_.ConfirmOwnership());
     // A statement can exceed a limit, or stop SQLite, because of what it has read.
-    if (executed.HasError(ErrorCode::kLimitExceeded) || executed.HasError(ErrorCode::kInternal)) {
-      if (validator_.HasSeenUnconfirmedState())
-        RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
-    }
+    if (executed.HasError(ErrorCode::kLimitExceeded) || executed.HasError(ErrorCode::kInternal))
+      RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
     RETURN_IF_ERROR(executed);
     driver_.CheckOnConfirmedState(context, has_streamed_);
     RETURN_IF_ERROR(validator_.WaitUntilResultsAreValid());
