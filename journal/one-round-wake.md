@@ -44,6 +44,28 @@ That is the cost of C9: a sleeping database of a failed node waits for the takeo
 A node that has not used the closed stream for 2 minutes seals it and waits again. A drain releases 128 claims at a time, so by estimate the limit of 20,000 takes 7 s.
 A pause that both of a node's clocks miss can now also give a stale read of a sleeping database, as it can of an awake one.
 
+## The claim's tail
+
+With the three designs, the p99 was the claim's one PUT, for first writes and for the second request of a page load. Two changes followed:
+
+- A claim that a write or transaction waits for is hedged at once. Unlike a log slot, no later PUT repeats it. That costs one PUT for each such wake. Hedging every claim would cost $7.50 an hour at 417 wakes/s.
+- A later read that finds the claim pending sends another GET of the manifest (F2), and takes whichever proof comes first. One such GET runs at a time.
+
+In the experiment without retained claims, writes went from 40 / 140 to 35 / 116. The real runs are `SIZE=200MB bench/run wake-storm --cached --rate 208 --count 5000` on `shop`, from manifests without an owner:
+one node on 4 cores of a busy 32-core machine, one run each. The first row is 8a7a1184 with both settings off, and the last is the work before 9675b1bf, which hedged only claims with a commit.
+
+| p50 / p99 ms | Lookup (W1) | Page load (W4) | Write (W5) | All | GETs, PUTs per wake |
+|---|---|---|---|---|---|
+| Neither C7 nor C8 | 27 / 259 | 76 / 885 | 125 / 376 | 35 / 376 | 2.8, 1.2 |
+| The same, in each of its first four windows of 5 s | 24–26 / 71–83 | 70–77 / 178–216 | 119–127 / 207–233 | 31–35 / 179–185 | |
+| C7 and C8 (8a7a1184) | 22 / 61 | 52 / 148 | 48 / 157 | 25 / 107 | 2.4, 1.1 |
+| With the hedge and further GETs | 22 / 60 | 49 / 126 | 47 / 126 | 26 / 98 | 2.8, 1.2 |
+
+The first run had disk errors and misses, and a last window far slower than the others, so its second row is the fair one. The hedge changes only W5, and the further GETs only W4.
+The roofline is one hedged GET for a read, 20 / 56, and one hedged PUT for a write, 35 / 116. The profile applies a PUT at a uniformly random moment before its reply, which may flatter hedges of a CAS.
+
+An interactive first transaction still takes two PUTs. Its statements could be proved by F2 and its commit stored by the claim, but a refused claim would then end a transaction that the client has seen. That was not built.
+
 ## Choice
 
 All three are on. C7 and C8 cost no further request unless the cached manifest is outdated. C9 makes the median read free of store requests and saves two thirds of the manifest PUTs,
@@ -66,4 +88,5 @@ The earlier `ownership_timeout` kept the whole primary, 256 KiB and its cached p
 - The first version lost a write. After an outdated manifest, the same resolution opened a second primary while the closed first one was still in the table, and the insertion did nothing.
   The next wake took the unlisted epoch for an abandoned claim. The model has no table, and 900 simulation seeds missed it: with free CPU, the retry always starts a third primary before the second can commit.
   The upgrade test found it by deleting and recreating a name. `AddPrimary()` now checks its insertion, which turns the whole kind into a crash that the simulation reaches.
+- A review found that a primary could close between its flush and the recording of its claim, so that a wake replaced the claim first. The record is now added only while the primary is open.
 - Thirteen tests and scripts assumed that a database's first write is in the log. They now turn inline tails off or read first, and the inline case has tests of its own.
