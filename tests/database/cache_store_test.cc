@@ -41,9 +41,6 @@ TEST(CacheStore, AReturningDatabaseIsCopiedAndSurvivesItsNode) {
     FillByMisses(items);
     const DatabaseStatus status = cluster.InspectDatabase("us-0");
     EXPECT_EQ(status.cached_bytes, status.layer_bytes);
-    items.CheckRows("us-0");
-    EXPECT_EQ(items.layer_get_count + items.pack_get_count, 0);
-    items.Sleep("us-0");
     const std::vector<std::string> node_ids = items.RankNodes();
     cluster.KillNode(node_ids[0]);
     SleepFor(5s);

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kErasureTimeout = 1min;
 
+// Only `near_` can be near.
 class SourceChain final : public BlockSource {
  public:
   SourceChain(std::shared_ptr<BlockSource> near, std::shared_ptr<BlockSource> far)
@@ -22,7 +23,7 @@ class SourceChain final : public BlockSource {
     far_->BeginVisit(far_visit);
   }
   void WaitForLookup() override { near_->WaitForLookup(); }
-  bool IsNear() override { return near_->IsNear() || far_->IsNear(); }
+  bool IsNear() override { return near_->IsNear(); }
   bool ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range, SourceReadKind kind,
                  BytesAcceptor accept_bytes) override {
     return near_->ReadLayer(layer, fingerprint, range, kind, accept_bytes) ||
@@ -88,9 +89,7 @@ uint64_t CacheService::CountCachedBytes(const std::string& name, const Manifest&
       .value_or(0);
 }
 
-Status CacheService::EraseDatabase(const std::string& name, DatabaseId database_id, bool is_purge,
-                                   TimePoint deadline) {
-  histories_.EraseHint(name);
+Status CacheService::EraseDatabase(DatabaseId database_id, bool is_purge, TimePoint deadline) {
   if (store_) store_->CancelUpdates(database_id);
   fills_.CancelFills(database_id);
   const auto outcome = std::make_shared<Future<Status>>();
@@ -158,15 +157,7 @@ Result<std::string> CacheService::HandleRequest(const CachePolicyNotice& notice)
       replicator_.OpenDatabase(notice.name, manifest);
     if (is_pinned && !manifest.owner && node_.options.wake_from_cached_manifest)
       node_.storage.GetManifestCache().StoreManifest(notice.name, stored);  // C7
-    if (store_ && is_pinned) {
-      const auto record_copy = [this, notice](const CacheDirectoryObject* directory) {
-        if (directory == nullptr || directory->layers.empty()) return;
-        histories_.StoreHint(notice.name, {.database_id = notice.database_id,
-                                           .complete_time = directory->write_time});
-      };
-      store_->QueueUpdate(
-          {.name = notice.name, .database_id = notice.database_id, .handle_result = record_copy});
-    }
+    if (store_ && is_pinned) store_->QueueUpdate({notice.name, notice.database_id});
     return Status();
   };
   if (disk || store_)

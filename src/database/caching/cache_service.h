@@ -23,8 +23,7 @@ class CacheService {
 
   // Removes it from this node's disk and from `cache_store`, which continues after a failure at
   // `deadline`. See DiskCache::PurgeDatabase() for `is_purge`.
-  Status EraseDatabase(const std::string& name, DatabaseId database_id, bool is_purge,
-                       TimePoint deadline);
+  Status EraseDatabase(DatabaseId database_id, bool is_purge, TimePoint deadline);
 
  private:
   std::shared_ptr<BlockSource> CreateSource(const std::string& name);

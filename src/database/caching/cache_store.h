@@ -35,12 +35,6 @@ class CacheStore {
   SourceHealth& GetHealth() { return health_; }
   // Whether a database in use needs an update so that it does not expire.
   bool NeedsRenewal(const CacheDirectoryObject& directory) const;
-  // Whether no sweep should have removed the database of a directory with this time.
-  bool IsUnexpired(WallTime write_time) const {
-    return GetWallTime() -
-               std::chrono::floor<WallTime::duration>(node_.options.storage.cache_store_expiry) <
-           write_time;
-  }
 
   // Returns false if the queue is full, or already has the database. Never suspends.
   bool QueueUpdate(Update update);

@@ -23,29 +23,17 @@ class CacheStoreSource final : public BlockSource,
                                public std::enable_shared_from_this<CacheStoreSource> {
  public:
   CacheStoreSource(CacheStore& store, HintCache<MissHistory>& histories, std::string name)
-      : store_(store),
-        histories_(histories),
-        name_(std::move(name)),
-        history_(histories.FindHint(name_).value_or(MissHistory())) {}
+      : store_(store), histories_(histories), name_(std::move(name)) {}
 
   ~CacheStoreSource() override {
     if (has_new_misses_) histories_.StoreHint(name_, history_);
   }
 
   void BeginVisit(const Visit& visit) override {
-    const std::lock_guard lock(mutex_);
-    if (visit.policy == DatabaseCachePolicy::kNever || history_.database_id != visit.database_id)
-      history_ = {};
     if (visit.policy == DatabaseCachePolicy::kNever) return;
+    const std::lock_guard lock(mutex_);
     visit_ = visit;
     if (!visit.is_local) StartLookup();
-  }
-
-  // A few more rounds of the bucket take less time and CPU than the wake packs of the store.
-  bool IsNear() override {
-    const std::lock_guard lock(mutex_);
-    return history_.complete_time && store_.IsUnexpired(*history_.complete_time) &&
-           store_.GetHealth().IsHealthy();
   }
 
   bool ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range, SourceReadKind kind,
@@ -93,10 +81,12 @@ class CacheStoreSource final : public BlockSource,
   void StartLookup() {
     directory_deadline_ = GetTime() + kDirectoryWait;
     const WallTime now = GetWallTime();
+    history_ = histories_.FindHint(name_).value_or(MissHistory());
     if (history_.database_id != visit_->database_id || history_.first_use_time > now) {
       history_ = {visit_->database_id, now};
       histories_.StoreHint(name_, history_);
     }
+    SetDirectory({});
     if (!store_.GetHealth().AdmitRequest()) return;
     is_reading_directory_ = true;
     SpawnFiber([self = shared_from_this(), id = visit_->database_id] { self->ReadDirectory(id); });
@@ -115,10 +105,8 @@ class CacheStoreSource final : public BlockSource,
         missing_request_count_ += CountCopyRequests(layer);
       }
     }
-    const bool is_complete = IsNearlyComplete(stored_bytes, total_bytes);
-    history_.complete_time = is_complete ? std::optional(directory_.write_time) : std::nullopt;
-    histories_.StoreHint(name_, history_);
-    is_kept_whole_ = visit_->policy == DatabaseCachePolicy::kAlways || is_complete;
+    is_kept_whole_ = visit_->policy == DatabaseCachePolicy::kAlways ||
+                     IsNearlyComplete(stored_bytes, total_bytes);
   }
 
   // The misses of this awake period are known for each layer, and the earlier ones only for the

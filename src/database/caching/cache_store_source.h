@@ -12,8 +12,6 @@ struct MissHistory {
   DatabaseId database_id;
   WallTime first_use_time;
   DecayedCount misses;
-  // The `write_time` of the last directory, if that had nearly all layers.
-  std::optional<WallTime> complete_time;
 };
 
 // Reads a database from `cache_store`, and has the layers copied there that its misses justify.

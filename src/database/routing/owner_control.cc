@@ -470,7 +470,7 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     if (replica && replica->GetId() == request.database_id) replica->Close();
     node_.storage.GetManifestCache().DropManifest(name);
     node_.storage.DropCachedData(request.database_id);
-    RETURN_IF_ERROR(caches_.EraseDatabase(name, request.database_id, /*is_purge=*/true,
+    RETURN_IF_ERROR(caches_.EraseDatabase(request.database_id, /*is_purge=*/true,
                                           GetTime() + kCacheErasureTimeout));
     return std::string();
   }
@@ -482,13 +482,12 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     router_.InvalidateRoute(name);
     catalog_.InvalidateLocation(name);
     if (request.includes_disks) {
-      node_.storage.GetManifestCache().DropManifest(name);
-      RETURN_IF_ERROR(caches_.EraseDatabase(name, request.database_id, /*is_purge=*/false,
+      RETURN_IF_ERROR(caches_.EraseDatabase(request.database_id, /*is_purge=*/false,
                                             GetTime() + kCacheErasureTimeout));
     } else if (request.notice && request.notice->deleted_database_id) {
       // A deletion does not wait for a cache.
       std::ignore =
-          caches_.EraseDatabase(name, request.database_id, /*is_purge=*/false, TimePoint::min());
+          caches_.EraseDatabase(request.database_id, /*is_purge=*/false, TimePoint::min());
     }
   } else {
     RETURN_IF_ERROR(ControlPrimary(request, stop_token));

@@ -41,7 +41,7 @@ class BlockSource {
   virtual void BeginVisit(const Visit& visit) = 0;
   // Suspends for a few milliseconds at most, until IsNear() is known.
   virtual void WaitForLookup() {}
-  // Whether it has nearly all layers, so that wake packs would only cost time. It can be a guess.
+  // Whether kInline reads will find nearly all layers. Before BeginVisit() that is a guess.
   virtual bool IsNear() { return false; }
   // Calls `accept_bytes` if the source has the range, and returns whether that succeeded.
   virtual bool ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range,
