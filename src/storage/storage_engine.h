@@ -70,7 +70,7 @@ struct StorageOptions {
   bool replicate_disk_cache = true;
   // A low-latency bucket for disposable copies of layers. It shortens a miss from about 27 to 4 ms,
   // and survives the loss of a node. Off because it needs a bucket of its own, and disks are faster
-  // and cheaper. Set it where nodes have no local SSD (journal/cache-store.md).
+  // and take less CPU. Set it where nodes have no local SSD (journal/cache-store.md).
   std::shared_ptr<ObjectStore> cache_store;
   // A database that is unused for this long is removed from it.
   Duration cache_store_expiry = 48h;
