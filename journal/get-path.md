@@ -116,3 +116,29 @@ A preloaded `getaddrinfo` stalled one lookup of the store's name per 10 s for 5 
 
 `regions --count 1500 --databases 16` on 200 MB, two runs: the remote p99 is 174 and 175 ms above W1's, against the target of 180, and the p99 after a move is 0.93 and 1.00 times W1's.
 That path did not change, and [runs on 2 GB](regions.md) gave 181 to 193. One local GET of 26 ms leaves a margin smaller than the error of a p99.
+
+## A later profile
+
+Shares of a node's samples at `f8d5241`, on AMD EPYC cores of family 25. The storms ran at 208 wakes/s on saturated machines, so they sent few hedges.
+
+| Work | `uuid` storm, 14.5 ms | `shop` storm, 5.8 ms | `misses`, 354 µs per read |
+|---|---|---|---|
+| By the byte: AES-GCM, `recv`, copies, checksums | 21% | 22% | 6% |
+| `send`, which on loopback includes the receiver's TCP | 6% | 8% | 15% |
+| The rest of OpenSSL, with handshakes | 7% | 6% | 8% |
+| HTTP client, signer, scheduler and fetch queue | 9% | 9% | 13% |
+| Page faults | 7% | 2% | 0% |
+| zstd | 10% | 7% | 5% |
+| Passes: finding and decoding pages and outlines | 8% | 6% | 0% |
+| Passes: clones, and the rest of the host's work | 7% | 5% | 0% |
+
+**A GET still costs about 110 µs, against 43 for a minimal client in a closed loop.** No function of our client exceeds 1%, so we found nothing to remove short of replacing OpenSSL's record layer.
+
+| Idea | Finding |
+|---|---|
+| Prefer AES-128 to AES-256 | 3.9 against 3.6 GB/s, so 0.6% of a wake. Not adopted. OpenSSL did not use these cores' VAES instructions. |
+| Our own record layer, which decrypts into the body | It would save an estimated 5%, and make us the owners of cryptographic code. Not built. |
+| Encrypt a large write from the caller's buffer | Copies were 22% of the local store's samples. Two of them are gone, but its CPU time per `uuid` wake stayed within the noise: 11.6 ms before, 11.2 to 11.9 after. |
+
+Warm reads of that commit seemed up to a third slower than those of `f749712`. But `bench/run` preallocates no memory for a `NODE_BINARY`, and one build varies by 20% between runs. With equal settings on one core, it served 33,200
+and 34,700 reads/s against 31,300 and 37,300. The request handler's share of the samples rose from 24 to 26%.

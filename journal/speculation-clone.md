@@ -67,7 +67,7 @@ And a thread's retained memory grew to its largest clone, up to 1 MiB more. Mean
 |---|---|---|
 | None | 876 | 2.6%; 0.4% |
 | Reuse evicted pages, and retain at most 256 KiB beyond the original | 449 | 1.4%; **1.6%** |
-| **Reuse them, grow the clone's page cache to 32 KiB instead of 192, and prefer a new memory to one that differs by 256 KiB** | 407, measured with 192 KiB | |
+| **Reuse them, grow the clone's page cache to 32 KiB instead of 192, and prefer a new memory to one that differs by 256 KiB** | 407, measured with 192 KiB | 1.4%; 0.6% |
 
 The second row gained nothing: clones outgrew that limit, and each shrinking interrupted the other threads. The passes' own cost did not rise with the smaller cache (80,260 and 80,147 units per wake).
 

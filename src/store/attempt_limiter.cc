@@ -142,14 +142,15 @@ bool AttemptLimiter::TryChargeRetry() {
   return true;
 }
 
-bool AttemptLimiter::WasRecentlyCongested(size_t partition_index, bool includes_workers) {
+Congestion AttemptLimiter::GetRecentCongestion(size_t partition_index) {
   const TimePoint now = GetTime();
   const std::lock_guard lock(mutex_);
-  return (
-      window_.WasRecentlyCongested(now) ||
-      (includes_workers && (window_.WereWorkersSaturated(now) || GetRuntime().HasWakeBacklog())) ||
-      bucket_pool_.WasRecentlyOverrun(now) ||
-      partition_pools_[partition_index].WasRecentlyOverrun(now));
+  if (bucket_pool_.WasRecentlyOverrun(now) ||
+      partition_pools_[partition_index].WasRecentlyOverrun(now))
+    return Congestion::kThrottling;
+  if (window_.WasRecentlyCongested(now)) return Congestion::kLink;
+  return window_.WereWorkersSaturated(now) || GetRuntime().HasWakeBacklog() ? Congestion::kWorkers
+                                                                            : Congestion::kNone;
 }
 
 bool AttemptLimiter::IsOverloaded() {

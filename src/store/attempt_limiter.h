@@ -13,6 +13,8 @@
 
 namespace wakedb {
 
+enum class Congestion : uint8_t { kNone, kWorkers, kLink, kThrottling };
+
 struct AttemptPermit {
   StorePriority priority;
   uint64_t tenant;
@@ -52,9 +54,8 @@ class AttemptLimiter {
 
   // Returns false if retries have exceeded their share of the answered attempts.
   bool TryChargeRetry();
-  // Whether the link, the bucket or the partition was recently overloaded, or the workers if
-  // `includes_workers`.
-  bool WasRecentlyCongested(size_t partition_index, bool includes_workers);
+  // The most severe kind that has recently affected requests to this partition.
+  Congestion GetRecentCongestion(size_t partition_index);
   // As in ObjectStore.
   bool IsOverloaded();
 

@@ -27,7 +27,7 @@ constexpr size_t kSamplesPerUpdate = 16;
 constexpr double kBudgetMargin = 1.2;
 // The budget accumulates over at most this many requests.
 constexpr double kBudgetWindow = 256;
-// A round of one GET has one more immediate hedge for each earlier round, within these bounds.
+// A round of one GET has two more immediate hedges for each earlier round, within these bounds.
 constexpr size_t kMinImmediateCount = 2;
 constexpr size_t kMaxImmediateCount = 8;
 // The count at which a further attempt gains the same time in rounds of every width.
@@ -77,7 +77,7 @@ std::array<std::vector<double>, kHedgeScheduleCount> BuildSchedules(
 
 size_t CountRepeatedHedges(size_t request_count, size_t previous_round_count) {
   if (request_count == 0) return 0;
-  const size_t count = std::min(kMinImmediateCount + previous_round_count, kMaxImmediateCount);
+  const size_t count = std::min(kMinImmediateCount + 2 * previous_round_count, kMaxImmediateCount);
   return std::max(1L, std::lround(count * std::pow(request_count, kRoundWidthExponent))) - 1;
 }
 

@@ -27,7 +27,7 @@ struct StoreRequestPlan {
   // Null if the operation must not be hedged.
   HedgePolicy* hedge_policy = nullptr;
   HedgeSchedule hedge_schedule = HedgeSchedule::kEarly;
-  // Applies while nothing is congested.
+  // As in HedgePolicy::PlanHedges(), while nothing is congested.
   size_t repeated_hedge_count = 0;
   // For a GET: a result of this size cancels the other attempts.
   size_t min_cancelled_bytes = SIZE_MAX;
@@ -75,6 +75,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr double kMinBytesPerSecond = 5e6;
   static constexpr Duration kMinHedgePostponement = 5ms;
   static constexpr Duration kMinRefusedHedgeDelay = 100ms;
+  // Requests with this many repeated hedges are few and small, and decide the slowest wakes. They
+  // keep half of them while the workers or the link are busy.
+  static constexpr size_t kMinRetainedRepeatCount = 3;
   // A GET of this size is hedged by the time to its first byte, and stores only one body at a time.
   static constexpr uint64_t kMinLargeBodyBytes = 128 * kKiB;
 
@@ -117,25 +120,21 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   HedgeDelays PlanHedges(const AttemptPermit& permit) const {
     if (!plan_.hedge_policy) return {};
-    const auto is_congested = [&](bool includes_workers) {
-      return !IsCommit() &&
-             plan_.limiter->WasRecentlyCongested(permit.partition_index, includes_workers);
-    };
     const auto plan_hedges = [&](HedgeSchedule schedule, size_t repeat_count = 0) {
       return plan_.hedge_policy->PlanHedges(plan_.size_bytes, schedule, repeat_count);
     };
-    if (!is_congested(/*includes_workers=*/true))
-      return plan_hedges(plan_.hedge_schedule, plan_.repeated_hedge_count);
-    if (is_congested(/*includes_workers=*/false)) {
-      HedgeDelays delays = plan_hedges(HedgeSchedule::kCongested);
-      // Duplicates of large bodies are what fills a link, so only their stalls are hedged.
-      for (Duration& delay : delays) delay *= IsLargeGet() ? 2 : 1;
-      return delays;
-    }
-    // Only the workers are saturated.
-    if (plan_.context.is_in_wide_round || IsLargeGet())
-      return plan_hedges(HedgeSchedule::kCongested);
-    return plan_hedges(plan_.hedge_schedule);
+    using enum Congestion;
+    const Congestion congestion =
+        IsCommit() ? kNone : plan_.limiter->GetRecentCongestion(permit.partition_index);
+    if (congestion == kNone) return plan_hedges(plan_.hedge_schedule, plan_.repeated_hedge_count);
+    if (congestion != kThrottling && plan_.repeated_hedge_count >= kMinRetainedRepeatCount)
+      return plan_hedges(plan_.hedge_schedule, plan_.repeated_hedge_count / 2);
+    if (congestion == kWorkers && !plan_.context.is_in_wide_round && !IsLargeGet())
+      return plan_hedges(plan_.hedge_schedule);
+    HedgeDelays delays = plan_hedges(HedgeSchedule::kCongested);
+    // Duplicates of large bodies are what fills a link, so only their stalls are hedged.
+    for (Duration& delay : delays) delay *= congestion != kWorkers && IsLargeGet() ? 2 : 1;
+    return delays;
   }
 
   // Sends one attempt, its hedges and its probes.

@@ -68,7 +68,7 @@ class ScheduledStore final : public ObjectStore,
                                  const StoreContext& context) override {
     const HedgeSchedule hedge_schedule = SelectHedgeSchedule(range, context);
     const size_t repeated_hedge_count =
-        range && range->size <= kMaxRepeatedGetBytes
+        hedge_schedule == HedgeSchedule::kCostly && range && range->size <= kMaxRepeatedGetBytes
             ? CountRepeatedHedges(context.round_request_count, context.previous_round_count)
             : 0;
     Result<StoredObject> object =

@@ -186,7 +186,7 @@ double MeasureAttemptsPerGet(std::string_view profile, StoreContext context,
 }
 
 TEST(HedgingTest, NarrowAndLateRoundsSendMoreAttempts) {
-  const std::tuple<uint16_t, uint8_t, double> cases[] = {{1, 0, 3},   {20, 0, 2}, {1, 3, 6},
+  const std::tuple<uint16_t, uint8_t, double> cases[] = {{1, 0, 3},   {20, 0, 2}, {1, 2, 7},
                                                          {1, 200, 9}, {20, 6, 3}, {500, 200, 2}};
   for (const auto& [request_count, previous_count, expected_count] : cases) {
     EXPECT_NEAR(MeasureAttemptsPerGet("s3", {.round_request_count = request_count,
@@ -203,6 +203,35 @@ TEST(HedgingTest, ImmediateHedgeIsRepeatedOnlyWhereItPays) {
   EXPECT_LT(MeasureAttemptsPerGet("express", context), 1.5);
   context.is_steady_state = true;
   EXPECT_NEAR(MeasureAttemptsPerGet("s3", context), 1.1, 0.075);
+}
+
+TEST(HedgingTest, OnlyNarrowLateRoundsKeepImmediateHedgesOnACongestedLink) {
+  for (const uint8_t previous_count : {0, 3}) {
+    RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
+      constexpr size_t kReaderCount = 32;
+      constexpr size_t kGetCount = 10 * kReaderCount;
+      ASSERT_OK(PutText(store, "key", "value"));
+      const auto measure_attempts_per_get = [&](Duration latency) {
+        // It falls, so that no attempt reaches a quantile of the earlier ones.
+        bucket.SetInterceptor([=](const InterceptedRequest&, RequestBehavior& behavior) mutable {
+          behavior = {latency -= 2us};
+        });
+        const double initial_count = bucket.GetStatistics().get_count;
+        EXPECT_OK(RunConcurrently(kGetCount, kReaderCount, [&](size_t) -> Status {
+          RETURN_IF_ERROR(store.GetObject("key", ByteRange{0, 1},
+                                          {.deadline = GetTime() + 60s,
+                                           .round_request_count = 1,
+                                           .previous_round_count = previous_count}));
+          return {};
+        }));
+        SleepFor(latency);  // The losing attempts finish.
+        return (bucket.GetStatistics().get_count - initial_count) / kGetCount;
+      };
+      // The doubled latency counts as congestion from the end of its first measurement.
+      for (const Duration latency : {25ms, 55ms}) measure_attempts_per_get(latency);
+      EXPECT_NEAR(measure_attempts_per_get(52ms), previous_count == 0 ? 1 : 2, 0.1);
+    });
+  }
 }
 
 TEST(HedgingTest, LargeGetsAreHedgedEarlyOnlyAtALowByteRate) {
