@@ -14,7 +14,7 @@ in the default mode (T1), and 1,500 near and 300 far in a mode without the lock 
 | Track the rows and key ranges that statements read and commits change | Not built. It needs a hook in every cursor operation, and one missed hook leaks a lost value. It would also hold `SELECT price` after an update of `stock` in that row. |
 | **Execute again on the confirmed state, and compare the results** | Built. It is right by construction: the client gets the bytes of an execution that saw only durable data. |
 
-The second execution costs about 0.3 ms of CPU per transaction, under the lock. Decisions within it:
+The second execution runs under the lock. Its cost by itself was not measured. Decisions within it:
 
 - **One LSN.** The shadow repeats the whole transaction whenever the confirmed LSN has advanced. Keeping its first snapshot would save those repetitions, but needs special cases for tokens and
   staleness bounds. The model fails without either half (`NO_A7_ALL_RESULTS`, `NO_A7_NEWEST_STATE`).
@@ -59,6 +59,23 @@ A replica's transaction waits for missing pages, for up to 2 s each, where a rea
 | The same with a bound of 1 s | 5.7; 170 | | 485; 201 | |
 
 The locking mode is bounded by five round trips and nine executions under the lock, 1.2 ms here. The concurrent mode is bounded by clients divided by the commit latency until the write queue saturates.
+
+Other workloads, at 100 clients. `--read-stock` reads the value that the transaction then writes.
+
+| Options | Locking | Concurrent | Its conflicts per commit |
+|---|---|---|---|
+| `--key-skew 0.99` | 634; 157 | 1,536; 63 | 0 |
+| `--read-stock` | 389; 243 | 1,510; 60 | 0.07 |
+| Both | 101; 830 | 111; 700 | 0.46 |
+| `--client-rtt-ms 1` | 150; 654 | 1,547; 59 | 0 |
+| `--cold --products 300000` | 552; 171 | 1,414; 65 | 0 |
+| `--begin DEFERRED` | 955; 102 | | |
+
+With both options, the hottest key has 13% of the transactions and changes once per commit latency, which bounds either mode. In the concurrent mode an unrelated write then takes 428 ms instead of 41,
+probably because the rule against starvation keeps giving the lock to transactions that wait for a commit. A queue per contended request, instead of the database's lock, was not tried.
+
+Batches and reads show no change beyond the noise in three alternating runs against f8d5241, though other changes lie between the two builds: 0.59 to 0.64 cores for 2,900 commits a second before and 0.60 to 0.63 after,
+and 29,100 to 31,700 reads per core before and 27,900 to 31,800 after.
 
 With real ORMs, one Node.js process is the limit. Its 100 clients get 219 a second with Drizzle (locking) and 140 from 120 ms away (concurrent). With Prisma 7.11 they get 108 locking, 171 concurrent and 141 from there,
 at 1.0 to 1.2 busy cores in the client. No transaction failed. Prisma's adapter runs one transaction at a time per `PrismaClient`, so each of those clients had its own.
