@@ -105,10 +105,12 @@ TEST(TailMemory, PressureStartsFewFlushesWhileTheyStall) {
     cluster.GetProcess("us-0").SetResidentBytes(75 * kMiB);
     const MemoryBudget& budget = *cluster.CallService(
         "us-0", [](DatabaseService&) { return &GetRuntime().GetMemoryBudget(); });
-    while (layer_prefixes.empty()) SleepFor(10ms);
+    for (const TimePoint deadline = GetTime() + 7s; layer_prefixes.empty(); SleepFor(10ms))
+      ASSERT_LT(GetTime(), deadline);
     SleepFor(1s);
     EXPECT_EQ(layer_prefixes.size(), 2);
     const size_t bytes_per_flush = budget.GetPoolTotals().transfer_bytes / 2;
+    EXPECT_GE(bytes_per_flush, kMiB);
     size_t max_bytes = 0;
     for (const TimePoint end_time = GetTime() + 1min; GetTime() < end_time; SleepFor(10ms))
       max_bytes = std::max<size_t>(max_bytes, budget.GetPoolTotals().transfer_bytes);
