@@ -81,4 +81,7 @@ A replica and its owner can miss the same pause (core-300). A read with a bound 
 
 The model needed a second change. With the lease's end in the reply, it no longer failed without "the probe follows the read", because only a successor ever committed. The owner now commits too.
 
+Seed 187 of the simulation later showed the same fault in a concurrent transaction on a replica, which aged its snapshot by its own clock. It now uses the sender's time too, since a fast client only makes it move to a newer snapshot.
+A transaction in the locking mode cannot move, and would get 400.
+
 What remains: requests without a time (stock drivers, WebSockets) that arrive at the resumed node itself.

@@ -76,6 +76,22 @@ TEST(HiddenPause, ReplicaUsesALaterProbeOnlyIfThePrimarysLeaseCoversTheRequestTi
   });
 }
 
+TEST(HiddenPause, ConcurrentTransactionOnAReplicaKeepsItsBound) {
+  RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({1s}), 0);
+    SleepFor(2s);
+    TestCluster::Client client(cluster, "eu-0", "db");
+    const auto opened = client.ExecuteSql({"BEGIN CONCURRENT", "SELECT * FROM items WHERE id = 0"},
+                                          MakeFreshness(1s));
+    ASSERT_TRUE(opened->response.is_replica);
+    InsertDuringFreeze(cluster, "eu-0", "us-0");
+    ASSERT_OK_AND_ASSIGN(const QueryResult result,
+                         client.ExecuteSql({kCountItems}, MakeFreshness(1s)));
+    EXPECT_EQ(result.GetInteger(), 1);
+  });
+}
+
 // Leaves "us-0" with the clock that a hidden pause would, and makes each renewal take 500 ms.
 void SlowPrimaryClockAndProbes(TestCluster& cluster) {
   cluster.GetProcess("us-0").ShiftWallClock(-10s);

@@ -93,9 +93,13 @@ struct ActiveQuery {
     // F7.
     const WallTime required_time =
         freshness.send_time - std::chrono::floor<WallTime::duration>(GetLocalBound());
-    if (time >= arrival_time && required_time < lease_expiry) return true;
-    const Duration remaining_time = GetLocalBound() - (GetTime() - time);
-    return freshness.send_time <=
+    return (time >= arrival_time && required_time < lease_expiry) ||
+           CoversSendTime(time, *freshness.max_staleness);
+  }
+  // F7: whether a copy that is fresh as of `time` is within `bound` by the sender's clock.
+  bool CoversSendTime(TimePoint time, Duration bound) const {
+    const Duration remaining_time = ToLocalBound(bound) - (GetTime() - time);
+    return envelope.freshness.send_time <=
            GetWallTime() + std::chrono::floor<WallTime::duration>(remaining_time);
   }
   // By this node's clocks alone.

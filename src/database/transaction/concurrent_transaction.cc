@@ -92,7 +92,8 @@ bool ConcurrentTransaction::NeedsNewerSnapshot(const ActiveQuery& query,
   const Duration header_bound = query.envelope.freshness.GetMaxSnapshotAge();
   const Duration bound =
       std::min(outline.min_bound, header_bound > 0s ? header_bound : Duration::max());
-  return bound != Duration::max() && !query.IsWithinBound(fresh_time_, bound);
+  return bound != Duration::max() &&
+         !(query.IsWithinBound(fresh_time_, bound) && query.CoversSendTime(fresh_time_, bound));
 }
 
 Result<bool> ConcurrentTransaction::TryMoveToSnapshot(SnapshotRef snapshot,
