@@ -72,7 +72,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("store_max_connections", config.store_max_connections, "Open connections to all buckets, except those of commits and heartbeats."),
     BindSetting("store_max_queue_length", scheduler.max_queue_length, "Queued requests per bucket and priority. At least 2048."),
     BindSetting("hedge_requests", scheduler.hedge_requests, "Send a slow store request again."),
-    BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again. A query that waits for at most 4 blocks doubles each 0. Under congestion, only the slowest tenth are, and once."),
+    BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again. A 0 is repeated for small GETs, up to 8 in all: more often the fewer a query waits for, and the more rounds the wake has taken. That stops while it gains under 8% of the latency. Under congestion, only the slowest tenth are sent again, and once, except in narrow, late rounds."),
     BindSetting("steady_get_hedge_quantiles", scheduler.steady_get_hedge_quantiles, "The same for a database that has been awake for 2 s, and for scans of log streams."),
     BindSetting("hedge_large_gets_early", scheduler.hedge_large_gets_early, "Hedge GETs of 256 KiB or more as early as small ones, while they stay below 100 MiB/s per worker: faster wakes for more bytes."),
     BindSetting("min_cancelled_get_bytes", scheduler.min_cancelled_get_bytes, "A GET that returns this much cancels its other attempts. Each then costs a new connection in place of its body. 0 selects 4 MiB if the region's bucket uses TLS, otherwise 128 KiB.", kAllowZero),

@@ -141,8 +141,9 @@ SIMULATED_TEST(TransferLimitsTest, StalledPutIsStoppedOnlyWhenItsMemoryIsNeeded)
       stop_delay =
           std::chrono::floor<std::chrono::duration<int, std::deci>>(GetTime() - start_time);
     });
-    if (test_case.waiter_failure_count)
+    if (test_case.waiter_failure_count) {
       EXPECT_FALSE(pool.ReserveBytes(1, GetTime() + 1min, *test_case.waiter_failure_count));
+    }
     SleepFor(1min);
     EXPECT_EQ(stop_delay, test_case.expected_stop_delay);
   }
