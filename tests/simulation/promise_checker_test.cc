@@ -40,6 +40,15 @@ TEST(PromiseChecker, DetectsWrongHistories) {
     SleepFor(2ms);
     for (const Duration bound : {1ms, 3ms}) checker.CheckNotRevoked({"db", {bound}});
   });
+  // The first purge has erased only a failed import.
+  ExpectViolation("revoked token", [](auto& checker) {
+    for (const DatabaseId purged_id : {kOtherId, kId}) {
+      checker.BeginDeletion({"db"});
+      checker.EndDeletion({"db"}, true, {purged_id});
+      SleepFor(1ms);
+      checker.CheckNotRevoked({"db", {0s}});
+    }
+  });
   ExpectViolation("divergent history", [](auto& checker) { checker.RecordPrefix(kId, {11}); });
   ExpectViolation("duplicate write", [](auto& checker) { checker.RecordPrefix(kId, {10, 10}); });
   ExpectViolation("refused write", [](auto& checker) {

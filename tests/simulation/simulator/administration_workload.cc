@@ -153,8 +153,18 @@ Status RunDelete(Workload& workload, const std::string& node_id, const std::stri
   if (!workload.cluster.IsRunning(node_id)) return {};
   const SentRequest request{database_name};
   workload.checker.BeginDeletion(request);
-  const Status deleted = workload.cluster.DeleteDatabase(node_id, database_name, DrawOneIn(4));
-  workload.checker.EndDeletion(request, deleted.has_value());
+  std::vector<DatabaseId> purged_ids;
+  const auto purge_database = [&]() -> Status {
+    ASSIGN_OR_RETURN(const std::vector<Job> jobs,
+                     workload.cluster.CallAdministration(
+                         node_id, &Administration::DeleteAndPurgeDatabase, database_name));
+    for (const Job& job : jobs) purged_ids.push_back(job.id);
+    return {};
+  };
+  const Status deleted = DrawOneIn(4)
+                             ? purge_database()
+                             : workload.cluster.DeleteDatabase(node_id, database_name, false);
+  workload.checker.EndDeletion(request, deleted.has_value(), purged_ids);
   RETURN_IF_ERROR(CheckOutcome(workload, "delete", request, deleted));
   return is_chained && workload.cluster.IsRunning(node_id)
              ? RunUndelete(workload, node_id, database_name)

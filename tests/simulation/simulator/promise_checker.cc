@@ -130,13 +130,16 @@ void PromiseChecker::BeginDeletion(const SentRequest& request) {
   ++names_[request.database_name].pending_deletion_count;
 }
 
-void PromiseChecker::EndDeletion(const SentRequest& request, bool is_acknowledged) {
+void PromiseChecker::EndDeletion(const SentRequest& request, bool is_acknowledged,
+                                 const std::vector<DatabaseId>& purged_ids) {
   NameHistory& name = names_[request.database_name];
   --name.pending_deletion_count;
   name.last_deletion_end_time = GetTime();
   if (!is_acknowledged) return;
   MarkEarlierDatabasesDeleted(request);
-  RecordRevocation(request);
+  // A purge that finds only failed imports succeeds, but deletes no database (R1).
+  const auto is_known = [&](DatabaseId id) { return databases_.contains(id); };
+  if (purged_ids.empty() || std::ranges::any_of(purged_ids, is_known)) RecordRevocation(request);
 }
 
 void PromiseChecker::RecordUndeletion(DatabaseId deleted_id, const CommitToken& token) {

@@ -44,7 +44,9 @@ class PromiseChecker {
   // `source` is the fork as a read of its source.
   void RecordFork(const SentRequest& source, const CommitToken& fork_token);
   void BeginDeletion(const SentRequest& request);
-  void EndDeletion(const SentRequest& request, bool is_acknowledged);
+  // `purged_ids` are those of a purge's jobs.
+  void EndDeletion(const SentRequest& request, bool is_acknowledged,
+                   const std::vector<DatabaseId>& purged_ids = {});
 
   // `deleted_id` is the database from which the undeleted one with `token` was created.
   void RecordUndeletion(DatabaseId deleted_id, const CommitToken& token);
