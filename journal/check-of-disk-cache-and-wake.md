@@ -20,6 +20,10 @@ expiry of a plain deletion stores them too, and its forks would be evicted every
 Reading also found a race that could abort a node: a closed primary added its claim after a new wake had begun. It was not reproduced, and 9675b1bf fixes it.
 The simulation had missed the first two finds because it looks only for files named after the purged database.
 
+One seed of the simulation in about 3,500 reported `revoked token`. That was an error of its checker. A purge found no database of the name, two concurrent imports raced, and the
+purge succeeded by erasing the loser. It thus preceded the winner's creation and deleted nothing. The checker now counts a purge as a revocation only if one of its jobs names a known database.
+The seed no longer failed on main, so this rests on its log and on a case of `PromiseChecker.DetectsWrongHistories`.
+
 ## Promises and method
 
 Four nodes in two regions ran with `idle_timeout = 250ms`, a disk cache of 6 or 256 MiB, a `cache_store`, and an `ownership_timeout` of 0, 3 s or 10 min.
@@ -74,7 +78,10 @@ Row prediction ran only within those reads. The new `integrity_check` was read, 
 | `TailMemory.PressureStartsFewFlushesWhileTheyStall` | Yes: it had no limit for the first flush, and passed if flushes reserved nothing. Both are asserted now. It still trusts the node's count of bytes, because stalled flushes now take turns. |
 | `HiddenPause.ProbeOfAReplicaIsAnsweredAfterANewLease` | No. A later proof may now serve the bound of 400 ms, and the test requires the wait for it. |
 | `Collection.ScanRateIsFixedAndSleepingDatabasesGetNoWrite`, 100 s to 400 s | Slightly: the same rate over a longer time allows a longer burst. |
-| Tests and purge scripts that disable inline tails or wake with a read | No. They keep testing the log, and `UnknownClaim.*` has the new path. |
+| Tests and purge scripts that disable inline tails or wake with a read | No. They keep testing the log, `UnknownClaim.*` and `InlineTail.*` have the new path, and the simulation combines it with relocations and `stream_per_database`. |
+| `MemoryPools.*` without the store profile's stalls of 2 s | Slightly. Such a stall exceeds their limit of 1 s by itself. No test bounds the time of a flush that stalls beside failing ones. |
+| `BEGIN UNKNOWN` in place of `BEGIN CONCURRENT` | No. Those tests need a `BEGIN` that fails to parse. |
+| `HedgingTest.NarrowAndLateRoundsSendMoreAttempts` | No. It has both earlier cases with the same tolerance, and four more. |
 | The collection fixture's `ownership_timeout` of 9 s | No, but only the simulation collects beside claims of 10 minutes. |
 | `inherited-delta-tails-fit-limit`, retries for 180 s instead of 20 s | No. Every takeover must now succeed, and so must the setup. |
 | Other scripts that left `open`, and the tests of the replaced cache and transfer limiters | No |
