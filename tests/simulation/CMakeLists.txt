@@ -39,7 +39,7 @@ if(NOT WAKEDB_SANITIZE)
   add_transaction_bug(any_early_rowid "reveals a value" transaction/shadow_transaction.cc
     "recorded.run_start <= rowid && " "true && ")
   add_transaction_bug(unchecked_later_request "unconfirmed read" primary/result_validator.cc
-    "transaction->GetBaseLsn()" "primary_.GetPipeline().GetConfirmedLsn()")
+    "observed_lsn_ = GetBindingLsn()" "observed_lsn_ = primary_.GetPipeline().GetConfirmedLsn()")
   add_transaction_bug(concurrent_on_head "unconfirmed read" primary/transaction_driver.cc
     "std::move(snapshot)" "primary_.GetPages().GetHeadSnapshot()")
   add_transaction_bug(no_replay_comparison "not serializable" primary/transaction_upgrade.cc
