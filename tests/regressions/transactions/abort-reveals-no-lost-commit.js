@@ -1,5 +1,6 @@
 // A statement has the same error on both states, but aborts its transaction only on an unconfirmed commit that is then
 // lost. The next statement must not report that abort (A7). CONTROL=1 omits the commit.
+// Bug id: transaction-01.
 import { IS_CONTROL, reportVerdict, sleep, waitUntil } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 

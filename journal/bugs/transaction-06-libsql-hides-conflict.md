@@ -1,0 +1,6 @@
+# `libsql` hides a conflict of COMMIT (transaction-06, open)
+
+- **Found by:** the [independent attempt to break isolation](../check-of-isolation.md).
+- **Symptom:** `transaction()` throws "cannot rollback - no transaction is active", so the application cannot tell that it should retry. Nothing is committed.
+- **Cause:** The driver sends `ROLLBACK` after the failed `COMMIT`, and throws the error of that. It probably uses a new stream, because one stream accepts this `ROLLBACK`.
+- **Tests:** `open/transaction-06-*`.
