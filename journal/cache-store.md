@@ -37,6 +37,7 @@ Every database starts in the tier, with a cached manifest, and the forks share o
 
 The prices are assumed: $0.03 per million GETs of the bucket, $0.11 per GB-month, and $0.40 and $5 per million GETs and PUTs of the store. The bucket's charges for each byte uploaded and read are left out.
 On an earlier day, a prototype measured 70 / 235 on this schema, against 153 / 725 without a cache. So the bucket's p99 here may owe much to the machine. It is still above the disk's in both.
+A second run at 793c1f1d, beside tests, had 238 / 3,699, and 79 / 238 in its last 2 s.
 
 The bucket shortens a miss, but keeps everything that a miss costs: TLS, a runahead clone, and the store's wake packs, which are most of its median.
 

@@ -41,6 +41,8 @@ Reading from peers gains only where the old node still runs. Second copies gain 
 |---|---|---|---|---|---|---|
 | `shop`, 2 GB | 208 | Little | **37 / 145** | 5.4 | 38, 3.0 | 2.4 |
 | `shop`, 200 MB | 417 | A whole test suite | 52 / 241 | 4.3 | 20, 1.6 | 2.5 |
+| The same, at 793c1f1d | 417 | Tests | 54 / 172 | 4.4 | 22, 1.5 | 2.7 |
+| `uuid`, 200 MB, at 793c1f1d | 208 | Tests | 67 / 948; 59 / 214 in the first 5 s | 8.5 | 48, 2.8 | 4.3 |
 | `uuid`, 200 MB | 208 | A whole test suite | 83 / 479 | 8.4 | 48, 2.9 | 3.2 |
 | The same again | 208 | The same | 820 / 7,365 | 12.6 | 28, 2.0 | 13.8 |
 
