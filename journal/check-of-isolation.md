@@ -24,11 +24,11 @@ That exposes a leak without knowing which commits were lost. The oracle adopts t
 
 ## Counts
 
-55 complete runs on builds from 9a3990c8 to 0ea18223 had 242 takeovers, 121,613 acknowledged commits and 434,197 checked responses, and no violation. 3,862 more `COMMIT`s got no answer and were lost.
+81 complete runs on builds from 9a3990c8 to 9b64e16f had 321 takeovers, 172,149 acknowledged commits and 612,201 checked responses, and no violation. 4,696 more `COMMIT`s got no answer and were lost.
 Five runs had a node of 0.3.0, most had a replica in a second region, and two had pauses longer than `idle_timeout`.
 
 One other run is unexplained. After its second `SIGSTOP` of a primary, the database did not answer through the other node for 120 s. Its logs were not kept.
-The next 161 pauses, four runs with that seed among them, did not repeat it. No answer was wrong, but a crash of that node is not ruled out.
+The next 233 pauses, four runs with that seed among them, did not repeat it. No answer was wrong, but a crash of that node is not ruled out.
 
 ## Finds
 
