@@ -74,12 +74,12 @@ std::vector<std::string> ListTransactionSchemaStatements() {
       "BEGIN IMMEDIATE",
       "CREATE TABLE IF NOT EXISTS journal(position PRIMARY KEY, id) WITHOUT ROWID",
       "CREATE TABLE IF NOT EXISTS accounts(id INTEGER PRIMARY KEY, balance CHECK (balance >= 0))",
-      "CREATE TABLE IF NOT EXISTS orders(id INTEGER PRIMARY KEY AUTOINCREMENT, "
-      "account_id INTEGER REFERENCES accounts ON DELETE CASCADE, tag, created)",
+      ("CREATE TABLE IF NOT EXISTS orders(id INTEGER PRIMARY KEY AUTOINCREMENT, "
+       "account_id INTEGER REFERENCES accounts ON DELETE CASCADE, tag, created)"),
       "CREATE TABLE IF NOT EXISTS totals(account_id PRIMARY KEY, order_count) WITHOUT ROWID",
-      "CREATE TRIGGER IF NOT EXISTS count_order AFTER INSERT ON orders BEGIN "
-      "INSERT INTO totals VALUES (new.account_id, 1) "
-      "ON CONFLICT DO UPDATE SET order_count = order_count + 1; END",
+      ("CREATE TRIGGER IF NOT EXISTS count_order AFTER INSERT ON orders BEGIN "
+       "INSERT INTO totals VALUES (new.account_id, 1) "
+       "ON CONFLICT DO UPDATE SET order_count = order_count + 1; END"),
       "CREATE TABLE IF NOT EXISTS events(id INTEGER PRIMARY KEY, value)",
       "CREATE VIRTUAL TABLE IF NOT EXISTS notes USING fts5(body)",
       "COMMIT"};
