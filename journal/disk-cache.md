@@ -79,6 +79,16 @@ What remained at 170 ms was the first write's three requests.
 
 At this low rate, 6.5 GETs of each session are the node's heartbeats and lease renewals. The p99 hardly moves: a sixth of the sessions are of rarely used databases, and the slowest 1% are first visits, which no policy can have on disk.
 
+The same run at 0c98ad29, with retained claims, more hedges, and a machine that was busier:
+
+| Disk, % of stored bytes | GETs per session | First answer, p50 / p99 ms | Later answers | Requests and disks, $ a month |
+|---|---|---|---|---|
+| 0 | 78 | 58 / 519 | 16 / 216 | 736 |
+| 25 | 17.7 | 4.7 / 560 | 2.2 / 240 | 281 |
+| 50 (35 used) | 16.8 | 4.1 / 300 | 1.8 / 175 | 273 |
+
+Each p99 rests on the slowest 6 of 571 answers.
+
 `cases/session.mjs`, a 40 MB database in use: a page took 400 ms, and 1,500 ms from another region. It now takes 18 and 19 ms.
 
 A start with 100,000 files, whose inodes were in the kernel's cache: the node served after 1.0 s, had read every header after 9.6 s, and used 77 MB more memory. 10 TB of whole databases are about 15,000 files.
