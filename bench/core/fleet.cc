@@ -7,6 +7,12 @@
 
 namespace wakedb::bench {
 
+Result<std::unique_ptr<Dataset>> ReadDataset(Cluster& cluster, const std::string& source) {
+  ASSIGN_OR_RETURN(const std::vector<Row> rows, cluster.FetchRows(source, kSelectSpecSql));
+  ASSIGN_OR_RETURN(const DatasetSpec spec, ParseSpecRows(rows));
+  return CreateDataset(spec);
+}
+
 Result<std::unique_ptr<Dataset>> PrepareSource(Cluster& cluster, const std::string& source,
                                                const std::string& dataset_file) {
   if (!dataset_file.empty() &&
@@ -14,10 +20,9 @@ Result<std::unique_ptr<Dataset>> PrepareSource(Cluster& cluster, const std::stri
     spdlog::info("importing file={:?} database={:?}", dataset_file, source);
     RETURN_IF_ERROR(cluster.ImportDatabase(source, dataset_file));
   }
-  ASSIGN_OR_RETURN(const std::vector<Row> rows, cluster.FetchRows(source, kSelectSpecSql));
+  ASSIGN_OR_RETURN(auto dataset, ReadDataset(cluster, source));
   RETURN_IF_ERROR(cluster.SleepDatabase(source));
-  ASSIGN_OR_RETURN(const DatasetSpec spec, ParseSpecRows(rows));
-  return CreateDataset(spec);
+  return dataset;
 }
 
 Result<Fleet> Fleet::CreateForks(Cluster& cluster, std::span<const std::string> sources,

@@ -10,6 +10,8 @@
 
 namespace wakedb::bench {
 
+Result<std::unique_ptr<Dataset>> ReadDataset(Cluster& cluster, const std::string& source);
+
 // Returns the dataset in the database `source`, which is first imported from `dataset_file` if it
 // does not exist. Leaves it asleep.
 Result<std::unique_ptr<Dataset>> PrepareSource(Cluster& cluster, const std::string& source,

@@ -37,7 +37,10 @@ void UpdateSample(const PeakCluster& cluster, ClusterSample& sample) {
       sample.nodes[index] = {nodes[index].id};
       const auto metrics = FetchText(nodes[index].endpoint, "/metrics");
       if (!metrics) return;
-      sample.nodes[index] = {nodes[index].id, SumMetric(*metrics, "process_cpu_seconds_total"),
+      std::vector<double> counters;
+      for (const auto& [column, name] : kNodeCounters)
+        counters.push_back(SumMetric(*metrics, name));
+      sample.nodes[index] = {nodes[index].id, std::move(counters),
                              SumMetric(*metrics, "process_resident_memory_bytes"),
                              SumMetric(*metrics, "wakedb_primaries"),
                              SumMetric(*metrics, "wakedb_replicas")};

@@ -10,7 +10,7 @@ namespace {
 using enum PeakClass;
 
 constexpr const char* kStoreFields[] = {"get_count",  "put_count", "copy_count", "delete_count",
-                                        "list_count", "get_bytes", "put_bytes"};
+                                        "list_count", "get_bytes", "put_bytes",  "throttled_count"};
 
 // Merges the first `count` classes.
 Measurements MergeClasses(const PeakWindow& window, size_t count) {
@@ -55,12 +55,37 @@ double ComputeStoreCores(const ClusterSample& start, const ClusterSample& end, d
   return cpu_seconds / seconds;
 }
 
-// Returns NaN if the node restarted or missed a sample.
-double ComputeCores(std::span<const ClusterSample> samples, size_t window_index, size_t node_index,
+// Returns the mean rate of each of kNodeCounters, without the windows in which the node restarted
+// or missed a sample.
+Json ComputeNodeRates(std::span<const ClusterSample> samples, size_t node_index,
+                      double window_seconds) {
+  std::vector<double> sums(std::size(kNodeCounters));
+  double seconds = 0;
+  for (size_t index = 0; index + 1 < samples.size(); ++index) {
+    const std::vector<double>& start = samples[index].nodes[node_index].counters;
+    const std::vector<double>& end = samples[index + 1].nodes[node_index].counters;
+    if (!std::isgreaterequal(end[0], start[0])) continue;
+    seconds += window_seconds;
+    for (size_t column = 0; column < sums.size(); ++column)
+      sums[column] += end.at(column) - start.at(column);
+  }
+  Json rates;
+  for (size_t column = 0; column < sums.size(); ++column)
+    rates[kNodeCounters[column].first] = sums[column] / seconds;
+  return rates;
+}
+
+// Returns the mean over the windows of the sum over the nodes.
+double SumNodeRates(std::span<const ClusterSample> samples, const char* column,
                     double window_seconds) {
-  const double seconds = samples[window_index + 1].nodes[node_index].cpu_seconds -
-                         samples[window_index].nodes[node_index].cpu_seconds;
-  return seconds >= 0 ? seconds / window_seconds : NAN;
+  double sum = 0;
+  for (size_t index = 0; index + 1 < samples.size(); ++index) {
+    for (size_t node_index = 0; node_index < samples[0].nodes.size(); ++node_index) {
+      const Json rates = ComputeNodeRates(samples.subspan(index, 2), node_index, window_seconds);
+      sum += std::fmax(0, rates.at(column).get<double>());
+    }
+  }
+  return sum / (samples.size() - 1);
 }
 
 double SumNodes(const ClusterSample& sample, double NodeSample::* field) {
@@ -87,32 +112,32 @@ Json DescribeWindow(const PeakResult& result, size_t index, double seconds) {
   row["remote_p99"] = GetQuantileMs(window.GetClass(kRemoteRead).latency, 0.99);
   row["failover_p99"] = GetQuantileMs(window.GetClass(kFailover).latency, 0.99);
   row["failed"] = MergeClasses(window, window.classes.size()).failure_count;
-  row["puts/s"] = ComputeStoreRates(result.samples[index], result.samples[index + 1],
-                                    seconds)["all"]["put_count"];
+  const Json store_rates =
+      ComputeStoreRates(result.samples[index], result.samples[index + 1], seconds)["all"];
+  row["gets/s"] = store_rates["get_count"];
+  row["puts/s"] = store_rates["put_count"];
+  row["cores"] = SumNodeRates(std::span(result.samples).subspan(index, 2), "cores", seconds);
   return row;
 }
 
 Json DescribeNodes(std::span<const ClusterSample> samples, double window_seconds) {
   Json rows;
   for (size_t node_index = 0; node_index < samples[0].nodes.size(); ++node_index) {
-    double core_sum = 0;
-    double window_count = 0;
     double max_cores = NAN;
     NodeSample maximum;
     for (size_t index = 0; index + 1 < samples.size(); ++index) {
-      const double cores = ComputeCores(samples, index, node_index, window_seconds);
-      core_sum += std::fmax(0, cores);
-      window_count += !std::isnan(cores);
-      max_cores = std::fmax(max_cores, cores);
+      const Json rates = ComputeNodeRates(samples.subspan(index, 2), node_index, window_seconds);
+      max_cores = std::fmax(max_cores, rates["cores"].get<double>());
       for (const auto field :
            {&NodeSample::resident_bytes, &NodeSample::primary_count, &NodeSample::replica_count})
         maximum.*field = std::fmax(maximum.*field, samples[index + 1].nodes[node_index].*field);
     }
-    rows[samples[0].nodes[node_index].node_id] = {{"mean_cores", core_sum / window_count},
-                                                  {"max_cores", max_cores},
-                                                  {"max_rss_mib", maximum.resident_bytes / kMiB},
-                                                  {"max_primaries", maximum.primary_count},
-                                                  {"max_replicas", maximum.replica_count}};
+    Json& row = rows[samples[0].nodes[node_index].node_id];
+    row = ComputeNodeRates(samples, node_index, window_seconds);
+    row.update({{"max_cores", max_cores},
+                {"max_rss_mib", maximum.resident_bytes / kMiB},
+                {"max_primaries", maximum.primary_count},
+                {"max_replicas", maximum.replica_count}});
   }
   return rows;
 }
@@ -198,8 +223,8 @@ Result<Report> BuildPeakReport(const PeakResult& result, const PeakReportOptions
   for (size_t index = 0; index < total.classes.size(); ++index)
     report.AddMeasurements(kPeakClassNames[index], total.classes[index]);
   report.AddMeasurements("cached_commit", total.cached_commits);
-  report.sections["nodes"] =
-      DescribeNodes(std::span(result.samples).subspan(first, end - first + 1), window_seconds);
+  const std::span samples = std::span(result.samples).subspan(first, end - first + 1);
+  report.sections["nodes"] = DescribeNodes(samples, window_seconds);
   const Json store_rates = ComputeStoreRates(result.samples[first], result.samples[end], seconds);
   report.sections["store_per_second"] = store_rates;
   AddChecks(result, options.allows_failures, report);
@@ -207,10 +232,8 @@ Result<Report> BuildPeakReport(const PeakResult& result, const PeakReportOptions
   Json headline = BuildHeadline(total, seconds, store_rates["all"]);
   // WebSocket responses have no Server-Timing.
   if (configuration.value("websocket", false)) headline.erase("cache_hit_percent");
-  double node_cores = 0;
-  for (const Json& node : report.sections["nodes"])
-    node_cores += std::fmax(0, node["mean_cores"].get<double>());
-  headline["node_cores"] = node_cores;
+  headline["disk_reads_per_second"] = SumNodeRates(samples, "disk_reads", window_seconds);
+  headline["node_cores"] = SumNodeRates(samples, "cores", window_seconds);
   headline["store_cores"] = ComputeStoreCores(result.samples[first], result.samples[end], seconds);
   headline["generator_cores"] =
       std::reduce(result.generator_cores.begin(), result.generator_cores.end());

@@ -50,15 +50,27 @@ struct PeakWindow {
                 unknown_write_count, warm_wake_count)
 };
 
+// The nodes' counters whose rates the report has, by column.
+inline constexpr std::pair<const char*, const char*> kNodeCounters[] = {
+    {"cores", "process_cpu_seconds_total"},
+    {"disk_reads", "wakedb_disk_cache_hits_total"},
+    {"disk_misses", "wakedb_disk_cache_misses_total"},
+    {"disk_errors", "wakedb_disk_cache_errors_total"},
+    {"disk_read_bytes", "wakedb_disk_cache_read_bytes_total"},
+    {"disk_written_bytes", "wakedb_disk_cache_written_bytes_total"},
+    {"peer_reads", "wakedb_remote_cache_reads_total"},
+    {"refusals", "wakedb_refusals_total"}};
+
 // A node's metrics. They are NaN if it did not answer.
 struct NodeSample {
   std::string node_id;
-  double cpu_seconds = NAN;
+  // Parallel to kNodeCounters.
+  std::vector<double> counters = std::vector<double>(std::size(kNodeCounters), NAN);
   double resident_bytes = NAN;
   double primary_count = NAN;
   double replica_count = NAN;
 
-  WAKEDB_FIELDS(node_id, cpu_seconds, resident_bytes, primary_count, replica_count)
+  WAKEDB_FIELDS(node_id, counters, resident_bytes, primary_count, replica_count)
 };
 
 struct ClusterSample {
@@ -71,7 +83,7 @@ struct ClusterSample {
 
 // What one or more generators measured. Windows start after the ramp.
 struct PeakResult {
-  static constexpr ObjectFormat kFormat = {"WKPR", 2};
+  static constexpr ObjectFormat kFormat = {"WKPR", 3};
 
   // The options that all generators must share, as JSON.
   std::string configuration;

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "bench/core/arrivals.h"
+#include "bench/peak/disk_setup.h"
 #include "bench/peak/peak_load.h"
 #include "bench/peak/peak_report.h"
 #include "bench/scenarios/scenarios.h"
@@ -29,6 +30,8 @@ struct PeakCommandOptions {
   std::string private_key_file;
   // Files whose names without the extension name the sources. Only the step "import" reads them.
   std::vector<std::string> dataset_files;
+  size_t import_count = 1;
+  bool is_cached = false;
   std::vector<std::string> steps = {"import", "fork", "load"};
   int64_t start_unix_seconds = 0;
   std::string result_file;
@@ -79,17 +82,14 @@ class PeakCommand {
     RETURN_IF_ERROR(ConnectToRegions(entry));
     if (options_.HasStep("import") || options_.HasStep("fork"))
       RETURN_IF_ERROR(entry.SetStoreProfile("local"));
-    if (options_.HasStep("import"))
-      RETURN_IF_ERROR(RunOnAllWorkers(GetRegionCount() * sources_.size(),
-                                      std::bind_front(&PeakCommand::ImportSource, this),
-                                      kImportsPerNode * cluster_.router->GetNodes().size()));
+    if (options_.HasStep("import")) RETURN_IF_ERROR(ImportSources());
     if (!options_.HasStep("fork") && !options_.HasStep("load")) return {};
 
     const size_t region = load_.generator_index % GetRegionCount();
     std::vector<std::shared_ptr<const Dataset>> datasets(sources_.size());
     for (size_t index = 0; index < sources_.size(); ++index) {
       ASSIGN_OR_RETURN(datasets[index],
-                       PrepareSource(*cluster_.regions[region], GetSourceName(index, region), ""));
+                       ReadDataset(*cluster_.regions[region], source_names_[region][index]));
     }
     const PeakPlan plan(load_, std::move(datasets), GetRegionCount(), run_.seed);
     if (options_.HasStep("fork")) RETURN_IF_ERROR(ForkDatabases(plan));
@@ -120,16 +120,12 @@ class PeakCommand {
   Status ListSources() {
     for (const std::string& file : options_.dataset_files) {
       ASSIGN_OR_RETURN(std::string name, RunOptions{.dataset_file = file}.GetSourceName());
-      sources_.push_back({std::move(name), file});
+      sources_.insert(sources_.end(), options_.import_count, {std::move(name), file});
     }
     if (!sources_.empty()) return {};
     ASSIGN_OR_RETURN(std::string name, run_.GetSourceName());
-    sources_.push_back({std::move(name), run_.dataset_file});
+    sources_.assign(options_.import_count, {std::move(name), run_.dataset_file});
     return {};
-  }
-
-  std::string GetSourceName(size_t source_index, size_t region) const {
-    return fmt::format("{}-{}", sources_[source_index].name, cluster_.router->GetRegions()[region]);
   }
 
   Status ConnectToRegions(const Cluster& entry) {
@@ -148,17 +144,39 @@ class PeakCommand {
         if (node.region_index == region) options.node_urls.push_back(node.endpoint.GetUrl());
       }
       ASSIGN_OR_RETURN(cluster_.regions.emplace_back(), Cluster::ConnectToNodes(options));
+      const DiskSetup& disks = disks_.emplace_back(*cluster_.router, region);
+      std::vector<std::string>& names = source_names_.emplace_back();
+      for (const Source& source : sources_) {
+        names.push_back(disks.SelectSourceName(fmt::format("{}-{}-{}", source.name,
+                                                           cluster_.router->GetRegions()[region],
+                                                           names.size() % options_.import_count)));
+      }
     }
     return {};
+  }
+
+  bool IsOwnRegion(size_t region) const {
+    return region % load_.generator_count == load_.generator_index;
+  }
+
+  Status ImportSources() {
+    RETURN_IF_ERROR(RunOnAllWorkers(GetRegionCount() * sources_.size(),
+                                    std::bind_front(&PeakCommand::ImportSource, this),
+                                    kImportsPerNode * cluster_.router->GetNodes().size()));
+    return RunOnAllWorkers(GetRegionCount(), [&](size_t region) {
+      return options_.is_cached && IsOwnRegion(region)
+                 ? disks_[region].CopySources(source_names_[region])
+                 : Status();
+    });
   }
 
   // The forks inherit the source's record of its last working set.
   Status ImportSource(size_t index) {
     const size_t region = index / sources_.size();
     const size_t source_index = index % sources_.size();
-    if (region % load_.generator_count != load_.generator_index) return {};
     Cluster& cluster = *cluster_.regions[region];
-    const std::string name = GetSourceName(source_index, region);
+    const std::string& name = source_names_[region][source_index];
+    if (!IsOwnRegion(region) || cluster.FetchStatusField(name, "size_bytes")) return {};
     ASSIGN_OR_RETURN(const auto dataset, PrepareSource(cluster, name, sources_[source_index].file));
     for (const Operation& operation :
          PeakPlan(load_, {}, GetRegionCount(), GenerateRandom()).BuildSourcePeriod(*dataset))
@@ -171,11 +189,20 @@ class PeakCommand {
     const auto fork_database = [&](size_t own_index) {
       const size_t index = plan.GetDatabaseIndex(own_index);
       const size_t region = plan.GetHomeRegion(index);
-      const Status status = cluster_.regions[region]->ForkDatabase(
-          plan.GetDatabaseName(index), GetSourceName(plan.GetDatasetIndex(index), region));
+      const std::string name = plan.GetDatabaseName(index);
+      const std::string& source = source_names_[region][plan.GetDatasetIndex(index)];
+      const Status status = options_.is_cached
+                                ? disks_[region].CreatePinnedFork(name, source)
+                                : cluster_.regions[region]->ForkDatabase(name, source);
       return status.HasError(ErrorCode::kAlreadyExists) ? Status() : status;
     };
-    return RunOnAllWorkers(plan.GetOwnDatabaseCount(), fork_database, kForkConcurrency);
+    RETURN_IF_ERROR(RunOnAllWorkers(plan.GetOwnDatabaseCount(), fork_database, kForkConcurrency));
+    return RunOnAllWorkers(GetRegionCount(), [&](size_t region) {
+      const size_t fork_count = (load_.database_count - region - 1) / GetRegionCount() + 1;
+      return options_.is_cached && IsOwnRegion(region)
+                 ? disks_[region].WaitForForks(sources_.size(), fork_count)
+                 : Status();
+    });
   }
 
   Result<TimePoint> GetStartTime() const {
@@ -198,6 +225,7 @@ class PeakCommand {
             {"reads_per_request", load_.reads_per_request},
             {"sources",
              fmt::format("{}", fmt::join(sources_ | std::views::transform(&Source::name), ","))},
+            {"starts_on_disk", options_.is_cached},
             {"miss_share", load_.miss_share},
             {"read_mix", fmt::format("{}", fmt::join(load_.read_weights, ","))},
             {"websocket", options_.client.uses_websocket},
@@ -221,6 +249,9 @@ class PeakCommand {
   const RunOptions& run_;
   std::vector<Source> sources_;
   PeakCluster cluster_;
+  // These are by region index. The names are parallel to `sources_`.
+  std::vector<DiskSetup> disks_;
+  std::vector<std::vector<std::string>> source_names_;
 };
 
 void AddReportOptions(CLI::App& command, PeakReportOptions& options) {
@@ -286,6 +317,10 @@ ClusterCommand ConfigurePeak(CLI::App& command) {
                   "Files that equal shares of the fleet are forks of, instead of --dataset")
       ->delimiter(',')
       ->take_all();
+  AddNumberOption(command, "--imports", options->import_count, 1,
+                  "Imports of each file. More spread the GETs over the store's partitions");
+  command.add_flag("--cached", options->is_cached,
+                   "Start with each database on its two nodes' disks. The forks share one copy");
   command.add_flag("--websocket", options->client.uses_websocket,
                    "Use WebSocket after each database's first operation");
   command.add_flag("--round-robin", options->client.uses_round_robin,

@@ -58,8 +58,10 @@ PeakResult CreateResult(uint64_t generator_index) {
                     .windows = {{.read_count = 500}}};
   result.windows[0].RecordOutcome(PeakClass::kCommit, {.latency = (generator_index + 1) * 50ms});
   if (generator_index == 0) {
-    result.samples = {{{{"us-1", 5}}, {R"({"put_count":1000,"kinds":{}})"}},
-                      {{{"us-1", 25}}, {R"({"put_count":11000,"kinds":{}})"}}};
+    result.samples = {{{{"us-1", std::vector<double>(std::size(kNodeCounters), 5)}},
+                       {R"({"put_count":1000,"kinds":{}})"}},
+                      {{{"us-1", std::vector<double>(std::size(kNodeCounters), 25)}},
+                       {R"({"put_count":11000,"kinds":{}})"}}};
   }
   return result;
 }
