@@ -110,7 +110,7 @@ MessageReader::MessageReader(Socket& socket, llhttp_type_t type, size_t max_head
 
 std::unique_ptr<char[]> MessageReader::ReplaceBuffer(size_t capacity) {
   auto buffer = std::make_unique_for_overwrite<char[]>(capacity + kPadding);
-  std::ranges::copy(GetBufferedBytes(), buffer.get());
+  GetBufferedBytes().copy(buffer.get(), std::string_view::npos);
   capacity_ = capacity;
   end_ -= std::exchange(begin_, 0);
   return std::exchange(buffer_, std::move(buffer));

@@ -47,7 +47,8 @@ char* StoreValue(char* output, const ValueView& value) {
     return std::ranges::copy(std::bit_cast<std::array<char, sizeof(double)>>(*real), output).out;
   }
   const std::string_view bytes = GetTextOrBlob(value);
-  return std::ranges::copy(bytes, StoreVarint(output, bytes.size())).out;
+  output = StoreVarint(output, bytes.size());
+  return output + bytes.copy(output, bytes.size());
 }
 
 template <typename T>

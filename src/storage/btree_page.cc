@@ -201,7 +201,7 @@ void BtreePageBuilder::AddCell(std::string_view cell) {
     return;
   }
   content_start_ -= size;
-  std::ranges::copy(cell, &image_[content_start_]);
+  cell.copy(&image_[content_start_], cell.size());
   StoreBigUint16(&image_[pointers_end_], content_start_);
   pointers_end_ += 2;
 }

@@ -175,8 +175,9 @@ class RealCacheDirectory final : public CacheDirectory {
         const SectorBuffer buffer(size_bytes);
         char* position = buffer.GetBytes().data();
         for (const std::string_view part : parts) {
-          position = std::fill_n(std::ranges::copy(part, position).out,
-                                 RoundUpToSector(part.size()) - part.size(), 0);
+          // g++ 12 compiles std::ranges::copy() from a constant range to a loop over its bytes.
+          position += part.copy(position, part.size());
+          position = std::fill_n(position, RoundUpToSector(part.size()) - part.size(), 0);
         }
         const int64_t result =
             ToResult(pwrite(descriptor_, buffer.GetBytes().data(), size_bytes, offset));

@@ -185,7 +185,7 @@ void ReadPrefixes(ByteReader& reader, size_t cell_count, size_t first_cell,
     if (size > shared_size) {
       buffer[shared_size] =
           static_cast<char>(GetByteOrZero(prefix, shared_size) + byte_increments[i]);
-      std::ranges::copy(suffixes.ReadBytes(size - shared_size - 1), &buffer[shared_size] + 1);
+      suffixes.ReadBytes(size - shared_size - 1).copy(&buffer[shared_size] + 1, size);
     }
     prefix = {buffer.data(), size};
     if (i >= first_cell) cells[i - first_cell].key_prefix = prefix;
