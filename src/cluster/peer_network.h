@@ -27,7 +27,8 @@ enum class PeerMethod : uint8_t {
   kProbeStore,      // Format level 4.
   kAccessCache,     // Format level 4.
   kReserveRowids,   // Format level 4.
-  kMaxValue = kReserveRowids,
+  kScanDatabases,   // Format level 4.
+  kMaxValue = kScanDatabases,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

@@ -138,9 +138,9 @@ Status ReadFieldOrDefault(const Json& object, const char* name, T& value) {
   return {};
 }
 
-Result<JobSelector> ReadJobSelector(const Json& object) {
+Result<DatabaseSelector> ReadJobSelector(const Json& object) {
   RETURN_IF_ERROR(CheckFieldNames(object, "selector", {"prefix", "region"}));
-  JobSelector selector;
+  DatabaseSelector selector;
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "prefix", selector.prefix));
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "region", selector.region));
   // An empty variable in a script must not widen the selection.

@@ -9,6 +9,7 @@
 #include "base/envelope.h"
 #include "runtime/runtime.h"
 #include "storage/database_cache_policy.h"
+#include "storage/database_policy.h"
 #include "storage/stored_snapshot.h"
 #include "storage/transaction_mode.h"
 #include "storage/usage.h"
@@ -45,6 +46,15 @@ struct LocationHint {
 
   bool operator==(const LocationHint&) const = default;
   WAKEDB_FIELDS(primary_region, home_region)
+};
+
+// The database from which another was forked. Its `allowed_regions` bound those of the fork.
+struct ForkOrigin {
+  std::string name;
+  DatabaseId database_id;
+
+  bool operator==(const ForkOrigin&) const = default;
+  WAKEDB_FIELDS(name, database_id)
 };
 
 // The authority on one database's ownership and snapshot. It is written only by compare-and-swap
@@ -94,6 +104,10 @@ struct Manifest {
   // Settings.
   DatabaseCachePolicy cache_policy = DatabaseCachePolicy::kAuto;
   TransactionMode transaction_mode = TransactionMode::kLocking;
+  DatabasePolicy policy;
+  std::optional<ForkOrigin> origin;
+  // The latest months in which `usage` has changed, ascending.
+  std::vector<UsageMonth> usage_months;
 
   // Whether this manifest is the authority on its name.
   bool IsLive() const { return !is_tombstone && !relocation; }
@@ -127,7 +141,8 @@ struct Manifest {
   WAKEDB_FIELDS(database_id, revision, nonce, is_tombstone, epoch, owner, snapshot, home_region,
                 creation_time, min_retained_version, primary_region, max_size_bytes)
   WAKEDB_FIELDS_V2(revocation_time, is_restorable, usage, relocation, location_hint, inherited_tail)
-  WAKEDB_FIELDS_V4(is_first_deletion, cache_policy, inline_tail, transaction_mode)
+  WAKEDB_FIELDS_V4(is_first_deletion, cache_policy, inline_tail, transaction_mode, policy, origin,
+                   usage_months)
 };
 
 struct VersionedManifest {

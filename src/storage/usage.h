@@ -24,6 +24,16 @@ struct Usage {
                 store_read_bytes, wake_count)
 };
 
+// The totals before the first change that was stored in a calendar month (UTC).
+struct UsageMonth {
+  // Since January 1970.
+  uint32_t month_index = 0;
+  Usage initial_usage;
+
+  bool operator==(const UsageMonth&) const = default;
+  WAKEDB_FIELDS(month_index, initial_usage)
+};
+
 // Each counter with its name in the API.
 inline constexpr std::pair<const char*, uint64_t Usage::*> kUsageCounters[] = {
     {"requests", &Usage::request_count},

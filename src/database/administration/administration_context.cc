@@ -45,6 +45,7 @@ DatabaseStatus AdministrationContext::DescribeManifest(const std::string& name,
                         .layer_count = snapshot.layers.size(),
                         .cache_policy = manifest.cache_policy,
                         .transaction_mode = manifest.transaction_mode,
+                        .policy = manifest.policy,
                         .revocation_time = manifest.revocation_time};
   status.usage = manifest.usage;
   status.has_current_token = !manifest.owner;

@@ -68,6 +68,7 @@ struct DatabaseStatus {
   uint64_t layer_bytes = 0;
   DatabaseCachePolicy cache_policy = DatabaseCachePolicy::kAuto;
   TransactionMode transaction_mode = TransactionMode::kLocking;
+  DatabasePolicy policy;
   // The bytes of its layers in the disk cache of its node, or 0 if that was not asked.
   uint64_t cached_bytes = 0;
   uint64_t log_tail_bytes = 0;
@@ -112,10 +113,26 @@ struct DeletedDatabaseStatus {
   WallTime deletion_time;
   // It is restorable until this time.
   WallTime expiry_time;
+  Labels labels;
 };
 
 struct DeletedDatabaseListing {
   std::vector<DeletedDatabaseStatus> databases;
+  std::optional<std::string> next_cursor;
+};
+
+// What one database, live or deleted, has used in one calendar month.
+struct MonthlyUsage {
+  std::string name;
+  DatabaseId database_id;
+  std::string primary_region;
+  // Zero if it is live.
+  WallTime deletion_time;
+  Usage usage;
+};
+
+struct MonthlyUsageListing {
+  std::vector<MonthlyUsage> databases;
   std::optional<std::string> next_cursor;
 };
 
@@ -128,6 +145,8 @@ struct RequestConditions {
   std::stop_token stop_token;
   // A deletion or a change of settings acts only on this database.
   std::optional<DatabaseId> database_id;
+  // A deletion acts only on a database that has expired by this time.
+  std::optional<WallTime> expiry_time;
 };
 
 // Operations on any database of the cluster. Thread-safe. An unknown database is kNotFound, and a

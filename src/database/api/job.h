@@ -60,15 +60,6 @@ struct PurgeTask {
 
 enum class FleetJobKind : uint8_t { kMigrate, kPatch, kDelete, kPurge, kMaxValue = kPurge };
 
-// Selects the databases that match each field that is not empty.
-struct JobSelector {
-  std::string prefix;
-  // The primary region.
-  std::string region;
-
-  WAKEDB_FIELDS(prefix, region)
-};
-
 struct Migration {
   // A database applies each name once.
   std::string name;
@@ -79,7 +70,7 @@ struct Migration {
 
 struct FleetJobRequest {
   FleetJobKind kind = FleetJobKind::kMigrate;
-  JobSelector selector;
+  DatabaseSelector selector;
   Migration migration;
   // For kPatch.
   DatabaseSettings settings;

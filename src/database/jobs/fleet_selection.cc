@@ -21,15 +21,15 @@ struct StoredSelection {
 
 std::string MakeSelectionPath(UniqueId id) { return "job-selections/" + id.ToString(); }
 
-bool MatchesRegion(const JobSelector& selector, const std::string& primary_region) {
+bool MatchesRegion(const DatabaseSelector& selector, const std::string& primary_region) {
   return selector.region.empty() || selector.region == primary_region;
 }
 
 }  // namespace
 
 Result<SelectionPage> SelectLiveDatabases(const NodeContext& node, Catalog& catalog,
-                                          const JobSelector& selector, const std::string& cursor,
-                                          const StoreContext& context) {
+                                          const DatabaseSelector& selector,
+                                          const std::string& cursor, const StoreContext& context) {
   ASSIGN_OR_RETURN(
       const ObjectListing listing,
       ListPartitionedPaths(*node.stores.default_store, MakeCatalogPath(selector.prefix),
@@ -60,7 +60,7 @@ Result<SelectionPage> SelectLiveDatabases(const NodeContext& node, Catalog& cata
 }
 
 Result<SelectionPage> SelectRestorableDatabases(const NodeContext& node,
-                                                const JobSelector& selector,
+                                                const DatabaseSelector& selector,
                                                 const std::string& cursor,
                                                 const StoreContext& context) {
   // A cursor is "<name>/<id>", so the names with the prefix follow the prefix itself.

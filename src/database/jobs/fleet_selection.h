@@ -25,10 +25,10 @@ struct SelectionPage {
 
 // `cursor` is empty for the first page.
 Result<SelectionPage> SelectLiveDatabases(const NodeContext& node, Catalog& catalog,
-                                          const JobSelector& selector, const std::string& cursor,
-                                          const StoreContext& context);
+                                          const DatabaseSelector& selector,
+                                          const std::string& cursor, const StoreContext& context);
 Result<SelectionPage> SelectRestorableDatabases(const NodeContext& node,
-                                                const JobSelector& selector,
+                                                const DatabaseSelector& selector,
                                                 const std::string& cursor,
                                                 const StoreContext& context);
 

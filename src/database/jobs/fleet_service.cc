@@ -12,7 +12,7 @@ constexpr size_t kMaxConcurrency = 1024;
 constexpr size_t kDefaultConcurrencyPerNode = 4;
 
 Status ValidateRequest(const FleetJobRequest& request) {
-  const auto& [prefix, region] = request.selector;
+  const auto& [prefix, region, labels] = request.selector;
   if (prefix.empty() && region.empty())
     return MakeError(ErrorCode::kInvalidArgument, R"(the selector needs a "prefix" or a "region")");
   if (!prefix.empty()) RETURN_IF_ERROR(ValidateName("prefix", prefix));
